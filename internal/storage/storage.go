@@ -1,0 +1,31 @@
+// Package storage defines a node's durable storage and implements it on the file system and Pebble.
+//
+// Every call blocks, so nodes call the methods that sync from eventloop.Loop.Go.
+package storage
+
+// Log is a checksummed append-only log of records, for state that must be durable before a signature is sent.
+// It is safe for concurrent use. After one failed write or sync, every later write fails.
+type Log interface {
+	// Append writes the records and syncs them. A crash keeps a prefix of the records.
+	Append(records ...[]byte) error
+	// Replace atomically and durably replaces the whole log with the records.
+	Replace(records ...[]byte) error
+}
+
+// Entry is one operation of an atomic write. A nil Value deletes Key. With End set, it deletes the range [Key, End).
+type Entry struct {
+	Key, Value, End []byte
+}
+
+// Database is an ordered key-value store. It is safe for concurrent use.
+type Database interface {
+	// Get returns a copy of the value, or nil if the key does not exist.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys in [start, end) in ascending order until visit returns false.
+	// key and value are valid only during the call.
+	Scan(start, end []byte, visit func(key, value []byte) bool) error
+	// Write applies the entries atomically. A crash keeps a prefix of the unsynced writes.
+	Write(entries ...Entry) error
+	// Sync makes every earlier write durable.
+	Sync() error
+}
