@@ -1,0 +1,81 @@
+package trie
+
+import hashtree "github.com/pk910/hashtree-bindings"
+
+// hashBatchSize is the number of branches per call of the vectorized SHA-256. Its buffers fit the L1 cache.
+const hashBatchSize = 128
+
+// HashIndex identifies a hash in a HashPlan.
+type HashIndex uint32
+
+// EmptyIndex identifies the hash of an empty subtree in every HashPlan.
+const EmptyIndex HashIndex = 0
+
+// HashPlan records branch hashes so that they can be computed level by level with vectorized SHA-256.
+// Call Reset before the first use.
+type HashPlan struct {
+	hashes  []Hash
+	levels  [][]branchJob // indexed by depth
+	inputs  []Hash
+	outputs []Hash
+}
+
+type branchJob struct{ output, left, right HashIndex }
+
+// Reset empties the plan and keeps its memory.
+func (p *HashPlan) Reset() {
+	p.hashes = append(p.hashes[:0], Hash{})
+	for depth := range p.levels {
+		p.levels[depth] = p.levels[depth][:0]
+	}
+}
+
+// AddHash adds a known hash.
+func (p *HashPlan) AddHash(hash *Hash) HashIndex {
+	p.hashes = append(p.hashes, *hash)
+	return HashIndex(len(p.hashes) - 1) //nolint:gosec // 2^32 hashes would need 128 GiB.
+}
+
+// AddBranch adds the hash of a branch at depth. Each child must be a known hash or a branch of greater depth.
+func (p *HashPlan) AddBranch(depth int, left, right HashIndex) HashIndex {
+	for len(p.levels) <= depth {
+		p.levels = append(p.levels, nil)
+	}
+	output := p.AddHash(&Hash{})
+	p.levels[depth] = append(p.levels[depth], branchJob{output, left, right})
+	return output
+}
+
+// GetHash returns the address of a hash, valid until the next addition. Branch hashes are set by Evaluate.
+func (p *HashPlan) GetHash(index HashIndex) *Hash {
+	return &p.hashes[index]
+}
+
+// Evaluate computes every branch hash from the current known hashes.
+func (p *HashPlan) Evaluate() {
+	for depth := len(p.levels) - 1; depth >= 0; depth-- {
+		for jobs := p.levels[depth]; len(jobs) > 0; {
+			count := min(len(jobs), hashBatchSize)
+			p.evaluateBatch(jobs[:count])
+			jobs = jobs[count:]
+		}
+	}
+}
+
+func (p *HashPlan) evaluateBatch(jobs []branchJob) {
+	if len(p.outputs) < len(jobs) {
+		capacity := min(2*len(jobs), hashBatchSize)
+		p.inputs, p.outputs = make([]Hash, 2*capacity), make([]Hash, capacity)
+	}
+	hashes, inputs, outputs := p.hashes, p.inputs[:2*len(jobs)], p.outputs[:len(jobs)]
+	for i, job := range jobs {
+		inputs[2*i], inputs[2*i+1] = hashes[job.left], hashes[job.right]
+	}
+	// The library selects AVX-512, SHA-NI, AVX2, NEON or portable Go from the CPU's features.
+	if err := hashtree.Hash(outputs, inputs); err != nil {
+		panic(err) // Only mismatched slice lengths fail.
+	}
+	for i, job := range jobs {
+		hashes[job.output] = outputs[i]
+	}
+}
