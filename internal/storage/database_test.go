@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"pgregory.net/rapid"
+)
+
+func checkContent(t *rapid.T, database Database, model map[string]string) {
+	var keys []string
+	err := database.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	})
+	if err != nil || !slices.Equal(keys, slices.Sorted(maps.Keys(model))) {
+		t.Fatalf("Scan gave %q and error %v, expected the keys of %q", keys, err, model)
+	}
+	for _, key := range append(keys, "missing") {
+		expected, exists := model[key]
+		if value, err := database.Get([]byte(key)); err != nil || (value != nil) != exists || string(value) != expected {
+			t.Fatalf("Get(%q) = %q, %v, expected %q", key, value, err, expected)
+		}
+	}
+}
+
+func TestDatabasesMatchModelAcrossCrash(t *testing.T) {
+	logger, keyGenerator := slog.New(slog.DiscardHandler), rapid.StringMatching("[a-c]{1,2}")
+	rapid.Check(t, func(t *rapid.T) {
+		fileSystem, memory := vfs.NewCrashableMem(), NewMemoryDatabase()
+		durable, err := openDatabase(fileSystem, "database", HostProfile, logger)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer durable.Close()
+		versions := []map[string]string{{}} // The content after the last sync and after each later write.
+		for range rapid.IntRange(1, 20).Draw(t, "writeCount") {
+			model := maps.Clone(versions[len(versions)-1])
+			var entries []Entry
+			for range 3 {
+				key, other := keyGenerator.Draw(t, "key"), keyGenerator.Draw(t, "other")
+				entry := Entry{Key: []byte(key)}
+				switch rapid.IntRange(0, 3).Draw(t, "kind") {
+				case 0:
+					delete(model, key)
+				case 1:
+					entry.End = []byte(other)
+					maps.DeleteFunc(model, func(stored, _ string) bool { return key <= stored && stored < other })
+				default:
+					entry.Value, model[key] = []byte(other[1:]), other[1:]
+				}
+				entries = append(entries, entry)
+			}
+			versions = append(versions, model)
+			err := errors.Join(memory.Write(entries...), durable.Write(entries...))
+			if rapid.Bool().Draw(t, "sync") {
+				err, versions = errors.Join(err, memory.Sync(), durable.Sync()), versions[len(versions)-1:]
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			checkContent(t, memory, model)
+			checkContent(t, durable, model)
+		}
+		keptWriteCount := rapid.IntRange(0, memory.CountUnsyncedWrites()).Draw(t, "keptWriteCount")
+		memory.Crash(keptWriteCount)
+		checkContent(t, memory, versions[keptWriteCount])
+		reopened, err := openDatabase(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "database", HostProfile, logger)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reopened.Close()
+		checkContent(t, reopened, versions[0])
+	})
+}
+
+func TestFullDiskExitsProcessWithCause(t *testing.T) {
+	const variable = "STORAGE_TEST_FULL_SUFFIX"
+	if suffix := os.Getenv(variable); suffix != "" {
+		var isFull atomic.Bool
+		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, suffix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		database, err := openDatabase(fileSystem, "database", HostProfile, slog.Default())
+		requireNoError(t, err)
+		isFull.Store(true)
+		for index := range 1000 {
+			requireNoError(t, database.Write(Entry{Key: []byte{byte(index)}, Value: make([]byte, 1<<20)}))
+			requireNoError(t, database.Sync())
+		}
+		return
+	}
+	for _, suffix := range []string{".log", ".sst"} {
+		command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
+		command.Env = append(os.Environ(), variable+"="+suffix)
+		output, _ := command.CombinedOutput()
+		if command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "exiting after a database failure") {
+			t.Fatalf("full disk on %s files: exit code %d, output %s", suffix, command.ProcessState.ExitCode(), output)
+		}
+	}
+}

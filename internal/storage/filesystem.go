@@ -1,0 +1,49 @@
+package storage
+
+// FileSystem is one flat directory. Directory implements it on disk, and MemoryFileSystem in the simulator.
+type FileSystem interface {
+	// ReadFile returns the file's content. The error wraps fs.ErrNotExist if the file does not exist.
+	ReadFile(name string) ([]byte, error)
+	// OpenFile creates the file if needed, truncates it to size bytes and opens it for appending.
+	OpenFile(name string, size int64) (File, error)
+	// Rename atomically replaces newName with oldName.
+	Rename(oldName, newName string) error
+	// SyncDirectory makes earlier creations and renames durable.
+	SyncDirectory() error
+}
+
+// File is a file that is open for appending.
+type File interface {
+	Write(data []byte) (int, error)
+	// Sync makes the file's content and size durable.
+	Sync() error
+	Close() error
+}
+
+// replaceFile atomically and durably sets the content of name, and returns the file open for appending.
+func replaceFile(fileSystem FileSystem, name string, content []byte) (File, error) {
+	temporaryName := name + ".tmp"
+	file, err := fileSystem.OpenFile(temporaryName, 0)
+	if err != nil {
+		return nil, err
+	}
+	err = writeAndSync(file, content)
+	if err == nil {
+		err = fileSystem.Rename(temporaryName, name)
+	}
+	if err == nil {
+		err = fileSystem.SyncDirectory()
+	}
+	if err != nil {
+		_ = file.Close() // The earlier error is the cause.
+		return nil, err
+	}
+	return file, nil
+}
+
+func writeAndSync(file File, content []byte) error {
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return file.Sync()
+}

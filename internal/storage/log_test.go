@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func areRecordsEqual(first, second [][]byte) bool {
+	return slices.EqualFunc(first, second, bytes.Equal)
+}
+
+func TestCrashAtAnyOperationKeepsAcknowledgedRecords(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fileSystem := NewMemoryFileSystem()
+		log, err := CreateLog(fileSystem, "log")
+		requireNoError(t, err)
+		var acknowledged [][]byte
+		for range 5 {
+			fileSystem.FailAfter(random.IntN(20))
+			var attempted [][]byte
+			for err = nil; err == nil; {
+				record := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(40))
+				if random.IntN(4) == 0 {
+					attempted, err = [][]byte{record}, log.Replace(record)
+				} else {
+					attempted, err = append(slices.Clone(acknowledged), record, nil), log.Append(record, nil)
+				}
+				if err == nil {
+					acknowledged = attempted
+				}
+			}
+			fileSystem.Crash(random)
+			if log.Append(nil) == nil || log.Replace() == nil {
+				t.Fatalf("seed %d: a write succeeded after a failed one", seed)
+			}
+			var records [][]byte
+			log, records, err = OpenLog(fileSystem, "log")
+			requireNoError(t, err)
+			if !areRecordsEqual(records, acknowledged) && !areRecordsEqual(records, attempted) {
+				t.Fatalf("seed %d: records = %x, expected %x or %x", seed, records, acknowledged, attempted)
+			}
+			acknowledged = records
+		}
+	}
+}
+
+func TestTornTailIsRemovedAndEarlierDamageIsAnError(t *testing.T) {
+	expected := [][]byte{[]byte("first"), []byte("second")}
+	marker, content := encodeLog(expected[:1])
+	content = appendFrame(content, marker, expected[1:])
+	syncedSize := len(content)
+	content = appendFrame(content, marker, [][]byte{[]byte("third")})
+	for offset := range content {
+		damaged := bytes.Clone(content)
+		damaged[offset] ^= 1
+		if offset < syncedSize {
+			if _, _, _, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrFormat) {
+				t.Fatalf("damage at offset %d: error = %v", offset, err)
+			}
+			continue
+		}
+		for _, torn := range [][]byte{damaged, content[:offset], append(bytes.Clone(content[:offset]), make([]byte, 99)...)} {
+			_, records, size, err := decodeLog(torn)
+			if err != nil || size != syncedSize || !areRecordsEqual(records, expected) {
+				t.Fatalf("tear at offset %d: records = %q, size = %d, error = %v", offset, records, size, err)
+			}
+		}
+	}
+}
+
+func TestMissingLogDiffersFromEmptyLog(t *testing.T) {
+	directory, err := OpenDirectory(t.TempDir()+"/a/b", "checker")
+	requireNoError(t, err)
+	defer directory.Close()
+	if _, _, err := OpenLog(directory, "log"); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("OpenLog of a missing log: error = %v", err)
+	}
+	log, err := CreateLog(directory, "log")
+	requireNoError(t, err)
+	if _, err := CreateLog(directory, "log"); !errors.Is(err, fs.ErrExist) {
+		t.Fatalf("CreateLog of an existing log: error = %v", err)
+	}
+	var expected [][]byte
+	for range 3 {
+		requireNoError(t, log.Close())
+		var records [][]byte
+		log, records, err = OpenLog(directory, "log")
+		if err != nil || !areRecordsEqual(records, expected) {
+			t.Fatalf("records = %q, error = %v, expected %q", records, err, expected)
+		}
+		requireNoError(t, log.Append([]byte("record")))
+		expected = append(expected, []byte("record"))
+	}
+	requireNoError(t, log.Close())
+}
+
+func TestDirectoryRefusesSecondOpenAndOtherRole(t *testing.T) {
+	path := t.TempDir()
+	directory, err := OpenDirectory(path, "checker")
+	requireNoError(t, err)
+	if _, err := OpenDirectory(path, "checker"); !errors.Is(err, ErrLocked) {
+		t.Fatalf("second open: error = %v, expected ErrLocked", err)
+	}
+	requireNoError(t, directory.Close())
+	if _, err := OpenDirectory(path, "producer"); !errors.Is(err, ErrFormat) {
+		t.Fatalf("open with another role: error = %v, expected ErrFormat", err)
+	}
+	directory, err = OpenDirectory(path, "checker")
+	requireNoError(t, err)
+	requireNoError(t, directory.Close())
+}
+
+func FuzzDecodeLog(f *testing.F) {
+	marker, content := encodeLog([][]byte{{1, 2}, nil})
+	f.Add(appendFrame(content, marker, [][]byte{{3}}))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		_, records, size, err := decodeLog(content)
+		if err != nil {
+			return
+		}
+		if _, again, _, err := decodeLog(content[:size]); err != nil || !areRecordsEqual(records, again) {
+			t.Fatalf("the truncated log has records %x and error %v, expected %x", again, err, records)
+		}
+	})
+}
