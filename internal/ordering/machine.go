@@ -119,7 +119,7 @@ func (m *Machine) SetValidity(value Value, isValid bool) []Action {
 // SuspectLeader prevotes nil without waiting for the ProposeTimeout of round, unless the leader's
 // proposal has arrived. A wrong suspicion can cost a round but never affects safety.
 func (m *Machine) SuspectLeader(round int32) []Action {
-	if round != m.round || m.getRound(round).proposal != nil {
+	if round != m.round || m.Leader() == m.config.Self || m.getRound(round).proposal != nil {
 		return nil
 	}
 	return m.ExpireTimeout(StartTimeout{Kind: ProposeTimeout, Round: round})
