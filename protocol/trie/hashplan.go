@@ -33,7 +33,7 @@ func (p *HashPlan) Reset() {
 // AddHash adds a known hash.
 func (p *HashPlan) AddHash(hash *Hash) HashIndex {
 	p.hashes = append(p.hashes, *hash)
-	return HashIndex(len(p.hashes) - 1) //nolint:gosec // 2^32 hashes would need 128 GiB.
+	return HashIndex(len(p.hashes) - 1)
 }
 
 // AddBranch adds the hash of a branch at depth. Each child must be a known hash or a branch of greater depth.

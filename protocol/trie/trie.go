@@ -35,7 +35,7 @@ type Leaf struct {
 
 // GetBit returns the child that the key selects at a branch of the given depth: 0 is left and 1 is right.
 func (k *Key) GetBit(depth int) int {
-	return int(k[uint8(depth)>>3]>>(7-depth&7)) & 1 //nolint:gosec // depth is below KeyBits.
+	return int(k[uint8(depth)>>3]>>(7-depth&7)) & 1
 }
 
 // HasPrefix reports whether the first bitCount bits of k and prefix are equal.

@@ -1,0 +1,119 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+const (
+	snapshotVersion    = 1
+	manifestHeaderSize = 1 + 8 + 32 // version, number, root
+	manifestEntrySize  = 2 + 32     // depth, hash
+	accountSize        = 32 + 8 + 8 // key, balance, nonce
+	maxChunkAccounts   = 1 << 14
+
+	// MaxManifestSize is the limit of an encoded manifest, enough for 2^31 accounts with uniform keys.
+	MaxManifestSize = manifestHeaderSize + manifestEntrySize<<18
+	// MaxChunkSize is the limit of an encoded chunk.
+	MaxChunkSize = maxChunkAccounts * accountSize
+)
+
+// ErrInvalidSnapshot is wrapped by every error about the bytes of a manifest, chunk or snapshot file.
+var ErrInvalidSnapshot = errors.New("invalid snapshot")
+
+// Manifest lists the subtree hash of each chunk of a snapshot. DecodeManifest has checked that they hash to Root, so
+// once the caller has compared Number and Root with a final header, each chunk is verifiable on its own.
+// Honest producers have identical manifests for one block.
+type Manifest struct {
+	Number uint64
+	Root   trie.Hash
+
+	cut    *cut[struct{}]
+	hashes []trie.Hash // per subtree of the cut
+	chunks []int       // per chunk, its subtree; empty subtrees have no chunk
+}
+
+// GetChunkCount returns the number of chunks.
+func (m *Manifest) GetChunkCount() int { return len(m.chunks) }
+
+func encodeManifest(number uint64, root trie.Hash, t *tree, c *cut[nodeID]) []byte {
+	encoded := make([]byte, 0, manifestHeaderSize+len(c.subtrees)*manifestEntrySize)
+	encoded = append(binary.BigEndian.AppendUint64(append(encoded, snapshotVersion), number), root[:]...)
+	for index := range c.subtrees {
+		node := c.getSubtree(index)
+		hash := t.getHash(node.value)
+		encoded = append(binary.BigEndian.AppendUint16(encoded, uint16(node.depth)), hash[:]...)
+	}
+	return encoded
+}
+
+// DecodeManifest parses untrusted bytes and checks that the listed subtrees cover all keys and hash to the stated root.
+func DecodeManifest(encoded []byte) (*Manifest, error) {
+	size := len(encoded)
+	if size <= manifestHeaderSize || size > MaxManifestSize || (size-manifestHeaderSize)%manifestEntrySize != 0 {
+		return nil, fmt.Errorf("%w: manifest has %d bytes, expected %d plus a positive multiple of %d, at most %d",
+			ErrInvalidSnapshot, size, manifestHeaderSize, manifestEntrySize, MaxManifestSize)
+	}
+	if encoded[0] != snapshotVersion {
+		return nil, fmt.Errorf("%w: manifest version is %d, expected %d", ErrInvalidSnapshot, encoded[0], snapshotVersion)
+	}
+	m := &Manifest{Number: binary.BigEndian.Uint64(encoded[1:]), Root: trie.Hash(encoded[9:])}
+	entries, valid := encoded[manifestHeaderSize:], true
+	m.cut = newCut(struct{}{}, func(_ struct{}, depth int) (children [2]struct{}, split bool) {
+		if valid = valid && len(entries) > 0; !valid {
+			return children, false
+		}
+		entryDepth := int(binary.BigEndian.Uint16(entries))
+		if valid = depth <= entryDepth && entryDepth <= trie.KeyBits; valid && entryDepth == depth {
+			m.hashes, entries = append(m.hashes, trie.Hash(entries[2:])), entries[manifestEntrySize:]
+		}
+		return children, valid && entryDepth > depth
+	})
+	if !valid || len(entries) > 0 {
+		return nil, fmt.Errorf("%w: manifest depths do not form a trie at entry %d", ErrInvalidSnapshot, len(m.hashes))
+	}
+	root := foldCut(m.cut, func(index int) trie.Hash { return m.hashes[index] },
+		func(_ *cutNode[struct{}], left, right trie.Hash) trie.Hash { return trie.HashBranch(left, right) })[0]
+	if root != m.Root {
+		return nil, fmt.Errorf("%w: manifest entries hash to %x, expected %x", ErrInvalidSnapshot, root, m.Root)
+	}
+	for index, hash := range m.hashes {
+		if hash != (trie.Hash{}) {
+			m.chunks = append(m.chunks, index)
+		}
+	}
+	return m, nil
+}
+
+func appendAccount(chunk []byte, leaf *trie.Leaf) []byte {
+	chunk = append(chunk, leaf.Key[:]...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(chunk, leaf.Balance), leaf.Nonce)
+}
+
+// decodeChunk parses and verifies an untrusted chunk into s.
+func (m *Manifest) decodeChunk(index int, chunk []byte, s *subtree) error {
+	if index < 0 || index >= len(m.chunks) {
+		return fmt.Errorf("%w: chunk index is %d, but there are %d chunks", ErrInvalidSnapshot, index, len(m.chunks))
+	}
+	if len(chunk) > MaxChunkSize || len(chunk)%accountSize != 0 {
+		return fmt.Errorf("%w: chunk %d has %d bytes, expected a multiple of %d, at most %d",
+			ErrInvalidSnapshot, index, len(chunk), accountSize, MaxChunkSize)
+	}
+	s.leaves = resize(s.leaves, len(chunk)/accountSize)
+	for i := range s.leaves {
+		record := chunk[i*accountSize:]
+		s.leaves[i].Key = trie.Key(record)
+		s.leaves[i].Balance, s.leaves[i].Nonce = binary.BigEndian.Uint64(record[32:]), binary.BigEndian.Uint64(record[40:])
+	}
+	node, expected := m.cut.getSubtree(m.chunks[index]), m.hashes[m.chunks[index]]
+	if err := s.build(&node.prefix, node.depth); err != nil {
+		return fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)
+	}
+	if s.hash != expected {
+		return fmt.Errorf("%w: chunk %d hashes to %x, expected %x", ErrInvalidSnapshot, index, s.hash, expected)
+	}
+	return nil
+}

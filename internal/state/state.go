@@ -1,0 +1,78 @@
+// Package state holds a producer's copy of every account. It executes blocks into bucket payloads, commits final
+// blocks, proves accounts, and writes and loads snapshots. docs/state-trie.md describes the formats.
+//
+// Every method is safe for concurrent use and deterministic. Large inputs are processed on all cores; small inputs
+// start no goroutine.
+package state
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// ErrStale reports a block or change set that does not follow the state's current number.
+var ErrStale = errors.New("input does not follow the current state")
+
+// State is the set of all accounts after a final block. Create one with Build, a Builder or ReadSnapshot.
+type State struct {
+	mutex     sync.RWMutex // guards every field below, and the open snapshots' overwritten maps
+	tree      *tree
+	number    uint64
+	root      trie.Hash
+	snapshots []*Snapshot
+}
+
+// AccountProof is the state of one key with its proof, valid for the final block Number.
+type AccountProof struct {
+	Number uint64
+	Root   trie.Hash
+	Slot   trie.Slot
+	Proof  []byte
+}
+
+// GetHead returns the number of the last committed block and the state root after it.
+func (s *State) GetHead() (number uint64, root trie.Hash) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.number, s.root
+}
+
+// GetAccountCount returns the number of existing accounts.
+func (s *State) GetAccountCount() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tree.leaves.length
+}
+
+// GetAccount returns the state of key.
+func (s *State) GetAccount(key trie.Key) trie.Slot {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var slots [1]trie.Slot
+	s.tree.findSlots([]trie.Key{key}, slots[:])
+	return slots[0]
+}
+
+// GetAccounts returns the states of keys, given in any order, all as of the returned block number.
+// On a large state it is several times faster per key than GetAccount.
+func (s *State) GetAccounts(keys []trie.Key) (slots []trie.Slot, number uint64) {
+	slots = make([]trie.Slot, len(keys))
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	s.tree.findSlots(keys, slots)
+	return slots, s.number
+}
+
+// Prove returns the state of key with a proof of presence or absence that trie.VerifyProof accepts.
+func (s *State) Prove(key trie.Key) AccountProof {
+	keys := []trie.Key{key}
+	var slots [1]trie.Slot
+	var writer trie.ProofWriter
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	s.tree.writeProof(&writer, s.tree.root, keys, 0)
+	s.tree.findSlots(keys, slots[:])
+	return AccountProof{Number: s.number, Root: s.root, Slot: slots[0], Proof: writer.AppendProof(nil)}
+}

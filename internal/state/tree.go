@@ -1,0 +1,125 @@
+package state
+
+import "github.com/sitarapay/bucketchain/protocol/trie"
+
+// nodeID identifies a subtree of a tree: emptyID, a branch's index plus one, or a leaf's index with leafFlag set.
+// Nodes are updated in place and never freed, so an ID stays valid for the life of its tree.
+type nodeID uint32
+
+const (
+	emptyID  nodeID = 0
+	leafFlag nodeID = 1 << 31
+)
+
+func makeBranchID(index uint32) nodeID { return nodeID(index + 1) }
+func makeLeafID(index uint32) nodeID   { return nodeID(index) | leafFlag }
+
+func (id nodeID) isLeaf() bool   { return id&leafFlag != 0 }
+func (id nodeID) isBranch() bool { return int32(id) > 0 }
+
+func (id nodeID) getLeafIndex() uint32 { return uint32(id &^ leafFlag) }
+
+type branch struct {
+	hash         trie.Hash
+	children     [2]nodeID
+	accountCount uint32
+}
+
+// tree stores a trie. Leaf hashes are recomputed when needed, which saves 32 bytes per account.
+// The owner must stay reachable during every access (see arena); unlocking its mutex afterwards ensures that.
+type tree struct {
+	branches arena[branch]
+	leaves   arena[trie.Leaf]
+	root     nodeID
+}
+
+func (t *tree) getBranch(id nodeID) *branch  { return t.branches.get(uint32(id) - 1) }
+func (t *tree) getLeaf(id nodeID) *trie.Leaf { return t.leaves.get(id.getLeafIndex()) }
+
+func (t *tree) getHash(id nodeID) trie.Hash {
+	switch {
+	case id.isBranch():
+		return t.getBranch(id).hash
+	case id.isLeaf():
+		leaf := t.getLeaf(id)
+		return trie.HashLeaf(&leaf.Key, leaf.Account)
+	}
+	return trie.Hash{}
+}
+
+func (t *tree) getAccountCount(id nodeID) uint32 {
+	switch {
+	case id.isBranch():
+		return t.getBranch(id).accountCount
+	case id.isLeaf():
+		return 1
+	}
+	return 0
+}
+
+// setChildren points a branch at two up-to-date subtrees and recomputes its hash and account count.
+func (t *tree) setChildren(id, left, right nodeID) {
+	*t.getBranch(id) = branch{
+		hash:         trie.HashBranch(t.getHash(left), t.getHash(right)),
+		children:     [2]nodeID{left, right},
+		accountCount: t.getAccountCount(left) + t.getAccountCount(right),
+	}
+}
+
+// lookupWidth is the number of keys that findSlots advances together, so that their cache misses overlap.
+const lookupWidth = 32
+
+// findSlots sets slots[i] to the state of keys[i].
+func (t *tree) findSlots(keys []trie.Key, slots []trie.Slot) {
+	for len(keys) > 0 {
+		var buffer [lookupWidth]nodeID
+		ids := buffer[:min(len(keys), lookupWidth)]
+		for i := range ids {
+			ids[i] = t.root
+		}
+		for depth, active := 0, true; active; depth++ {
+			active = false
+			for i, id := range ids {
+				if id.isBranch() {
+					ids[i], active = t.getBranch(id).children[keys[i].GetBit(depth)], true
+				}
+			}
+		}
+		for i, id := range ids {
+			slots[i] = trie.Slot{}
+			if id.isLeaf() && t.getLeaf(id).Key == keys[i] {
+				slots[i] = trie.Slot{Account: t.getLeaf(id).Account, Exists: true}
+			}
+		}
+		keys, slots = keys[len(ids):], slots[len(ids):]
+	}
+}
+
+// writeProof writes the multiproof nodes of the subtree id at depth for the sorted keys that it covers.
+func (t *tree) writeProof(writer *trie.ProofWriter, id nodeID, keys []trie.Key, depth int) {
+	switch {
+	case len(keys) == 0:
+		hash := t.getHash(id)
+		writer.WriteSibling(&hash)
+	case id.isBranch():
+		children, split := t.getBranch(id).children, trie.SplitKeys(keys, depth)
+		writer.WriteBranch()
+		t.writeProof(writer, children[0], keys[:split], depth+1)
+		t.writeProof(writer, children[1], keys[split:], depth+1)
+	case id.isLeaf():
+		writer.WriteTerminal(keys, t.getLeaf(id))
+	default:
+		writer.WriteTerminal(keys, nil)
+	}
+}
+
+// visitLeaves calls visit for the leaves of the subtree id in key order.
+func (t *tree) visitLeaves(id nodeID, visit func(nodeID)) {
+	if id.isBranch() {
+		children := t.getBranch(id).children
+		t.visitLeaves(children[0], visit)
+		t.visitLeaves(children[1], visit)
+	} else if id.isLeaf() {
+		visit(id)
+	}
+}
