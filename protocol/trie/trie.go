@@ -4,6 +4,7 @@ package trie
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"sort"
@@ -47,6 +48,9 @@ func (k *Key) HasPrefix(prefix *Key, bitCount int) bool {
 
 // CompareKeys orders keys bytewise, which is the left-to-right order of the trie.
 func CompareKeys(a, b Key) int {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return cmp.Compare(x, y)
+	}
 	return bytes.Compare(a[:], b[:])
 }
 

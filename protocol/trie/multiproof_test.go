@@ -1,0 +1,169 @@
+package trie_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// hashModel computes a subtree's hash from the specification, without the package's code.
+func hashModel(accounts map[trie.Key]trie.Account, depth int) trie.Hash {
+	halves := [2]map[trie.Key]trie.Account{{}, {}}
+	for key, account := range accounts {
+		if len(accounts) == 1 {
+			input := binary.BigEndian.AppendUint64(append([]byte{0}, key[:]...), account.Balance)
+			return sha256.Sum256(binary.BigEndian.AppendUint64(input, account.Nonce))
+		}
+		halves[key[depth/8]>>(7-depth%8)&1][key] = account
+	}
+	if len(accounts) == 0 {
+		return trie.Hash{}
+	}
+	left, right := hashModel(halves[0], depth+1), hashModel(halves[1], depth+1)
+	return sha256.Sum256(append(left[:], right[:]...))
+}
+
+func sortLeaves(accounts map[trie.Key]trie.Account) (leaves []trie.Leaf) {
+	for _, key := range slices.SortedFunc(maps.Keys(accounts), trie.CompareKeys) {
+		leaves = append(leaves, trie.Leaf{Key: key, Account: accounts[key]})
+	}
+	return leaves
+}
+
+// keyGenerator makes keys that often collide or share up to 255 bits.
+var keyGenerator = rapid.Custom(func(t *rapid.T) trie.Key {
+	return trie.Key{0: byte(rapid.IntRange(0, 15).Draw(t, "first") << 4), 31: byte(rapid.IntRange(0, 2).Draw(t, "last"))}
+})
+
+var accountGenerator = rapid.Make[trie.Account]()
+
+func drawTrie(t *rapid.T, maxCount int) (map[trie.Key]trie.Account, []trie.Key) {
+	accounts := rapid.MapOfN(keyGenerator, accountGenerator, 0, maxCount).Draw(t, "accounts")
+	keys := rapid.SliceOfN(keyGenerator, 0, maxCount).Draw(t, "keys")
+	slices.SortFunc(keys, trie.CompareKeys)
+	return accounts, slices.Compact(keys)
+}
+
+func TestMultiproofYieldsModelSlotsAndRoots(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		accounts, keys := drawTrie(t, 16)
+		partial, err := trie.OpenMultiproof(hashModel(accounts, 0), keys, trie.BuildMultiproof(sortLeaves(accounts), keys))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			for i, key := range keys {
+				if account, exists := accounts[key]; partial.Slots[i] != (trie.Slot{Account: account, Exists: exists}) {
+					t.Fatalf("slot %d is %+v, expected %+v, exists %v", i, partial.Slots[i], account, exists)
+				}
+				if rapid.Bool().Draw(t, "write") {
+					accounts[key] = accountGenerator.Draw(t, "account")
+					partial.Slots[i] = trie.Slot{Account: accounts[key], Exists: true}
+				}
+			}
+			if root, expected := partial.ComputeRoot(), hashModel(accounts, 0); root != expected {
+				t.Fatalf("root is %x, expected %x", root, expected)
+			}
+		}
+	})
+}
+
+func TestAnyBitFlipTruncationOrExtensionIsRejected(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		accounts, keys := drawTrie(t, 4)
+		root, proof := hashModel(accounts, 0), trie.BuildMultiproof(sortLeaves(accounts), keys)
+		mutants := [][]byte{append(slices.Clone(proof), 0)}
+		for bit := range 8 * len(proof) {
+			mutant := slices.Clone(proof)
+			mutant[bit/8] ^= 1 << (bit % 8)
+			mutants = append(mutants, mutant)
+		}
+		for size := range proof {
+			mutants = append(mutants, proof[:size])
+		}
+		for _, mutant := range mutants {
+			if _, err := trie.OpenMultiproof(root, keys, mutant); !errors.Is(err, trie.ErrInvalidProof) {
+				t.Fatalf("mutant %x of proof %x gave error %v", mutant, proof, err)
+			}
+		}
+	})
+}
+
+// Each invalid proof would hash to the root, so only the canonical encoding rules reject it.
+func TestNonCanonicalProofsAreRejected(t *testing.T) {
+	key, outside := trie.Key{}, trie.Key{0x80}
+	account := trie.Account{Balance: 5, Nonce: 1}
+	leaf, outsideLeaf := trie.HashLeaf(&key, account), trie.HashLeaf(&outside, account)
+	if slot, err := trie.VerifyProof(leaf, key, []byte{1, 0x40, 5, 1}); err != nil || slot.Account != account {
+		t.Fatalf("canonical proof gave %+v, %v", slot, err)
+	}
+	for name, test := range map[string]struct {
+		root  trie.Hash
+		proof []byte
+	}{
+		"padded balance":           {leaf, []byte{1, 0x40, 0x85, 0, 1}},
+		"padded tag_byte_count":    {leaf, []byte{0x81, 0, 0x40, 5, 1}},
+		"extra tag byte":           {leaf, []byte{2, 0x40, 0, 5, 1}},
+		"balance above 64 bits":    {leaf, slices.Concat([]byte{1, 0x40, 0x85}, bytes.Repeat([]byte{0x80}, 8), []byte{2, 1})},
+		"proven key as other leaf": {leaf, slices.Concat([]byte{1, 0x20}, key[:], []byte{5, 1})},
+		"explicit zero sibling":    {trie.HashBranch(leaf, trie.Hash{}), slices.Concat([]byte{1, 0xb0, 5, 1}, make([]byte, 32))},
+		"misplaced other leaf":     {trie.HashBranch(outsideLeaf, trie.Hash{}), slices.Concat([]byte{1, 0x90}, outside[:], []byte{5, 1})},
+		"branch at depth 256":      {leaf, append([]byte{100}, bytes.Repeat([]byte{0xff}, 100)...)},
+	} {
+		if _, err := trie.VerifyProof(test.root, key, test.proof); !errors.Is(err, trie.ErrInvalidProof) {
+			t.Errorf("%s: error is %v, expected ErrInvalidProof", name, err)
+		}
+	}
+}
+
+func TestUnsortedOrRepeatedKeysAreRejected(t *testing.T) {
+	for _, keys := range [][]trie.Key{{{2}, {1}}, {{1}, {1}}} {
+		if _, err := trie.OpenMultiproof(trie.Hash{}, keys, []byte{1, 0}); !errors.Is(err, trie.ErrInvalidProof) {
+			t.Errorf("keys %x: error is %v, expected ErrInvalidProof", keys, err)
+		}
+	}
+}
+
+var exampleLeaves = []trie.Leaf{
+	{Key: trie.Key{0x00}, Account: trie.Account{Balance: 300, Nonce: 1}},
+	{Key: trie.Key{0x20}, Account: trie.Account{Balance: 7}},
+	{Key: trie.Key{0x80}, Account: trie.Account{Balance: math.MaxUint64, Nonce: 2}},
+}
+
+func TestDocumentedExampleHasItsDocumentedProof(t *testing.T) {
+	second, third := trie.HashSubtree(exampleLeaves[1:2], 3), trie.HashSubtree(exampleLeaves[2:], 1)
+	expected := "01edac0201" + hex.EncodeToString(second[:]) + hex.EncodeToString(third[:])
+	if proof := hex.EncodeToString(trie.BuildMultiproof(exampleLeaves, []trie.Key{{}})); proof != expected {
+		t.Fatalf("proof is %s, expected %s", proof, expected)
+	}
+}
+
+func FuzzOpenMultiproofAcceptsOnlyTheCanonicalProof(f *testing.F) {
+	makeKeys := func(firstBytes []byte) (keys []trie.Key) {
+		for _, first := range slices.Compact(slices.Sorted(slices.Values(firstBytes))) {
+			keys = append(keys, trie.Key{first})
+		}
+		return keys
+	}
+	for _, firstBytes := range [][]byte{{}, {0}, {0x10, 0x40}, {0, 0x20, 0x80, 0xff}} {
+		f.Add(firstBytes, trie.BuildMultiproof(exampleLeaves, makeKeys(firstBytes)))
+	}
+	root := trie.HashSubtree(exampleLeaves, 0)
+	f.Fuzz(func(t *testing.T, firstBytes, proof []byte) {
+		keys := makeKeys(firstBytes)
+		_, err := trie.OpenMultiproof(root, keys, proof)
+		if canonical := bytes.Equal(proof, trie.BuildMultiproof(exampleLeaves, keys)); canonical != (err == nil) {
+			t.Fatalf("canonical is %v, but error is %v", canonical, err)
+		}
+	})
+}
