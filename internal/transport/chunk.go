@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+)
+
+// A connection carries chunks: kind (1 byte), body size (2 bytes, big-endian), body. A frame is any number of
+// full-size part chunks and one end chunk. The chunks of the two priorities interleave.
+type chunkKind uint8
+
+const (
+	chunkUrgentEnd chunkKind = iota
+	chunkBulkEnd
+	chunkUrgentPart
+	chunkBulkPart
+	chunkKeepalive
+	chunkProbe      // The body is another instance's ID.
+	chunkProbeReply // The body is the signature of an instanceProof.
+)
+
+const (
+	chunkHeaderSize = 3
+	maxChunkSize    = 32 << 10
+	maxControlSize  = 1 << 10
+)
+
+var errMalformedChunk = errors.New("malformed chunk")
+
+func appendChunk(buffer []byte, kind chunkKind, body []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(buffer, byte(kind)), uint16(len(body))), body...)
+}
+
+// sendQueue holds a connection's unsent data. It references frames without copying them.
+type sendQueue struct {
+	control []byte // Encoded chunks.
+	frames  [priorityCount][][]byte
+	sizes   [priorityCount]int
+}
+
+func (q *sendQueue) pushControl(kind chunkKind, body []byte) {
+	if len(q.control) < maxControlSize {
+		q.control = appendChunk(q.control, kind, body)
+	}
+}
+
+func (q *sendQueue) pushFrame(priority Priority, frame []byte) bool {
+	if q.sizes[priority] >= maxQueueSize {
+		return false
+	}
+	q.frames[priority] = append(q.frames[priority], frame)
+	q.sizes[priority] += len(frame) + queueEntrySize
+	return true
+}
+
+// popBatch appends chunks to batch, in priority order, until it reaches batchSize or the queue is empty.
+func (q *sendQueue) popBatch(batch []byte) []byte {
+	batch, q.control = append(batch, q.control...), q.control[:0]
+	for priority, frames := range q.frames {
+		for len(frames) > 0 && len(batch) < batchSize {
+			if frame := frames[0]; len(frame) > maxChunkSize {
+				batch = appendChunk(batch, chunkUrgentPart+chunkKind(priority), frame[:maxChunkSize])
+				q.sizes[priority] -= maxChunkSize
+				frames[0] = frame[maxChunkSize:]
+			} else {
+				batch = appendChunk(batch, chunkUrgentEnd+chunkKind(priority), frame)
+				q.sizes[priority] -= len(frame) + queueEntrySize
+				frames[0], frames = nil, frames[1:]
+			}
+		}
+		q.frames[priority] = frames
+	}
+	return batch
+}
+
+// chunkReader reassembles frames. It allocates at most one chunk ahead of the bytes received.
+type chunkReader struct {
+	stream     io.Reader
+	sharedSize *atomic.Int64 // If not nil, the size of the incomplete frames that maxReassemblySize bounds.
+	header     [chunkHeaderSize]byte
+	parts      [priorityCount][][]byte
+}
+
+// readChunk reads one chunk. For an end chunk, body is the whole frame.
+func (r *chunkReader) readChunk() (kind chunkKind, body []byte, err error) {
+	if _, err := io.ReadFull(r.stream, r.header[:]); err != nil {
+		return 0, nil, err
+	}
+	kind, size := chunkKind(r.header[0]), int(binary.BigEndian.Uint16(r.header[1:]))
+	if !isChunkSizeValid(kind, size) {
+		return 0, nil, fmt.Errorf("%w: kind %d with size %d", errMalformedChunk, kind, size)
+	}
+	body = make([]byte, size)
+	if _, err := io.ReadFull(r.stream, body); err != nil {
+		return 0, nil, err
+	}
+	switch kind {
+	case chunkUrgentPart, chunkBulkPart:
+		return kind, nil, r.addPart(Priority(kind-chunkUrgentPart), body)
+	case chunkUrgentEnd, chunkBulkEnd:
+		if parts := r.takeParts(Priority(kind)); parts != nil {
+			body = slices.Concat(append(parts, body)...)
+		}
+	}
+	return kind, body, nil
+}
+
+func isChunkSizeValid(kind chunkKind, size int) bool {
+	switch kind {
+	case chunkUrgentEnd, chunkBulkEnd:
+		return size <= maxChunkSize
+	case chunkUrgentPart, chunkBulkPart:
+		return size == maxChunkSize
+	case chunkKeepalive:
+		return size == 0
+	case chunkProbe:
+		return size == len(instanceID{})
+	case chunkProbeReply:
+		return size == ed25519.SignatureSize
+	}
+	return false
+}
+
+func (r *chunkReader) addPart(priority Priority, part []byte) error {
+	r.parts[priority] = append(r.parts[priority], part)
+	size := len(r.parts[priority]) * maxChunkSize
+	if r.sharedSize != nil && r.sharedSize.Add(maxChunkSize) > maxReassemblySize && size > reservedReassemblySize {
+		return fmt.Errorf("incomplete frames from hosts exceed %d bytes", maxReassemblySize)
+	}
+	if size >= MaxFrameSize {
+		return fmt.Errorf("%w: frame exceeds %d bytes", errMalformedChunk, MaxFrameSize)
+	}
+	return nil
+}
+
+func (r *chunkReader) takeParts(priority Priority) (parts [][]byte) {
+	parts, r.parts[priority] = r.parts[priority], nil
+	if r.sharedSize != nil && parts != nil {
+		r.sharedSize.Add(-int64(len(parts)) * maxChunkSize)
+	}
+	return parts
+}
+
+// release returns the size of the incomplete frames to the shared budget.
+func (r *chunkReader) release() {
+	for priority := range priorityCount {
+		r.takeParts(priority)
+	}
+}

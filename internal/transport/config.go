@@ -1,0 +1,102 @@
+// Package transport connects the nodes of a genesis in a full mesh of long-lived TCP connections with mutual TLS 1.3.
+//
+// Mesh carries byte frames. Network carries wire messages over a Mesh and delivers them on an event loop.
+package transport
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+)
+
+// Peer is one entry of the address book.
+type Peer struct {
+	// Key is the peer's transport key in the genesis.
+	Key ed25519.PublicKey
+	// Address is the host:port to dial. If it is empty, the peer must dial this node.
+	Address string
+	// IsProducer gives the peer's links short timeouts and immediate dials.
+	IsProducer bool
+}
+
+// Config describes one node of a mesh.
+type Config struct {
+	// ChainID is bound into the handshake, so that nodes of different chains never connect. At most 64 bytes.
+	ChainID []byte
+	// Key is this node's transport key. Its public key must be in Peers.
+	Key ed25519.PrivateKey
+	// Peers lists every node, this one included. A peer's index in it is its identity.
+	Peers []Peer
+	// Listener accepts the peers' connections. Run closes it.
+	Listener net.Listener
+	// Logger receives connection events.
+	Logger *slog.Logger
+}
+
+// Priority selects one of a connection's two ordered frame streams.
+type Priority uint8
+
+const (
+	// Urgent frames overtake Bulk frames. A full Urgent queue closes the connection, so an Urgent frame is lost
+	// only together with a disconnection.
+	Urgent Priority = iota
+	// Bulk frames are dropped while their queue is full.
+	Bulk
+	priorityCount
+)
+
+const (
+	// MaxFrameSize is the size limit of one frame.
+	MaxFrameSize = 128 << 20
+	// maxQueueSize is the size, per peer and priority, at which a send queue refuses further frames.
+	maxQueueSize = 32 << 20
+	// queueEntrySize is the size charged for each queued frame in addition to its bytes.
+	queueEntrySize = 64
+	// maxReassemblySize bounds the sum of incomplete frames from hosts. Above it, a host's connection is closed
+	// when its incomplete frame exceeds reservedReassemblySize.
+	maxReassemblySize      = 256 << 20
+	reservedReassemblySize = 256 << 10
+
+	maxInboundHandshakes = 256
+	connectTimeout       = 2 * time.Second
+	handshakeTimeout     = 5 * time.Second
+	probeTimeout         = time.Second
+	writeTimeout         = 30 * time.Second
+
+	// smallMeshSize is the largest peer count at which every link is timed like a producer link.
+	smallMeshSize     = 64
+	dialWindowPerPeer = 100 * time.Millisecond
+	maxDialWindow     = 30 * time.Second
+	fastDialWindow    = 500 * time.Millisecond
+)
+
+// linkTiming is equal at both ends of a link.
+type linkTiming struct {
+	keepaliveInterval time.Duration // The longest time without a write.
+	readTimeout       time.Duration // The time without a read after which the peer is considered dead.
+}
+
+func (c *Config) getLinkTiming(first, second int) linkTiming {
+	if len(c.Peers) <= smallMeshSize || c.Peers[first].IsProducer || c.Peers[second].IsProducer {
+		return linkTiming{keepaliveInterval: 500 * time.Millisecond, readTimeout: 3 * time.Second}
+	}
+	return linkTiming{keepaliveInterval: 10 * time.Second, readTimeout: 30 * time.Second}
+}
+
+// drawDialDelay returns the delay before dialing peer after failureCount consecutive failures.
+// In a large mesh, dials to hosts are spread over a window; producer links still form at once because hosts dial them.
+func (c *Config) drawDialDelay(peer, failureCount int) time.Duration {
+	window := min(fastDialWindow, 20*time.Millisecond<<min(failureCount, 8))
+	if len(c.Peers) > smallMeshSize {
+		window = fastDialWindow
+		if !c.Peers[peer].IsProducer {
+			window = min(maxDialWindow, time.Duration(len(c.Peers))*dialWindowPerPeer)
+		}
+	}
+	if failureCount == 0 {
+		return rand.N(window)
+	}
+	return window/2 + rand.N(window/2)
+}

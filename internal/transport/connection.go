@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+var (
+	errReplaced  = errors.New("replaced by a newer connection")
+	errQueueFull = fmt.Errorf("urgent send queue exceeds %d bytes", maxQueueSize)
+)
+
+const (
+	// batchSize is the size at which a batch of chunks is written.
+	batchSize = 64 << 10
+	// recordSize is the plaintext size of a TLS record. The receiver keeps a buffer of up to twice this size
+	// for the life of each connection.
+	recordSize = 8 << 10
+)
+
+// batchBuffers are shared by all connections, so that an idle connection holds no write buffer.
+var batchBuffers = sync.Pool{New: func() any { return new(batchBuffer) }}
+
+type batchBuffer struct {
+	plaintext  [batchSize + maxChunkSize + chunkHeaderSize]byte
+	ciphertext [batchSize + maxChunkSize + 1024]byte
+}
+
+// connection is an authenticated stream. It has one reading goroutine, and a writing goroutine only while it has
+// queued data.
+type connection struct {
+	mesh   *Mesh
+	peer   int
+	timing linkTiming
+	socket *batchingSocket
+	stream *tls.Conn
+
+	// Constant once the connection is installed.
+	instance        instanceID
+	sequence        uint64
+	installedAt     time.Time
+	predecessorDone chan struct{}
+
+	done         chan struct{} // Closed after Handler.HandleDisconnect.
+	probeMutex   sync.Mutex
+	probeReplies chan [ed25519.SignatureSize]byte
+
+	mutex          sync.Mutex
+	queue          sendQueue
+	isWriting      bool // True during the handshake too, which holds back queued frames.
+	lastWriteAt    time.Time
+	keepaliveTimer *time.Timer
+	closeCause     error
+}
+
+func newConnection(mesh *Mesh, peer int, socket *batchingSocket, stream *tls.Conn) *connection {
+	return &connection{
+		mesh: mesh, peer: peer, timing: mesh.config.getLinkTiming(mesh.self, peer), socket: socket, stream: stream,
+		done: make(chan struct{}), probeReplies: make(chan [ed25519.SignatureSize]byte, 1), isWriting: true,
+	}
+}
+
+// startWriting is called once, after the handshake.
+func (c *connection) startWriting() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isWriting, c.lastWriteAt = false, time.Now()
+	c.keepaliveTimer = time.AfterFunc(c.timing.keepaliveInterval, c.sendKeepalive)
+	c.wakeWriter()
+}
+
+func (c *connection) sendKeepalive() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closeCause != nil {
+		return
+	}
+	delay := c.timing.keepaliveInterval - time.Since(c.lastWriteAt)
+	if delay <= 0 {
+		delay = c.timing.keepaliveInterval
+		c.queue.pushControl(chunkKeepalive, nil)
+		c.wakeWriter()
+	}
+	c.keepaliveTimer.Reset(delay)
+}
+
+func (c *connection) enqueue(priority Priority, frame []byte) bool {
+	c.mutex.Lock()
+	isQueued := c.closeCause == nil && c.queue.pushFrame(priority, frame)
+	c.wakeWriter()
+	c.mutex.Unlock()
+	if !isQueued && priority == Urgent {
+		c.close(errQueueFull)
+	}
+	return isQueued
+}
+
+func (c *connection) enqueueControl(kind chunkKind, body []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue.pushControl(kind, body)
+	c.wakeWriter()
+}
+
+// wakeWriter requires c.mutex.
+func (c *connection) wakeWriter() {
+	if !c.isWriting && c.closeCause == nil {
+		c.isWriting = true
+		go c.writeQueue()
+	}
+}
+
+func (c *connection) writeQueue() {
+	buffer := batchBuffers.Get().(*batchBuffer)
+	defer batchBuffers.Put(buffer)
+	for {
+		c.mutex.Lock()
+		batch := c.queue.popBatch(buffer.plaintext[:0])
+		if len(batch) == 0 {
+			c.isWriting = false
+			c.mutex.Unlock()
+			return
+		}
+		now := time.Now()
+		c.lastWriteAt = now
+		c.mutex.Unlock()
+		err := c.socket.SetWriteDeadline(now.Add(writeTimeout))
+		if err == nil {
+			err = c.socket.writeBatch(buffer.ciphertext[:0], func() error { return c.writeRecords(batch) })
+		}
+		if err != nil {
+			c.close(err)
+			return
+		}
+	}
+}
+
+func (c *connection) writeRecords(batch []byte) error {
+	for len(batch) > 0 {
+		size, err := c.stream.Write(batch[:min(len(batch), recordSize)])
+		if err != nil {
+			return err
+		}
+		batch = batch[size:]
+	}
+	return nil
+}
+
+// close keeps the first cause and releases the queued frames.
+func (c *connection) close(cause error) {
+	c.mutex.Lock()
+	if c.closeCause == nil {
+		c.closeCause, c.queue = cause, sendQueue{}
+	}
+	c.mutex.Unlock()
+	_ = c.socket.Close() // Closing the TLS stream instead could block on its alert.
+}
+
+func (c *connection) getCloseCause() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.closeCause
+}
+
+// readFrames delivers frames to the handler until an error occurs.
+func (c *connection) readFrames() error {
+	reader := chunkReader{stream: c.stream}
+	if !c.mesh.config.Peers[c.peer].IsProducer {
+		reader.sharedSize = &c.mesh.reassemblySize
+	}
+	defer reader.release()
+	for {
+		if err := c.socket.SetReadDeadline(time.Now().Add(c.timing.readTimeout)); err != nil {
+			return err
+		}
+		kind, body, err := reader.readChunk()
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case chunkUrgentEnd, chunkBulkEnd:
+			if err := c.mesh.handler.HandleFrame(c.peer, body); err != nil {
+				return err
+			}
+		case chunkProbe:
+			c.enqueueControl(chunkProbeReply, c.mesh.signChallenge(instanceID(body)))
+		case chunkProbeReply:
+			select {
+			case c.probeReplies <- [ed25519.SignatureSize]byte(body):
+			default:
+			}
+		}
+	}
+}

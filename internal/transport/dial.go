@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"time"
+)
+
+// scheduleDial dials peer after a delay, unless it is connected or a dial is already pending.
+func (m *Mesh) scheduleDial(peer int) {
+	link := &m.links[peer]
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if peer == m.self || m.config.Peers[peer].Address == "" || link.isDialing || link.current.Load() != nil {
+		return
+	}
+	link.isDialing = true
+	time.AfterFunc(m.config.drawDialDelay(peer, link.failureCount), func() {
+		m.startTask(func() { m.dial(peer) })
+	})
+}
+
+func (m *Mesh) dial(peer int) {
+	link, address := &m.links[peer], m.config.Peers[peer].Address
+	var err error
+	if link.current.Load() == nil {
+		dialer := net.Dialer{Timeout: connectTimeout, Control: allowPortReuse}
+		var socket net.Conn
+		if socket, err = dialer.DialContext(m.ctx, "tcp", address); err == nil {
+			err = m.establish(socket, peer)
+		}
+	}
+	link.mutex.Lock()
+	link.isDialing = false
+	link.failureCount++ // serve resets it, so that a connection that closes at once also backs off.
+	failureCount := link.failureCount
+	link.mutex.Unlock()
+	if err != nil && failureCount == reportedFailureCount && m.ctx.Err() == nil {
+		m.config.Logger.Warn("cannot connect to peer", "peer", peer, "address", address, "error", err)
+	}
+	m.scheduleDial(peer)
+}
+
+// reportedFailureCount is the number of consecutive failed dials at which one warning is logged.
+const reportedFailureCount = 12
+
+// acceptConnections leaves connections in the listen backlog while maxInboundHandshakes are in progress.
+// Unauthenticated clients that occupy every slot cannot isolate the node, because its own dials need no slot.
+func (m *Mesh) acceptConnections() {
+	slots := make(chan struct{}, maxInboundHandshakes)
+	for m.ctx.Err() == nil {
+		slots <- struct{}{}
+		socket, err := m.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			<-slots
+			m.config.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(fastDialWindow) // The usual cause is the file descriptor limit.
+			continue
+		}
+		m.tasks.Go(func() {
+			if err := m.establish(socket, anyPeer); err != nil {
+				m.config.Logger.Debug("refused a connection", "address", socket.RemoteAddr(), "error", err)
+			}
+			<-slots
+		})
+	}
+}

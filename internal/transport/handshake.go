@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// After TLS, both ends send their instanceID. The end with the higher index then sends a verdict, and if that
+// accepts, the other end answers with its own.
+type verdict struct {
+	Kind     uint8
+	Sequence uint64        // With verdictAccept, from the end with the lower index.
+	Proof    instanceProof // With verdictDuplicate.
+}
+
+const (
+	verdictAccept    = iota
+	verdictRedundant // The two instances already have a connection.
+	verdictDuplicate // Another live instance has the receiver's key.
+)
+
+// anyPeer is the expected peer of an inbound connection.
+const anyPeer = -1
+
+var errRedundant = errors.New("the peer is already connected")
+
+func (m *Mesh) createTLSConfig() (*tls.Config, error) {
+	// Only the certificate's key matters: TLS proves possession of it, and identifyPeer looks it up in the genesis.
+	template := &x509.Certificate{}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, m.config.Key.Public(), m.config.Key)
+	if err != nil {
+		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	return &tls.Config{
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: m.config.Key}},
+		MinVersion:         tls.VersionTLS13,
+		CurvePreferences:   []tls.CurveID{tls.X25519},
+		NextProtos:         []string{fmt.Sprintf("bucketchain/1/%x", m.config.ChainID)},
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true, // VerifyConnection replaces chain verification.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := m.identifyPeer(state)
+			return err
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+func (m *Mesh) identifyPeer(state tls.ConnectionState) (int, error) {
+	if expected := m.tlsConfig.NextProtos[0]; state.NegotiatedProtocol != expected {
+		return 0, fmt.Errorf("negotiated protocol is %q, expected %q", state.NegotiatedProtocol, expected)
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	peer, exists := m.peerIndexes[string(key)]
+	if !exists || peer == m.self {
+		return 0, fmt.Errorf("transport key %x is not another node's key in the genesis", []byte(key))
+	}
+	return peer, nil
+}
+
+// establish performs the handshake on socket, which it owns, and starts serving the connection.
+func (m *Mesh) establish(socket net.Conn, expectedPeer int) error {
+	defer context.AfterFunc(m.ctx, func() { _ = socket.Close() })()
+	candidate, err := m.authenticate(socket, expectedPeer)
+	if err == nil {
+		err = m.exchangeVerdicts(candidate)
+	}
+	if err != nil {
+		_ = socket.Close() // The handshake error is the cause.
+		return err
+	}
+	// A new goroutine does not keep the stack that the handshake grew.
+	m.tasks.Go(func() { m.serve(candidate) })
+	return nil
+}
+
+func (m *Mesh) authenticate(socket net.Conn, expectedPeer int) (*connection, error) {
+	tuneSocket(socket)
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	batching := &batchingSocket{Conn: socket, mesh: m}
+	createStream := tls.Client
+	if expectedPeer == anyPeer {
+		createStream = tls.Server
+	}
+	stream := createStream(batching, m.tlsConfig)
+	if err := stream.Handshake(); err != nil {
+		return nil, err
+	}
+	peer, err := m.identifyPeer(stream.ConnectionState())
+	if err != nil {
+		return nil, err
+	}
+	if expectedPeer != anyPeer && peer != expectedPeer {
+		return nil, fmt.Errorf("the address belongs to peer %d, expected peer %d", peer, expectedPeer)
+	}
+	candidate := newConnection(m, peer, batching, stream)
+	if _, err := stream.Write(m.instance[:]); err != nil {
+		return nil, err
+	}
+	return candidate, binary.Read(stream, binary.BigEndian, &candidate.instance)
+}
+
+// exchangeVerdicts returns nil if and only if it installed candidate.
+func (m *Mesh) exchangeVerdicts(candidate *connection) error {
+	if proof, isDuplicate := m.probeOtherInstance(candidate); isDuplicate {
+		m.config.Logger.Warn("two running processes have one peer's key", "peer", candidate.peer,
+			"refused_address", candidate.socket.RemoteAddr())
+		err := candidate.writeVerdict(verdict{Kind: verdictDuplicate, Proof: proof})
+		// Closing with the peer's verdict unread would reset the connection and could discard the proof.
+		_, _ = m.readVerdict(candidate)
+		return errors.Join(errRedundant, err)
+	}
+	if m.self > candidate.peer {
+		if err := candidate.writeVerdict(verdict{Kind: verdictAccept}); err != nil {
+			return err
+		}
+	}
+	var err error
+	if candidate.sequence, err = m.readVerdict(candidate); err != nil {
+		return err
+	}
+	isInstalled := m.install(candidate)
+	if m.self < candidate.peer {
+		answer := verdict{Kind: verdictRedundant}
+		if isInstalled {
+			answer = verdict{Kind: verdictAccept, Sequence: candidate.sequence}
+		}
+		if err := candidate.writeVerdict(answer); err != nil {
+			candidate.close(err)
+		}
+	}
+	if !isInstalled {
+		return errRedundant
+	}
+	return nil
+}
+
+func (c *connection) writeVerdict(value verdict) error {
+	return binary.Write(c.stream, binary.BigEndian, value)
+}
+
+// readVerdict returns an error unless the peer accepts. A valid proof of a duplicate stops the mesh.
+func (m *Mesh) readVerdict(candidate *connection) (sequence uint64, err error) {
+	var received verdict
+	if err := binary.Read(candidate.stream, binary.BigEndian, &received); err != nil {
+		return 0, err
+	}
+	if received.Kind == verdictDuplicate && m.verifyProof(received.Proof, m.self, m.instance) {
+		m.stop(fmt.Errorf("%w: peer %d is connected to it", ErrDuplicateInstance, candidate.peer))
+	}
+	if received.Kind != verdictAccept {
+		return 0, fmt.Errorf("the peer refused the connection with verdict %d", received.Kind)
+	}
+	return received.Sequence, nil
+}

@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+)
+
+// testTimeout only turns a hang into a failure.
+const testTimeout = time.Minute
+
+func receive[T any](t testing.TB, channel <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-channel:
+	case <-time.After(testTimeout):
+		t.Fatalf("received no %T within %v", value, testTimeout)
+	}
+	return value
+}
+
+func deriveKey(index int) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Append(nil, index))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func listen(t testing.TB, address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// createConfigs returns the configurations of nodeCount nodes on loopback, each with its own address book.
+func createConfigs(t testing.TB, nodeCount int) []Config {
+	configs, peers := make([]Config, nodeCount), make([]Peer, nodeCount)
+	for index := range configs {
+		key, listener := deriveKey(index), listen(t, "127.0.0.1:0")
+		peers[index] = Peer{Key: key.Public().(ed25519.PublicKey), Address: listener.Addr().String()}
+		configs[index] = Config{ChainID: []byte("test"), Key: key, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
+	}
+	for index := range configs {
+		configs[index].Peers = append([]Peer(nil), peers...)
+	}
+	return configs
+}
+
+type testEvent struct {
+	kind  string
+	peer  int
+	frame []byte
+}
+
+type testNode struct {
+	*Mesh
+	events chan testEvent
+	result chan error
+	stop   func()
+}
+
+func (n *testNode) HandleConnect(peer int)    { n.events <- testEvent{kind: "connect", peer: peer} }
+func (n *testNode) HandleDisconnect(peer int) { n.events <- testEvent{kind: "disconnect", peer: peer} }
+func (n *testNode) HandleFrame(peer int, frame []byte) error {
+	n.events <- testEvent{kind: "frame", peer: peer, frame: frame}
+	return nil
+}
+
+func createMesh(t testing.TB, config Config) *Mesh {
+	mesh, err := NewMesh(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return mesh
+}
+
+func startNode(t testing.TB, config Config) *testNode {
+	node := &testNode{Mesh: createMesh(t, config), events: make(chan testEvent, 4096), result: make(chan error, 1)}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { node.result <- node.Run(ctx, node) })
+	node.stop = func() { cancel(); running.Wait() }
+	t.Cleanup(node.stop)
+	return node
+}
+
+func (n *testNode) expectEvent(t testing.TB, kind string, peer int) []byte {
+	t.Helper()
+	event := receive(t, n.events)
+	if event.kind != kind || event.peer != peer {
+		t.Fatalf("node %d: event is %s of peer %d, expected %s of peer %d", n.self, event.kind, event.peer, kind, peer)
+	}
+	return event.frame
+}
+
+func expectConnection(t testing.TB, first, second *testNode) {
+	t.Helper()
+	first.expectEvent(t, "connect", second.self)
+	second.expectEvent(t, "connect", first.self)
+	expectDelivery(t, first, second)
+	expectDelivery(t, second, first)
+}
+
+func expectDelivery(t testing.TB, sender, receiver *testNode) {
+	t.Helper()
+	sender.Send(receiver.self, Urgent, []byte("frame"))
+	if frame := receiver.expectEvent(t, "frame", sender.self); string(frame) != "frame" {
+		t.Fatalf("frame = %q", frame)
+	}
+}
+
+// gatedListener's connections discard traffic while isCut is set.
+type gatedListener struct {
+	net.Listener
+	mutex sync.Mutex
+	isCut bool
+}
+
+func (l *gatedListener) setCut(isCut bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isCut = isCut
+}
+
+func (l *gatedListener) getCut() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isCut
+}
+
+func (l *gatedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	return &gatedSocket{Conn: socket, listener: l}, err
+}
+
+type gatedSocket struct {
+	net.Conn
+	listener *gatedListener
+}
+
+func (s *gatedSocket) Read(buffer []byte) (int, error) {
+	for {
+		if size, err := s.Conn.Read(buffer); err != nil || !s.listener.getCut() {
+			return size, err
+		}
+	}
+}
+
+func (s *gatedSocket) Write(data []byte) (int, error) {
+	if s.listener.getCut() {
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
+}

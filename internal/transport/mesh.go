@@ -1,0 +1,187 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// ErrDuplicateInstance means that another live process has this node's key.
+var ErrDuplicateInstance = errors.New("another running process has this node's transport key")
+
+// Handler receives a mesh's events. The calls for one peer are serial: HandleConnect, any number of HandleFrame,
+// HandleDisconnect, and so on. Calls for different peers are concurrent.
+type Handler interface {
+	HandleConnect(peer int)
+	// HandleFrame owns frame. Blocking applies backpressure to the peer, and an error closes its connection.
+	HandleFrame(peer int, frame []byte) error
+	HandleDisconnect(peer int)
+}
+
+// Statistics are a mesh's cumulative counters. Byte counts are TCP payload, with TLS overhead.
+type Statistics struct {
+	SentBytes, ReceivedBytes, DroppedFrames, Connections uint64
+}
+
+// Mesh keeps one connection to each reachable peer. It is safe for concurrent use.
+type Mesh struct {
+	config      Config
+	self        int
+	instance    instanceID
+	peerIndexes map[string]int
+	tlsConfig   *tls.Config
+	links       []link
+
+	// Set by Run before it starts any goroutine.
+	handler Handler
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+
+	taskMutex sync.RWMutex // Orders tasks.Go before tasks.Wait.
+	tasks     sync.WaitGroup
+
+	reassemblySize                                       atomic.Int64
+	sentBytes, receivedBytes, droppedFrames, connections atomic.Uint64
+}
+
+// link is the state of one peer.
+type link struct {
+	current atomic.Pointer[connection] // Written under mutex.
+
+	mutex        sync.Mutex
+	latest       *connection // The last connection installed, even if closed.
+	isDialing    bool        // A dial is scheduled or in progress.
+	failureCount int
+}
+
+// NewMesh validates config and returns a mesh that connects once Run is called.
+func NewMesh(config Config) (*Mesh, error) {
+	mesh := &Mesh{config: config, peerIndexes: map[string]int{}, links: make([]link, len(config.Peers))}
+	for index, peer := range config.Peers {
+		if other, exists := mesh.peerIndexes[string(peer.Key)]; exists {
+			return nil, fmt.Errorf("peers %d and %d have the same transport key", other, index)
+		}
+		mesh.peerIndexes[string(peer.Key)] = index
+	}
+	publicKey := config.Key.Public().(ed25519.PublicKey)
+	self, exists := mesh.peerIndexes[string(publicKey)]
+	if !exists {
+		return nil, fmt.Errorf("transport key %x is not in the genesis", []byte(publicKey))
+	}
+	mesh.self = self
+	_, _ = rand.Read(mesh.instance[:]) // Read never fails.
+	var err error
+	mesh.tlsConfig, err = mesh.createTLSConfig()
+	return mesh, err
+}
+
+// Run maintains the connections until ctx is cancelled, and returns nil after the last call to handler.
+// It stops early and returns ErrDuplicateInstance if a peer proves that another process has this node's key.
+func (m *Mesh) Run(ctx context.Context, handler Handler) error {
+	m.handler = handler
+	m.ctx, m.stop = context.WithCancelCause(ctx)
+	defer m.stop(nil)
+	m.startTask(m.acceptConnections)
+	for peer := range m.links {
+		m.scheduleDial(peer)
+	}
+	<-m.ctx.Done()
+	_ = m.config.Listener.Close() // Closing only ends Accept.
+	m.taskMutex.Lock()
+	cause := context.Cause(m.ctx)
+	m.taskMutex.Unlock()
+	m.tasks.Wait()
+	if errors.Is(cause, ErrDuplicateInstance) {
+		return cause
+	}
+	return nil
+}
+
+// startTask runs task on a goroutine that Run waits for. It reports false if the mesh has stopped.
+func (m *Mesh) startTask(task func()) bool {
+	m.taskMutex.RLock()
+	defer m.taskMutex.RUnlock()
+	if m.ctx.Err() != nil {
+		return false
+	}
+	m.tasks.Go(task)
+	return true
+}
+
+// Send queues frame for peer without blocking and reports whether it did. It drops the frame if the peer is not
+// connected, the queue is full or the frame exceeds MaxFrameSize. frame is not copied and must not change afterwards.
+func (m *Mesh) Send(peer int, priority Priority, frame []byte) bool {
+	if len(frame) > MaxFrameSize {
+		m.config.Logger.Error("dropping an oversized frame", "peer", peer, "size", len(frame), "limit", MaxFrameSize)
+	} else if current := m.links[peer].current.Load(); current != nil && current.enqueue(priority, frame) {
+		return true
+	}
+	m.droppedFrames.Add(1)
+	return false
+}
+
+// GetStatistics returns the current counters.
+func (m *Mesh) GetStatistics() Statistics {
+	return Statistics{
+		SentBytes: m.sentBytes.Load(), ReceivedBytes: m.receivedBytes.Load(),
+		DroppedFrames: m.droppedFrames.Load(), Connections: m.connections.Load(),
+	}
+}
+
+// install makes candidate the peer's connection and reports whether it did. Both ends may dial, so the end with the
+// lower index assigns each connection a sequence number, and the other end keeps the connection with the highest.
+func (m *Mesh) install(candidate *connection) bool {
+	link := &m.links[candidate.peer]
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	previous := link.latest
+	isSameInstance := previous != nil && previous.instance == candidate.instance
+	if m.self < candidate.peer {
+		// A recent connection means simultaneous dials. An older one means that the peer considers it dead.
+		if isSameInstance && link.current.Load() != nil && time.Since(previous.installedAt) < connectTimeout {
+			return false
+		}
+		candidate.sequence = m.connections.Add(1)
+	} else if isSameInstance && previous.sequence > candidate.sequence {
+		return false
+	} else {
+		m.connections.Add(1)
+	}
+	if previous != nil {
+		previous.close(errReplaced)
+		candidate.predecessorDone = previous.done
+	}
+	candidate.installedAt = time.Now()
+	link.latest = candidate
+	link.current.Store(candidate)
+	return true
+}
+
+// serve runs an installed connection until it closes, then schedules a dial.
+func (m *Mesh) serve(served *connection) {
+	defer context.AfterFunc(m.ctx, func() { served.close(context.Cause(m.ctx)) })()
+	if served.predecessorDone != nil {
+		<-served.predecessorDone
+	}
+	served.startWriting()
+	m.handler.HandleConnect(served.peer)
+	served.close(served.readFrames())
+
+	link := &m.links[served.peer]
+	link.mutex.Lock()
+	link.current.CompareAndSwap(served, nil)
+	if time.Since(served.installedAt) > handshakeTimeout {
+		link.failureCount = 0
+	}
+	link.mutex.Unlock()
+	m.config.Logger.Debug("peer disconnected", "peer", served.peer, "cause", served.getCloseCause())
+	m.handler.HandleDisconnect(served.peer)
+	close(served.done)
+	m.scheduleDial(served.peer)
+}

@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+)
+
+func TestSimultaneousDialsGiveOneConnectionPerPair(t *testing.T) {
+	var nodes []*testNode
+	for _, config := range createConfigs(t, 12) {
+		nodes = append(nodes, startNode(t, config))
+	}
+	for _, node := range nodes {
+		for range len(nodes) - 1 {
+			if event := receive(t, node.events); event.kind != "connect" {
+				t.Fatalf("node %d: unexpected %s of peer %d", node.self, event.kind, event.peer)
+			}
+		}
+	}
+	for _, sender := range nodes {
+		for _, receiver := range nodes {
+			if sender != receiver {
+				expectDelivery(t, sender, receiver)
+			}
+		}
+	}
+}
+
+func TestFramesOfAnySizeArriveInOrder(t *testing.T) {
+	configs := createConfigs(t, 2)
+	sender, receiver := startNode(t, configs[0]), startNode(t, configs[1])
+	expectConnection(t, sender, receiver)
+	data := make([]byte, 5<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	sizes := []int{0, 1, maxChunkSize, maxChunkSize + 1, len(data), 2 * maxChunkSize, 7}
+	for priority := range priorityCount {
+		for _, size := range sizes {
+			sender.Send(1, priority, data[:size])
+		}
+		for _, size := range sizes {
+			if frame := receiver.expectEvent(t, "frame", 0); !bytes.Equal(frame, data[:size]) {
+				t.Fatalf("received %d bytes that differ from the %d sent", len(frame), size)
+			}
+		}
+	}
+	if statistics := receiver.GetStatistics(); statistics.ReceivedBytes < 2*uint64(len(data)) {
+		t.Fatalf("statistics = %+v", statistics)
+	}
+}
+
+func TestRestartedNodeReconnectsWithoutBeingDialed(t *testing.T) {
+	for restarted := range 2 {
+		configs := createConfigs(t, 2)
+		configs[1-restarted].Peers[restarted].Address = ""
+		survivor := startNode(t, configs[1-restarted])
+		for range 3 {
+			configs[restarted].Listener = listen(t, "127.0.0.1:0")
+			node := startNode(t, configs[restarted])
+			expectConnection(t, survivor, node)
+			node.stop()
+			survivor.expectEvent(t, "disconnect", restarted)
+			if err := receive(t, node.result); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// startGatedPair connects node 0 to node 1 through the returned gate.
+func startGatedPair(t *testing.T) (configs []Config, first, second *testNode, gate *gatedListener) {
+	configs = createConfigs(t, 2)
+	gate = &gatedListener{Listener: configs[1].Listener}
+	gatedConfig := configs[1]
+	gatedConfig.Listener, gatedConfig.Peers = gate, []Peer{{Key: configs[1].Peers[0].Key}, configs[1].Peers[1]}
+	first, second = startNode(t, configs[0]), startNode(t, gatedConfig)
+	expectConnection(t, first, second)
+	return configs, first, second, gate
+}
+
+func TestSilentLinkIsDetectedAndReconnectsAfterHealing(t *testing.T) {
+	t.Parallel()
+	_, first, second, gate := startGatedPair(t)
+	gate.setCut(true)
+	second.expectEvent(t, "disconnect", 0)
+	first.expectEvent(t, "disconnect", 1)
+	gate.setCut(false)
+	expectConnection(t, first, second)
+}
+
+func TestRestartBehindHalfOpenConnectionIsNotDuplicate(t *testing.T) {
+	t.Parallel()
+	configs, first, _, gate := startGatedPair(t)
+	gate.setCut(true)
+	configs[1].Listener = listen(t, "127.0.0.1:0")
+	restarted := startNode(t, configs[1])
+	first.expectEvent(t, "disconnect", 1)
+	expectConnection(t, first, restarted)
+}
+
+func TestSecondInstanceWithSameKeyIsStopped(t *testing.T) {
+	for duplicated := range 2 {
+		configs := createConfigs(t, 2)
+		original, witness := startNode(t, configs[duplicated]), startNode(t, configs[1-duplicated])
+		expectConnection(t, original, witness)
+		configs[duplicated].Listener = listen(t, "127.0.0.1:0")
+		second := startNode(t, configs[duplicated])
+		if err := receive(t, second.result); !errors.Is(err, ErrDuplicateInstance) || len(second.events) != 0 {
+			t.Fatalf("Run returned %v after %d events, expected ErrDuplicateInstance and none", err, len(second.events))
+		}
+		expectDelivery(t, original, witness)
+		expectDelivery(t, witness, original)
+	}
+}
+
+func TestPeerCannotForgeDuplicateProof(t *testing.T) {
+	configs := createConfigs(t, 2)
+	earlier, node, peer := createMesh(t, configs[0]), createMesh(t, configs[0]), createMesh(t, configs[1])
+	for name, test := range map[string]struct {
+		signer, challenger *Mesh
+		isValid            bool
+	}{
+		"live duplicate":   {earlier, node, true},
+		"replayed answer":  {earlier, peer, false},
+		"reflected answer": {node, node, false},
+		"another key":      {peer, node, false},
+	} {
+		proof := instanceProof{Signer: test.signer.instance, Signature: [64]byte(test.signer.signChallenge(test.challenger.instance))}
+		if node.verifyProof(proof, node.self, node.instance) != test.isValid {
+			t.Errorf("%s: expected validity %v", name, test.isValid)
+		}
+	}
+}
+
+func TestHandshakeRefusesOutsiders(t *testing.T) {
+	configs := createConfigs(t, 3)
+	otherChain, outsider, member := configs[1], configs[2], configs[1]
+	otherChain.ChainID, configs[0].Peers = []byte("other"), configs[0].Peers[:2]
+	configs[0].Peers[1].Address = ""
+	node := startNode(t, configs[0])
+	dial := func() net.Conn {
+		socket, err := net.Dial("tcp", configs[0].Peers[0].Address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = socket.Close() })
+		return socket
+	}
+	for name, config := range map[string]Config{"another chain": otherChain, "unknown key": outsider} {
+		if _, err := createMesh(t, config).authenticate(dial(), 0); err == nil {
+			t.Errorf("%s: the handshake succeeded", name)
+		}
+	}
+	if _, err := createMesh(t, member).authenticate(dial(), 2); err == nil {
+		t.Error("the handshake accepted peer 0 at the address of peer 2")
+	}
+	plaintext := dial()
+	_, _ = plaintext.Write([]byte("GET / HTTP/1.1\r\n\r\n"))
+	_, _ = io.Copy(io.Discard, plaintext) // Returns once the node closes the socket.
+	expectConnection(t, node, startNode(t, member))
+}
+
+// blockedHandler stops reading at the first frame.
+type blockedHandler struct {
+	*testNode
+	release <-chan struct{}
+}
+
+func (h blockedHandler) HandleFrame(int, []byte) error { <-h.release; return nil }
+
+func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
+	configs := createConfigs(t, 3)
+	configs[1].Peers[2].Address, configs[2].Peers[1].Address = "", ""
+	sender, healthy := startNode(t, configs[0]), startNode(t, configs[1])
+	expectConnection(t, sender, healthy)
+	handler := blockedHandler{&testNode{events: make(chan testEvent, 100)}, t.Context().Done()}
+	slow := createMesh(t, configs[2])
+	go func() { _ = slow.Run(t.Context(), handler) }()
+	sender.expectEvent(t, "connect", 2)
+	frame := make([]byte, 1<<20)
+	for priority := range priorityCount {
+		for count := 0; sender.Send(2, Bulk-priority, frame); count++ {
+			if count > 2*maxQueueSize>>20 {
+				t.Fatalf("queued %d MiB for a peer that does not read", count)
+			}
+		}
+		expectDelivery(t, sender, healthy)
+	}
+	sender.expectEvent(t, "disconnect", 2)
+}
