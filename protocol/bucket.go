@@ -1,0 +1,125 @@
+package protocol
+
+import "math"
+
+const descriptorSize = 3*32 + 3*4
+
+// Descriptor commits to one bucket.
+type Descriptor struct {
+	// StateRoot is the root after the bucket.
+	StateRoot Hash
+	// EndIndex is the count of the block's transactions up to and including this bucket.
+	EndIndex uint32
+	// TransactionCount is the leaf count under ResultRoot.
+	TransactionCount uint32
+	ResultRoot       Hash
+	PayloadSize      uint32
+	PayloadHash      Hash
+}
+
+func (d *Descriptor) transcode(c *codec) {
+	d.StateRoot.transcode(c)
+	c.codeUint32(&d.EndIndex)
+	c.codeUint32(&d.TransactionCount)
+	d.ResultRoot.transcode(c)
+	c.codeUint32(&d.PayloadSize)
+	d.PayloadHash.transcode(c)
+}
+
+// Hash returns the descriptor's leaf in the descriptor tree.
+func (d *Descriptor) Hash() Hash { return hashTagged(tagDescriptor, Encode(d)) }
+
+// NewDescriptorTree returns the tree whose root a header holds.
+func NewDescriptorTree(descriptors []Descriptor) *MerkleTree {
+	leaves := make([]Hash, len(descriptors))
+	for index := range descriptors {
+		leaves[index] = descriptors[index].Hash()
+	}
+	return NewMerkleTree(leaves)
+}
+
+// DescriptorProof is a descriptor with its path to the header's descriptor root.
+type DescriptorProof struct {
+	Descriptor Descriptor
+	Path       []Hash
+}
+
+func (p *DescriptorProof) transcode(c *codec) {
+	p.Descriptor.transcode(c)
+	c.codeHashes(&p.Path, maxMerkleDepth)
+}
+
+func (c *Chain) isDescriptorCommitted(header *Header, bucket uint32, proof *DescriptorProof) bool {
+	return VerifyMerklePath(header.DescriptorRoot, proof.Descriptor.Hash(), bucket, c.BucketCount, proof.Path)
+}
+
+// Payload is a bucket's transactions, their results and the multiproof of GetTouchedKeys in the state before it.
+type Payload struct {
+	Transfers []Transfer
+	// Results is parallel to Transfers.
+	Results    []Result
+	Multiproof []byte
+}
+
+func (p *Payload) transcode(c *codec) {
+	c.codeTransactions(&p.Transfers, &p.Results)
+	c.codeBytes(&p.Multiproof, math.MaxInt32)
+}
+
+// codeTransactions transcodes a list of transfers, then one result for each.
+func (c *codec) codeTransactions(transfers *[]Transfer, results *[]Result) {
+	codeList(c, transfers, math.MaxInt32, MinTransferSize+1, (*Transfer).transcode)
+	if c.isDecoding && len(*transfers) > 0 {
+		*results = make([]Result, len(*transfers))
+	}
+	for index := range *results {
+		(*results)[index].transcode(c)
+	}
+}
+
+// Encode returns the canonical bytes, like the function Encode, in one allocation.
+func (p *Payload) Encode() []byte {
+	size := 8 + len(p.Results) + len(p.Multiproof)
+	for index := range p.Transfers {
+		size += p.Transfers[index].Size()
+	}
+	c := codec{data: make([]byte, 0, size)}
+	p.transcode(&c)
+	return c.data
+}
+
+// HashPayload returns the hash of an encoded payload.
+func HashPayload(payload []byte) Hash { return hashTagged(tagPayload, payload) }
+
+// BucketData is the input of one bucket's committee, apart from the BlockContext that all buckets share.
+type BucketData struct {
+	Bucket uint32
+	// Previous is the descriptor of Bucket-1. It is unused and not encoded for bucket 0.
+	Previous DescriptorProof
+	Current  DescriptorProof
+	// Payload is the encoded payload. It is empty if the descriptor's size exceeds max_payload_size.
+	Payload []byte
+}
+
+func (d *BucketData) transcode(c *codec) {
+	c.codeUint32(&d.Bucket)
+	if d.Bucket > 0 {
+		d.Previous.transcode(c)
+	}
+	d.Current.transcode(c)
+	c.codeBytes(&d.Payload, MaxPayloadSizeLimit)
+}
+
+// NewBucketData returns the data of every bucket. payloads is parallel to descriptors and is not copied.
+func NewBucketData(descriptors []Descriptor, payloads [][]byte) []BucketData {
+	tree := NewDescriptorTree(descriptors)
+	buckets := make([]BucketData, len(descriptors))
+	for index := range buckets {
+		current := DescriptorProof{Descriptor: descriptors[index], Path: tree.Path(index)}
+		buckets[index] = BucketData{Bucket: uint32(index), Current: current, Payload: payloads[index]}
+		if index > 0 {
+			buckets[index].Previous = buckets[index-1].Current
+		}
+	}
+	return buckets
+}

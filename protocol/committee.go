@@ -1,0 +1,85 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"sync"
+)
+
+// shuffleIndexes returns an unbiased Fisher-Yates permutation of 0 to count-1.
+// Its generator is the big-endian 32-bit words of SHA-256(tagShuffle || key || counter) for counter = 0, 1, ...
+func shuffleIndexes(key Hash, count int) []uint32 {
+	order := make([]uint32, count)
+	for index := range order {
+		order[index] = uint32(index)
+	}
+	var block Hash
+	var wordIndex uint32
+	for last := count - 1; last > 0; wordIndex++ {
+		if wordIndex%8 == 0 {
+			var counter [4]byte
+			binary.BigEndian.PutUint32(counter[:], wordIndex/8)
+			block = hashTagged(tagShuffle, key[:], counter[:])
+		}
+		word, bound := binary.BigEndian.Uint32(block[wordIndex%8*4:]), uint32(last+1)
+		chosen := word % bound
+		if uint64(word-chosen)+uint64(bound) > 1<<32 {
+			continue // the last, incomplete multiple of bound would favor small values
+		}
+		order[last], order[chosen] = order[chosen], order[last]
+		last--
+	}
+	return order
+}
+
+// Draw assigns every checker to exactly one bucket's committee. It is immutable.
+type Draw struct {
+	order       []uint32
+	positions   []uint32
+	bucketCount int
+}
+
+func (d *Draw) getStart(bucket uint32) int { return int(bucket) * len(d.order) / d.bucketCount }
+
+// Committee returns the bucket's checkers in position order. The caller must not modify them.
+func (d *Draw) Committee(bucket uint32) []uint32 {
+	return d.order[d.getStart(bucket):d.getStart(bucket+1)]
+}
+
+// Locate returns the checker's bucket and its position in that committee.
+func (d *Draw) Locate(checker uint32) (bucket, position uint32) {
+	overall := int(d.positions[checker])
+	bucket = uint32(((overall+1)*d.bucketCount - 1) / len(d.order))
+	return bucket, uint32(overall - d.getStart(bucket))
+}
+
+// Committees computes the draws of one seed on demand. It is safe for concurrent use.
+type Committees struct {
+	// Seed is SealedHeader.Seed.
+	Seed  Hash
+	draws []func() *Draw
+}
+
+// NewCommittees returns the committees of seed.
+func (c *Chain) NewCommittees(seed Hash) *Committees {
+	committees := &Committees{Seed: seed, draws: make([]func() *Draw, c.MaxDraws)}
+	for index := range committees.draws {
+		committees.draws[index] = sync.OnceValue(func() *Draw {
+			order := shuffleIndexes(hashTagged(tagDraw, seed[:], encodeUint32(uint32(index))), int(c.CheckerCount))
+			positions := make([]uint32, len(order))
+			for position, checker := range order {
+				positions[checker] = uint32(position)
+			}
+			return &Draw{order: order, positions: positions, bucketCount: int(c.BucketCount)}
+		})
+	}
+	return committees
+}
+
+// Draw returns the draw with an index below max_draws.
+func (c *Committees) Draw(index uint32) *Draw { return c.draws[index]() }
+
+// SampleAuthors returns the distinct checkers that may propose an inclusion list for anchor.
+func (c *Chain) SampleAuthors(anchor uint64) []uint32 {
+	order := shuffleIndexes(hashTagged(tagAuthors, c.ID[:], encodeUint64(anchor)), int(c.CheckerCount))
+	return append([]uint32(nil), order[:min(c.ListAuthorCount, c.CheckerCount)]...)
+}

@@ -1,0 +1,12 @@
+// Package protocol defines bucketchain's data, canonical encodings and verification rules, as specified in
+// docs/protocol.md. It is pure: it has no clock, storage or network.
+//
+// A Chain, opened from a Genesis or a LightGenesis, verifies everything: transfers, seals, certificates,
+// receipts, inclusion lists and fraud proofs. Decoding checks only form; a decoded value is not yet verified.
+package protocol
+
+// Version is the version of the encodings and rules. Headers and genesis data carry it.
+const Version = 1
+
+// Quorum returns the smallest count that is more than two thirds of memberCount.
+func Quorum(memberCount int) int { return 2*memberCount/3 + 1 }

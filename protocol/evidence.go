@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// EvidenceKind names a kind of conflicting signatures.
+type EvidenceKind uint8
+
+// The kinds of evidence.
+const (
+	// EvidenceDoubleSeal is two sealed headers at one height.
+	EvidenceDoubleSeal EvidenceKind = iota + 1
+	// EvidenceDoubleVote is one checker's votes for two headers at one height.
+	EvidenceDoubleVote
+	// EvidenceDoubleList is one author's two proposals for one anchor.
+	EvidenceDoubleList
+)
+
+func (k EvidenceKind) String() string {
+	switch k {
+	case EvidenceDoubleSeal:
+		return "double_seal"
+	case EvidenceDoubleVote:
+		return "double_vote"
+	case EvidenceDoubleList:
+		return "double_list"
+	}
+	return fmt.Sprintf("evidence(%d)", uint8(k))
+}
+
+// Evidence is a pair of signed statements that an honest signer never makes both of.
+type Evidence struct {
+	Kind EvidenceKind
+	// Headers is set for a double seal and a double vote.
+	Headers [2]SealedHeader
+	// Votes is set for a double vote, parallel to Headers.
+	Votes [2]Vote
+	// Lists is set for a double list.
+	Lists [2]ListProposal
+}
+
+func (e *Evidence) transcode(c *codec) {
+	c.codeUint8((*uint8)(&e.Kind))
+	for side := range 2 {
+		switch e.Kind {
+		case EvidenceDoubleSeal:
+			e.Headers[side].transcode(c)
+		case EvidenceDoubleVote:
+			e.Headers[side].transcode(c)
+			e.Votes[side].transcode(c)
+		case EvidenceDoubleList:
+			e.Lists[side].transcode(c)
+		default:
+			c.fail("evidence kind is %d, expected 1 to 3", uint8(e.Kind))
+		}
+	}
+}
+
+// GuiltyCheckers returns the checkers that signed both statements. It is empty for a double seal.
+func (e *Evidence) GuiltyCheckers() []uint32 {
+	if e.Kind == EvidenceDoubleList {
+		return []uint32{e.Lists[0].Author}
+	}
+	return slices.DeleteFunc(slices.Clone(e.Votes[0].Checkers), func(checker uint32) bool {
+		_, isShared := slices.BinarySearch(e.Votes[1].Checkers, checker)
+		return !isShared
+	})
+}
+
+// VerifyEvidence checks that the statements conflict and that both are signed.
+func (c *Chain) VerifyEvidence(evidence *Evidence) error {
+	switch evidence.Kind {
+	case EvidenceDoubleSeal:
+		return c.verifyDoubleSeal(&evidence.Headers[0], &evidence.Headers[1])
+	case EvidenceDoubleVote:
+		if len(evidence.GuiltyCheckers()) == 0 {
+			return newInvalidError("the two votes share no checker")
+		}
+		return errors.Join(
+			c.verifyDoubleSeal(&evidence.Headers[0], &evidence.Headers[1]),
+			c.VerifyVote(&evidence.Headers[0], &evidence.Votes[0]),
+			c.VerifyVote(&evidence.Headers[1], &evidence.Votes[1]))
+	case EvidenceDoubleList:
+		first, second := &evidence.Lists[0], &evidence.Lists[1]
+		if first.Anchor != second.Anchor || first.Author != second.Author || first.Hash() == second.Hash() {
+			return newInvalidError("the lists are not two proposals of one author for one anchor")
+		}
+		return errors.Join(c.verifyAuthorSignature(first), c.verifyAuthorSignature(second))
+	}
+	return newInvalidError("evidence kind %d is unknown", uint8(evidence.Kind))
+}
+
+func (c *Chain) verifyDoubleSeal(first, second *SealedHeader) error {
+	if first.Header.Height != second.Header.Height || first.Header == second.Header {
+		return newInvalidError("the headers are not two different headers at one height")
+	}
+	return errors.Join(c.VerifySeal(first), c.VerifySeal(second))
+}

@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// Result is the committed outcome of a transfer in a block.
+type Result uint8
+
+const (
+	// ResultExecuted means that the amount moved.
+	ResultExecuted Result = iota + 1
+	// ResultFailed means that the funds were insufficient. The nonce is consumed, so the transfer can never execute.
+	ResultFailed
+	// ResultSkipped means a wrong nonce, a passed expiry or an unknown sender, and changes nothing.
+	// Only a listed transfer may be skipped. It may have executed earlier, or may execute later.
+	ResultSkipped
+)
+
+func (r Result) String() string {
+	switch r {
+	case ResultExecuted:
+		return "executed"
+	case ResultFailed:
+		return "failed"
+	case ResultSkipped:
+		return "skipped"
+	}
+	return fmt.Sprintf("result(%d)", uint8(r))
+}
+
+func (r *Result) transcode(c *codec) {
+	c.codeUint8((*uint8)(r))
+	if *r < ResultExecuted || *r > ResultSkipped {
+		c.fail("result is %d, expected 1 to 3", uint8(*r))
+	}
+}
+
+// ApplyTransfer executes a transfer that passed the stateless checks, in the block with the given number.
+// For a transfer to oneself, sender and recipient must be the same pointer.
+func ApplyTransfer(transfer *Transfer, number uint64, sender, recipient *trie.Slot) Result {
+	if !sender.Exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64 {
+		return ResultSkipped
+	}
+	sender.Nonce++
+	// A recipient can overflow only in a state that an earlier fraudulent bucket made up.
+	overflows := recipient != sender && recipient.Balance > math.MaxUint64-transfer.Amount
+	if sender.Balance < transfer.Amount+transfer.Fee || overflows {
+		sender.Balance -= min(sender.Balance, transfer.Fee)
+		return ResultFailed
+	}
+	sender.Balance -= transfer.Amount + transfer.Fee
+	recipient.Balance += transfer.Amount
+	recipient.Exists = true
+	return ResultExecuted
+}
+
+// TouchedKeys are the accounts that a bucket's multiproof covers: every sender and recipient, whatever the result.
+type TouchedKeys struct {
+	// Keys is sorted and unique.
+	Keys []trie.Key
+	// SenderIndexes and RecipientIndexes hold each transfer's indexes into Keys.
+	SenderIndexes, RecipientIndexes []int32
+}
+
+// GetTouchedKeys returns the accounts that transfers touch.
+func GetTouchedKeys(transfers []Transfer) TouchedKeys {
+	count := len(transfers)
+	keys, order := make([]trie.Key, 2*count), make([]int32, 2*count)
+	for index := range transfers {
+		keys[index], keys[count+index] = transfers[index].Sender.Address().TrieKey(), transfers[index].Recipient.TrieKey()
+		order[index], order[count+index] = int32(index), int32(count+index)
+	}
+	slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(keys[a][:], keys[b][:]) })
+	unique, indexes := make([]trie.Key, 0, len(keys)), make([]int32, len(keys))
+	for _, position := range order {
+		if len(unique) == 0 || unique[len(unique)-1] != keys[position] {
+			unique = append(unique, keys[position])
+		}
+		indexes[position] = int32(len(unique) - 1)
+	}
+	return TouchedKeys{Keys: unique, SenderIndexes: indexes[:count], RecipientIndexes: indexes[count:]}
+}
+
+// NewResultTree returns the Merkle tree of a bucket's transaction IDs with their results.
+func NewResultTree(ids []Hash, results []Result) *MerkleTree {
+	leaves := make([]Hash, len(ids))
+	for index := range ids {
+		leaves[index] = hashResult(ids[index], results[index])
+	}
+	return NewMerkleTree(leaves)
+}
+
+func hashResult(id Hash, result Result) Hash {
+	return hashTagged(tagResult, id[:], []byte{byte(result)})
+}

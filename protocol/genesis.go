@@ -1,0 +1,137 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sitarapay/bucketchain/protocol/bls"
+)
+
+// Genesis is the content of a genesis file, in JSON. Network addresses are not part of it.
+type Genesis struct {
+	Version int    `json:"version"`
+	Spec    Spec   `json:"spec"`
+	Hosts   []Host `json:"hosts"`
+	// CheckerKeys holds the uncompressed public keys in pool order.
+	CheckerKeys []byte `json:"checker_keys"`
+	// PossessionProofs holds each checker's compressed proof of possession.
+	PossessionProofs []byte `json:"possession_proofs"`
+	// PredecessorCertificate is the encoded certificate of Spec.Predecessor's block, for a successor genesis.
+	PredecessorCertificate []byte `json:"predecessor_certificate,omitempty"`
+}
+
+// ParseGenesis decodes a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	var genesis Genesis
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&genesis); err != nil {
+		return nil, fmt.Errorf("%w: genesis file: %w", ErrMalformed, err)
+	}
+	if genesis.Version != Version {
+		return nil, fmt.Errorf("%w: genesis file has version %d, expected %d", ErrMalformed, genesis.Version, Version)
+	}
+	return &genesis, nil
+}
+
+// Light returns the part that a light client needs.
+func (g *Genesis) Light() *LightGenesis {
+	return &LightGenesis{Spec: g.Spec, CheckerKeys: g.CheckerKeys, PredecessorCertificate: g.PredecessorCertificate}
+}
+
+// Open checks that the spec commits to the hosts and keys, and returns the chain. It omits the slow checks of Verify.
+func (g *Genesis) Open() (*Chain, error) {
+	var checkerCount uint64
+	for _, host := range g.Hosts {
+		if err := checkName(host.Name); err != nil {
+			return nil, err
+		}
+		if host.CheckerCount == 0 {
+			return nil, newInvalidError("host %q has no checker", host.Name)
+		}
+		checkerCount += uint64(host.CheckerCount)
+	}
+	if HashHosts(g.Hosts) != g.Spec.HostsHash || checkerCount != uint64(g.Spec.CheckerCount) {
+		return nil, newInvalidError("hosts with %d checkers do not match hosts_hash or checker_count %d", checkerCount, g.Spec.CheckerCount)
+	}
+	return g.Light().open(g.Hosts)
+}
+
+// Verify makes the checks that pinning the genesis hash stands for: distinct names and keys, every proof of
+// possession, and seal share keys that lie on one polynomial with the seal key. It uses every core.
+func (g *Genesis) Verify() error {
+	chain, err := g.Open()
+	if err != nil {
+		return err
+	}
+	if err := g.checkDistinctMembers(); err != nil {
+		return err
+	}
+	if err := chain.Scheme.(*blsScheme).checkSealKeys(); err != nil {
+		return err
+	}
+	if expected := int(g.Spec.CheckerCount) * bls.SignatureSize; len(g.PossessionProofs) != expected {
+		return newInvalidError("possession_proofs has %d bytes, expected %d", len(g.PossessionProofs), expected)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for checker := range int(g.Spec.CheckerCount) {
+		group.Go(func() error {
+			key, err := bls.ParsePublicKey(g.getCheckerKey(checker))
+			if err != nil || !key.VerifyPossession(Signature(g.PossessionProofs[checker*bls.SignatureSize:])) {
+				return newInvalidError("checker %d of host %q has no valid proof of possession", checker, g.Hosts[chain.FindHost(uint32(checker))].Name)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (g *Genesis) getCheckerKey(checker int) []byte {
+	return g.CheckerKeys[checker*bls.PublicKeySize : (checker+1)*bls.PublicKeySize]
+}
+
+func (g *Genesis) checkDistinctMembers() error {
+	nodes := append([]Host(nil), g.Hosts...)
+	for _, producer := range g.Spec.Producers {
+		nodes = append(nodes, Host{Name: producer.Name, NodeKey: producer.NodeKey})
+	}
+	names, nodeKeys, checkerKeys := map[string]bool{}, map[PublicKey]bool{}, map[BLSKey]bool{}
+	for _, node := range nodes {
+		if names[node.Name] || nodeKeys[node.NodeKey] {
+			return newInvalidError("node %q repeats another node's name or node key", node.Name)
+		}
+		names[node.Name], nodeKeys[node.NodeKey] = true, true
+	}
+	for checker := range int(g.Spec.CheckerCount) {
+		key := BLSKey(g.getCheckerKey(checker))
+		if checkerKeys[key] {
+			return newInvalidError("checker %d repeats another checker's key", checker)
+		}
+		checkerKeys[key] = true
+	}
+	return nil
+}
+
+// checkSealKeys checks that every window of a quorum of share keys interpolates to the seal key.
+// Neighboring windows share quorum-1 points and the value at 0, so all lie on one polynomial.
+func (s *blsScheme) checkSealKeys() error {
+	quorum := Quorum(len(s.shareKeys))
+	indexes := make([]int, len(s.shareKeys))
+	for index, key := range s.shareKeys {
+		indexes[index] = index
+		if !key.Validate() {
+			return newInvalidError("seal share key of producer %d is outside the subgroup", index)
+		}
+	}
+	for start := 0; start+quorum <= len(indexes); start++ {
+		if bls.CombinePublicKeys(indexes[start:start+quorum], s.shareKeys[start:start+quorum]).Bytes() != s.sealKey.Bytes() {
+			return newInvalidError("seal share keys %d to %d do not interpolate to seal_key", start, start+quorum-1)
+		}
+	}
+	return nil
+}

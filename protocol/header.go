@@ -1,0 +1,111 @@
+package protocol
+
+// Header commits to a whole block. Its hash is the block's identity.
+type Header struct {
+	ChainID Hash
+	// Height counts attempts at a block, voided ones included.
+	Height uint64
+	// Number is the position in the final chain.
+	Number uint64
+	// TimestampMS is the Unix time in milliseconds at which the leader started to build the block.
+	TimestampMS uint64
+	ParentHash  Hash
+	// ParentCertificateHash names one of the parent's certificates.
+	ParentCertificateHash Hash
+	RegistryHash          Hash
+	StateRoot             Hash
+	TransactionCount      uint32
+	DescriptorRoot        Hash
+	// ResolvedListsHash is the hash of the list set in the named parent certificate.
+	ResolvedListsHash Hash
+}
+
+func (h *Header) transcode(c *codec) {
+	c.codeVersion()
+	h.ChainID.transcode(c)
+	c.codeUint64(&h.Height)
+	c.codeUint64(&h.Number)
+	c.codeUint64(&h.TimestampMS)
+	h.ParentHash.transcode(c)
+	h.ParentCertificateHash.transcode(c)
+	h.RegistryHash.transcode(c)
+	h.StateRoot.transcode(c)
+	c.codeUint32(&h.TransactionCount)
+	h.DescriptorRoot.transcode(c)
+	h.ResolvedListsHash.transcode(c)
+}
+
+// Hash returns the block's identity.
+func (h *Header) Hash() Hash { return hashTagged(tagHeader, Encode(h)) }
+
+// NewHeader returns the header of a child of parent with the given descriptors, one per bucket.
+func (c *Chain) NewHeader(parent *Certificate, height, timestampMS uint64, descriptors []Descriptor) Header {
+	last := &descriptors[len(descriptors)-1]
+	return Header{
+		ChainID:               c.ID,
+		Height:                height,
+		Number:                parent.Header.Number + 1,
+		TimestampMS:           timestampMS,
+		ParentHash:            parent.Header.Hash(),
+		ParentCertificateHash: parent.Hash(),
+		RegistryHash:          c.RegistryHash,
+		StateRoot:             last.StateRoot,
+		TransactionCount:      last.EndIndex,
+		DescriptorRoot:        NewDescriptorTree(descriptors).Root(),
+		ResolvedListsHash:     parent.ListSet.Hash(),
+	}
+}
+
+// SealedHeader is a header with the producers' threshold signature. A seal alone makes nothing final.
+type SealedHeader struct {
+	Header Header
+	Seal   Signature
+}
+
+func (s *SealedHeader) transcode(c *codec) {
+	s.Header.transcode(c)
+	c.codeFixed(s.Seal[:])
+}
+
+// Seed returns the seed of the block's committees. A header has exactly one valid seal, so exactly one seed.
+func (s *SealedHeader) Seed() Hash { return hashTagged(tagSeed, s.Seal[:]) }
+
+// VerifySeal checks the producers' threshold signature.
+func (c *Chain) VerifySeal(sealed *SealedHeader) error {
+	if !c.Scheme.VerifySeal(c.BuildSealMessage(sealed.Header.Hash()), sealed.Seal) {
+		return newInvalidError("seal at height %d is not the producers' signature for chain %s", sealed.Header.Height, c.ID)
+	}
+	return nil
+}
+
+// ProposerSignature is a leader's signature of a header in one ordering round.
+type ProposerSignature struct {
+	Producer uint32
+	Round    uint32
+	// ValidRound is the round in which the header had a prevote quorum, or -1.
+	ValidRound int32
+	Signature  Ed25519Signature
+}
+
+func (p *ProposerSignature) transcode(c *codec) {
+	validRound := uint32(p.ValidRound)
+	c.codeUint32(&p.Producer)
+	c.codeUint32(&p.Round)
+	c.codeUint32(&validRound)
+	c.codeFixed(p.Signature[:])
+	if c.isDecoding {
+		p.ValidRound = int32(validRound)
+	}
+}
+
+// VerifyProposerSignature checks that the named producer proposed header. It does not check that it led the round.
+func (c *Chain) VerifyProposerSignature(header *Header, proposer *ProposerSignature) error {
+	if int(proposer.Producer) >= len(c.Producers) {
+		return newInvalidError("producer index %d is not below the producer count %d", proposer.Producer, len(c.Producers))
+	}
+	message := c.BuildProposalMessage(header.Height, proposer.Round, proposer.ValidRound, header.Hash())
+	if !c.Producers[proposer.Producer].NodeKey.Verify(message, proposer.Signature) {
+		return newInvalidError("proposal at height %d is not signed by producer %d", header.Height, proposer.Producer)
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package protocol
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Offsets from a list's anchor, in block numbers.
+const (
+	// ListCutoffOffset names the number after whose vote a host confirms no more lists of the anchor.
+	ListCutoffOffset = 2
+	// ListVoteOffset names the number whose votes cover the anchor's list set.
+	ListVoteOffset = 3
+	// ListDeadlineOffset names the number that must begin with the listed transactions.
+	ListDeadlineOffset = 4
+)
+
+// ListProposal is an author's list of transfers for one anchor. It binds nobody until a pool quorum confirms it.
+type ListProposal struct {
+	// Anchor is the latest final number that the author knew.
+	Anchor uint64
+	// Author is the pool index of one of SampleAuthors(Anchor).
+	Author    uint32
+	Transfers []Transfer
+	Signature Signature
+}
+
+func (p *ListProposal) transcode(c *codec) {
+	c.codeUint64(&p.Anchor)
+	c.codeUint32(&p.Author)
+	codeList(c, &p.Transfers, MaxListTransactionsLimit, MinTransferSize, (*Transfer).transcode)
+	c.codeFixed(p.Signature[:])
+}
+
+// Hash returns the hash of the full bytes, signatures included.
+func (p *ListProposal) Hash() Hash { return hashTagged(tagListProposal, Encode(p)) }
+
+// Deadline returns the number of the last block that can hold the listed transactions.
+func (p *ListProposal) Deadline() uint64 { return p.Anchor + ListDeadlineOffset }
+
+// VerifyListProposal makes every check that precedes an acknowledgement, apart from uniqueness and timing.
+func (c *Chain) VerifyListProposal(proposal *ListProposal) error {
+	if count := len(proposal.Transfers); count == 0 || count > int(c.MaxListTransactions) {
+		return newInvalidError("list has %d transactions, expected 1 to %d", count, c.MaxListTransactions)
+	}
+	if !slices.Contains(c.SampleAuthors(proposal.Anchor), proposal.Author) {
+		return newInvalidError("checker %d is not an author for anchor %d", proposal.Author, proposal.Anchor)
+	}
+	if err := c.verifyAuthorSignature(proposal); err != nil {
+		return err
+	}
+	_, errs := c.VerifyTransfers(proposal.Transfers)
+	for index, err := range errs {
+		if err != nil {
+			return fmt.Errorf("listed transaction %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (c *Chain) verifyAuthorSignature(proposal *ListProposal) error {
+	if proposal.Author >= c.CheckerCount {
+		return newInvalidError("author %d is not below checker_count %d", proposal.Author, c.CheckerCount)
+	}
+	author := SignerGroup{Message: c.BuildListMessage(proposal), Checkers: []uint32{proposal.Author}}
+	return c.VerifyCheckerSignature(proposal.Signature, author)
+}
+
+// CertifiedList is a proposal with a pool quorum of acknowledgements, so its author has no other for the anchor.
+type CertifiedList struct {
+	Proposal ListProposal
+	Quorum   QuorumSignature
+}
+
+func (l *CertifiedList) transcode(c *codec) {
+	l.Proposal.transcode(c)
+	l.Quorum.transcode(c)
+}
+
+// VerifyCertifiedList checks the acknowledgements. Their honest signers have verified the proposal.
+func (c *Chain) VerifyCertifiedList(list *CertifiedList) error {
+	return c.VerifyQuorumSignature(c.BuildAcknowledgementMessage(list.Proposal.Hash()), &list.Quorum)
+}
+
+// InclusionList is a proposal with a pool quorum of confirmations. Its transactions are in the final block
+// with the number Proposal.Deadline, or no block with that number becomes final.
+type InclusionList struct {
+	Proposal ListProposal
+	Quorum   QuorumSignature
+}
+
+func (l *InclusionList) transcode(c *codec) {
+	l.Proposal.transcode(c)
+	l.Quorum.transcode(c)
+}
+
+// VerifyInclusionList checks the confirmations.
+func (c *Chain) VerifyInclusionList(list *InclusionList) error {
+	return c.VerifyQuorumSignature(c.BuildConfirmationMessage(list.Proposal.Hash()), &list.Quorum)
+}
+
+// ListSet holds the hashes of the certified proposals that a block's votes cover, in ascending order.
+type ListSet []Hash
+
+// NewListSet returns the canonical set of hashes.
+func NewListSet(hashes ...Hash) ListSet {
+	return slices.Compact(slices.SortedFunc(slices.Values(hashes), compareHashes))
+}
+
+func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
+
+func (s *ListSet) transcode(c *codec) { c.codeHashes((*[]Hash)(s), MaxListAuthorCount) }
+
+// Hash returns the hash that votes and headers hold.
+func (s ListSet) Hash() Hash { return hashTagged(tagListSet, Encode(&s)) }
+
+// CheckListSet checks that set is strictly ascending and has at most list_author_count elements.
+func (c *Chain) CheckListSet(set ListSet) error {
+	if len(set) > int(c.ListAuthorCount) || !slices.Equal(set, NewListSet(set...)) {
+		return newInvalidError("list set of %d hashes is not strictly ascending or exceeds list_author_count %d", len(set), c.ListAuthorCount)
+	}
+	return nil
+}
+
+// MergeLists returns the transactions that a block must begin with: those of lists, sorted by sender, nonce and ID.
+// Of transactions with one ID it keeps the one with the lowest signature bytes.
+func (c *Chain) MergeLists(lists []ListProposal) []Transfer {
+	type entry struct {
+		transfer *Transfer
+		id       Hash
+	}
+	var entries []entry
+	for _, list := range lists {
+		for index := range list.Transfers {
+			entries = append(entries, entry{&list.Transfers[index], list.Transfers[index].ComputeID(c.ID)})
+		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		return cmp.Or(
+			bytes.Compare(a.transfer.Sender[:], b.transfer.Sender[:]),
+			cmp.Compare(a.transfer.Nonce, b.transfer.Nonce),
+			compareHashes(a.id, b.id),
+			bytes.Compare(a.transfer.Signature[:], b.transfer.Signature[:]))
+	})
+	var merged []Transfer
+	for _, unique := range slices.CompactFunc(entries, func(a, b entry) bool { return a.id == b.id }) {
+		merged = append(merged, *unique.transfer)
+	}
+	return merged
+}

@@ -1,0 +1,64 @@
+package protocol
+
+import "encoding/binary"
+
+// This file defines every signed message. Each starts with its purpose and the chain ID,
+// so that no signature is valid for another purpose or on another chain.
+
+// BuildMessage returns "bucketchain/v1/" || purpose || 0x00 || chainID || fields.
+// purpose has no zero byte, and the fields of one purpose have fixed sizes.
+func BuildMessage(purpose string, chainID Hash, fields ...[]byte) []byte {
+	message := append(make([]byte, 0, 192), "bucketchain/v1/"...)
+	message = append(append(message, purpose...), 0)
+	message = append(message, chainID[:]...)
+	for _, field := range fields {
+		message = append(message, field...)
+	}
+	return message
+}
+
+func encodeUint32(value uint32) []byte { return binary.BigEndian.AppendUint32(nil, value) }
+
+func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+
+func buildTransferMessage(chainID, transferID Hash) []byte {
+	return BuildMessage("transfer", chainID, transferID[:])
+}
+
+// BuildProposalMessage returns what a leader signs with its node key. validRound is -1 for a new block.
+func (c *Chain) BuildProposalMessage(height uint64, round uint32, validRound int32, headerHash Hash) []byte {
+	return BuildMessage("proposal", c.ID, encodeUint64(height), encodeUint32(round), encodeUint32(uint32(validRound)), headerHash[:])
+}
+
+// BuildSealMessage returns what a producer signs with its seal share after the header is decided.
+func (c *Chain) BuildSealMessage(headerHash Hash) []byte {
+	return BuildMessage("seal", c.ID, headerHash[:])
+}
+
+// BuildVoteMessage returns what a checker signs after it has verified its bucket of draw.
+func (c *Chain) BuildVoteMessage(headerHash, seed, listSetHash Hash, draw uint32) []byte {
+	return BuildMessage("vote", c.ID, headerHash[:], seed[:], listSetHash[:], encodeUint32(draw))
+}
+
+// BuildVoidMessage returns what a checker signs after it has verified a fraud proof against the header.
+func (c *Chain) BuildVoidMessage(height uint64, headerHash, parentHash Hash) []byte {
+	return BuildMessage("void", c.ID, encodeUint64(height), headerHash[:], parentHash[:])
+}
+
+// BuildListMessage returns what an author signs. It ignores proposal.Signature.
+func (c *Chain) BuildListMessage(proposal *ListProposal) []byte {
+	unsigned := *proposal
+	unsigned.Signature = Signature{}
+	contentHash := unsigned.Hash()
+	return BuildMessage("list", c.ID, contentHash[:])
+}
+
+// BuildAcknowledgementMessage returns what a checker signs for one proposal per author and anchor.
+func (c *Chain) BuildAcknowledgementMessage(proposalHash Hash) []byte {
+	return BuildMessage("acknowledge", c.ID, proposalHash[:])
+}
+
+// BuildConfirmationMessage returns what a checker signs once it will enforce a certified proposal.
+func (c *Chain) BuildConfirmationMessage(proposalHash Hash) []byte {
+	return BuildMessage("confirm", c.ID, proposalHash[:])
+}

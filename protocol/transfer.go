@@ -1,0 +1,124 @@
+package protocol
+
+import (
+	"math"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// Transfer sizes in bytes.
+const (
+	MaxMemoSize     = 256
+	MinTransferSize = 32 + 32 + 4*8 + 4 + 64
+	MaxTransferSize = MinTransferSize + MaxMemoSize
+)
+
+// Address identifies an account. Its text form is hex.
+type Address [32]byte
+
+// Address returns the account that the key controls.
+func (k PublicKey) Address() Address { return Address(hashTagged(tagAddress, k[:])) }
+
+// ParseAddress decodes 64 hex digits.
+func ParseAddress(text string) (Address, error) {
+	hash, err := ParseHash(text)
+	return Address(hash), err
+}
+
+// TrieKey returns the account's path in the state trie. A sender chooses recipient addresses freely,
+// so they are hashed again to keep the trie balanced.
+func (a Address) TrieKey() trie.Key { return trie.Key(hashTagged(tagAccountKey, a[:])) }
+
+func (a Address) String() string { return Hash(a).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Address) MarshalText() ([]byte, error) { return Hash(a).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Address) UnmarshalText(text []byte) error { return decodeHex(a[:], text) }
+
+// Transfer moves Amount from the sender's account to Recipient and burns Fee. Values are comparable with ==.
+// The chain ID is part of its ID and its signed message, and is not encoded.
+type Transfer struct {
+	Sender    PublicKey
+	Recipient Address
+	Amount    uint64
+	Fee       uint64
+	// Nonce is the count of the sender's earlier executed and failed transfers.
+	Nonce uint64
+	// Expiry is the last block number that may execute the transfer.
+	Expiry uint64
+	// Memo is up to MaxMemoSize arbitrary bytes.
+	Memo      string
+	Signature Ed25519Signature
+}
+
+func (t *Transfer) transcodeUnsigned(c *codec) {
+	c.codeFixed(t.Sender[:])
+	c.codeFixed(t.Recipient[:])
+	c.codeUint64(&t.Amount)
+	c.codeUint64(&t.Fee)
+	c.codeUint64(&t.Nonce)
+	c.codeUint64(&t.Expiry)
+	c.codeString(&t.Memo, MaxMemoSize)
+}
+
+func (t *Transfer) transcode(c *codec) {
+	t.transcodeUnsigned(c)
+	c.codeFixed(t.Signature[:])
+}
+
+// Size returns the size of the canonical encoding.
+func (t *Transfer) Size() int { return MinTransferSize + len(t.Memo) }
+
+// ComputeID returns the hash of chainID and every field but the signature.
+func (t *Transfer) ComputeID(chainID Hash) Hash {
+	c := codec{data: make([]byte, 0, t.Size())}
+	t.transcodeUnsigned(&c)
+	return hashTagged(tagTransfer, chainID[:], c.data)
+}
+
+// Sign sets Sender and Signature, and returns the transfer's ID.
+func (t *Transfer) Sign(chainID Hash, key PrivateKey) Hash {
+	t.Sender = key.PublicKey()
+	id := t.ComputeID(chainID)
+	t.Signature = key.Sign(buildTransferMessage(chainID, id))
+	return id
+}
+
+// ComputeTransferIDs returns the ID of each transfer.
+func ComputeTransferIDs(chainID Hash, transfers []Transfer) []Hash {
+	ids := make([]Hash, len(transfers))
+	for index := range transfers {
+		ids[index] = transfers[index].ComputeID(chainID)
+	}
+	return ids
+}
+
+// CheckTransferFields makes the stateless checks other than the signature's.
+func (c *Chain) CheckTransferFields(transfer *Transfer) error {
+	switch {
+	case len(transfer.Memo) > MaxMemoSize:
+		return newInvalidError("memo has %d bytes, maximum is %d", len(transfer.Memo), MaxMemoSize)
+	case transfer.Amount == 0:
+		return newInvalidError("amount is 0, minimum is 1")
+	case transfer.Fee < c.MinFee:
+		return newInvalidError("fee %d is below min_fee %d", transfer.Fee, c.MinFee)
+	case transfer.Amount > math.MaxUint64-transfer.Fee:
+		return newInvalidError("amount %d plus fee %d overflows 64 bits", transfer.Amount, transfer.Fee)
+	}
+	return nil
+}
+
+// VerifyTransfers makes all stateless checks in one batch, on one core. It returns each transfer's ID and error.
+func (c *Chain) VerifyTransfers(transfers []Transfer) ([]Hash, []error) {
+	ids := ComputeTransferIDs(c.ID, transfers)
+	errs := make([]error, len(transfers))
+	for index, isSigned := range verifyTransferSignatures(c.ID, transfers, ids) {
+		errs[index] = c.CheckTransferFields(&transfers[index])
+		if errs[index] == nil && !isSigned {
+			errs[index] = newInvalidError("signature is not the sender's for chain %s", c.ID)
+		}
+	}
+	return ids, errs
+}
