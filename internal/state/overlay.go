@@ -92,7 +92,8 @@ func (o *overlay) expandLevel(first, depth int) {
 		} else if node.id.isBranch() && len(keys) > 0 {
 			split := covered.start + int32(trie.SplitKeys(keys, depth))
 			next = append(next, keyRange{start: covered.start, end: split}, keyRange{start: split, end: covered.end})
-			node.firstChild = o.addChildren(covered.children)
+			child := o.addChildren(covered.children) // This invalidates node.
+			o.nodes[first+i].firstChild = child
 		}
 	}
 	o.ranges, o.nextRanges = next, o.ranges
@@ -108,9 +109,11 @@ func (o *overlay) addLeafHash(leaf *overlayLeaf) trie.HashIndex {
 	return o.plan.AddHash(&hash)
 }
 
-// update records the multiproof nodes of keys, a non-empty sorted subset of o.keys, and then sets them to slots.
+// update records the multiproof nodes of keys, a sorted subset of o.keys, and then sets them to slots.
 func (o *overlay) update(keys []trie.Key, slots []trie.Slot) {
-	o.updateNode(0, keys, slots, o.depth)
+	if len(keys) > 0 {
+		o.updateNode(0, keys, slots, o.depth)
+	}
 }
 
 func (o *overlay) updateNode(index int32, keys []trie.Key, slots []trie.Slot, depth int) (changed bool) {

@@ -39,6 +39,9 @@ type bucket struct {
 	sources []*trie.Slot // parallel to keys: the current value, which all buckets share
 	offsets []int        // partition p covers keys[offsets[p]:offsets[p+1]]
 	writer  trie.ProofWriter
+	proof   []byte // scratch memory
+
+	senders, recipients []int32 // per transfer, an index in keys
 }
 
 type partition struct {
@@ -60,6 +63,12 @@ type keyUse struct {
 }
 
 var updatePool = sync.Pool{New: func() any { return new(update) }}
+
+// release returns u to updatePool, without a reference that would keep a discarded state in memory.
+func (u *update) release() {
+	u.base = baseVersion{}
+	updatePool.Put(u)
+}
 
 // load copies all that the update needs from s, which must be at baseNumber. Later steps do not access s.
 func (u *update) load(s *State, baseNumber uint64) error {
@@ -144,34 +153,46 @@ func (b *bucket) writeSlots() {
 
 // hashPartitions applies every bucket's slots to the overlays and returns the changes that lead to block number.
 func (u *update) hashPartitions(number uint64) *ChangeSet {
-	changes := &ChangeSet{base: u.base, number: number, cut: u.cut, patches: make([]patch, len(u.partitions))}
-	runParallel(u.workerCount, len(u.partitions), func(index int) {
-		p := &u.partitions[index]
+	return u.evaluate(number, func(index int, p *partition) {
 		p.marks = append(p.marks[:0], bucketMark{root: p.nodes[0].hash})
 		for i := range u.buckets {
 			b := &u.buckets[i]
-			if start, end := b.offsets[index], b.offsets[index+1]; start < end {
-				p.update(b.keys[start:end], b.slots[start:end])
-			}
+			start, end := b.offsets[index], b.offsets[index+1]
+			p.update(b.keys[start:end], b.slots[start:end])
 			p.marks = append(p.marks, bucketMark{p.nodes[0].hash, p.proof.getPosition()})
 		}
+	})
+}
+
+// hashFinalSlots replaces steps 3 and 4 when only the root after the last bucket is needed.
+func (u *update) hashFinalSlots(number uint64) (*ChangeSet, trie.Hash) {
+	changes := u.evaluate(number, func(_ int, p *partition) { p.update(p.keys, p.slots) })
+	return changes, u.hashCut(func(p *partition) trie.HashIndex { return p.nodes[0].hash })[0]
+}
+
+func (u *update) evaluate(number uint64, updateOverlay func(index int, p *partition)) *ChangeSet {
+	changes := &ChangeSet{base: u.base, number: number, cut: u.cut, patches: make([]patch, len(u.partitions))}
+	runParallel(u.workerCount, len(u.partitions), func(index int) {
+		p := &u.partitions[index]
+		updateOverlay(index, p)
 		p.plan.Evaluate()
 		changes.patches[index] = p.makePatch(&u.base)
 	})
 	return changes
 }
 
-// hashCut returns the hash of each node of the cut after a bucket.
-func (u *update) hashCut(bucketIndex int) []trie.Hash {
+// hashCut returns the hash of each node of the cut, given a version of each partition's root.
+func (u *update) hashCut(getRoot func(p *partition) trie.HashIndex) []trie.Hash {
 	return foldCut(u.cut, func(index int) trie.Hash {
 		p := &u.partitions[index]
-		return *p.plan.GetHash(p.marks[bucketIndex+1].root)
+		return *p.plan.GetHash(getRoot(p))
 	}, func(_ *cutNode[nodeID], left, right trie.Hash) trie.Hash { return trie.HashBranch(left, right) })
 }
 
 // proveBucket writes the multiproof of a bucket's keys before it to the bucket's writer, and returns the root after it.
 func (u *update) proveBucket(bucketIndex int) trie.Hash {
-	b, hashes := &u.buckets[bucketIndex], u.hashCut(bucketIndex)
+	b := &u.buckets[bucketIndex]
+	hashes := u.hashCut(func(p *partition) trie.HashIndex { return p.marks[bucketIndex+1].root })
 	b.writer.Reset()
 	for i := 0; i < len(u.cut.nodes) && len(b.keys) > 0; i++ {
 		node := &u.cut.nodes[i]
