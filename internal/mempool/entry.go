@@ -1,0 +1,37 @@
+package mempool
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Entry is a transfer with its hashes, which are computed once and outside the pool's lock. It is immutable.
+type Entry struct {
+	Transfer protocol.Transfer
+	ID       protocol.Hash
+	// ShortID is ComputeShortID of the transfer.
+	ShortID uint64
+	// Sender is the address of Transfer.Sender.
+	Sender protocol.Address
+}
+
+// NewEntry returns the entry of transfer on the chain chainID. It verifies nothing.
+func NewEntry(chainID protocol.Hash, transfer protocol.Transfer) *Entry {
+	id := transfer.ComputeID(chainID)
+	return &Entry{Transfer: transfer, ID: id, ShortID: ComputeShortID(id, &transfer), Sender: transfer.Sender.Address()}
+}
+
+// ComputeShortID returns the name of transfer, whose ID is id, in compact proposals. It covers the signature,
+// because a payload commits to the signature and one ID can have several valid ones.
+func ComputeShortID(id protocol.Hash, transfer *protocol.Transfer) uint64 {
+	digest := sha256.Sum256(slices.Concat(id[:], transfer.Signature[:]))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// isExpired reports whether the block after the last final one is past the transfer's expiry.
+func (p *Pool) isExpired(transfer *protocol.Transfer) bool {
+	return transfer.Expiry <= p.finalNumber
+}

@@ -1,0 +1,126 @@
+package mempool
+
+import (
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// evictionGraceBlocks is the number of final blocks that a waiting transfer survives even in a crowded pool.
+const evictionGraceBlocks = 3
+
+// Finalize updates the pool for the final block number, which holds transfers. Accounts must already
+// reflect that block. Call it for every block, in order, before the next Select.
+func (p *Pool) Finalize(number uint64, transfers []protocol.Transfer) {
+	senders := make([]protocol.Address, len(transfers))
+	for i := range transfers {
+		senders[i] = transfers[i].Sender.Address()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.finalNumber = number
+	for i := range transfers {
+		// A sender's later transfers in the block need no second read of its account.
+		if queue := p.senders[senders[i]]; queue != nil && queue.nonce <= transfers[i].Nonce {
+			p.reloadAccount(senders[i], queue)
+		}
+		if p.waitingCount == 0 {
+			continue
+		}
+		if queue := p.senders[transfers[i].Recipient]; queue != nil && !queue.hasAccount {
+			p.reloadAccount(transfers[i].Recipient, queue)
+		}
+	}
+	p.sweep()
+}
+
+// Reload replaces Finalize when Accounts has advanced to the final block number without the blocks in
+// between, as after a snapshot is installed. It reads every pending sender's account.
+func (p *Pool) Reload(number uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.finalNumber = number
+	entries := slices.Clone(p.waiting)
+	for _, slot := range p.executable {
+		if slot.rank == 0 {
+			entries = append(entries, slot.pooled)
+		}
+	}
+	for _, entry := range entries {
+		if entry.state != stateRemoved {
+			p.reloadAccount(entry.Sender, entry.queue)
+		}
+	}
+	p.sweep()
+}
+
+// reloadAccount drops the queue's executable transfers whose nonces are used and extends its run.
+// Until sweep, the slots' ranks are stale and waiting transfers with used nonces remain.
+func (p *Pool) reloadAccount(address protocol.Address, queue *senderQueue) {
+	nonce, hasAccount := p.accounts.GetNonce(address)
+	if nonce < queue.nonce || queue.hasAccount && !hasAccount {
+		panic("mempool: Accounts returned a state older than an earlier one")
+	}
+	usedCount := min(nonce-queue.nonce, uint64(len(queue.executable)))
+	for _, entry := range queue.executable[:usedCount] {
+		p.unchargeExecutable(entry)
+		p.release(entry)
+	}
+	queue.executable = slices.Delete(queue.executable, 0, int(usedCount))
+	queue.nonce, queue.hasAccount = nonce, hasAccount
+	p.promoteWaiting(queue)
+}
+
+// sweep removes used, expired and evicted transfers, and restores the invariants of both lists.
+func (p *Pool) sweep() {
+	// An entry that is demoted below must not be listed twice.
+	p.waiting = slices.DeleteFunc(p.waiting, func(entry *pooledEntry) bool { return entry.state != stateWaiting })
+	kept := p.executable[:0]
+	for _, slot := range p.executable {
+		if slot.pooled.state != stateExecutable {
+			continue
+		}
+		slot.rank = int(slot.entry.Transfer.Nonce - slot.queue.nonce)
+		if p.isExpired(&slot.entry.Transfer) {
+			p.demoteFrom(slot.queue, slot.rank)
+		} else {
+			kept = append(kept, slot)
+		}
+	}
+	clear(p.executable[len(kept):])
+	p.executable = kept
+	p.waiting = slices.DeleteFunc(p.waiting, p.removeIfObsolete)
+}
+
+// demoteFrom makes the queue's transfers from rank onward wait, because the one at rank has expired.
+func (p *Pool) demoteFrom(queue *senderQueue, rank int) {
+	for _, entry := range queue.executable[rank:] {
+		p.unchargeExecutable(entry)
+		p.addWaiting(entry)
+	}
+	queue.executable = slices.Delete(queue.executable, rank, len(queue.executable))
+}
+
+// removeIfObsolete is called on waiting entries, oldest first, and reports whether it removed entry.
+func (p *Pool) removeIfObsolete(entry *pooledEntry) bool {
+	age := p.finalNumber - entry.waitingSince
+	// A twelfth of the pool is a quarter of the waiting area, which leaves room for unknown senders.
+	isCrowded := p.waitingCost > p.config.MaxBytes/12
+	switch {
+	case entry.Transfer.Nonce < entry.queue.nonce:
+	case p.isExpired(&entry.Transfer):
+		p.expiredCount++
+	case age >= p.config.MaxWaitingBlocks || isCrowded && age >= evictionGraceBlocks && !p.isAccountPending(entry):
+		p.evictedCount++
+	default:
+		return false
+	}
+	p.takeWaiting(entry)
+	p.release(entry)
+	return true
+}
+
+// isAccountPending reports whether entry waits for an account that an executable transfer creates.
+func (p *Pool) isAccountPending(entry *pooledEntry) bool {
+	return !entry.queue.hasAccount && p.recipientCounts[entry.Sender] > 0
+}

@@ -1,0 +1,116 @@
+// Package mempool holds verified transfers until they are final, and selects them for blocks.
+//
+// A transfer is executable if its sender has an account and the pool holds every nonce between the
+// account's and its own. Any other transfer is waiting. An executable transfer leaves the pool only when
+// it expires or its nonce is used; a waiting one can also be evicted. Overload is refused at admission.
+package mempool
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Accounts reads the latest final state.
+type Accounts interface {
+	// GetNonce returns the next nonce of the account at address, and whether the account exists.
+	// It is called concurrently, with the pool's lock held. It may run ahead of Pool.Finalize.
+	GetNonce(address protocol.Address) (nonce uint64, exists bool)
+}
+
+// Config bounds a pool. Waiting transfers use at most a third of it.
+type Config struct {
+	// MaxTransferCount and MaxBytes bound the admission of submitted transfers. Forwarded transfers and the
+	// reserve for local ones (see getCapacity) can add up to 5/16 more.
+	MaxTransferCount int
+	MaxBytes         int
+	// MaxWaitingBlocks is the number of final blocks after which a waiting transfer is evicted.
+	MaxWaitingBlocks uint64
+}
+
+// NewConfig returns the default limits: a backlog of three blocks of maxBlockTransactions transfers.
+func NewConfig(maxBlockTransactions int) Config {
+	// The minimum leaves tiny test networks room for waiting transfers.
+	count := max(3*maxBlockTransactions, 96)
+	return Config{MaxTransferCount: count, MaxBytes: 320 * count, MaxWaitingBlocks: 60}
+}
+
+// Pool is safe for concurrent use. Its behavior depends only on the order of the calls.
+type Pool struct {
+	config   Config
+	accounts Accounts
+	// minCost is the least that a transfer is charged against MaxBytes, so that one budget enforces both limits.
+	minCost int
+
+	mutex       sync.RWMutex
+	finalNumber uint64
+	senders     map[protocol.Address]*senderQueue
+	byID        map[protocol.Hash]*pooledEntry
+	byShortID   map[uint64]*pooledEntry
+	// recipientCounts holds the number of executable transfers to each address.
+	recipientCounts map[protocol.Address]int32
+	// executable is in the order in which transfers became executable, which is nonce order for each sender.
+	executable []executableSlot
+	// waiting is in order of arrival. Until the next Finalize it also holds entries that no longer wait.
+	waiting []*pooledEntry
+
+	totalCost, waitingCost, localCost int
+	waitingCount                      int
+	evictedCount, expiredCount        uint64
+}
+
+// New returns an empty pool on top of the final block finalNumber. It panics if a limit is not positive.
+func New(config Config, accounts Accounts, finalNumber uint64) *Pool {
+	if config.MaxTransferCount <= 0 || config.MaxBytes <= 0 || config.MaxWaitingBlocks == 0 {
+		panic(fmt.Sprintf("mempool: every limit must be positive in %+v", config))
+	}
+	return &Pool{
+		config:          config,
+		accounts:        accounts,
+		minCost:         (config.MaxBytes + config.MaxTransferCount - 1) / config.MaxTransferCount,
+		finalNumber:     finalNumber,
+		senders:         map[protocol.Address]*senderQueue{},
+		byID:            map[protocol.Hash]*pooledEntry{},
+		byShortID:       map[uint64]*pooledEntry{},
+		recipientCounts: map[protocol.Address]int32{},
+	}
+}
+
+// Get returns the pending transfer with the given ID, or nil.
+func (p *Pool) Get(id protocol.Hash) *Entry {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.byID[id].getEntry()
+}
+
+// GetByShortIDs returns one entry per short ID, nil where there is none. Short IDs can collide, so the
+// caller must check the result against the block's commitments, and fetch the transfers if that fails.
+func (p *Pool) GetByShortIDs(shortIDs []uint64) []*Entry {
+	entries := make([]*Entry, len(shortIDs))
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for i, shortID := range shortIDs {
+		entries[i] = p.byShortID[shortID].getEntry()
+	}
+	return entries
+}
+
+// Stats describes a pool for metrics.
+type Stats struct {
+	ExecutableCount, WaitingCount, SenderCount int
+	// ChargedBytes is the part of Config.MaxBytes in use.
+	ChargedBytes int
+	// EvictedCount and ExpiredCount are totals since New.
+	EvictedCount, ExpiredCount uint64
+}
+
+// GetStats returns the current statistics.
+func (p *Pool) GetStats() Stats {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return Stats{
+		ExecutableCount: len(p.executable), WaitingCount: p.waitingCount, SenderCount: len(p.senders),
+		ChargedBytes: p.totalCost, EvictedCount: p.evictedCount, ExpiredCount: p.expiredCount,
+	}
+}

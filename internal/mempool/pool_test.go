@@ -1,0 +1,196 @@
+package mempool
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func requireError(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error %v, expected %v", err, expected)
+	}
+}
+
+func countBySender(entries []*Entry, sender int) int {
+	count := 0
+	for _, entry := range entries {
+		if entry.Sender == getAddress(sender) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEachRefusalHasItsTypedError(t *testing.T) {
+	c := newChain(NewConfig(100), 2)
+	requireError(t, c.submit(makeTransfer(0, 1, 0)), nil)
+	requireError(t, c.submit(makeTransfer(0, 1, 0)), ErrAlreadyPending)
+	requireError(t, c.submit(makeTransfer(0, 0, 0)), ErrNonceConflict)
+	c.finalize(t, 100)
+	requireError(t, c.submit(makeTransfer(0, 1, 0)), ErrNonceUsed)
+	expiring := makeTransfer(0, 1, 1)
+	expiring.Expiry = 1
+	requireError(t, c.submit(expiring), ErrExpired)
+	expiring.Expiry = 2
+	requireError(t, c.submit(expiring), nil)
+}
+
+func TestLookUpsFindPendingTransfersOnly(t *testing.T) {
+	c := newChain(NewConfig(100), 2)
+	pending, other := makeEntry(makeTransfer(0, 1, 0)), makeEntry(makeTransfer(1, 0, 0))
+	c.pool.Add([]*Entry{pending}, Forwarded)
+	found := c.pool.GetByShortIDs([]uint64{other.ShortID, pending.ShortID})
+	if found[0] != nil || found[1] != pending || c.pool.Get(pending.ID) != pending {
+		t.Fatalf("found %v, expected only the pending entry", found)
+	}
+	c.finalize(t, 1)
+	if c.pool.Get(pending.ID) != nil || c.pool.GetByShortIDs([]uint64{pending.ShortID})[0] != nil {
+		t.Fatal("a final transfer is still found")
+	}
+}
+
+func TestHotSenderFillsABlockAndStarvesNobody(t *testing.T) {
+	const blockSize = 1000
+	c := newChain(NewConfig(blockSize), 500)
+	var err error
+	for nonce := range uint64(100_000) {
+		err = c.submit(makeTransfer(0, 1, nonce))
+	}
+	requireError(t, err, ErrSenderLimit)
+	if count := len(c.pool.Select(blockSize, nil)); count != blockSize {
+		t.Fatalf("the hot sender fills %d of %d", count, blockSize)
+	}
+	for sender := 1; sender < 500; sender++ {
+		requireError(t, c.submit(makeTransfer(sender, 0, 0)), nil)
+	}
+	if count := countBySender(c.finalize(t, blockSize), 0); count != blockSize-499 {
+		t.Fatalf("the hot sender got %d slots, expected all that the 499 others leave", count)
+	}
+}
+
+func TestAdmittedRunIsFinalPromptlyUnderOverloadByManySenders(t *testing.T) {
+	const blockSize = 100
+	c := newChain(NewConfig(blockSize), 10_000)
+	for nonce := range uint64(blockSize) {
+		requireError(t, c.submit(makeTransfer(0, 1, nonce)), nil)
+	}
+	sender := 1
+	for range 4 {
+		for c.submit(makeTransfer(sender, 0, 0)) == nil {
+			sender++
+		}
+		requireError(t, c.submit(makeTransfer(sender, 0, 0)), ErrFull)
+		c.finalize(t, blockSize)
+	}
+	if nonce, _ := c.GetNonce(getAddress(0)); nonce != blockSize {
+		t.Fatalf("%d of %d transfers are final after 4 blocks", nonce, blockSize)
+	}
+}
+
+func TestEveryKindOfNonceGapCloses(t *testing.T) {
+	for name, closeGap := range map[string]func(*chain){
+		"late submission":          func(c *chain) { requireError(t, c.submit(makeTransfer(0, 1, 0)), nil) },
+		"another producer's block": func(c *chain) { c.execute(t, []protocol.Transfer{makeTransfer(0, 1, 0)}, nil) },
+		"snapshot": func(c *chain) {
+			c.nonces[getAddress(0)], c.number = 1, 10
+			c.pool.Reload(c.number)
+		},
+		"replacement of an expired transfer": func(c *chain) {
+			expiring := makeTransfer(0, 0, 0)
+			expiring.Expiry = 1
+			requireError(t, c.submit(expiring), nil)
+			c.finalize(t, 0)
+			requireError(t, c.submit(makeTransfer(0, 1, 0)), nil)
+		},
+	} {
+		c := newChain(NewConfig(100), 2)
+		// The sender's waiting transfers reach their limit, which must not block the missing nonce.
+		nonce := uint64(1)
+		for c.submit(makeTransfer(0, 1, nonce)) == nil {
+			nonce++
+		}
+		closeGap(c)
+		c.finalize(t, 100)
+		if actual, _ := c.GetNonce(getAddress(0)); actual != nonce || nonce < 50 {
+			t.Errorf("%s: account nonce %d, expected %d", name, actual, nonce)
+		}
+	}
+}
+
+func TestChainOfNewAccountsExecutesWhenSubmittedInReverse(t *testing.T) {
+	c := newChain(NewConfig(100), 1)
+	for sender := 3; sender >= 0; sender-- {
+		requireError(t, c.submit(makeTransfer(sender, sender+1, 0)), nil)
+	}
+	for sender := range 4 {
+		if block := c.finalize(t, 100); len(block) != 1 || countBySender(block, sender) != 1 {
+			t.Fatalf("block %d has %d transfers, expected the one of sender %d", c.number, len(block), sender)
+		}
+	}
+}
+
+func TestJunkLeavesRoomForOthersAndIsEvicted(t *testing.T) {
+	c := newChain(NewConfig(100), 1000)
+	var err error
+	for sender := 2000; sender < 3000; sender++ {
+		err = c.submit(makeTransfer(sender, sender+1, 0))
+	}
+	requireError(t, err, ErrUnknownSender)
+	requireError(t, c.submit(makeTransfer(0, 5000, 0)), nil)
+	requireError(t, c.submit(makeTransfer(5000, 0, 0)), nil)
+	for sender := 1; sender < 1000; sender++ {
+		err = c.submit(makeTransfer(sender, 0, 7))
+	}
+	requireError(t, err, ErrFull)
+	for sender := 1; sender < 199; sender++ {
+		requireError(t, c.submit(makeTransfer(sender, 0, 0)), nil)
+	}
+	for range evictionGraceBlocks {
+		c.finalize(t, 100)
+	}
+	requireError(t, c.submit(makeTransfer(6000, 0, 0)), nil)
+	for range c.pool.config.MaxWaitingBlocks {
+		c.finalize(t, 100)
+	}
+	if stats := c.pool.GetStats(); stats.ChargedBytes != 0 || stats.SenderCount != 0 || stats.EvictedCount != 100 {
+		t.Fatalf("stats %+v, expected an empty pool after 100 evictions", stats)
+	}
+}
+
+func TestForwardingProducerCannotBlockLocalAdmission(t *testing.T) {
+	c := newChain(NewConfig(100), 1000)
+	for sender := 1; sender < 1000; sender++ {
+		c.pool.Add([]*Entry{makeEntry(makeTransfer(sender, 0, 0))}, Forwarded)
+	}
+	if count := c.pool.GetStats().ExecutableCount; count != 375 {
+		t.Fatalf("%d forwarded transfers admitted, expected 375", count)
+	}
+	requireError(t, c.submit(makeTransfer(0, 1, 0)), nil)
+}
+
+func TestConcurrentSubmissionsAreEachFinalOnce(t *testing.T) {
+	const senderCount, nonceCount = 8, 500
+	c := newChain(NewConfig(2*senderCount*nonceCount), senderCount)
+	var submitters sync.WaitGroup
+	for i := range 2 * senderCount {
+		submitters.Go(func() {
+			for nonce := range uint64(nonceCount) {
+				if entry := makeEntry(makeTransfer(i/2, 0, nonce^uint64(i%2))); c.pool.Check(entry, Local) == nil {
+					c.pool.Add([]*Entry{entry}, Local)
+				}
+			}
+		})
+	}
+	finalCount := 0
+	for range 20 {
+		finalCount += len(c.finalize(t, 100))
+	}
+	submitters.Wait()
+	if finalCount += len(c.finalize(t, senderCount*nonceCount)); finalCount != senderCount*nonceCount {
+		t.Fatalf("%d final transfers, expected %d", finalCount, senderCount*nonceCount)
+	}
+}
