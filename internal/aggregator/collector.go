@@ -1,0 +1,72 @@
+package aggregator
+
+import (
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Collector gathers a pool quorum of signatures of one message: void votes, list acknowledgements or
+// list confirmations.
+type Collector struct {
+	group    *group
+	onQuorum func(protocol.QuorumSignature)
+}
+
+// NewCollector returns a collector that calls onQuorum once, with a valid signature, and never from
+// within AddSignature.
+func NewCollector(verifier *Verifier, message []byte, onQuorum func(protocol.QuorumSignature)) *Collector {
+	collector := &Collector{onQuorum: onQuorum}
+	collector.group = newGroup(verifier, message, nil, collector.advance)
+	return collector
+}
+
+// AddSignature adds the aggregate signature of checkers, which it retains. host must be the authenticated
+// sender, because an invalid signature makes it a suspect. Only a host's largest set of checkers counts.
+// The error wraps protocol.ErrInvalid if checkers are not ascending pool indexes of host.
+func (c *Collector) AddSignature(host int, checkers []uint32, signature protocol.Signature) error {
+	if err := checkOwnership(c.group.verifier.chain, host, &protocol.Vote{Checkers: checkers}); err != nil {
+		return err
+	}
+	if !c.group.isClosed {
+		c.group.addVote(host, checkers, signature)
+		c.advance()
+	}
+	return nil
+}
+
+// HasSignatureOf reports whether host has sent a signature, so that a repeated request can skip it.
+func (c *Collector) HasSignatureOf(host int) bool { return c.group.slots[host] != nil }
+
+// Close abandons the collection. onQuorum does not run afterwards.
+func (c *Collector) Close() {
+	c.group.isClosed = true
+	c.group.verifier.dropClosedGroups()
+}
+
+func (c *Collector) advance() {
+	chain := c.group.verifier.chain
+	if c.group.verified.total >= chain.PoolQuorum() {
+		signers := protocol.NewBitmap(int(chain.CheckerCount))
+		sum := chain.Scheme.Aggregate(c.group.collectVerified(signers.Set))
+		c.Close()
+		c.onQuorum(protocol.QuorumSignature{Signers: signers, Signature: chain.Scheme.EncodeSignature(sum)})
+	} else if c.group.claimed.total >= chain.PoolQuorum() {
+		c.group.flush()
+	}
+}
+
+// checkOwnership checks the vote's fields, and that all of its checkers belong to host.
+func checkOwnership(chain *protocol.Chain, host int, vote *protocol.Vote) error {
+	if host < 0 || host >= len(chain.Hosts) {
+		return fmt.Errorf("%w: host index %d is not below the host count %d", protocol.ErrInvalid, host, len(chain.Hosts))
+	}
+	if err := chain.CheckVoteFields(vote); err != nil {
+		return err
+	}
+	first, end := chain.CheckerRange(host)
+	if lowest, highest := vote.Checkers[0], vote.Checkers[len(vote.Checkers)-1]; lowest < first || highest >= end {
+		return fmt.Errorf("%w: host %d runs checkers %d to %d, but signed for %d to %d", protocol.ErrInvalid, host, first, end-1, lowest, highest)
+	}
+	return nil
+}
