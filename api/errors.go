@@ -1,0 +1,47 @@
+// Package api defines the JSON bodies of the HTTP API, which docs/http-api.md describes.
+//
+// Byte slices are base64 of canonical protocol encodings. Only those bytes can be verified:
+// every other field is the server's claim, for people and tools that trust it.
+package api
+
+import "fmt"
+
+// ErrorCode is the stable name of a failure.
+type ErrorCode string
+
+// The error codes, with their HTTP status.
+const (
+	CodeBadRequest        ErrorCode = "bad_request"         // 400
+	CodeNotFound          ErrorCode = "not_found"           // 404
+	CodeWrongRole         ErrorCode = "wrong_role"          // 404: the route belongs to the other role
+	CodeNonceUsed         ErrorCode = "nonce_used"          // 409: a final transfer has the nonce
+	CodeNonceConflict     ErrorCode = "nonce_conflict"      // 409: another pending transfer has the nonce
+	CodePruned            ErrorCode = "pruned"              // 410: older than the retention
+	CodeTooLarge          ErrorCode = "too_large"           // 413
+	CodeInvalidTransfer   ErrorCode = "invalid_transfer"    // 422: fails the stateless checks
+	CodeInvalidFraudProof ErrorCode = "invalid_fraud_proof" // 422
+	CodeUnknownSender     ErrorCode = "unknown_sender"      // 422
+	CodeExpired           ErrorCode = "expired"             // 422
+	CodeOverloaded        ErrorCode = "overloaded"          // 429
+	CodeSenderLimit       ErrorCode = "sender_limit"        // 429
+	CodeInternal          ErrorCode = "internal"            // 500
+	CodeNotReady          ErrorCode = "not_ready"           // 503: catching up, or finality is stalled
+)
+
+// Error is the body of every failed request, and the reason for one refused transaction.
+type Error struct {
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message"`
+}
+
+// NewError returns an error with a formatted message.
+func NewError(code ErrorCode, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// IsRetryable reports whether the same request may succeed later. Such a response has a Retry-After header.
+func (e *Error) IsRetryable() bool {
+	return e.Code == CodeOverloaded || e.Code == CodeSenderLimit || e.Code == CodeNotReady
+}

@@ -1,0 +1,60 @@
+// Package service defines what a node offers to its HTTP server.
+//
+// Every method is safe for concurrent use and never waits for the event loop, so the simulator's clients call
+// them directly. A failure that the caller caused, or can retry, is an *api.Error.
+package service
+
+import (
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Transaction is what a node knows of one transaction. The pointers are shared and immutable.
+type Transaction struct {
+	Status api.TransactionStatus
+	// Certificate and Proof are set for the statuses executed, failed and skipped.
+	Certificate *protocol.Certificate
+	Proof       *protocol.TransactionProof
+}
+
+// Account is an account proof with the certificate that it belongs to.
+type Account struct {
+	Certificate *protocol.Certificate
+	Proof       protocol.AccountProof
+}
+
+// Node is the part that both roles implement.
+type Node interface {
+	GetStatus() api.Status
+	// GetTransaction prefers an executed or failed result to a skipped one.
+	GetTransaction(id protocol.Hash) (Transaction, error)
+	// GetAccount fails with api.CodeNotReady while the node is behind.
+	GetAccount(address protocol.Address) (Account, error)
+	// SubmitFraudProof verifies, stores and floods proof.
+	SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error)
+	// WatchChanges returns a channel that is closed the next time that GetTransaction or GetInclusionList
+	// may give a new answer. A waiter calls it before it reads.
+	WatchChanges() <-chan struct{}
+}
+
+// Producer is a producer's service.
+type Producer interface {
+	Node
+	// SubmitTransfers returns each transfer's ID, and nil if it is pending or already final.
+	// It verifies signatures on the calling goroutine, after the cheap checks.
+	SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error)
+	GetBlock(number uint64) (*protocol.Block, error)
+	// ListAccountTransactions returns up to limit final transactions from or to address, newest first.
+	// cursor is empty for the first page, and nextCursor is empty after the last.
+	ListAccountTransactions(address protocol.Address, cursor string, limit int) (page []Transaction, nextCursor string, err error)
+}
+
+// Checker is a host's service.
+type Checker interface {
+	Node
+	// SubmitForInclusion makes the host pursue an inclusion list for transfer, and then its receipt.
+	// It is idempotent. funds is optional and unverified. client identifies the caller for fair sharing.
+	SubmitForInclusion(transfer *protocol.Transfer, funds *Account, client string) (protocol.Hash, error)
+	// GetInclusionList returns the newest inclusion list of a submitted transfer, or nil.
+	GetInclusionList(id protocol.Hash) *protocol.InclusionList
+}

@@ -1,0 +1,84 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Message is a pointer to a registered struct. Its encoding is a type byte, then its fields in CBOR.
+type Message any
+
+// Priority selects the queue of a message type.
+type Priority uint8
+
+const (
+	// Urgent messages overtake Bulk messages.
+	Urgent Priority = iota
+	// Bulk is for messages that can be large.
+	Bulk
+)
+
+// ErrMalformed reports bytes that are not a message.
+var ErrMalformed = errors.New("malformed peer message")
+
+type messageType struct {
+	code       byte
+	priority   Priority
+	maxSize    int
+	structType reflect.Type
+}
+
+var (
+	typesByCode   = map[byte]*messageType{}
+	typesByStruct = map[reflect.Type]*messageType{}
+	decodeMode    = newDecodeMode()
+)
+
+func newDecodeMode() cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxArrayElements: 1 << 18, MaxNestedLevels: 8, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}
+
+// register assigns a type byte and an encoded size limit to the message struct T.
+func register[T any](code byte, priority Priority, maxSize int) {
+	if typesByCode[code] != nil {
+		panic(fmt.Sprintf("message code %d is registered twice", code))
+	}
+	entry := &messageType{code: code, priority: priority, maxSize: maxSize, structType: reflect.TypeFor[T]()}
+	typesByCode[code], typesByStruct[reflect.TypeFor[*T]()] = entry, entry
+}
+
+// GetPriority returns the priority of the message's type.
+func GetPriority(message Message) Priority { return typesByStruct[reflect.TypeOf(message)].priority }
+
+// Encode returns the bytes of message. It panics if the type is not registered.
+func Encode(message Message) []byte {
+	buffer := bytes.NewBuffer([]byte{typesByStruct[reflect.TypeOf(message)].code})
+	if err := cbor.MarshalToBuffer(message, buffer); err != nil {
+		panic(fmt.Sprintf("encoding %T: %v", message, err))
+	}
+	return buffer.Bytes()
+}
+
+// Decode parses one message. Absent fields have their zero value, so pointer fields may be nil.
+func Decode(data []byte) (Message, error) {
+	if len(data) == 0 || typesByCode[data[0]] == nil {
+		return nil, fmt.Errorf("%w: unknown type", ErrMalformed)
+	}
+	entry := typesByCode[data[0]]
+	if len(data) > entry.maxSize {
+		return nil, fmt.Errorf("%w: %s has %d bytes, maximum is %d", ErrMalformed, entry.structType.Name(), len(data), entry.maxSize)
+	}
+	message := reflect.New(entry.structType).Interface()
+	if err := decodeMode.Unmarshal(data[1:], message); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrMalformed, entry.structType.Name(), err)
+	}
+	return message, nil
+}

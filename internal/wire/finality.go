@@ -1,0 +1,131 @@
+package wire
+
+import "github.com/sitarapay/bucketchain/protocol"
+
+// Size limits of encoded messages.
+const (
+	// smallMessageSize fits a few fixed-size fields.
+	smallMessageSize = 4 << 10
+	// mediumMessageSize fits a certificate or a list of the largest pool.
+	mediumMessageSize = 1 << 20
+	// bucketMessageSize fits the largest payload with its lists and certificate.
+	bucketMessageSize = protocol.MaxPayloadSizeLimit + 2*mediumMessageSize
+)
+
+// The codes 1 to 19 belong to this file.
+func init() {
+	register[SealedBlock](1, Urgent, mediumMessageSize)
+	register[SealedBlockRequest](2, Urgent, smallMessageSize)
+	register[BackupRequest](3, Urgent, mediumMessageSize)
+	register[Vote](4, Urgent, bucketMessageSize)
+	register[VoidVote](5, Urgent, smallMessageSize)
+	register[Final](6, Urgent, mediumMessageSize)
+	register[FinalRequest](7, Urgent, smallMessageSize)
+	register[Void](8, Urgent, mediumMessageSize)
+	register[CertifiedList](9, Urgent, mediumMessageSize)
+	register[ListRequest](10, Urgent, smallMessageSize)
+	register[SealQuery](11, Urgent, smallMessageSize)
+	register[SealAnswer](12, Urgent, smallMessageSize)
+	register[StoredBucketRequest](13, Urgent, smallMessageSize)
+	register[StoredBucket](14, Bulk, bucketMessageSize)
+}
+
+// SealedBlock announces a sealed header. From a producer it also asks for draw 0 votes over ListSet, and a repeat
+// asks the host to send its votes again. From a host it is gossip and asks for nothing.
+type SealedBlock struct {
+	Sealed  protocol.SealedHeader
+	ListSet protocol.ListSet
+	// Parent is the certificate that the header names. It is nil if the receiver probably has it.
+	Parent *protocol.Certificate
+	// Void is the void certificate of the previous height, if that height was voided.
+	Void *protocol.VoidCertificate
+}
+
+// SealedBlockRequest asks for the SealedBlock of a header, with Parent set.
+type SealedBlockRequest struct {
+	HeaderHash protocol.Hash
+}
+
+// Committee names one bucket's committee in one draw.
+type Committee struct {
+	Draw, Bucket uint32
+}
+
+// BackupRequest asks the hosts of backup committees to verify their bucket and vote over ListSet.
+type BackupRequest struct {
+	Height     uint64
+	HeaderHash protocol.Hash
+	ListSet    protocol.ListSet
+	Committees []Committee
+}
+
+// Vote goes from a host to every producer. A draw 0 vote covers every checker of the host that has verified its
+// bucket so far, so it replaces the host's earlier one. A backup vote covers the host's checkers in Bucket.
+type Vote struct {
+	Height uint64
+	// Bucket is unused in draw 0.
+	Bucket uint32
+	Vote   protocol.Vote
+}
+
+// VoidVote goes from a host to every producer. All of the host's checkers sign it.
+type VoidVote struct {
+	Height     uint64
+	HeaderHash protocol.Hash
+	ParentHash protocol.Hash
+	Signature  protocol.Signature
+}
+
+// Final announces a certificate.
+type Final struct {
+	Certificate protocol.Certificate
+}
+
+// FinalRequest asks any node for a Final with the given number, or with its latest number if Number is 0.
+type FinalRequest struct {
+	Number uint64
+}
+
+// Void announces a void certificate.
+type Void struct {
+	Certificate protocol.VoidCertificate
+}
+
+// CertifiedList carries a certified proposal to hosts and producers. It also answers a ListRequest, and a
+// SealedBlock whose ListSet lacks a proposal that the host confirmed.
+type CertifiedList struct {
+	List protocol.CertifiedList
+}
+
+// ListRequest asks any node for the CertifiedList of each proposal hash.
+type ListRequest struct {
+	Hashes protocol.ListSet
+}
+
+// SealQuery asks a host for the highest sealed header that it knows, for a producer that lost its log.
+type SealQuery struct {
+	Nonce uint64
+}
+
+// SealAnswer answers a SealQuery.
+type SealAnswer struct {
+	Nonce uint64
+	// Sealed is nil if the host knows no sealed header.
+	Sealed *protocol.SealedHeader
+}
+
+// StoredBucketRequest asks a host for a bucket that it verified, to rebuild a block or to serve a receipt.
+type StoredBucketRequest struct {
+	Height     uint64
+	HeaderHash protocol.Hash
+	Bucket     uint32
+}
+
+// StoredBucket answers a StoredBucketRequest. A host that lacks the bucket does not answer.
+type StoredBucket struct {
+	Height     uint64
+	HeaderHash protocol.Hash
+	// Data holds an encoded protocol.Payload, whose multiproof is empty unless the block is recent.
+	// The receiver then checks the transactions against the descriptor's result root, and their signatures.
+	Data protocol.BucketData
+}
