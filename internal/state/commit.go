@@ -40,14 +40,14 @@ type nodeWrite[T any] struct {
 }
 
 // makePatch returns the overlay's changes. Its plan must have been evaluated.
-func (o *overlay) makePatch(base *baseVersion) patch {
+func (o *overlay) makePatch(base *baseVersion, keyCount int) patch {
 	// A branch has two children, and only a proven key's account can change.
-	p := patch{branches: make([]nodeWrite[branch], 0, len(o.nodes)/2), leaves: make([]nodeWrite[trie.Leaf], 0, len(o.keys))}
+	p := patch{branches: make([]nodeWrite[branch], 0, len(o.nodes)/2), leaves: make([]nodeWrite[trie.Leaf], 0, keyCount)}
 	p.root, _ = p.addNode(o, &o.nodes[0], base)
 	return p
 }
 
-func (p *patch) addNode(o *overlay, node *overlayNode, base *baseVersion) (id nodeID, accountCount uint32) {
+func (p *patch) addNode(o *overlay, node *pathNode, base *baseVersion) (id nodeID, accountCount uint32) {
 	switch {
 	case !node.changed:
 		return node.id, node.accountCount

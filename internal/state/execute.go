@@ -52,8 +52,11 @@ func (s *State) Execute(block Block) (*Execution, error) {
 	if err := block.validate(); err != nil {
 		return nil, err
 	}
-	u := updatePool.Get().(*update)
-	defer u.release()
+	u := s.spareUpdate.Swap(nil)
+	if u == nil {
+		u = new(update)
+	}
+	defer s.spareUpdate.Store(u)
 	bucketCount := len(block.EndIndexes)
 	err := u.loadTransfers(s, block.Number-1, bucketCount, len(block.Transfers), func(index int) []protocol.Transfer {
 		start, end := block.getRange(index)
@@ -73,7 +76,9 @@ func (s *State) Execute(block Block) (*Execution, error) {
 		execution.Results = u.buckets[index].applyTransfers(execution.Results, block.Number, block.Transfers[start:end])
 	}
 	execution.Changes = u.hashPartitions(block.Number)
-	runParallel(u.workerCount, bucketCount, func(index int) { execution.encodeBucket(&block, u, index) })
+	runWorkers(len(u.workers), bucketCount, func(worker, index int) {
+		execution.encodeBucket(&block, u, &u.workers[worker], index)
+	})
 	execution.StateRoot = execution.Descriptors[bucketCount-1].StateRoot
 	return execution, nil
 }
@@ -98,11 +103,10 @@ func (b *bucket) applyTransfers(results []protocol.Result, number uint64, transf
 	return results
 }
 
-func (e *Execution) encodeBucket(block *Block, u *update, index int) {
+func (e *Execution) encodeBucket(block *Block, u *update, w *worker, index int) {
 	start, end := block.getRange(index)
-	b, stateRoot := &u.buckets[index], u.proveBucket(index)
-	b.proof = b.writer.AppendProof(b.proof[:0])
-	payload := protocol.Payload{Transfers: block.Transfers[start:end], Results: e.Results[start:end], Multiproof: b.proof}
+	proof, stateRoot := u.proveBucket(w, index)
+	payload := protocol.Payload{Transfers: block.Transfers[start:end], Results: e.Results[start:end], Multiproof: proof}
 	encoded := payload.Encode()
 	e.Payloads[index] = encoded
 	e.Descriptors[index] = protocol.Descriptor{

@@ -18,25 +18,30 @@ func getWorkerCount(keyCount int) int {
 
 // runParallel calls run for each index in [0, count) and waits. With one worker it starts no goroutine.
 func runParallel(workerCount, count int, run func(index int)) {
+	runWorkers(workerCount, count, func(_, index int) { run(index) })
+}
+
+// runWorkers is like runParallel, and also passes a worker index below workerCount that no concurrent call has.
+func runWorkers(workerCount, count int, run func(worker, index int)) {
 	if workerCount == 1 || count == 1 {
 		for index := range count {
-			run(index)
+			run(0, index)
 		}
 		return
 	}
 	var next atomic.Int64
 	var done sync.WaitGroup
 	done.Add(count)
-	work := func() {
+	work := func(worker int) {
 		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-			run(index)
+			run(worker, index)
 			done.Done()
 		}
 	}
-	for range min(workerCount, count) - 1 {
-		go work()
+	for worker := 1; worker < min(workerCount, count); worker++ {
+		go work(worker)
 	}
-	work()
+	work(0)
 	done.Wait()
 }
 

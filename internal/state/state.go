@@ -8,6 +8,7 @@ package state
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -17,11 +18,14 @@ var ErrStale = errors.New("input does not follow the current state")
 
 // State is the set of all accounts after a final block. Create one with Build, a Builder or ReadSnapshot.
 type State struct {
-	mutex     sync.RWMutex // guards every field below, and the open snapshots' overwritten maps
+	mutex     sync.RWMutex // guards the next four fields, and the open snapshots' overwritten maps
 	tree      *tree
 	number    uint64
 	root      trie.Hash
 	snapshots []*Snapshot
+
+	// spareUpdate keeps the scratch memory of the last Execute, which a sync.Pool would often drop.
+	spareUpdate atomic.Pointer[update]
 }
 
 // AccountProof is the state of one key with its proof, valid for the final block Number.

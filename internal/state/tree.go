@@ -66,8 +66,25 @@ func (t *tree) setChildren(id, left, right nodeID) {
 	}
 }
 
+// prefetch reads both ends of each node in a loop short enough for the cache misses to overlap. A dependent miss costs
+// 20 times as much (see journal/state-trie.md). The result and the directive keep the compiler from removing the reads.
+//
+//go:noinline
+func (t *tree) prefetch(ids []nodeID) (sum uint64) {
+	for _, id := range ids {
+		if id.isBranch() {
+			node := t.getBranch(id)
+			sum += uint64(node.hash[0]) + uint64(node.accountCount)
+		} else if id.isLeaf() {
+			leaf := t.getLeaf(id)
+			sum += uint64(leaf.Key[0]) + leaf.Nonce
+		}
+	}
+	return sum
+}
+
 // lookupWidth is the number of keys that findSlots advances together, so that their cache misses overlap.
-const lookupWidth = 32
+const lookupWidth = 128
 
 // findSlots sets slots[i] to the state of keys[i].
 func (t *tree) findSlots(keys []trie.Key, slots []trie.Slot) {
@@ -85,6 +102,7 @@ func (t *tree) findSlots(keys []trie.Key, slots []trie.Slot) {
 				}
 			}
 		}
+		t.prefetch(ids)
 		for i, id := range ids {
 			slots[i] = trie.Slot{}
 			if id.isLeaf() && t.getLeaf(id).Key == keys[i] {

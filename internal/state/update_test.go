@@ -91,7 +91,7 @@ func checkUpdate(t *rapid.T, s *State, u *update, number uint64, accounts model)
 	}
 	changes := u.hashPartitions(number + 1)
 	for i := range u.buckets {
-		if root := u.proveBucket(i); root != roots[i] || !bytes.Equal(u.buckets[i].writer.AppendProof(nil), proofs[i]) {
+		if proof, root := u.proveBucket(&u.workers[0], i); root != roots[i] || !bytes.Equal(proof, proofs[i]) {
 			t.Fatalf("bucket %d: the root or the proof differs from the model's", i)
 		}
 	}

@@ -36,6 +36,11 @@ func (p *HashPlan) AddHash(hash *Hash) HashIndex {
 	return HashIndex(len(p.hashes) - 1)
 }
 
+// AddHashes adds known hashes at consecutive indexes. After Reset, the first has index 1.
+func (p *HashPlan) AddHashes(hashes []Hash) {
+	p.hashes = append(p.hashes, hashes...)
+}
+
 // AddBranch adds the hash of a branch at depth. Each child must be a known hash or a branch of greater depth.
 func (p *HashPlan) AddBranch(depth int, left, right HashIndex) HashIndex {
 	for len(p.levels) <= depth {

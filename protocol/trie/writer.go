@@ -65,6 +65,35 @@ func (w *ProofWriter) writeAccount(account Account) {
 	w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, account.Balance), account.Nonce)
 }
 
+// Fragment is the encoding of consecutive proof nodes.
+type Fragment struct {
+	// Bytes holds the tags, padded to whole bytes, and then the data.
+	Bytes    []byte
+	TagCount int
+}
+
+// AppendFragment appends the written nodes to buffer. The fragment refers to the returned buffer.
+func (w *ProofWriter) AppendFragment(buffer []byte) ([]byte, Fragment) {
+	start := len(buffer)
+	buffer = append(append(buffer, w.tags...), w.data...)
+	return buffer, Fragment{Bytes: buffer[start:], TagCount: w.tagCount}
+}
+
+// WriteFragment writes the nodes of a fragment.
+func (w *ProofWriter) WriteFragment(fragment Fragment) {
+	tagByteCount, shift := (fragment.TagCount+7)/8, w.tagCount&7
+	if shift == 0 {
+		w.tags = append(w.tags, fragment.Bytes[:tagByteCount]...)
+	} else {
+		for _, tags := range fragment.Bytes[:tagByteCount] {
+			w.tags[len(w.tags)-1] |= tags >> shift
+			w.tags = append(w.tags, tags<<(8-shift))
+		}
+	}
+	w.tagCount += fragment.TagCount
+	w.tags, w.data = w.tags[:(w.tagCount+7)/8], append(w.data, fragment.Bytes[tagByteCount:]...)
+}
+
 // AppendProof appends the encoded proof to buffer. A writer without nodes encodes the proof of no keys.
 func (w *ProofWriter) AppendProof(buffer []byte) []byte {
 	if w.tagCount == 0 {

@@ -1,0 +1,153 @@
+package state
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+var accountCount = flag.Int("accounts", 3_000_000, "number of accounts in benchmarks")
+
+func buildLargeState() *State {
+	s := must(Build(0, makeAccounts(*accountCount, protocol.TestAccountBalance)))
+	runtime.GC()
+	return s
+}
+
+func runWorkloads(b *testing.B, run func(b *testing.B, s *State, load *workload, count int)) {
+	for _, isSkewed := range []bool{true, false} {
+		s, load := buildLargeState(), newWorkload(*accountCount, isSkewed)
+		for _, count := range []int{5000, 50_000} {
+			b.Run(fmt.Sprintf("skewed=%v/transfers=%d", isSkewed, count), func(b *testing.B) { run(b, s, load, count) })
+		}
+	}
+}
+
+// BenchmarkExecute times Execute on a fresh block per iteration, and reports the time of Commit separately.
+func BenchmarkExecute(b *testing.B) {
+	runWorkloads(b, func(b *testing.B, s *State, load *workload, count int) {
+		var commitTime time.Duration
+		var payloadSize int
+		for b.Loop() {
+			b.StopTimer()
+			block := makeBlock(s.number+1, load.makeTransfers(count), 100)
+			b.StartTimer()
+			execution := must(s.Execute(block))
+			b.StopTimer()
+			start := time.Now()
+			if err := s.Commit(execution.Changes); err != nil {
+				b.Fatal(err)
+			}
+			commitTime += time.Since(start)
+			payloadSize += len(execution.Payloads[50])
+			b.StartTimer()
+		}
+		b.ReportMetric(commitTime.Seconds()*1000/float64(b.N), "commit-ms")
+		b.ReportMetric(float64(payloadSize)/float64(b.N), "B/payload")
+	})
+}
+
+// BenchmarkVerifyMultiproof times a host's trie work for one bucket: the proof's verification and the next root.
+func BenchmarkVerifyMultiproof(b *testing.B) {
+	runWorkloads(b, func(b *testing.B, s *State, load *workload, count int) {
+		var payload protocol.Payload
+		if err := protocol.Decode(must(s.Execute(makeBlock(1, load.makeTransfers(count/100), 1))).Payloads[0], &payload); err != nil {
+			b.Fatal(err)
+		}
+		keys := protocol.GetTouchedKeys(payload.Transfers).Keys
+		b.ReportAllocs()
+		for b.Loop() {
+			must(trie.OpenMultiproof(s.root, keys, payload.Multiproof)).ComputeRoot()
+		}
+		b.ReportMetric(float64(len(payload.Multiproof)), "B/proof")
+	})
+}
+
+func BenchmarkReplay100Blocks(b *testing.B) {
+	s, load := buildLargeState(), newWorkload(*accountCount, true)
+	var blocks []Block
+	var roots []protocol.Hash
+	for number := range uint64(100) {
+		blocks = append(blocks, makeBlock(number+1, load.makeTransfers(5000), 1))
+		execution := must(s.Execute(blocks[number]))
+		roots = append(roots, must(execution.StateRoot, s.Commit(execution.Changes)))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		replay := buildLargeState().NewReplay()
+		b.StartTimer()
+		for index, block := range blocks {
+			must(0, replay.AddBlock(block.Number, roots[index], block.Transfers))
+		}
+		must(0, replay.Flush())
+	}
+}
+
+func BenchmarkBuild(b *testing.B) {
+	for _, count := range []int{20, *accountCount} {
+		unsorted, leaves := makeAccounts(count, 1), make([]trie.Leaf, count)
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				copy(leaves, unsorted)
+				must(Build(0, leaves))
+			}
+		})
+	}
+}
+
+func BenchmarkExecuteSmallBlock(b *testing.B) {
+	s, block := must(Build(0, makeAccounts(20, 1000))), makeBlock(1, newWorkload(20, false).makeTransfers(8), 4)
+	for b.Loop() {
+		must(s.Execute(block))
+	}
+}
+
+func BenchmarkSnapshot(b *testing.B) {
+	s := buildLargeState()
+	file := encodeState(s)
+	b.Run("write", func(b *testing.B) {
+		for b.Loop() {
+			snapshot := s.OpenSnapshot()
+			must(snapshot.WriteTo(bytes.NewBuffer(file[:0])))
+			snapshot.Close()
+		}
+	})
+	b.Run("read", func(b *testing.B) {
+		for b.Loop() {
+			must(ReadSnapshot(bytes.NewReader(file)))
+		}
+	})
+}
+
+func BenchmarkRead1000Keys(b *testing.B) {
+	s, keys, load := buildLargeState(), make([]trie.Key, 1000), newWorkload(*accountCount, false)
+	run := func(name string, read func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				for i := range keys {
+					keys[i] = makePublicKey(load.pickAccount()).Address().TrieKey()
+				}
+				b.StartTimer()
+				read()
+			}
+		})
+	}
+	run("GetAccounts", func() { s.GetAccounts(keys) })
+	run("GetAccount", func() {
+		for _, key := range keys {
+			s.GetAccount(key)
+		}
+	})
+	run("Prove", func() {
+		for _, key := range keys {
+			s.Prove(key)
+		}
+	})
+}
