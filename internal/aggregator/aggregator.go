@@ -5,16 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // maxBufferedVotes is the number of votes per host that wait for AddListSet.
 const maxBufferedVotes = 4
-
-// BackupRequest names a backup committee.
-type BackupRequest struct {
-	Draw, Bucket uint32
-}
 
 // Config describes the block that an Aggregator certifies.
 type Config struct {
@@ -28,7 +24,7 @@ type Config struct {
 	OnCertificate func(*protocol.Certificate)
 	// RequestBackups runs from a timer, when buckets are still short of a quorum after a pool quorum has voted
 	// for listSet. A committee is named again if all of its bucket's candidates have been tried.
-	RequestBackups func(listSet protocol.ListSet, requests []BackupRequest)
+	RequestBackups func(listSet protocol.ListSet, requests []wire.Committee)
 	// DisablePrediction makes PredictBackups return nothing. It saves the relay traffic of wrong predictions.
 	// It is off because, with 30% of stake silent, every block then waits for the timer and a second relay
 	// round. Turn it on only to compare the two (journal/backup-committees.md).
@@ -94,7 +90,7 @@ func (a *Aggregator) RemoveListSet(listSet protocol.ListSet) {
 
 // PredictBackups returns the backups to request together with the first draw's votes for listSet, which it adds.
 // For each bucket whose first committee lacks a responsive quorum, that is the first draw that has one.
-func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []BackupRequest {
+func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []wire.Committee {
 	a.AddListSet(listSet)
 	tally := a.findTally(listSet.Hash())
 	if tally == nil || a.config.DisablePrediction {

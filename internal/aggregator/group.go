@@ -145,7 +145,9 @@ func (g *group) submit(slots []*hostSlot, kind jobKind) {
 	}
 	batchSize := maxBatchSize
 	if kind == jobFlush {
-		batchSize = min(max((len(votes)-1)/g.verifier.workerCount+1, minBatchSize), maxBatchSize)
+		// Splitting pays only while workers are idle: many backup committees flush at about the same time.
+		idleCount := max(g.verifier.workerCount-g.verifier.runningCount-len(g.verifier.batchQueue), 1)
+		batchSize = min(max((len(votes)-1)/idleCount+1, minBatchSize), maxBatchSize)
 	}
 	for chunk := range slices.Chunk(votes, batchSize) {
 		g.verifier.batchQueue = append(g.verifier.batchQueue, &batchJob{group: g, votes: chunk, kind: kind})

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -61,13 +62,13 @@ func (p *planner) wasRequested(draw, bucket uint32) bool {
 }
 
 // predict returns one backup for each bucket whose first committee lacks a responsive quorum.
-func (p *planner) predict() []BackupRequest {
+func (p *planner) predict() []wire.Committee {
 	expected, expectedCount := p.getExpectedCheckers(p.aggregator.config.Responsiveness.IsResponsive)
 	if expectedCount < p.aggregator.chain.PoolQuorum() {
 		// Either no certificate is possible or the record is wrong. In both cases backups only add load.
 		return nil
 	}
-	var requests []BackupRequest
+	var requests []wire.Committee
 	for bucket := range p.aggregator.chain.BucketCount {
 		plan := &p.plans[bucket]
 		if len(plan.awaitedDraws) == 0 && p.getSurplus(0, bucket, expected) < 0 {
@@ -104,9 +105,9 @@ func (p *planner) scheduleTick() {
 
 // planRetries returns backups for the buckets without a quorum for which either no awaited committee has a
 // quorum of hosts that voted in this block, or the timeout has expired.
-func (p *planner) planRetries() []BackupRequest {
+func (p *planner) planRetries() []wire.Committee {
 	expected, _ := p.getExpectedCheckers(func(host int) bool { return p.tally.first.slots[host] != nil })
-	var requests []BackupRequest
+	var requests []wire.Committee
 	for bucket := range p.aggregator.chain.BucketCount {
 		plan := &p.plans[bucket]
 		if _, ok := p.tally.findQuorum(bucket, getClaimed); ok || p.tick < plan.retryTick && p.canReachQuorum(bucket, expected) {
@@ -202,9 +203,9 @@ func (p *planner) getSurplus(draw, bucket uint32, expected []bool) int {
 	return surplus
 }
 
-func appendRequests(requests []BackupRequest, bucket uint32, draws []uint32) []BackupRequest {
+func appendRequests(requests []wire.Committee, bucket uint32, draws []uint32) []wire.Committee {
 	for _, draw := range draws {
-		requests = append(requests, BackupRequest{Draw: draw, Bucket: bucket})
+		requests = append(requests, wire.Committee{Draw: draw, Bucket: bucket})
 	}
 	return requests
 }
