@@ -1,0 +1,65 @@
+// Package cli implements the commands of bucketchain, one file per command.
+//
+// A command prints its result on standard output, and progress and logs on standard error. Its context is
+// cancelled by SIGINT or SIGTERM.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// NewRootCommand returns the bucketchain command with every subcommand.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "bucketchain",
+		Short: "A payment chain whose blocks are final only after sampled checker committees verify every bucket",
+	}
+	root.AddCommand(
+		newVersionCommand(),
+	)
+	return root
+}
+
+// Execute runs root with the process's arguments and returns the exit status.
+// The first SIGINT or SIGTERM cancels the command's context, and a second one ends the process.
+func Execute(root *cobra.Command) int {
+	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stopSignals()
+	context.AfterFunc(ctx, stopSignals)
+	root.SilenceUsage, root.SilenceErrors = true, true
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+	})
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", root.Name(), err)
+		return 1
+	}
+	return 0
+}
+
+// newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// requireFlags marks flags that command has already defined as required.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
