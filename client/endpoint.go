@@ -1,0 +1,173 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Limits on the size of a response body, in bytes.
+const (
+	// maxItemSize exceeds one certificate with a backup for every bucket, with a proof or an inclusion list.
+	maxItemSize = 1 << 20
+	// maxPageSize bounds a batch of results or a page of records.
+	maxPageSize = 16 << 20
+	// maxBulkSize bounds a block, a light genesis, a height's votes or a page of fraud proofs.
+	maxBulkSize = 256 << 20
+)
+
+// ErrBadResponse is wrapped by the error for a response that exceeds its size limit or does not parse.
+var ErrBadResponse = errors.New("bad response")
+
+// ResponseError is a response with an error status. Its content is the server's claim.
+type ResponseError struct {
+	StatusCode int
+	// Body has an empty Code if the response had no api.Error body.
+	Body api.Error
+	// RetryAfter is zero if the response had no Retry-After header.
+	RetryAfter time.Duration
+}
+
+// Error quotes the server's text, which is untrusted.
+func (e *ResponseError) Error() string {
+	return fmt.Sprintf("HTTP %d %.300q", e.StatusCode, e.Body.Error())
+}
+
+// Unwrap returns the *api.Error.
+func (e *ResponseError) Unwrap() error { return &e.Body }
+
+// GetErrorCode returns the code of the *api.Error in err's chain, or "" if there is none.
+func GetErrorCode(err error) api.ErrorCode {
+	if apiError, ok := errors.AsType[*api.Error](err); ok {
+		return apiError.Code
+	}
+	return ""
+}
+
+// Endpoint is a typed binding of one node's HTTP API. It bounds response sizes and verifies nothing.
+// A call has no timeout other than its context's. It is safe for concurrent use.
+type Endpoint struct {
+	// URL is the base URL, without /v1 or a trailing slash.
+	URL        string
+	httpClient *http.Client
+}
+
+// NewHTTPClient returns a client that keeps many idle connections to each host and follows no redirect,
+// so that an endpoint cannot direct requests to another server.
+func NewHTTPClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 16384
+	transport.MaxResponseHeaderBytes = 64 << 10
+	transport.DisableCompression = true
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+var defaultHTTPClient = NewHTTPClient()
+
+// NewEndpoint binds the node at baseURL. A nil httpClient selects a shared NewHTTPClient.
+func NewEndpoint(baseURL string, httpClient *http.Client) *Endpoint {
+	if httpClient == nil {
+		httpClient = defaultHTTPClient
+	}
+	return &Endpoint{URL: strings.TrimRight(baseURL, "/"), httpClient: httpClient}
+}
+
+// CheckEndpointURL checks that text is an absolute HTTP or HTTPS URL.
+func CheckEndpointURL(text string) error {
+	if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return fmt.Errorf("endpoint %q is not a URL of the form http://host:port or https://host", text)
+	}
+	return nil
+}
+
+// openResponse returns a response with a 2xx status, whose body the caller must close.
+func (e *Endpoint) openResponse(request *http.Request) (*http.Response, error) {
+	response, err := e.httpClient.Do(request)
+	if err != nil || response.StatusCode/100 == 2 {
+		return response, err
+	}
+	defer response.Body.Close()
+	failure := &ResponseError{StatusCode: response.StatusCode}
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		failure.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	if body, err := readBody(response, maxItemSize); err != nil || json.Unmarshal(body, &failure.Body) != nil {
+		failure.Body = api.Error{Message: http.StatusText(response.StatusCode)}
+	}
+	return nil, fmt.Errorf("%s %s: %w", request.Method, request.URL, failure)
+}
+
+func readBody(response *http.Response, sizeLimit int64) ([]byte, error) {
+	// Content-Length is untrusted, so it reserves at most maxItemSize bytes.
+	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxItemSize)+bytes.MinRead))
+	size, err := body.ReadFrom(io.LimitReader(response.Body, sizeLimit+1))
+	if size > sizeLimit {
+		return nil, fmt.Errorf("%w: the body exceeds %d bytes", ErrBadResponse, sizeLimit)
+	}
+	return body.Bytes(), err
+}
+
+// requestBytes sends a GET if requestBody is nil, and otherwise a POST of its JSON form.
+func (e *Endpoint) requestBytes(ctx context.Context, path string, requestBody any, sizeLimit int64) ([]byte, error) {
+	method, input := http.MethodGet, io.Reader(nil)
+	if requestBody != nil {
+		encoded, err := json.Marshal(requestBody)
+		if err != nil {
+			return nil, err
+		}
+		method, input = http.MethodPost, bytes.NewReader(encoded)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, e.URL+path, input)
+	if err != nil {
+		return nil, err
+	}
+	if requestBody != nil {
+		request.Header.Set("Content-Type", "application/json")
+		// Every POST is idempotent. The nil value lets net/http retry on a closed idle connection and sends no header.
+		request.Header["Idempotency-Key"] = nil
+	}
+	response, err := e.openResponse(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := readBody(response, sizeLimit)
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", method, request.URL, err)
+	}
+	return body, nil
+}
+
+func requestJSON[T any](ctx context.Context, e *Endpoint, path string, requestBody any, sizeLimit int64) (*T, error) {
+	body, err := e.requestBytes(ctx, path, requestBody, sizeLimit)
+	if err != nil {
+		return nil, err
+	}
+	value := new(T)
+	if err := json.Unmarshal(body, value); err != nil {
+		return nil, fmt.Errorf("%s%s: %w: %w", e.URL, path, ErrBadResponse, err)
+	}
+	return value, nil
+}
+
+func (e *Endpoint) requestBinary(ctx context.Context, path string, value protocol.Encodable) error {
+	body, err := e.requestBytes(ctx, path, nil, maxBulkSize)
+	if err != nil {
+		return err
+	}
+	if err := protocol.Decode(body, value); err != nil {
+		return fmt.Errorf("%s%s: %w: %w", e.URL, path, ErrBadResponse, err)
+	}
+	return nil
+}
