@@ -1,0 +1,40 @@
+package records
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/api"
+)
+
+// maxTimingCount is the count of the highest numbers whose timings stay in memory.
+const maxTimingCount = 4096
+
+// PutTimings keeps a copy of timings in memory, replacing earlier timings of the same number.
+func (s *Store) PutTimings(timings api.BlockTimings) {
+	timings.StagesMS = maps.Clone(timings.StagesMS)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, exists := s.findTimings(timings.Number)
+	if exists {
+		s.timings[index] = timings
+		return
+	}
+	s.timings = slices.Insert(s.timings, index, timings)
+	s.timings = s.timings[max(0, len(s.timings)-maxTimingCount):]
+}
+
+// ListTimings returns the timings of every number from firstNumber on, in ascending order.
+func (s *Store) ListTimings(firstNumber uint64) []api.BlockTimings {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index, _ := s.findTimings(firstNumber)
+	return append([]api.BlockTimings{}, s.timings[index:]...)
+}
+
+func (s *Store) findTimings(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.timings, number, func(timings api.BlockTimings, number uint64) int {
+		return cmp.Compare(timings.Number, number)
+	})
+}
