@@ -1,0 +1,153 @@
+package relay
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// A stalled fetch pulls in rounds. Every round asks one host of the draw 0 committee. If too many relays failed,
+// no host has the bucket and all stall together, so in each of the first repairRelayRounds only repairRelayCount
+// hosts ask a producer, and forward what they get. In later rounds every host asks a producer too.
+const (
+	repairRelayRounds = 2
+	repairRelayCount  = 6
+	// peerChoiceCount is the number of random hosts among which a pull goes to the most recently heard.
+	peerChoiceCount = 3
+)
+
+const (
+	initialLatency  = 100 * time.Millisecond
+	maxLatency      = 400 * time.Millisecond
+	minStallTimeout = 20 * time.Millisecond
+	maxStallTimeout = time.Second
+	// maxPostponement bounds, in stall timeouts, how long arriving shards can postpone a round.
+	maxPostponement = 4
+	// assumedUploadRate is a relay's upload rate in bytes per second.
+	assumedUploadRate = 50 << 20
+	// initialWindowSize is the size of TCP's initial congestion window at a 1,500-byte MTU.
+	initialWindowSize = 14 << 10
+	// assumedTransactionSize is a typical transaction's size with its part of the multiproof.
+	assumedTransactionSize = 1200
+)
+
+// repair is the pull state of a fetch.
+type repair struct {
+	round         int
+	roundTime     time.Time // When the last pull was sent, or the fetch started.
+	cancelTimer   func()
+	decodingCount int
+	largestGroup  *shardGroup
+	// isContested is set once two groups have several shards each, so that the largest may be forged.
+	isContested bool
+}
+
+func (p *repair) observeGroup(group *shardGroup) {
+	largest := p.largestGroup
+	if largest != nil && largest != group && min(len(largest.shards), len(group.shards)) > 1 {
+		p.isContested = true
+	}
+	if largest == nil || len(group.shards) > len(largest.shards) {
+		p.largestGroup = group
+	}
+}
+
+func (r *Receiver) recordLatency(sample time.Duration) {
+	r.latency += (min(max(sample, 0), maxLatency) - r.latency) / 8
+}
+
+// computeStallTimeout returns how long a bucket of size bytes may take without any shard of its block arriving.
+func (r *Receiver) computeStallTimeout(size int) time.Duration {
+	shardSize := r.Settings.getCode(size).GetShardSize(size)
+	hostCount := min(len(r.Chain.Hosts), int(r.Chain.CheckerCount/r.Chain.BucketCount))
+	uploadTime := time.Duration(shardSize*hostCount) * time.Second / assumedUploadRate
+	if r.Settings.Strategy != StrategyShards {
+		shardSize, uploadTime = size, time.Duration(size*hostCount/r.Settings.DataShards)*time.Second/assumedUploadRate
+	}
+	roundTripCount := time.Duration(1 + bits.Len(uint(shardSize/initialWindowSize)))
+	return min(maxStallTimeout, minStallTimeout+uploadTime+roundTripCount*2*r.latency)
+}
+
+func (r *Receiver) startRepair(current *fetch) {
+	current.roundTime = current.startTime
+	r.checkStall(current)
+}
+
+// checkStall pulls if the fetch has stalled, and schedules the next check.
+func (r *Receiver) checkStall(current *fetch) {
+	now := r.Loop.Now()
+	blockSize := int(current.block.header.TransactionCount) * assumedTransactionSize
+	size := min(blockSize/int(r.Chain.BucketCount), int(r.Chain.MaxPayloadSize))
+	if current.largestGroup != nil {
+		size = current.largestGroup.size
+	}
+	backoff := math.Pow(1.5, float64(min(current.round, 16)))
+	timeout := min(maxStallTimeout, time.Duration(float64(r.computeStallTimeout(size))*backoff))
+	if current.roundTime.After(now) {
+		current.roundTime = now // The clock was set back.
+	}
+	postponement := min(max(current.block.progressTime.Sub(current.roundTime), 0), maxPostponement*timeout)
+	if current.decodingCount > 0 {
+		postponement = maxPostponement * timeout
+	}
+	delay := current.roundTime.Add(timeout + postponement).Sub(now)
+	if delay <= 0 {
+		// Until a shard reveals the size, the bucket may be far above the mean and still in transit.
+		largestTimeout := r.computeStallTimeout(min(blockSize, int(r.Chain.MaxPayloadSize)))
+		r.pull(current, current.largestGroup != nil || now.Sub(current.startTime).Abs() >= largestTimeout)
+		current.roundTime, delay = now, timeout
+	}
+	current.cancelTimer = r.Loop.After(min(delay, timeout), func() { r.checkStall(current) })
+}
+
+// pull asks a host, and if mayAskProducers is set, completes the current round.
+func (r *Receiver) pull(current *fetch, mayAskProducers bool) {
+	block, round := current.block, current.round
+	request := wire.ShardPull{HeaderHash: block.hash, Committee: current.committee}
+	// Every other late round asks for the whole bucket, in case the shards held are useless.
+	if group := current.largestGroup; group != nil && !current.isContested && len(group.shards) < group.code.DataCount &&
+		(round <= repairRelayRounds || round%2 == 0) {
+		request.Held = slices.Clone(group.indexes)
+	}
+	if peer, exists := r.choosePeer(block.committees, current.committee.Bucket); exists {
+		peerRequest := request
+		r.Network.Send(&peerRequest, peer)
+		r.statistics.PeerPulls++
+	}
+	if !mayAskProducers {
+		return
+	}
+	current.round++
+	hosts := listCommitteeHosts(r.Chain, block.committees, current.committee)
+	if round < repairRelayRounds && len(hosts) > maxDirectHostCount {
+		partCount, rank := min(repairRelayCount, len(hosts)), slices.Index(hosts, r.Self)
+		partIndex := (rank + round*(len(hosts)-partCount)) % len(hosts)
+		if rank < 0 || partIndex >= partCount {
+			return
+		}
+		request.PartIndex, request.PartCount = uint8(partIndex), uint8(partCount)
+	}
+	if producers := r.listConnected(wire.ListProducers(r.Chain)); len(producers) > 0 {
+		r.Network.Send(&request, producers[r.Random.IntN(len(producers))])
+		r.statistics.ProducerPulls++
+	}
+}
+
+func (r *Receiver) choosePeer(committees *protocol.Committees, bucket uint32) (chosen wire.Peer, exists bool) {
+	hosts := r.listConnected(listCommitteeHosts(r.Chain, committees, wire.Committee{Bucket: bucket}))
+	for range min(peerChoiceCount, len(hosts)) {
+		if host := hosts[r.Random.IntN(len(hosts))]; !exists || r.heardTimes[host].After(r.heardTimes[chosen]) {
+			chosen, exists = host, true
+		}
+	}
+	return chosen, exists
+}
+
+// listConnected removes this node and the disconnected peers from peers.
+func (r *Receiver) listConnected(peers []wire.Peer) []wire.Peer {
+	return slices.DeleteFunc(peers, func(peer wire.Peer) bool { return peer == r.Self || !r.Network.IsConnected(peer) })
+}
