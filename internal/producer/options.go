@@ -1,0 +1,44 @@
+package producer
+
+import (
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/internal/eventloop"
+	"github.com/sitarapay/bucketchain/internal/records"
+	"github.com/sitarapay/bucketchain/internal/state"
+	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Options holds a producer's identity and dependencies.
+type Options struct {
+	Chain *protocol.Chain
+	// Index is the producer's index in the genesis.
+	Index   int
+	NodeKey protocol.PrivateKey
+	SealKey protocol.SealKey
+
+	Loop    eventloop.Loop
+	Network wire.Network
+	// FileSystem holds the write-ahead log and the state snapshot.
+	FileSystem storage.FileSystem
+	Database   storage.Database
+	Records    *records.Store
+	// LoadGenesisState returns a new state of number 0. New calls it if FileSystem has no snapshot.
+	LoadGenesisState func() (*state.State, error)
+
+	Logger *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+	Random  *rand.Rand
+	// OnFatal runs once, on the loop, after a storage failure. The producer has stopped signing by then.
+	OnFatal  func(error)
+	Settings Settings
+
+	// Policy is nil for HonestPolicy.
+	Policy Policy
+}

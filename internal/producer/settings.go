@@ -1,0 +1,60 @@
+package producer
+
+import "fmt"
+
+// Settings holds a producer's tunables. None of them has to agree between producers.
+type Settings struct {
+	// Archive keeps every block and receipt, and ignores the retention limits. It is off because disk use then
+	// grows without bound. Turn it on for auditors and explorers (journal/block-storage.md).
+	Archive bool `toml:"archive" comment:"Keep every block and receipt. Disk use then grows without bound."`
+	// RetentionBlocks and RetentionBytes bound the stored blocks. The tighter limit applies.
+	RetentionBlocks uint64 `toml:"retention_blocks" comment:"Blocks and receipts are served for this many final blocks."`
+	RetentionBytes  uint64 `toml:"retention_bytes" comment:"Older blocks are pruned earlier once the stored blocks exceed this size."`
+	// SnapshotSyncDistance is the count of missing blocks above which a producer downloads a snapshot.
+	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A producer that lacks more blocks than this downloads a snapshot."`
+	// MempoolTransfers is 0 for three full blocks.
+	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks."`
+	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.
+	WorkerCount int `toml:"worker_count" comment:"The most concurrent signature verification jobs of one kind."`
+	// ProposeTimeoutMS is the wait for a small block after it is due. It must exceed a round trip and two disk syncs.
+	ProposeTimeoutMS uint32 `toml:"propose_timeout_ms" comment:"The wait for a due proposal before the leader changes. Large blocks get more."`
+	// FullProposalBodies sends whole transfers in proposals in place of 8-byte short IDs. It saves a round trip
+	// when a producer lacks a transfer. It is off because the leader then sends 20 times the bytes on the critical
+	// path. Turn it on if links between producers are fast but lose forwarded transfers (journal/proposal-bodies.md).
+	FullProposalBodies bool `toml:"full_proposal_bodies" comment:"Send whole transfers in proposals in place of short IDs."`
+	// DisableBackupPrediction is aggregator.Config.DisablePrediction (journal/backup-committees.md).
+	DisableBackupPrediction bool `toml:"disable_backup_prediction" comment:"Start backup committees only on a timer."`
+}
+
+// NewDefaultSettings returns the settings of a production network.
+func NewDefaultSettings() Settings {
+	return Settings{
+		RetentionBlocks:      86_400,
+		RetentionBytes:       128 << 30,
+		SnapshotSyncDistance: 256,
+		WorkerCount:          8,
+		ProposeTimeoutMS:     450,
+	}
+}
+
+// Validate checks each setting's range.
+func (s *Settings) Validate() error {
+	for _, setting := range []struct {
+		name    string
+		isValid bool
+	}{
+		{"retention_blocks", s.RetentionBlocks > 0},
+		{"retention_bytes", s.RetentionBytes > 0},
+		{"snapshot_sync_distance", s.SnapshotSyncDistance > 0},
+		{"worker_count", s.WorkerCount > 0},
+		{"propose_timeout_ms", s.ProposeTimeoutMS > 0},
+	} {
+		if !setting.isValid {
+			return fmt.Errorf("producer setting %s must be at least 1", setting.name)
+		}
+	}
+	if s.MempoolTransfers < 0 {
+		return fmt.Errorf("producer setting mempool_transfers is %d, expected at least 0", s.MempoolTransfers)
+	}
+	return nil
+}
