@@ -1,0 +1,179 @@
+package relay
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+var shardEdits = map[string]func(shard *wire.Shard){
+	"flipped byte":  func(shard *wire.Shard) { shard.Data[len(shard.Data)-1] ^= 1 },
+	"another index": func(shard *wire.Shard) { shard.Index ^= 1 },
+	"another size":  func(shard *wire.Shard) { shard.Size-- },
+	"truncated":     func(shard *wire.Shard) { shard.Data = shard.Data[1:] },
+}
+
+func TestFaultyRelaysCannotPreventDeliveryOrOverloadProducers(t *testing.T) {
+	for _, hostCount := range []int{10, 150} {
+		for _, fault := range []string{"silent", "flipped byte", "another index", "another size", "truncated"} {
+			t.Run(fmt.Sprint(hostCount, " hosts ", fault), func(t *testing.T) {
+				options := newClusterOptions()
+				options.hostCount, options.checkersPerHost = hostCount, 1200/hostCount
+				cluster := newCluster(t, options)
+				cluster.markFaultyHosts(30)
+				if cluster.silenceFaultyPeers(); fault != "silent" {
+					cluster.alterFaultyShards(shardEdits[fault])
+				}
+				for range 3 {
+					cluster.runBlock()
+				}
+				cluster.requireProducerRatio(3)
+				cluster.createBlock()
+				cluster.scheduler.RunFor(earlyLifetime)
+				cluster.requireNoHeldShards()
+			})
+		}
+	}
+}
+
+func TestTwoFaultyProducersAreCoveredByRedundancy(t *testing.T) {
+	cluster := newCluster(t, newClusterOptions())
+	cluster.isFaulty[2], cluster.isFaulty[7] = true, true
+	cluster.alterFaultyShards(shardEdits["another index"])
+	cluster.runBlock()
+	cluster.requireNoPulls()
+}
+
+func TestShardsThatAreNotCodewordOnlyCausePulls(t *testing.T) {
+	cluster := newCluster(t, newClusterOptions())
+	cluster.createBlock()
+	for _, distributor := range cluster.distributors {
+		distributor.Prepare(&cluster.header, cluster.buckets)
+	}
+	cluster.scheduler.RunFor(time.Second)
+	for _, distributor := range cluster.distributors {
+		encoding := distributor.blocks[0].sources[0].encoding
+		shards := slices.Clone(encoding.Shards)
+		for index := 1; index < len(shards); index += 3 {
+			shards[index] = bytes.Repeat([]byte{7}, len(shards[0]))
+		}
+		*encoding = *encoding.Code.Commit(shards)
+	}
+	cluster.distribute(cluster.distributors)
+	cluster.fetch(0, cluster.listDraw(0))
+	cluster.waitForFetches()
+	if _, hosts := cluster.sumStatistics(); hosts.RejectedShards == 0 || hosts.ProducerPulls == 0 {
+		t.Fatalf("host statistics = %+v, expected rejected shards and pulls", hosts)
+	}
+}
+
+func TestLossyNetworkDelivers(t *testing.T) {
+	for seed := range uint64(12) {
+		options := newClusterOptions()
+		options.seed, options.hostCount = seed, 1+int(seed*seed)/2
+		options.checkersPerHost = 600 / options.hostCount
+		options.settings.Strategy = []Strategy{StrategyShards, StrategyShards, StrategyTree, StrategyDirect}[seed%4]
+		cluster := newCluster(t, options)
+		cluster.network.LossRate = 0.4
+		cluster.runBlock()
+	}
+}
+
+// startSingleFetch returns a cluster in which one host has called Fetch for bucket 0, and that bucket.
+func startSingleFetch(t testing.TB) (*testCluster, *Receiver, *source) {
+	options := newClusterOptions()
+	options.producerCount, options.hostCount, options.checkersPerHost = 2, 40, 15
+	cluster := newCluster(t, options)
+	cluster.createBlock()
+	receiver := cluster.receivers[0]
+	receiver.Fetch(&cluster.header, cluster.committees, wire.Committee{}, func(data *protocol.BucketData) {
+		if !bytes.Equal(data.Payload, cluster.buckets[0].Payload) {
+			t.Error("the callback received uncommitted data")
+		}
+	})
+	return cluster, receiver, &source{data: &cluster.buckets[0]}
+}
+
+func TestFloodIsBoundedPerSenderAndExpires(t *testing.T) {
+	cluster, receiver, bucket := startSingleFetch(t)
+	const flooder, honest = 10, 11
+	encoding := bucket.getEncoding(cluster.settings)
+	for index := range 10_000 {
+		shard := bucket.createShard(encoding, 0)
+		receiver.HandleMessage(flooder, &wire.Shards{HeaderHash: protocol.Hash{byte(index), byte(index >> 8)}, Shards: []wire.Shard{shard}})
+	}
+	if size := receiver.heldSizes[flooder]; size == 0 || size > maxHeldSize/cluster.hostCount {
+		t.Fatalf("the flooder's shards occupy %d bytes", size)
+	}
+	for index := range encoding.Code.DataCount {
+		receiver.HandleMessage(honest, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: []wire.Shard{bucket.createShard(encoding, index)}})
+	}
+	cluster.scheduler.RunFor(earlyLifetime)
+	cluster.requireNoHeldShards()
+	if receiver.blocks[0].fetches[0].result == nil {
+		t.Fatal("the flood displaced another sender's shards")
+	}
+}
+
+func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
+	cluster, receiver, bucket := startSingleFetch(t)
+	routed, whole, inflated := bucket.createShard(bucket.getEncoding(cluster.settings), 0), bucket.createWholeShard(), wire.Shard{}
+	routed.Route, whole.Route = bucket.createRoute(0, 0, 1), bucket.createRoute(0, 0, 1)
+	inflated = routed
+	inflated.Size, inflated.Data = 12*100_000, make([]byte, 100_000)
+	countForwarded := func(sender wire.Peer, shard wire.Shard) int {
+		receiver.HandleMessage(sender, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: slices.Repeat([]wire.Shard{shard}, 100)})
+		defer cluster.scheduler.RunFor(0)
+		return len(receiver.blocks[0].outbox.shards)
+	}
+	const quota = 2*15*16/40 + 3
+	counts := []int{countForwarded(10, routed), countForwarded(0, whole), countForwarded(0, inflated), countForwarded(0, routed), countForwarded(1, routed)}
+	if expected := []int{0, 0, 0, quota, quota}; !slices.Equal(counts, expected) {
+		t.Fatalf("forwarded %v shards, expected %v", counts, expected)
+	}
+}
+
+func TestRepeatedPullsCannotMultiplyLoad(t *testing.T) {
+	cluster := newCluster(t, newClusterOptions())
+	cluster.runBlock()
+	distributor, pull := cluster.distributors[0], &wire.ShardPull{HeaderHash: cluster.header.Hash()}
+	for range 10_000 {
+		distributor.HandleMessage(10, pull)
+	}
+	served := distributor.GetStatistics().ServedBytes
+	distributor.HandleMessage(11, pull)
+	if limit := uint64(producerServeRate/cluster.hostCount + 30_000); served > limit || distributor.GetStatistics().ServedBytes == served {
+		t.Fatalf("served %d bytes to one host (limit %d), then %d in total", served, limit, distributor.GetStatistics().ServedBytes)
+	}
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	cluster, _, bucket := startSingleFetch(f)
+	routed, hash := bucket.createShard(bucket.getEncoding(cluster.settings), 3), cluster.header.Hash()
+	routed.Route = bucket.createRoute(0, 0, 1)
+	f.Add(wire.Encode(&wire.Shards{HeaderHash: hash, Shards: []wire.Shard{routed}}))
+	f.Add(wire.Encode(&wire.Shards{HeaderHash: hash, Shards: []wire.Shard{{Size: 2, DataCount: 1, TotalCount: 2, Index: 1, Path: make([]byte, 32), Data: []byte{1, 2}}}}))
+	f.Add(wire.Encode(&wire.ShardPull{HeaderHash: hash, Held: protocol.Bitmap{5}, PartCount: 2}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, err := wire.Decode(data)
+		if err != nil {
+			return
+		}
+		cluster, receiver, _ := startSingleFetch(t)
+		cluster.distributors[1].Prepare(&cluster.header, cluster.buckets)
+		for range 2 { // Before and after the fetch completes.
+			receiver.HandleMessage(0, message)
+			cluster.distributors[1].HandleMessage(receiver.Self, message)
+			cluster.scheduler.RunFor(30 * time.Second)
+		}
+		if receiver.blocks[0].fetches[0].result == nil {
+			t.Fatal("the message prevented the fetch")
+		}
+		cluster.requireNoHeldShards()
+	})
+}
