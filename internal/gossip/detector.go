@@ -1,0 +1,109 @@
+package gossip
+
+import (
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// observedHeightCount and observedListCount bound what the detector remembers.
+	observedHeightCount = 16
+	observedListCount   = 8 * protocol.MaxListAuthorCount
+	// maxVotesPerHeader bounds the votes that are remembered for one host, height and header.
+	maxVotesPerHeader = 3
+	// maxHeadersPerHeight bounds the sealed headers whose votes are compared at one height.
+	maxHeadersPerHeight = 4
+)
+
+type observedHeader struct {
+	sealed *protocol.SealedHeader
+	// votes is indexed by host.
+	votes map[int][]*protocol.Vote
+}
+
+type listKey struct {
+	anchor uint64
+	author uint32
+}
+
+// detector remembers recent signed statements. What it finds is verified before it counts as evidence.
+type detector struct {
+	heights *simplelru.LRU[uint64, []*observedHeader]
+	lists   *simplelru.LRU[listKey, *protocol.ListProposal]
+}
+
+func newDetector() detector {
+	// NewLRU fails only for a size below 1.
+	heights, _ := simplelru.NewLRU[uint64, []*observedHeader](observedHeightCount, nil)
+	lists, _ := simplelru.NewLRU[listKey, *protocol.ListProposal](observedListCount, nil)
+	return detector{heights: heights, lists: lists}
+}
+
+// ObserveSealedHeader detects a double seal. The caller has verified the seal, and does not modify sealed later.
+func (g *Gossip) ObserveSealedHeader(sealed *protocol.SealedHeader) { g.observeHeader(sealed) }
+
+// observeHeader returns the entry of sealed, or nil if its height has too many, with all entries of that height.
+func (g *Gossip) observeHeader(sealed *protocol.SealedHeader) (*observedHeader, []*observedHeader) {
+	headers, _ := g.detector.heights.Get(sealed.Header.Height)
+	for _, header := range headers {
+		if header.sealed.Header == sealed.Header {
+			return header, headers
+		}
+	}
+	if len(headers) == maxHeadersPerHeight {
+		return nil, headers
+	}
+	if len(headers) > 0 {
+		g.proposeEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*headers[0].sealed, *sealed}})
+	}
+	added := &observedHeader{sealed: sealed, votes: map[int][]*protocol.Vote{}}
+	g.detector.heights.Add(sealed.Header.Height, append(headers, added))
+	return added, headers
+}
+
+// ObserveVote detects a double vote. The caller has verified the seal, and that the vote's checkers belong to the host
+// that sent it. The vote's signature may be invalid. The caller does not modify sealed or vote later.
+func (g *Gossip) ObserveVote(sealed *protocol.SealedHeader, vote *protocol.Vote) {
+	own, headers := g.observeHeader(sealed)
+	if own == nil || g.options.Chain.CheckVoteFields(vote) != nil {
+		return
+	}
+	host := g.options.Chain.FindHost(vote.Checkers[0])
+	isRepeat := slices.ContainsFunc(own.votes[host], func(earlier *protocol.Vote) bool { return earlier.Signature == vote.Signature })
+	if isRepeat || len(own.votes[host]) == maxVotesPerHeader {
+		return
+	}
+	own.votes[host] = append(own.votes[host], vote)
+	for _, other := range headers {
+		if other == own {
+			continue
+		}
+		for _, earlier := range other.votes[host] {
+			evidence := &protocol.Evidence{
+				Kind: protocol.EvidenceDoubleVote, Headers: [2]protocol.SealedHeader{*other.sealed, *sealed}, Votes: [2]protocol.Vote{*earlier, *vote},
+			}
+			if len(evidence.GuiltyCheckers()) > 0 {
+				g.proposeEvidence(evidence)
+			}
+		}
+	}
+}
+
+// ObserveListProposal detects a double list. The caller has verified the author's signature of the first proposal
+// that it passes for an author and anchor, and does not modify proposal later.
+func (g *Gossip) ObserveListProposal(proposal *protocol.ListProposal) {
+	key := listKey{proposal.Anchor, proposal.Author}
+	first, exists := g.detector.lists.Get(key)
+	if !exists {
+		g.detector.lists.Add(key, proposal)
+	} else if first.Signature != proposal.Signature {
+		g.proposeEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleList, Lists: [2]protocol.ListProposal{*first, *proposal}})
+	}
+}
+
+func (g *Gossip) proposeEvidence(evidence *protocol.Evidence) {
+	g.enqueueLocal(NewEvidenceMessage(g.options.Chain, evidence))
+}
