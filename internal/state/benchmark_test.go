@@ -22,10 +22,12 @@ func buildLargeState() *State {
 
 func runWorkloads(b *testing.B, run func(b *testing.B, s *State, load *workload, count int)) {
 	for _, isSkewed := range []bool{true, false} {
-		s, load := buildLargeState(), newWorkload(*accountCount, isSkewed)
-		for _, count := range []int{5000, 50_000} {
-			b.Run(fmt.Sprintf("skewed=%v/transfers=%d", isSkewed, count), func(b *testing.B) { run(b, s, load, count) })
-		}
+		b.Run(fmt.Sprintf("skewed=%v", isSkewed), func(b *testing.B) {
+			s, load := buildLargeState(), newWorkload(*accountCount, isSkewed)
+			for _, count := range []int{5000, 50_000} {
+				b.Run(fmt.Sprintf("transfers=%d", count), func(b *testing.B) { run(b, s, load, count) })
+			}
+		})
 	}
 }
 
