@@ -57,6 +57,8 @@ share, their non-nil votes. Validation is synchronous in it. It finds both plant
 | 2 (default) | 1,593 to 2,216 | 8,961 | 2 s | 0 |
 | 3 | 19,104 to 43,047 | 500,373 to 521,541 | 58 s | 0 |
 
+A run with 4 rounds was stopped unfinished after 15 minutes.
+
 **Random**, with the largest tolerated number of Byzantine producers, which send each correct producer different
 messages; up to 60% loss, one-way partitions, asynchronous validation and syncs, wrong suspicions and restarts. At
 healing, half of the runs restart everybody, and in half the Byzantine producers fall silent. A link then takes up to 3

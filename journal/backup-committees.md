@@ -1,0 +1,48 @@
+# Backup committees
+
+## Problem
+
+With 30% of stake silent, a committee of 200 lacks its quorum of 134 with probability 0.157, so about 16 of 100 buckets
+stall in every block. Each needs the same bucket's committee of a later draw. A backup costs another relay of the payload,
+so requesting too many slows everyone, and requesting late costs a whole round.
+
+## Design
+
+**Prediction.** At the seal, a bucket whose first committee lacks a quorum of responsive checkers gets the lowest draw that
+has one, with a margin of 3 in 200 if one of the first four candidates has it. Producers with the same view of the hosts
+therefore request the same committees. Draws are shuffled on demand, so few of the 64 are computed.
+
+A host is responsive if it is connected, has sent no invalid signature, and voted in the latest block no later than two
+timer intervals after hosts with a pool quorum had. "Voted before the certificate" was rejected on paper: the slowest 22%
+of healthy hosts miss every certificate, backups for them make it earlier, and the absent share grows toward a third.
+
+**Timer.** It starts when a pool quorum has voted, since no backup helps before that. Its interval is a quarter of the time
+that this took, between 25 and 150 ms, so it adapts to the round trip. A short bucket gets a backup at the first tick if the
+hosts that voted in this block cannot complete any awaited committee. If they can, the payload is probably still on its way,
+and the bucket gets four intervals. A bucket whose backup went unanswered gets two more at once. After the last suitable
+draw the planner starts again from the lowest, which repairs lost messages.
+
+## Figures
+
+`go test ./internal/aggregator -v -run TestEveryBlock -blocks 300` runs the real aggregator on simulated time, with 1,000
+hosts of 20 checkers and 100 buckets. A host answers each request after 60 to 100 ms, and a verification job takes up to
+2 ms on one of 4 workers. Bandwidth and real cryptography are not modelled. Times run from the seal to the certificate.
+
+| 30% of hosts are | Prediction | First block | Next 300: median | Maximum | Backups requested, used |
+|---|---|---|---|---|---|
+| healthy | on | 90 ms | 91 ms | 94 ms | 0, 0 |
+| disconnected | on | 102 ms | 104 ms | 106 ms | 15.7, 15.7 |
+| disconnected | off | 224 ms | 224 ms | 227 ms | 15.6, 15.6 |
+| connected but silent | on | 224 ms | 103 ms | 107 ms | 15.5, 15.5 |
+| 300 ms slower | on | 224 ms | 103 ms | 107 ms | 15.5, 15.5 |
+| 300 ms slower | off | 224 ms | 224 ms | 227 ms | 15.6, 15.6 |
+| sending invalid signatures | on | 345 ms | 103 ms | 107 ms | 15.9, 15.9 |
+| voting only where it does not matter | on | 387 ms | 388 ms | 489 ms | 21.1, 15.7 |
+
+Prediction saves one round and one timer interval, for no extra requests. `DisablePrediction` keeps the comparison available.
+
+The last row defeats prediction: the hosts look responsive, but withhold their votes from every bucket that they can stall
+and from all backups. With one draw per retry instead of two, its maximum is 986 ms instead of 489 ms, for 18.7 requests.
+
+The margin made no difference here (104 ms either way), because a responsive host never misses a request in this model. It
+is kept for hosts that do; its gain is not measured.

@@ -1,0 +1,59 @@
+# Mempool
+
+## Problem
+
+A producer may be offered 100,000 submissions a second, twenty times the nominal load. One sender may have 100,000
+nonces ready, nonces arrive out of order through eight producers, and traces spend from accounts whose funding is still
+pending. The pool must refuse early, keep its promise to what it admitted, and select a block quickly, because
+selection is on the path to finality.
+
+The alternatives below were compared by argument. Only the chosen design was built and measured.
+
+## Admission
+
+| Option | Verdict |
+|---|---|
+| Fixed limit per sender | Either one sender cannot fill a block, or a few senders fill the pool |
+| Evict from the longest queue when full | Fair, but drops transfers that were answered with "pending", and every newcomer costs a signature check |
+| **Dynamic threshold**: a sender may hold twice the free space | Chosen. One sender gets two of the three blocks of backlog, k senders leave 1/(2k+1) free, and nothing executable is evicted |
+
+Count and bytes share one budget: a transfer is charged its size, but at least `MaxBytes / MaxTransferCount`.
+
+Producers admit concurrently, so forwarded transfers may exceed the capacity by a quarter. That alone would let one
+faulty producer block everybody's admission by forwarding, so local submissions keep a reserve of a sixteenth beyond it.
+
+Transfers that cannot execute yet wait in at most a third of the pool. A sender's waiting transfers do not count against
+the nonce that fills their gap. They are evicted after 60 blocks, or, oldest first, after 3 blocks while the waiting area
+is over a quarter full.
+
+A sender without an account is not refused at once, because its funding may be a few milliseconds behind, at another
+producer. It may use the first half of the waiting area, and the second half only if an executable transfer pays it. The
+first version counted any pending transfer as funding; unfunded keys paying each other would have held the whole area.
+The cost of this choice: a transfer from a key that is never funded is accepted as pending, then silently evicted.
+
+## Selection
+
+First in, first out makes a small sender wait behind a hot sender's two blocks. Pure round robin gives an admitted run of
+100 nonces one slot per block while many senders overload the pool. So a quarter of a contended block goes to the oldest
+transfers, which bounds the delay of any executable one to about 12 blocks (16 with the forwarding margin), and the rest is
+max-min fair. Fees do not affect the order.
+
+Executable transfers are kept in one array, in nonce order for each sender, each with its rank in its sender's queue.
+Max-min fairness is then a histogram of ranks and one pass, with no heap, sort or map.
+
+## Figures
+
+`go test ./internal/mempool -run xxx -bench . -benchtime 20x`, one core of a shared AMD EPYC virtual machine, Zipf senders
+over 200,000 accounts, nonces in a Go map.
+
+| Operation | Time |
+|---|---|
+| Select 50,000 of 50,000 | 0.14 ms |
+| Select 50,000 of 140,000 | 0.86 ms |
+| The same two, when 1,024 listed transfers use pending nonces | 3.9 ms and 9.2 ms |
+| Hash a submission and refuse it | 2.8 µs |
+| Add, per transfer | 1.9 µs |
+| Finalize, per transfer | 2.3 µs (115 ms for 50,000) |
+
+`Finalize` is dominated by look-ups in four large maps, and holds the lock meanwhile. It runs between blocks, so it was
+left as it is. It is the first thing to shard if the block interval is short and blocks are large.

@@ -1,0 +1,55 @@
+# Vote aggregation
+
+## Problem
+
+With one checker per machine, a producer receives 20,000 signatures per block and should have a certificate within 200 ms
+on 8 cores. A verification takes about 2 ms, so checking each vote would take 5 s. Decompressing a signature takes 47 µs
+and cannot be avoided. About 15,600 votes in random order complete all 100 quorums, so the roofline is 92 ms.
+
+## Design
+
+Votes are decoded, summed and verified in batches of 256 while they arrive. A batch that fails is bisected, and the hosts
+found become suspects: their later votes are verified one by one, by at most a quarter of the workers, when those are idle.
+
+**A certificate is a sum of whole verified batches.** Two hosts can send `s1 + d` and `s2 - d`, which verify together. If
+one of them then replaces its vote, a running sum becomes invalid. One remedy is to verify the finished certificate again
+and bisect it on failure, which adds a key sum and a pairing per draw to every block. Instead, replacing a vote dissolves
+its batch and verifies the remaining members again. Nothing has to be verified after the last batch.
+
+**Partial votes wait.** A host with 20 checkers may send up to 20 cumulative votes. Verifying each would cost as much as
+20,000 separate hosts, and would dissolve batches constantly. Only votes that cover their whole host, and so are never
+replaced, are verified early. The rest are verified once the unverified counts would complete the certificate. In a test in
+which 100 hosts send every cumulative vote, at most 200 signatures are decoded.
+
+A single verification at the end was not built: it leaves all 92 ms of decoding after the last vote.
+
+## Figures
+
+`taskset -c 24-31 go test ./internal/aggregator -run xxx -bench . -benchtime 5x`, 8 cores of a shared AMD EPYC virtual
+machine, 20,000 checkers, 100 buckets, real BLS. The time runs from the first vote to the certificate, and excludes the
+network and message decoding. Every certificate is verified.
+
+| Votes | Arrival | Median | Maximum | After the last needed vote |
+|---|---|---|---|---|
+| 20,000, one checker each | at once | 133 ms | 150 ms | 117 ms |
+| 20,000, one checker each | over 200 ms | 159 ms | 167 ms | 12 ms |
+| 1,000 summed, 20 checkers each | at once | 17 ms | 19 ms | 14 ms |
+| 1,000 summed, 20 checkers each | over 100 ms | 82 ms | 83 ms | 7 ms |
+| 20,000, 30% invalid, from known suspects | at once | 130 ms | 147 ms | 100 ms |
+| 20,000, 30% invalid, for the first time | at once | 6,443 ms | 6,496 ms | 6,414 ms |
+
+The last row is a real weakness. At 30% invalid, bisection needs about 1.2 verifications per vote, and no scheme of
+pass-or-fail tests needs fewer than 0.88, the entropy. So 6,000 one-checker hosts can delay one block by 6 s. Each host can
+do that once per producer start, since suspects are kept in memory. The cost is proportional to the number of hosts.
+
+Batch size, with 20,000 separate votes (9 runs each, medians):
+
+| Batch size | At once | After the last needed vote, arrival over 200 ms |
+|---|---|---|
+| 64 | 186 ms | 29 ms |
+| **256** | 140 ms | 14 ms |
+| 1,024 | 150 ms | 42 ms |
+
+A wrong guess: the last votes were always split among all workers. With 15 backup committees completing together, that made
+four times as many verifications and no more parallelism. Splitting only among idle workers cut the simulated block from 115
+to 104 ms (`backup-committees.md`).
