@@ -1,0 +1,74 @@
+package blockstore
+
+import (
+	"sort"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Block is an executed block with its lookup structures, each of which is computed on first use.
+// It is immutable and safe for concurrent use.
+type Block struct {
+	protocol.Block
+
+	getIDs            func() []protocol.Hash
+	getIDEntries      func() []indexEntry
+	getAccountEntries func() []indexEntry
+	getDescriptorTree func() *protocol.MerkleTree
+	getResultTrees    []func() *protocol.MerkleTree
+}
+
+// Final is a block with one of its certificates.
+type Final struct {
+	Certificate *protocol.Certificate
+	Block       *Block
+}
+
+// Transaction is a final transaction with its proof.
+type Transaction struct {
+	Certificate *protocol.Certificate
+	Proof       *protocol.TransactionProof
+	Position    Position
+}
+
+// NewBlock retains block and ids, which is parallel to the transfers or nil. It does no work that depends on their count.
+func NewBlock(chainID protocol.Hash, block *protocol.Block, ids []protocol.Hash) *Block {
+	b := &Block{Block: *block, getResultTrees: make([]func() *protocol.MerkleTree, len(block.Descriptors))}
+	b.getIDs = sync.OnceValue(func() []protocol.Hash {
+		if ids == nil {
+			return protocol.ComputeTransferIDs(chainID, b.Transfers)
+		}
+		return ids
+	})
+	b.getIDEntries = sync.OnceValue(func() []indexEntry { return newIDEntries(b.getIDs()) })
+	b.getAccountEntries = sync.OnceValue(func() []indexEntry { return newAccountEntries(&b.Block) })
+	b.getDescriptorTree = sync.OnceValue(func() *protocol.MerkleTree { return protocol.NewDescriptorTree(b.Descriptors) })
+	for bucket := range b.getResultTrees {
+		b.getResultTrees[bucket] = sync.OnceValue(func() *protocol.MerkleTree {
+			start, end := getBucketRange(b.Descriptors, bucket)
+			return protocol.NewResultTree(b.getIDs()[start:end], b.Results[start:end])
+		})
+	}
+	return b
+}
+
+// PrepareLookups computes what the first receipt would wait for. Call it while the votes are collected.
+func (b *Block) PrepareLookups() {
+	b.getIDEntries()
+	b.getDescriptorTree()
+}
+
+// FindBucket returns the bucket that holds the transaction at index, or len(descriptors) if there is none.
+func FindBucket(descriptors []protocol.Descriptor, index uint32) int {
+	return sort.Search(len(descriptors), func(bucket int) bool { return index < descriptors[bucket].EndIndex })
+}
+
+func (f Final) proveTransaction(index uint32) *Transaction {
+	b := f.Block
+	bucket := FindBucket(b.Descriptors, index)
+	start, _ := getBucketRange(b.Descriptors, bucket)
+	descriptor := protocol.DescriptorProof{Descriptor: b.Descriptors[bucket], Path: b.getDescriptorTree().Path(bucket)}
+	proof := protocol.NewTransactionProof(uint32(bucket), descriptor, b.getResultTrees[bucket](), int(index-start), b.Transfers[index], b.Results[index])
+	return &Transaction{Certificate: f.Certificate, Proof: &proof, Position: Position{b.Header.Number, index}}
+}

@@ -1,0 +1,86 @@
+package blockstore
+
+import (
+	"math"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// End is a position after every transaction.
+var End = Position{Number: math.MaxUint64}
+
+// FindRecentTransaction returns the executed or failed transaction with id if a block in memory has it, without I/O.
+func (s *Store) FindRecentTransaction(id protocol.Hash) (transaction *Transaction) {
+	_, recent := s.getView()
+	visitRecent(recent, tableIDs, getIndexKey(id), End, func(final Final, index uint32) bool {
+		if final.Block.getIDs()[index] == id && final.Block.Results[index] != protocol.ResultSkipped {
+			transaction = final.proveTransaction(index)
+		}
+		return transaction == nil
+	})
+	return transaction
+}
+
+// FindTransaction returns the executed or failed transaction with id, or else its newest skipped one, or nil.
+func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error) {
+	err = s.visitTransactions(tableIDs, getIndexKey(id), End, func(transaction *Transaction) bool {
+		if transaction.Proof.Transfer.ComputeID(s.Chain.ID) != id {
+			return true
+		}
+		isSkipped := transaction.Proof.Result == protocol.ResultSkipped
+		if found == nil || !isSkipped {
+			found = transaction
+		}
+		return isSkipped
+	})
+	return found, err
+}
+
+// ListAccountTransactions returns up to count executed or failed transactions from or to address that are before
+// limit, newest first. count must be positive.
+func (s *Store) ListAccountTransactions(address protocol.Address, limit Position, count int) (page []*Transaction, err error) {
+	err = s.visitTransactions(tableAccounts, getIndexKey(address), limit, func(transaction *Transaction) bool {
+		if transfer := &transaction.Proof.Transfer; transfer.Recipient == address || transfer.Sender.Address() == address {
+			page = append(page, transaction)
+		}
+		return len(page) < count
+	})
+	return page, err
+}
+
+// visitTransactions visits the stored transactions with an index key that are before limit, newest first,
+// until visit returns false.
+func (s *Store) visitTransactions(table table, key uint64, limit Position, visit func(*Transaction) bool) error {
+	const batchSize = 128
+	current, recent := s.getView()
+	if !visitRecent(recent, table, key, limit, func(final Final, index uint32) bool { return visit(final.proveTransaction(index)) }) {
+		return nil
+	}
+	firstRecent := Position{Number: current.Head + 1}
+	if len(recent) > 0 {
+		firstRecent.Number = recent[0].Block.Header.Number
+	}
+	if firstRecent.isBefore(limit) {
+		limit = firstRecent
+	}
+	for epochEnd := limit.Number/epochBlockCount + 1; epochEnd > current.First/epochBlockCount; {
+		positions, err := s.scanEpoch(table, key, epochEnd-1, limit, batchSize)
+		if err != nil {
+			return err
+		}
+		for _, position := range positions {
+			if position.Number < current.First {
+				return nil
+			}
+			transaction, err := s.readTransaction(position)
+			if err != nil || transaction != nil && !visit(transaction) {
+				return err
+			}
+			limit = position
+		}
+		if len(positions) < batchSize {
+			epochEnd--
+		}
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package wire
+
+import "github.com/sitarapay/bucketchain/protocol"
+
+const (
+	// blockMessageSize fits the largest block with its descriptors, lists and parent certificate.
+	blockMessageSize = 64 << 20
+	// snapshotMessageSize fits the largest snapshot manifest or chunk.
+	snapshotMessageSize = 10 << 20
+)
+
+// The codes 30 to 59 belong to this file. Only producers exchange these messages.
+func init() {
+	register[Heartbeat](30, Urgent, smallMessageSize)
+	register[Ordering](31, Urgent, 64<<10)
+	register[SealShare](32, Urgent, smallMessageSize)
+	register[Transfers](33, Bulk, mediumMessageSize)
+	register[ProposalBody](34, Bulk, blockMessageSize)
+	register[ProposalBodyRequest](35, Urgent, smallMessageSize)
+	register[MissingTransfersRequest](36, Urgent, mediumMessageSize)
+	register[MissingTransfers](37, Bulk, blockMessageSize)
+	register[ProposalPayloadRequest](38, Urgent, smallMessageSize)
+	register[ProposalPayload](39, Bulk, bucketMessageSize)
+	register[BlocksRequest](40, Urgent, smallMessageSize)
+	register[Blocks](41, Bulk, blockMessageSize+8<<20)
+	register[SnapshotRequest](42, Urgent, smallMessageSize)
+	register[SnapshotManifest](43, Bulk, snapshotMessageSize)
+	register[SnapshotChunkRequest](44, Urgent, smallMessageSize)
+	register[SnapshotChunk](45, Bulk, snapshotMessageSize)
+}
+
+// Heartbeat tells the other producers that the sender is running, and how far it is. It is only a claim.
+type Heartbeat struct {
+	FinalNumber uint64
+	// Height is the undecided height.
+	Height uint64
+	// IsVoting is false while the sender catches up or sits out Height, so that its rounds can be skipped.
+	IsVoting bool
+	HasSeal  bool
+}
+
+// OrderingMessage is a signed proposal, prevote or precommit. Its fields are those of ordering.Message.
+type OrderingMessage struct {
+	_ struct{} `cbor:",toarray"`
+	// Step is 1 for a proposal, 2 for a prevote and 3 for a precommit.
+	Step       uint8
+	Round      int32
+	Signer     uint32
+	HeaderHash protocol.Hash
+	ValidRound int32
+	Signature  protocol.Ed25519Signature
+}
+
+// Ordering carries signed messages of one height. Any producer may forward another's.
+type Ordering struct {
+	Height   uint64
+	Messages []OrderingMessage
+}
+
+// SealShare is the sender's share of the seal of the header that was decided at Height.
+type SealShare struct {
+	Height     uint64
+	HeaderHash protocol.Hash
+	Signature  protocol.Signature
+}
+
+// Transfers forwards transfers that clients submitted to the sender.
+type Transfers struct {
+	Transfers protocol.TransferList
+}
+
+// ProposalBody holds everything that a producer needs to execute a proposed block. The header hash authenticates it.
+type ProposalBody struct {
+	Header      protocol.Header
+	Descriptors []protocol.Descriptor
+	// Parent is the certificate that the header names, and Lists are the proposals of its list set.
+	// A producer that rebuilt a sealed block from hosts may lack both.
+	Parent *protocol.Certificate
+	Lists  []protocol.ListProposal
+	// BuildTimeUS is the time in microseconds from the start of building to sending, for pacing.
+	BuildTimeUS uint32
+	// ShortIDs holds the big-endian mempool.ComputeShortID of each transfer. If it is empty, Transfers holds them all.
+	ShortIDs  []byte
+	Transfers protocol.TransferList
+}
+
+// ProposalBodyRequest asks for a ProposalBody with whole transfers.
+type ProposalBodyRequest struct {
+	Height     uint64
+	HeaderHash protocol.Hash
+}
+
+// MissingTransfersRequest asks for the transfers of a proposal whose short IDs the sender could not resolve.
+type MissingTransfersRequest struct {
+	HeaderHash protocol.Hash
+	// Indexes holds positions in the block.
+	Indexes protocol.Bitmap
+}
+
+// MissingTransfers answers a MissingTransfersRequest, in block order.
+type MissingTransfers struct {
+	HeaderHash protocol.Hash
+	Transfers  protocol.TransferList
+}
+
+// ProposalPayloadRequest asks a proposer for a payload that execution does not reproduce, for a fraud proof.
+type ProposalPayloadRequest struct {
+	HeaderHash protocol.Hash
+	Bucket     uint32
+}
+
+// ProposalPayload answers a ProposalPayloadRequest.
+type ProposalPayload struct {
+	HeaderHash protocol.Hash
+	Bucket     uint32
+	Payload    []byte
+}
+
+// BlocksRequest asks for up to Count consecutive final blocks.
+type BlocksRequest struct {
+	FirstNumber uint64
+	Count       uint32
+}
+
+// FinalBlock is a block with its certificate.
+type FinalBlock struct {
+	Certificate protocol.Certificate
+	Block       protocol.Block
+}
+
+// Blocks answers a BlocksRequest with a prefix of the requested blocks.
+type Blocks struct {
+	FirstNumber uint64
+	Blocks      []FinalBlock
+	// IsPruned reports that FirstNumber is final but the sender does not store it.
+	IsPruned bool
+}
+
+// SnapshotRequest asks a producer to open a snapshot of a recent final state.
+type SnapshotRequest struct{}
+
+// SnapshotManifest answers a SnapshotRequest.
+type SnapshotManifest struct {
+	Certificate protocol.Certificate
+	Manifest    []byte
+}
+
+// SnapshotChunkRequest asks for one chunk of the snapshot of Number.
+type SnapshotChunkRequest struct {
+	Number uint64
+	Index  uint32
+}
+
+// SnapshotChunk answers a SnapshotChunkRequest.
+type SnapshotChunk struct {
+	Number uint64
+	Index  uint32
+	Chunk  []byte
+}
