@@ -4,7 +4,12 @@
 // every other field is the server's claim, for people and tools that trust it.
 package api
 
-import "fmt"
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+)
 
 // ErrorCode is the stable name of a failure.
 type ErrorCode string
@@ -14,6 +19,8 @@ const (
 	CodeBadRequest        ErrorCode = "bad_request"         // 400
 	CodeNotFound          ErrorCode = "not_found"           // 404
 	CodeWrongRole         ErrorCode = "wrong_role"          // 404: the route belongs to the other role
+	CodeMethodNotAllowed  ErrorCode = "method_not_allowed"  // 405
+	CodeRequestTimeout    ErrorCode = "request_timeout"     // 408: the body arrived too slowly
 	CodeNonceUsed         ErrorCode = "nonce_used"          // 409: a final transfer has the nonce
 	CodeNonceConflict     ErrorCode = "nonce_conflict"      // 409: another pending transfer has the nonce
 	CodePruned            ErrorCode = "pruned"              // 410: older than the retention
@@ -27,6 +34,32 @@ const (
 	CodeInternal          ErrorCode = "internal"            // 500
 	CodeNotReady          ErrorCode = "not_ready"           // 503: catching up, or finality is stalled
 )
+
+var statusesByCode = map[ErrorCode]int{
+	CodeBadRequest:        http.StatusBadRequest,
+	CodeNotFound:          http.StatusNotFound,
+	CodeWrongRole:         http.StatusNotFound,
+	CodeMethodNotAllowed:  http.StatusMethodNotAllowed,
+	CodeRequestTimeout:    http.StatusRequestTimeout,
+	CodeNonceUsed:         http.StatusConflict,
+	CodeNonceConflict:     http.StatusConflict,
+	CodePruned:            http.StatusGone,
+	CodeTooLarge:          http.StatusRequestEntityTooLarge,
+	CodeInvalidTransfer:   http.StatusUnprocessableEntity,
+	CodeInvalidFraudProof: http.StatusUnprocessableEntity,
+	CodeUnknownSender:     http.StatusUnprocessableEntity,
+	CodeExpired:           http.StatusUnprocessableEntity,
+	CodeOverloaded:        http.StatusTooManyRequests,
+	CodeSenderLimit:       http.StatusTooManyRequests,
+	CodeInternal:          http.StatusInternalServerError,
+	CodeNotReady:          http.StatusServiceUnavailable,
+}
+
+// ListErrorCodes returns every code in alphabetical order.
+func ListErrorCodes() []ErrorCode { return slices.Sorted(maps.Keys(statusesByCode)) }
+
+// GetHTTPStatus returns the status of a response that fails with the code, or 0 for an unknown code.
+func (c ErrorCode) GetHTTPStatus() int { return statusesByCode[c] }
 
 // Error is the body of every failed request, and the reason for one refused transaction.
 type Error struct {

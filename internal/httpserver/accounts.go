@@ -1,0 +1,50 @@
+package httpserver
+
+import (
+	"net/http"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func (s *Server) getAccount(_ http.ResponseWriter, request *http.Request) (response, error) {
+	address, err := parsePathHash(request, "address")
+	if err != nil {
+		return response{}, err
+	}
+	account, err := s.options.Node.GetAccount(protocol.Address(address))
+	if err != nil {
+		return response{}, err
+	}
+	header := &account.Certificate.Header
+	slot, err := s.options.Chain.VerifyAccountProof(header, &account.Proof)
+	if err != nil {
+		return response{}, err
+	}
+	return newJSONResponse(http.StatusOK, api.Account{
+		Address: account.Proof.Address, Exists: slot.Exists, Balance: slot.Balance, Nonce: slot.Nonce, Number: header.Number,
+		Certificate: s.encodeCertificate(account.Certificate).Certificate, Proof: protocol.Encode(&account.Proof),
+	})
+}
+
+func (s *Server) listAccountTransactions(_ http.ResponseWriter, request *http.Request) (response, error) {
+	address, err := parsePathHash(request, "address")
+	if err != nil {
+		return response{}, err
+	}
+	limit, err := parsePageLimit(request)
+	if err != nil {
+		return response{}, err
+	}
+	page, nextCursor, err := s.producer.ListAccountTransactions(protocol.Address(address), request.URL.Query().Get("cursor"), limit)
+	if err != nil {
+		return response{}, err
+	}
+	list := s.newResultList(len(page))
+	list.NextCursor = nextCursor
+	for index, transaction := range page {
+		list.Results[index].ID = transaction.Proof.Transfer.ComputeID(s.options.Chain.ID)
+		list.setResult(index, transaction)
+	}
+	return newJSONResponse(http.StatusOK, list.TransactionList)
+}

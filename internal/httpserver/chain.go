@@ -1,0 +1,109 @@
+package httpserver
+
+import (
+	"net/http"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func (s *Server) getStatus(http.ResponseWriter, *http.Request) (response, error) {
+	return newJSONResponse(http.StatusOK, s.options.Node.GetStatus())
+}
+
+func (s *Server) checkReadiness(http.ResponseWriter, *http.Request) (response, error) {
+	switch status := s.options.Node.GetStatus(); {
+	case !status.Ready:
+		return response{}, api.NewError(api.CodeNotReady, "the node is not voting: %s", status.Detail)
+	case status.Stalled:
+		return response{}, api.NewError(api.CodeNotReady, "finality is stalled at number %d", status.FinalNumber)
+	default:
+		return newJSONResponse(http.StatusOK, status)
+	}
+}
+
+func (s *Server) getGenesis(http.ResponseWriter, *http.Request) (response, error) {
+	return response{status: http.StatusOK, contentType: contentTypeBinary, body: s.encodeGenesis(), isShared: true}, nil
+}
+
+func (s *Server) getCertificate(_ http.ResponseWriter, request *http.Request) (response, error) {
+	store := s.options.Records
+	if request.PathValue("number") == "latest" {
+		return newJSONResponse(http.StatusOK, s.encodeCertificate(store.GetLatestCertificate()))
+	}
+	number, err := parseUint("number", request.PathValue("number"))
+	if err != nil {
+		return response{}, err
+	}
+	switch certificate, err := store.GetCertificate(number); {
+	case err != nil:
+		return response{}, err
+	case certificate != nil:
+		return newJSONResponse(http.StatusOK, s.encodeCertificate(certificate))
+	case number < store.GetFirstNumber():
+		return response{}, api.NewError(api.CodePruned, "number %d is below the first retained number %d", number, store.GetFirstNumber())
+	}
+	return response{}, api.NewError(api.CodeNotFound, "this node has no certificate of number %d; its latest is %d", number, store.GetLatestCertificate().Header.Number)
+}
+
+func (s *Server) getBlock(_ http.ResponseWriter, request *http.Request) (response, error) {
+	number, err := parseUint("number", request.PathValue("number"))
+	if err != nil {
+		return response{}, err
+	}
+	isBinary, err := parseQueryFlag(request, "format", "binary")
+	if err != nil {
+		return response{}, err
+	}
+	block, err := s.producer.GetBlock(number)
+	if err != nil {
+		return response{}, err
+	}
+	if isBinary {
+		return response{status: http.StatusOK, contentType: contentTypeBinary, body: protocol.Encode(block)}, nil
+	}
+	return newJSONResponse(http.StatusOK, api.NewBlock(s.options.Chain.ID, block))
+}
+
+func (s *Server) getVotes(_ http.ResponseWriter, request *http.Request) (response, error) {
+	store := s.options.Records
+	height, err := parseUint("height", request.PathValue("height"))
+	if err != nil {
+		return response{}, err
+	}
+	if first := store.GetFirstVoteHeight(); height < first {
+		return response{}, api.NewError(api.CodePruned, "height %d is below the first retained height %d", height, first)
+	}
+	blocks, err := store.GetVotes(height)
+	if err != nil {
+		return response{}, err
+	}
+	void, err := store.GetVoidCertificate(height)
+	if err != nil {
+		return response{}, err
+	}
+	votes := api.Votes{Height: height, Blocks: []api.BlockVotes{}}
+	for _, block := range blocks {
+		converted := api.BlockVotes{HeaderHash: block.Sealed.Header.Hash(), SealedHeader: protocol.Encode(&block.Sealed), Votes: []api.Vote{}}
+		committees := s.options.Chain.NewCommittees(block.Sealed.Seed())
+		for index := range block.Votes {
+			converted.Votes = append(converted.Votes, api.NewVote(&block.Votes[index], committees, block.Roots))
+		}
+		if void != nil && void.HeaderHash == converted.HeaderHash {
+			converted.VoidCertificate, void = protocol.Encode(void), nil
+		}
+		votes.Blocks = append(votes.Blocks, converted)
+	}
+	if void != nil { // the node has no vote for the voided header
+		votes.Blocks = append(votes.Blocks, api.BlockVotes{HeaderHash: void.HeaderHash, SealedHeader: []byte{}, Votes: []api.Vote{}, VoidCertificate: protocol.Encode(void)})
+	}
+	return newJSONResponse(http.StatusOK, votes)
+}
+
+func (s *Server) listTimings(_ http.ResponseWriter, request *http.Request) (response, error) {
+	firstNumber, err := parseQueryUint(request, "from", 0)
+	if err != nil {
+		return response{}, err
+	}
+	return newJSONResponse(http.StatusOK, api.TimingsPage{Timings: s.options.Records.ListTimings(firstNumber)})
+}

@@ -1,0 +1,149 @@
+package httpserver
+
+import (
+	"fmt"
+	"net/http"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/rs/cors"
+
+	"github.com/sitarapay/bucketchain/api"
+)
+
+// route is one operation. The router and the OpenAPI document are both built from it.
+type route struct {
+	pattern, operation, summary string
+	// role is empty if both roles serve the route.
+	role   api.Role
+	handle func(http.ResponseWriter, *http.Request) (response, error)
+	// pool, if not nil, bounds the whole of handle.
+	pool workerPool
+	// query names the query parameters. input and output are values of the JSON bodies' types, or nil.
+	query         []string
+	input, output any
+	// otherContentType is a media type of the response that is not JSON.
+	otherContentType string
+}
+
+func (s *Server) listRoutes() []route {
+	waitQuery, pageQuery := []string{"wait", "timeout"}, []string{"cursor", "limit", "order"}
+	return []route{
+		{pattern: "GET /v1/status", operation: "get_status", summary: "The node's latest final block and readiness",
+			handle: s.getStatus, output: api.Status{}},
+		{pattern: "GET /v1/genesis", operation: "get_genesis", summary: "The encoded light genesis",
+			handle: s.getGenesis, otherContentType: contentTypeBinary},
+		{pattern: "GET /v1/certificates/{number}", operation: "get_certificate", summary: "The certificate of a number, or of \"latest\"",
+			handle: s.getCertificate, pool: s.lookups, output: api.Certificate{}},
+		{pattern: "POST /v1/transactions", operation: "submit_transactions", summary: "Submit one or many transfers", role: api.RoleProducer,
+			handle: s.submitTransactions, query: waitQuery, input: api.SubmitRequest{}, output: api.TransactionList{}},
+		{pattern: "GET /v1/transactions/{id}", operation: "get_transaction", summary: "A transaction's status or receipt",
+			handle: s.getTransaction, query: waitQuery, output: api.Transaction{}},
+		{pattern: "GET /v1/accounts/{address}", operation: "get_account", summary: "An account with its proof",
+			handle: s.getAccount, pool: s.lookups, output: api.Account{}},
+		{pattern: "GET /v1/accounts/{address}/transactions", operation: "list_account_transactions", role: api.RoleProducer,
+			summary: "An account's final transactions with their proofs, newest first",
+			handle:  s.listAccountTransactions, pool: s.bulkReads, query: []string{"cursor", "limit"}, output: api.TransactionList{}},
+		{pattern: "GET /v1/blocks/{number}", operation: "get_block", summary: "A final block", role: api.RoleProducer,
+			handle: s.getBlock, pool: s.bulkReads, query: []string{"format"}, output: api.Block{}, otherContentType: contentTypeBinary},
+		{pattern: "GET /v1/votes/{height}", operation: "get_votes", summary: "The signed votes that the node sent or received at a height",
+			handle: s.getVotes, pool: s.bulkReads, output: api.Votes{}},
+		{pattern: "POST /v1/inclusion-lists", operation: "submit_for_inclusion", summary: "Obtain an inclusion list for a transfer", role: api.RoleChecker,
+			handle: s.submitForInclusion, query: []string{"timeout"}, input: api.InclusionRequest{}, output: api.InclusionList{}},
+		{pattern: "GET /v1/inclusion-lists", operation: "list_inclusion_lists", summary: "The inclusion lists that the node has stored",
+			handle: s.listInclusionLists, pool: s.bulkReads, query: pageQuery, output: api.InclusionListPage{}},
+		{pattern: "POST /v1/fraud-proofs", operation: "submit_fraud_proof", summary: "Verify, store and spread a fraud proof",
+			handle: s.submitFraudProof, input: api.FraudProofRequest{}, output: api.FraudProof{}},
+		{pattern: "GET /v1/fraud-proofs", operation: "list_fraud_proofs", summary: "The fraud proofs that the node has verified",
+			handle: s.listFraudProofs, pool: s.bulkReads, query: pageQuery, output: api.FraudProofPage{}},
+		{pattern: "GET /v1/evidence", operation: "list_evidence", summary: "Evidence of double seals, votes and lists",
+			handle: s.listEvidence, pool: s.bulkReads, query: pageQuery, output: api.EvidencePage{}},
+		{pattern: "GET /v1/timings", operation: "list_timings", summary: "When the node reached each stage of recent blocks",
+			handle: s.listTimings, pool: s.bulkReads, query: []string{"from"}, output: api.TimingsPage{}},
+		{pattern: "GET /v1/events", operation: "stream_events", summary: "Certificates, fraud proofs, inclusion lists and evidence as server-sent events",
+			handle: s.streamEvents, query: []string{"after"}, otherContentType: contentTypeEvents},
+		{pattern: "GET /healthz", operation: "check_health", summary: "Succeeds while the process serves requests",
+			handle: s.getStatus, output: api.Status{}},
+		{pattern: "GET /readyz", operation: "check_readiness", summary: "Fails while the node catches up or finality is stalled",
+			handle: s.checkReadiness, output: api.Status{}},
+		{pattern: "GET /metrics", operation: "get_metrics", summary: "Prometheus metrics",
+			handle: adaptHandler(promhttp.HandlerFor(s.options.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8})), otherContentType: contentTypeText},
+		{pattern: "GET /openapi.json", operation: "get_openapi", summary: "This document",
+			handle: s.getOpenAPI, pool: s.bulkReads, output: map[string]any{}},
+	}
+}
+
+func adaptHandler(handler http.Handler) func(http.ResponseWriter, *http.Request) (response, error) {
+	return func(writer http.ResponseWriter, request *http.Request) (response, error) {
+		handler.ServeHTTP(writer, request)
+		return response{}, nil
+	}
+}
+
+func (s *Server) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	for _, route := range s.listRoutes() {
+		method, path, _ := strings.Cut(route.pattern, " ")
+		methodsByPath[path] = append(methodsByPath[path], method)
+		mux.Handle(route.pattern, s.serveRoute(route))
+	}
+	for path, methods := range methodsByPath {
+		mux.Handle(path, s.serveRoute(route{operation: "unknown", handle: func(writer http.ResponseWriter, request *http.Request) (response, error) {
+			allowed := strings.Join(methods, ", ")
+			writer.Header().Set("Allow", allowed)
+			return response{}, api.NewError(api.CodeMethodNotAllowed, "method is %.20q, expected %s", request.Method, allowed)
+		}}))
+	}
+	notFound := s.serveRoute(route{operation: "unknown", handle: func(_ http.ResponseWriter, request *http.Request) (response, error) {
+		return response{}, api.NewError(api.CodeNotFound, "path %.200q is not a route; /openapi.json lists the routes", request.URL.Path)
+	}})
+	mux.Handle("/v1/", notFound)
+	if s.options.Root != nil {
+		mux.Handle("/", s.serveRoute(route{operation: "root", handle: adaptHandler(s.options.Root)}))
+	} else {
+		mux.Handle("/", notFound)
+	}
+	if len(s.options.Settings.CORSOrigins) == 0 {
+		return mux // the library reads an empty list as every origin
+	}
+	return cors.New(cors.Options{
+		AllowedOrigins: s.options.Settings.CORSOrigins,
+		AllowedHeaders: []string{"Content-Type", "Last-Event-ID"},
+		ExposedHeaders: []string{"Retry-After"},
+		MaxAge:         3600,
+	}).Handler(mux)
+}
+
+func (s *Server) serveRoute(route route) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		answer, err := response{}, error(errTooManyRequests)
+		if s.requests.TryAcquire(1) {
+			defer s.requests.Release(1)
+			answer, err = s.callHandler(&route, writer, request)
+		}
+		status := s.writeResponse(writer, answer, err)
+		s.requestCounts.WithLabelValues(route.operation, strconv.Itoa(status)).Inc()
+	}
+}
+
+// callHandler turns a panic into the error internal, which is logged.
+func (s *Server) callHandler(route *route, writer http.ResponseWriter, request *http.Request) (answer response, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic in %s: %v\n%s", route.operation, cause, debug.Stack())
+		}
+	}()
+	if route.role == api.RoleProducer && s.producer == nil || route.role == api.RoleChecker && s.checker == nil {
+		return response{}, api.NewError(api.CodeWrongRole, "only a %s serves %s", route.role, route.pattern)
+	}
+	if route.pool != nil {
+		if err := route.pool.acquire(request.Context()); err != nil {
+			return response{}, err
+		}
+		defer route.pool.release()
+	}
+	return route.handle(writer, request)
+}

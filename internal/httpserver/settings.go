@@ -1,0 +1,86 @@
+package httpserver
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+)
+
+// Limits that are part of the API. docs/http-api.md states them.
+const (
+	maxHeaderSize = 8 << 10
+	// maxSubmitBodySize fits api.MaxBatchSize of the largest transfers.
+	maxSubmitBodySize = 1 << 20
+	// maxInclusionBodySize fits a transfer with a certificate and an account proof.
+	maxInclusionBodySize = 512 << 10
+	// maxFraudProofBodySize fits the base64 form of the largest fraud proof.
+	maxFraudProofBodySize = 9 << 20
+	defaultWaitTimeout    = 10 * time.Second
+	maxWaitTimeout        = 30 * time.Second
+	// writeTimeout is the time that a client has to read a response or an event.
+	writeTimeout     = 30 * time.Second
+	idleTimeout      = 2 * time.Minute
+	shutdownTimeout  = 3 * time.Second
+	defaultPageLimit = 100
+	maxPageLimit     = 1000
+	// maxPageSize is the size of encoded records at which a page ends early.
+	maxPageSize = 8 << 20
+)
+
+// Settings are the server's tunables.
+type Settings struct {
+	Address            string   `toml:"address" comment:"The host and port to listen on."`
+	TLSCertificateFile string   `toml:"tls_certificate_file" comment:"A PEM certificate chain. With tls_key_file, the API is served over HTTPS."`
+	TLSKeyFile         string   `toml:"tls_key_file" comment:"The PEM private key of tls_certificate_file."`
+	CORSOrigins        []string `toml:"cors_origins" comment:"Origins whose web pages may call the API. \"*\" allows all."`
+	ReadTimeoutMS      int      `toml:"read_timeout_ms" comment:"The time that a client has to send a whole request."`
+	MaxConnections     int      `toml:"max_connections" comment:"Open connections. Keep it below the limit on open files."`
+	MaxWaiters         int      `toml:"max_waiters" comment:"Requests that wait for a receipt or a list. A batch counts once for every 32 transfers."`
+	MaxEventStreams    int      `toml:"max_event_streams" comment:"Open /v1/events streams."`
+	MaxQueuedTransfers int      `toml:"max_queued_transfers" comment:"Submitted transfers that wait for signature verification."`
+	WorkerCount        int      `toml:"worker_count" comment:"Cores that verify submissions. As many serve look-ups. 0 selects half of the cores."`
+}
+
+// NewDefaultSettings returns settings that listen on loopback only.
+func NewDefaultSettings() Settings {
+	return Settings{
+		Address:            "127.0.0.1:8480",
+		CORSOrigins:        []string{},
+		ReadTimeoutMS:      5000,
+		MaxConnections:     32_768,
+		MaxWaiters:         24_576,
+		MaxEventStreams:    1024,
+		MaxQueuedTransfers: 16_384,
+	}
+}
+
+// Validate checks each setting's range.
+func (s *Settings) Validate() error {
+	if (s.TLSCertificateFile == "") != (s.TLSKeyFile == "") {
+		return errors.New("tls_certificate_file and tls_key_file must be set together")
+	}
+	for _, setting := range []struct {
+		name           string
+		value, minimum int
+	}{
+		{"read_timeout_ms", s.ReadTimeoutMS, 1},
+		{"max_connections", s.MaxConnections, 1},
+		{"max_waiters", s.MaxWaiters, 1},
+		{"max_event_streams", s.MaxEventStreams, 1},
+		{"max_queued_transfers", s.MaxQueuedTransfers, 1},
+		{"worker_count", s.WorkerCount, 0},
+	} {
+		if setting.value < setting.minimum {
+			return fmt.Errorf("%s is %d, minimum is %d", setting.name, setting.value, setting.minimum)
+		}
+	}
+	return nil
+}
+
+func (s *Settings) getWorkerCount() int {
+	if s.WorkerCount > 0 {
+		return s.WorkerCount
+	}
+	return max(1, runtime.GOMAXPROCS(0)/2)
+}
