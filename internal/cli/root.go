@@ -21,6 +21,12 @@ func NewRootCommand() *cobra.Command {
 		Short: "A payment chain whose blocks are final only after sampled checker committees verify every bucket",
 	}
 	root.AddCommand(
+		newCheckerCommand(),
+		newDevnetCommand(),
+		newGenesisCommand(),
+		newInitCommand(),
+		newOddsCommand(),
+		newProducerCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,93 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+)
+
+const (
+	pollInterval     = 100 * time.Millisecond
+	statusTimeout    = 2 * time.Second
+	progressInterval = 5 * time.Second
+	// stragglerTimeout is the wait for the last nodes to be ready, once a new block is final.
+	stragglerTimeout = 10 * time.Second
+)
+
+// waitForFinality returns once a block became final after the start, and every node is ready and has it or
+// stragglerTimeout has passed. It fails if a node exits.
+func (n *Network) waitForFinality(ctx context.Context, isNew bool) error {
+	httpClient := &http.Client{Timeout: statusTimeout, Transport: &http.Transport{}}
+	defer httpClient.CloseIdleConnections()
+	nodes := n.GetManifest().Nodes
+	var startNumber uint64
+	var finalTime time.Time
+	isStartNumberKnown, reportTime := isNew, time.Now()
+	for {
+		statuses := fetchStatuses(ctx, httpClient, nodes)
+		var highestNumber uint64
+		var pending []string
+		for index, status := range statuses {
+			if started := n.getChild(index); started.hasExited() && ctx.Err() == nil {
+				return fmt.Errorf("%s exited during the start (%s); the end of %s:\n%s",
+					nodes[index].Name, describeExit(started.exitError), nodes[index].LogFile, readLogTail(nodes[index].LogFile))
+			}
+			highestNumber = max(highestNumber, status.FinalNumber)
+			if !status.Ready || status.FinalNumber <= startNumber {
+				pending = append(pending, fmt.Sprintf("%s (number %d) %s", nodes[index].Name, status.FinalNumber, status.Detail))
+			}
+		}
+		if !isStartNumberKnown {
+			startNumber, isStartNumberKnown = highestNumber, countReady(statuses[:len(n.Chain.Producers)]) >= n.Chain.ProducerQuorum()
+		} else if highestNumber > startNumber && finalTime.IsZero() {
+			finalTime = time.Now()
+		}
+		if !finalTime.IsZero() && len(pending) == 0 {
+			return nil
+		}
+		summary := strings.Join(pending[:min(len(pending), 3)], "; ")
+		if !finalTime.IsZero() && time.Since(finalTime) > stragglerTimeout {
+			n.options.ReportProgress("blocks are final, but %d nodes are not ready: %s", len(pending), summary)
+			return nil
+		}
+		if time.Since(reportTime) > progressInterval {
+			reportTime = time.Now()
+			n.options.ReportProgress("waiting for a final block on %d nodes: %s", len(pending), summary)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("waiting for a final block on %d nodes (%s): %w", len(pending), summary, context.Cause(ctx))
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func countReady(statuses []api.Status) (count int) {
+	for _, status := range statuses {
+		if status.Ready {
+			count++
+		}
+	}
+	return count
+}
+
+func fetchStatuses(ctx context.Context, httpClient *http.Client, nodes []Node) []api.Status {
+	statuses := make([]api.Status, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() {
+			statuses[index].Detail = "does not answer yet"
+			if status, err := client.NewEndpoint(node.APIURL, httpClient).GetStatus(ctx); err == nil {
+				statuses[index] = *status
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/config"
+	"github.com/sitarapay/bucketchain/internal/genesis"
+	"github.com/sitarapay/bucketchain/internal/keys"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/signer"
+	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Member is a node whose keys have been checked against its genesis.
+type Member struct {
+	Genesis *protocol.Genesis
+	Chain   *protocol.Chain
+	Keys    *keys.Private
+	// Index is the node's index among the producers or among the hosts.
+	Index int
+}
+
+// LoadMember reads the genesis and the keys that configuration names. The keys must have the given role.
+func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
+	private, err := keys.LoadPrivate(configuration.KeysFile)
+	if err != nil {
+		return nil, err
+	}
+	if private.Role != role {
+		return nil, fmt.Errorf("%s holds the keys of a %s, expected those of a %s", configuration.KeysFile, private.Role, role)
+	}
+	file, chain, err := genesis.Load(configuration.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	index, err := private.FindIndex(file, chain)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
+	}
+	return &Member{Genesis: file, Chain: chain, Keys: private, Index: index}, nil
+}
+
+// InitializeData creates the data directory at path with an empty write-ahead log or signing record, which
+// asserts that the keys have never signed on the chain. A zero chainID binds the record at the first start.
+func InitializeData(path string, private *keys.Private, chainID protocol.Hash) error {
+	directory, err := storage.OpenDirectory(path, string(private.Role))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if private.Role == api.RoleProducer {
+		return producer.CreateLog(directory)
+	}
+	return signer.CreateRecord(directory, chainID, private.NodeKey.PublicKey())
+}

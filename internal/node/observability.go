@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/sitarapay/bucketchain/internal/config"
+	"github.com/sitarapay/bucketchain/internal/transport"
+)
+
+func newLogger(configuration *config.Config, output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: configuration.LogLevel}
+	if configuration.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+// newRegistry returns a registry with the metrics of the process and the mesh.
+func newRegistry(network *transport.Network) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	addCounter := func(name, help string, getValue func(transport.Statistics) uint64) {
+		options := prometheus.CounterOpts{Name: "bucketchain_mesh_" + name + "_total", Help: help}
+		registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(getValue(network.GetStatistics())) }))
+	}
+	addCounter("sent_bytes", "TCP payload sent to peers, with TLS overhead.", func(s transport.Statistics) uint64 { return s.SentBytes })
+	addCounter("received_bytes", "TCP payload received from peers, with TLS overhead.", func(s transport.Statistics) uint64 { return s.ReceivedBytes })
+	addCounter("dropped_frames", "Messages dropped before they were sent.", func(s transport.Statistics) uint64 { return s.DroppedFrames })
+	addCounter("connections", "Connections to peers that were opened.", func(s transport.Statistics) uint64 { return s.Connections })
+	return registry
+}
+
+// serveProfiles serves /debug/pprof on listener until ctx is cancelled.
+func serveProfiles(ctx context.Context, listener net.Listener) error {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

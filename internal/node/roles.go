@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/genesis"
+	"github.com/sitarapay/bucketchain/internal/keys"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/service"
+	"github.com/sitarapay/bucketchain/internal/state"
+	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Hooks let a fault injector wrap a node's parts. Each may be nil, and all are nil in bucketchain.
+// Run calls them before the loop starts, in the order of the fields.
+type Hooks struct {
+	// WrapDatabase wraps the database of both the records store and the state machine.
+	WrapDatabase func(storage.Database) storage.Database
+	// EditProducerOptions and EditCheckerOptions may replace the loop, network, file system, keys and seams.
+	EditProducerOptions func(*producer.Options)
+	EditCheckerOptions  func(*checker.Options)
+	// WrapProducerService and WrapCheckerService wrap what the HTTP server calls.
+	WrapProducerService func(service.Producer) service.Producer
+	WrapCheckerService  func(service.Checker) service.Checker
+	// WrapHandler wraps the receiver of network events.
+	WrapHandler func(wire.Handler) wire.Handler
+}
+
+func applyWrapper[T any](wrap func(T) T, value T) T {
+	if wrap == nil {
+		return value
+	}
+	return wrap(value)
+}
+
+// stateMachine is a producer or a host.
+type stateMachine interface {
+	wire.Handler
+	Start()
+}
+
+func (p *process) newStateMachine(ctx context.Context) (stateMachine, service.Node, error) {
+	random := rand.New(rand.NewChaCha8(keys.GenerateEntropy()))
+	if p.Keys.Role == api.RoleProducer {
+		return p.newProducer(ctx, random)
+	}
+	return p.newHost(random)
+}
+
+func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMachine, service.Node, error) {
+	options := producer.Options{
+		Chain: p.Chain, Index: p.Index, NodeKey: p.Keys.NodeKey, SealKey: p.Keys.SealShare,
+		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
+		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Producer,
+		LoadGenesisState: func() (*state.State, error) {
+			p.logger.Info("loading the genesis accounts", "account_count", p.Chain.AccountCount, "accounts_file", p.config.AccountsFile)
+			return genesis.LoadState(ctx, p.Chain, p.config.AccountsFile)
+		},
+	}
+	if p.hooks.EditProducerOptions != nil {
+		p.hooks.EditProducerOptions(&options)
+	}
+	machine, err := producer.New(options)
+	if err != nil {
+		return nil, nil, err
+	}
+	return machine, applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), nil
+}
+
+func (p *process) newHost(random *rand.Rand) (stateMachine, service.Node, error) {
+	firstChecker, _ := p.Chain.CheckerRange(p.Index)
+	options := checker.Options{
+		Chain: p.Chain, Index: p.Index, Keys: &protocol.BLSCheckerKeys{FirstChecker: firstChecker, Keys: p.Keys.CheckerKeys},
+		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
+		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Checker,
+	}
+	if p.hooks.EditCheckerOptions != nil {
+		p.hooks.EditCheckerOptions(&options)
+	}
+	machine, err := checker.New(options)
+	if err != nil {
+		return nil, nil, err
+	}
+	p.closers = append(p.closers, machine)
+	return machine, applyWrapper[service.Checker](p.hooks.WrapCheckerService, machine), nil
+}

@@ -1,0 +1,166 @@
+// Package node runs one producer or host as a process: storage, mesh, event loop and HTTP server.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/config"
+	"github.com/sitarapay/bucketchain/internal/eventloop"
+	"github.com/sitarapay/bucketchain/internal/httpserver"
+	"github.com/sitarapay/bucketchain/internal/records"
+	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/transport"
+	"github.com/sitarapay/bucketchain/internal/wire"
+)
+
+const databaseDirectoryName = "database"
+
+// process holds the parts of a running node.
+type process struct {
+	*Member
+	config *config.Config
+	hooks  Hooks
+	logger *slog.Logger
+	// stop ends the node with a fatal error.
+	stop func(error)
+	// closers are closed in reverse order, after every goroutine has returned.
+	closers []io.Closer
+
+	directory *storage.Directory
+	database  storage.Database
+	records   *records.Store
+	loop      *eventloop.Runner
+	network   *transport.Network
+	registry  *prometheus.Registry
+
+	apiListener, profilingListener net.Listener
+}
+
+// Run runs a node until ctx is cancelled, and then shuts it down and returns nil. It returns an error if the node
+// cannot start, if storage fails, or if another process runs with the same keys. It sets the process's GC percent.
+func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks Hooks) error {
+	member, err := LoadMember(configuration, role)
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(configuration.GCPercent)
+	}
+	runContext, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	logger := newLogger(configuration, os.Stderr).With("node", member.Keys.Name)
+	p := &process{Member: member, config: configuration, hooks: hooks, logger: logger, stop: stop}
+	if err = p.openStorage(); err == nil {
+		if err = p.openListeners(); err == nil {
+			err = p.serve(runContext)
+		}
+	}
+	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) {
+		err = nil
+	}
+	for _, closer := range slices.Backward(p.closers) {
+		if closeError := closer.Close(); !errors.Is(closeError, net.ErrClosed) {
+			err = errors.Join(err, closeError)
+		}
+	}
+	if err != nil {
+		logger.Error("node stopped", "error", err)
+		return err
+	}
+	logger.Info("node stopped")
+	return nil
+}
+
+// openStorage comes before openListeners, so that a second process on one directory reports the lock, not a port.
+func (p *process) openStorage() (err error) {
+	if p.directory, err = storage.OpenDirectory(p.config.DataDirectory, string(p.Keys.Role)); err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.directory)
+	profile := storage.HostProfile
+	if p.Keys.Role == api.RoleProducer {
+		profile = storage.ProducerProfile
+	}
+	database, err := storage.OpenDatabase(p.directory.GetPath(databaseDirectoryName), profile, p.logger)
+	if err != nil {
+		return err
+	}
+	p.closers = append(p.closers, database)
+	p.database = applyWrapper[storage.Database](p.hooks.WrapDatabase, database)
+	p.records, err = records.Open(p.database, p.Chain, p.config.Retention)
+	return err
+}
+
+func (p *process) listen(key, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	p.closers = append(p.closers, listener)
+	return listener, nil
+}
+
+func (p *process) openListeners() error {
+	addresses, err := config.LoadPeers(p.config.PeersFile, p.Chain)
+	if err != nil {
+		return err
+	}
+	meshListener, err := p.listen("mesh_address", p.config.MeshAddress)
+	if err != nil {
+		return err
+	}
+	if p.apiListener, err = p.listen("http.address", p.config.HTTP.Address); err != nil {
+		return err
+	}
+	if p.config.ProfilingAddress != "" {
+		if p.profilingListener, err = p.listen("profiling_address", p.config.ProfilingAddress); err != nil {
+			return err
+		}
+	}
+	p.loop = eventloop.NewRunner()
+	p.network, err = transport.NewNetwork(transport.Options{
+		Chain: p.Chain, NodeKey: p.Keys.NodeKey, Addresses: addresses, Listener: meshListener, Loop: p.loop, Logger: p.logger,
+	})
+	return err
+}
+
+// serve returns the cause of the end of ctx, once nothing uses the storage any more.
+func (p *process) serve(ctx context.Context) error {
+	p.registry = newRegistry(p.network)
+	machine, nodeService, err := p.newStateMachine(ctx)
+	if err != nil {
+		return err
+	}
+	server, err := httpserver.New(httpserver.Options{
+		Chain: p.Chain, Genesis: p.Genesis.Light(), Node: nodeService, Records: p.records,
+		Metrics: p.registry, Logger: p.logger, Settings: p.config.HTTP,
+	})
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // parsing the genesis and loading the state leave garbage far above the steady heap
+	p.logger.Info("node started", "role", p.Keys.Role, "chain_id", p.Chain.ID, "mesh_address", p.config.MeshAddress,
+		"api_address", p.apiListener.Addr().String(), "data_directory", p.config.DataDirectory)
+	p.loop.Post(machine.Start) // before the mesh posts its first event
+	var group sync.WaitGroup
+	group.Go(func() { p.stop(p.network.Run(ctx, applyWrapper[wire.Handler](p.hooks.WrapHandler, machine))) })
+	group.Go(func() { p.stop(server.Serve(ctx, p.apiListener)) })
+	if p.profilingListener != nil {
+		group.Go(func() { p.stop(serveProfiles(ctx, p.profilingListener)) })
+	}
+	p.loop.Run(ctx)
+	group.Wait()
+	return context.Cause(ctx)
+}
