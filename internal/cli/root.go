@@ -27,6 +27,7 @@ func NewRootCommand() *cobra.Command {
 		newInitCommand(),
 		newOddsCommand(),
 		newProducerCommand(),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// verificationCacheSize is the count of certificate encodings whose verification result is kept.
+	verificationCacheSize = 512
+	// conflictWindowSize is the count of numbers whose certificates are kept, besides the latest, to detect conflicts.
+	conflictWindowSize = 1024
+)
+
+// ConflictError reports two valid certificates that cannot belong to one chain. It proves that more than a third
+// of the stake signed both, so no answer from the chain can be trusted.
+type ConflictError struct {
+	First, Second *protocol.Certificate
+}
+
+func (e *ConflictError) Error() string {
+	first, second := &e.First.Header, &e.Second.Header
+	return fmt.Sprintf("conflicting final blocks: number %d with hash %s, and number %d with hash %s", first.Number, first.Hash(), second.Number, second.Hash())
+}
+
+// Verifier checks the answers of untrusted endpoints. It verifies each certificate encoding once and tracks the
+// latest final block. After a conflict every method fails with the *ConflictError. It is safe for concurrent use.
+type Verifier struct {
+	chain         *protocol.Chain
+	onCertificate func(*protocol.Certificate)
+	verifications *lru.Cache[protocol.Hash, func() (*protocol.Certificate, error)]
+
+	mutex    sync.Mutex
+	byNumber *lru.Cache[uint64, *protocol.Certificate]
+	latest   *protocol.Certificate
+	conflict *ConflictError
+}
+
+// NewVerifier returns a verifier that starts at the genesis. onCertificate, which may be nil, receives the first
+// valid certificate of each header, a conflicting one included, before any result that depends on it is returned.
+// Its calls are serialized, and it must not call the verifier.
+func NewVerifier(chain *protocol.Chain, onCertificate func(*protocol.Certificate)) *Verifier {
+	// lru.New fails only for a size that is not positive.
+	verifications, _ := lru.New[protocol.Hash, func() (*protocol.Certificate, error)](verificationCacheSize)
+	byNumber, _ := lru.New[uint64, *protocol.Certificate](conflictWindowSize)
+	return &Verifier{chain: chain, onCertificate: onCertificate, verifications: verifications, byNumber: byNumber, latest: chain.GenesisCertificate()}
+}
+
+// GetLatestCertificate returns the verified certificate with the highest number.
+func (v *Verifier) GetLatestCertificate() *protocol.Certificate {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.latest
+}
+
+// CheckConflict returns the *ConflictError if the verifier has seen one.
+func (v *Verifier) CheckConflict() error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.conflict != nil {
+		return v.conflict
+	}
+	return nil
+}
+
+// VerifyCertificate decodes and verifies a certificate. The result is shared and immutable.
+func (v *Verifier) VerifyCertificate(encoded []byte) (*protocol.Certificate, error) {
+	key := protocol.Hash(sha256.Sum256(encoded))
+	verify, isCached := v.verifications.Get(key)
+	if !isCached {
+		verify = sync.OnceValues(func() (*protocol.Certificate, error) {
+			var certificate protocol.Certificate
+			if err := protocol.Decode(encoded, &certificate); err != nil {
+				return nil, err
+			}
+			return &certificate, v.chain.VerifyCertificate(&certificate)
+		})
+		if concurrent, exists, _ := v.verifications.PeekOrAdd(key, verify); exists {
+			verify = concurrent
+		}
+	}
+	certificate, err := verify()
+	if err == nil {
+		err = v.recordCertificate(certificate)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return certificate, nil
+}
+
+// recordCertificate compares a valid certificate with the latest one and with those of neighboring numbers.
+func (v *Verifier) recordCertificate(certificate *protocol.Certificate) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.conflict != nil {
+		return v.conflict
+	}
+	number := certificate.Header.Number
+	same, isKnown := v.byNumber.Get(number)
+	if isKnown && same.Header == certificate.Header {
+		return nil
+	}
+	if v.onCertificate != nil {
+		v.onCertificate(certificate)
+	}
+	parent, _ := v.byNumber.Peek(number - 1)
+	child, _ := v.byNumber.Peek(number + 1)
+	for _, other := range []*protocol.Certificate{same, parent, child, v.latest} {
+		if other != nil && areConflicting(&other.Header, &certificate.Header) {
+			v.conflict = &ConflictError{First: other, Second: certificate}
+			return v.conflict
+		}
+	}
+	v.byNumber.Add(number, certificate)
+	if number > v.latest.Header.Number {
+		v.latest = certificate
+	}
+	return nil
+}
+
+// areConflicting reports whether two headers alone prove that they are not in one chain.
+func areConflicting(lower, higher *protocol.Header) bool {
+	if lower.Number > higher.Number {
+		lower, higher = higher, lower
+	}
+	distance := higher.Number - lower.Number
+	if distance == 0 {
+		return *lower != *higher
+	}
+	// Each number takes at least one height.
+	return distance == 1 && higher.ParentHash != lower.Hash() || higher.Height < lower.Height || higher.Height-lower.Height < distance
+}
