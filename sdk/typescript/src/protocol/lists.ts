@@ -1,0 +1,46 @@
+import { bytesToHex, type Hex } from '../bytes.ts';
+import { requireValid } from '../errors.ts';
+import { verifyAggregates } from './bls.ts';
+import type { Chain } from './chain.ts';
+import { encode, u64 } from './codec.ts';
+import { sampleAuthors } from './committees.ts';
+import { buildMessage, computeTransferId, hashProposal } from './hashes.ts';
+import { verifyQuorumSignature } from './signatures.ts';
+import type { InclusionList, ListProposal, Transfer } from './structures.ts';
+
+/** A pool quorum's promise that block `deadline` is not final without these transactions. */
+export interface VerifiedInclusionList {
+  readonly hash: Hex;
+  readonly anchor: bigint;
+  readonly deadline: bigint;
+  readonly author: number;
+  readonly signerCount: number;
+  readonly transactionIds: Hex[];
+}
+
+/** Verifies the confirmations of a list, or throws `invalid_proof`. */
+export function verifyInclusionList(chain: Chain, { proposal, quorumSignature }: InclusionList): VerifiedInclusionList {
+  const { anchor, author, transfers } = proposal;
+  const hash = hashProposal(proposal);
+  const signerCount = verifyQuorumSignature(chain, quorumSignature, buildMessage('confirm', chain.id, hash), 'inclusion list');
+  return { hash, anchor, deadline: anchor + 4n, author, signerCount, transactionIds: transfers.map((transfer) => computeTransferId(chain.id, transfer)) };
+}
+
+/** Verifies that an author of the proposal's anchor signed it. It does not check the transfers. */
+export function verifyListSignature(chain: Chain, proposal: ListProposal): void {
+  const { anchor, author, signature, transfers } = proposal;
+  requireValid(transfers.length >= 1 && transfers.length <= chain.parameters.maxListTransactions, `a list proposal has ${transfers.length} transfers`);
+  requireValid(sampleAuthors(chain.parameters, chain.id, anchor).includes(author), `checker ${author} is not an author of anchor ${anchor}`);
+  const message = buildMessage('list', chain.id, hashProposal({ ...proposal, signature: new Uint8Array(96) }));
+  verifyAggregates('list proposal', { signature, terms: [{ key: chain.registry.sumKeys([author]), message }] });
+}
+
+/** Returns the transfers that a block which resolves `lists` must begin with. */
+export function orderListedTransfers(chainId: Hex, lists: ListProposal[]): Transfer[] {
+  const entries = lists.flatMap(({ transfers }) => transfers).map((transfer) => {
+    const id = computeTransferId(chainId, transfer);
+    return { transfer, id, sortKey: transfer.senderKey + bytesToHex(encode(u64, transfer.nonce)) + id + bytesToHex(transfer.signature) };
+  });
+  entries.sort((left, right) => Number(left.sortKey > right.sortKey) - Number(left.sortKey < right.sortKey));
+  return entries.filter(({ id }, index) => id !== entries[index - 1]?.id).map(({ transfer }) => transfer);
+}

@@ -1,0 +1,58 @@
+import type { Hex } from '../bytes.ts';
+import type { FinalBlock } from './certificate.ts';
+import type { Chain } from './chain.ts';
+import { encode } from './codec.ts';
+import { computeTransferId, deriveAddress, hashDescriptor, hashResult } from './hashes.ts';
+import { verifyMerklePath } from './merkle.ts';
+import { Receipt, type AccountProof, type Descriptor, type DescriptorProof, type Header, type Result, type TransactionProof, type UnsignedTransfer } from './structures.ts';
+import { deriveTrieKey, verifyMultiproof, type Account } from './trie.ts';
+
+/** A transaction of a final block. Money moved only if `result` is `executed`. */
+export interface VerifiedReceipt {
+  readonly id: Hex;
+  readonly sender: Hex;
+  readonly transfer: UnsignedTransfer;
+  readonly result: Result;
+  readonly bucket: number;
+  readonly block: FinalBlock;
+  /** The encoded receipt, which anybody with the genesis can verify. */
+  readonly bytes: Uint8Array;
+}
+
+/** An account in a final block. One that does not exist has balance and nonce 0. */
+export interface VerifiedAccount extends Account {
+  readonly address: Hex;
+  readonly exists: boolean;
+  readonly block: FinalBlock;
+  /** The last block whose transactions are all reflected. It is below `block`'s number if the proof is of a bucket's state. */
+  readonly number: bigint;
+}
+
+/** Verifies that a descriptor is at index `bucket` in the block of `header`, and returns it. */
+export function verifyDescriptor(chain: Chain, header: Header, bucket: number, { descriptor, path }: DescriptorProof): Descriptor {
+  verifyMerklePath(header.descriptorRoot, hashDescriptor(descriptor), bucket, chain.parameters.bucketCount, path);
+  return descriptor;
+}
+
+/** Verifies that a transaction is in `block`, or throws `invalid_proof`. */
+export function verifyTransactionProof(chain: Chain, block: FinalBlock, proof: TransactionProof): VerifiedReceipt {
+  const { transfer, result, bucket } = proof;
+  const descriptor = verifyDescriptor(chain, block.header, bucket, proof.descriptorProof);
+  const id = computeTransferId(chain.id, transfer);
+  verifyMerklePath(descriptor.resultRoot, hashResult(id, result), proof.index, descriptor.transactionCount, proof.path);
+  return { id, sender: deriveAddress(transfer.senderKey), transfer, result, bucket, block, bytes: encode(Receipt, { certificate: block.certificate, proof }) };
+}
+
+/** Verifies an account, or its absence, in `block`. The caller compares the result's address with the one that it asked for. */
+export function verifyAccountProof(chain: Chain, block: FinalBlock, { address, afterBucket, trieProof }: AccountProof): VerifiedAccount {
+  const { header } = block;
+  const { stateRoot } = afterBucket ? verifyDescriptor(chain, header, afterBucket.bucket, afterBucket.descriptorProof) : header;
+  const key = deriveTrieKey(address);
+  const account = verifyMultiproof(stateRoot, [key], trieProof).accounts.get(key);
+  return { address, exists: account !== undefined, balance: 0n, nonce: 0n, ...account, block, number: afterBucket ? header.number - 1n : header.number };
+}
+
+/** Reports whether the account of a transfer's sender proves that the transfer never executed and never can. */
+export function isProvablyExpired(transfer: UnsignedTransfer, sender: VerifiedAccount): boolean {
+  return sender.address === deriveAddress(transfer.senderKey) && sender.number >= transfer.expiry && sender.nonce <= transfer.nonce;
+}

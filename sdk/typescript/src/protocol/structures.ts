@@ -1,0 +1,183 @@
+// The structures of docs/protocol.md. Each name is both a codec and the type of its values.
+import { getElement } from '../errors.ts';
+import { bool, boundedBytes, enumeration, fixedBytes, hash, i32, list, optional, struct, u32, u64, union, unsigned, version, type Codec, type Decoded } from './codec.ts';
+
+const MAX_CHECKER_COUNT = 1 << 20;
+const MAX_BUCKET_COUNT = 4096;
+const MAX_PAYLOAD_SIZE = 4 << 20;
+const MAX_I32 = 0x7fffffff;
+
+/** The size of an uncompressed G1 point. */
+export const BLS_KEY_SIZE = 96;
+/** The most bytes in a memo. */
+export const MAX_MEMO_SIZE = 256;
+
+const bitmap = boundedBytes(MAX_CHECKER_COUNT / 8);
+const path = list(hash, 32);
+const blsSignature = fixedBytes(96);
+const ed25519Signature = fixedBytes(64);
+
+export const Parameters = struct({
+  checkerCount: unsigned(4, 1, MAX_CHECKER_COUNT),
+  bucketCount: unsigned(4, 1, MAX_BUCKET_COUNT),
+  maxDraws: unsigned(4, 1, 64),
+  blockIntervalMs: unsigned(4, 10, 86_400_000),
+  maxClockDriftMs: unsigned(4, 1, 86_400_000),
+  maxBlockTransactions: unsigned(4, 1, 1 << 17),
+  maxPayloadSize: unsigned(4, 4096, MAX_PAYLOAD_SIZE),
+  listAuthorCount: unsigned(4, 1, 16),
+  maxListTransactions: unsigned(4, 1, 64),
+  minFee: u64,
+});
+export type Parameters = Decoded<typeof Parameters>;
+
+export const Spec = struct({
+  version,
+  name: boundedBytes(64),
+  testNetwork: bool,
+  parameters: Parameters,
+  timestampMs: u64,
+  stateRoot: hash,
+  accountCount: u64,
+  totalSupply: u64,
+  registryHash: hash,
+  hostsHash: hash,
+  sealKey: fixedBytes(BLS_KEY_SIZE),
+  producers: list(struct({ name: boundedBytes(64), nodeKey: hash, sealShareKey: fixedBytes(BLS_KEY_SIZE) }), 64),
+  predecessorChainId: hash,
+  predecessorNumber: u64,
+  predecessorHeaderHash: hash,
+});
+export type Spec = Decoded<typeof Spec>;
+
+export const LightGenesis = struct({ spec: Spec, checkerKeys: boundedBytes(BLS_KEY_SIZE * MAX_CHECKER_COUNT), predecessorCertificate: boundedBytes(1 << 20) });
+export type LightGenesis = Decoded<typeof LightGenesis>;
+
+const transferFields = { senderKey: hash, recipient: hash, amount: u64, fee: u64, nonce: u64, expiry: u64, memo: boundedBytes(MAX_MEMO_SIZE) };
+export const UnsignedTransfer = struct(transferFields);
+export type UnsignedTransfer = Decoded<typeof UnsignedTransfer>;
+
+export const Transfer = struct({ ...transferFields, signature: ed25519Signature });
+export type Transfer = Decoded<typeof Transfer>;
+
+export const Result = enumeration(['executed', 'failed', 'skipped']);
+export type Result = Decoded<typeof Result>;
+
+export const Header = struct({
+  version,
+  chainId: hash,
+  height: u64,
+  number: u64,
+  timestampMs: u64,
+  parentHash: hash,
+  parentCertificateHash: hash,
+  registryHash: hash,
+  stateRoot: hash,
+  transactionCount: u32,
+  descriptorRoot: hash,
+  resolvedListsHash: hash,
+});
+export type Header = Decoded<typeof Header>;
+
+export const SealedHeader = struct({ header: Header, seal: blsSignature });
+export type SealedHeader = Decoded<typeof SealedHeader>;
+
+export const Descriptor = struct({ stateRoot: hash, endIndex: u32, transactionCount: u32, resultRoot: hash, payloadSize: u32, payloadHash: hash });
+export type Descriptor = Decoded<typeof Descriptor>;
+
+const DescriptorProof = struct({ descriptor: Descriptor, path });
+export type DescriptorProof = Decoded<typeof DescriptorProof>;
+
+/** A transfer in a block, with the result that the block claims. */
+export interface Transaction {
+  transfer: Transfer;
+  result: Result;
+}
+
+const transferList = list(Transfer, MAX_I32);
+const Transactions: Codec<Transaction[]> = {
+  read(reader) {
+    const transfers = transferList.read(reader);
+    const results = transfers.map(() => Result.read(reader));
+    return transfers.map((transfer, index) => ({ transfer, result: getElement(results, index) }));
+  },
+  write(parts, transactions) {
+    transferList.write(parts, transactions.map(({ transfer }) => transfer));
+    for (const { result } of transactions) Result.write(parts, result);
+  },
+};
+
+export const Payload = struct({ transactions: Transactions, multiproof: boundedBytes(MAX_I32) });
+export type Payload = Decoded<typeof Payload>;
+
+export const Block = struct({ header: Header, descriptors: list(Descriptor, MAX_BUCKET_COUNT), transactions: Transactions });
+export type Block = Decoded<typeof Block>;
+
+const bucketTail = struct({ current: DescriptorProof, payload: boundedBytes(MAX_PAYLOAD_SIZE) });
+export type BucketData = { bucket: number; previous: DescriptorProof | undefined } & Decoded<typeof bucketTail>;
+const BucketData: Codec<BucketData> = {
+  read(reader) {
+    const bucket = u32.read(reader);
+    return { bucket, previous: bucket === 0 ? undefined : DescriptorProof.read(reader), ...bucketTail.read(reader) };
+  },
+  write(parts, data) {
+    u32.write(parts, data.bucket);
+    if (data.previous) DescriptorProof.write(parts, data.previous);
+    bucketTail.write(parts, data);
+  },
+};
+
+export const ListSet = list(hash, 16);
+
+export const Certificate = struct({
+  header: Header,
+  seal: blsSignature,
+  listSet: ListSet,
+  signers: bitmap,
+  backups: list(struct({ bucket: u32, draw: u32, signers: bitmap }), MAX_BUCKET_COUNT),
+  signature: blsSignature,
+});
+export type Certificate = Decoded<typeof Certificate>;
+
+export const TransactionProof = struct({ transfer: UnsignedTransfer, result: Result, bucket: u32, index: u32, path, descriptorProof: DescriptorProof });
+export type TransactionProof = Decoded<typeof TransactionProof>;
+
+export const Receipt = struct({ certificate: Certificate, proof: TransactionProof });
+export type Receipt = Decoded<typeof Receipt>;
+
+export const AccountProof = struct({ address: hash, afterBucket: optional(struct({ bucket: u32, descriptorProof: DescriptorProof })), trieProof: boundedBytes(16384) });
+export type AccountProof = Decoded<typeof AccountProof>;
+
+const QuorumSignature = struct({ signers: bitmap, signature: blsSignature });
+export type QuorumSignature = Decoded<typeof QuorumSignature>;
+
+export const ListProposal = struct({ anchor: u64, author: u32, transfers: list(Transfer, 64), signature: blsSignature });
+export type ListProposal = Decoded<typeof ListProposal>;
+
+export const InclusionList = struct({ proposal: ListProposal, quorumSignature: QuorumSignature });
+export type InclusionList = Decoded<typeof InclusionList>;
+
+export const VoidCertificate = struct({ height: u64, headerHash: hash, parentHash: hash, quorumSignature: QuorumSignature });
+export type VoidCertificate = Decoded<typeof VoidCertificate>;
+
+export const FraudProof = struct({
+  header: Header,
+  attestation: union(0, { proposal: struct({ producer: u32, round: u32, validRound: i32, signature: ed25519Signature }), seal: blsSignature }),
+  parent: Certificate,
+  lists: list(ListProposal, 16),
+  data: BucketData,
+});
+export type FraudProof = Decoded<typeof FraudProof>;
+
+const SealedVote = struct({
+  sealed: SealedHeader,
+  vote: struct({ headerHash: hash, listSetHash: hash, draw: u32, checkers: list(u32, MAX_CHECKER_COUNT), signature: blsSignature }),
+});
+export type SealedVote = Decoded<typeof SealedVote>;
+
+export const Evidence = union(1, {
+  double_seal: struct({ first: SealedHeader, second: SealedHeader }),
+  double_vote: struct({ first: SealedVote, second: SealedVote }),
+  double_list: struct({ first: ListProposal, second: ListProposal }),
+});
+export type Evidence = Decoded<typeof Evidence>;

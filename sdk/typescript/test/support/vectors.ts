@@ -1,0 +1,33 @@
+import { readFileSync } from 'node:fs';
+import { decodeBase64 } from '../../src/bytes.ts';
+import { verifyGenesis } from '../../src/protocol/chain.ts';
+
+/** One example of protocol/testdata/vectors.json. */
+export interface VectorCase {
+  type: string;
+  name: string;
+  data: string;
+  valid: boolean;
+  value?: string;
+  certificate?: string;
+}
+
+/** The test vectors that the Go implementation also runs. */
+export const vectors = JSON.parse(readFileSync(new URL('../../../../protocol/testdata/vectors.json', import.meta.url), 'utf8')) as {
+  chain_id: string;
+  light_genesis: string;
+  seed: string;
+  committees: number[][][];
+  authors_of_anchor_7: number[];
+  cases: VectorCase[];
+};
+
+/** The chain of the test vectors. */
+export const vectorChain = verifyGenesis(vectors.chain_id, decodeBase64(vectors.light_genesis));
+
+/** Returns the base64 data of a case. */
+export function getVectorData(type: string, name: string): string {
+  const found = vectors.cases.find((vector) => vector.type === type && vector.name === name);
+  if (!found) throw new Error(`no ${type} vector is named ${name}`);
+  return found.data;
+}
