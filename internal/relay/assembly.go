@@ -30,7 +30,8 @@ func (r *Receiver) collectShard(current *fetch, sender wire.Peer, shard *wire.Sh
 		// Checking on the loop needs no memory reservation, which a large bucket would exceed.
 		if data := parseBucket(r.Chain, &current.block.header, shard.Bucket, shard.Data); data != nil {
 			current.block.progressTime = now
-			if current.round == 0 {
+			// An answer to a pull would feed the stall timeout back into the latency.
+			if current.roundTime.Equal(current.startTime) || current.round == 0 && sender.IsProducer(r.Chain) {
 				r.recordLatency(now.Sub(current.startTime))
 			}
 			r.completeFetch(current, data)
@@ -51,7 +52,7 @@ func (r *Receiver) collectShard(current *fetch, sender wire.Peer, shard *wire.Sh
 	if !isHeld {
 		return
 	}
-	current.groups[key], current.block.progressTime = group, now
+	current.groups[key], current.progressTime, current.block.progressTime = group, now, now
 	group.shards = append(group.shards, held)
 	group.indexes.Set(uint32(shard.Index))
 	current.observeGroup(group)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/wire"
 )
 
 // BenchmarkFullScale reports simulated time and traffic for 990 hosts with 20 checkers each and 100 buckets.
@@ -17,6 +19,9 @@ func BenchmarkFullScale(b *testing.B) {
 	}
 	for _, scenario := range []string{"healthy", "80ms", "silent30", "silent30-80ms", "slow10", "large"} {
 		for _, settings := range strategies {
+			if scenario == "large" && settings.Strategy == StrategyDirect {
+				continue // It sends 6 GB per block and takes minutes.
+			}
 			b.Run(fmt.Sprintf("%s/%s-%d-%d", scenario, settings.Strategy, settings.DataShards, settings.TotalShards), func(b *testing.B) {
 				cluster := createFullScaleCluster(b, scenario, settings)
 				cluster.runBlock()
@@ -63,4 +68,23 @@ func createFullScaleCluster(b *testing.B, scenario string, settings Settings) *t
 		}
 	}
 	return cluster
+}
+
+type discardingNetwork struct{}
+
+func (discardingNetwork) Send(message wire.Message, _ ...wire.Peer) { wire.Encode(message) }
+func (discardingNetwork) IsConnected(wire.Peer) bool                { return true }
+
+// BenchmarkDistribute measures the time on a producer's loop from the seal to the last encoded message, at full scale.
+func BenchmarkDistribute(b *testing.B) {
+	cluster := createFullScaleCluster(b, "healthy", NewDefaultSettings())
+	cluster.createBlock()
+	distributor := cluster.distributors[0]
+	distributor.Network = discardingNetwork{}
+	distributor.Prepare(&cluster.header, cluster.buckets)
+	cluster.scheduler.RunFor(time.Second)
+	for b.Loop() {
+		clear(distributor.blocks[0].requested)
+		distributor.Distribute(&cluster.header, cluster.committees, cluster.buckets)
+	}
 }

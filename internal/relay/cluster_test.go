@@ -177,7 +177,7 @@ func (c *testCluster) distribute(distributors []*Distributor, targets ...wire.Co
 // fetch makes every host of the target committees call Fetch after delay.
 func (c *testCluster) fetch(delay time.Duration, targets []wire.Committee) {
 	for _, target := range targets {
-		for _, host := range listCommitteeHosts(c.chain, c.committees, target) {
+		for _, host := range c.receivers[0].listCommitteeHosts(c.committees, target) {
 			isCounted, expected := !c.isFaulty[host], c.buckets[target.Bucket].Payload
 			if isCounted {
 				c.pendingCount++

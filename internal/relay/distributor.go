@@ -27,8 +27,8 @@ type outgoingBlock struct {
 	committees *protocol.Committees
 	requested  map[wire.Committee]bool
 	unsent     []wire.Committee
-	// loads holds the bytes that this producer has asked each host to forward.
-	loads map[wire.Peer]int
+	// loads holds the bytes that this producer has asked each peer to forward.
+	loads []int
 }
 
 // NewDistributor returns a producer's side of the relay. isResponsive reports whether a connected peer is believed
@@ -47,7 +47,8 @@ func (d *Distributor) Prepare(header *protocol.Header, buckets []protocol.Bucket
 	if d.findBlock(hash) != nil {
 		return
 	}
-	block := &outgoingBlock{hash: hash, height: header.Height, requested: map[wire.Committee]bool{}, loads: map[wire.Peer]int{}}
+	block := &outgoingBlock{hash: hash, height: header.Height, requested: map[wire.Committee]bool{}}
+	block.loads = make([]int, len(d.Chain.Producers)+len(d.Chain.Hosts))
 	if len(d.blocks) == maxBlockCount {
 		// Later proposals must not evict a sealed block.
 		index := max(0, slices.IndexFunc(d.blocks, func(block *outgoingBlock) bool { return block.committees == nil }))

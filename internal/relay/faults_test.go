@@ -122,9 +122,9 @@ func TestFloodIsBoundedPerSenderAndExpires(t *testing.T) {
 
 func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 	cluster, receiver, bucket := startSingleFetch(t)
-	routed, whole, inflated := bucket.createShard(bucket.getEncoding(cluster.settings), 0), bucket.createWholeShard(), wire.Shard{}
+	routed, whole := bucket.createShard(bucket.getEncoding(cluster.settings), 0), bucket.createWholeShard()
 	routed.Route, whole.Route = bucket.createRoute(0, 0, 1), bucket.createRoute(0, 0, 1)
-	inflated = routed
+	inflated := routed
 	inflated.Size, inflated.Data = 12*100_000, make([]byte, 100_000)
 	countForwarded := func(sender wire.Peer, shard wire.Shard) int {
 		receiver.HandleMessage(sender, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: slices.Repeat([]wire.Shard{shard}, 100)})
@@ -149,6 +149,15 @@ func TestRepeatedPullsCannotMultiplyLoad(t *testing.T) {
 	distributor.HandleMessage(11, pull)
 	if limit := uint64(producerServeRate/cluster.hostCount + 30_000); served > limit || distributor.GetStatistics().ServedBytes == served {
 		t.Fatalf("served %d bytes to one host (limit %d), then %d in total", served, limit, distributor.GetStatistics().ServedBytes)
+	}
+}
+
+func TestShardCountOfMessageIsLimited(t *testing.T) {
+	for _, count := range []int{0, wire.MaxShardCount, wire.MaxShardCount + 1} {
+		_, err := wire.Decode(wire.Encode(&wire.Shards{Shards: make([]wire.Shard, count)}))
+		if (err != nil) != (count > wire.MaxShardCount) {
+			t.Errorf("decoding %d shards: error = %v", count, err)
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ func (r *Receiver) forwardShard(block *incomingBlock, producer wire.Peer, shard 
 		return
 	}
 	block.forwardCounts[key]++
-	hosts := listCommitteeHosts(r.Chain, block.committees, wire.Committee{Draw: route.Draw, Bucket: shard.Bucket})
+	hosts := r.listCommitteeHosts(block.committees, wire.Committee{Draw: route.Draw, Bucket: shard.Bucket})
 	recipients := r.listConnected(selectGroup(hosts, route))
 	if len(block.outbox.shards) == 0 {
 		r.Loop.Post(func() { r.statistics.PushedBytes += block.outbox.flush(r.Network, block.hash) })

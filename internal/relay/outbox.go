@@ -59,7 +59,7 @@ func (o *outbox) flush(network wire.Network, headerHash protocol.Hash) (sentSize
 func sendShards(network wire.Network, headerHash protocol.Hash, shards []wire.Shard, peers ...wire.Peer) (sentSize uint64) {
 	for len(shards) > 0 {
 		count, size := 1, getShardSize(&shards[0])
-		for ; count < len(shards) && size+getShardSize(&shards[count]) <= maxBatchSize; count++ {
+		for ; count < min(len(shards), wire.MaxShardCount) && size+getShardSize(&shards[count]) <= maxBatchSize; count++ {
 			size += getShardSize(&shards[count])
 		}
 		network.Send(&wire.Shards{HeaderHash: headerHash, Shards: shards[:count]}, peers...)

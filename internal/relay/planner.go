@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/wire"
@@ -11,7 +12,7 @@ import (
 // Producers do not coordinate. Each shard has a fixed owner, and each owner prefers a fixed subset of the hosts,
 // so a bucket's relays are distinct and balanced even when the producers disagree about who is responsive.
 type planner struct {
-	*Options
+	*server
 	block     *outgoingBlock
 	outbox    outbox
 	isWorking []bool      // By peer.
@@ -19,7 +20,7 @@ type planner struct {
 }
 
 func (d *Distributor) newPlanner(block *outgoingBlock) *planner {
-	p := &planner{Options: d.Options, block: block, isWorking: make([]bool, len(d.Chain.Producers)+len(d.Chain.Hosts))}
+	p := &planner{server: &d.server, block: block, isWorking: make([]bool, len(d.Chain.Producers)+len(d.Chain.Hosts))}
 	for peer := range wire.Peer(len(p.isWorking)) {
 		p.isWorking[peer] = peer == d.Self || d.Network.IsConnected(peer) && (d.isResponsive == nil || d.isResponsive(peer))
 		if p.isWorking[peer] && peer.IsProducer(d.Chain) {
@@ -40,7 +41,7 @@ func (p *planner) findOwner(bucket uint32, index int) (owner wire.Peer, isSender
 }
 
 func (p *planner) planCommittee(target wire.Committee) {
-	bucket, hosts := &p.block.sources[target.Bucket], listCommitteeHosts(p.Chain, p.block.committees, target)
+	bucket, hosts := &p.block.sources[target.Bucket], p.listCommitteeHosts(p.block.committees, target)
 	if p.Settings.Strategy == StrategyDirect || len(hosts) <= maxDirectHostCount {
 		if _, isSender := p.findOwner(target.Bucket, 0); isSender {
 			p.outbox.add(bucket.createWholeShard(), hosts...)
@@ -77,13 +78,6 @@ func (p *planner) planTree(target wire.Committee, bucket *source, hosts []wire.P
 	}
 }
 
-func selectGroup(hosts []wire.Peer, route *wire.ShardRoute) (group []wire.Peer) {
-	for rank := int(route.GroupIndex); rank < len(hosts); rank += int(route.GroupCount) {
-		group = append(group, hosts[rank])
-	}
-	return group
-}
-
 // listCandidates returns the working hosts, or all if none is.
 func (p *planner) listCandidates(hosts []wire.Peer) []wire.Peer {
 	working := slices.DeleteFunc(slices.Clone(hosts), func(host wire.Peer) bool { return !p.isWorking[host] })
@@ -97,17 +91,17 @@ func (p *planner) listCandidates(hosts []wire.Peer) []wire.Peer {
 // shards, a host in owner's subset, fewer of the bucket's shards, and less load.
 func (p *planner) chooseRelay(owner wire.Peer, candidates []wire.Peer, shardCounts []int, fairCount int) (chosen int) {
 	subsetCount := min(len(p.Chain.Producers), len(p.Chain.Hosts))
-	var bestScore [4]int
+	subset, bestCost := int(owner)%subsetCount, int64(math.MaxInt64)
 	for index, host := range candidates {
-		score := [4]int{shardCounts[index] / fairCount, 0, shardCounts[index]}
-		if host.HostIndex(p.Chain)%subsetCount != int(owner)%subsetCount {
-			score[1] = 1
+		cost := int64(shardCounts[index])<<48 | int64(p.block.loads[host])
+		if host.HostIndex(p.Chain)%subsetCount != subset {
+			cost |= 1 << 60
 		}
-		if index > 0 && slices.Compare(score[:3], bestScore[:3]) > 0 {
-			continue
+		if shardCounts[index] >= fairCount {
+			cost |= 1 << 61
 		}
-		if score[3] = p.block.loads[host]; index == 0 || slices.Compare(score[:], bestScore[:]) < 0 {
-			chosen, bestScore = index, score
+		if cost < bestCost {
+			chosen, bestCost = index, cost
 		}
 	}
 	return chosen

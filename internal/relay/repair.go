@@ -39,6 +39,7 @@ const (
 type repair struct {
 	round         int
 	roundTime     time.Time // When the last pull was sent, or the fetch started.
+	progressTime  time.Time // When the last shard was added to a group.
 	cancelTimer   func()
 	decodingCount int
 	largestGroup  *shardGroup
@@ -90,7 +91,12 @@ func (r *Receiver) checkStall(current *fetch) {
 	if current.roundTime.After(now) {
 		current.roundTime = now // The clock was set back.
 	}
-	postponement := min(max(current.block.progressTime.Sub(current.roundTime), 0), maxPostponement*timeout)
+	// At first the bucket may be queued behind others. Later, other buckets' repairs must not postpone this one.
+	progressTime := current.progressTime
+	if current.round == 0 {
+		progressTime = current.block.progressTime
+	}
+	postponement := min(max(progressTime.Sub(current.roundTime), 0), maxPostponement*timeout)
 	if current.decodingCount > 0 {
 		postponement = maxPostponement * timeout
 	}
@@ -122,7 +128,7 @@ func (r *Receiver) pull(current *fetch, mayAskProducers bool) {
 		return
 	}
 	current.round++
-	hosts := listCommitteeHosts(r.Chain, block.committees, current.committee)
+	hosts := r.listCommitteeHosts(block.committees, current.committee)
 	if round < repairRelayRounds && len(hosts) > maxDirectHostCount {
 		partCount, rank := min(repairRelayCount, len(hosts)), slices.Index(hosts, r.Self)
 		partIndex := (rank + round*(len(hosts)-partCount)) % len(hosts)
@@ -138,7 +144,7 @@ func (r *Receiver) pull(current *fetch, mayAskProducers bool) {
 }
 
 func (r *Receiver) choosePeer(committees *protocol.Committees, bucket uint32) (chosen wire.Peer, exists bool) {
-	hosts := r.listConnected(listCommitteeHosts(r.Chain, committees, wire.Committee{Bucket: bucket}))
+	hosts := r.listConnected(r.listCommitteeHosts(committees, wire.Committee{Bucket: bucket}))
 	for range min(peerChoiceCount, len(hosts)) {
 		if host := hosts[r.Random.IntN(len(hosts))]; !exists || r.heardTimes[host].After(r.heardTimes[chosen]) {
 			chosen, exists = host, true

@@ -95,17 +95,3 @@ type Statistics struct {
 	// RejectedShards were malformed, over their sender's memory limit, or decoded to uncommitted bytes.
 	RejectedShards uint64
 }
-
-// listCommitteeHosts returns the distinct hosts of a committee, in the order of their first checker. A host's
-// index in the result is its rank.
-func listCommitteeHosts(chain *protocol.Chain, committees *protocol.Committees, committee wire.Committee) []wire.Peer {
-	var hosts []wire.Peer
-	isListed := protocol.NewBitmap(len(chain.Hosts))
-	for _, checker := range committees.Draw(committee.Draw).Committee(committee.Bucket) {
-		if host := chain.FindHost(checker); !isListed.Has(uint32(host)) {
-			isListed.Set(uint32(host))
-			hosts = append(hosts, wire.GetHostPeer(chain, host))
-		}
-	}
-	return hosts
-}

@@ -53,16 +53,17 @@ const (
 	minAnswerCost = 4 << 10
 )
 
-// server answers pulls.
+// server holds what both sides of the relay share, and answers pulls.
 type server struct {
 	*Options
+	hostTable
 	statistics *Statistics
 	// debtEnds holds the time at which each host's share has paid for its answers. A host may be one second ahead.
 	debtEnds map[wire.Peer]time.Time
 }
 
 func newServer(options *Options, statistics *Statistics) server {
-	return server{Options: options, statistics: statistics, debtEnds: map[wire.Peer]time.Time{}}
+	return server{Options: options, hostTable: newHostTable(options.Chain), statistics: statistics, debtEnds: map[wire.Peer]time.Time{}}
 }
 
 func (s *server) servePull(requester wire.Peer, pull *wire.ShardPull, bucket *source) {

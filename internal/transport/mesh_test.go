@@ -6,7 +6,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
+	"time"
 )
 
 func TestSimultaneousDialsGiveOneConnectionPerPair(t *testing.T) {
@@ -190,4 +192,22 @@ func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 		expectDelivery(t, sender, healthy)
 	}
 	sender.expectEvent(t, "disconnect", 2)
+}
+
+func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {
+	config := Config{Peers: make([]Peer, 1000)}
+	config.Peers[0].IsProducer = true
+	var dialCounts [maxDialWindow / time.Second]int
+	for peer := 1; peer < len(config.Peers); peer++ {
+		dialCounts[config.drawDialDelay(peer, 0)/time.Second]++
+		if delay := config.drawDialDelay(0, peer); delay > fastDialWindow {
+			t.Fatalf("the delay before dialing a producer is %v after %d failures", delay, peer)
+		}
+	}
+	if busiest := slices.Max(dialCounts[:]); busiest > 150 {
+		t.Fatalf("%d of 999 dials fall in one second", busiest)
+	}
+	if timing := config.getLinkTiming(0, 1); timing != config.getLinkTiming(1, 0) || timing.readTimeout >= config.getLinkTiming(1, 2).readTimeout {
+		t.Fatalf("a producer link's timing %+v is asymmetric or no shorter than a host link's", timing)
+	}
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/sitarapay/bucketchain/protocol"
+import (
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // The codes 20 to 29 belong to this file.
 func init() {
@@ -12,7 +16,22 @@ func init() {
 type Shards struct {
 	_          struct{} `cbor:",toarray"`
 	HeaderHash protocol.Hash
-	Shards     []Shard
+	Shards     ShardList
+}
+
+// MaxShardCount is the largest length of a ShardList.
+const MaxShardCount = 255
+
+// ShardList has at most MaxShardCount elements, because one byte of input can decode to a whole Shard.
+type ShardList []Shard
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (l *ShardList) UnmarshalCBOR(data []byte) error {
+	const emptyArray, arrayWithOneByteLength, null = 0x80, 0x98, 0xf6
+	if initial := data[0]; initial != null && (initial < emptyArray || initial > arrayWithOneByteLength) {
+		return fmt.Errorf("expected an array of at most %d shards", MaxShardCount)
+	}
+	return decodeMode.Unmarshal(data, (*[]Shard)(l))
 }
 
 // Shard is one Reed-Solomon shard of an encoded protocol.BucketData. With a code of 1 of 1 it is all the bytes.

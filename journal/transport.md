@@ -1,0 +1,69 @@
+# Transport: a full mesh of 1,000 nodes
+
+## Problem
+
+Every host exchanges shards with about 270 other hosts per block, and the set changes each block, so all 999 connections
+must stay open. A host has 200 MB and 15% of one core for everything. Votes must not wait behind bucket data, a restarted
+node must be back within about a second, and a second process with a node's key must be stopped before it signs.
+
+## Cost
+
+`go test ./internal/transport -run '^$' -bench Mesh/6KB -cpu 1`: 32 nodes in one process on loopback, on one core of a
+shared AMD EPYC machine, one run each. CPU time covers both ends and the kernel. Memory is heap and stack per connection
+end, without socket buffers.
+
+| Frame | CPU per frame | Memory per connection |
+|---|---|---|
+| 200 B | 38 µs | 30 KB |
+| 6 KB | 50 µs | 33 KB |
+| 300 KB | 2.1 ms, with 300 MB in flight | 46 KB |
+
+A handshake costs 1.1 to 1.4 ms per end, redundant simultaneous dials included. Extrapolated to a host at full scale: 33 MB
+for connections, 14 ms per block for 272 shards each way, and 0.4% of a core for keepalives. The mesh has not been measured
+on more than one machine.
+
+These choices keep it there; they were not measured separately:
+
+- One goroutine per connection reads. A writer goroutine exists only while data is queued, and write buffers are pooled.
+- TLS records hold at most 8 KB, because `crypto/tls` keeps a read buffer that fits the largest record for ever. Dynamic
+  record sizing is off, and the records of one batch go out in one system call.
+- X25519 only, and no session tickets.
+
+## Priorities
+
+Frames are cut into 32 KB chunks on two streams, and urgent chunks go first. `TCP_NOTSENT_LOWAT` keeps the unsent bytes in the
+kernel under 128 KB. A second connection per peer would also avoid waiting for lost bulk packets, but doubles the memory and
+the handshakes.
+
+A full bulk queue drops frames, which pulls repair. A full urgent queue closes the connection, so that the loss is visible.
+
+Linux resets the congestion window of an idle connection and has no socket option against it. Operators should set
+`net.ipv4.tcp_slow_start_after_idle=0`. It matters once a message exceeds 14 KB, so not for 5 KB shards.
+
+## Dialing
+
+If only the lower index dialed, a restarted node would wait for half of its peers' backoff. So both ends dial. The end with
+the lower index numbers the connections and rejects a second one within 2 s; the other end keeps the highest number. This
+also means that unauthenticated clients that fill the 256 inbound handshake slots cannot isolate a node.
+
+| Link | Keepalive | Dead after | Dial delay |
+|---|---|---|---|
+| Any link in a mesh of up to 64 nodes | 0.5 s | 3 s | 20 ms, doubling to 0.5 s |
+| To or from a producer | 0.5 s | 3 s | The host dials within 0.5 s |
+| Between hosts | 10 s | 30 s | Within 100 ms per node, at most 30 s |
+
+The cost of the last row: after a restart or a partition of over 30 s in a mesh of 1,000, a host needs about 13 s to reach
+two thirds of the other hosts (computed from the dial window). Meanwhile it pulls its buckets from producers.
+
+## Detecting a second process with the same key
+
+Each process has a random instance ID. The first idea was that a peer with a connection to one instance tells any other
+instance to stop. That is wrong twice: after a power loss the old connection still looks open, and any dishonest peer could
+stop every honest node.
+
+So the peer sends the newcomer's ID over the existing connection, and that process signs it with the node key. The peer
+passes the signature on, and the newcomer checks it against its own key. Such a signature exists only if another process held
+the key after the newcomer started. Without an answer in 1 s the old connection is replaced; if that process was only paused,
+it becomes the newcomer when it resumes.
+
+Limits: two instances with no peer in common do not detect each other, and two that start together may both stop.
