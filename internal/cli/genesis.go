@@ -12,7 +12,7 @@ import (
 
 func newGenesisCommand() *cobra.Command {
 	return newGroupCommand("genesis", "Create and verify a network's genesis",
-		newGenesisTestCommand(),
+		newGenesisCreateCommand(), newGenesisSuccessorCommand(), newGenesisTestCommand(), newGenesisVerifyCommand(),
 	)
 }
 
@@ -43,6 +43,14 @@ func summarizeGenesis(file *protocol.Genesis) (*genesisSummary, error) {
 		Parameters: spec.Parameters, AccountCount: spec.AccountCount, TotalSupply: spec.TotalSupply, StateRoot: spec.StateRoot,
 		SealKey: spec.SealKey, YearsToCapture: odds.YearsToCapture, Predecessor: spec.Predecessor,
 	}, nil
+}
+
+func printGenesisSummary(output *Output, file *protocol.Genesis) error {
+	summary, err := summarizeGenesis(file)
+	if err != nil {
+		return err
+	}
+	return output.PrintResult(summary, summary.writeText)
 }
 
 func (s *genesisSummary) writeText(writer io.Writer) {

@@ -100,7 +100,7 @@ func (o *genesisTestOptions) configureNode(configuration *config.Config, meshAdd
 }
 
 func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, addresses []string) error {
-	if err := devnet.CheckNoNetwork(o.directory); err != nil {
+	if err := genesis.CheckAbsent(o.directory); err != nil {
 		return err
 	}
 	output.PrintProgress("generating %d checker keys and %d accounts", o.size.CheckerCount, o.size.AccountCount)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -51,6 +53,14 @@ func (f *ConfigFlags) Load(role api.Role) (*config.Config, error) {
 	return config.Load(f.path, role, append(overrides, f.assignments...)...)
 }
 
+// parseRole returns the role that a --role flag or an argument names.
+func parseRole(text string) (api.Role, error) {
+	if role := api.Role(text); role == api.RoleProducer || role == api.RoleChecker {
+		return role, nil
+	}
+	return "", fmt.Errorf("role is %q, expected %q or %q", text, api.RoleProducer, api.RoleChecker)
+}
+
 func newNodeCommand(role api.Role, summary string) *cobra.Command {
 	command := &cobra.Command{Use: string(role), Short: summary, Args: cobra.NoArgs}
 	flags := NewConfigFlags(command)
@@ -69,5 +79,7 @@ func newProducerCommand() *cobra.Command {
 }
 
 func newCheckerCommand() *cobra.Command {
-	return newNodeCommand(api.RoleChecker, "Run a host of checkers until SIGINT or SIGTERM")
+	command := newNodeCommand(api.RoleChecker, "Run a host of checkers until SIGINT or SIGTERM")
+	command.AddCommand(newRecordCommand())
+	return command
 }

@@ -22,9 +22,12 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newCheckerCommand(),
+		newConfigCommand(),
 		newDevnetCommand(),
+		newDKGCommand(),
 		newGenesisCommand(),
 		newInitCommand(),
+		newKeysCommand(),
 		newOddsCommand(),
 		newProducerCommand(),
 		newBenchCommand(),

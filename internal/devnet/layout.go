@@ -1,9 +1,6 @@
 package devnet
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -28,18 +25,6 @@ type Layout struct {
 	InitializeData bool
 	// EditConfig, if not nil, changes the configuration of the node with the given index. Calls are concurrent.
 	EditConfig func(index int, configuration *config.Config) error
-}
-
-// CheckNoNetwork returns an error if directory already holds a genesis.
-func CheckNoNetwork(directory string) error {
-	path := filepath.Join(directory, genesis.FileName)
-	_, err := os.Stat(path)
-	if err == nil {
-		return fmt.Errorf("%s: %w; use an empty directory", path, fs.ErrExist)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }
 
 // WriteNetwork stores network in directory: the shared files at the top, and one subdirectory per node with its

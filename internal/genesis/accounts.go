@@ -145,13 +145,8 @@ func readOrDeriveState(ctx context.Context, chain *protocol.Chain, path string) 
 
 // VerifyAccounts checks the accounts file at path against the state root, account count and total supply of spec.
 func VerifyAccounts(spec *protocol.Spec, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
 	var count, supply, carry uint64
-	manifest, err := state.ScanSnapshot(bufio.NewReader(file), func(leaf trie.Leaf) error {
+	manifest, err := scanAccountsFile(path, func(leaf trie.Leaf) error {
 		count++
 		if supply, carry = bits.Add64(supply, leaf.Balance, 0); carry != 0 {
 			return state.ErrSupplyOverflow
@@ -159,7 +154,7 @@ func VerifyAccounts(spec *protocol.Spec, path string) error {
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return err
 	}
 	if manifest.Number != 0 || manifest.Root != spec.StateRoot || count != spec.AccountCount || supply != spec.TotalSupply {
 		return fmt.Errorf("%s has number %d, state root %x, %d accounts and supply %d, expected 0, %s, %d and %d",

@@ -2,12 +2,14 @@
 package genesis
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/durablefile"
-	"github.com/sitarapay/bucketchain/internal/keys"
 	"github.com/sitarapay/bucketchain/internal/odds"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -28,12 +30,10 @@ const (
 type Inputs struct {
 	Name          string
 	IsTestNetwork bool
-	// Parameters.CheckerCount is ignored: Hosts determine it.
+	// Parameters.CheckerCount is ignored: Members determine it.
 	Parameters protocol.Parameters
 	Timestamp  time.Time
-	SealKey    protocol.BLSKey
-	Producers  []protocol.Producer
-	Hosts      []*keys.Identity
+	Members    *Members
 	Accounts   *Accounts
 	// Predecessor is the certificate of the block whose state Accounts holds. It is nil for a first genesis.
 	Predecessor *protocol.Certificate
@@ -41,24 +41,13 @@ type Inputs struct {
 
 // Assemble returns the genesis of inputs. It omits the slow checks of Verify, which keys from other people need.
 func Assemble(inputs Inputs) (*protocol.Genesis, error) {
-	genesis := &protocol.Genesis{Version: protocol.Version}
-	inputs.Parameters.CheckerCount = 0
-	for _, host := range inputs.Hosts {
-		genesis.Hosts = append(genesis.Hosts, protocol.Host{Name: host.Name, NodeKey: host.NodeKey, CheckerCount: uint32(len(host.Checkers))})
-		inputs.Parameters.CheckerCount += uint32(len(host.Checkers))
-		for _, checker := range host.Checkers {
-			genesis.CheckerKeys = append(genesis.CheckerKeys, checker.Key[:]...)
-			genesis.PossessionProofs = append(genesis.PossessionProofs, checker.PossessionProof[:]...)
-		}
-	}
 	_, stateRoot := inputs.Accounts.State.GetHead()
-	genesis.Spec = protocol.Spec{
+	genesis := &protocol.Genesis{Version: protocol.Version, Spec: protocol.Spec{
 		Name: inputs.Name, IsTestNetwork: inputs.IsTestNetwork, Parameters: inputs.Parameters,
 		TimestampMS: uint64(inputs.Timestamp.UnixMilli()),
 		StateRoot:   stateRoot, AccountCount: uint64(inputs.Accounts.State.GetAccountCount()), TotalSupply: inputs.Accounts.TotalSupply,
-		RegistryHash: protocol.HashRegistry(genesis.CheckerKeys), HostsHash: protocol.HashHosts(genesis.Hosts),
-		SealKey: inputs.SealKey, Producers: inputs.Producers,
-	}
+	}}
+	inputs.Members.fillGenesis(genesis)
 	if certificate := inputs.Predecessor; certificate != nil {
 		header := &certificate.Header
 		genesis.Spec.Predecessor = protocol.Predecessor{ChainID: header.ChainID, Number: header.Number, HeaderHash: header.Hash()}
@@ -100,6 +89,18 @@ func checkCaptureTime(spec *protocol.Spec) error {
 			100*DishonestFraction, result.CommitteeSize, spec.CheckerCount, spec.BucketCount, spec.MaxDraws, *years, MinYearsToCapture)
 	}
 	return nil
+}
+
+// CheckAbsent returns an error if directory already holds a genesis.
+func CheckAbsent(directory string) error {
+	path := filepath.Join(directory, FileName)
+	_, err := os.Stat(path)
+	if err == nil {
+		return fmt.Errorf("%s: %w; use an empty directory", path, fs.ErrExist)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Create writes a new genesis file.

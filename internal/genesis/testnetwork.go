@@ -51,14 +51,11 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 	}
 	network := &TestNetwork{Accounts: accounts, Keys: make([]*keys.Private, size.ProducerCount+size.HostCount)}
 	sealKey, shares := bls.DealShares(keys.GenerateEntropy(), protocol.Quorum(size.ProducerCount), size.ProducerCount)
-	inputs := Inputs{
-		Name: "test", IsTestNetwork: true, Parameters: size.Parameters, Timestamp: time.Now(),
-		SealKey: sealKey.Bytes(), Hosts: make([]*keys.Identity, size.HostCount), Accounts: accounts,
-	}
+	members := &Members{SealKey: sealKey.Bytes(), Hosts: make([]*keys.Identity, size.HostCount)}
 	for index, share := range shares {
 		private := keys.GenerateProducer(fmt.Sprintf("producer-%d", index))
 		private.SealShare, network.Keys[index] = share, private
-		inputs.Producers = append(inputs.Producers, protocol.Producer{Name: private.Name, NodeKey: private.NodeKey.PublicKey(), SealShareKey: share.PublicKey().Bytes()})
+		members.Producers = append(members.Producers, protocol.Producer{Name: private.Name, NodeKey: private.NodeKey.PublicKey(), SealShareKey: share.PublicKey().Bytes()})
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -67,7 +64,7 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 			if ctx.Err() == nil {
 				poolSize := int(size.CheckerCount)
 				private := keys.GenerateHost(fmt.Sprintf("host-%d", index), (index+1)*poolSize/size.HostCount-index*poolSize/size.HostCount)
-				network.Keys[size.ProducerCount+index], inputs.Hosts[index] = private, private.DeriveIdentity("")
+				network.Keys[size.ProducerCount+index], members.Hosts[index] = private, private.DeriveIdentity("")
 			}
 			return ctx.Err()
 		})
@@ -75,6 +72,7 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	inputs := Inputs{Name: "test", IsTestNetwork: true, Parameters: size.Parameters, Timestamp: time.Now(), Members: members, Accounts: accounts}
 	if network.Genesis, err = Assemble(inputs); err != nil {
 		return nil, err
 	}

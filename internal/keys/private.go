@@ -3,6 +3,7 @@ package keys
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -51,6 +52,17 @@ func GenerateHost(name string, checkerCount int) *Private {
 		private.CheckerKeys = append(private.CheckerKeys, bls.DeriveSecretKey(GenerateEntropy()))
 	}
 	return private
+}
+
+// DeriveSecret returns a secret that is fixed by the node key, purpose and scope, and reveals none of the node key.
+func (p *Private) DeriveSecret(purpose string, scope protocol.Hash) [32]byte {
+	seed := p.NodeKey.Seed()
+	return sha256.Sum256(protocol.BuildMessage(purpose, scope, seed[:]))
+}
+
+// DeriveCeremonyKey returns the secret key of Identity.CeremonyKey.
+func (p *Private) DeriveCeremonyKey() *bls.SecretKey {
+	return bls.DeriveSecretKey(p.DeriveSecret("ceremony-key", protocol.Hash{}))
 }
 
 // LoadPrivate reads a private key file. It refuses a file that other users can access.

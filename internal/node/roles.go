@@ -86,6 +86,5 @@ func (p *process) newHost(random *rand.Rand) (stateMachine, service.Node, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	p.closers = append(p.closers, machine)
 	return machine, applyWrapper[service.Checker](p.hooks.WrapCheckerService, machine), nil
 }

@@ -143,6 +143,9 @@ func (p *process) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if closer, hasFiles := machine.(io.Closer); hasFiles {
+		p.closers = append(p.closers, closer)
+	}
 	server, err := httpserver.New(httpserver.Options{
 		Chain: p.Chain, Genesis: p.Genesis.Light(), Node: nodeService, Records: p.records,
 		Metrics: p.registry, Logger: p.logger, Settings: p.config.HTTP,
