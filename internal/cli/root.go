@@ -31,6 +31,7 @@ func NewRootCommand() *cobra.Command {
 		newOddsCommand(),
 		newProducerCommand(),
 		newBenchCommand(),
+		newAuditCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,69 @@
+package audit
+
+import (
+	"context"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// replayChain checks that no invalid bucket is final, by executing every final block on the naive ledger.
+func (a *auditor) replayChain(ctx context.Context) error {
+	_, genesisBalances := a.groupBalances(0)
+	a.checkBalances(genesisBalances)
+	return a.visitBlocks(ctx, func(block *fetchedBlock) {
+		a.replayBlock(block)
+		if number := block.Header.Number; number%progressInterval == 0 {
+			a.PrintProgress("audit: replayed %d of %d blocks", number, a.getFinalNumber())
+		}
+	})
+}
+
+const progressInterval = 100
+
+func (a *auditor) replayBlock(block *fetchedBlock) {
+	header, number := &block.Header, block.Header.Number
+	a.report.check(PromiseValidBlocks, block.statelessErr == nil, "number %d: %v", number, block.statelessErr)
+	// The API serves no unconfirmed list, so the listed prefix is known only by its largest length.
+	maxListedCount := int(a.Chain.ListAuthorCount * a.Chain.MaxListTransactions)
+	if header.ResolvedListsHash == protocol.ListSet(nil).Hash() {
+		maxListedCount = 0
+	}
+	a.report.check(PromiseValidBlocks, len(block.Transfers) <= maxListedCount+int(a.Chain.MaxBlockTransactions),
+		"number %d has %d transactions, max_block_transactions is %d", number, len(block.Transfers), a.Chain.MaxBlockTransactions)
+	balancesByBucket, balancesAfterBlock := a.groupBalances(number)
+	index := 0
+	for bucket, descriptor := range block.Descriptors {
+		for ; index < int(descriptor.EndIndex); index++ {
+			claimed := block.Results[index]
+			if result := a.ledger.execute(&block.Transfers[index], block.keys[index], number); result != claimed {
+				a.report.addViolation(PromiseValidBlocks, "transfer %s is %s in number %d, but %s in the replay", block.ids[index], claimed, number, result)
+			} else if result == protocol.ResultSkipped && index >= maxListedCount {
+				a.report.addViolation(PromiseValidBlocks, "transfer %s is skipped in number %d, but cannot be listed", block.ids[index], number)
+			}
+			a.recordOccurrence(block.ids[index], number, claimed)
+		}
+		if balances := balancesByBucket[uint32(bucket)]; len(balances) > 0 {
+			a.checkStateRoot(number, descriptor.StateRoot)
+			a.checkBalances(balances)
+		}
+	}
+	a.report.addChecks(PromiseValidBlocks, len(block.Transfers))
+	a.report.TransactionCount += len(block.Transfers)
+	a.checkStateRoot(number, header.StateRoot)
+	a.checkBalances(balancesAfterBlock)
+}
+
+func (a *auditor) checkStateRoot(number uint64, claimed protocol.Hash) {
+	root := a.ledger.computeRoot()
+	a.report.check(PromiseValidBlocks, root == claimed, "number %d has state root %s, but the replay gives %s", number, claimed, root)
+}
+
+func (a *auditor) recordOccurrence(id protocol.Hash, number uint64, result protocol.Result) {
+	switch found := a.occurrences[id]; {
+	case found == nil:
+	case result == protocol.ResultSkipped:
+		found.skippedNumbers = append(found.skippedNumbers, number)
+	case found.result != protocol.ResultExecuted:
+		found.result, found.number = result, number
+	}
+}
