@@ -1,6 +1,10 @@
 package producer
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/internal/relay"
+)
 
 // Settings holds a producer's tunables. None of them has to agree between producers.
 type Settings struct {
@@ -12,8 +16,8 @@ type Settings struct {
 	RetentionBytes  uint64 `toml:"retention_bytes" comment:"Older blocks are pruned earlier once the stored blocks exceed this size."`
 	// SnapshotSyncDistance is the count of missing blocks above which a producer downloads a snapshot.
 	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A producer that lacks more blocks than this downloads a snapshot."`
-	// MempoolTransfers is 0 for three full blocks.
-	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks."`
+	// MempoolTransfers is 0 for three full blocks, up to 180,000.
+	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks, up to 180000."`
 	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.
 	WorkerCount int `toml:"worker_count" comment:"The most concurrent signature verification jobs of one kind."`
 	// ProposeTimeoutMS is the wait for a small block after it is due. It must exceed a round trip and two disk syncs.
@@ -24,6 +28,8 @@ type Settings struct {
 	FullProposalBodies bool `toml:"full_proposal_bodies" comment:"Send whole transfers in proposals in place of short IDs."`
 	// DisableBackupPrediction is aggregator.Config.DisablePrediction (journal/backup-committees.md).
 	DisableBackupPrediction bool `toml:"disable_backup_prediction" comment:"Start backup committees only on a timer."`
+
+	Relay relay.Settings `toml:"relay"`
 }
 
 // NewDefaultSettings returns the settings of a production network.
@@ -34,6 +40,7 @@ func NewDefaultSettings() Settings {
 		SnapshotSyncDistance: 256,
 		WorkerCount:          8,
 		ProposeTimeoutMS:     450,
+		Relay:                relay.NewDefaultSettings(),
 	}
 }
 
@@ -56,5 +63,5 @@ func (s *Settings) Validate() error {
 	if s.MempoolTransfers < 0 {
 		return fmt.Errorf("producer setting mempool_transfers is %d, expected at least 0", s.MempoolTransfers)
 	}
-	return nil
+	return s.Relay.Validate()
 }

@@ -1,0 +1,99 @@
+package producer
+
+import (
+	"errors"
+
+	"github.com/sitarapay/bucketchain/internal/blockstore"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// accusation holds the first bucket of a rejected proposal that is not what execution gives.
+type accusation struct {
+	context *protocol.BlockContext
+	// data has the payload that this producer computed, which may not be the committed one.
+	data                     protocol.BucketData
+	isRequested, isPublished bool
+}
+
+// findFraud prepares the fraud proof against a body that failed with cause.
+func (p *Producer) findFraud(c *candidate, v *validation, cause error) {
+	if v.context == nil || c.accusation != nil || errors.Is(cause, protocol.ErrUncommitted) {
+		return
+	}
+	p.height.loop.Go(func() func() {
+		descriptors := v.message.Descriptors
+		bucket, payloads := p.findInvalidBucket(v, cause)
+		if bucket >= len(descriptors) {
+			return nil
+		}
+		found := &accusation{context: v.context, data: protocol.NewBucketData(descriptors, payloads)[bucket]}
+		if descriptors[bucket].PayloadSize > p.chain.MaxPayloadSize {
+			found.data.Payload = nil
+		}
+		return func() {
+			c.accusation = found
+			p.accuseProposer(c)
+		}
+	})
+}
+
+// findInvalidBucket returns the bucket count if no bucket is at fault, as when the parent certificate is forged.
+func (p *Producer) findInvalidBucket(v *validation, cause error) (bucket int, payloads [][]byte) {
+	header, descriptors := &v.message.Header, v.message.Descriptors
+	bucket, payloads = len(descriptors), make([][]byte, len(descriptors))
+	if broken := findBrokenJoin(header, descriptors); broken >= 0 {
+		bucket = broken
+	} else if last := len(descriptors) - 1; descriptors[last].StateRoot != header.StateRoot {
+		bucket = last
+	}
+	if transferErr := (*TransferError)(nil); errors.As(cause, &transferErr) {
+		bucket = min(bucket, blockstore.FindBucket(descriptors, uint32(transferErr.Index)))
+	}
+	if v.context.HeaderFraud() != nil {
+		bucket = 0
+	}
+	if v.body == nil {
+		return bucket, payloads
+	}
+	execution, err := p.getAccounts().Execute(newStateBlock(v.body, v.ids))
+	if err != nil {
+		return bucket, payloads
+	}
+	for index := range bucket {
+		if execution.Descriptors[index] != descriptors[index] {
+			return index, execution.Payloads
+		}
+	}
+	return bucket, execution.Payloads
+}
+
+// accuseProposer publishes the fraud proof once the proposer's signature and the committed payload are known.
+func (p *Producer) accuseProposer(c *candidate) {
+	proposer, isSigned := p.height.proposers[c.hash]
+	if found := c.accusation; found == nil || !isSigned || found.isPublished {
+		return
+	}
+	if found := c.accusation; p.chain.CheckBucketCommitment(c.header, &found.data) == nil {
+		found.isPublished = true
+		p.logger.Warn("publishing a fraud proof against a proposal", "height", c.header.Height, "proposer", proposer.Producer, "bucket", found.data.Bucket)
+		p.gossip.PublishFraudProof(protocol.NewProposalFraudProof(found.context, proposer, &found.data))
+	} else if !found.isRequested {
+		found.isRequested = true
+		p.network.Send(&wire.ProposalPayloadRequest{HeaderHash: c.hash, Bucket: found.data.Bucket}, wire.Peer(proposer.Producer))
+	}
+}
+
+func (p *Producer) handleProposalPayload(sender wire.Peer, message *wire.ProposalPayload) {
+	c := p.findCandidate(message.HeaderHash)
+	if c == nil || c.accusation == nil || !c.accusation.isRequested || c.accusation.isPublished {
+		return
+	}
+	if found := c.accusation; message.Bucket == found.data.Bucket && p.height.proposers[c.hash].Producer == uint32(sender) {
+		found.data.Payload = message.Payload
+		p.accuseProposer(c)
+		if !found.isPublished {
+			c.accusation = nil
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package producer
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/mempool"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// forwardDelay batches the transfers that are forwarded, which halves the cost of verifying them.
+	forwardDelay = 5 * time.Millisecond
+	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
+	forwardBatchSize = 2000
+	// intakeBatchSize is the count of forwarded transfers that one job verifies.
+	intakeBatchSize = 256
+	// maxQueuedTransfers bounds one producer's forwarded transfers that wait for verification. A dropped transfer
+	// is fetched when a proposal names it.
+	maxQueuedTransfers = 1 << 15
+	// maxVerifyingTransfers bounds the submitted and forwarded transfers that wait for a core. Above it the processors
+	// are saturated, and submissions are refused before they cost anything.
+	maxVerifyingTransfers = 1 << 14
+	// badForwarderDelay is how long a producer's transfers are ignored after an invalid one.
+	badForwarderDelay = 10 * time.Second
+)
+
+// admission is the part of the intake that is safe for concurrent use.
+type admission struct {
+	verifyingCount, queuedCount atomic.Int64
+
+	mutex sync.Mutex
+	// outgoing holds admitted transfers that are not forwarded yet.
+	outgoing []protocol.Transfer
+}
+
+// intake verifies forwarded transfers outside the loop. Batches are numbered in order of arrival.
+type intake struct {
+	queue []forwardedBatch
+	// startedCount is the count of batches that left queue. running holds each job's first batch number.
+	startedCount int
+	running      []int
+	waiters      []intakeWaiter
+}
+
+type forwardedBatch struct {
+	sender    wire.Peer
+	transfers []protocol.Transfer
+}
+
+// intakeWaiter waits until the batches below a number are in the mempool.
+type intakeWaiter struct {
+	batchCount int
+	callback   func()
+}
+
+// admit verifies transfers and adds them to the mempool. It makes the cheap checks first, and is safe for concurrent use.
+func (p *Producer) admit(transfers []protocol.Transfer, origin mempool.Origin) ([]*mempool.Entry, []error) {
+	entries, errs := newEntries(p.chain, transfers), make([]error, len(transfers))
+	indexes, batch := make([]int, 0, len(transfers)), make([]protocol.Transfer, 0, len(transfers))
+	for index, entry := range entries {
+		if errs[index] = p.chain.CheckTransferFields(&entry.Transfer); errs[index] == nil {
+			errs[index] = p.pool.Check(entry, origin)
+		}
+		createsSender := func(earlier protocol.Transfer) bool { return earlier.Recipient == entry.Sender }
+		if errs[index] == nil || errors.Is(errs[index], mempool.ErrUnknownSender) && slices.ContainsFunc(batch, createsSender) {
+			indexes, batch = append(indexes, index), append(batch, entry.Transfer)
+		}
+	}
+	if len(batch) == 0 {
+		return entries, errs
+	}
+	_, verifyErrs := p.chain.VerifyTransfers(batch)
+	verified, verifiedIndexes := make([]*mempool.Entry, 0, len(batch)), indexes[:0]
+	for position, index := range indexes {
+		if errs[index] = verifyErrs[position]; errs[index] == nil {
+			verified, verifiedIndexes = append(verified, entries[index]), append(verifiedIndexes, index)
+		}
+	}
+	for position, err := range p.pool.Add(verified, origin) {
+		errs[verifiedIndexes[position]] = err
+	}
+	return entries, errs
+}
+
+// queueForwarding is safe for concurrent use.
+func (p *Producer) queueForwarding(transfers []protocol.Transfer) {
+	a := &p.admission
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.outgoing) == 0 && len(transfers) > 0 {
+		p.loop.Post(func() { p.loop.After(forwardDelay, p.forwardTransfers) })
+	}
+	a.outgoing = append(a.outgoing, transfers...)
+}
+
+// forwardTransfers sends each admitted transfer to the other producers once. They do not forward it again.
+func (p *Producer) forwardTransfers() {
+	a := &p.admission
+	a.mutex.Lock()
+	outgoing := a.outgoing
+	a.outgoing = nil
+	a.mutex.Unlock()
+	for batch := range slices.Chunk(outgoing, forwardBatchSize) {
+		p.network.Send(&wire.Transfers{Transfers: batch}, p.others...)
+	}
+}
+
+func (p *Producer) handleForwardedTransfers(sender wire.Peer, transfers []protocol.Transfer) {
+	peer := &p.peers[sender]
+	if p.uptime < peer.ignoreTransfersUntil || peer.queuedTransfers+len(transfers) > maxQueuedTransfers {
+		p.metrics.droppedTransfers.Add(float64(len(transfers)))
+		return
+	}
+	peer.queuedTransfers += len(transfers)
+	p.admission.queuedCount.Add(int64(len(transfers)))
+	for batch := range slices.Chunk(transfers, intakeBatchSize) {
+		p.intake.queue = append(p.intake.queue, forwardedBatch{sender, batch})
+	}
+	p.startIntakeJobs()
+}
+
+// startIntakeJobs uses more than one job only for a backlog, so that batches stay large.
+func (p *Producer) startIntakeJobs() {
+	in := &p.intake
+	for len(in.queue) > 0 && len(in.running) < p.settings.WorkerCount {
+		batchCount, transferCount := 0, 0
+		for ; batchCount < len(in.queue) && transferCount < intakeBatchSize/2; batchCount++ {
+			transferCount += len(in.queue[batchCount].transfers)
+		}
+		if len(in.running) > 0 && transferCount < intakeBatchSize/2 && len(in.waiters) == 0 {
+			return
+		}
+		batches, number := slices.Clone(in.queue[:batchCount]), in.startedCount
+		clear(in.queue[:batchCount])
+		in.queue, in.startedCount, in.running = in.queue[batchCount:], number+batchCount, append(in.running, number)
+		p.loop.Go(func() func() {
+			transfers := make([]protocol.Transfer, 0, transferCount)
+			for _, batch := range batches {
+				transfers = append(transfers, batch.transfers...)
+			}
+			_, errs := p.admit(transfers, mempool.Forwarded)
+			return func() { p.finishIntakeJob(number, batches, errs) }
+		})
+	}
+}
+
+func (p *Producer) finishIntakeJob(number int, batches []forwardedBatch, errs []error) {
+	p.admission.queuedCount.Add(-int64(len(errs)))
+	for _, batch := range batches {
+		peer, count := &p.peers[batch.sender], len(batch.transfers)
+		peer.queuedTransfers -= count
+		if index := slices.IndexFunc(errs[:count], func(err error) bool { return errors.Is(err, protocol.ErrInvalid) }); index >= 0 {
+			peer.ignoreTransfersUntil = p.uptime + badForwarderDelay
+			p.reportInvalidMessage(batch.sender, errs[index])
+		}
+		errs = errs[count:]
+	}
+	p.intake.running = slices.DeleteFunc(p.intake.running, func(other int) bool { return other == number })
+	p.startIntakeJobs()
+	p.notifyIntakeWaiters()
+}
+
+// afterQueuedTransfers runs callback once every transfer that has been received so far is verified.
+func (p *Producer) afterQueuedTransfers(callback func()) {
+	in := &p.intake
+	in.waiters = append(in.waiters, intakeWaiter{in.startedCount + len(in.queue), callback})
+	p.startIntakeJobs()
+	p.notifyIntakeWaiters()
+}
+
+func (p *Producer) notifyIntakeWaiters() {
+	in := &p.intake
+	finishedCount := in.startedCount
+	if len(in.running) > 0 {
+		finishedCount = in.running[0]
+	}
+	for len(in.waiters) > 0 && in.waiters[0].batchCount <= finishedCount {
+		callback := in.waiters[0].callback
+		in.waiters = slices.Delete(in.waiters, 0, 1)
+		callback()
+	}
+}

@@ -1,0 +1,82 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/ordering"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// maxPropagationDelay bounds how much earlier than its observed start a block's timestamp may be, and still be
+	// trusted for pacing. It covers a one-way delay, which would otherwise be added to every interval.
+	maxPropagationDelay = 100 * time.Millisecond
+	// proposeTimePerTransfer extends the timeouts for the time to build, fetch and execute a large block.
+	proposeTimePerTransfer = 10 * time.Microsecond
+	maxTimeout             = 30 * time.Second
+	// minBlockLimit is the size below which slow blocks are not caused by their size.
+	minBlockLimit = 10_000
+)
+
+// pacing decides when the next block is due and how large it may be. It uses only this producer's clock.
+type pacing struct {
+	// startTime is when the last final block's leader started to build it, or zero if this producer did not see that.
+	startTime time.Time
+	// blockLimit is the count of pending transfers that lets a block finish within an interval.
+	blockLimit int
+}
+
+func clampDuration(value, minimum, maximum time.Duration) time.Duration {
+	return max(minimum, min(value, maximum))
+}
+
+func getTimestamp(header *protocol.Header) time.Time {
+	return time.UnixMilli(int64(header.TimestampMS))
+}
+
+// getDueDelay returns the time until the block of h is due. It never exceeds the interval, whatever the clocks do.
+func (p *Producer) getDueDelay(h *height) time.Duration {
+	if h.void != nil {
+		return 0
+	}
+	interval := p.policy.GetBlockInterval(p.chain)
+	startTime, timestamp := p.pacing.startTime, getTimestamp(&h.parent.Header)
+	if lag := startTime.Sub(timestamp); startTime.IsZero() || lag >= 0 && lag <= min(maxPropagationDelay, interval/10)+time.Millisecond {
+		startTime = timestamp
+	}
+	return clampDuration(startTime.Add(interval).Sub(p.loop.Now()), 0, interval)
+}
+
+// adaptBlockLimit runs when a block of transferCount transfers is committed. Under overload it shrinks the next
+// blocks until they are on time, so that the mempool fills and refuses the excess.
+func (p *Producer) adaptBlockLimit(transferCount int) {
+	limit := p.pacing.blockLimit + p.pacing.blockLimit/8 + 1
+	if !p.pacing.startTime.IsZero() && transferCount > minBlockLimit {
+		budget, duration := max(p.chain.BlockInterval(), time.Second), p.loop.Now().Sub(p.pacing.startTime)
+		// One slow block at most halves the limit, because a fault may have delayed it.
+		limit = max(minBlockLimit, int(float64(transferCount)*float64(budget)/float64(clampDuration(duration, budget/2, 2*budget))))
+		if duration <= budget {
+			limit = max(limit, p.pacing.blockLimit)
+		}
+	}
+	p.pacing.blockLimit = min(limit, int(p.chain.MaxBlockTransactions))
+}
+
+// getTimeout returns the duration of an ordering timeout, without the wait for the due time. It grows only once
+// more rounds have failed than faulty leaders explain.
+func (p *Producer) getTimeout(timeout ordering.StartTimeout) time.Duration {
+	duration := time.Duration(p.settings.ProposeTimeoutMS)*time.Millisecond +
+		time.Duration(p.height.parent.Header.TransactionCount)*proposeTimePerTransfer
+	if timeout.Kind != ordering.ProposeTimeout {
+		duration /= 3
+	}
+	growth := min(max(0, int(timeout.Round)+1-max(1, p.getFaultLimit())), 1000)
+	return min(duration+duration*time.Duration(growth)/2, max(duration, maxTimeout))
+}
+
+// isTimestampAcceptable applies half of the hosts' bound. The earliest timestamp after a final one is always
+// acceptable, so that a producer with a slow clock keeps voting after a leader with a fast one.
+func (p *Producer) isTimestampAcceptable(header *protocol.Header) bool {
+	limit := p.loop.Now().Add(p.chain.MaxClockDrift() / 2).UnixMilli()
+	return header.TimestampMS <= max(uint64(max(limit, 0)), p.height.parent.Header.TimestampMS+1)
+}
