@@ -22,7 +22,9 @@ func (p Peer) HostIndex(chain *protocol.Chain) int { return int(p) - len(chain.P
 func ListProducers(chain *protocol.Chain) []Peer { return listPeers(0, len(chain.Producers)) }
 
 // ListHosts returns the peer of every host.
-func ListHosts(chain *protocol.Chain) []Peer { return listPeers(len(chain.Producers), len(chain.Hosts)) }
+func ListHosts(chain *protocol.Chain) []Peer {
+	return listPeers(len(chain.Producers), len(chain.Hosts))
+}
 
 func listPeers(first, count int) []Peer {
 	peers := make([]Peer, count)
