@@ -58,7 +58,7 @@ func (r *recorder) recordGap(now time.Time) {
 
 func (r *recorder) recordCertificate(certificate *protocol.Certificate) {
 	now, number := time.Now(), certificate.Header.Number
-	r.options.History.Write(history.Record{Certificate: &history.Certificate{Certificate: protocol.Encode(certificate), TimeUS: now.UnixMicro()}})
+	r.options.History.RecordCertificate(certificate)
 	r.mutex.Lock()
 	r.observationTimes[number%observationWindowSize] = now
 	isLatest := number > r.latestNumber

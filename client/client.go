@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Config configures a Client. GenesisHash and Store are required.
+type Config struct {
+	// GenesisHash is the only value that the client trusts. If Store holds the state of another chain,
+	// this one must be its successor and extend every block that the store has seen final.
+	GenesisHash protocol.Hash
+	// Genesis, if set, saves the download. It is checked against GenesisHash.
+	Genesis *protocol.LightGenesis
+	// Endpoints are API URLs of producers and checker hosts. Without hosts a censored transfer cannot be listed.
+	// Without any endpoint the client only verifies receipts.
+	Endpoints []string
+	Store     Store
+	// HTTPClient defaults to NewHTTPClient.
+	HTTPClient *http.Client
+	// HedgeDelay is how long a request may stay unanswered before it also goes to the next endpoint. Default 300 ms.
+	HedgeDelay time.Duration
+	// HaltTimeout is the time without a new final block after which the network counts as halted.
+	// Default 5 s plus 5 block intervals.
+	HaltTimeout time.Duration
+	// OnConflict is called once if the client holds two conflicting certificates. Every later call of the
+	// client then fails with the same error, also after a restart.
+	OnConflict func(*ConflictError)
+	// OnCertificate is the function of the same name in NewVerifier.
+	OnCertificate func(*protocol.Certificate)
+}
+
+// Client reads verified data from untrusted endpoints. It is safe for concurrent use.
+type Client struct {
+	config    Config
+	chain     *protocol.Chain
+	verifier  *Verifier
+	endpoints *endpointSet
+	// alarm ends, with the *ConflictError as its cause, when the client finds a conflict.
+	alarm      context.Context
+	raiseAlarm context.CancelCauseFunc
+
+	// saveMutex guards savedNumber, and serializes the writes of the chain record.
+	saveMutex   sync.Mutex
+	savedNumber uint64
+
+	// refreshSlot admits one refresh of the latest block at a time, and guards refreshTime and refreshError.
+	refreshSlot  chan struct{}
+	refreshTime  time.Time
+	refreshError error
+}
+
+// Open loads the light genesis from the store, or downloads it once, and restores the latest verified block.
+func Open(ctx context.Context, config Config) (*Client, error) {
+	if config.GenesisHash == (protocol.Hash{}) || config.Store == nil {
+		return nil, errors.New("Config.GenesisHash and Config.Store are required")
+	}
+	config.HedgeDelay = cmp.Or(config.HedgeDelay, 300*time.Millisecond)
+	endpoints, err := newEndpointSet(config.Endpoints, config.HTTPClient)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, endpoints: endpoints, refreshSlot: make(chan struct{}, 1)}
+	c.alarm, c.raiseAlarm = context.WithCancelCause(context.Background())
+	endpoints.discoverRoles(ctx, config.GenesisHash, config.HedgeDelay)
+	genesis, err := c.openGenesis(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.BlockInterval())
+	c.verifier = NewVerifier(c.chain, config.OnCertificate)
+	if err := c.synchronizeChainRecord(ctx, genesis); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Chain returns the pinned chain.
+func (c *Client) Chain() *protocol.Chain { return c.chain }
+
+// GetLatestCertificate returns the highest block that the client has ever verified, without a request.
+func (c *Client) GetLatestCertificate() *protocol.Certificate {
+	return c.verifier.GetLatestCertificate()
+}
+
+func (c *Client) getLatestNumber() uint64 { return c.GetLatestCertificate().Header.Number }
+
+// isStale reports whether header is older than HaltTimeout on the local clock.
+func (c *Client) isStale(header *protocol.Header) bool {
+	return time.Since(time.UnixMilli(int64(header.TimestampMS))) > c.config.HaltTimeout
+}
+
+// Expectation is the payment that a merchant asked for.
+type Expectation struct {
+	Recipient protocol.Address
+	Amount    uint64
+	// Memo is compared if it is not nil. A memo that is unique to the order stops a payer from showing an old receipt.
+	Memo *string
+}
+
+// ErrUnexpectedPayment is wrapped by the error for a genuine receipt that does not prove the expected payment.
+var ErrUnexpectedPayment = errors.New("the receipt does not prove the expected payment")
+
+// Check returns nil if receipt proves that exactly the expected amount reached the recipient.
+func (e *Expectation) Check(receipt *Receipt) error {
+	switch transfer := &receipt.Proof.Transfer; {
+	case receipt.Proof.Result != protocol.ResultExecuted:
+		return fmt.Errorf("%w: the result is %s, so no money moved", ErrUnexpectedPayment, receipt.Proof.Result)
+	case transfer.Recipient != e.Recipient:
+		return fmt.Errorf("%w: the recipient is %s, expected %s", ErrUnexpectedPayment, transfer.Recipient, e.Recipient)
+	case transfer.Amount != e.Amount:
+		return fmt.Errorf("%w: the amount is %d, expected %d", ErrUnexpectedPayment, transfer.Amount, e.Amount)
+	case e.Memo != nil && transfer.Memo != *e.Memo:
+		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, transfer.Memo, *e.Memo)
+	}
+	return nil
+}
+
+// VerifyReceipt checks an encoded receipt of any result, without a request.
+func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
+	receipt, err := c.verifier.VerifyReceipt(encoded)
+	if err = cmp.Or(c.saveProgress(), err); err != nil {
+		return nil, err
+	}
+	return receipt, nil
+}
+
+// VerifyPayment checks, without a request, that an encoded receipt proves the expected payment.
+// One receipt verifies any number of times, so a merchant must accept each Receipt.ID only once.
+func (c *Client) VerifyPayment(encoded []byte, expected Expectation) (*Receipt, error) {
+	receipt, err := c.VerifyReceipt(encoded)
+	if err == nil {
+		err = expected.Check(receipt)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return receipt, nil
+}

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// State is what a sender can prove about a payment.
+type State string
+
+// The states in which the transfer may still execute.
+const (
+	StatePending State = "pending"
+	// StateListed means that the transfer is in a final block by Payment.List's deadline, or finality halts before it.
+	StateListed State = "listed"
+	// StateHalted means that no new block became final for Config.HaltTimeout.
+	StateHalted State = "halted"
+)
+
+// The states in which tracking has ended.
+const (
+	// StateFinal means that Payment.Receipt proves that the money moved.
+	StateFinal State = "final"
+	// StateFailed means that Payment.Receipt proves that the funds were insufficient and the nonce is consumed.
+	StateFailed State = "failed"
+	// StateExpired means that Payment.ExpiryProof shows the nonce unused after the transfer's last block.
+	StateExpired State = "expired"
+	// StateReplaced means that Payment.Replacement proves that another transfer of the key consumed the nonce.
+	StateReplaced State = "replaced"
+	// StateUnresolved means that the nonce is consumed but no endpoint proves by which transfer.
+	// The payment may have executed. Repeating the request looks for its receipt again.
+	StateUnresolved State = "unresolved"
+)
+
+// IsOpen reports whether the sender still tracks a payment in this state.
+func (s State) IsOpen() bool { return s == StatePending || s == StateListed || s == StateHalted }
+
+// IsDead reports whether the payment provably did not execute and never can, so that paying again is safe.
+func (s State) IsDead() bool { return s == StateFailed || s == StateExpired || s == StateReplaced }
+
+// The errors of a Sender.
+var (
+	// ErrNotExecuted is wrapped by the error for a payment whose state IsDead.
+	ErrNotExecuted = errors.New("the payment did not execute and never can")
+	// ErrUnresolved is wrapped by the error for a payment in StateUnresolved.
+	ErrUnresolved = errors.New("the payment may have executed, but no endpoint serves its receipt")
+	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount, fee or memo.
+	ErrKeyReused = errors.New("the idempotency key belongs to a different payment")
+	// ErrUnknownPayment reports an idempotency key that names no payment.
+	ErrUnknownPayment = errors.New("no payment has the idempotency key")
+	// ErrTooManyPayments reports that the sender already tracks its maximum of open payments.
+	ErrTooManyPayments = errors.New("too many payments are open")
+	// ErrSenderClosed reports a call after Sender.Close.
+	ErrSenderClosed = errors.New("the sender is closed")
+)
+
+// PaymentRequest describes one payment.
+type PaymentRequest struct {
+	// IdempotencyKey names the payment, such as an order ID, and is required. A repeated request returns
+	// the first one's payment and never signs again, also after a restart.
+	IdempotencyKey string
+	Recipient      protocol.Address
+	Amount         uint64
+	// Fee is raised to the chain's min_fee.
+	Fee  uint64
+	Memo string
+	// ExpiryBlocks is the count of blocks after the latest that may execute the transfer. The default spans 2 minutes.
+	ExpiryBlocks uint64
+}
+
+// Payment is a snapshot of one payment. Its pointers are shared and immutable.
+type Payment struct {
+	IdempotencyKey string
+	// ChainID differs from the client's for a payment that was signed before a successor genesis.
+	ChainID  protocol.Hash
+	ID       protocol.Hash
+	Transfer protocol.Transfer
+	State    State
+	// List is the verified inclusion list with the latest deadline, if the transfer went through checkers.
+	List    *protocol.InclusionList
+	Receipt *Receipt
+	// SkippedReceipt proves that a block honored a list and could not execute the transfer then. It may execute later.
+	SkippedReceipt *Receipt
+	ExpiryProof    *Account
+	Replacement    *Receipt
+	// LastError is the latest reason for which producers did not accept the transfer. It proves nothing.
+	LastError error
+}
+
+// checkExecuted returns nil for StateFinal, and otherwise the error for a state that is not open.
+func (p *Payment) checkExecuted() error {
+	switch {
+	case p.State == StateFinal:
+		return nil
+	case p.State.IsDead():
+		return fmt.Errorf("%w: transfer %s is %s", ErrNotExecuted, p.ID, p.State)
+	}
+	return fmt.Errorf("%w: transfer %s with nonce %d", ErrUnresolved, p.ID, p.Transfer.Nonce)
+}

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// defaultPageSize is the page size for a limit of 0. Each receipt may need its own certificate.
+const defaultPageSize = 20
+
+// PaymentPage is a page of an account's final transactions, sent and received, newest first.
+type PaymentPage struct {
+	// Receipts may hold failed and skipped results. Money moved only for an executed one.
+	Receipts []*Receipt
+	// NextCursor is empty after the last page.
+	NextCursor string
+}
+
+// ListPayments returns up to limit verified transactions from or to address. cursor is empty for the first page.
+// Each element is proved, but no proof shows that an endpoint left none out: GetAccount gives the true balance.
+func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
+	limit = cmp.Or(limit, defaultPageSize)
+	page, _, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
+		list, err := endpoint.ListAccountTransactions(ctx, address, cursor, limit)
+		if err != nil {
+			return nil, err
+		}
+		if len(list.Results) > limit {
+			return nil, fmt.Errorf("%s: %w: %d transactions, limit is %d", endpoint.URL, ErrBadResponse, len(list.Results), limit)
+		}
+		receipts, err := c.verifier.VerifyResults(list)
+		if err == nil {
+			err = checkPaymentPage(address, receipts)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", endpoint.URL, err)
+		}
+		return &PaymentPage{Receipts: receipts, NextCursor: list.NextCursor}, nil
+	})
+	return page, err
+}
+
+// checkPaymentPage checks that each receipt involves address, and that positions strictly fall, so that none repeats.
+func checkPaymentPage(address protocol.Address, receipts []*Receipt) error {
+	for index, receipt := range receipts {
+		switch {
+		case receipt == nil:
+			return fmt.Errorf("%w: transaction %d of the page has no proof", ErrBadResponse, index)
+		case receipt.Proof.Transfer.Recipient != address && receipt.Proof.Transfer.Sender.Address() != address:
+			return fmt.Errorf("%w: transaction %s does not involve account %s", protocol.ErrInvalid, receipt.ID, address)
+		case index > 0 && !receipt.IsBefore(receipts[index-1]):
+			return fmt.Errorf("%w: transaction %s is repeated or out of order", protocol.ErrInvalid, receipt.ID)
+		}
+	}
+	return nil
+}
+
+// IsBefore reports whether the receipt's transaction precedes other's in the chain.
+// A reader of several pages uses it to reject a transaction that an endpoint repeats on a later page.
+func (r *Receipt) IsBefore(other *Receipt) bool {
+	return cmp.Or(
+		cmp.Compare(r.Certificate.Header.Number, other.Certificate.Header.Number),
+		cmp.Compare(r.Proof.Bucket, other.Proof.Bucket),
+		cmp.Compare(r.Proof.Index, other.Proof.Index)) < 0
+}

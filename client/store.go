@@ -1,0 +1,147 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+// recordVersion is the version of every JSON record in a Store.
+const recordVersion = 1
+
+// Store keeps a client's state across restarts. It never receives a private key. Keys hold only lower-case
+// letters, digits and hyphens. An implementation must be safe for concurrent use.
+type Store interface {
+	// Load returns nil if key has no value.
+	Load(key string) ([]byte, error)
+	// Save replaces the value atomically, and returns only when it is durable.
+	Save(key string, value []byte) error
+	// Lock waits until the caller is the only holder of key's lock among all users of the store.
+	Lock(ctx context.Context, key string) (unlock func(), err error)
+}
+
+// FileStore is a Store with one private file for each key. Several processes may share its directory.
+type FileStore struct{ directory string }
+
+// OpenFileStore creates directory if it does not exist.
+func OpenFileStore(directory string) (*FileStore, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	return &FileStore{directory: directory}, syncDirectory(filepath.Dir(filepath.Clean(directory)))
+}
+
+// Load implements Store.
+func (s *FileStore) Load(key string) ([]byte, error) {
+	value, err := os.ReadFile(filepath.Join(s.directory, key))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return value, err
+}
+
+// Save implements Store.
+func (s *FileStore) Save(key string, value []byte) error {
+	file, err := os.CreateTemp(s.directory, ".partial-*")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(value)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), filepath.Join(s.directory, key))
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return syncDirectory(s.directory)
+}
+
+// Lock implements Store. The operating system releases the lock of a process that dies.
+func (s *FileStore) Lock(ctx context.Context, key string) (func(), error) {
+	lock := flock.New(filepath.Join(s.directory, key+".lock"))
+	if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("waiting for the holder of %s: %w", lock.Path(), err)
+	}
+	return func() { _ = lock.Unlock() }, nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// MemoryStore is a Store for tests and short-lived readers. With it, a payment that is retried after a restart
+// can be paid twice. The zero value is empty.
+type MemoryStore struct {
+	values, locks sync.Map
+}
+
+// Load implements Store.
+func (s *MemoryStore) Load(key string) ([]byte, error) {
+	stored, _ := s.values.Load(key)
+	value, _ := stored.([]byte)
+	return bytes.Clone(value), nil
+}
+
+// Save implements Store.
+func (s *MemoryStore) Save(key string, value []byte) error {
+	s.values.Store(key, bytes.Clone(value))
+	return nil
+}
+
+// Lock implements Store.
+func (s *MemoryStore) Lock(ctx context.Context, key string) (func(), error) {
+	stored, _ := s.locks.LoadOrStore(key, make(chan struct{}, 1))
+	lock := stored.(chan struct{})
+	select {
+	case lock <- struct{}{}:
+		return func() { <-lock }, nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("waiting for the holder of %s: %w", key, ctx.Err())
+	}
+}
+
+// envelope is the stored form of a record.
+type envelope[T any] struct {
+	Version int `json:"version"`
+	Record  *T  `json:"record"`
+}
+
+// loadRecord returns nil if key has no value. A damaged record is an error, never an empty one.
+func loadRecord[T any](store Store, key string) (*T, error) {
+	encoded, err := store.Load(key)
+	if err != nil || encoded == nil {
+		return nil, err
+	}
+	var stored envelope[T]
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return nil, fmt.Errorf("stored record %s is damaged: %w", key, err)
+	}
+	if stored.Version != recordVersion || stored.Record == nil {
+		return nil, fmt.Errorf("stored record %s is empty or has version %d, expected %d", key, stored.Version, recordVersion)
+	}
+	return stored.Record, nil
+}
+
+func saveRecord[T any](store Store, key string, record *T) error {
+	encoded, err := json.Marshal(envelope[T]{Version: recordVersion, Record: record})
+	if err == nil {
+		err = store.Save(key, encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("saving record %s: %w", key, err)
+	}
+	return nil
+}
