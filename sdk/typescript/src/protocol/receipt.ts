@@ -26,6 +26,7 @@ export interface VerifiedAccount extends Account {
   readonly block: FinalBlock;
   /** The last block whose transactions are all reflected. It is below `block`'s number if the proof is of a bucket's state. */
   readonly number: bigint;
+  readonly proof: AccountProof;
 }
 
 /** Verifies that a descriptor is at index `bucket` in the block of `header`, and returns it. */
@@ -44,12 +45,13 @@ export function verifyTransactionProof(chain: Chain, block: FinalBlock, proof: T
 }
 
 /** Verifies an account, or its absence, in `block`. The caller compares the result's address with the one that it asked for. */
-export function verifyAccountProof(chain: Chain, block: FinalBlock, { address, afterBucket, trieProof }: AccountProof): VerifiedAccount {
+export function verifyAccountProof(chain: Chain, block: FinalBlock, proof: AccountProof): VerifiedAccount {
+  const { address, afterBucket, trieProof } = proof;
   const { header } = block;
   const { stateRoot } = afterBucket ? verifyDescriptor(chain, header, afterBucket.bucket, afterBucket.descriptorProof) : header;
   const key = deriveTrieKey(address);
   const account = verifyMultiproof(stateRoot, [key], trieProof).accounts.get(key);
-  return { address, exists: account !== undefined, balance: 0n, nonce: 0n, ...account, block, number: afterBucket ? header.number - 1n : header.number };
+  return { address, exists: account !== undefined, balance: 0n, nonce: 0n, ...account, block, proof, number: afterBucket ? header.number - 1n : header.number };
 }
 
 /** Reports whether the account of a transfer's sender proves that the transfer never executed and never can. */

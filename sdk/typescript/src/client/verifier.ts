@@ -1,0 +1,113 @@
+import type { Hex } from '../bytes.ts';
+import { BucketchainError, requireCondition } from '../errors.ts';
+import { verifyCertificate, type FinalBlock } from '../protocol/certificate.ts';
+import { buildGenesisCertificate, type Chain } from '../protocol/chain.ts';
+import { encode, optional, struct, type Decoded } from '../protocol/codec.ts';
+import { hashCertificate, hashHeader } from '../protocol/hashes.ts';
+import { Certificate, type Header } from '../protocol/structures.ts';
+import type { StoredValue } from './storage.ts';
+
+/** The count of recently used certificates that are not verified again and that are compared with each new one. */
+const CACHE_SIZE = 256;
+
+/** What a client must remember across restarts. */
+export const Checkpoint = struct({ latest: Certificate, conflict: optional(struct({ first: Certificate, second: Certificate })) });
+export type Checkpoint = Decoded<typeof Checkpoint>;
+
+/** Two valid certificates that cannot belong to one chain. More than a third of the stake signed both, so nothing is trustworthy. */
+export class ConflictError extends BucketchainError {
+  /** The encoded certificates, as evidence. */
+  readonly certificates: [Uint8Array, Uint8Array];
+
+  constructor(first: Certificate, second: Certificate) {
+    const describeBlock = ({ header }: Certificate) => `number ${header.number} with hash ${hashHeader(header)}`;
+    super('conflict', `conflicting final blocks: ${describeBlock(first)}, and ${describeBlock(second)}`);
+    this.certificates = [encode(Certificate, first), encode(Certificate, second)];
+  }
+}
+
+/** Reports whether two headers alone prove that they are not in one chain. */
+export function areConflicting(first: Header, second: Header): boolean {
+  const [lower, higher] = first.number <= second.number ? [first, second] : [second, first];
+  const distance = higher.number - lower.number;
+  if (distance === 0n) return hashHeader(lower) !== hashHeader(higher);
+  // Each number takes at least one height.
+  return (distance === 1n && higher.parentHash !== hashHeader(lower)) || higher.height - lower.height < distance;
+}
+
+/** Verifies certificates, and remembers the latest final block and any conflict. */
+export class Verifier {
+  readonly chain: Chain;
+  /** The local time at which `latestHeader` last changed, or this object was created. */
+  lastAdvanceTimeMs = Date.now();
+  private checkpoint: Checkpoint;
+  private savedCheckpoint: Checkpoint;
+  private readonly stored: StoredValue<Checkpoint>;
+  private readonly onConflict: ((conflict: ConflictError) => void) | undefined;
+  /** By certificate hash, least recently used first. */
+  private readonly blocks = new Map<Hex, FinalBlock>();
+
+  /** `checkpoint` is the content of `stored`, if that is of `chain`. */
+  constructor(chain: Chain, stored: StoredValue<Checkpoint>, checkpoint: Checkpoint | undefined, onConflict?: (conflict: ConflictError) => void) {
+    this.chain = chain;
+    this.stored = stored;
+    this.checkpoint = this.savedCheckpoint = checkpoint ?? { latest: buildGenesisCertificate(chain), conflict: undefined };
+    this.onConflict = onConflict;
+  }
+
+  /** The final header with the highest number that this storage has seen. */
+  get latestHeader(): Header {
+    return this.checkpoint.latest.header;
+  }
+
+  /** Throws the ConflictError if there has been one, also before a restart. */
+  checkConflict(): void {
+    const { conflict } = this.checkpoint;
+    if (conflict) throw new ConflictError(conflict.first, conflict.second);
+  }
+
+  /** Verifies `certificate`. A higher number is durable before this resolves, so no result that the app saw is forgotten. */
+  async verifyCertificate(certificate: Certificate): Promise<FinalBlock> {
+    this.checkConflict();
+    const key = hashCertificate(certificate);
+    const block = this.blocks.get(key) ?? verifyCertificate(this.chain, certificate);
+    if (!this.blocks.delete(key)) this.mergeCertificate(certificate);
+    this.blocks.set(key, block);
+    if (this.blocks.size > CACHE_SIZE) this.blocks.delete(this.blocks.keys().next().value ?? key);
+    await this.saveCheckpoint();
+    this.checkConflict();
+    return block;
+  }
+
+  private mergeCertificate(certificate: Certificate): void {
+    const { latest, conflict } = this.checkpoint;
+    if (conflict) return;
+    const known = [latest, ...Array.from(this.blocks.values(), (block) => block.certificate)];
+    const first = known.find(({ header }) => areConflicting(header, certificate.header));
+    if (first) {
+      this.checkpoint = { latest, conflict: { first, second: certificate } };
+      // The callback runs outside this call, so that an exception in it cannot prevent the write.
+      void Promise.resolve(new ConflictError(first, certificate)).then(this.onConflict);
+    } else if (certificate.header.number > latest.header.number) {
+      this.checkpoint = { latest: certificate, conflict };
+      this.lastAdvanceTimeMs = Date.now();
+    }
+  }
+
+  private saveCheckpoint(): Promise<void> {
+    return this.stored.runExclusive(async () => {
+      if (this.checkpoint === this.savedCheckpoint) return;
+      // Another client on this storage may have written since.
+      const other = await this.stored.read();
+      if (other) {
+        const { chainId } = other.latest.header;
+        requireCondition(chainId === this.chain.id, 'invalid_storage', `the storage has moved from chain ${this.chain.id} to ${chainId}`);
+        this.mergeCertificate(other.latest);
+        if (other.conflict) this.checkpoint = other;
+      }
+      const { checkpoint } = this;
+      await this.stored.write(checkpoint);
+      this.savedCheckpoint = checkpoint;
+    });
+  }
+}

@@ -1,0 +1,22 @@
+// The public API. docs/phone-client.md is its manual.
+export { decodeBase64, decodeText, encodeBase64, type Hex } from './bytes.ts';
+export { BucketchainError, type ErrorCode } from './errors.ts';
+
+export { LightClient, type ClientOptions, type ExpectedPayment, type NetworkState } from './client/light-client.ts';
+export { MemoryStorage, type KeyValueStorage } from './client/storage.ts';
+export { ConflictError } from './client/verifier.ts';
+export type { Payment, PaymentRequest, PaymentState } from './wallet/payment.ts';
+export { Wallet, type WaitOptions, type WalletOptions } from './wallet/wallet.ts';
+export { deriveAddress } from './protocol/hashes.ts';
+export { createSigner, deriveTestAccountSeed, generateSeed, type Signer } from './protocol/transfer.ts';
+
+// Stateless verification, for values that an app obtains by itself.
+export { verifyBlockBody } from './protocol/block.ts';
+export { verifyCertificate, type BucketSigners, type FinalBlock } from './protocol/certificate.ts';
+export { verifyGenesis, type Chain } from './protocol/chain.ts';
+export { decode, encode } from './protocol/codec.ts';
+export { verifyEvidence, type VerifiedEvidence } from './protocol/evidence.ts';
+export { verifyFraudProof, verifyVoidCertificate, type VerifiedFraud } from './protocol/fraud.ts';
+export { verifyInclusionList, type VerifiedInclusionList } from './protocol/lists.ts';
+export type { VerifiedAccount, VerifiedReceipt } from './protocol/receipt.ts';
+export { Block, Certificate, Evidence, FraudProof, Header, InclusionList, Receipt, Transfer, VoidCertificate } from './protocol/structures.ts';

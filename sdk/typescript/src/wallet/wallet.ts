@@ -1,0 +1,168 @@
+import type { Hex } from '../bytes.ts';
+import type { LightClient } from '../client/light-client.ts';
+import { createDeadline } from '../client/timers.ts';
+import { hasErrorCode, requireCondition } from '../errors.ts';
+import { deriveAddress } from '../protocol/hashes.ts';
+import type { VerifiedAccount } from '../protocol/receipt.ts';
+import { signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
+import { Delivery, type Progress } from './delivery.ts';
+import { deriveAccountOutcome } from './outcome.ts';
+import { PaymentStore, type PaymentRecord } from './payment-store.ts';
+import { describePayment, parseRequest, requireSameTerms, type Payment, type PaymentRequest, type PaymentTerms } from './payment.ts';
+
+/** How long `send` reuses a verified account, which saves a round trip and a certificate. */
+const MAX_ACCOUNT_AGE_MS = 10_000;
+
+/** The options of a Wallet. */
+export interface WalletOptions {
+  /** How many blocks a transfer stays valid. Default: 2 minutes of blocks, at least 20. */
+  expiryBlocks?: number;
+  /** How long producers alone get before the transfer also goes to checkers. Default 5 block intervals. */
+  censorshipTimeoutMs?: number;
+  /** The nonce to use if no endpoint has ever proven the account. Set it to 0n for a key that was just generated. */
+  initialNonce?: bigint;
+}
+
+/** How long to wait for an outcome. Ending the wait does not cancel the payment. */
+export interface WaitOptions {
+  /** Default 30,000. */
+  timeoutMs?: number;
+  signal?: AbortSignal;
+  /** Receives the payment once it is stored, and then on each change. */
+  onUpdate?: (payment: Payment) => void;
+}
+
+/** Sends payments from one account. It keeps them in the client's storage, and never stores the key. */
+export class Wallet {
+  readonly address: Hex;
+  private readonly client: LightClient;
+  private readonly signer: Signer;
+  private readonly store: PaymentStore;
+  private readonly expiryBlocks: number;
+  private readonly censorshipTimeoutMs: number;
+  private readonly initialNonce: bigint | undefined;
+  /** The idempotency keys that some call is delivering. */
+  private readonly activeKeys = new Set<string>();
+  private account: { value: VerifiedAccount; timeMs: number } | undefined;
+  private accountRequest: Promise<VerifiedAccount | undefined> | undefined;
+
+  constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
+    const { blockIntervalMs } = client.chain.parameters;
+    this.address = deriveAddress(signer.publicKey);
+    this.client = client;
+    this.signer = signer;
+    this.store = new PaymentStore(client.storage, client.storagePrefix, this.address);
+    this.expiryBlocks = options.expiryBlocks ?? Math.max(Math.ceil(120_000 / blockIntervalMs), 20);
+    this.censorshipTimeoutMs = options.censorshipTimeoutMs ?? 5 * blockIntervalMs;
+    this.initialNonce = options.initialNonce;
+    requireCondition(Number.isSafeInteger(this.expiryBlocks) && this.expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${this.expiryBlocks}`);
+  }
+
+  /** Returns the verified balance and nonce, and closes the payments that they prove expired. */
+  async getAccount(): Promise<VerifiedAccount> {
+    const value = await this.client.getAccount(this.address);
+    await this.store.saveAccountNonce(value.nonce);
+    for (const record of await this.store.listOpenPayments()) {
+      const outcome = deriveAccountOutcome(record, value);
+      if (outcome) await this.store.closePayment(record, outcome);
+    }
+    this.account = { value, timeMs: Date.now() };
+    return value;
+  }
+
+  /**
+   * Pays once for each idempotency key, and resolves with the payment's state when it has an outcome or the wait ends.
+   * After any other state or any error, call it again with the same key: it resends the stored transfer.
+   */
+  async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
+    const { idempotencyKey } = request;
+    const terms = parseRequest(this.client.chain, request);
+    this.client.verifier.checkConflict();
+    const record = (await this.store.findPayment(idempotencyKey)) ?? (await this.openPayment(idempotencyKey, terms));
+    requireSameTerms(idempotencyKey, record.transfer, terms);
+    return this.waitForOutcome(record, options);
+  }
+
+  /** Resumes every unresolved payment. An app calls it at start. */
+  async resumePayments(options: WaitOptions = {}): Promise<Payment[]> {
+    this.client.verifier.checkConflict();
+    return Promise.all((await this.store.listOpenPayments()).map((record) => this.waitForOutcome(record, options)));
+  }
+
+  /** Returns the stored state of a payment, without a request. */
+  async getPayment(idempotencyKey: string): Promise<Payment | undefined> {
+    this.client.verifier.checkConflict();
+    const record = await this.store.findPayment(idempotencyKey);
+    return record && this.addReceipt({ record });
+  }
+
+  /** Deletes a resolved payment, which frees its storage. Its key can then pay again. */
+  forgetPayment(idempotencyKey: string): Promise<void> {
+    return this.store.removePayment(idempotencyKey);
+  }
+
+  private async openPayment(idempotencyKey: string, terms: PaymentTerms): Promise<PaymentRecord> {
+    const { chain } = this.client;
+    const cost = terms.amount + terms.fee;
+    const maxAgeMs = Math.min(MAX_ACCOUNT_AGE_MS, (this.expiryBlocks * chain.parameters.blockIntervalMs) / 4);
+    if (!this.account || Math.abs(Date.now() - this.account.timeMs) > maxAgeMs || this.account.value.balance < cost) {
+      const account = await (this.accountRequest ??= this.refreshAccount().finally(() => (this.accountRequest = undefined)));
+      // A concurrent call with the same key may have spent the funds.
+      const existing = await this.store.findPayment(idempotencyKey);
+      if (existing) return existing;
+      requireCondition(!account || account.balance >= cost, 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${cost}`);
+    }
+    return this.store.openPayment(idempotencyKey, chain.id, this.initialNonce, async (nonce) => {
+      const transfer = await signTransfer(chain.id, this.signer, { ...terms, nonce, expiry: this.client.latestHeader.number + BigInt(this.expiryBlocks) });
+      // An invalid signature from an external signer would reserve the nonce until the expiry.
+      verifyTransfer(chain, transfer);
+      return transfer;
+    });
+  }
+
+  /** A censor may refuse reads too. Then the stored nonce serves, and the latest block sets the expiry. */
+  private async refreshAccount(): Promise<VerifiedAccount | undefined> {
+    try {
+      return await this.getAccount();
+    } catch (error) {
+      if (!hasErrorCode(error, 'unavailable', 'stale')) throw error;
+      await this.client.getLatestBlock();
+      return undefined;
+    }
+  }
+
+  private async waitForOutcome(record: PaymentRecord, { timeoutMs = 30_000, signal, onUpdate }: WaitOptions): Promise<Payment> {
+    let progress: Progress = { record };
+    if (!record.outcome) {
+      onUpdate?.(describePayment(progress));
+      const deadline = createDeadline(timeoutMs, signal);
+      const delivery = this.deliver(record, deadline.signal, (update) => onUpdate?.(describePayment(update))).finally(deadline.cancel);
+      [progress] = await Promise.all([delivery, this.deliverEarlierPayments(record, deadline.signal)]).finally(deadline.cancel);
+    }
+    const payment = await this.addReceipt(progress);
+    if (progress.record.outcome) onUpdate?.(payment);
+    return payment;
+  }
+
+  /** A transfer cannot execute before those with lower nonces, which an earlier run of the app may have left. */
+  private async deliverEarlierPayments({ transfer }: PaymentRecord, signal: AbortSignal): Promise<void> {
+    const records = (await this.store.listOpenPayments()).filter((other) => other.transfer.nonce < transfer.nonce && !this.activeKeys.has(other.idempotencyKey));
+    await Promise.all(records.map((record) => this.deliver(record, signal, () => undefined)));
+  }
+
+  private async deliver(record: PaymentRecord, signal: AbortSignal, onProgress: (progress: Progress) => void): Promise<Progress> {
+    const { client, store, censorshipTimeoutMs } = this;
+    this.activeKeys.add(record.idempotencyKey);
+    try {
+      return await new Delivery({ client, store, censorshipTimeoutMs, funds: this.account?.value, onProgress }, record, signal).run();
+    } finally {
+      this.activeKeys.delete(record.idempotencyKey);
+    }
+  }
+
+  private async addReceipt(progress: Progress): Promise<Payment> {
+    const { chainId, outcome } = progress.record;
+    const receipt = outcome?.receipt && chainId === this.client.chain.id ? await this.client.verifyReceipt(outcome.receipt) : undefined;
+    return { ...describePayment(progress), receipt };
+  }
+}

@@ -1,0 +1,133 @@
+// The HTTP API over a TestChain, as a `fetch` function. It builds a block when a request needs one, and opens no socket.
+import { decodeBase64, encodeBase64, type Hex } from '../../src/bytes.ts';
+import { getElement } from '../../src/errors.ts';
+import { LightClient, MemoryStorage, type ClientOptions } from '../../src/index.ts';
+import { decode, encode, type Codec } from '../../src/protocol/codec.ts';
+import { computeTransferId, deriveAddress } from '../../src/protocol/hashes.ts';
+import { AccountProof, Certificate, InclusionList, Receipt, TransactionProof, Transfer } from '../../src/protocol/structures.ts';
+import { executeTransfer } from '../../src/protocol/transfer.ts';
+import { deriveTrieKey } from '../../src/protocol/trie.ts';
+import { getTestAddress, TestChain, type TestBlock } from './test-chain.ts';
+
+/** A request to one mock node. */
+export interface MockRequest {
+  path: string;
+  query: URLSearchParams;
+  /** The transfer of a POST. */
+  transfer: Transfer | undefined;
+  signal: AbortSignal | null | undefined;
+}
+
+/** Replaces a node's answers. Undefined selects the honest answer. */
+export type Behavior = (request: MockRequest) => Response | Promise<Response> | undefined;
+
+export const encodeField = <T>(codec: Codec<T>, value: T): string => encodeBase64(encode(codec, value));
+export const buildRefusal = (status: number, code: string): Response => Response.json({ code, message: 'mock refusal' }, { status });
+
+/** Accepts the connection and never answers. */
+export const neverRespond: Behavior = ({ signal }) => new Promise((_, reject) => signal?.addEventListener('abort', () => reject(new Error('aborted'))));
+
+/** Returns the body of POST /v1/transactions or of a history page. */
+export function buildTransactionList(receipts: Receipt[], nextCursor?: string): Response {
+  return Response.json({
+    results: receipts.map(({ certificate, proof }) => ({ number: Number(certificate.header.number), proof: encodeField(TransactionProof, proof) })),
+    certificates: receipts.map(({ certificate }) => ({ certificate: encodeField(Certificate, certificate) })),
+    next_cursor: nextCursor,
+  });
+}
+
+export class MockNetwork {
+  readonly testChain: TestChain;
+  readonly blocks: TestBlock[];
+  /** By host name: producer0, producer1, checker0 or checker1. */
+  readonly behaviors: Record<string, Behavior | undefined> = {};
+  /** Every transfer that a node has received, with repetitions. */
+  readonly receivedTransfers: Transfer[] = [];
+  isHalted = false;
+  private pendingTransfers: Transfer[] = [];
+
+  constructor(testChain = new TestChain()) {
+    this.testChain = testChain;
+    this.blocks = [testChain.genesisBlock];
+  }
+
+  get latestBlock(): TestBlock {
+    return getElement(this.blocks, this.blocks.length - 1);
+  }
+
+  getBalance(accountIndex: number): bigint | undefined {
+    return this.latestBlock.accounts.get(deriveTrieKey(getTestAddress(accountIndex)))?.balance;
+  }
+
+  /** Adds a block with every executable transfer among `transfers` and the pending ones. */
+  addBlock(...transfers: Transfer[]): TestBlock {
+    this.pendingTransfers = [...this.pendingTransfers, ...transfers].sort((left, right) => Number(left.nonce - right.nonce));
+    if (this.isHalted) return this.latestBlock;
+    const accounts = new Map(this.latestBlock.accounts);
+    const selected = this.pendingTransfers.filter((transfer) => executeTransfer(accounts, transfer, BigInt(this.blocks.length)) !== 'skipped');
+    this.blocks.push(this.testChain.buildBlock(this.latestBlock, selected));
+    return this.latestBlock;
+  }
+
+  setProducerBehavior(behavior: Behavior | undefined): void {
+    this.behaviors.producer0 = this.behaviors.producer1 = behavior;
+  }
+
+  openClient(options: Partial<ClientOptions> = {}): Promise<LightClient> {
+    const urls = { producerUrls: ['http://producer0.invalid', 'http://producer1.invalid'], checkerUrls: ['http://checker0.invalid', 'http://checker1.invalid'] };
+    return LightClient.open({ genesisHash: this.testChain.chain.id, ...urls, storage: new MemoryStorage(), fetch: this.fetch, ...options });
+  }
+
+  readonly fetch: typeof fetch = async (input, init) => {
+    const { hostname, pathname: path, searchParams: query } = new URL(input as string);
+    init?.signal?.throwIfAborted();
+    const transfer = init?.body ? decode(Transfer, decodeBase64((JSON.parse(init.body as string) as { transaction: string }).transaction)) : undefined;
+    if (transfer) this.receivedTransfers.push(transfer);
+    const request = { path, query, transfer, signal: init?.signal };
+    const name = hostname.replace('.invalid', '');
+    return this.behaviors[name]?.(request) ?? this.answerHonestly(request, name.startsWith('checker'));
+  };
+
+  buildAccountAnswer(block: TestBlock, address: Hex): Response {
+    return Response.json({ certificate: encodeField(Certificate, block.certificate), proof: encodeField(AccountProof, this.testChain.proveAccount(block, address)) });
+  }
+
+  listReceipts(isSelected?: (transfer: Transfer) => boolean): Receipt[] {
+    return this.blocks.flatMap((block) => this.testChain.buildReceipts(block, isSelected));
+  }
+
+  answerHonestly({ path, query, transfer }: MockRequest, isChecker = false): Response {
+    const [, , route, argument = '', subroute] = path.split('/');
+    const { chain, genesisBytes } = this.testChain;
+    const findReceipt = (id: Hex) => this.listReceipts((other) => computeTransferId(chain.id, other) === id)[0];
+    if (route === 'genesis') return new Response(Uint8Array.from(genesisBytes));
+    if (route === 'certificates') {
+      const block = argument === 'latest' ? this.addBlock() : this.blocks[Number(argument)];
+      return block ? Response.json({ certificate: encodeField(Certificate, block.certificate) }) : buildRefusal(404, 'not_found');
+    }
+    if (route === 'inclusion-lists' && transfer) {
+      if (this.isHalted) return buildRefusal(503, 'not_ready');
+      this.pendingTransfers.push(transfer);
+      return Response.json({ list: encodeField(InclusionList, this.testChain.confirmList(this.latestBlock.certificate.header.number, [transfer])) });
+    }
+    if (route === 'transactions' && transfer) {
+      const id = computeTransferId(chain.id, transfer);
+      if (!findReceipt(id)) this.addBlock(transfer);
+      const receipt = findReceipt(id);
+      if (receipt) return buildTransactionList([receipt]);
+      const isNonceUsed = (this.latestBlock.accounts.get(deriveTrieKey(deriveAddress(transfer.senderKey)))?.nonce ?? 0n) > transfer.nonce;
+      return isNonceUsed ? buildRefusal(409, 'nonce_used') : Response.json({ results: [{ status: 'pending' }], certificates: [] }, { status: 202 });
+    }
+    if (route === 'transactions') {
+      if (query.has('wait')) this.addBlock();
+      const receipt = findReceipt(argument);
+      return receipt ? Response.json({ receipt: encodeField(Receipt, receipt) }) : buildRefusal(404, 'not_found');
+    }
+    if (route !== 'accounts' || isChecker) return buildRefusal(404, 'not_found');
+    if (!subroute) return this.buildAccountAnswer(this.latestBlock, argument);
+    const receipts = this.listReceipts((other) => other.recipient === argument || deriveAddress(other.senderKey) === argument).reverse();
+    const start = Number(query.get('cursor'));
+    const end = start + Number(query.get('limit'));
+    return buildTransactionList(receipts.slice(start, end), end < receipts.length ? String(end) : undefined);
+  }
+}

@@ -1,0 +1,153 @@
+// A chain in memory that holds every key, so that it can sign anything.
+import { bls12_381 } from '@noble/curves/bls12-381.js';
+import { normalizeZ } from '@noble/curves/abstract/curve.js';
+import { concatBytes, encodeText, hexToBytes, type Hex } from '../../src/bytes.ts';
+import { getElement } from '../../src/errors.ts';
+import { hashToG2 } from '../../src/protocol/bls.ts';
+import { computeResultRoot } from '../../src/protocol/bucket.ts';
+import { buildGenesisCertificate, hashSpec, verifyGenesis, type Chain } from '../../src/protocol/chain.ts';
+import { encode } from '../../src/protocol/codec.ts';
+import { computeQuorum, deriveSeed, sampleDraw } from '../../src/protocol/committees.ts';
+import { buildMessage, computeTransferId, deriveAddress, hashDescriptor, hashHeader, hashListSet, hashProposal, hashResult, hashTagged, ZERO_HASH } from '../../src/protocol/hashes.ts';
+import { computeMerkleRoot } from '../../src/protocol/merkle.ts';
+import { buildVoteMessage } from '../../src/protocol/signatures.ts';
+import { Certificate, LightGenesis, type AccountProof, type Descriptor, type Header, type InclusionList, type Receipt, type Transaction, type Transfer } from '../../src/protocol/structures.ts';
+import { createSigner, deriveTestAccountSeed, executeTransfer } from '../../src/protocol/transfer.ts';
+import { deriveTrieKey, hashAccounts, type Accounts } from '../../src/protocol/trie.ts';
+import { buildMerklePath, buildTrieProof } from './proofs.ts';
+
+const { Point } = bls12_381.G1;
+const { Fr } = bls12_381.fields;
+const SEAL_SECRET = Fr.pow(3n, 1001n);
+/** Checker i has the secret FIRST_SECRET + i × SECRET_STEP, so that each public key costs one addition. */
+const FIRST_SECRET = Fr.pow(5n, 1001n);
+const SECRET_STEP = Fr.pow(7n, 1001n);
+
+/** The genesis balance of test accounts 0 to 3. */
+export const INITIAL_BALANCE = 1000n;
+export const getTestSigner = (index: number) => createSigner(deriveTestAccountSeed(index));
+export const getTestAddress = (index: number): Hex => deriveAddress(getTestSigner(index).publicKey);
+
+/** A final block with the state after it. */
+export interface TestBlock {
+  certificate: Certificate;
+  buckets: { descriptor: Descriptor; transactions: Transaction[] }[];
+  accounts: Accounts;
+}
+
+function buildBitmap(members: number[], isSigner: (checker: number) => boolean): Uint8Array {
+  const bitmap = new Uint8Array(Math.ceil(members.length / 8));
+  members.forEach((checker, index) => (bitmap[index >> 3] = getElement(bitmap, index >> 3) | (Number(isSigner(checker)) << (index & 7))));
+  return bitmap;
+}
+
+/** Returns the signature of `message` by `checkers`, as a point. */
+export function signAsCheckers(message: Uint8Array, checkers: number[]) {
+  return hashToG2(message).multiplyUnsafe(Fr.create(checkers.reduce((sum, checker) => sum + FIRST_SECRET + BigInt(checker) * SECRET_STEP, 0n)));
+}
+
+const computeStateRoot = (accounts: Accounts) => hashAccounts(accounts, [...accounts.keys()], 0);
+
+export class TestChain {
+  readonly chain: Chain;
+  readonly genesisBytes: Uint8Array;
+  readonly genesisBlock: TestBlock;
+  private readonly pool: number[];
+
+  /** With `predecessor`, it is a successor genesis that starts from that block. */
+  constructor({ checkerCount = 24, bucketCount = 2, predecessor }: { checkerCount?: number; bucketCount?: number; predecessor?: TestBlock } = {}) {
+    this.pool = Array.from({ length: checkerCount }, (_, checker) => checker);
+    const step = Point.BASE.multiply(SECRET_STEP);
+    let key = Point.BASE.multiply(FIRST_SECRET).subtract(step);
+    const keys = normalizeZ(Point, this.pool.map(() => (key = key.add(step))));
+    const checkerKeys = hexToBytes(keys.map(({ X, Y }) => X.toString(16).padStart(96, '0') + Y.toString(16).padStart(96, '0')).join(''));
+    const accounts = predecessor?.accounts ?? new Map([0, 1, 2, 3].map((index) => [deriveTrieKey(getTestAddress(index)), { balance: INITIAL_BALANCE, nonce: 0n }]));
+    const last = predecessor?.certificate.header;
+    const spec = {
+      version: 1,
+      name: encodeText('test'),
+      testNetwork: true,
+      parameters: { checkerCount, bucketCount, maxDraws: 64, blockIntervalMs: 100, maxClockDriftMs: 60_000, maxBlockTransactions: 100_000, maxPayloadSize: 4 << 20, listAuthorCount: 16, maxListTransactions: 64, minFee: 0n },
+      timestampMs: 1n,
+      stateRoot: computeStateRoot(accounts),
+      accountCount: BigInt(accounts.size),
+      totalSupply: 4n * INITIAL_BALANCE,
+      registryHash: hashTagged('registry', checkerKeys),
+      hostsHash: ZERO_HASH,
+      sealKey: Point.BASE.multiply(SEAL_SECRET).toBytes(false),
+      producers: [],
+      predecessorChainId: last?.chainId ?? ZERO_HASH,
+      predecessorNumber: last?.number ?? 0n,
+      predecessorHeaderHash: last ? hashHeader(last) : ZERO_HASH,
+    };
+    this.genesisBytes = encode(LightGenesis, { spec, checkerKeys, predecessorCertificate: predecessor ? encode(Certificate, predecessor.certificate) : concatBytes() });
+    this.chain = verifyGenesis(hashSpec(spec), this.genesisBytes);
+    this.genesisBlock = { certificate: buildGenesisCertificate(this.chain), buckets: [], accounts };
+  }
+
+  /** Certifies `header` by the checkers that satisfy `isSigner`. A bucket without a quorum gets its first backup that has one. `sealError` is added to the seal. */
+  certifyHeader(header: Header, isSigner: (checker: number) => boolean = () => true, sealError = bls12_381.G2.Point.ZERO): Certificate {
+    const { id, parameters } = this.chain;
+    const seal = hashToG2(buildMessage('seal', id, hashHeader(header))).multiplyUnsafe(SEAL_SECRET).add(sealError).toBytes();
+    const seed = deriveSeed(seal);
+    const signDraw = (draw: number, checkers: number[]) => signAsCheckers(buildVoteMessage(id, hashHeader(header), seed, hashListSet([]), draw), checkers.filter(isSigner));
+    const backups: Certificate['backups'] = [];
+    let signature = signDraw(0, this.pool);
+    for (let draw = 0, buckets = this.pool.slice(0, parameters.bucketCount); buckets.length > 0; draw++) {
+      const getCommittee = sampleDraw(parameters, seed, draw);
+      const complete = buckets.filter((bucket) => getCommittee(bucket).filter(isSigner).length >= computeQuorum(getCommittee(bucket).length));
+      buckets = buckets.filter((bucket) => !complete.includes(bucket));
+      if (draw === 0 || complete.length === 0) continue;
+      backups.push(...complete.map((bucket) => ({ bucket, draw, signers: buildBitmap([...getCommittee(bucket)], isSigner) })));
+      signature = signature.add(signDraw(draw, complete.flatMap((bucket) => [...getCommittee(bucket)])));
+    }
+    return { header, seal, listSet: [], signers: buildBitmap(this.pool, isSigner), backups: backups.sort((left, right) => left.bucket - right.bucket), signature: signature.toBytes() };
+  }
+
+  /** Executes `transfers` on `parent`. Payload fields are zero, because no light client reads them. */
+  buildBlock(parent: TestBlock, transfers: Transfer[] = [], isSigner?: (checker: number) => boolean): TestBlock {
+    const previous = parent.certificate.header;
+    const { bucketCount } = this.chain.parameters;
+    const number = previous.number + 1n;
+    const accounts = new Map(parent.accounts);
+    const computeStart = (bucket: number) => Math.ceil((bucket * transfers.length) / bucketCount);
+    const buckets = Array.from({ length: bucketCount }, (_, bucket) => {
+      const endIndex = computeStart(bucket + 1);
+      const transactions = transfers.slice(computeStart(bucket), endIndex).map((transfer) => ({ transfer, result: executeTransfer(accounts, transfer, number) }));
+      const roots = { stateRoot: computeStateRoot(accounts), resultRoot: computeResultRoot(this.chain, transactions) };
+      return { transactions, descriptor: { ...roots, endIndex, transactionCount: transactions.length, payloadSize: 0, payloadHash: ZERO_HASH } };
+    });
+    const header = {
+      ...previous,
+      height: previous.height + 1n,
+      number,
+      timestampMs: BigInt(Date.now()),
+      parentHash: hashHeader(previous),
+      stateRoot: computeStateRoot(accounts),
+      transactionCount: transfers.length,
+      descriptorRoot: computeMerkleRoot(buckets.map(({ descriptor }) => hashDescriptor(descriptor))),
+    };
+    return { certificate: this.certifyHeader(header, isSigner), buckets, accounts };
+  }
+
+  /** Returns the receipts of the transactions of `block` that satisfy `isSelected`, in block order. */
+  buildReceipts({ certificate, buckets }: TestBlock, isSelected: (transfer: Transfer) => boolean = () => true): Receipt[] {
+    return buckets.flatMap(({ descriptor, transactions }, bucket) => transactions.flatMap(({ transfer, result }, index) => {
+      if (!isSelected(transfer)) return [];
+      const path = buildMerklePath(transactions.map((other) => hashResult(computeTransferId(this.chain.id, other.transfer), other.result)), index);
+      const descriptorProof = { descriptor, path: buildMerklePath(buckets.map((other) => hashDescriptor(other.descriptor)), bucket) };
+      return [{ certificate, proof: { transfer, result, bucket, index, path, descriptorProof } }];
+    }));
+  }
+
+  proveAccount({ accounts }: TestBlock, address: Hex): AccountProof {
+    return { address, afterBucket: undefined, trieProof: buildTrieProof(accounts, deriveTrieKey(address)) };
+  }
+
+  /** Returns a list that every checker confirmed. */
+  confirmList(anchor: bigint, transfers: Transfer[]): InclusionList {
+    const proposal = { anchor, author: 0, transfers, signature: new Uint8Array(96) };
+    const signature = signAsCheckers(buildMessage('confirm', this.chain.id, hashProposal(proposal)), this.pool).toBytes();
+    return { proposal, quorumSignature: { signers: buildBitmap(this.pool, () => true), signature } };
+  }
+}

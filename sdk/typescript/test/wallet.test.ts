@@ -1,0 +1,191 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { getElement } from '../src/errors.ts';
+import { InclusionList, MemoryStorage, Wallet, type ClientOptions, type Payment, type PaymentState, type WalletOptions } from '../src/index.ts';
+import { buildRefusal, buildTransactionList, encodeField, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
+import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
+
+const REQUEST = { idempotencyKey: 'order-1', recipient: getTestAddress(1), amount: 10n };
+
+async function openWallet(network: MockNetwork, clientOptions: Partial<ClientOptions> = {}, walletOptions: WalletOptions = {}): Promise<Wallet> {
+  return new Wallet(await network.openClient(clientOptions), getTestSigner(0), { expiryBlocks: 1000, ...walletOptions });
+}
+
+/** Returns wait options that end the wait at the first update in `state`. */
+function stopAtState(state: PaymentState) {
+  const controller = new AbortController();
+  return { signal: controller.signal, onUpdate: (payment: Payment) => (payment.state === state ? controller.abort() : undefined) };
+}
+
+const censorTransfers: Behavior = ({ transfer }) => transfer && buildRefusal(429, 'overloaded');
+const countDistinctTransfers = (network: MockNetwork) => new Set(network.receivedTransfers.map(({ signature }) => signature.join())).size;
+
+test('concurrent sends from two instances get consecutive nonces, and a repeated key pays once', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  const wallets = [await openWallet(network, { storage }), await openWallet(network, { storage })];
+  const payments = await Promise.all([0, 0, 1, 2, 3, 3].map((order, index) => getElement(wallets, index % 2).send({ ...REQUEST, idempotencyKey: `order-${order}` })));
+  assert.ok(payments.every(({ state, receipt, id }) => state === 'final' && receipt?.id === id));
+  assert.deepEqual(new Set(payments.map(({ transfer }) => transfer.nonce)), new Set([0n, 1n, 2n, 3n]));
+  assert.equal(network.getBalance(0), 960n);
+  await assert.rejects(getElement(wallets, 0).send({ ...REQUEST, amount: 11n }), { code: 'idempotency_conflict' });
+});
+
+test('a crash at any storage write, before or after it takes effect, never pays twice', async () => {
+  let crashCount = 0;
+  for (let step = 0, hasCrashed = true; hasCrashed; step++) {
+    const network = new MockNetwork();
+    const storage = new MemoryStorage();
+    await network.openClient({ storage });
+    let remainingWrites = step >> 1;
+    const setItem = (key: string, value: string) => {
+      if (remainingWrites > 0 || (remainingWrites === 0 && step % 2 === 1)) storage.setItem(key, value);
+      if (remainingWrites-- <= 0) throw new Error('crash');
+    };
+    const wallet = await openWallet(network, { storage: { setItem, getItem: (key) => storage.getItem(key), removeItem: (key) => storage.removeItem(key) } });
+    hasCrashed = await wallet.send(REQUEST).then(() => false, (error: unknown) => (error as Error).message === 'crash');
+    crashCount += Number(hasCrashed);
+    network.addBlock();
+    const restarted = await openWallet(network, { storage });
+    assert.equal((await restarted.send(REQUEST)).state, 'final');
+    assert.deepEqual([network.getBalance(0), countDistinctTransfers(network), await restarted.resumePayments()], [990n, 1, []], `step ${step}`);
+  }
+  assert.ok(crashCount >= 8, `${crashCount} crash points`);
+});
+
+test('a server that executes a transfer and claims to refuse it causes no second payment', async () => {
+  const network = new MockNetwork();
+  network.behaviors.producer0 = ({ transfer }) => transfer && (network.addBlock(transfer), buildRefusal(422, 'expired'));
+  assert.equal((await (await openWallet(network)).send(REQUEST)).state, 'final');
+  assert.deepEqual([network.getBalance(0), countDistinctTransfers(network)], [990n, 1]);
+});
+
+test('a send fails over from a producer that never answers', async () => {
+  const network = new MockNetwork();
+  network.behaviors.producer0 = (request) => request.transfer && neverRespond(request);
+  assert.equal((await (await openWallet(network, { checkerUrls: [], requestTimeoutMs: 600_000 })).send(REQUEST)).state, 'final');
+});
+
+test('neither a replayed nor an altered receipt, nor a list of another transfer, changes the state', async () => {
+  const network = new MockNetwork();
+  const wallet = await openWallet(network, {}, { censorshipTimeoutMs: 0 });
+  const { transfer: earlier } = await wallet.send({ ...REQUEST, idempotencyKey: 'earlier' });
+  const receipt = getElement(network.listReceipts(), 0);
+  const controller = new AbortController();
+  let listCount = 0;
+  network.behaviors.producer0 = ({ transfer }) => transfer && buildTransactionList([receipt]);
+  network.behaviors.producer1 = ({ transfer }) => transfer && buildTransactionList([{ ...receipt, proof: { ...receipt.proof, transfer } }]);
+  network.behaviors.checker0 = network.behaviors.checker1 = ({ transfer }) => {
+    if (transfer && ++listCount === 3) controller.abort();
+    return transfer && Response.json({ list: encodeField(InclusionList, network.testChain.confirmList(100n, [earlier])) });
+  };
+  assert.equal((await wallet.send(REQUEST, { signal: controller.signal })).state, 'pending');
+  assert.equal(listCount, 3);
+});
+
+test('a wallet whose producers refuse writes and reads goes through checkers', async () => {
+  const network = new MockNetwork();
+  network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
+  network.behaviors.checker0 = ({ transfer }) => transfer && buildRefusal(429, 'overloaded');
+  await assert.rejects((await openWallet(network)).send(REQUEST), { code: 'unavailable', message: /initialNonce/ });
+  const updates: Payment[] = [];
+  const payment = await (await openWallet(network, {}, { initialNonce: 0n })).send(REQUEST, { onUpdate: (update) => updates.push(update) });
+  assert.deepEqual(updates.map(({ state }) => state), ['pending', 'listed', 'final']);
+  assert.ok(payment.receipt && payment.deadline !== undefined && payment.receipt.block.header.number <= payment.deadline);
+});
+
+test('a payment that the balance does not cover is refused before signing, or fails with a proof', async () => {
+  const network = new MockNetwork();
+  const wallet = await openWallet(network);
+  await assert.rejects(wallet.send({ ...REQUEST, amount: 1001n }), { code: 'insufficient_funds' });
+  assert.equal(await wallet.getPayment(REQUEST.idempotencyKey), undefined);
+  const payments = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: 600n })));
+  assert.deepEqual(payments.map(({ state, failure, receipt }) => [state, failure, receipt?.result]), [['final', undefined, 'executed'], ['failed', 'insufficient_funds', 'failed']]);
+});
+
+test('a nonce that another device took is a proven failure, and the next payment succeeds', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  await (await openWallet(network, { storage })).send(REQUEST, stopAtState('pending'));
+  const other = await (await openWallet(network)).send({ ...REQUEST, amount: 7n });
+  const wallet = await openWallet(network, { storage }, { censorshipTimeoutMs: 600_000 });
+  const { state, failure, receipt } = await wallet.send(REQUEST);
+  assert.deepEqual([state, failure, receipt?.id], ['failed', 'nonce_taken', other.id]);
+  assert.equal((await wallet.send({ ...REQUEST, idempotencyKey: 'retry' })).state, 'final');
+});
+
+test('a dropped transfer expires provably, stays expired, and frees its nonce', async () => {
+  const network = new MockNetwork();
+  network.setProducerBehavior(censorTransfers);
+  const wallet = await openWallet(network, { checkerUrls: [] }, { expiryBlocks: 2 });
+  const expired = await wallet.send(REQUEST);
+  assert.equal(expired.state, 'expired');
+  assert.ok(network.latestBlock.certificate.header.number >= expired.transfer.expiry);
+  network.setProducerBehavior(undefined);
+  assert.equal((await wallet.send(REQUEST)).state, 'expired');
+  const retry = await wallet.send({ ...REQUEST, idempotencyKey: 'retry' });
+  assert.deepEqual([retry.state, retry.transfer.nonce, network.getBalance(0)], ['final', 0n, 990n]);
+});
+
+test('an executed transfer whose receipt is hidden is never called expired or failed', async () => {
+  const network = new MockNetwork();
+  const controller = new AbortController();
+  let searchCount = 0;
+  network.behaviors.producer0 = ({ path }) => (path.includes('accounts') && network.blocks.length > 1 ? network.buildAccountAnswer(network.testChain.genesisBlock, getTestAddress(0)) : path.includes('transactions') ? buildRefusal(404, 'not_found') : undefined);
+  network.behaviors.producer1 = ({ path, transfer }) => {
+    if (transfer) network.addBlock(transfer);
+    if (/accounts.*transactions/.test(path) && ++searchCount === 2) controller.abort();
+    return path.includes('transactions') ? buildRefusal(404, 'not_found') : undefined;
+  };
+  const wallet = await openWallet(network, { checkerUrls: [] }, { expiryBlocks: 2 });
+  assert.equal((await wallet.send(REQUEST, { signal: controller.signal })).state, 'pending');
+  assert.deepEqual([searchCount, network.getBalance(0)], [2, 990n]);
+  await assert.rejects(wallet.forgetPayment(REQUEST.idempotencyKey), { code: 'invalid_argument' });
+  network.setProducerBehavior(undefined);
+  assert.equal((await wallet.send(REQUEST)).state, 'final');
+});
+
+test('a halted network is reported, and the payment completes after a restart of both', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  network.isHalted = true;
+  assert.equal((await (await openWallet(network, { storage, haltTimeoutMs: 100 })).send(REQUEST, stopAtState('halted'))).state, 'halted');
+  const offline = await network.openClient({ storage, haltTimeoutMs: 0, fetch: () => Promise.reject(new Error('offline')) });
+  assert.equal(await offline.getNetworkState(), 'unreachable');
+  network.isHalted = false;
+  assert.deepEqual((await (await openWallet(network, { storage })).resumePayments()).map(({ state }) => state), ['final']);
+  assert.equal(network.getBalance(0), 990n);
+});
+
+test('a new payment delivers the unsent one before it, so no nonce gap remains', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  await (await openWallet(network, { storage })).send(REQUEST, stopAtState('pending'));
+  assert.equal(network.receivedTransfers.length, 0);
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'order-2' })).state, 'final');
+  assert.equal(network.getBalance(0), 980n);
+});
+
+test('on a successor chain, old keys do not pay again, and only an unused nonce counts as expired', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  const wallet = await openWallet(network, { storage });
+  await wallet.send(REQUEST);
+  const unseen = await wallet.send({ ...REQUEST, idempotencyKey: 'executed-unseen' }, stopAtState('pending'));
+  await wallet.send({ ...REQUEST, idempotencyKey: 'never-sent' }, stopAtState('pending'));
+  const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock(unseen.transfer) }));
+  const moved = await openWallet(successor, { storage });
+  assert.deepEqual((await moved.resumePayments()).map(({ state }) => state), ['pending', 'expired']);
+  assert.equal((await moved.send(REQUEST)).state, 'final');
+  assert.equal((await moved.send({ ...REQUEST, idempotencyKey: 'new' })).state, 'final');
+  assert.equal(successor.getBalance(0), 970n);
+});
+
+test('invalid requests name the parameter and send nothing', async () => {
+  const network = new MockNetwork();
+  const wallet = await openWallet(network);
+  for (const change of [{ amount: 0n }, { amount: 1n << 64n }, { amount: 1.5 as unknown as bigint }, { fee: -1n }, { memo: 'é'.repeat(129) }, { recipient: 'abc' }, { idempotencyKey: '' }]) {
+    await assert.rejects(wallet.send({ ...REQUEST, ...change }), { code: 'invalid_argument', message: new RegExp(Object.keys(change).join()) });
+  }
+  assert.equal(network.receivedTransfers.length, 0);
+});
