@@ -66,8 +66,7 @@ func (p *Producer) admit(transfers []protocol.Transfer, origin mempool.Origin) (
 		if errs[index] = p.chain.CheckTransferFields(&entry.Transfer); errs[index] == nil {
 			errs[index] = p.pool.Check(entry, origin)
 		}
-		createsSender := func(earlier protocol.Transfer) bool { return earlier.Recipient == entry.Sender }
-		if errs[index] == nil || errors.Is(errs[index], mempool.ErrUnknownSender) && slices.ContainsFunc(batch, createsSender) {
+		if errs[index] == nil {
 			indexes, batch = append(indexes, index), append(batch, entry.Transfer)
 		}
 	}

@@ -40,7 +40,8 @@ func (p *Producer) newHeartbeat() *wire.Heartbeat {
 	h := p.height
 	return &wire.Heartbeat{
 		FinalNumber: p.store.GetHead().Header.Number, Height: h.index, HasSeal: h.sealed != nil,
-		IsVoting: !p.isBehind() && (p.recovery.isFinished || !h.machine.IsPassive()),
+		// A producer with a current disk votes as soon as it hears from a quorum, so its round is not skipped.
+		IsVoting: !p.isBehind() && (p.recovery.isFinished || h.index <= p.recovery.trustedHeight),
 	}
 }
 

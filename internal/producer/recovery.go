@@ -15,7 +15,8 @@ const (
 )
 
 // recovery decides when a producer that has started may vote. Its log may be lost or old, so it may have forgotten
-// votes at the height that the network is deciding. It sits out that height, unless its disk is as new as that height.
+// votes at the height that the network is deciding. It votes on nothing until it has found that height, and sits that
+// height out unless its disk is as new.
 type recovery struct {
 	// trustedHeight is the last height at which the log counts as current, or 0 if it is lost.
 	// It is the height after the disk's, because a crash can precede the commit of a block that others finished.
@@ -53,7 +54,7 @@ func (p *Producer) isVotingAllowed() bool {
 		r.isFinished = true
 	}
 	// The log has only its last height's messages.
-	return (r.isFinished || index <= r.trustedHeight) && index >= p.log.lastHeight && !p.isFinalAhead()
+	return r.isFinished && index >= p.log.lastHeight && !p.isFinalAhead()
 }
 
 func (p *Producer) advanceRecovery() {
@@ -66,7 +67,9 @@ func (p *Producer) advanceRecovery() {
 			return
 		}
 		r.isSynchronized, r.sitOutHeight = true, h.index
-		r.isFinished = h.index <= r.trustedHeight
+		if h.index <= r.trustedHeight {
+			p.finishRecovery()
+		}
 		p.logger.Info("synchronized with a quorum of producers", "height", h.index, "is_voting", r.isFinished)
 		p.publishStatus()
 	}
@@ -100,8 +103,15 @@ func (p *Producer) handleSealAnswer(sender wire.Peer, answer *wire.SealAnswer) {
 	query.checkerCount += int(p.chain.Hosts[host].CheckerCount)
 	if query.checkerCount >= p.chain.PoolQuorum() && h.sealed == nil && !p.isFinalAhead() && h.index >= p.log.lastHeight {
 		p.logger.Warn("ordering is stalled and the hosts know no seal, so this producer votes afresh", "height", h.index)
-		p.recovery.isSynchronized, p.recovery.isFinished, p.recovery.query = true, true, nil
-		p.perform(h.machine.Activate())
+		p.finishRecovery()
+	}
+}
+
+// finishRecovery starts to vote in the middle of the open height.
+func (p *Producer) finishRecovery() {
+	p.recovery.isSynchronized, p.recovery.isFinished, p.recovery.query = true, true, nil
+	if p.isVotingAllowed() {
+		p.perform(p.height.machine.Activate())
 		p.releaseSealShare()
 	}
 }
