@@ -75,7 +75,9 @@ func newNodeCommand(role api.Role, summary string) *cobra.Command {
 }
 
 func newProducerCommand() *cobra.Command {
-	return newNodeCommand(api.RoleProducer, "Run a producer until SIGINT or SIGTERM")
+	command := newNodeCommand(api.RoleProducer, "Run a producer until SIGINT or SIGTERM")
+	command.AddCommand(newProducerExportCommand())
+	return command
 }
 
 func newCheckerCommand() *cobra.Command {

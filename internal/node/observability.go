@@ -13,8 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/config"
+	"github.com/sitarapay/bucketchain/internal/service"
 	"github.com/sitarapay/bucketchain/internal/transport"
+	"github.com/sitarapay/bucketchain/internal/wire"
 )
 
 func newLogger(configuration *config.Config, output io.Writer) *slog.Logger {
@@ -38,6 +41,37 @@ func newRegistry(network *transport.Network) *prometheus.Registry {
 	addCounter("dropped_frames", "Messages dropped before they were sent.", func(s transport.Statistics) uint64 { return s.DroppedFrames })
 	addCounter("connections", "Connections to peers that were opened.", func(s transport.Statistics) uint64 { return s.Connections })
 	return registry
+}
+
+// registerStatusMetrics adds the gauges that both roles have.
+func (p *process) registerStatusMetrics(nodeService service.Node) {
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func() float64) {
+		p.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_node_" + name, Help: help, ConstLabels: labels}, getValue))
+	}
+	addGauge("info", "Always 1. The labels identify the node.",
+		prometheus.Labels{"name": p.Keys.Name, "role": string(p.Keys.Role), "chain_id": p.Chain.ID.String()}, func() float64 { return 1 })
+	addGauge("ready", "1 while the node is caught up and voting.", nil, func() float64 {
+		if nodeService.GetStatus().Ready {
+			return 1
+		}
+		return 0
+	})
+	addGauge("final_number", "The highest number that the node knows to be final.", nil, func() float64 {
+		return float64(p.records.GetLatestCertificate().Header.Number)
+	})
+	addGauge("finality_age_seconds", "Time since the timestamp of the latest final block.", nil, func() float64 {
+		return time.Since(time.UnixMilli(int64(p.records.GetLatestCertificate().Header.TimestampMS))).Seconds()
+	})
+	for role, peers := range map[api.Role][]wire.Peer{api.RoleProducer: wire.ListProducers(p.Chain), api.RoleChecker: wire.ListHosts(p.Chain)} {
+		addGauge("connected_peers", "Other nodes with an open connection.", prometheus.Labels{"peer_role": string(role)}, func() (count float64) {
+			for _, peer := range peers {
+				if p.network.IsConnected(peer) {
+					count++
+				}
+			}
+			return count
+		})
+	}
 }
 
 // serveProfiles serves /debug/pprof on listener until ctx is cancelled.

@@ -57,10 +57,7 @@ func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMach
 		Chain: p.Chain, Index: p.Index, NodeKey: p.Keys.NodeKey, SealKey: p.Keys.SealShare,
 		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Producer,
-		LoadGenesisState: func() (*state.State, error) {
-			p.logger.Info("loading the genesis accounts", "account_count", p.Chain.AccountCount, "accounts_file", p.config.AccountsFile)
-			return genesis.LoadState(ctx, p.Chain, p.config.AccountsFile)
-		},
+		LoadGenesisState: func() (*state.State, error) { return p.loadGenesisState(ctx) },
 	}
 	if p.hooks.EditProducerOptions != nil {
 		p.hooks.EditProducerOptions(&options)
@@ -70,6 +67,11 @@ func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMach
 		return nil, nil, err
 	}
 	return machine, applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), nil
+}
+
+func (p *process) loadGenesisState(ctx context.Context) (*state.State, error) {
+	p.logger.Info("loading the genesis accounts", "account_count", p.Chain.AccountCount, "accounts_file", p.config.AccountsFile)
+	return genesis.LoadState(ctx, p.Chain, p.config.AccountsFile)
 }
 
 func (p *process) newHost(random *rand.Rand) (stateMachine, service.Node, error) {

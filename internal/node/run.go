@@ -62,7 +62,7 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	defer stop(nil)
 	logger := newLogger(configuration, os.Stderr).With("node", member.Keys.Name)
 	p := &process{Member: member, config: configuration, hooks: hooks, logger: logger, stop: stop}
-	if err = p.openStorage(); err == nil {
+	if err = p.openStorage(role); err == nil {
 		if err = p.openListeners(); err == nil {
 			err = p.serve(runContext)
 		}
@@ -70,12 +70,7 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) {
 		err = nil
 	}
-	for _, closer := range slices.Backward(p.closers) {
-		if closeError := closer.Close(); !errors.Is(closeError, net.ErrClosed) {
-			err = errors.Join(err, closeError)
-		}
-	}
-	if err != nil {
+	if err = errors.Join(err, p.closeAll()); err != nil {
 		logger.Error("node stopped", "error", err)
 		return err
 	}
@@ -83,14 +78,23 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	return nil
 }
 
+func (p *process) closeAll() (err error) {
+	for _, closer := range slices.Backward(p.closers) {
+		if closeError := closer.Close(); !errors.Is(closeError, net.ErrClosed) {
+			err = errors.Join(err, closeError)
+		}
+	}
+	return err
+}
+
 // openStorage comes before openListeners, so that a second process on one directory reports the lock, not a port.
-func (p *process) openStorage() (err error) {
-	if p.directory, err = storage.OpenDirectory(p.config.DataDirectory, string(p.Keys.Role)); err != nil {
+func (p *process) openStorage(role api.Role) (err error) {
+	if p.directory, err = storage.OpenDirectory(p.config.DataDirectory, string(role)); err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.directory)
 	profile := storage.HostProfile
-	if p.Keys.Role == api.RoleProducer {
+	if role == api.RoleProducer {
 		profile = storage.ProducerProfile
 	}
 	database, err := storage.OpenDatabase(p.directory.GetPath(databaseDirectoryName), profile, p.logger)
@@ -146,6 +150,7 @@ func (p *process) serve(ctx context.Context) error {
 	if closer, hasFiles := machine.(io.Closer); hasFiles {
 		p.closers = append(p.closers, closer)
 	}
+	p.registerStatusMetrics(nodeService)
 	server, err := httpserver.New(httpserver.Options{
 		Chain: p.Chain, Genesis: p.Genesis.Light(), Node: nodeService, Records: p.records,
 		Metrics: p.registry, Logger: p.logger, Settings: p.config.HTTP,

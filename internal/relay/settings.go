@@ -43,10 +43,10 @@ const (
 
 // Settings are the relay's tunables. All nodes should use the same values; a mismatch costs pulls, not correctness.
 type Settings struct {
-	Strategy Strategy `toml:"strategy"`
+	Strategy Strategy `toml:"strategy" comment:"How buckets reach hosts: 'shards', 'tree' or 'direct'. All nodes should use the same relay settings."`
 	// Any DataShards of a bucket's TotalShards decode it. Hosts receive TotalShards/DataShards times its bytes.
-	DataShards  int `toml:"data_shards"`
-	TotalShards int `toml:"total_shards"`
+	DataShards  int `toml:"data_shards" comment:"Shards that decode a bucket."`
+	TotalShards int `toml:"total_shards" comment:"Shards that are sent. Hosts receive total_shards / data_shards times a bucket's bytes."`
 }
 
 // NewDefaultSettings returns shards with a redundancy of one third.

@@ -1,0 +1,90 @@
+package config
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func writeFile(t *testing.T, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), FileName)
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestDefaultsAreValidLocalAndCommented(t *testing.T) {
+	for _, role := range []api.Role{api.RoleProducer, api.RoleChecker} {
+		encoded := NewDefault(role).Encode(role)
+		loaded, err := Read(writeFile(t, string(encoded)), role)
+		if err != nil || loaded.Validate() != nil || !bytes.Equal(loaded.Encode(role), encoded) {
+			t.Fatalf("%s: defaults do not survive a round trip, error %v", role, err)
+		}
+		if !strings.HasPrefix(loaded.HTTP.Address, "127.0.0.1:") || loaded.ProfilingAddress != "" {
+			t.Errorf("%s: API on %q and profiling on %q, expected loopback and off", role, loaded.HTTP.Address, loaded.ProfilingAddress)
+		}
+		lines := strings.Split(string(encoded), "\n")
+		for index, line := range lines {
+			if strings.Contains(line, " = ") && !strings.HasPrefix(line, "#") && !strings.HasPrefix(lines[index-1], "#") {
+				t.Errorf("%s: %q has no comment", role, line)
+			}
+		}
+	}
+}
+
+func TestFlagsOverrideTheFileAndPathsFollowTheirSource(t *testing.T) {
+	path := writeFile(t, "\ufeffgenesis_file = '../genesis.json'\r\nlog_level = 'warn'\r\n[http]\r\nmax_waiters = 5\r\nmax_event_streams = 6\r\n")
+	loaded, err := Load(path, api.RoleProducer,
+		"http.max_waiters=7", "http.address=:80", "producer.archive=true", `http.cors_origins=["https://a.example"]`, FormatAssignment("data_directory", "123"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if loaded.HTTP.MaxWaiters != 7 || loaded.HTTP.MaxEventStreams != 6 || loaded.HTTP.Address != ":80" || !loaded.Producer.Archive ||
+		!slices.Equal(loaded.HTTP.CORSOrigins, []string{"https://a.example"}) || loaded.LogLevel != slog.LevelWarn ||
+		loaded.DataDirectory != "123" || loaded.GenesisFile != filepath.Join(path, "../../genesis.json") {
+		t.Fatalf("unexpected configuration:\n%s", loaded.Encode(api.RoleProducer))
+	}
+}
+
+func TestErrorsNameTheKey(t *testing.T) {
+	for _, test := range []struct{ content, override, expected string }{
+		{"\n[http]\nadress = ':1'", "", `line 3: unknown key "http.adress"`},
+		{"[producers]\narchive = true", "", `unknown key "producers`},
+		{"gc_percent = 'many'", "", "gc_percent"},
+		{"version = 2", "", "version is 2, expected 1"},
+		{"mesh_address = '7400'", "", `mesh_address is "7400"`},
+		{"log_level = 'loud'", "", "loud"},
+		{"", "producer.archiv=true", `unknown key "producer.archiv"`},
+		{"", "producer.archive", "expected KEY=VALUE"},
+		{"", "retention.inclusion_list_size=0", "[retention]"},
+	} {
+		_, err := Load(writeFile(t, test.content), api.RoleProducer, strings.Fields(test.override)...)
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+}
+
+func TestAddressBookMustNameExactlyTheNodesOfTheGenesis(t *testing.T) {
+	chain := &protocol.Chain{Spec: protocol.Spec{Producers: []protocol.Producer{{Name: "p"}}}, Hosts: []protocol.Host{{Name: "h"}}}
+	for entries, expected := range map[string]string{
+		"p = 'a:1'\nh = ''":               "",
+		"p = 'a:1'":                       `node "h" of the genesis has no entry`,
+		"p = 'a'\nh = 'b:1'":              `node "p": mesh address is "a"`,
+		"p = 'a:1'\nh = 'b:1'\nx = 'c:1'": `no nodes named ["x"]`,
+	} {
+		_, err := LoadPeers(writeFile(t, "[peers]\n"+entries), chain)
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: got %v, expected %q", entries, err, expected)
+		}
+	}
+}
