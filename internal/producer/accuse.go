@@ -2,8 +2,10 @@ package producer
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ordering"
 	"github.com/sitarapay/bucketchain/internal/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -68,13 +70,31 @@ func (p *Producer) findInvalidBucket(v *validation, cause error) (bucket int, pa
 	return bucket, execution.Payloads
 }
 
+// recordProposals keeps the signed proposals among verified messages.
+func (p *Producer) recordProposals(messages []ordering.Message) {
+	for _, message := range messages {
+		if message.Step != ordering.Propose {
+			continue
+		}
+		p.height.proposals[message.Signer] = message
+		if c := p.findCandidate(message.Value); c != nil {
+			p.accuseProposer(c)
+		}
+	}
+}
+
 // accuseProposer publishes the fraud proof once the proposer's signature and the committed payload are known.
 func (p *Producer) accuseProposer(c *candidate) {
-	proposer, isSigned := p.height.proposers[c.hash]
-	if found := c.accusation; found == nil || !isSigned || found.isPublished {
+	found := c.accusation
+	signer := slices.IndexFunc(p.height.proposals, func(proposal ordering.Message) bool { return proposal.Value == c.hash })
+	if found == nil || found.isPublished || signer < 0 {
 		return
 	}
-	if found := c.accusation; p.chain.CheckBucketCommitment(c.header, &found.data) == nil {
+	proposal := &p.height.proposals[signer]
+	proposer := protocol.ProposerSignature{
+		Producer: uint32(signer), Round: uint32(proposal.Round), ValidRound: proposal.ValidRound, Signature: protocol.Ed25519Signature(proposal.Signature),
+	}
+	if p.chain.CheckBucketCommitment(c.header, &found.data) == nil {
 		found.isPublished = true
 		p.logger.Warn("publishing a fraud proof against a proposal", "height", c.header.Height, "proposer", proposer.Producer, "bucket", found.data.Bucket)
 		p.gossip.PublishFraudProof(protocol.NewProposalFraudProof(found.context, proposer, &found.data))
@@ -89,7 +109,7 @@ func (p *Producer) handleProposalPayload(sender wire.Peer, message *wire.Proposa
 	if c == nil || c.accusation == nil || !c.accusation.isRequested || c.accusation.isPublished {
 		return
 	}
-	if found := c.accusation; message.Bucket == found.data.Bucket && p.height.proposers[c.hash].Producer == uint32(sender) {
+	if found := c.accusation; message.Bucket == found.data.Bucket && p.height.proposals[sender].Value == c.hash {
 		found.data.Payload = message.Payload
 		p.accuseProposer(c)
 		if !found.isPublished {

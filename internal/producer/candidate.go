@@ -70,10 +70,10 @@ func (p *Producer) findCandidate(hash protocol.Hash) *candidate {
 func (p *Producer) addCandidate(hash protocol.Hash) *candidate {
 	h := p.height
 	isEvictable := func(c *candidate) bool {
-		return c.phase != phaseExecuting && !(c.hasQuorum && (c.phase != phaseValid || h.decision != nil || h.sealed != nil))
+		isNeeded := c.hasQuorum && (c.phase != phaseValid || h.decision != nil || h.sealed != nil)
+		return !isNeeded && c.phase != phaseExecuting
 	}
 	if index := slices.IndexFunc(h.candidates, isEvictable); index >= 0 && len(h.candidates) >= maxCandidates {
-		delete(h.proposers, h.candidates[index].hash)
 		h.candidates = slices.Delete(h.candidates, index, index+1)
 	}
 	c := &candidate{hash: hash, nextFetch: p.uptime + fetchInterval}

@@ -23,8 +23,8 @@ type height struct {
 	isDue     bool
 
 	machine *ordering.Machine
-	// proposers holds the signature of each proposed header, for fraud proofs.
-	proposers map[protocol.Hash]protocol.ProposerSignature
+	// proposals holds each producer's latest signed proposal, for fraud proofs.
+	proposals []ordering.Message
 	// buildRound is the round whose Build action waits for the due time or for lists, or ordering.NoRound.
 	buildRound int32
 	decision   *ordering.Decide
@@ -46,7 +46,7 @@ type height struct {
 func (p *Producer) newHeight(parent *protocol.Certificate, void *protocol.VoidCertificate) *height {
 	h := &height{
 		loop: newScope(p.loop), index: parent.Header.Height + 1, parent: parent, parentHash: parent.Header.Hash(), void: void,
-		proposers: map[protocol.Hash]protocol.ProposerSignature{}, buildRound: ordering.NoRound,
+		proposals: make([]ordering.Message, len(p.peers)), buildRound: ordering.NoRound,
 		offers: make([]*wire.ProposalBody, len(p.peers)), stageTimes: map[string]time.Time{},
 		shares: shareCollection{byProducer: make([]*sealShare, len(p.peers))},
 	}

@@ -73,7 +73,7 @@ func (p *Producer) handleOrdering(sender wire.Peer, received *wire.Ordering) {
 			return
 		}
 		p.perform(h.machine.Receive(verified...))
-		p.recordProposers(verified)
+		p.recordProposals(verified)
 		messages = deferred
 	}
 }
@@ -85,19 +85,6 @@ func (p *Producer) isAuthentic(sender wire.Peer, message ordering.Message) bool 
 		p.reportInvalidMessage(sender, fmt.Errorf("%w: ordering signature of producer %d", protocol.ErrInvalid, message.Signer))
 	}
 	return isAuthentic
-}
-
-// recordProposers keeps the signatures of proposals that have a candidate.
-func (p *Producer) recordProposers(messages []ordering.Message) {
-	for _, message := range messages {
-		if c := p.findCandidate(message.Value); c != nil && message.Step == ordering.Propose {
-			p.height.proposers[c.hash] = protocol.ProposerSignature{
-				Producer: uint32(message.Signer), Round: uint32(message.Round), ValidRound: message.ValidRound,
-				Signature: protocol.Ed25519Signature(message.Signature),
-			}
-			p.accuseProposer(c)
-		}
-	}
 }
 
 // perform carries out the actions of the open height's machine. The height stays open meanwhile.

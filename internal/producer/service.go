@@ -74,18 +74,28 @@ func (p *Producer) checkCurrent() error {
 	return nil
 }
 
+// checkAdmission returns the reason to refuse every new transfer, or nil. verifyingCount submitted transfers are
+// ahead. A producer that is briefly behind still admits: the mempool holds a transfer until its nonce is next.
+func (p *Producer) checkAdmission(verifyingCount int64) error {
+	snapshot, now := p.status.Load(), p.loop.Now()
+	if reason := snapshot.getStaleReason(now); reason != "" && (snapshot.hasHalted || now.Sub(snapshot.lastCurrentTime) > maxAdmissionLag) {
+		return api.NewError(api.CodeNotReady, "%s", reason)
+	}
+	if p.isStalled(snapshot, now) {
+		return errStalled
+	}
+	// With this divisor, the full queues of the faulty producers alone stay below the limit.
+	if verifyingCount+p.admission.queuedCount.Load()/int64(2*p.getFaultLimit()+1) > maxVerifyingTransfers {
+		return errSaturated
+	}
+	return nil
+}
+
 // SubmitTransfers implements service.Producer.
 func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	a, count := &p.admission, int64(len(transfers))
 	defer a.verifyingCount.Add(-count)
-	waitingCount := a.verifyingCount.Add(count) - count + a.queuedCount.Load()/int64(p.getFaultLimit()+1)
-	refusal := p.checkCurrent()
-	if refusal == nil && p.isStalled(p.status.Load(), p.loop.Now()) {
-		refusal = errStalled
-	} else if refusal == nil && waitingCount > maxVerifyingTransfers {
-		refusal = errSaturated
-	}
-	if refusal != nil {
+	if refusal := p.checkAdmission(a.verifyingCount.Add(count) - count); refusal != nil {
 		return p.refuseTransfers(transfers, refusal)
 	}
 	entries, errs := p.admit(transfers, mempool.Local)

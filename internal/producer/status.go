@@ -18,6 +18,8 @@ const (
 	// Finality is stalled after stallIntervalCount block intervals plus stallSlack without a final block.
 	stallIntervalCount = 3
 	stallSlack         = 2 * time.Second
+	// maxAdmissionLag is how long after its head was last current a producer admits transfers.
+	maxAdmissionLag = time.Second
 )
 
 // health is the loop's input to the status.
@@ -30,9 +32,9 @@ type health struct {
 
 // statusSnapshot is what the service knows of the loop. It is immutable.
 type statusSnapshot struct {
-	time, lastFinalTime time.Time
-	height              uint64
-	leader              *int
+	time, lastFinalTime, lastCurrentTime time.Time
+	height                               uint64
+	leader                               *int
 	// staleReason tells why the head may not be the latest final block, or is empty.
 	staleReason         string
 	isVoting, hasHalted bool
@@ -89,6 +91,11 @@ func (p *Producer) publishStatus() {
 	if h.machine != nil {
 		leader := h.machine.Leader()
 		snapshot.leader, snapshot.isVoting = &leader, p.recovery.isFinished
+	}
+	if snapshot.staleReason == "" {
+		snapshot.lastCurrentTime = snapshot.time
+	} else if previous := p.status.Load(); previous != nil {
+		snapshot.lastCurrentTime = previous.lastCurrentTime
 	}
 	p.status.Store(snapshot)
 }
