@@ -49,9 +49,8 @@ func (c *Client) openGenesis(ctx context.Context) (genesis *protocol.LightGenesi
 		return genesis, nil
 	}
 	if genesis = c.config.Genesis; genesis == nil {
-		genesis, _, err = hedgeRequests(ctx, c.endpoints.listEndpoints(anyRole), genesisHedgeDelay, genesisTimeout, c.downloadGenesis)
-		if err != nil {
-			return nil, fmt.Errorf("downloading the genesis %s: %w", hash, err)
+		if genesis, err = c.downloadGenesis(ctx); err != nil {
+			return nil, err
 		}
 	}
 	if c.chain, err = genesis.Open(hash); err != nil {
@@ -60,7 +59,25 @@ func (c *Client) openGenesis(ctx context.Context) (genesis *protocol.LightGenesi
 	return genesis, c.config.Store.Save(formatGenesisKey(hash), protocol.Encode(genesis))
 }
 
-func (c *Client) downloadGenesis(ctx context.Context, endpoint *Endpoint) (*protocol.LightGenesis, error) {
+// DownloadGenesis returns the light genesis with config.GenesisHash from config.Endpoints. It stores nothing.
+func DownloadGenesis(ctx context.Context, config Config) (*protocol.LightGenesis, error) {
+	endpoints, err := newEndpointSet(config.Endpoints, config.HTTPClient)
+	if err != nil {
+		return nil, err
+	}
+	config.Store = &MemoryStore{}
+	return (&Client{config: config, endpoints: endpoints}).downloadGenesis(ctx)
+}
+
+func (c *Client) downloadGenesis(ctx context.Context) (*protocol.LightGenesis, error) {
+	genesis, _, err := hedgeRequests(ctx, c.endpoints.listEndpoints(anyRole), genesisHedgeDelay, genesisTimeout, c.readGenesis)
+	if err != nil {
+		return nil, fmt.Errorf("downloading the genesis %s: %w", c.config.GenesisHash, err)
+	}
+	return genesis, nil
+}
+
+func (c *Client) readGenesis(ctx context.Context, endpoint *Endpoint) (*protocol.LightGenesis, error) {
 	genesis, err := endpoint.GetLightGenesis(ctx)
 	if err != nil {
 		return nil, err

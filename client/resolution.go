@@ -12,8 +12,6 @@ const (
 	// maxSearchPages and searchPageSize bound the search of the account's history for the transfer that used a nonce.
 	maxSearchPages = 10
 	searchPageSize = 100
-	// maxSearchCount is the count of searches without a result after which a payment is unresolved.
-	maxSearchCount = 10
 )
 
 // watchChain reports a halt, and closes the payment when the chain proves that it cannot execute.
@@ -25,7 +23,8 @@ func (t *tracker) watchChain() {
 	case <-time.After(t.options.InclusionDelay):
 	case <-t.scope.Done():
 	}
-	number, progressTime, searchCount := c.getLatestNumber(), t.startTime, 0
+	number, progressTime := c.getLatestNumber(), t.startTime
+	var firstSearchTime time.Time
 	for ; t.scope.Err() == nil; sleepFor(t.scope, min(c.chain.BlockInterval(), c.config.HaltTimeout/4)) {
 		// Endpoints that do not answer look like a halt, and neither ends the payment.
 		_, _ = c.RefreshLatestCertificate(t.scope)
@@ -36,7 +35,9 @@ func (t *tracker) watchChain() {
 			payment.State = t.selectOpenState(payment, time.Since(progressTime) > c.config.HaltTimeout)
 		})
 		if t.checkNonce(number) && !t.searchNonceUser() {
-			if searchCount++; searchCount >= maxSearchCount {
+			if firstSearchTime.IsZero() {
+				firstSearchTime = time.Now()
+			} else if time.Since(firstSearchTime) > c.config.HaltTimeout {
 				t.updatePayment(func(payment *Payment) { payment.State = StateUnresolved })
 			}
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -25,25 +26,39 @@ func addNetworkFlags(command *cobra.Command) *networkFlags {
 	return flags
 }
 
-// locateNetwork returns the genesis path and the endpoints. --endpoints replaces a devnet's own.
-func (f *networkFlags) locateNetwork() (genesisPath string, endpoints []string, err error) {
+// locateGenesis returns the path of the genesis file, or "" if no flag gives one. A devnet need not be running.
+func (f *networkFlags) locateGenesis() string {
+	if f.directory != "" {
+		return filepath.Join(f.directory, genesis.FileName)
+	}
+	return f.genesisPath
+}
+
+// listEndpoints returns --endpoints, or else the API URLs of the running devnet.
+func (f *networkFlags) listEndpoints() (endpoints []string, err error) {
+	if len(f.endpoints) > 0 {
+		return f.endpoints, nil
+	}
 	if f.directory == "" {
-		if f.genesisPath == "" || len(f.endpoints) == 0 {
-			return "", nil, errors.New("no network is given: pass --dir, or --genesis and --endpoints")
-		}
-		return f.genesisPath, f.endpoints, nil
+		return nil, errors.New("no endpoint is given: pass --dir or --endpoints")
 	}
 	manifest, err := devnet.LoadManifest(f.directory)
 	if err != nil {
-		return "", nil, err
-	}
-	if len(f.endpoints) > 0 {
-		return manifest.Genesis, f.endpoints, nil
+		return nil, err
 	}
 	for _, node := range manifest.Nodes {
 		endpoints = append(endpoints, node.APIURL)
 	}
-	return manifest.Genesis, endpoints, nil
+	return endpoints, nil
+}
+
+// locateNetwork returns the genesis path and the endpoints.
+func (f *networkFlags) locateNetwork() (genesisPath string, endpoints []string, err error) {
+	if f.locateGenesis() == "" {
+		return "", nil, errors.New("no network is given: pass --dir, or --genesis and --endpoints")
+	}
+	endpoints, err = f.listEndpoints()
+	return f.locateGenesis(), endpoints, err
 }
 
 // loadNetwork returns the chain and the endpoints.

@@ -30,6 +30,8 @@ func NewRootCommand() *cobra.Command {
 		newKeysCommand(),
 		newOddsCommand(),
 		newProducerCommand(),
+		newWalletCommand(),
+		newFraudCommand(),
 		newBenchCommand(),
 		newAuditCommand(),
 		newVersionCommand(),

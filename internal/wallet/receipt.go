@@ -1,0 +1,122 @@
+package wallet
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// TransactionView is the printed form of a verified transaction.
+type TransactionView struct {
+	ID        protocol.Hash    `json:"id"`
+	Result    string           `json:"result"`
+	Sender    protocol.Address `json:"sender"`
+	Recipient protocol.Address `json:"recipient"`
+	Amount    uint64           `json:"amount,string"`
+	Fee       uint64           `json:"fee,string"`
+	Nonce     uint64           `json:"nonce,string"`
+	// Memo has U+FFFD for bytes that are not UTF-8. Receipt holds the exact bytes.
+	Memo      string        `json:"memo"`
+	Number    uint64        `json:"number"`
+	BlockHash protocol.Hash `json:"block_hash"`
+	BlockTime time.Time     `json:"block_time"`
+	Bucket    uint32        `json:"bucket"`
+	// Receipt is the encoded protocol.Receipt.
+	Receipt []byte `json:"receipt"`
+}
+
+// NewTransactionView returns the view of receipt.
+func NewTransactionView(receipt *client.Receipt) TransactionView {
+	transfer, header := &receipt.Proof.Transfer, &receipt.Certificate.Header
+	return TransactionView{
+		ID: receipt.ID, Result: receipt.Proof.Result.String(), Sender: transfer.Sender.Address(), Recipient: transfer.Recipient,
+		Amount: transfer.Amount, Fee: transfer.Fee, Nonce: transfer.Nonce, Memo: transfer.Memo,
+		Number: header.Number, BlockHash: header.Hash(), BlockTime: getBlockTime(header), Bucket: receipt.Proof.Bucket, Receipt: receipt.Encode(),
+	}
+}
+
+func getBlockTime(header *protocol.Header) time.Time {
+	const lastFormattableMS = 253_402_300_799_999 // the end of the year 9999
+	return time.UnixMilli(int64(min(header.TimestampMS, lastFormattableMS))).UTC()
+}
+
+// CommitteeView describes the committee that a certificate names for one bucket.
+type CommitteeView struct {
+	Bucket      uint32 `json:"bucket"`
+	Draw        uint32 `json:"draw"`
+	SignerCount int    `json:"signer_count"`
+	Size        int    `json:"size"`
+	Quorum      int    `json:"quorum"`
+}
+
+func (c CommitteeView) String() string {
+	return fmt.Sprintf("bucket %d, draw %d: %d of %d signed (quorum %d)", c.Bucket, c.Draw, c.SignerCount, c.Size, c.Quorum)
+}
+
+// ReceiptView is the printed form of a verified receipt with its signers.
+type ReceiptView struct {
+	TransactionView
+	PoolSignerCount int `json:"pool_signer_count"`
+	CheckerCount    int `json:"checker_count"`
+	PoolQuorum      int `json:"pool_quorum"`
+	BucketCount     int `json:"bucket_count"`
+	// Committee verified the transaction's bucket, and WeakestCommittee has the fewest signers beyond its quorum.
+	Committee        CommitteeView   `json:"committee"`
+	WeakestCommittee CommitteeView   `json:"weakest_committee"`
+	BackupCommittees []CommitteeView `json:"backup_committees"`
+}
+
+// NewReceiptView returns the view of a receipt of chain.
+func NewReceiptView(chain *protocol.Chain, receipt *client.Receipt) (*ReceiptView, error) {
+	tally, err := chain.TallyCertificate(receipt.Certificate)
+	if err != nil {
+		return nil, fmt.Errorf("transfer %s is %s in number %d, but its signers cannot be counted: %w", receipt.ID, receipt.Proof.Result, receipt.Certificate.Header.Number, err)
+	}
+	view := &ReceiptView{
+		TransactionView: NewTransactionView(receipt), PoolSignerCount: tally.PoolSignerCount, CheckerCount: int(chain.CheckerCount),
+		PoolQuorum: chain.PoolQuorum(), BucketCount: len(tally.Buckets), BackupCommittees: []CommitteeView{},
+	}
+	for bucket, counted := range tally.Buckets {
+		committee := CommitteeView{uint32(bucket), counted.Draw, counted.SignerCount, counted.CommitteeSize, protocol.Quorum(counted.CommitteeSize)}
+		if committee.Bucket == view.Bucket {
+			view.Committee = committee
+		}
+		if weakest := view.WeakestCommittee; bucket == 0 || committee.SignerCount-committee.Quorum < weakest.SignerCount-weakest.Quorum {
+			view.WeakestCommittee = committee
+		}
+		if committee.Draw > 0 {
+			view.BackupCommittees = append(view.BackupCommittees, committee)
+		}
+	}
+	return view, nil
+}
+
+// WriteText prints the receipt for people. The memo is quoted, so its control characters cannot reach a terminal.
+func (v *ReceiptView) WriteText(writer io.Writer) {
+	fmt.Fprintf(writer, "Verified receipt: %s\n", v.Result)
+	writeField(writer, "transfer", "%s", v.ID)
+	writeField(writer, "from", "%s", v.Sender)
+	writeField(writer, "to", "%s", v.Recipient)
+	writeField(writer, "amount", "%d (fee %d, nonce %d)", v.Amount, v.Fee, v.Nonce)
+	if v.Memo != "" {
+		writeField(writer, "memo", "%q", v.Memo)
+	}
+	writeField(writer, "final block", "%d at %s", v.Number, v.BlockTime.Format(time.RFC3339))
+	writeField(writer, "block hash", "%s", v.BlockHash)
+	writeField(writer, "signers", "%d of %d checkers (quorum %d), with a quorum in each of %d buckets", v.PoolSignerCount, v.CheckerCount, v.PoolQuorum, v.BucketCount)
+	writeField(writer, "its committee", "%s", v.Committee)
+	writeField(writer, "weakest committee", "%s", v.WeakestCommittee)
+	if len(v.BackupCommittees) == 0 {
+		writeField(writer, "backup committees", "none")
+	}
+	for _, backup := range v.BackupCommittees {
+		writeField(writer, "backup committee", "%s", backup)
+	}
+}
+
+func writeField(writer io.Writer, name, format string, arguments ...any) {
+	fmt.Fprintf(writer, "  %-18s %s\n", name, fmt.Sprintf(format, arguments...))
+}

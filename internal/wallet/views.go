@@ -1,0 +1,122 @@
+package wallet
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// PaymentView is the printed form of a payment in any state.
+type PaymentView struct {
+	IdempotencyKey string        `json:"idempotency_key"`
+	ID             protocol.Hash `json:"id"`
+	State          client.State  `json:"state"`
+	Expiry         uint64        `json:"expiry,string"`
+	// InclusionList is set if the transfer went through checkers.
+	InclusionList *ListView `json:"inclusion_list,omitempty"`
+	// ReceiptView is set for the states final and failed.
+	*ReceiptView
+}
+
+// ListView is the printed form of a verified inclusion list.
+type ListView struct {
+	Anchor   uint64 `json:"anchor"`
+	Deadline uint64 `json:"deadline"`
+	// List is the encoded protocol.InclusionList.
+	List []byte `json:"list"`
+}
+
+// NewPaymentView returns the view of payment. It is valid, without a receipt, even if the error is not nil.
+func NewPaymentView(chain *protocol.Chain, payment *client.Payment) (view *PaymentView, err error) {
+	view = &PaymentView{IdempotencyKey: payment.IdempotencyKey, ID: payment.ID, State: payment.State, Expiry: payment.Transfer.Expiry}
+	if list := payment.List; list != nil {
+		view.InclusionList = &ListView{Anchor: list.Proposal.Anchor, Deadline: list.Proposal.Deadline(), List: protocol.Encode(list)}
+	}
+	// Only its own chain can count the signers of a receipt from before a successor genesis.
+	if payment.Receipt != nil && payment.ChainID == chain.ID {
+		view.ReceiptView, err = NewReceiptView(chain, payment.Receipt)
+	}
+	return view, err
+}
+
+// WriteText prints the payment for people.
+func (v *PaymentView) WriteText(writer io.Writer) {
+	if v.ReceiptView != nil {
+		v.ReceiptView.WriteText(writer)
+	} else {
+		fmt.Fprintf(writer, "Payment: %s\n", v.State)
+		writeField(writer, "transfer", "%s", v.ID)
+		writeField(writer, "expiry", "block %d", v.Expiry)
+	}
+	if list := v.InclusionList; list != nil {
+		writeField(writer, "inclusion list", "verified, anchor %d, deadline block %d", list.Anchor, list.Deadline)
+	}
+}
+
+// BalanceView is the printed form of a verified account.
+type BalanceView struct {
+	Address   protocol.Address `json:"address"`
+	Exists    bool             `json:"exists"`
+	Balance   uint64           `json:"balance,string"`
+	Nonce     uint64           `json:"nonce,string"`
+	Number    uint64           `json:"number"`
+	BlockTime time.Time        `json:"block_time"`
+	// IsStale is set if no endpoint proves a recent block.
+	IsStale bool `json:"stale"`
+}
+
+// NewBalanceView returns the view of account.
+func NewBalanceView(account *client.Account, isStale bool) *BalanceView {
+	header := &account.Certificate.Header
+	return &BalanceView{account.Address, account.Exists, account.Balance, account.Nonce, header.Number, getBlockTime(header), isStale}
+}
+
+// WriteText prints the balance for people.
+func (v *BalanceView) WriteText(writer io.Writer) {
+	fmt.Fprintf(writer, "Verified balance: %d\n", v.Balance)
+	writeField(writer, "address", "%s", v.Address)
+	if v.Exists {
+		writeField(writer, "next nonce", "%d", v.Nonce)
+	} else {
+		writeField(writer, "account", "does not exist until it receives a transfer")
+	}
+	writeField(writer, "final block", "%d at %s", v.Number, v.BlockTime.Format(time.RFC3339))
+}
+
+// HistoryView is the printed form of an account's verified transactions, newest first.
+type HistoryView struct {
+	Address      protocol.Address  `json:"address"`
+	Transactions []TransactionView `json:"transactions"`
+	NextCursor   string            `json:"next_cursor,omitempty"`
+}
+
+// NewHistoryView returns the view of page.
+func NewHistoryView(address protocol.Address, page *client.PaymentPage) *HistoryView {
+	view := &HistoryView{Address: address, Transactions: []TransactionView{}, NextCursor: page.NextCursor}
+	for _, receipt := range page.Receipts {
+		view.Transactions = append(view.Transactions, NewTransactionView(receipt))
+	}
+	return view
+}
+
+// WriteText prints one line for each transaction. Memos and the server's cursor are quoted.
+func (v *HistoryView) WriteText(writer io.Writer) {
+	fmt.Fprintf(writer, "%d verified transactions of %s\n", len(v.Transactions), v.Address)
+	for _, transaction := range v.Transactions {
+		direction, other := "from", transaction.Sender
+		if transaction.Sender == v.Address {
+			direction, other = "to", transaction.Recipient
+		}
+		fmt.Fprintf(writer, "%s  block %-7d %-8s %12d %-4s %s", transaction.BlockTime.Format(time.RFC3339), transaction.Number, transaction.Result, transaction.Amount, direction, other)
+		if transaction.Memo != "" {
+			fmt.Fprintf(writer, "  %q", transaction.Memo)
+		}
+		fmt.Fprintln(writer)
+	}
+	if v.NextCursor != "" {
+		fmt.Fprintf(writer, "Older ones: --cursor %q\n", v.NextCursor)
+	}
+}
