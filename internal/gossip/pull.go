@@ -79,6 +79,7 @@ func (g *Gossip) addSource(key wire.RecordKey, added source) {
 }
 
 // sendRequests starts the next round: one more request than all earlier rounds together, to random sources.
+// A node expects noticeCount true offers, so it also requests every offer beyond twice that count: most are false.
 func (g *Gossip) sendRequests(current *pull) {
 	remaining := current.sources[current.requestCount:]
 	current.isIdle = len(remaining) == 0 && current.jobCount == 0
@@ -89,7 +90,7 @@ func (g *Gossip) sendRequests(current *pull) {
 	timeout := minPullTimeout
 	if current.jobCount == 0 {
 		g.options.Random.Shuffle(len(remaining), func(a, b int) { remaining[a], remaining[b] = remaining[b], remaining[a] })
-		chosen := remaining[:min(len(remaining), current.requestCount+1)]
+		chosen := remaining[:min(len(remaining), max(current.requestCount+1, len(remaining)-2*noticeCount))]
 		minSize := uint32(maxRecordSize)
 		for _, source := range chosen {
 			minSize = min(minSize, source.size)
