@@ -108,20 +108,26 @@ func (p *Partial) readTerminal(reader *proofReader, start, end, depth int) HashI
 func (p *Partial) ComputeRoot() Hash {
 	leaves := make([]Leaf, 0, 4)
 	for _, node := range p.terminals {
-		leaves = leaves[:0]
-		for i := node.start; i < node.end; i++ {
-			if p.Slots[i].Exists {
-				leaves = append(leaves, Leaf{Key: p.keys[i], Account: p.Slots[i].Account})
-			}
-		}
-		if node.otherLeaf != nil {
-			index, _ := slices.BinarySearchFunc(leaves, node.otherLeaf.Key, func(leaf Leaf, key Key) int {
-				return CompareKeys(leaf.Key, key)
-			})
-			leaves = slices.Insert(leaves, index, *node.otherLeaf)
-		}
+		leaves = p.collectLeaves(leaves, node)
 		*p.plan.GetHash(node.hash) = HashSubtree(leaves, node.depth)
 	}
 	p.plan.Evaluate()
 	return *p.plan.GetHash(p.root)
+}
+
+// collectLeaves returns the current accounts under node in key order, reusing the memory of buffer.
+func (p *Partial) collectLeaves(buffer []Leaf, node terminal) []Leaf {
+	leaves := buffer[:0]
+	for i := node.start; i < node.end; i++ {
+		if p.Slots[i].Exists {
+			leaves = append(leaves, Leaf{Key: p.keys[i], Account: p.Slots[i].Account})
+		}
+	}
+	if node.otherLeaf != nil {
+		index, _ := slices.BinarySearchFunc(leaves, node.otherLeaf.Key, func(leaf Leaf, key Key) int {
+			return CompareKeys(leaf.Key, key)
+		})
+		leaves = slices.Insert(leaves, index, *node.otherLeaf)
+	}
+	return leaves
 }

@@ -1,0 +1,188 @@
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/checker/verification"
+	"github.com/sitarapay/bucketchain/internal/records"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	certificateCacheSize = 16
+	// pollInterval is how long the host waits for an overdue certificate before each request.
+	pollInterval = 300 * time.Millisecond
+)
+
+// loadFinality restores what the records know beyond the latest certificate.
+func (h *Host) loadFinality() error {
+	h.rememberCertificate(h.final)
+	for {
+		void, err := h.options.Records.GetVoidCertificate(h.getDecidedHeight() + 1)
+		if void == nil || err != nil {
+			return err
+		}
+		h.void = void
+	}
+}
+
+// getDecidedHeight returns the highest height that is known to be final or void.
+func (h *Host) getDecidedHeight() uint64 {
+	if h.void != nil {
+		return max(h.final.Header.Height, h.void.Height)
+	}
+	return h.final.Header.Height
+}
+
+func (h *Host) isDecided(height uint64) bool { return height <= h.getDecidedHeight() }
+
+func (h *Host) rememberCertificate(certificate *protocol.Certificate) {
+	h.certificates.Add(certificate.Hash(), certificate)
+}
+
+// handleFinal verifies a certificate if it is the first of its header.
+func (h *Host) handleFinal(sender wire.Peer, certificate *protocol.Certificate) {
+	header := &certificate.Header
+	if sender.IsProducer(h.chain) && header.Number >= h.final.Header.Number {
+		h.announced[sender] = certificate
+	}
+	if *header == h.final.Header {
+		h.advance()
+		return
+	}
+	if header.Number <= h.final.Header.Number {
+		if header.Number < h.options.Records.GetFirstNumber() || !h.allowReply(sender) {
+			return
+		}
+		stored, err := h.options.Records.GetCertificate(header.Number)
+		h.reportFatal(err)
+		if stored != nil && stored.Header == *header {
+			return
+		}
+	}
+	h.verifyCertificate(sender, certificate)
+}
+
+func (h *Host) verifyCertificate(sender wire.Peer, certificate *protocol.Certificate) {
+	h.queue.Verify(sender, verification.ComputeKey(certificate), func() error { return h.chain.VerifyCertificate(certificate) }, func() {
+		h.acceptCertificate(certificate)
+	})
+}
+
+// acceptCertificate handles a verified certificate of any number.
+func (h *Host) acceptCertificate(certificate *protocol.Certificate) {
+	if h.certificates.Contains(certificate.Hash()) {
+		return
+	}
+	h.rememberCertificate(certificate)
+	header, hash := &certificate.Header, certificate.Header.Hash()
+	if header.Number > 0 {
+		h.queue.MarkValid(verification.ComputeKey(certificate.SealedHeader()))
+		h.gossip.ObserveSealedHeader(certificate.SealedHeader())
+	}
+	if h.storeCertificate(certificate) && header.Number > h.final.Header.Number {
+		previous := h.final
+		h.final, h.finalTime = certificate, h.options.Loop.Now()
+		h.countMissedVotes(previous)
+		h.closeDecidedBlocks()
+		h.lists.HandleFinal(header.Number)
+	}
+	if h.options.Records.FindSealedFraudProof(hash) != nil {
+		h.raiseFraudAlarm(certificate)
+	}
+	h.advance()
+}
+
+// storeCertificate reports false, and raises the alarm, if certificate contradicts a known one.
+func (h *Host) storeCertificate(certificate *protocol.Certificate) bool {
+	header, latest := &certificate.Header, &h.final.Header
+	if header.Number == latest.Number+1 && header.ParentHash != latest.Hash() || header.Number+1 == latest.Number && header.Hash() != latest.ParentHash {
+		h.raiseForkAlarm(h.final, certificate)
+		return false
+	}
+	err := h.options.Records.PutCertificate(certificate)
+	if errors.Is(err, records.ErrConflict) {
+		stored, err := h.options.Records.GetCertificate(header.Number)
+		if h.reportFatal(err); stored != nil {
+			h.raiseForkAlarm(stored, certificate)
+		}
+		return false
+	}
+	h.reportFatal(err)
+	if h.void != nil && h.void.Height == header.Height {
+		h.raiseVoidAlarm(certificate, h.void)
+	}
+	return true
+}
+
+func (h *Host) handleVoid(sender wire.Peer, void *protocol.VoidCertificate) {
+	if h.isDecided(void.Height) && void.Height != h.final.Header.Height {
+		return
+	}
+	h.queue.Verify(sender, verification.ComputeKey(void), func() error { return h.chain.VerifyVoidCertificate(void) }, func() {
+		if void.Height == h.final.Header.Height {
+			h.raiseVoidAlarm(h.final, void)
+		}
+		if h.isDecided(void.Height) {
+			return
+		}
+		h.options.Logger.Warn("height is void", "height", void.Height, "header", void.HeaderHash)
+		h.void = void
+		h.reportFatal(h.options.Records.PutVoidCertificate(void))
+		h.closeDecidedBlocks()
+		h.advance()
+	})
+}
+
+// pollFinality asks for certificates that are overdue: the producers after a vote, and any node after a block interval.
+func (h *Host) pollFinality() {
+	now := h.options.Loop.Now()
+	if wait := h.nextPollTime.Sub(now); wait > 0 && wait <= pollInterval {
+		return
+	}
+	var peers []wire.Peer
+	for _, block := range h.blocks {
+		if !h.isDecided(block.getHeight()) && !block.voteTime.IsZero() && now.Sub(block.voteTime) >= pollInterval {
+			peers = h.samplePeers(h.producers, 1)
+		}
+	}
+	request := &wire.FinalRequest{Number: h.final.Header.Number + 1}
+	if now.Sub(h.finalTime).Abs() >= h.chain.BlockInterval()+pollInterval {
+		peers, request.Number = append(h.samplePeers(h.producers, 1), h.samplePeers(h.hosts, 1)...), 0
+	}
+	if len(peers) > 0 {
+		h.nextPollTime = now.Add(pollInterval)
+		h.options.Network.Send(request, peers...)
+	}
+}
+
+// raiseAlarm stops signing for good, and sends every host the certificates that justify it.
+func (h *Host) raiseAlarm(reason string, messages ...wire.Message) {
+	if h.signer.GetAlarm() != "" {
+		return
+	}
+	h.signer.RaiseAlarm(reason)
+	h.options.Logger.Error("the stake assumption has failed, so this host has stopped signing", "alarm", reason)
+	for _, message := range messages {
+		h.options.Network.Send(message, h.hosts...)
+	}
+	h.publishStatus()
+}
+
+func (h *Host) raiseForkAlarm(first, second *protocol.Certificate) {
+	h.raiseAlarm(fmt.Sprintf("the final headers %s of number %d and %s of number %d are not in one chain",
+		first.Header.Hash(), first.Header.Number, second.Header.Hash(), second.Header.Number),
+		&wire.Final{Certificate: *first}, &wire.Final{Certificate: *second})
+}
+
+func (h *Host) raiseVoidAlarm(certificate *protocol.Certificate, void *protocol.VoidCertificate) {
+	h.raiseAlarm(fmt.Sprintf("height %d is both final and void", void.Height), &wire.Final{Certificate: *certificate}, &wire.Void{Certificate: *void})
+}
+
+func (h *Host) raiseFraudAlarm(certificate *protocol.Certificate) {
+	h.raiseAlarm(fmt.Sprintf("the final header %s of number %d has a valid fraud proof", certificate.Header.Hash(), certificate.Header.Number),
+		&wire.Final{Certificate: *certificate})
+}

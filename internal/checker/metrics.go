@@ -1,0 +1,64 @@
+package checker
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const metricPrefix = "bucketchain_checker_"
+
+type metrics struct {
+	sentVotes, backupVotes, voidVotes, missedVotes prometheus.Counter
+	verifiedBuckets, refusedRequests, holdSeconds  prometheus.Counter
+	slowestBucket                                  prometheus.Histogram
+}
+
+func (h *Host) registerMetrics() {
+	factory := promauto.With(h.options.Metrics)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	h.metrics = metrics{
+		sentVotes:       newCounter("votes_total", "Votes signed and sent, backup votes included."),
+		backupVotes:     newCounter("backup_votes_total", "Votes signed for backup committees."),
+		voidVotes:       newCounter("void_votes_total", "Void votes signed."),
+		missedVotes:     newCounter("missed_votes_total", "Final blocks for which not all of this host's checkers voted."),
+		verifiedBuckets: newCounter("verified_buckets_total", "Buckets that passed verification."),
+		refusedRequests: newCounter("refused_requests_total", "Peer requests that exceeded a budget."),
+		holdSeconds:     newCounter("hold_seconds_total", "Time that votes waited for the inclusion list hold."),
+		slowestBucket: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "slowest_bucket_seconds", Help: "Time from the verified seal to the last verified draw 0 bucket.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
+		}),
+	}
+	addGauge := func(name, help string, read func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read)
+	}
+	addFlag := func(name, help string, read func() bool) {
+		addGauge(name, help, func() float64 {
+			if read() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addGauge("finality_age_seconds", "Time since this host learned a new final block, or started.", func() float64 {
+		return h.options.Loop.Now().Sub(h.snapshot.Load().finalTime).Seconds()
+	})
+	addGauge("list_backlog", "Submitted transfers that await an inclusion list.", func() float64 { return float64(h.lists.CountUnlisted()) })
+	addFlag("recovering", "1 while the host may not sign after a start.", func() bool { return h.snapshot.Load().isRecovering })
+	addFlag("alarm", "1 if the host has proof that the stake assumption failed.", func() bool { return h.snapshot.Load().hasAlarm })
+}
+
+// countMissedVotes counts the numbers from previous up to the latest final one, for which a vote may still follow.
+func (h *Host) countMissedVotes(previous *protocol.Certificate) {
+	missedCount := h.final.Header.Number - max(previous.Header.Number, 1)
+	for _, block := range h.blocks {
+		if number := block.sealed.Header.Number; block.hasCompleteVote && number >= previous.Header.Number && number < h.final.Header.Number && missedCount > 0 {
+			missedCount--
+		}
+	}
+	h.metrics.missedVotes.Add(float64(missedCount))
+}

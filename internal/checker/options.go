@@ -1,0 +1,72 @@
+package checker
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/internal/eventloop"
+	"github.com/sitarapay/bucketchain/internal/records"
+	"github.com/sitarapay/bucketchain/internal/relay"
+	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Options are a Host's dependencies. All are required unless stated.
+type Options struct {
+	Chain *protocol.Chain
+	// Index is the host's index in Chain.Hosts.
+	Index   int
+	Keys    protocol.CheckerKeys
+	Loop    eventloop.Loop
+	Network wire.Network
+	// FileSystem holds the signing record.
+	FileSystem storage.FileSystem
+	// Database holds verified buckets under the key prefix 'c'.
+	Database storage.Database
+	Records  *records.Store
+	Logger   *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+	// Random is used only on the loop. It must be seeded differently on every start, because it supplies nonces.
+	Random *rand.Rand
+	// OnFatal runs on the loop, once, after a failed write. The host has then stopped signing.
+	OnFatal  func(error)
+	Settings Settings
+}
+
+// Settings are a host's tunables.
+type Settings struct {
+	// BucketStoreMiB bounds the transactions of verified buckets on disk. 0 stores none.
+	BucketStoreMiB int `toml:"bucket_store_mib" comment:"Disk space for the transactions of verified buckets, from which producers can rebuild recent blocks. 0 stores none."`
+	// BucketCacheMiB bounds the whole buckets in memory, which supply receipts and account proofs of listed transfers.
+	BucketCacheMiB int `toml:"bucket_cache_mib" comment:"Memory for recently verified buckets, which supply receipts and account proofs of listed transfers."`
+	// MaxPendingTransfers bounds the transfers that await an inclusion list or a receipt.
+	MaxPendingTransfers int `toml:"max_pending_transfers" comment:"The most transfers that may await an inclusion list or a receipt at this host."`
+	// SignPerChecker signs once per checker and aggregates, in place of one signature with the summed key.
+	// It gains nothing, since the result is identical and costs one signature per checker, so it is off. Turn it on
+	// to measure what separately held keys would cost. See journal/single-vote-message.md.
+	SignPerChecker bool `toml:"sign_per_checker" comment:"For measurement only: sign once per checker and aggregate, in place of one signature with the summed key."`
+	// AlwaysHold applies the vote hold even while no host has a transfer to list. It saves the first list one
+	// message delay of exposure to producers that rush blocks. It is off because honest blocks then wait after every
+	// stall and late certificate. Turn it on to cap the block rate. See journal/inclusion-lists.md.
+	AlwaysHold bool           `toml:"always_hold" comment:"Hold the vote on a+2 for 1.5 block intervals after a is final even while no inclusion list is in use."`
+	Relay      relay.Settings `toml:"relay"`
+}
+
+// NewDefaultSettings returns the settings of a small host.
+func NewDefaultSettings() Settings {
+	return Settings{BucketStoreMiB: 256, BucketCacheMiB: 32, MaxPendingTransfers: 4096, Relay: relay.NewDefaultSettings()}
+}
+
+// Validate checks the range of every setting.
+func (s *Settings) Validate() error {
+	if s.BucketStoreMiB < 0 || s.BucketCacheMiB < 1 || s.MaxPendingTransfers < 1 {
+		return fmt.Errorf("bucket_store_mib is %d, bucket_cache_mib %d and max_pending_transfers %d, expected at least 0, 1 and 1",
+			s.BucketStoreMiB, s.BucketCacheMiB, s.MaxPendingTransfers)
+	}
+	return s.Relay.Validate()
+}

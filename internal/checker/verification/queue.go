@@ -1,0 +1,152 @@
+// Package verification runs a host's signature checks outside the event loop. It checks each value once however
+// many peers send it, and keeps one peer's requests from delaying another's.
+package verification
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/sitarapay/bucketchain/internal/eventloop"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	validKeyCount = 1024
+	// maxActiveCount and maxWaitingCount bound one peer's running and queued checks.
+	maxActiveCount  = 3
+	maxWaitingCount = 64
+	// An honest peer never sends an invalid value, so one costs the sender its checks for a time. The ban of a
+	// producer is short because there are few, and finality must resume once they follow the protocol again.
+	producerBanDuration = time.Second
+	hostBanDuration     = 30 * time.Second
+)
+
+// Key identifies the subject of a check. The zero Key is never shared or remembered.
+type Key [sha256.Size]byte
+
+// ComputeKey returns the key of a value's type and bytes.
+func ComputeKey(value protocol.Encodable) Key {
+	return sha256.Sum256(append(fmt.Appendf(nil, "%T\x00", value), protocol.Encode(value)...))
+}
+
+// Queue schedules checks. Its methods and callbacks run on the loop.
+type Queue struct {
+	chain   *protocol.Chain
+	loop    eventloop.Loop
+	logger  *slog.Logger
+	valid   *lru.Cache[Key, struct{}]
+	running map[Key]*[]request
+	peers   []peerState
+}
+
+type request struct {
+	sender  wire.Peer
+	key     Key
+	check   func() error
+	onValid func()
+}
+
+type peerState struct {
+	activeCount int
+	waiting     []request
+	isBanned    bool
+}
+
+// NewQueue returns an empty queue.
+func NewQueue(chain *protocol.Chain, loop eventloop.Loop, logger *slog.Logger) *Queue {
+	return &Queue{
+		chain: chain, loop: loop, logger: logger, valid: NewCache[Key, struct{}](validKeyCount),
+		running: map[Key]*[]request{}, peers: make([]peerState, len(chain.Producers)+len(chain.Hosts)),
+	}
+}
+
+// NewCache returns a least-recently-used cache of size entries that is safe for concurrent use.
+func NewCache[K comparable, V any](size int) *lru.Cache[K, V] {
+	cache, err := lru.New[K, V](size)
+	if err != nil {
+		panic(err)
+	}
+	return cache
+}
+
+// MarkValid records that the value with key was verified elsewhere.
+func (q *Queue) MarkValid(key Key) { q.valid.Add(key, struct{}{}) }
+
+// IsBanned reports whether peer recently sent an invalid value.
+func (q *Queue) IsBanned(peer wire.Peer) bool { return q.peers[peer].isBanned }
+
+// Verify runs check outside the loop, then onValid if it passed. If key is known to be valid, onValid runs at once.
+// The request is dropped if sender is banned or has too many waiting. check must fail only on a value that no
+// honest peer sends.
+func (q *Queue) Verify(sender wire.Peer, key Key, check func() error, onValid func()) {
+	if q.valid.Contains(key) {
+		onValid()
+	} else if peer := &q.peers[sender]; !peer.isBanned && len(peer.waiting) < maxWaitingCount {
+		peer.waiting = append(peer.waiting, request{sender, key, check, onValid})
+		q.dispatch(peer)
+	}
+}
+
+func (q *Queue) dispatch(peer *peerState) {
+	for peer.activeCount < maxActiveCount && len(peer.waiting) > 0 {
+		next := peer.waiting[0]
+		peer.waiting[0], peer.waiting = request{}, peer.waiting[1:]
+		if q.valid.Contains(next.key) {
+			next.onValid()
+			continue
+		}
+		peer.activeCount++
+		if requests := q.running[next.key]; requests != nil {
+			*requests = append(*requests, next)
+		} else {
+			q.start(next)
+		}
+	}
+}
+
+func (q *Queue) start(first request) {
+	requests := &[]request{first}
+	if first.key != (Key{}) {
+		q.running[first.key] = requests
+	}
+	q.loop.Go(func() func() {
+		err := first.check()
+		return func() { q.finish(first.key, *requests, err) }
+	})
+}
+
+func (q *Queue) finish(key Key, requests []request, err error) {
+	delete(q.running, key)
+	if err == nil && key != (Key{}) {
+		q.MarkValid(key)
+	}
+	for _, request := range requests {
+		peer := &q.peers[request.sender]
+		peer.activeCount--
+		if err == nil {
+			request.onValid()
+		} else {
+			q.ban(request.sender, err)
+		}
+		q.dispatch(peer)
+	}
+}
+
+func (q *Queue) ban(sender wire.Peer, cause error) {
+	peer := &q.peers[sender]
+	if peer.isBanned {
+		return
+	}
+	duration := hostBanDuration
+	if sender.IsProducer(q.chain) {
+		duration = producerBanDuration
+	}
+	q.logger.Warn("peer sent an invalid value", "peer", int(sender), "ban", duration, "error", cause)
+	peer.isBanned, peer.waiting = true, nil
+	q.loop.After(duration, func() { peer.isBanned = false })
+}

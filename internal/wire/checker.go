@@ -1,0 +1,116 @@
+package wire
+
+import "github.com/sitarapay/bucketchain/protocol"
+
+// Element limits of the messages between hosts.
+const (
+	// MaxReceiptQuerySize is the most IDs in one ReceiptQuery.
+	MaxReceiptQuerySize = 256
+	// MaxAnswerHeaderCount is the most sealed headers in one RecoveryAnswer.
+	MaxAnswerHeaderCount = 16
+	// MaxAnswerListCount is the most confirmed lists in one RecoveryAnswer.
+	MaxAnswerListCount = 8 * protocol.MaxListAuthorCount
+)
+
+// proposalMessageSize fits the largest list proposal.
+const proposalMessageSize = smallMessageSize + protocol.MaxListTransactionsLimit*protocol.MaxTransferSize
+
+// The codes 60 to 89 belong to this file.
+func init() {
+	register[RecoveryQuery](60, Urgent, smallMessageSize)
+	register[RecoveryAnswer](61, Urgent, mediumMessageSize)
+	register[ListDemand](62, Urgent, smallMessageSize)
+	register[ListForward](63, Urgent, mediumMessageSize)
+	register[ListProposal](64, Urgent, proposalMessageSize)
+	register[ListSignature](65, Urgent, smallMessageSize)
+	register[ListConfirmed](66, Urgent, mediumMessageSize)
+	register[ReceiptQuery](67, Urgent, 4*smallMessageSize)
+	register[ReceiptAnswer](68, Bulk, 4*mediumMessageSize)
+}
+
+// RecoveryQuery asks a host what it has signed. A host sends it after every start.
+type RecoveryQuery struct {
+	Nonce uint64
+	// DecidedHeight is the highest height that the sender knows to be final or void.
+	DecidedHeight uint64
+}
+
+// RecoveryAnswer answers a RecoveryQuery. It counts once the receiver has verified certificates that reach
+// DecidedHeight and SignedHeight-1.
+type RecoveryAnswer struct {
+	Nonce        uint64
+	IsRecovering bool
+	// SignedHeight is at least the highest height at which the sender signed a vote or a void vote.
+	// From a recovering host it only reflects a record that may be old or missing.
+	SignedHeight uint64
+	// DecidedHeight is the highest height that the sender knows to be final or void.
+	DecidedHeight uint64
+	// Final and Void are the sender's latest certificates, if they are above the query's DecidedHeight.
+	Final *protocol.Certificate
+	Void  *protocol.VoidCertificate
+	// Headers holds the sealed headers that the sender knows above DecidedHeight.
+	Headers []protocol.SealedHeader
+	// Confirmed names the certified lists that the sender still enforces.
+	Confirmed []ListReference
+}
+
+// ListReference names a certified list.
+type ListReference struct {
+	Anchor uint64
+	Hash   protocol.Hash
+}
+
+// ListDemand tells every host that the sender has transfers to list, which enables the vote hold.
+type ListDemand struct {
+	// FinalNumber is the sender's latest final number.
+	FinalNumber uint64
+}
+
+// ListForward asks an author's host to propose transfers.
+type ListForward struct {
+	// Anchor is the sender's latest final number, or the next one.
+	Anchor uint64
+	// Author is the pool index of one of the anchor's authors.
+	Author     uint32
+	Candidates []ListCandidate
+}
+
+// ListCandidate is a transfer with an optional proof of its sender's funds.
+type ListCandidate struct {
+	Transfer         protocol.Transfer
+	FundsCertificate *protocol.Certificate
+	FundsProof       *protocol.AccountProof
+}
+
+// ListProposal asks a host to acknowledge a proposal to its author's host. Any host may send it.
+type ListProposal struct {
+	Proposal protocol.ListProposal
+}
+
+// ListSignature goes to an author's host. All of the sender's checkers sign it.
+type ListSignature struct {
+	ProposalHash protocol.Hash
+	// IsConfirmation selects the confirmation message in place of the acknowledgement message.
+	IsConfirmation bool
+	Signature      protocol.Signature
+}
+
+// ListConfirmed carries the confirmations that make a certified list an inclusion list.
+// The author's host sends it to every node, after the CertifiedList.
+type ListConfirmed struct {
+	ProposalHash protocol.Hash
+	Quorum       protocol.QuorumSignature
+}
+
+// ReceiptQuery asks a host for the transactions with these IDs in the final buckets that it verified.
+type ReceiptQuery struct {
+	IDs []protocol.Hash
+}
+
+// ReceiptAnswer holds what a host found in one final block. A host that finds nothing does not answer.
+type ReceiptAnswer struct {
+	Certificate  protocol.Certificate
+	Transactions []protocol.TransactionProof
+	// Accounts proves the senders and recipients of Transactions after their bucket, if the block is recent.
+	Accounts []protocol.AccountProof
+}

@@ -1,0 +1,34 @@
+package trie
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// ProveKey returns the proof of the proven key at index, under the root that ComputeRoot last returned.
+// Slots must not have changed since that call.
+func (p *Partial) ProveKey(index int) []byte {
+	node := p.terminals[sort.Search(len(p.terminals), func(i int) bool { return index < p.terminals[i].end })]
+	var writer ProofWriter
+	p.writePath(&writer, index, node, p.root, 0)
+	return writer.AppendProof(nil)
+}
+
+// writePath writes the subtree at depth with the given hash, which covers the key at index and its terminal node.
+func (p *Partial) writePath(writer *ProofWriter, index int, node terminal, hash HashIndex, depth int) {
+	if depth == node.depth {
+		writer.writeSubtree(p.collectLeaves(nil, node), p.keys[index:index+1], depth)
+		return
+	}
+	branches := p.plan.levels[depth]
+	position, _ := slices.BinarySearchFunc(branches, hash, func(job branchJob, hash HashIndex) int { return cmp.Compare(job.output, hash) })
+	writer.WriteBranch()
+	for bit, child := range [2]HashIndex{branches[position].left, branches[position].right} {
+		if bit == p.keys[index].GetBit(depth) {
+			p.writePath(writer, index, node, child, depth+1)
+		} else {
+			writer.WriteSibling(p.plan.GetHash(child))
+		}
+	}
+}
