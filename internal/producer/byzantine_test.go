@@ -1,0 +1,196 @@
+package producer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/state"
+	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// faultyPolicy makes the block of one height invalid, and accepts that block from others.
+type faultyPolicy struct {
+	producer.HonestPolicy
+	height uint64
+	extra  *mempool.Entry
+	edit   func(*state.Execution)
+}
+
+func (p *faultyPolicy) SelectTransfers(height uint64, _ *protocol.Header, listed, pending []*mempool.Entry) []*mempool.Entry {
+	if height == p.height && p.extra != nil {
+		return slices.Concat(listed, pending, []*mempool.Entry{p.extra})
+	}
+	return slices.Concat(listed, pending)
+}
+
+func (p *faultyPolicy) ExecuteBlock(input producer.BlockInput) (*state.Execution, error) {
+	if input.Height != p.height {
+		return p.HonestPolicy.ExecuteBlock(input)
+	}
+	execution, err := input.State.Execute(input.Block)
+	if err == nil && p.edit != nil {
+		p.edit(execution)
+	}
+	return execution, err
+}
+
+func changeStateRoot(execution *state.Execution) { execution.Descriptors[1].StateRoot[0]++ }
+
+func (n *network) findFraudKinds(index int, kind wire.RecordKind) (kinds []protocol.FraudKind) {
+	for _, record := range n.nodes[index].records.ListRecords(0, 10, kind) {
+		kinds = append(kinds, record.Fraud.Kind)
+	}
+	return kinds
+}
+
+func TestInvalidProposalBecomesFraudProof(t *testing.T) {
+	for kind, configure := range map[protocol.FraudKind]func(*network, *faultyPolicy){
+		protocol.FraudStateRoot: func(_ *network, policy *faultyPolicy) { policy.edit = changeStateRoot },
+		protocol.FraudJoin: func(_ *network, policy *faultyPolicy) {
+			policy.edit = func(execution *state.Execution) { execution.Descriptors[2].TransactionCount++ }
+		},
+		protocol.FraudUnparsable: func(_ *network, policy *faultyPolicy) {
+			policy.edit = func(execution *state.Execution) {
+				payload := []byte("unparsable")
+				execution.Payloads[2] = payload
+				execution.Descriptors[2].PayloadSize, execution.Descriptors[2].PayloadHash = uint32(len(payload)), protocol.HashPayload(payload)
+			}
+		},
+		protocol.FraudTransfer: func(n *network, policy *faultyPolicy) {
+			forged := n.NewTransfer(15, 1, 1, 0)
+			forged.Amount++
+			policy.extra = mempool.NewEntry(n.Chain.ID, forged)
+		},
+		protocol.FraudResult: func(n *network, policy *faultyPolicy) {
+			policy.extra = mempool.NewEntry(n.Chain.ID, n.NewTransfer(15, 1, 1, 9))
+		},
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			n := newNetwork(t, 4, nil)
+			policy := &faultyPolicy{height: 2}
+			configure(n, policy)
+			n.nodes[2].policy = policy
+			n.startAll()
+			n.waitForReceipts(0, n.submit(0, 8), 1200*time.Millisecond)
+			n.runFor(500 * time.Millisecond)
+			if kinds := n.findFraudKinds(len(n.nodes)-1, wire.KindProposalFraud); !slices.Equal(kinds, []protocol.FraudKind{kind}) {
+				t.Errorf("a host has proofs of the kinds %v, expected %s", kinds, kind)
+			}
+		})
+	}
+}
+
+func TestSealedInvalidBlockIsVoided(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	// Producer 0 is honest, and must follow the void without the block.
+	for _, machine := range n.getProducers()[1:] {
+		machine.policy = &faultyPolicy{height: 2, edit: changeStateRoot}
+	}
+	n.startAll()
+	n.waitForReceipts(0, n.submit(0, 8), 2*time.Second)
+	n.runFor(100 * time.Millisecond)
+	if status := n.nodes[0].producer.GetStatus(); status.FinalNumber != 2 || status.FinalHeight != 3 {
+		t.Errorf("status is %+v, expected number 2 at height 3", status)
+	}
+	if void, err := n.nodes[0].records.GetVoidCertificate(2); err != nil || void == nil || n.Chain.VerifyVoidCertificate(void) != nil {
+		t.Errorf("height 2 has no valid void certificate: %v", err)
+	}
+}
+
+func TestRestartAfterVoidContinuesAtNextHeight(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.nodes[0].policy = &faultyPolicy{height: 2, edit: changeStateRoot}
+	n.startAll()
+	n.waitUntil(2*time.Second, "height 3", func() bool { return n.nodes[0].producer.GetStatus().Height == 3 })
+	n.crash(0)
+	n.start(0)
+	if status := n.nodes[0].producer.GetStatus(); status.FinalNumber != 1 || status.Height != 3 {
+		t.Errorf("status is %+v, expected height 3 after number 1", status)
+	}
+	n.waitForBlocks(1, 2*time.Second)
+}
+
+func TestFraudInFinalBlockHaltsProducerAcrossRestarts(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.start(0)
+	block := n.BuildEditedBlock(n.GenesisBlock, testchain.Edits{Descriptors: func(descriptors []protocol.Descriptor) { descriptors[1].StateRoot[0]++ }})
+	n.check(n.nodes[0].records.PutCertificate(block.Certificate))
+	_, err := n.nodes[0].producer.SubmitFraudProof(block.BuildFraudProof(1))
+	n.check(err)
+	for range 2 {
+		n.runFor(time.Second)
+		if status := n.nodes[0].producer.GetStatus(); status.Ready || !strings.HasPrefix(status.Detail, "alarm") {
+			t.Errorf("status is %+v, expected an alarm", status)
+		}
+		n.crash(0)
+		n.start(0)
+	}
+}
+
+// censorPolicy proposes no transfer from the mempool, and can ignore lists.
+type censorPolicy struct {
+	producer.HonestPolicy
+	isIgnoringLists bool
+}
+
+func (p *censorPolicy) IsListHonored(*protocol.ListProposal) bool { return !p.isIgnoringLists }
+
+func (*censorPolicy) SelectTransfers(_ uint64, _ *protocol.Header, listed, _ []*mempool.Entry) []*mempool.Entry {
+	return listed
+}
+
+// list submits a transfer through a host and returns its ID and deadline.
+func (n *network) list(transfer protocol.Transfer) (protocol.Hash, uint64) {
+	n.t.Helper()
+	host := n.nodes[len(n.nodes)-1].host
+	id, err := host.SubmitForInclusion(&transfer, nil, "wallet")
+	n.check(err)
+	n.waitUntil(6*time.Second, "an inclusion list", func() bool { return host.GetInclusionList(id) != nil })
+	return id, host.GetInclusionList(id).Proposal.Deadline()
+}
+
+func TestListedTransferExecutesEarlyAndKeepsThatReceipt(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	id, deadline := n.list(n.newTransfer(0, 1, 5))
+	n.waitForReceipts(0, []protocol.Hash{id}, 2*time.Second)
+	n.waitForBlocks(deadline+1-n.getFinalNumber(), 6*time.Second)
+	block, err := n.nodes[0].producer.GetBlock(deadline)
+	n.check(err)
+	if !slices.Equal(block.Results, []protocol.Result{protocol.ResultSkipped}) {
+		t.Errorf("results at the deadline are %v, expected the skipped transfer", block.Results)
+	}
+	n.waitForReceipts(0, []protocol.Hash{id}, 0)
+}
+
+func TestVotesAreRequestedAgainWithMissingList(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	policy := &censorPolicy{}
+	for _, machine := range n.getProducers() {
+		machine.policy = policy
+	}
+	n.startAll()
+	// Producers learn the list only from the hosts' answers to a vote request.
+	isHidden := true
+	dropMessages(n, func(_, receiver wire.Peer, _ *wire.CertifiedList) bool {
+		return isHidden && receiver.IsProducer(n.Chain)
+	})
+	id, deadline := n.list(n.newTransfer(0, 1, 5))
+	n.waitForBlocks(deadline-2-n.getFinalNumber(), 4*time.Second)
+	isHidden, policy.isIgnoringLists = false, true
+	n.runFor(3 * time.Second)
+	if n.getFinalNumber() != deadline-2 {
+		t.Fatalf("number %d is final although lists are ignored, the deadline is %d", n.getFinalNumber(), deadline)
+	}
+	policy.isIgnoringLists = false
+	n.waitForReceipts(1, []protocol.Hash{id}, 2*time.Second)
+	if n.getFinalNumber() > deadline {
+		t.Errorf("receipt came at number %d, after the deadline %d", n.getFinalNumber(), deadline)
+	}
+}
