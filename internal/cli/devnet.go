@@ -63,7 +63,7 @@ func runDevnet(ctx context.Context, output *Output, options devnet.Options, isDe
 	defer func() { err = errors.Join(err, network.Stop()) }()
 	output.PrintProgress("blocks are final after %.1fs", time.Since(startTime).Seconds())
 	if isDemo {
-		return nil // DEMO
+		return sendDemoTransfer(ctx, output, options.Directory)
 	}
 	debug.FreeOSMemory() // this process is idle from here on, so no collection would free the generated accounts
 	manifest := network.GetManifest()
