@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -123,4 +124,24 @@ func TestSupplyThatTheGenesisMisstatesIsAViolation(t *testing.T) {
 	f.options.Chain = &chain
 	f.extend(payment)
 	f.requireViolations(PromiseSupply)
+}
+
+func TestEveryLineOfALongHistoryCountsAndABadOneIsNamed(t *testing.T) {
+	const outcomeCount = 6000 // about three chunks
+	f := newFixture(t)
+	block := f.extend(payment)
+	for range outcomeCount {
+		f.recordOutcome(payment, history.StatusExecuted, block)
+	}
+	if count := f.requireViolations().GetPromise(PromiseReceipts).CheckedCount; count != outcomeCount {
+		t.Errorf("%d receipts were checked, expected %d", count, outcomeCount)
+	}
+	data, err := os.ReadFile(f.options.HistoryPaths[0])
+	requireSuccess(t, err)
+	for content, expected := range map[string]string{string(data) + "{": "line 12002", "": "empty"} {
+		requireSuccess(t, os.WriteFile(f.options.HistoryPaths[0], []byte(content), 0o600))
+		if _, err := Run(t.Context(), f.options); !errors.Is(err, history.ErrMalformed) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
+	}
 }

@@ -1,9 +1,22 @@
 package audit
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sitarapay/bucketchain/internal/history"
 	"github.com/sitarapay/bucketchain/protocol"
 )
+
+const historyChunkSize = 1 << 20
 
 // submission is the part of a transfer that decides whether it can still execute.
 type submission struct {
@@ -35,11 +48,48 @@ func (a *auditor) readHistories() error {
 	a.history = &clientHistory{submissions: map[protocol.Hash]submission{}, balances: map[uint64][]*history.Balance{}}
 	a.occurrences = map[protocol.Hash]*occurrence{}
 	for _, path := range a.HistoryPaths {
-		if err := history.ReadFile(path, a.Chain.ID, a.addHistoryRecord); err != nil {
-			return err
+		if err := a.readHistory(path); err != nil {
+			// A chunk knows no line numbers, so a sequential read names the line.
+			return cmp.Or(history.ReadFile(path, a.Chain.ID, a.addHistoryRecord), err)
 		}
 	}
 	return nil
+}
+
+// readHistory parses chunks of lines on every core, each after a copy of the header. No check depends on record order.
+func (a *auditor) readHistory(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	reader := bufio.NewReader(file)
+	header, err := reader.ReadBytes('\n')
+	for isFirst := true; isFirst || err == nil; isFirst = false {
+		chunk := bytes.NewBuffer(append(make([]byte, 0, historyChunkSize+bytes.MinRead*8), header...))
+		if _, err = io.CopyN(chunk, reader, historyChunkSize); err == nil {
+			var lineEnd []byte
+			lineEnd, err = reader.ReadBytes('\n')
+			chunk.Write(lineEnd)
+		}
+		group.Go(func() error {
+			var records []*history.Record
+			err := history.Read(chunk, a.Chain.ID, func(record *history.Record) error { records = append(records, record); return nil })
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, record := range records {
+				err = cmp.Or(err, a.addHistoryRecord(record))
+			}
+			return err
+		})
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return cmp.Or(group.Wait(), err)
 }
 
 func (a *auditor) addHistoryRecord(record *history.Record) error {
