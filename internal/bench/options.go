@@ -109,6 +109,8 @@ type Options struct {
 	History *history.Writer
 	// PrintProgress receives a line for each preparation step, and one every 5 seconds of the run.
 	PrintProgress func(format string, arguments ...any)
+	// Stop may be nil. Closing it ends the load early: the transfers that were sent still get their outcomes.
+	Stop <-chan struct{}
 	// OnStart receives the time of offset 0, once the generator is prepared.
 	OnStart func(startTime time.Time)
 	// OnTransfer receives each transfer's counted outcome, once.

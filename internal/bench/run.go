@@ -64,7 +64,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	firstNumber := r.recorder.startRun() + 1
 	collector := startCollector(backgroundContext, &r.nodes, firstNumber)
 	background.Go(func() { r.reportProgress(backgroundContext, traffic.transferCount) })
-	r.dispatchTransfers(backgroundContext, chunks, &background)
+	if stopOffset := r.dispatchTransfers(backgroundContext, chunks, &background); stopOffset > 0 {
+		traffic.duration = stopOffset
+	}
 	lastNumber := r.recorder.finishRun()
 	measurements := collector.finishCollection(ctx, lastNumber)
 	r.recordBalances(ctx, traffic.senders)
@@ -133,13 +135,20 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan *signing
 }
 
 // dispatchTransfers starts each batch at its time, whatever became of earlier ones, and returns when all are counted.
-func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingChunk, background *sync.WaitGroup) {
+// stopOffset is 0 unless Stop ended the load.
+func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingChunk, background *sync.WaitGroup) (stopOffset time.Duration) {
 	slots := semaphore.NewWeighted(maxBatchCount)
 	var uncounted sync.WaitGroup
 	var probeOffset time.Duration
 	for due := range groupTransfers(chunks, r.BatchSize, r.BatchWindow) {
 		offset := due[len(due)-1].offset
 		sleepFor(ctx, time.Until(r.recorder.startTime.Add(offset)))
+		select {
+		case <-r.Stop:
+			uncounted.Wait()
+			return offset
+		default:
+		}
 		for _, transfers := range splitBySenderAge(due) {
 			if slots.Acquire(ctx, 1) != nil {
 				break
@@ -156,6 +165,7 @@ func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingCh
 		}
 	}
 	uncounted.Wait()
+	return 0
 }
 
 func (r *runner) reportProgress(ctx context.Context, transferCount int) {
