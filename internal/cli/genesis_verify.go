@@ -63,7 +63,7 @@ func (v *genesisVerification) verifyGenesis(output *Output) (*protocol.Genesis, 
 			}
 			return genesis.VerifyMembers(&file.Spec, members)
 		}},
-		{"own keys", v.keysPath, func(path string) error {
+		{"private keys", v.keysPath, func(path string) error {
 			private, err := keys.LoadPrivate(path)
 			if err == nil {
 				_, err = private.FindIndex(file, chain)

@@ -57,7 +57,7 @@ func TestFlagsOverrideTheFileAndPathsFollowTheirSource(t *testing.T) {
 
 func TestErrorsNameTheKey(t *testing.T) {
 	for _, test := range []struct{ content, override, expected string }{
-		{"\n[http]\nadress = ':1'", "", `line 3: unknown key "http.adress"`},
+		{"\n[http]\nlisten = ':1'", "", `line 3: unknown key "http.listen"`},
 		{"[producers]\narchive = true", "", `unknown key "producers`},
 		{"gc_percent = 'many'", "", "gc_percent"},
 		{"version = 2", "", "version is 2, expected 1"},

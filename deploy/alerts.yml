@@ -1,0 +1,71 @@
+# Prometheus alerting rules. The thresholds assume one block a second and 100 buckets.
+groups:
+  - name: bucketchain
+    rules:
+      - alert: BucketchainNodeDown
+        expr: up{job="bucketchain"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: "Read its log. It exits after a failed write, or if another process has its keys."
+      - alert: BucketchainFinalityStalled
+        expr: bucketchain_node_finality_age_seconds > 10
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "The latest final block on {{ $labels.instance }} is {{ $value | humanizeDuration }} old."
+          description: "If every node reports this, see 'After a halt' in docs/operations.md."
+      - alert: BucketchainAlarm
+        expr: bucketchain_checker_alarm == 1 or bucketchain_producer_halted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped signing."
+          description: "Its /v1/status gives the reason. Keep its data directory as evidence."
+      - alert: BucketchainHeightVoided
+        expr: increase(bucketchain_producer_voided_heights_total[10m]) > 0 or increase(bucketchain_checker_void_votes_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} saw proven fraud in a sealed block."
+          description: "A quorum of producers sealed an invalid block. /v1/fraud-proofs has the proof."
+      - alert: BucketchainNodeNotReady
+        expr: bucketchain_node_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not voting."
+          description: "Its /v1/status gives the reason."
+      - alert: BucketchainProducersUnreachable
+        expr: bucketchain_producer_suspected_producers > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} skips the rounds of {{ $value }} producers."
+          description: "Finality halts once a third of the producers fail."
+      - alert: BucketchainSlowestBucket
+        expr: avg_over_time(bucketchain_producer_slowest_bucket_seconds[2m]) > 0.7
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest bucket needs {{ $value | humanizeDuration }} for its quorum."
+          description: "Blocks are about to be late. Look for slow or missing hosts."
+      - alert: BucketchainBackupCommittees
+        expr: rate(bucketchain_producer_certified_backups_total[2m]) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Certificates on {{ $labels.instance }} need {{ $value | humanize }} backup committees a second."
+          description: "Much of the stake is slow or silent. Finality halts at one third."
+      - alert: BucketchainMissedVotes
+        expr: rate(bucketchain_checker_missed_votes_total[2m]) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} misses {{ $value | humanize }} votes a second."
+          description: "Check its CPU, bandwidth, disk sync time and clock."
+      - alert: BucketchainListBacklog
+        expr: min_over_time(bucketchain_checker_list_backlog[1m]) > 100
+        labels: {severity: warning}
+        annotations:
+          summary: "At least {{ $value }} transfers wait for an inclusion list at {{ $labels.instance }}."
+          description: "Producers refuse or censor transfers, or the lists are flooded."
