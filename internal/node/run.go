@@ -18,6 +18,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/config"
 	"github.com/sitarapay/bucketchain/internal/eventloop"
+	"github.com/sitarapay/bucketchain/internal/explorer"
 	"github.com/sitarapay/bucketchain/internal/httpserver"
 	"github.com/sitarapay/bucketchain/internal/records"
 	"github.com/sitarapay/bucketchain/internal/storage"
@@ -153,7 +154,7 @@ func (p *process) serve(ctx context.Context) error {
 	p.registerStatusMetrics(nodeService)
 	server, err := httpserver.New(httpserver.Options{
 		Chain: p.Chain, Genesis: p.Genesis.Light(), Node: nodeService, Records: p.records,
-		Metrics: p.registry, Logger: p.logger, Settings: p.config.HTTP,
+		Metrics: p.registry, Logger: p.logger, Settings: p.config.HTTP, Root: explorer.NewHandler(),
 	})
 	if err != nil {
 		return err

@@ -87,11 +87,26 @@ test('a wallet whose producers refuse writes and reads goes through checkers', a
   const network = new MockNetwork();
   network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
   network.behaviors.checker0 = ({ transfer }) => transfer && buildRefusal(429, 'overloaded');
-  await assert.rejects((await openWallet(network)).send(REQUEST), { code: 'unavailable', message: /initialNonce/ });
   const updates: Payment[] = [];
-  const payment = await (await openWallet(network, {}, { initialNonce: 0n })).send(REQUEST, { onUpdate: (update) => updates.push(update) });
+  const payment = await (await openWallet(network, {}, { isKeyUnused: true })).send(REQUEST, { onUpdate: (update) => updates.push(update) });
   assert.deepEqual(updates.map(({ state }) => state), ['pending', 'listed', 'final']);
   assert.ok(payment.receipt && payment.deadline !== undefined && payment.receipt.block.header.number <= payment.deadline);
+});
+
+test('a restored wallet whose producers refuse reads learns its nonce through checkers', async () => {
+  const network = new MockNetwork();
+  await (await openWallet(network)).send(REQUEST);
+  network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
+  const { state, transfer } = await (await openWallet(network)).send(REQUEST);
+  assert.deepEqual([state, transfer.nonce, network.getBalance(0)], ['final', 1n, 980n]);
+});
+
+test('a wait that ends before the account is read signs nothing', async () => {
+  const network = new MockNetwork();
+  const wallet = await openWallet(network, { requestTimeoutMs: 200 });
+  network.setProducerBehavior(neverRespond);
+  await assert.rejects(wallet.send(REQUEST, { timeoutMs: 1 }), { code: 'unavailable', message: /nothing was signed/ });
+  assert.equal(await wallet.getPayment(REQUEST.idempotencyKey), undefined);
 });
 
 test('a payment that the balance does not cover is refused before signing, or fails with a proof', async () => {

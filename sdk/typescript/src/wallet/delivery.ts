@@ -1,21 +1,19 @@
 // Delivers one stored transfer. Three loops run side by side, so that an endpoint which never answers delays only its own.
 // Each resends the same signed bytes, which can execute at most once.
 import { encodeBase64, type Hex } from '../bytes.ts';
-import { decodeField, decodeTransactionList, verifyReceipt, verifyTransactionAnswer } from '../client/answers.ts';
+import { decodeTransactionList, verifyReceipt } from '../client/answers.ts';
 import { EndpointError, isEndpointFault, type Endpoint } from '../client/endpoint.ts';
 import type { EndpointPool } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { createDeadline, sleep, waitForAbort, type Deadline } from '../client/timers.ts';
-import { requireValid } from '../errors.ts';
 import { encode } from '../protocol/codec.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
-import { verifyInclusionList } from '../protocol/lists.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
-import { AccountProof, Certificate, InclusionList, Transfer } from '../protocol/structures.ts';
+import { Transfer } from '../protocol/structures.ts';
+import { computeWaitMs, LIST_WAIT_BLOCK_COUNT, requestInclusionList, waitForListedReceipt } from './inclusion.ts';
 import { deriveAccountOutcome, deriveReceiptOutcome, findNonceOutcome } from './outcome.ts';
 import type { Outcome, PaymentRecord, PaymentStore } from './payment-store.ts';
 
-const MAX_SERVER_WAIT_MS = 30_000;
 const MAX_BACKOFF_MS = 4000;
 
 /** What is known of a payment at one moment. */
@@ -54,7 +52,7 @@ export class Delivery {
     this.progress = { record };
     this.id = computeTransferId(record.chainId, record.transfer);
     this.transaction = encodeBase64(encode(Transfer, record.transfer));
-    this.attemptMs = Math.min(Math.max(3 * options.client.chain.parameters.blockIntervalMs, 500), MAX_SERVER_WAIT_MS);
+    this.attemptMs = computeWaitMs(options.client, 3);
     this.scope = createDeadline(Infinity, signal);
   }
 
@@ -125,20 +123,10 @@ export class Delivery {
     const { client, funds, censorshipTimeoutMs } = this.options;
     const { signal } = this.scope;
     await sleep(censorshipTimeoutMs, signal);
-    const body = {
-      transaction: this.transaction,
-      ...(funds && { funds_certificate: encodeBase64(encode(Certificate, funds.block.certificate)), funds_proof: encodeBase64(encode(AccountProof, funds.proof)) }),
-    };
-    // A list resolves within 4 blocks.
-    const waitMs = Math.min(2 * this.attemptMs, MAX_SERVER_WAIT_MS);
-    await this.rotateEndpoints(client.checkers, 2 * waitMs, async (endpoint) => {
-      const listAnswer = await endpoint.requestJson(`/v1/inclusion-lists?timeout=${waitMs}ms`, { body, signal, extraTimeoutMs: waitMs });
-      const { transactionIds, deadline } = verifyInclusionList(client.chain, decodeField(InclusionList, listAnswer, 'list'));
-      requireValid(transactionIds.includes(this.id), `the inclusion list lacks transfer ${this.id}`);
-      if (deadline > (this.progress.record.deadline ?? client.latestHeader.number)) await this.setDeadline(deadline);
-
-      const answer = await endpoint.requestJson(`/v1/transactions/${this.id}?wait=final&timeout=${waitMs}ms`, { signal, extraTimeoutMs: waitMs });
-      const receipt = await verifyTransactionAnswer(client.verifier, answer, this.id);
+    await this.rotateEndpoints(client.checkers, 2 * computeWaitMs(client, LIST_WAIT_BLOCK_COUNT), async (checker) => {
+      const { deadline } = await requestInclusionList(client, checker, this.progress.record.transfer, funds, signal);
+      if (deadline > (this.progress.record.deadline ?? 0n)) await this.setDeadline(deadline);
+      const receipt = await waitForListedReceipt(client, checker, this.id, signal);
       this.finishIfProven(deriveReceiptOutcome(this.progress.record, receipt));
       if (receipt?.result === 'skipped') {
         this.isNonceSuspect = true;

@@ -64,6 +64,11 @@ export class PaymentStore {
     return this.withState(({ openPayments }) => Promise.resolve(openPayments.sort((left, right) => Number(left.transfer.nonce - right.transfer.nonce))));
   }
 
+  /** Reports whether the account's nonce has ever been proven. */
+  hasAccountNonce(): Promise<boolean> {
+    return this.withState(({ minNonce }) => Promise.resolve(minNonce !== undefined));
+  }
+
   /** Records that the account's nonce is at least `nonce`. */
   saveAccountNonce(nonce: bigint): Promise<void> {
     return this.withState(async (state) => {
@@ -73,14 +78,13 @@ export class PaymentStore {
   }
 
   /** Returns the payment of `idempotencyKey`. If there is none, it signs and stores one with the lowest nonce that is neither used nor reserved. */
-  openPayment(idempotencyKey: string, chainId: Hex, initialNonce: bigint | undefined, signWithNonce: (nonce: bigint) => Promise<Transfer>): Promise<PaymentRecord> {
+  openPayment(idempotencyKey: string, chainId: Hex, signWithNonce: (nonce: bigint) => Promise<Transfer>): Promise<PaymentRecord> {
     return this.withState(async (state) => {
       const existing = await this.findInState(state, idempotencyKey);
       if (existing) return existing;
       const { openPayments } = state;
       requireCondition(openPayments.length < MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet has ${MAX_OPEN_PAYMENT_COUNT} unresolved payments`);
-      let nonce = state.minNonce ?? initialNonce;
-      requireCondition(nonce !== undefined, 'unavailable', "no endpoint has ever proven the account's nonce, and initialNonce is not set");
+      let nonce = state.minNonce ?? 0n;
       const reservedNonces = new Set(openPayments.map(({ transfer }) => transfer.nonce));
       while (reservedNonces.has(nonce)) nonce++;
       const record = { idempotencyKey, chainId, transfer: await signWithNonce(nonce), deadline: undefined, outcome: undefined };

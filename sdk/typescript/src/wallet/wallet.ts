@@ -1,11 +1,12 @@
 import type { Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { createDeadline } from '../client/timers.ts';
+import { createDeadline, waitForAbort } from '../client/timers.ts';
 import { hasErrorCode, requireCondition } from '../errors.ts';
 import { deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
 import { Delivery, type Progress } from './delivery.ts';
+import { readAccountThroughCheckers } from './inclusion.ts';
 import { deriveAccountOutcome } from './outcome.ts';
 import { PaymentStore, type PaymentRecord } from './payment-store.ts';
 import { describePayment, parseRequest, requireSameTerms, type Payment, type PaymentRequest, type PaymentTerms } from './payment.ts';
@@ -19,8 +20,8 @@ export interface WalletOptions {
   expiryBlocks?: number;
   /** How long producers alone get before the transfer also goes to checkers. Default 5 block intervals. */
   censorshipTimeoutMs?: number;
-  /** The nonce to use if no endpoint has ever proven the account. Set it to 0n for a key that was just generated. */
-  initialNonce?: bigint;
+  /** Says that the key has never paid. If producers refuse its first read, that saves the 5 blocks of a read through checkers. */
+  isKeyUnused?: boolean;
 }
 
 /** How long to wait for an outcome. Ending the wait does not cancel the payment. */
@@ -32,6 +33,11 @@ export interface WaitOptions {
   onUpdate?: (payment: Payment) => void;
 }
 
+function runWithDeadline<T>({ timeoutMs = 30_000, signal }: WaitOptions, operation: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const deadline = createDeadline(timeoutMs, signal);
+  return operation(deadline.signal).finally(deadline.cancel);
+}
+
 /** Sends payments from one account. It keeps them in the client's storage, and never stores the key. */
 export class Wallet {
   readonly address: Hex;
@@ -40,7 +46,7 @@ export class Wallet {
   private readonly store: PaymentStore;
   private readonly expiryBlocks: number;
   private readonly censorshipTimeoutMs: number;
-  private readonly initialNonce: bigint | undefined;
+  private readonly isKeyUnused: boolean;
   /** The idempotency keys that some call is delivering. */
   private readonly activeKeys = new Set<string>();
   private account: { value: VerifiedAccount; timeMs: number } | undefined;
@@ -54,20 +60,13 @@ export class Wallet {
     this.store = new PaymentStore(client.storage, client.storagePrefix, this.address);
     this.expiryBlocks = options.expiryBlocks ?? Math.max(Math.ceil(120_000 / blockIntervalMs), 20);
     this.censorshipTimeoutMs = options.censorshipTimeoutMs ?? 5 * blockIntervalMs;
-    this.initialNonce = options.initialNonce;
+    this.isKeyUnused = options.isKeyUnused ?? false;
     requireCondition(Number.isSafeInteger(this.expiryBlocks) && this.expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${this.expiryBlocks}`);
   }
 
   /** Returns the verified balance and nonce, and closes the payments that they prove expired. */
-  async getAccount(): Promise<VerifiedAccount> {
-    const value = await this.client.getAccount(this.address);
-    await this.store.saveAccountNonce(value.nonce);
-    for (const record of await this.store.listOpenPayments()) {
-      const outcome = deriveAccountOutcome(record, value);
-      if (outcome) await this.store.closePayment(record, outcome);
-    }
-    this.account = { value, timeMs: Date.now() };
-    return value;
+  async getAccount(signal?: AbortSignal): Promise<VerifiedAccount> {
+    return this.saveAccount(await this.client.getAccount(this.address, { signal }));
   }
 
   /**
@@ -78,15 +77,18 @@ export class Wallet {
     const { idempotencyKey } = request;
     const terms = parseRequest(this.client.chain, request);
     this.client.verifier.checkConflict();
-    const record = (await this.store.findPayment(idempotencyKey)) ?? (await this.openPayment(idempotencyKey, terms));
-    requireSameTerms(idempotencyKey, record.transfer, terms);
-    return this.waitForOutcome(record, options);
+    return runWithDeadline(options, async (signal) => {
+      const record = (await this.store.findPayment(idempotencyKey)) ?? (await this.openPayment(idempotencyKey, terms, signal));
+      requireSameTerms(idempotencyKey, record.transfer, terms);
+      return this.waitForOutcome(record, signal, options.onUpdate);
+    });
   }
 
   /** Resumes every unresolved payment. An app calls it at start. */
   async resumePayments(options: WaitOptions = {}): Promise<Payment[]> {
     this.client.verifier.checkConflict();
-    return Promise.all((await this.store.listOpenPayments()).map((record) => this.waitForOutcome(record, options)));
+    const records = await this.store.listOpenPayments();
+    return runWithDeadline(options, (signal) => Promise.all(records.map((record) => this.waitForOutcome(record, signal, options.onUpdate))));
   }
 
   /** Returns the stored state of a payment, without a request. */
@@ -101,18 +103,31 @@ export class Wallet {
     return this.store.removePayment(idempotencyKey);
   }
 
-  private async openPayment(idempotencyKey: string, terms: PaymentTerms): Promise<PaymentRecord> {
+  private async saveAccount(value: VerifiedAccount): Promise<VerifiedAccount> {
+    await this.store.saveAccountNonce(value.nonce);
+    for (const record of await this.store.listOpenPayments()) {
+      const outcome = deriveAccountOutcome(record, value);
+      if (outcome) await this.store.closePayment(record, outcome);
+    }
+    this.account = { value, timeMs: Date.now() };
+    return value;
+  }
+
+  private async openPayment(idempotencyKey: string, terms: PaymentTerms, signal: AbortSignal): Promise<PaymentRecord> {
     const { chain } = this.client;
     const cost = terms.amount + terms.fee;
     const maxAgeMs = Math.min(MAX_ACCOUNT_AGE_MS, (this.expiryBlocks * chain.parameters.blockIntervalMs) / 4);
     if (!this.account || Math.abs(Date.now() - this.account.timeMs) > maxAgeMs || this.account.value.balance < cost) {
-      const account = await (this.accountRequest ??= this.refreshAccount().finally(() => (this.accountRequest = undefined)));
+      // Concurrent calls share the request, so one call's signal does not abort it.
+      this.accountRequest ??= this.refreshAccount().finally(() => (this.accountRequest = undefined));
+      const account = await Promise.race([this.accountRequest, waitForAbort(signal).then(() => undefined)]);
+      requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the account was read, and nothing was signed');
       // A concurrent call with the same key may have spent the funds.
       const existing = await this.store.findPayment(idempotencyKey);
       if (existing) return existing;
       requireCondition(!account || account.balance >= cost, 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${cost}`);
     }
-    return this.store.openPayment(idempotencyKey, chain.id, this.initialNonce, async (nonce) => {
+    return this.store.openPayment(idempotencyKey, chain.id, async (nonce) => {
       const transfer = await signTransfer(chain.id, this.signer, { ...terms, nonce, expiry: this.client.latestHeader.number + BigInt(this.expiryBlocks) });
       // An invalid signature from an external signer would reserve the nonce until the expiry.
       verifyTransfer(chain, transfer);
@@ -127,15 +142,16 @@ export class Wallet {
     } catch (error) {
       if (!hasErrorCode(error, 'unavailable', 'stale')) throw error;
       await this.client.getLatestBlock();
-      return undefined;
+      if (this.isKeyUnused || (await this.store.hasAccountNonce())) return undefined;
+      return this.saveAccount(await readAccountThroughCheckers(this.client, this.signer));
     }
   }
 
-  private async waitForOutcome(record: PaymentRecord, { timeoutMs = 30_000, signal, onUpdate }: WaitOptions): Promise<Payment> {
+  private async waitForOutcome(record: PaymentRecord, signal: AbortSignal, onUpdate: WaitOptions['onUpdate']): Promise<Payment> {
     let progress: Progress = { record };
     if (!record.outcome) {
       onUpdate?.(describePayment(progress));
-      const deadline = createDeadline(timeoutMs, signal);
+      const deadline = createDeadline(Infinity, signal);
       const delivery = this.deliver(record, deadline.signal, (update) => onUpdate?.(describePayment(update))).finally(deadline.cancel);
       [progress] = await Promise.all([delivery, this.deliverEarlierPayments(record, deadline.signal)]).finally(deadline.cancel);
     }

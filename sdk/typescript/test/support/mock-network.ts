@@ -45,6 +45,7 @@ export class MockNetwork {
   readonly receivedTransfers: Transfer[] = [];
   isHalted = false;
   private pendingTransfers: Transfer[] = [];
+  private readonly listedSenders = new Set<Hex>();
 
   constructor(testChain = new TestChain()) {
     this.testChain = testChain;
@@ -108,6 +109,7 @@ export class MockNetwork {
     if (route === 'inclusion-lists' && transfer) {
       if (this.isHalted) return buildRefusal(503, 'not_ready');
       this.pendingTransfers.push(transfer);
+      this.listedSenders.add(deriveAddress(transfer.senderKey));
       return Response.json({ list: encodeField(InclusionList, this.testChain.confirmList(this.latestBlock.certificate.header.number, [transfer])) });
     }
     if (route === 'transactions' && transfer) {
@@ -121,9 +123,11 @@ export class MockNetwork {
     if (route === 'transactions') {
       if (query.has('wait')) this.addBlock();
       const receipt = findReceipt(argument);
-      return receipt ? Response.json({ receipt: encodeField(Receipt, receipt) }) : buildRefusal(404, 'not_found');
+      if (receipt) return Response.json({ receipt: encodeField(Receipt, receipt) });
+      return this.pendingTransfers.some((other) => computeTransferId(chain.id, other) === argument) ? Response.json({ status: 'pending' }) : buildRefusal(404, 'not_found');
     }
-    if (route !== 'accounts' || isChecker) return buildRefusal(404, 'not_found');
+    const hasListed = this.listedSenders.has(argument) && !subroute;
+    if (route !== 'accounts' || (isChecker && !hasListed)) return buildRefusal(404, 'not_found');
     if (!subroute) return this.buildAccountAnswer(this.latestBlock, argument);
     const receipts = this.listReceipts((other) => other.recipient === argument || deriveAddress(other.senderKey) === argument).reverse();
     const start = Number(query.get('cursor'));

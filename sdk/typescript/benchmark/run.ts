@@ -1,0 +1,52 @@
+// Usage: npm run benchmark -- [--producer URL] [--receipts N] [--hermes PATH]
+// Each measurement is a bundle that runs in a new process, so that it starts as an app does: with no compiled code or decoded key.
+import { execFileSync } from 'node:child_process';
+import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { parseArgs } from 'node:util';
+import { buildSync } from 'esbuild';
+import typescript from 'typescript';
+import { downloadInput, generateInput } from './inputs.ts';
+import { measureFirstStart } from './measure.ts';
+
+/** What React Native provides and the Hermes command lacks. The benchmark aborts no request and encodes only ASCII through TextEncoder. */
+const HERMES_GLOBALS = `
+Math.pow = function (base, exponent) { return base ** exponent; }; // the ES5 transform turns ** into Math.pow, also for BigInt
+var console = { log: print, error: print };
+var TextEncoder = function () { this.encode = function (text) { return Uint8Array.from(text, function (c) { return c.charCodeAt(0); }); }; };
+var AbortController = function () { this.signal = {}; this.abort = function () {}; };
+`;
+
+const { values } = parseArgs({ options: { producer: { type: 'string' }, receipts: { type: 'string', default: '15' }, hermes: { type: 'string' } } });
+const receiptCount = Number(values.receipts);
+const input = values.producer ? await downloadInput(values.producer, receiptCount) : generateInput(receiptCount);
+const directory = mkdtempSync(join(tmpdir(), 'bucketchain-benchmark-'));
+
+function runMeasurement(name: string, ...parameters: unknown[]): void {
+  const contents = `import { ${name} } from './measure.ts';
+    console.log('load the package: ' + (Date.now() - startMs) + ' ms');
+    ${name}(...${JSON.stringify(parameters)}, console.log).catch((error) => console.error('FAILED: ' + error.stack));`;
+  const [bundle] = buildSync({ stdin: { contents, resolveDir: import.meta.dirname }, bundle: true, write: false, target: 'es2020', banner: { js: 'var startMs = Date.now();' } }).outputFiles;
+  let script = bundle?.text ?? '';
+  if (values.hermes) {
+    // Hermes 0.12 has no classes or block scoping. React Native's bundler removes them in the same way.
+    // eslint-disable-next-line @typescript-eslint/no-deprecated
+    script = HERMES_GLOBALS + typescript.transpile(script, { target: typescript.ScriptTarget.ES5, downlevelIteration: true, ignoreDeprecations: '6.0' });
+  }
+  const path = join(directory, 'bundle.cjs');
+  writeFileSync(path, script);
+  execFileSync(values.hermes ?? process.execPath, values.hermes ? ['-O', '-w', path] : [path], { stdio: 'inherit' });
+}
+
+try {
+  console.log(`genesis: ${Buffer.byteLength(input.genesis, 'base64')} bytes`);
+  runMeasurement('measureFirstStart', input);
+  const items = await measureFirstStart(input, () => undefined);
+  for (const [scenario, receipts] of Object.entries(input.receipts)) {
+    console.log(`\nlargest receipt: ${Math.max(...receipts.map((receipt) => Buffer.byteLength(receipt, 'base64')))} bytes, ${Math.max(...receipts.map(({ length }) => length))} as base64`);
+    runMeasurement('measureReceipts', { ...input, genesis: '' }, items, scenario);
+  }
+} finally {
+  rmSync(directory, { recursive: true });
+}

@@ -1,0 +1,58 @@
+// The requests that a wallet makes to checkers when producers do not serve it.
+import { encodeBase64, type Hex } from '../bytes.ts';
+import { decodeField, verifyAccountAnswer, verifyTransactionAnswer } from '../client/answers.ts';
+import type { Endpoint } from '../client/endpoint.ts';
+import { requestWithFailover } from '../client/failover.ts';
+import type { LightClient } from '../client/light-client.ts';
+import { requireCondition, requireValid } from '../errors.ts';
+import { encode, MAX_U64 } from '../protocol/codec.ts';
+import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
+import { verifyInclusionList, type VerifiedInclusionList } from '../protocol/lists.ts';
+import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
+import { AccountProof, Certificate, InclusionList, Transfer } from '../protocol/structures.ts';
+import { signTransfer, type Signer } from '../protocol/transfer.ts';
+
+/** Returns a `timeout` for a long poll of about `blockCount` blocks, within the server's limit. */
+export function computeWaitMs({ chain }: LightClient, blockCount: number): number {
+  return Math.min(blockCount * Math.max(chain.parameters.blockIntervalMs, 200), 30_000);
+}
+
+/** A list resolves within 4 blocks. */
+export const LIST_WAIT_BLOCK_COUNT = 6;
+
+/** Returns a verified inclusion list that holds `transfer`. `funds`, the sender's account, gives it priority when lists are full. */
+export async function requestInclusionList(client: LightClient, checker: Endpoint, transfer: Transfer, funds?: VerifiedAccount, signal?: AbortSignal): Promise<VerifiedInclusionList> {
+  const waitMs = computeWaitMs(client, LIST_WAIT_BLOCK_COUNT);
+  const body = {
+    transaction: encodeBase64(encode(Transfer, transfer)),
+    ...(funds && { funds_certificate: encodeBase64(encode(Certificate, funds.block.certificate)), funds_proof: encodeBase64(encode(AccountProof, funds.proof)) }),
+  };
+  const answer = await checker.requestJson(`/v1/inclusion-lists?timeout=${waitMs}ms`, { body, signal, extraTimeoutMs: waitMs });
+  const list = verifyInclusionList(client.chain, decodeField(InclusionList, answer, 'list'));
+  const id = computeTransferId(client.chain.id, transfer);
+  requireValid(list.transactionIds.includes(id), `the inclusion list lacks transfer ${id}`);
+  return list;
+}
+
+/** Waits for the receipt of a transfer that `checker` listed. */
+export async function waitForListedReceipt(client: LightClient, checker: Endpoint, id: Hex, signal?: AbortSignal): Promise<VerifiedReceipt | undefined> {
+  const waitMs = computeWaitMs(client, LIST_WAIT_BLOCK_COUNT);
+  return verifyTransactionAnswer(client.verifier, await checker.requestJson(`/v1/transactions/${id}?wait=final&timeout=${waitMs}ms`, { signal, extraTimeoutMs: waitMs }), id);
+}
+
+/**
+ * Reads the signer's account without a producer, in about 5 blocks. A checker proves the sender of a transfer that it
+ * listed, so this lists one with nonce 2^64 - 1, which is `skipped` in every state.
+ */
+export async function readAccountThroughCheckers(client: LightClient, signer: Signer): Promise<VerifiedAccount> {
+  const { chain, latestHeader } = client;
+  const address = deriveAddress(signer.publicKey);
+  const probe = await signTransfer(chain.id, signer, { recipient: address, amount: 1n, fee: chain.parameters.minFee, nonce: MAX_U64, expiry: latestHeader.number + 1000n, memo: new Uint8Array() });
+  return requestWithFailover([client.checkers], async (checker) => {
+    await requestInclusionList(client, checker, probe);
+    await waitForListedReceipt(client, checker, computeTransferId(chain.id, probe));
+    const account = await verifyAccountAnswer(client.verifier, await checker.requestJson(`/v1/accounts/${address}`), address);
+    requireCondition(account.number >= latestHeader.number, 'stale', `the account is of number ${account.number}, expected at least ${latestHeader.number}`);
+    return account;
+  });
+}
