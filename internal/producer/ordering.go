@@ -103,6 +103,7 @@ func (p *Producer) perform(actions []ordering.Action) {
 			p.startTimeout(action)
 		case ordering.Decide:
 			h.decision = &action
+			p.logger.Debug("header is decided", "height", h.index, "round", action.Round)
 			p.markStage(api.StageOrdering)
 			p.requireDecidedCandidate(action.Value)
 			p.releaseSealShare()

@@ -37,7 +37,7 @@ func NewDefaultSettings() Settings {
 	return Settings{
 		RetentionBlocks:      86_400,
 		RetentionBytes:       128 << 30,
-		SnapshotSyncDistance: 256,
+		SnapshotSyncDistance: 128,
 		WorkerCount:          8,
 		ProposeTimeoutMS:     450,
 		Relay:                relay.NewDefaultSettings(),
