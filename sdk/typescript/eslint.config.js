@@ -3,10 +3,12 @@ import { defineConfig } from 'eslint/config';
 import typescript from 'typescript-eslint';
 
 export default defineConfig(
-  { ignores: ['dist', 'eslint.config.js'] },
+  { ignores: ['dist'] },
+  { files: ['examples/*'], languageOptions: { globals: { console: 'readonly', fetch: 'readonly', process: 'readonly' } } },
   js.configs.recommended,
-  typescript.configs.strictTypeChecked,
   {
+    files: ['**/*.ts'],
+    extends: [typescript.configs.strictTypeChecked],
     languageOptions: { parserOptions: { projectService: true, tsconfigRootDir: import.meta.dirname } },
     rules: {
       '@typescript-eslint/restrict-template-expressions': ['error', { allowNumber: true, allowBoolean: true }],
