@@ -86,6 +86,85 @@ func TestInvalidProposalBecomesFraudProof(t *testing.T) {
 	}
 }
 
+// equivocate makes a leader show the odd producers another valid block, with a later timestamp, and vote for neither.
+func (n *network) equivocate(leader wire.Peer) {
+	var second protocol.Header
+	isForging := false
+	sendForged := func(message wire.Message, receiver wire.Peer) {
+		isForging = true
+		n.nodes[leader].endpoint.Send(message, receiver)
+		isForging = false
+	}
+	dropMessages(n, func(sender, receiver wire.Peer, body *wire.ProposalBody) bool {
+		if sender != leader || receiver%2 == 0 || isForging {
+			return false
+		}
+		forged := *body
+		forged.Header.TimestampMS++
+		second = forged.Header
+		sendForged(&forged, receiver)
+		return true
+	})
+	dropMessages(n, func(sender, receiver wire.Peer, ordering *wire.Ordering) bool {
+		if sender != leader || isForging {
+			return false
+		}
+		if proposal := ordering.Messages[0]; proposal.Step == 1 {
+			if receiver%2 == 1 {
+				proposal.HeaderHash = second.Hash()
+				proposal.Signature = n.NodeKeys[leader].Sign(producer.BuildOrderingMessage(n.Chain, ordering.Height, &proposal))
+			}
+			sendForged(&wire.Ordering{Height: ordering.Height, Messages: []wire.OrderingMessage{proposal}}, receiver)
+		}
+		return true
+	})
+}
+
+func TestTwoEquivocatingLeadersCauseNoGapOverThreeSeconds(t *testing.T) {
+	n := newNetwork(t, 8, nil)
+	n.setRoundTrip(80 * time.Millisecond)
+	n.equivocate(3)
+	n.equivocate(4)
+	n.startAll()
+	n.waitForBlocks(4, 8*time.Second)
+	n.checkGaps(1, 0, 3*time.Second)
+	if gap := n.finalTimes[2] - n.finalTimes[1]; gap < 1400*time.Millisecond {
+		t.Errorf("gap before number 3 is %s, so its first two rounds did not fail", gap)
+	}
+}
+
+func TestForgedAndMalformedMessagesChangeNothing(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.runFor(100 * time.Millisecond)
+	block := n.BuildBlock(n.GenesisBlock)
+	header := block.Header
+	header.Height, header.Number = 2, 2
+	forgedCommit := &wire.Ordering{Height: 2}
+	for signer := range uint32(5) {
+		forgedCommit.Messages = append(forgedCommit.Messages, wire.OrderingMessage{Step: 3, Signer: signer, HeaderHash: header.Hash()})
+	}
+	certificate := *block.Certificate
+	certificate.Header = header
+	for _, sender := range []int{2, len(n.nodes) - 1} {
+		for _, message := range []wire.Message{
+			forgedCommit, &wire.Final{Certificate: certificate}, &wire.SealedBlock{Sealed: *certificate.SealedHeader()},
+			&wire.Void{Certificate: protocol.VoidCertificate{Height: 2, ParentHash: n.nodes[0].producer.GetStatus().FinalHash}},
+			&wire.ProposalBody{Header: header}, &wire.SealShare{Height: 2}, &wire.Transfers{Transfers: make([]protocol.Transfer, 3)},
+			&wire.Vote{Height: 2}, &wire.VoidVote{Height: 2}, &wire.CertifiedList{}, &wire.ListConfirmed{}, &wire.ListRequest{},
+			&wire.StoredBucket{}, &wire.SealAnswer{}, &wire.MissingTransfers{}, &wire.MissingTransfersRequest{}, &wire.ProposalPayload{},
+			&wire.ProposalPayloadRequest{}, &wire.ProposalBodyRequest{}, &wire.Blocks{}, &wire.BlocksRequest{Count: 1 << 31},
+			&wire.SnapshotRequest{}, &wire.SnapshotChunkRequest{Number: 1, Index: 1 << 31}, &wire.SnapshotManifest{}, &wire.SnapshotChunk{},
+		} {
+			n.nodes[sender].endpoint.Send(message, wire.ListProducers(n.Chain)...)
+		}
+	}
+	n.waitForReceipts(1, n.submit(0, 3), 2*time.Second)
+	if status := n.nodes[1].producer.GetStatus(); status.FinalNumber != 2 || status.FinalHeight != 2 || status.FinalHash == header.Hash() {
+		t.Errorf("status is %+v, expected an honest block at height 2", status)
+	}
+}
+
 func TestSealedInvalidBlockIsVoided(t *testing.T) {
 	n := newNetwork(t, 4, nil)
 	// Producer 0 is honest, and must follow the void without the block.
@@ -167,6 +246,9 @@ func TestListedTransferExecutesEarlyAndKeepsThatReceipt(t *testing.T) {
 		t.Errorf("results at the deadline are %v, expected the skipped transfer", block.Results)
 	}
 	n.waitForReceipts(0, []protocol.Hash{id}, 0)
+	if len(n.nodes[0].records.ListRecords(0, 1, wire.KindInclusionList)) == 0 {
+		t.Error("the producer does not serve the inclusion list")
+	}
 }
 
 func TestVotesAreRequestedAgainWithMissingList(t *testing.T) {

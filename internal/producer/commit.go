@@ -38,6 +38,9 @@ func (p *Producer) commit(certificate *protocol.Certificate, block *executedBloc
 		return
 	}
 	p.closeHeight()
+	// A client that has a receipt of this block must not be told that finality is stalled.
+	p.health.lastFinalTime = p.loop.Now()
+	p.publishStatus()
 	if sealed := p.findSealedBlock(header.Hash()); sealed != nil {
 		p.writeVotes(sealed)
 	}
@@ -87,7 +90,6 @@ func (p *Producer) finishCommit(head *protocol.Certificate, wasFollowed bool) {
 	if !wasFollowed {
 		p.recovery.restart()
 	}
-	p.health.lastFinalTime = p.loop.Now()
 	// Timers of the closed height keep it reachable for a while.
 	p.height.candidates = nil
 	p.startHeight(p.newHeight(head, nil))

@@ -50,6 +50,8 @@ func (p *Producer) handleHostMessage(sender wire.Peer, message wire.Message) {
 		p.handleVote(sender, message)
 	case *wire.VoidVote:
 		p.handleVoidVote(sender, message)
+	case *wire.ListConfirmed:
+		p.handleListConfirmed(sender, message)
 	case *wire.SealAnswer:
 		p.handleSealAnswer(sender, message)
 	case *wire.StoredBucket:

@@ -20,6 +20,8 @@ const (
 type certifiedList struct {
 	*protocol.CertifiedList
 	hash protocol.Hash
+	// isConfirmed reports that the records hold its inclusion list.
+	isConfirmed bool
 }
 
 func (p *Producer) isListNeeded(proposal *protocol.ListProposal) bool {
@@ -42,7 +44,7 @@ func (p *Producer) handleList(sender wire.Peer, list *protocol.CertifiedList) {
 // acceptList admits the list's transfers at once, so that they usually execute blocks before their deadline.
 // A list from a host goes to the other producers, so that all of them ask for votes over one set.
 func (p *Producer) acceptList(sender wire.Peer, list *protocol.CertifiedList) {
-	p.lists = append(p.lists, &certifiedList{list, list.Proposal.Hash()})
+	p.lists = append(p.lists, &certifiedList{CertifiedList: list, hash: list.Proposal.Hash()})
 	p.metrics.lists.Set(float64(len(p.lists)))
 	p.gossip.ObserveListProposal(&list.Proposal)
 	if !sender.IsProducer(p.chain) {
@@ -57,6 +59,24 @@ func (p *Producer) acceptList(sender wire.Peer, list *protocol.CertifiedList) {
 		p.buildIfReady()
 		p.repeatVoteRequestIfDue()
 	}
+}
+
+// handleListConfirmed records an inclusion list for clients and auditors. Producers act on certified lists alone.
+// The message follows its CertifiedList, whose verification may still be queued, so it is looked up afterwards.
+func (p *Producer) handleListConfirmed(sender wire.Peer, message *wire.ListConfirmed) {
+	isNeeded := func() bool {
+		list := p.findList(message.ProposalHash)
+		return list == nil || !list.isConfirmed
+	}
+	p.verify(sender, isNeeded, func() error {
+		return p.chain.VerifyQuorumSignature(p.chain.BuildConfirmationMessage(message.ProposalHash), &message.Quorum)
+	}, func() {
+		if list := p.findList(message.ProposalHash); list != nil {
+			list.isConfirmed = true
+			confirmed := &protocol.InclusionList{Proposal: list.Proposal, Quorum: message.Quorum}
+			p.write(func() error { return p.records.PutInclusionList(confirmed) }, nil)
+		}
+	})
 }
 
 // getListSet returns the set that the votes on number must cover, as far as this producer knows.

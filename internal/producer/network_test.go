@@ -23,6 +23,7 @@ import (
 // node is one simulated machine. producer is nil on a host.
 type node struct {
 	loop       *looptest.Loop
+	endpoint   *wiretest.Endpoint
 	fileSystem *storage.MemoryFileSystem
 	database   *storage.MemoryDatabase
 	records    *records.Store
@@ -104,7 +105,7 @@ func (n *network) newLogger(index int) *slog.Logger {
 func (n *network) start(index int) {
 	n.t.Helper()
 	machine, endpoint := n.nodes[index], n.links.NewEndpoint(wire.Peer(index))
-	machine.loop, machine.fatalError = n.scheduler.NewLoop(), nil
+	machine.loop, machine.endpoint, machine.fatalError = n.scheduler.NewLoop(), endpoint, nil
 	machine.loop.ClockOffset = machine.clockSkew
 	var err error
 	machine.records, err = records.Open(machine.database, n.Chain, records.NewArchiveRetention())

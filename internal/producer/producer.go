@@ -156,7 +156,7 @@ func (p *Producer) load() (err error) {
 		return err
 	}
 	for _, list := range lists {
-		p.lists = append(p.lists, &certifiedList{list, list.Proposal.Hash()})
+		p.lists = append(p.lists, &certifiedList{CertifiedList: list, hash: list.Proposal.Hash()})
 	}
 	void, err := p.store.GetVoid()
 	if err != nil {
