@@ -42,7 +42,7 @@ type recovery struct {
 	answers []*wire.RecoveryAnswer
 	// uncertainHeight is the highest height at which the host may have forgotten a signature.
 	uncertainHeight uint64
-	// number is the final number at which phaseAwaitingHeight ended.
+	// number is the final number at which phaseAwaitingHeight ended or phaseTrusting began.
 	number uint64
 
 	queryTime  time.Time
@@ -81,6 +81,7 @@ func (h *Host) buildRecoveryAnswer(query *wire.RecoveryQuery) *wire.RecoveryAnsw
 	decidedHeight := h.getDecidedHeight()
 	answer := &wire.RecoveryAnswer{
 		Nonce: query.Nonce, IsRecovering: h.recovery.isRecovering(), DecidedHeight: decidedHeight,
+		IsResuming:   h.recovery.phase == phaseTrusting && h.final.Header.Number == h.recovery.number,
 		SignedHeight: min(h.recovery.uncertainHeight, decidedHeight+1),
 	}
 	if h.final.Header.Height > query.DecidedHeight {
@@ -184,13 +185,16 @@ func (h *Host) advanceRecovery() {
 	}
 }
 
-// isStalledForRecovery reports whether finality has stalled, or must because too much stake is recovering.
+// isStalledForRecovery reports whether finality has stalled, by this host's timer or because the hosts without
+// which there is no pool quorum are recovering or resuming at the same height.
 func (h *Host) isStalledForRecovery() bool {
 	if h.options.Loop.Now().Sub(h.finalTime) >= max(2*h.chain.BlockInterval(), minTrustDelay) {
 		return true
 	}
-	stake, _ := h.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return answer.IsRecovering })
-	return h.recovery.phase == phaseQuerying && int(h.chain.CheckerCount)-stake-len(h.signer.ListCheckers()) < h.chain.PoolQuorum()
+	stake, _ := h.tallyAnswers(func(answer *wire.RecoveryAnswer) bool {
+		return (answer.IsRecovering || answer.IsResuming) && answer.DecidedHeight == h.getDecidedHeight()
+	})
+	return int(h.chain.CheckerCount)-stake-len(h.signer.ListCheckers()) < h.chain.PoolQuorum()
 }
 
 // trustRecord enables signing if a pool quorum, this host included, has answered. The record may be old, so the host
@@ -214,7 +218,7 @@ func (h *Host) trustRecord() {
 	if signed := h.signer.GetSignedHeader(); signed != nil {
 		height = max(height, signed.Header.Height)
 	}
-	r.phase, r.uncertainHeight = phaseTrusting, max(height, h.getDecidedHeight())+1
+	r.phase, r.number, r.uncertainHeight = phaseTrusting, h.final.Header.Number, max(height, h.getDecidedHeight())+1
 	h.signer.Enable(signer.Floors{MinHeight: h.getDecidedHeight() + 1, MinAnchor: h.final.Header.Number + 1}, lists)
 	h.options.Logger.Info("finality is stalled and a pool quorum has answered, so the signing record is trusted", "final_number", h.final.Header.Number)
 }

@@ -104,7 +104,9 @@ func isDue(deadline, now time.Time, maxDelay time.Duration) bool {
 // known in advance, so after a failed attempt, or if too few are left, it also sends them to the next anchor's.
 // Those then propose as soon as they learn that anchor, however late this host does.
 func (m *Manager) forwardTransfers(transfers []*pendingTransfer) {
-	current, next := m.newForwardPlan(m.finalNumber), m.newForwardPlan(m.finalNumber+1)
+	// Hosts that received the same transfer choose the same authors, so it takes no more list space.
+	rotation := int(transfers[0].id[0]) + forwardFanout*transfers[0].attemptCount
+	current, next := m.newForwardPlan(m.finalNumber, rotation), m.newForwardPlan(m.finalNumber+1, rotation)
 	candidates := make([]*candidate, 0, len(transfers))
 	transfers = slices.DeleteFunc(transfers, func(transfer *pendingTransfer) bool {
 		class := getClass(&transfer.ListCandidate)
@@ -148,13 +150,14 @@ type forwardTarget struct {
 	penalty int
 }
 
-// newForwardPlan lists the reachable authors without a known proposal in random order, except that those on distinct
-// hosts come first, and those that ignored an earlier forward come last.
-func (m *Manager) newForwardPlan(anchor uint64) *forwardPlan {
+// newForwardPlan lists the reachable authors without a known proposal from index rotation on, except that those on
+// distinct hosts come first, and those that ignored an earlier forward come last.
+func (m *Manager) newForwardPlan(anchor uint64, rotation int) *forwardPlan {
 	plan, now := &forwardPlan{anchor: anchor, quota: m.getForwardQuota()}, m.Loop.Now()
 	authors, authorCounts := m.getAuthors(anchor), map[wire.Peer]int{}
-	for _, index := range m.Random.Perm(len(authors)) {
-		key, peer := slot{anchor, authors[index]}, m.getAuthorPeer(authors[index])
+	for offset := range authors {
+		author := authors[(rotation+offset)%len(authors)]
+		key, peer := slot{anchor, author}, m.getAuthorPeer(author)
 		if m.proposals[key] != nil || m.Queue.IsBanned(peer) || peer != m.self && !m.Network.IsConnected(peer) {
 			continue
 		}

@@ -84,9 +84,11 @@ func (t *pendingTable) find(id protocol.Hash) *pendingTransfer {
 	return transfer
 }
 
-// admit adds a verified candidate, or refreshes the transfer that has its ID.
+// admit adds a verified candidate, or refreshes the transfer that has its ID. A skipped one starts again.
 func (t *pendingTable) admit(entry candidate, now time.Time) error {
-	if existing := t.byID[entry.id]; existing != nil {
+	if existing := t.byID[entry.id]; existing != nil && existing.hasConclusiveReceipt() && existing.receipt.Status == api.StatusSkipped {
+		t.remove(func(transfer *pendingTransfer) bool { return transfer == existing })
+	} else if existing != nil {
 		existing.submitTime = now
 		if getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate) {
 			existing.ListCandidate, existing.nextAttemptTime, existing.advanceAnchor = entry.ListCandidate, time.Time{}, 0
@@ -95,10 +97,12 @@ func (t *pendingTable) admit(entry candidate, now time.Time) error {
 	}
 	added := &pendingTransfer{candidate: entry, submitTime: now}
 	if earlier, exists := t.finished.Peek(entry.id); exists {
-		if !earlier.mayExecuteLater() {
+		if earlier.receipt.Proof != nil && earlier.receipt.Status != api.StatusSkipped {
 			return nil
 		}
-		added.minAnchor = earlier.list.Proposal.Anchor + 1
+		if earlier.receipt.Proof != nil {
+			added.minAnchor = earlier.list.Proposal.Anchor + 1
+		}
 	}
 	if limit := max(t.limit/senderShareDivisor, minSenderLimit); t.senderCounts[entry.Transfer.Sender] >= limit {
 		return api.NewError(api.CodeSenderLimit, "the sender has %d transfers pending at this host, which is the limit", limit)
@@ -115,11 +119,6 @@ func (t *pendingTable) admit(entry candidate, now time.Time) error {
 	t.clientCounts[entry.source]++
 	t.senderCounts[entry.Transfer.Sender]++
 	return nil
-}
-
-// mayExecuteLater reports whether a finished transfer is worth another list.
-func (p *pendingTransfer) mayExecuteLater() bool {
-	return p.receipt.Proof == nil || p.receipt.Status == api.StatusSkipped && p.isNonceUnused && p.receipt.Certificate.Header.Number < p.Transfer.Expiry
 }
 
 // findVictim returns the transfer that must make room for added, or nil: an unfunded one for a funded one, or

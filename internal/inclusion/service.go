@@ -10,7 +10,7 @@ import (
 // Every method in this file is safe for concurrent use.
 
 // SubmitForInclusion implements service.Checker. It verifies on the calling goroutine.
-// Submitting a transfer again after it was skipped with its nonce unused lists it again.
+// Submitting a transfer again after it was skipped lists it again.
 func (m *Manager) SubmitForInclusion(transfer *protocol.Transfer, funds *service.Account, client string) (protocol.Hash, error) {
 	ids, errs := m.Chain.VerifyTransfers([]protocol.Transfer{*transfer})
 	if errs[0] != nil {

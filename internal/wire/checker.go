@@ -40,6 +40,8 @@ type RecoveryQuery struct {
 type RecoveryAnswer struct {
 	Nonce        uint64
 	IsRecovering bool
+	// IsResuming reports that the sender trusted its record during a stall, and has seen no final block since.
+	IsResuming bool
 	// SignedHeight is at least the highest height at which the sender signed a vote or a void vote.
 	// From a recovering host it only reflects a record that may be old or missing.
 	SignedHeight uint64

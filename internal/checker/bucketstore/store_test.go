@@ -1,0 +1,85 @@
+package bucketstore_test
+
+import (
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
+	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// addBlock adds and flushes a child of parent with two transfers in each bucket.
+func addBlock(t *testing.T, network *testchain.Network, store *bucketstore.Store, parent *testchain.Block, amount uint64) *testchain.Block {
+	var transfers []protocol.Transfer
+	for sender := range uint64(8) {
+		transfers = append(transfers, network.NewTransfer(sender, 100+sender, amount, parent.Header.Number))
+	}
+	block := network.BuildBlock(parent, transfers...)
+	for index := range block.Buckets {
+		payload, err := protocol.VerifyBucket(block.Context, &block.Buckets[index])
+		check(t, err)
+		store.Add(block.Context, &block.Buckets[index], payload)
+	}
+	check(t, store.Flush())
+	return block
+}
+
+func TestDiskUseStaysBoundedAcrossRestarts(t *testing.T) {
+	const diskLimit = 20_000
+	network, database := testchain.New(testchain.NewOptions()), storage.NewMemoryDatabase()
+	blocks := []*testchain.Block{network.GenesisBlock}
+	for range 20 {
+		store, err := bucketstore.Open(network.Chain, database, 1, diskLimit)
+		check(t, err)
+		blocks = append(blocks, addBlock(t, network, store, blocks[len(blocks)-1], 1))
+		size := 0
+		check(t, database.Scan([]byte{0}, []byte{255}, func(_, value []byte) bool { size += len(value); return true }))
+		if size > diskLimit {
+			t.Fatalf("the database holds %d bytes, the limit is %d", size, diskLimit)
+		}
+		for age := 0; age < len(blocks)-1; age++ {
+			header := &blocks[len(blocks)-1-age].Header
+			data, err := store.Get(bucketstore.Key{Height: header.Height, HeaderHash: header.Hash(), Bucket: 1})
+			if check(t, err); age < 3 && data == nil || age > 10 && data != nil {
+				t.Fatalf("the bucket of %d blocks ago is stored: %t", age, data != nil)
+			}
+		}
+	}
+}
+
+func TestProofsCoverOnlyFinalBucketsAndAccountsOnlyRecentOnes(t *testing.T) {
+	network := testchain.New(testchain.NewOptions())
+	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), 7000, 1<<20)
+	check(t, err)
+	old := addBlock(t, network, store, network.GenesisBlock, 1)
+	abandoned := addBlock(t, network, store, old, 2)
+	recent := addBlock(t, network, store, old, 3)
+	transfers := []protocol.Transfer{old.Transfers[5], abandoned.Transfers[5], recent.Transfers[0], recent.Transfers[5]}
+	answers, err := store.ProveTransactions(protocol.ComputeTransferIDs(network.Chain.ID, transfers), func(number uint64) (*protocol.Certificate, error) {
+		return []*protocol.Certificate{nil, old.Certificate, recent.Certificate}[number], nil
+	})
+	check(t, err)
+	if len(answers) != 2 || len(answers[0].Transactions) != 2 || len(answers[0].Accounts) != 4 || len(answers[1].Transactions) != 1 || len(answers[1].Accounts) != 0 {
+		t.Fatalf("answers are %+v", answers)
+	}
+	for _, answer := range answers {
+		for _, proof := range answer.Transactions {
+			_, err := network.Chain.VerifyReceipt(&protocol.Receipt{Certificate: answer.Certificate, Proof: proof})
+			check(t, err)
+		}
+		for _, proof := range answer.Accounts {
+			slot, err := network.Chain.VerifyAccountProof(&answer.Certificate.Header, &proof)
+			if check(t, err); slot.Account != recent.Accounts[proof.Address.TrieKey()] {
+				t.Errorf("account %s is %+v", proof.Address, slot)
+			}
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package checker_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/gossip"
+	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func (n *scriptedNetwork) checkVoidVotes(block *testchain.Block, isExpected bool, hosts ...*hostMachine) {
+	n.t.Helper()
+	message := n.Chain.BuildVoidMessage(block.Header.Height, block.Header.Hash(), block.Header.ParentHash)
+	for _, host := range hosts {
+		votes := listSent[wire.VoidVote](n.network, host, 0)
+		if len(votes) > 0 != isExpected {
+			n.t.Fatalf("%s sent %d void votes", host.GetStatus().Name, len(votes))
+		}
+		first, end := n.Chain.CheckerRange(host.peer.HostIndex(n.Chain))
+		for _, vote := range votes {
+			n.check(n.Chain.VerifyCheckerSignature(vote.Signature, protocol.SignerGroup{Message: message, Checkers: n.ListCheckers()[first:end]}))
+		}
+	}
+}
+
+func TestInvalidBucketIsProvenAndVoidedAndTheChainContinues(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	invalid := n.buildInvalidBlock()
+	n.announce(invalid)
+	n.checkVoidVotes(invalid, true, n.hosts...)
+	draw := n.Chain.NewCommittees(invalid.Sealed.Seed()).Draw(0)
+	for _, host := range n.hosts {
+		if host.records.FindSealedFraudProof(invalid.Header.Hash()) == nil {
+			t.Errorf("%s has no fraud proof", host.GetStatus().Name)
+		}
+		for _, vote := range n.listVotes(host, invalid) {
+			for _, checker := range vote.Checkers {
+				if bucket, _ := draw.Locate(checker); bucket == n.Chain.BucketCount-1 {
+					t.Errorf("checker %d voted for the invalid bucket", checker)
+				}
+			}
+		}
+	}
+	n.sent = nil
+	n.announce(invalid)
+	n.checkVoidVotes(invalid, true, n.hosts...)
+
+	sibling := n.buildValidBlock()
+	n.announce(sibling)
+	n.checkVoteCount(sibling, 0, n.hosts...)
+	next := n.buildBlock(1, testchain.Edits{Header: func(header *protocol.Header) { header.Height++ }})
+	n.announce(next)
+	n.checkVoteCount(next, 0, n.hosts...)
+	n.request(next, &wire.SealedBlock{Sealed: *next.Sealed, Void: n.Void(&invalid.Header)})
+	n.checkVoteCount(next, 1, n.hosts...)
+}
+
+func TestProofAloneVoidsAHeaderThatTheHostNeverSaw(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	invalid := n.buildInvalidBlock()
+	_, err := n.hosts[0].SubmitFraudProof(invalid.BuildFraudProof(int(n.Chain.BucketCount) - 1))
+	n.check(err)
+	n.scheduler.RunFor(settleTime)
+	n.checkVoidVotes(invalid, true, n.hosts...)
+	n.announce(invalid)
+	n.checkVoteCount(invalid, 0, n.hosts...)
+}
+
+func TestHostDoesNotVoidASecondHeaderOfAHeight(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	n.announce(n.buildValidBlock())
+	invalid := n.buildInvalidBlock()
+	n.announce(invalid)
+	n.checkVoidVotes(invalid, false, n.hosts...)
+}
+
+func TestRecoveringHostPublishesFraudButSignsNothing(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	n.wipeHosts(n.hosts...)
+	invalid := n.buildInvalidBlock()
+	n.announce(invalid)
+	n.checkVoidVotes(invalid, false, n.hosts...)
+	if n.hosts[0].records.FindSealedFraudProof(invalid.Header.Hash()) == nil {
+		t.Fatal("no fraud proof was published")
+	}
+}
+
+func TestFalseAccusationChangesNothing(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	block := n.buildValidBlock()
+	n.send(3, gossip.NewFraudProofMessage(block.BuildFraudProof(0)))
+	n.scheduler.RunFor(settleTime)
+	n.announce(block)
+	n.checkVoteCount(block, 1, n.hosts...)
+	n.checkVoidVotes(block, false, n.hosts...)
+}
+
+func TestBrokenStakeAssumptionStopsSigningForGood(t *testing.T) {
+	for name, breakAssumption := range map[string]func(*scriptedNetwork){
+		"proof against a final header": func(n *scriptedNetwork) {
+			n.finalize(n.buildInvalidBlock())
+			n.send(0, gossip.NewFraudProofMessage(n.head.BuildFraudProof(int(n.Chain.BucketCount)-1)), n.hosts[0])
+		},
+		"certificate of a proven fraud": func(n *scriptedNetwork) {
+			invalid := n.buildInvalidBlock()
+			n.announce(invalid)
+			n.finalize(invalid)
+		},
+		"two final headers of one number": func(n *scriptedNetwork) {
+			twin := n.buildBlock(2, testchain.Edits{})
+			n.advance(2)
+			n.send(0, &wire.Final{Certificate: *twin.Certificate}, n.hosts[0])
+		},
+		"final and void height": func(n *scriptedNetwork) {
+			n.send(0, &wire.Void{Certificate: *n.Void(&n.head.Header)}, n.hosts[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newScriptedNetwork(t, nil)
+			breakAssumption(n)
+			n.scheduler.RunFor(settleTime)
+			finalHash := n.head.Header.Hash()
+			n.crashHosts(n.hosts[:5]...)
+			n.startHosts(n.hosts[:5]...)
+			n.scheduler.RunFor(3 * time.Second)
+			block := n.buildValidBlock()
+			n.announce(block)
+			n.checkVoteCount(block, 0, n.hosts...)
+			for _, host := range n.hosts {
+				if status := host.GetStatus(); status.Ready || !strings.Contains(status.Detail, "alarm") || status.FinalHash != finalHash || n.getMetric(host, "alarm") != 1 {
+					t.Errorf("status is %+v", status)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package checker_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/state"
+	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+type producerMachine struct {
+	machine
+	*producer.Producer
+}
+
+// fullNetwork has real hosts and real producers.
+type fullNetwork struct {
+	*network
+	producers []*producerMachine
+	policy    producer.Policy
+}
+
+// newFullNetwork returns a started network in which number 1 is final. policy and edit may be nil.
+func newFullNetwork(t *testing.T, policy producer.Policy, edit func(*testchain.Options)) *fullNetwork {
+	t.Parallel()
+	return startFullNetwork(t, policy, edit)
+}
+
+func startFullNetwork(t *testing.T, policy producer.Policy, edit func(*testchain.Options)) *fullNetwork {
+	n := &fullNetwork{network: newNetwork(t, edit), policy: policy}
+	for range n.Chain.Producers {
+		node := &producerMachine{}
+		node.replaceDisk()
+		n.check(producer.CreateLog(node.fileSystem))
+		n.producers = append(n.producers, node)
+	}
+	n.startHosts(n.hosts...)
+	n.startProducers()
+	n.waitForBlocks(1, 3*time.Second)
+	n.waitUntil(time.Second, "hosts to learn number 1", func() bool { return n.hosts[0].GetStatus().FinalNumber > 0 })
+	return n
+}
+
+func (n *fullNetwork) startProducers() {
+	for index, node := range n.producers {
+		logger, random := n.boot(&node.machine, wire.Peer(index))
+		var err error
+		node.Producer, err = producer.New(producer.Options{
+			Chain: n.Chain, Index: index, NodeKey: n.NodeKeys[index], SealKey: n.SealKeys[index], Loop: node.loop, Network: node.endpoint,
+			FileSystem: node.fileSystem, Database: node.database, Records: node.records, Logger: logger, Random: random,
+			LoadGenesisState: func() (*state.State, error) { return state.Build(0, n.GenesisBlock.Accounts.ListLeaves()) },
+			OnFatal:          func(err error) { n.t.Errorf("producer %d failed: %v", index, err) },
+			Settings:         producer.NewDefaultSettings(), Policy: n.policy,
+		})
+		n.check(err)
+		node.loop.Post(node.Start)
+		node.endpoint.Attach(node.loop, node.Producer)
+	}
+}
+
+// getFinalNumber returns the highest number that a producer has committed.
+func (n *fullNetwork) getFinalNumber() (number uint64) {
+	for _, node := range n.producers {
+		number = max(number, node.records.GetLatestCertificate().Header.Number)
+	}
+	return number
+}
+
+func (n *fullNetwork) waitForBlocks(count uint64, timeout time.Duration) {
+	n.t.Helper()
+	number := n.getFinalNumber() + count
+	n.waitUntil(timeout, "new final blocks", func() bool { return n.getFinalNumber() >= number })
+}
+
+// censorPolicy includes a transfer only when a list forces it to.
+type censorPolicy struct {
+	producer.HonestPolicy
+	isRushing, ignoresLists bool
+}
+
+func (p *censorPolicy) GetBlockInterval(chain *protocol.Chain) time.Duration {
+	if p.isRushing {
+		return 0
+	}
+	return chain.BlockInterval()
+}
+
+func (p *censorPolicy) IsListHonored(*protocol.ListProposal) bool { return !p.ignoresLists }
+
+func (*censorPolicy) SelectTransfers(_ uint64, _ *protocol.Header, listed, _ []*mempool.Entry) []*mempool.Entry {
+	return listed
+}

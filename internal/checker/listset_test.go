@@ -1,0 +1,130 @@
+package checker_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// confirmList sends every host a certified list of anchor, and returns its proposal.
+func (n *scriptedNetwork) confirmList(anchor uint64) protocol.ListProposal {
+	proposal := n.ProposeList(anchor, 0, n.NewTransfer(10, 11, 5, 0))
+	n.send(0, &wire.CertifiedList{List: *n.CertifyList(proposal)})
+	n.scheduler.RunFor(50 * time.Millisecond)
+	return proposal
+}
+
+func (n *scriptedNetwork) advanceAtHonestPace(count int) {
+	for range count {
+		n.scheduler.RunFor(n.Chain.BlockInterval() - settleTime)
+		n.advance(1)
+	}
+}
+
+// countSignatures returns the count of hosts, other than the author's, that signed for proposal.
+func (n *scriptedNetwork) countSignatures(proposal *protocol.ListProposal, isConfirmation bool) int {
+	count, author := 0, wire.GetHostPeer(n.Chain, n.Chain.FindHost(proposal.Author))
+	for _, host := range n.hosts {
+		if slices.ContainsFunc(listSent[wire.ListSignature](n.network, host, author), func(signature *wire.ListSignature) bool {
+			return signature.ProposalHash == proposal.Hash() && signature.IsConfirmation == isConfirmation
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestVotesOnTheThirdNumberMustCoverConfirmedLists(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	proposal := n.confirmList(1)
+	if count := n.countSignatures(&proposal, true); count != 9 {
+		t.Fatalf("%d hosts confirmed, expected 9", count)
+	}
+	n.advanceAtHonestPace(2)
+	n.crashHosts(n.hosts...)
+	n.startHosts(n.hosts...)
+	n.scheduler.RunFor(time.Second)
+	block := n.buildValidBlock()
+	n.sent = nil
+	n.announce(block)
+	n.checkVoteCount(block, 0, n.hosts...)
+	for _, host := range n.hosts {
+		if answers := listSent[wire.CertifiedList](n.network, host, 1); len(answers) != 1 || answers[0].List.Proposal.Hash() != proposal.Hash() {
+			t.Fatalf("the producer got %d lists, expected the missing one", len(answers))
+		}
+	}
+	// Neither an unknown list nor one of another anchor may be in the set.
+	otherAnchor, late := n.confirmList(2), n.ProposeList(1, 1, n.NewTransfer(12, 13, 5, 0))
+	for _, extra := range []protocol.ListProposal{otherAnchor, late} {
+		n.SetLists(block, proposal, extra)
+		n.announce(block)
+		n.checkVoteCount(block, 0, n.hosts...)
+	}
+	// A list that arrives after the cutoff gets no confirmation, but a set may hold it.
+	n.send(0, &wire.CertifiedList{List: *n.CertifyList(late)})
+	n.scheduler.RunFor(settleTime)
+	n.checkVoteCount(block, 1, n.hosts...)
+	if count := n.countSignatures(&late, true); count != 0 {
+		t.Fatalf("%d hosts confirmed after the cutoff", count)
+	}
+	n.SetLists(block, proposal)
+	n.announce(block)
+	n.checkVoteCount(block, 2, n.hosts...)
+}
+
+func TestOmittedListedTransferIsFraud(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	proposal := n.confirmList(1)
+	n.advanceAtHonestPace(2)
+	block := n.buildValidBlock()
+	n.SetLists(block, proposal)
+	n.finalize(block)
+	censored := n.BuildBlock(block, n.NewTransfer(15, 16, 1, 0))
+	n.announce(censored)
+	n.checkVoidVotes(censored, true, n.hosts...)
+}
+
+func TestHoldDelaysRushedBlocksOnlyWhileListsAreInUse(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	n.checkVoteCount(n.advance(3), 1, n.hosts...)
+	anchor, anchorTime := n.head.Header.Number, n.scheduler.Elapsed()
+	n.finalize(n.buildValidBlock())
+	n.hosts[9].endpoint.Send(&wire.ListDemand{FinalNumber: anchor + 1}, wire.ListHosts(n.Chain)...)
+	n.scheduler.RunFor(10 * time.Millisecond)
+	rushed := n.buildValidBlock()
+	n.announce(rushed, n.hosts[:9]...)
+	// The held hosts have not passed the cutoff.
+	proposal := n.confirmList(anchor)
+	if count := n.countSignatures(&proposal, true); count != 9 {
+		t.Fatalf("%d hosts confirmed during the hold, expected 9", count)
+	}
+	n.scheduler.RunFor(anchorTime + 1450*time.Millisecond - n.scheduler.Elapsed())
+	n.checkVoteCount(rushed, 0, n.hosts[:9]...)
+	n.scheduler.RunFor(60 * time.Millisecond)
+	n.checkVoteCount(rushed, 1, n.hosts[:9]...)
+}
+
+func TestHostAcknowledgesOneValidProposalPerAuthorAndReportsADoubleList(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	first, second := n.ProposeList(1, 0, n.NewTransfer(10, 11, 5, 0)), n.ProposeList(1, 0, n.NewTransfer(10, 11, 6, 0))
+	forged := n.NewTransfer(10, 11, 5, 0)
+	forged.Amount++
+	invalid, early := n.ProposeList(1, 1, forged), n.ProposeList(2, 0, n.NewTransfer(10, 11, 5, 0))
+	author := n.hosts[n.Chain.FindHost(first.Author)]
+	for _, proposal := range []protocol.ListProposal{first, second, early, invalid} {
+		author.endpoint.Send(&wire.ListProposal{Proposal: proposal}, wire.ListHosts(n.Chain)...)
+		n.scheduler.RunFor(100 * time.Millisecond)
+	}
+	counts := []int{n.countSignatures(&first, false), n.countSignatures(&second, false), n.countSignatures(&early, false), n.countSignatures(&invalid, false)}
+	if !slices.Equal(counts, []int{9, 0, 0, 0}) {
+		t.Fatalf("acknowledgement counts of the first, second, early and invalid proposals are %v", counts)
+	}
+	for _, host := range n.hosts {
+		if len(host.records.ListRecords(0, 10, wire.KindDoubleList)) != 1 {
+			t.Errorf("%s has no evidence of the double list", host.GetStatus().Name)
+		}
+	}
+}
