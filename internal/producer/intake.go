@@ -22,16 +22,18 @@ const (
 	// maxQueuedTransfers bounds one producer's forwarded transfers that wait for verification. A dropped transfer
 	// is fetched when a proposal names it.
 	maxQueuedTransfers = 1 << 15
-	// maxVerifyingTransfers bounds the submitted and forwarded transfers that wait for a core. Above it the processors
-	// are saturated, and submissions are refused before they cost anything.
+	// The processors count as saturated, and submissions are refused before they cost anything, while more than
+	// maxVerifyingTransfers submitted transfers wait for a core, or more than backlogTransfers from an honest producer.
 	maxVerifyingTransfers = 1 << 14
+	backlogTransfers      = 1 << 12
 	// badForwarderDelay is how long a producer's transfers are ignored after an invalid one.
 	badForwarderDelay = 10 * time.Second
 )
 
 // admission is the part of the intake that is safe for concurrent use.
 type admission struct {
-	verifyingCount, queuedCount atomic.Int64
+	verifyingCount atomic.Int64
+	hasBacklog     atomic.Bool
 
 	mutex sync.Mutex
 	// outgoing holds admitted transfers that are not forwarded yet.
@@ -116,17 +118,32 @@ func (p *Producer) handleForwardedTransfers(sender wire.Peer, transfers []protoc
 		return
 	}
 	peer.queuedTransfers += len(transfers)
-	p.admission.queuedCount.Add(int64(len(transfers)))
 	for batch := range slices.Chunk(transfers, intakeBatchSize) {
 		p.intake.queue = append(p.intake.queue, forwardedBatch{sender, batch})
 	}
 	p.startIntakeJobs()
 }
 
-// startIntakeJobs uses more than one job only for a backlog, so that batches stay large.
+// detectBacklog ignores as many long queues as there may be faulty producers, who could otherwise stop admission.
+func (p *Producer) detectBacklog() {
+	count := 0
+	for index := range p.peers {
+		if p.peers[index].queuedTransfers > backlogTransfers {
+			count++
+		}
+	}
+	p.admission.hasBacklog.Store(count > p.getFaultLimit())
+}
+
+// startIntakeJobs uses more than one job only for a backlog, so that batches stay large. Unless a proposal waits for
+// the transfers, it leaves half of the workers' cores to blocks and votes.
 func (p *Producer) startIntakeJobs() {
-	in := &p.intake
-	for len(in.queue) > 0 && len(in.running) < p.settings.WorkerCount {
+	p.detectBacklog()
+	in, jobLimit := &p.intake, p.settings.WorkerCount
+	if len(in.waiters) == 0 {
+		jobLimit = (jobLimit + 1) / 2
+	}
+	for len(in.queue) > 0 && len(in.running) < jobLimit {
 		batchCount, transferCount := 0, 0
 		for ; batchCount < len(in.queue) && transferCount < intakeBatchSize/2; batchCount++ {
 			transferCount += len(in.queue[batchCount].transfers)
@@ -149,7 +166,6 @@ func (p *Producer) startIntakeJobs() {
 }
 
 func (p *Producer) finishIntakeJob(number int, batches []forwardedBatch, errs []error) {
-	p.admission.queuedCount.Add(-int64(len(errs)))
 	for _, batch := range batches {
 		peer, count := &p.peers[batch.sender], len(batch.transfers)
 		peer.queuedTransfers -= count

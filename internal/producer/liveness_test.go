@@ -7,6 +7,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/testchain"
 	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func (n *network) setRoundTrip(roundTrip time.Duration) {
@@ -83,6 +84,20 @@ func TestTwoStallingLeadersCauseNoGapOverThreeSeconds(t *testing.T) {
 	n.startAll()
 	n.waitForBlocks(4, 8*time.Second)
 	n.checkGaps(1, 0, 3*time.Second)
+}
+
+func TestBlocksShrinkWhenLargeOnesTimeOut(t *testing.T) {
+	const transferCount = 11_000
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.MaxBlockTransactions, options.BucketCount = 100_000, 12 })
+	n.startAll()
+	dropMessages(n, func(_, _ wire.Peer, body *wire.ProposalBody) bool {
+		return body.Header.TransactionCount == transferCount
+	})
+	var ids []protocol.Hash
+	for range transferCount / 20 {
+		ids = n.submit(0, 20)
+	}
+	n.waitForReceipts(0, ids, 4*time.Second)
 }
 
 func TestFinalityStopsWithoutQuorumAndResumes(t *testing.T) {

@@ -131,18 +131,33 @@ func (p *Producer) startTimeout(timeout ordering.StartTimeout) {
 		}
 		h.loop.Post(p.suspectLeader)
 	}
-	h.loop.After(delay, func() { p.expireTimeout(timeout, 0) })
+	h.loop.After(delay, func() {
+		// The block's size is known only now that it is due.
+		allowance := time.Duration(p.estimateBlockSize()) * proposeTimePerTransfer
+		if timeout.Kind != ordering.ProposeTimeout {
+			allowance /= shortTimeoutDivisor
+		}
+		h.loop.After(allowance, func() { p.expireTimeout(timeout, 0) })
+	})
 }
 
 // expireTimeout defers a nil vote while this producer is itself the cause of the delay.
 func (p *Producer) expireTimeout(timeout ordering.StartTimeout, extension time.Duration) {
 	h := p.height
+	if timeout.Round != h.machine.Round() || h.decision != nil {
+		return
+	}
 	isExecuting := slices.ContainsFunc(h.candidates, func(c *candidate) bool { return c.phase == phaseExecuting })
 	if isExecuting && extension < maxTimeoutExtension && (timeout.Kind == ordering.ProposeTimeout || timeout.Kind == ordering.PrevoteTimeout) {
 		h.loop.After(tickInterval, func() { p.expireTimeout(timeout, extension+tickInterval) })
 		return
 	}
-	p.perform(h.machine.ExpireTimeout(timeout))
+	leader, actions := h.machine.Leader(), h.machine.ExpireTimeout(timeout)
+	if timeout.Kind == ordering.ProposeTimeout && len(actions) > 0 && !p.isSuspected(leader) {
+		p.shrinkBlockLimit()
+		p.logger.Info("no valid proposal in time", "height", h.index, "round", timeout.Round, "leader", leader, "block_limit", p.pacing.blockLimit)
+	}
+	p.perform(actions)
 }
 
 func (p *Producer) resendOrderingIfDue() {

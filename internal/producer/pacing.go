@@ -13,7 +13,9 @@ const (
 	maxPropagationDelay = 100 * time.Millisecond
 	// proposeTimePerTransfer extends the timeouts for the time to build, fetch and execute a large block.
 	proposeTimePerTransfer = 10 * time.Microsecond
-	maxTimeout             = 30 * time.Second
+	// shortTimeoutDivisor relates the other timeouts, which wait only for votes, to the propose timeout.
+	shortTimeoutDivisor = 3
+	maxTimeout          = 30 * time.Second
 	// minBlockLimit is the size below which slow blocks are not caused by their size.
 	minBlockLimit = 10_000
 )
@@ -51,7 +53,7 @@ func (p *Producer) getDueDelay(h *height) time.Duration {
 // blocks until they are on time, so that the mempool fills and refuses the excess.
 func (p *Producer) adaptBlockLimit(transferCount int) {
 	limit := p.pacing.blockLimit + p.pacing.blockLimit/8 + 1
-	if !p.pacing.startTime.IsZero() && transferCount > minBlockLimit {
+	if !p.pacing.startTime.IsZero() && transferCount >= minBlockLimit {
 		budget, duration := max(p.chain.BlockInterval(), time.Second), p.loop.Now().Sub(p.pacing.startTime)
 		// One slow block at most halves the limit, because a fault may have delayed it.
 		limit = max(minBlockLimit, int(float64(transferCount)*float64(budget)/float64(clampDuration(duration, budget/2, 2*budget))))
@@ -62,13 +64,25 @@ func (p *Producer) adaptBlockLimit(transferCount int) {
 	p.pacing.blockLimit = min(limit, int(p.chain.MaxBlockTransactions))
 }
 
-// getTimeout returns the duration of an ordering timeout, without the wait for the due time. It grows only once
-// more rounds have failed than faulty leaders explain.
+// estimateBlockSize returns the count of transfers that an honest leader would select now.
+func (p *Producer) estimateBlockSize() int {
+	return min(p.pool.GetStats().ExecutableCount, p.pacing.blockLimit)
+}
+
+// shrinkBlockLimit runs when a running leader's round times out. Under overload every leader would otherwise
+// propose a block that is too large to be executed in time, and no block would become final.
+func (p *Producer) shrinkBlockLimit() {
+	if size := p.estimateBlockSize(); size > minBlockLimit {
+		p.pacing.blockLimit = max(minBlockLimit, size/2)
+	}
+}
+
+// getTimeout returns the duration of an ordering timeout, without the wait for the due time and the allowance for
+// the block's size. It grows only once more rounds have failed than faulty leaders explain.
 func (p *Producer) getTimeout(timeout ordering.StartTimeout) time.Duration {
-	duration := time.Duration(p.settings.ProposeTimeoutMS)*time.Millisecond +
-		time.Duration(p.height.parent.Header.TransactionCount)*proposeTimePerTransfer
+	duration := time.Duration(p.settings.ProposeTimeoutMS) * time.Millisecond
 	if timeout.Kind != ordering.ProposeTimeout {
-		duration /= 3
+		duration /= shortTimeoutDivisor
 	}
 	growth := min(max(0, int(timeout.Round)+1-max(1, p.getFaultLimit())), 1000)
 	return min(duration+duration*time.Duration(growth)/2, max(duration, maxTimeout))

@@ -20,7 +20,7 @@ var (
 
 // The refusals of overload are shared, so that they cost no allocation.
 var (
-	errSaturated   = api.NewError(api.CodeOverloaded, "more than %d transfers are waiting for signature verification", maxVerifyingTransfers)
+	errSaturated   = api.NewError(api.CodeOverloaded, "too many transfers are waiting for signature verification")
 	errPoolFull    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrFull)
 	errSenderLimit = api.NewError(api.CodeSenderLimit, "%v", mempool.ErrSenderLimit)
 	errStalled     = api.NewError(api.CodeNotReady, "finality is stalled")
@@ -84,8 +84,7 @@ func (p *Producer) checkAdmission(verifyingCount int64) error {
 	if p.isStalled(snapshot, now) {
 		return errStalled
 	}
-	// With this divisor, the full queues of the faulty producers alone stay below the limit.
-	if verifyingCount+p.admission.queuedCount.Load()/int64(2*p.getFaultLimit()+1) > maxVerifyingTransfers {
+	if verifyingCount > maxVerifyingTransfers || p.admission.hasBacklog.Load() {
 		return errSaturated
 	}
 	return nil
