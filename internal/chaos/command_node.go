@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -49,8 +50,9 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&selected.faultsPath, "faults", "", "JSON `file` with further faults, read at the start if it exists")
 	flags.StringVar(&selected.controlAddress, "control-address", "", "loopback `address` on which to take new faults and report on them")
 	flags.StringVar(&selected.claimDirectory, "claim-dir", "", "`directory` that all nodes share, for exit-as-first-finder")
+	coreCount := flags.Int("cores", 0, "most cores that run Go code at once, as GOMAXPROCS (default: all)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		// Which role's section is read does not affect the path of the keys, which name the role.
+		runtime.GOMAXPROCS(*coreCount)
 		path, _ := flags.GetString("config")
 		role, err := readRole(path)
 		if err != nil {
@@ -65,6 +67,7 @@ func newNodeCommand() *cobra.Command {
 	return command
 }
 
+// readRole returns the role of the keys, whose path is the same in the configuration of either role.
 func readRole(configPath string) (api.Role, error) {
 	configuration, err := config.Load(configPath, api.RoleChecker)
 	if err != nil {

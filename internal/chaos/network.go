@@ -4,15 +4,28 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/config"
 	"github.com/sitarapay/bucketchain/internal/devnet"
 	"github.com/sitarapay/bucketchain/internal/genesis"
 	"github.com/sitarapay/bucketchain/internal/wire"
 )
+
+// countCores gives a process the cores of a machine of its role. Without a limit, the idle threads of
+// many processes spin (journal/byzantine-scenarios.md).
+func (r *Run) countCores(role api.Role) int {
+	const producerCoreCount, checkersPerCore = 8, 250
+	count := producerCoreCount
+	if role == api.RoleChecker {
+		count = min(count, max(1, int(r.Size.CheckerCount)/r.Size.HostCount/checkersPerCore))
+	}
+	return min(count, runtime.GOMAXPROCS(0))
+}
 
 // startNetwork starts a new devnet whose nodes are this executable's node command.
 func (r *Run) startNetwork(ctx context.Context) error {
@@ -34,6 +47,7 @@ func (r *Run) startNetwork(ctx context.Context) error {
 			return []string{
 				node.Command[0], "node", "--config", filepath.Join(r.Directory, node.Name, config.FileName),
 				"--control-address", address, "--faults", r.getFaultsPath(node.Name), "--claim-dir", r.Directory,
+				"--cores", fmt.Sprint(r.countCores(node.Role)),
 			}
 		},
 		EditConfig: func(index int, configuration *config.Config) error {

@@ -99,9 +99,7 @@ func (o *Observer) handleEvent(peer wire.Peer, event client.Event, arrival time.
 			return o.addFraudProof(peer, body.Proof, arrival)
 		}
 	case api.EventEvidence:
-		if !peer.IsProducer(o.run.Chain) {
-			return o.addEvidence(body.Evidence)
-		}
+		return o.addEvidence(peer, body.Evidence)
 	}
 	return nil
 }
@@ -167,10 +165,14 @@ func (o *Observer) addFraudProof(peer wire.Peer, encoded []byte, arrival time.Ti
 	return nil
 }
 
-func (o *Observer) addEvidence(encoded []byte) error {
+func (o *Observer) addEvidence(peer wire.Peer, encoded []byte) error {
 	evidence := new(protocol.Evidence)
 	if err := protocol.Decode(encoded, evidence); err != nil {
 		return err
+	}
+	// Votes go to producers only, so no host can detect a double vote.
+	if peer.IsProducer(o.run.Chain) && evidence.Kind != protocol.EvidenceDoubleVote {
+		return nil
 	}
 	o.verifyOnce(string(encoded), func() bool {
 		if o.run.Chain.VerifyEvidence(evidence) != nil {
@@ -245,7 +247,7 @@ func (o *Observer) ListFraudProofs() (proofs []ServedFraudProof) {
 	return proofs
 }
 
-// ListEvidence returns the evidence of one kind that an honest host served.
+// ListEvidence returns the evidence of one kind that an honest host served, or for a double vote any observed node.
 func (o *Observer) ListEvidence(kind protocol.EvidenceKind) []*protocol.Evidence {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

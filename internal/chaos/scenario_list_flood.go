@@ -25,7 +25,7 @@ const (
 	// so that their tables of pending transfers overflow within floodPeriod.
 	junkRate         = 2000
 	floodedHostCount = 4
-	junkWorkerCount  = 64
+	junkWorkerCount  = 512
 	floodPeriod      = 14 * time.Second
 	floodWalletCount = 5
 	// The memory limits are those of a small host, and a tenth of a small producer's.
