@@ -1,0 +1,154 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testapi"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func (f *fixture) requireListedThenFinal(sender *client.Sender) client.Payment {
+	f.t.Helper()
+	payment, err := sender.Send(f.ctx, newRequest("order", 5))
+	f.requireSuccess(err)
+	if !f.hasUpdate(matchState(client.StateListed)) || payment.Receipt.Certificate.Header.Number > payment.List.Proposal.Deadline() {
+		f.t.Fatalf("the payment was not listed, or missed its deadline: %+v", payment)
+	}
+	f.requireReceived(5)
+	return payment
+}
+
+func TestCensoredPaymentGoesThroughCheckers(t *testing.T) {
+	for name, behavior := range map[string]testapi.Behavior{
+		"refused with its reads": refuseEverything,
+		"unanswered":             testapi.Hang,
+		"claimed expired":        testapi.RestrictToPaths(testapi.Refuse(api.CodeExpired), "/v1/transactions"),
+		"claimed used":           testapi.RestrictToPaths(testapi.Refuse(api.CodeNonceUsed), "/v1/transactions"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			testapi.SetBehavior(behavior, f.Producers...)
+			testapi.SetBehavior(testapi.Hang, f.Hosts[0])
+			f.requireListedThenFinal(f.openSender(client.SenderOptions{IsKeyUnused: true}))
+		})
+	}
+}
+
+func TestUnknownNonceIsReadThroughCheckers(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, 2, 1, 0), f.NewTransfer(0, 2, 1, 1))
+	testapi.SetBehavior(refuseEverything, f.Producers...)
+	if payment := f.requireListedThenFinal(f.openSender(client.SenderOptions{})); payment.Transfer.Nonce != 2 {
+		t.Fatalf("nonce is %d, expected 2", payment.Transfer.Nonce)
+	}
+}
+
+func TestInclusionRequestCarriesAProofOfFunds(t *testing.T) {
+	f := newFixture(t)
+	testapi.SetBehavior(refuseSubmissions, f.Producers...)
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.ContentLength < 2*protocol.MaxTransferSize {
+			t.Errorf("a request of %d bytes has no proof of funds", request.ContentLength)
+		}
+		honest.ServeHTTP(writer, request)
+	}, "/v1/inclusion-lists"), f.Hosts...)
+	f.config.HedgeDelay = 5 * time.Second // the read of the account must not time out
+	f.requireListedThenFinal(f.openSender(client.SenderOptions{}))
+}
+
+func TestSkippedTransferIsNotDeadAndIsListedAgain(t *testing.T) {
+	f := newFixture(t)
+	testapi.SetBehavior(refuseEverything, f.Producers...)
+	const unfunded = 500
+	isSkipped := make(chan struct{}, 1)
+	sender, err := f.openClient().OpenSender(f.ctx, protocol.DeriveTestAccountKey(unfunded), client.SenderOptions{IsKeyUnused: true, OnUpdate: func(payment client.Payment) {
+		if payment.SkippedReceipt != nil && payment.State.IsOpen() && len(isSkipped) == 0 {
+			isSkipped <- struct{}{}
+		}
+	}})
+	f.requireSuccess(err)
+	defer sender.Close()
+	_, err = sender.Start(f.ctx, newRequest("order", 5))
+	f.requireSuccess(err)
+	select {
+	case <-isSkipped:
+	case <-f.ctx.Done():
+		t.Fatal("the payment was never open with a skipped receipt")
+	}
+	f.AddBlock(f.NewTransfer(2, unfunded, 10, 0))
+	_, err = sender.Wait(f.ctx, "order")
+	f.requireSuccess(err)
+	f.requireReceived(5)
+}
+
+func TestFalseInclusionListsAreRejected(t *testing.T) {
+	for name, forge := range map[string]func(*fixture, *protocol.InclusionList){
+		"another transfer": func(f *fixture, list *protocol.InclusionList) {
+			*list = *f.ConfirmList(f.ProposeList(1, 0, f.NewTransfer(3, 4, 1, 0)))
+		},
+		"no quorum": func(f *fixture, list *protocol.InclusionList) {
+			list.Quorum = f.SignQuorum(f.Chain.BuildConfirmationMessage(list.Proposal.Hash()), f.ListCheckers()[:f.Chain.PoolQuorum()-1])
+		},
+		"acknowledgements": func(f *fixture, list *protocol.InclusionList) { list.Quorum = f.CertifyList(list.Proposal).Quorum },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.InclusionList) {
+				var list protocol.InclusionList
+				if err := protocol.Decode(answer.List, &list); err != nil {
+					t.Error(err)
+				}
+				forge(f, &list)
+				answer.List = protocol.Encode(&list)
+				testapi.SetBehavior(nil, f.Producers...)
+			}), "/v1/inclusion-lists"), f.Hosts...)
+			testapi.SetBehavior(refuseSubmissions, f.Producers...)
+			payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 5))
+			if err != nil || payment.List != nil {
+				t.Fatalf("the list is %v: %v", payment.List, err)
+			}
+		})
+	}
+}
+
+func TestExpiryIsProvedThroughCheckers(t *testing.T) {
+	f := newFixture(t)
+	testapi.SetBehavior(refuseEverything, f.Producers...)
+	request := newRequest("order", 5)
+	request.ExpiryBlocks = 1
+	if payment, err := f.openSender(client.SenderOptions{IsKeyUnused: true}).Send(f.ctx, request); payment.State != client.StateExpired {
+		t.Fatalf("state is %s: %v", payment.State, err)
+	}
+	f.requireReceived(0)
+}
+
+// The producers execute the transfer, hide its receipt past its expiry, and claim that it expired.
+func TestHiddenReceiptNeverMakesAPaymentDead(t *testing.T) {
+	f := newFixture(t)
+	f.config.Endpoints, f.config.HaltTimeout = f.ListURLs()[:len(f.Producers)], 200*time.Millisecond
+	f.SetHalted(true)
+	hiddenPaths := []string{"/v1/transactions", "/v1/accounts/" + protocol.DeriveTestAccountKey(0).PublicKey().Address().String() + "/transactions"}
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeExpired), hiddenPaths...), f.Producers...)
+	sender := f.openSender(client.SenderOptions{})
+	request := newRequest("order", 5)
+	request.ExpiryBlocks = 1
+	started, err := sender.Start(f.ctx, request)
+	f.requireSuccess(err)
+	if block := f.AddBlock(started.Transfer); !slices.Equal(block.Results, []protocol.Result{protocol.ResultExecuted}) {
+		t.Fatalf("results are %v", block.Results)
+	}
+	f.SetHalted(false)
+	if payment, err := sender.Wait(f.ctx, "order"); payment.State != client.StateUnresolved || !errors.Is(err, client.ErrUnresolved) {
+		t.Fatalf("state is %s: %v", payment.State, err)
+	}
+	testapi.SetBehavior(nil, f.Producers...)
+	_, err = sender.Send(f.ctx, request)
+	f.requireSuccess(err)
+	f.requireReceived(5)
+}

@@ -1,0 +1,214 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testapi"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func TestConcurrentAndRepeatedRequestsPayOnceEach(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openSender(client.SenderOptions{InclusionDelay: time.Hour})
+	var sends sync.WaitGroup
+	for index := range 40 {
+		sends.Go(func() {
+			if payment, err := sender.Send(f.ctx, newRequest(fmt.Sprint("order-", index/2), 5)); err != nil || payment.Receipt.ID != payment.ID {
+				t.Errorf("request %d: %v", index, err)
+			}
+		})
+	}
+	sends.Wait()
+	f.requireReceived(20 * 5)
+	if _, err := sender.Send(f.ctx, newRequest("order-0", 6)); !errors.Is(err, client.ErrKeyReused) {
+		t.Fatalf("another amount under a used key gave %v", err)
+	}
+}
+
+func TestRestartResumesTheSignedTransfer(t *testing.T) {
+	f := newFixture(t)
+	store, err := client.OpenFileStore(t.TempDir())
+	f.requireSuccess(err)
+	f.config.Store = store
+	f.SetHalted(true)
+	sender := f.openSender(client.SenderOptions{})
+	first, err := sender.Start(f.ctx, newRequest("order", 5))
+	f.requireSuccess(err)
+	sender.Close()
+
+	sender = f.openSender(client.SenderOptions{})
+	second, err := sender.Start(f.ctx, newRequest("next", 7))
+	f.requireSuccess(err)
+	if second.Transfer.Nonce != first.Transfer.Nonce+1 {
+		t.Fatalf("nonces are %d and %d", first.Transfer.Nonce, second.Transfer.Nonce)
+	}
+	f.SetHalted(false)
+	_, err = sender.Wait(f.ctx, "next")
+	f.requireSuccess(err)
+	for range 2 {
+		repeated, err := sender.Send(f.ctx, newRequest("order", 5))
+		if err != nil || repeated.Transfer != first.Transfer || repeated.Receipt.ID != first.ID {
+			t.Fatalf("the repeated request gave %+v, %v", repeated, err)
+		}
+		sender.Close()
+		sender = f.openSender(client.SenderOptions{})
+	}
+	f.requireReceived(12)
+}
+
+// crashingStore fails the write with a given index, before or after it takes effect, and every later one.
+type crashingStore struct {
+	client.Store
+	remainingCount atomic.Int64
+	isLastApplied  bool
+}
+
+var errCrash = errors.New("crash")
+
+func (s *crashingStore) Save(key string, value []byte) error {
+	if !strings.HasPrefix(key, "sender-") && !strings.HasPrefix(key, "payment-") {
+		return s.Store.Save(key, value)
+	}
+	remaining := s.remainingCount.Add(-1)
+	if remaining >= 0 {
+		return s.Store.Save(key, value)
+	}
+	if remaining == -1 && s.isLastApplied {
+		return errors.Join(errCrash, s.Store.Save(key, value))
+	}
+	return errCrash
+}
+
+func TestCrashAtAnyWriteNeverPaysTwice(t *testing.T) {
+	for index := range 6 {
+		t.Run(fmt.Sprintf("write %d applied %t", index/2, index%2 == 1), func(t *testing.T) {
+			f := newFixture(t)
+			durable := f.config.Store
+			crashing := &crashingStore{Store: durable, isLastApplied: index%2 == 1}
+			crashing.remainingCount.Store(int64(index / 2))
+			f.config.Store = crashing
+			sender := f.openSender(client.SenderOptions{InclusionDelay: time.Hour})
+			if _, err := sender.Send(f.ctx, newRequest("order", 5)); err != nil && !errors.Is(err, errCrash) {
+				t.Fatal(err)
+			}
+			sender.Close()
+			if index/2 == 0 {
+				f.AddBlock()
+				f.requireReceived(0) // a transfer that was not stored was not sent
+			}
+			f.config.Store = durable
+			sender = f.openSender(client.SenderOptions{})
+			for _, request := range []client.PaymentRequest{newRequest("order", 5), newRequest("next", 100)} {
+				_, err := sender.Send(f.ctx, request)
+				f.requireSuccess(err)
+			}
+			f.requireReceived(105)
+		})
+	}
+}
+
+func TestSecondSenderOfOneKeyWaitsForTheFirst(t *testing.T) {
+	f := newFixture(t)
+	store, err := client.OpenFileStore(t.TempDir())
+	f.requireSuccess(err)
+	f.config.Store = store
+	f.openSender(client.SenderOptions{})
+	second := f.openClient()
+	ctx, cancel := context.WithTimeout(f.ctx, 30*time.Millisecond)
+	defer cancel()
+	if _, err := second.OpenSender(ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the second sender gave %v", err)
+	}
+}
+
+func TestInsufficientFundsFailProvablyAndConsumeTheNonce(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openSender(client.SenderOptions{})
+	failed, err := sender.Send(f.ctx, newRequest("large", protocol.TestAccountBalance+1))
+	if !errors.Is(err, client.ErrNotExecuted) || failed.State != client.StateFailed || failed.Receipt.Proof.Result != protocol.ResultFailed {
+		t.Fatalf("state is %s: %v", failed.State, err)
+	}
+	_, err = sender.Send(f.ctx, newRequest("small", 5))
+	f.requireSuccess(err)
+	f.requireReceived(5)
+}
+
+func TestPaymentFailsOverFromDeadAndPausedProducers(t *testing.T) {
+	f := newFixture(t)
+	f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
+	sender := f.openSender(client.SenderOptions{})
+	testapi.SetBehavior(testapi.Hang, f.Producers[0])
+	testapi.SetBehavior(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }, f.Producers[1])
+	for index := range 5 {
+		_, err := sender.Send(f.ctx, newRequest(fmt.Sprint(index), 1))
+		f.requireSuccess(err)
+	}
+	f.requireReceived(5)
+}
+
+func TestHaltIsReportedAndEndsNoPayment(t *testing.T) {
+	f := newFixture(t)
+	f.config.HaltTimeout = 100 * time.Millisecond
+	f.SetHalted(true)
+	sender := f.openSender(client.SenderOptions{})
+	request := newRequest("order", 5)
+	_, err := sender.Start(f.ctx, request)
+	f.requireSuccess(err)
+	f.waitForUpdate(matchState(client.StateHalted))
+	if account, err := f.openClient().GetAccount(f.ctx, sender.Address()); account == nil || !errors.Is(err, client.ErrHalted) {
+		t.Fatalf("the read during the halt gave %v, %v", account, err)
+	}
+	f.SetHalted(false)
+	_, err = sender.Send(f.ctx, request)
+	f.requireSuccess(err)
+}
+
+func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	testapi.SetBehavior(refuseSubmissions, f.Producers...)
+	f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
+	sender := f.openSender(client.SenderOptions{})
+	expiring := newRequest("expiring", 5)
+	expiring.ExpiryBlocks = 2
+	for _, request := range []client.PaymentRequest{expiring, newRequest("later", 70)} {
+		_, err := sender.Start(f.ctx, request)
+		f.requireSuccess(err)
+	}
+	f.SetHalted(false)
+	expired, err := sender.Wait(f.ctx, "expiring")
+	if !errors.Is(err, client.ErrNotExecuted) || expired.State != client.StateExpired || expired.ExpiryProof.GetCompleteNumber() < expired.Transfer.Expiry {
+		t.Fatalf("state is %s: %v", expired.State, err)
+	}
+	testapi.SetBehavior(nil, f.Producers...)
+	_, err = sender.Wait(f.ctx, "later")
+	f.requireSuccess(err)
+	f.requireReceived(70)
+}
+
+func TestTransferOfAnotherDeviceReplacesThePayment(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	sender := f.openSender(client.SenderOptions{})
+	_, err := sender.Start(f.ctx, newRequest("order", 5))
+	f.requireSuccess(err)
+	other := f.NewTransfer(0, 2, 9, 0)
+	f.AddBlock(other)
+	f.SetHalted(false)
+	payment, err := sender.Wait(f.ctx, "order")
+	if !errors.Is(err, client.ErrNotExecuted) || payment.State != client.StateReplaced || payment.Replacement.ID != other.ComputeID(f.Chain.ID) {
+		t.Fatalf("state is %s: %v", payment.State, err)
+	}
+	_, err = sender.Send(f.ctx, newRequest("again", 5))
+	f.requireSuccess(err)
+	f.requireReceived(5)
+}
