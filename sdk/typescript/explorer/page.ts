@@ -18,7 +18,7 @@ function showNetworkState(state: NetworkState | 'stopped'): void {
 function showPin(pin: string | null): void {
   findInput('genesis').value = pin ?? '';
   setContent('pin-state', pin === null ? createBadge('warning', 'Not pinned') : createBadge('good', 'Pinned'));
-  setContent('pin-note', pin === null ? 'This hash is the node’s own claim. Pin the one that the network’s operators published.' : 'Everything below is verified against your pin.');
+  setContent('pin-note', pin === null ? 'This hash is the node’s own claim. Pin the one that the network’s operators published.' : 'The chain data below is verified against your pin.');
   findElement('unpin').hidden = pin === null;
   findElement('unpin').addEventListener('click', () => {
     localStorage.removeItem(PIN_KEY);

@@ -1,9 +1,9 @@
 // Inclusion lists, fraud proofs and evidence.
 import type { VerifiedEvidence, VerifiedFraud, VerifiedInclusionList } from '../src/index.ts';
-import { createBadge, createElement, createLookupLink, createRow, createTable, createUntrustedText, formatInteger, setContent, type Content } from './dom.ts';
+import { createBadge, createButton, createElement, createLookupLink, createRow, createTable, createUntrustedText, formatInteger, setContent, type Content } from './dom.ts';
 
 const VISIBLE_RECORD_COUNT = 12;
-const VISIBLE_ID_COUNT = 2;
+const VISIBLE_ID_COUNT = 1;
 
 /** A table of the records with the highest ranks. */
 class RecordTable {
@@ -29,7 +29,7 @@ class RecordTable {
 }
 
 export class RecordsView {
-  private readonly lists = new RecordTable('lists', ['Transfers', 'Confirmations', 'Deadline', 'State']);
+  private readonly lists = new RecordTable('lists', ['Transfers', 'Author', 'Deadline', 'State']);
   private readonly faults = new RecordTable('faults', ['Height', 'Kind', 'Signed by', 'Detail']);
   private finalNumber = 0n;
 
@@ -38,12 +38,13 @@ export class RecordsView {
     this.lists.updateRows();
   }
 
-  addList({ hash, deadline, signerCount, transactionIds }: VerifiedInclusionList): void {
+  addList({ hash, author, deadline, transactionIds }: VerifiedInclusionList): void {
     const hiddenCount = transactionIds.length - VISIBLE_ID_COUNT;
-    const transfers = createElement('span', 'links', ...transactionIds.slice(0, VISIBLE_ID_COUNT).map((id) => createLookupLink(id)), hiddenCount > 0 ? `+${hiddenCount}` : '');
+    const showAll = createButton('link', () => transfers.replaceChildren(...transactionIds.map((id) => createLookupLink(id))), `+${hiddenCount}`);
+    const transfers: HTMLElement = createElement('span', 'links', ...transactionIds.slice(0, VISIBLE_ID_COUNT).map((id) => createLookupLink(id)), hiddenCount > 0 ? showAll : '');
     const state = createElement('span');
-    this.lists.addRow(hash, deadline, [transfers, formatInteger(signerCount), `block ${formatInteger(deadline)}`, state], () => {
-      state.replaceChildren(deadline > this.finalNumber ? createBadge('warning', `due within ${deadline - this.finalNumber}`) : createBadge('good', 'deadline is final'));
+    this.lists.addRow(hash, deadline, [transfers, String(author), `block ${formatInteger(deadline)}`, state], () => {
+      state.replaceChildren(deadline > this.finalNumber ? createBadge('warning', `due within ${deadline - this.finalNumber}`) : createBadge('good', 'included'));
     });
   }
 

@@ -15,6 +15,7 @@ export { verifyBlockBody } from './protocol/block.ts';
 export { verifyCertificate, type BucketSigners, type FinalBlock } from './protocol/certificate.ts';
 export { verifyGenesis, type Chain } from './protocol/chain.ts';
 export { decode, encode } from './protocol/codec.ts';
+export { sampleAuthors, sampleDraw } from './protocol/committees.ts';
 export { verifyEvidence, type VerifiedEvidence } from './protocol/evidence.ts';
 export { verifyFraudProof, verifyVoidCertificate, type VerifiedFraud } from './protocol/fraud.ts';
 export { verifyInclusionList, type VerifiedInclusionList } from './protocol/lists.ts';

@@ -104,7 +104,7 @@ test('a checker shows blocks and lists, proves the transfer that it listed, and 
   const page = await openPage(context, checkerUrl);
   const wallet = new Wallet(await devnet.openClient({ producerUrls: [], checkerUrls: [checkerUrl] }), getTestSigner(1), { isKeyUnused: true, censorshipTimeoutMs: 0 });
   const { id, deadline } = await wallet.send({ idempotencyKey: 'listed', recipient: getTestAddress(2), amount: 7n });
-  await waitForText(page, '#lists tr', new RegExp(`${id.slice(0, 8)}.*block ${deadline ?? ''}deadline is final`));
+  await waitForText(page, '#lists tr', new RegExp(`${id.slice(0, 8)}.*block ${deadline ?? ''}included`));
   await page.click('#lists button');
   await waitForText(page, '#lookup-result', 'executed');
   await lookUp(page, getTestAddress(50));

@@ -82,7 +82,7 @@ export class Verifier {
   private mergeCertificate(certificate: Certificate): void {
     const { latest, conflict } = this.checkpoint;
     if (conflict) return;
-    const known = [latest, ...Array.from(this.blocks.values(), (block) => block.certificate)];
+    const known = [latest, buildGenesisCertificate(this.chain), ...Array.from(this.blocks.values(), (block) => block.certificate)];
     const first = known.find(({ header }) => areConflicting(header, certificate.header));
     if (first) {
       this.checkpoint = { latest, conflict: { first, second: certificate } };

@@ -22,7 +22,7 @@ export interface FinalBlock {
   readonly certificate: Certificate;
   /** The draw 0 signers in the whole pool. */
   readonly signerCount: number;
-  /** Indexed by bucket. It is empty for number 0. */
+  /** Indexed by bucket. It is empty for the genesis certificate. */
   readonly buckets: BucketSigners[];
 }
 
@@ -57,10 +57,8 @@ export function verifyCertificate(chain: Chain, certificate: Certificate): Final
   const { parameters, registry } = chain;
   const hash = hashHeader(header);
   requireValid(header.chainId === chain.id, `the certificate is of chain ${header.chainId}, expected ${chain.id}`);
-  if (header.number === 0n) {
-    requireValid(hashCertificate(certificate) === hashCertificate(buildGenesisCertificate(chain)), 'the certificate of number 0 differs from the genesis');
-    return { hash, header, certificate, signerCount: 0, buckets: [] };
-  }
+  const isGenesis = header.number === 0n && hashCertificate(certificate) === hashCertificate(buildGenesisCertificate(chain));
+  if (isGenesis) return { hash, header, certificate, signerCount: 0, buckets: [] };
   requireValid(listSet.length <= parameters.listAuthorCount && isStrictlyAscending(listSet), `the list set of ${listSet.length} hashes is too long or not strictly ascending`);
   const absentCheckers = requireQuorum(certificate.signers, parameters.checkerCount, 'pool');
   const seed = deriveSeed(certificate.seal);

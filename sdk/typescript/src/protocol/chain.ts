@@ -34,7 +34,7 @@ export function hashSpec(spec: Spec): Hex {
   return hashTagged('genesis', encode(Spec, spec));
 }
 
-/** Returns the only certificate of number 0. */
+/** Returns the unsigned certificate of number 0. */
 export function buildGenesisCertificate({ id, spec }: Chain): Certificate {
   const header = {
     version: 1,

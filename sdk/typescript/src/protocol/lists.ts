@@ -3,7 +3,6 @@ import { requireValid } from '../errors.ts';
 import { verifyAggregates } from './bls.ts';
 import type { Chain } from './chain.ts';
 import { encode, u64 } from './codec.ts';
-import { sampleAuthors } from './committees.ts';
 import { buildMessage, computeTransferId, hashProposal } from './hashes.ts';
 import { verifyQuorumSignature } from './signatures.ts';
 import type { InclusionList, ListProposal, Transfer } from './structures.ts';
@@ -26,11 +25,10 @@ export function verifyInclusionList(chain: Chain, { proposal, quorumSignature }:
   return { hash, anchor, deadline: anchor + 4n, author, signerCount, transactionIds: transfers.map((transfer) => computeTransferId(chain.id, transfer)) };
 }
 
-/** Verifies that an author of the proposal's anchor signed it. It does not check the transfers. */
+/** Verifies that the checker `author` signed the proposal. It checks neither the transfers nor the anchor's authors. */
 export function verifyListSignature(chain: Chain, proposal: ListProposal): void {
-  const { anchor, author, signature, transfers } = proposal;
-  requireValid(transfers.length >= 1 && transfers.length <= chain.parameters.maxListTransactions, `a list proposal has ${transfers.length} transfers`);
-  requireValid(sampleAuthors(chain.parameters, chain.id, anchor).includes(author), `checker ${author} is not an author of anchor ${anchor}`);
+  const { author, signature } = proposal;
+  requireValid(author < chain.parameters.checkerCount, `author ${author} is not one of the ${chain.parameters.checkerCount} checkers`);
   const message = buildMessage('list', chain.id, hashProposal({ ...proposal, signature: new Uint8Array(96) }));
   verifyAggregates('list proposal', { signature, terms: [{ key: chain.registry.sumKeys([author]), message }] });
 }
