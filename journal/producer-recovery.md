@@ -1,0 +1,85 @@
+# Producer recovery
+
+## Problem
+
+A producer starts with a current, old or empty disk and cannot tell old from current. It must not sign against a vote
+that it has forgotten, must not serve an old balance as current, and must resume within seconds, although two of its
+peers may lie. If all producers restart at once, none of them can wait for the others to finish a height.
+
+## What is durable, and when
+
+| Before | Is synced |
+|---|---|
+| Any ordering message leaves | The message and the prevote quorum behind it, in `ordering.log` |
+| A vote for a block | The block's body |
+| The seal share leaves | The precommit quorum |
+| The next height starts | The final record, or the void certificate |
+
+The last rule lets the log keep only its latest height. Receipts are served before that sync: the body is already durable
+on 6 producers, and the hosts that voted keep the transactions. A failed write stops every timer and signature.
+
+## When a restarted producer votes
+
+It signs nothing until heartbeats show a quorum of producers at no later height than its own. Then:
+
+- If it has its log, and that height is the disk's or the next, it votes at once. This is the whole-network restart.
+- Otherwise it sits that height out. A lost log is created again only by the first vote, so a second restart does not
+  mistake an empty log for a complete one.
+- If that height is 750 ms overdue, it asks the hosts for a sealed header. It finishes that block if there is one, and
+  votes afresh once a pool quorum knows none.
+
+The first version let a producer with a log vote immediately, since a vote at a long-decided height changes nothing.
+`TestOldDiskCatchesUpPastLyingPeers` showed it prevoting nil where it had once prevoted the block: harmless to the chain,
+but a signed equivocation by an honest producer. Waiting for heartbeats costs one message delay.
+
+The remaining limit: a disk that was rolled back by at most one height is trusted, and its producer may then count as
+faulty at that height. Ordering stays safe with up to 3 such producers, and the hosts' signing rule with any number.
+
+## Catching up
+
+Only a verified certificate says how far behind a producer is. A heartbeat only suggests whom to ask, so a peer that lies
+about its height costs one timeout. Sources rotate with every request, and are avoided for 3 s after silence and 30 s
+after bad data.
+
+| Missing | Source | Check |
+|---|---|---|
+| Up to 128 blocks | Blocks from producers | The certificate, then full execution |
+| More, or pruned ones | A snapshot from one producer, 16 chunks at a time | The manifest against a certificate, each chunk against the manifest. At least 1 MB every 2 s |
+| Blocks that no producer has | Buckets from the committees' hosts | The descriptor path, the result root and the signatures, then full execution |
+
+Replaying fetched blocks without proofs would be faster, but a transfer's ID does not cover its signature, so a liar could
+plant invalid signatures in the stored chain. Execution reproduces the payload hashes, which cover them, and costs less
+than verifying them. It also makes catching up use the ordinary commit path.
+
+A snapshot has one source because each producer can only open one at its own head. Any failure discards the download and
+its manifest, which also defeats a valid manifest with a cut that honest chunks do not match. The blocks that a snapshot
+skipped are fetched afterwards, newest first, so receipts and archives become complete again.
+
+## Stale reads
+
+An account read fails with `not_ready` while a verified certificate is ahead, for 300 ms after the process was paused, and
+whenever the last block is overdue by 500 ms and fewer than two other producers confirm the same number. A producer that
+is cut off can therefore serve the previous block for up to one interval and 500 ms; every answer carries its number.
+
+## Measurements
+
+`devnet --producers 8 --hosts 16 --checkers 20000 --buckets 100 --accounts 3000000` at 5,000 transfers a second, on a
+shared 32-core machine with a load average of 45 to 60 unless stated. One run each. No transfer was lost or timed out.
+
+| Event | Result |
+|---|---|
+| One producer killed and restarted (no load) | API up after 3.0 s, voting 0.7 s later |
+| One producer wiped, 66 blocks behind | Voting after 7.2 s: 2.1 s to load the genesis accounts, 63 ms per block |
+| The same from a snapshot (`snapshot_sync_distance = 6`, load average 80) | Voting after 5.9 s, 3.4 s of them for the download and its sync |
+| That producer killed and restarted (no load) | API up after 1.6 s, voting 1.0 s later |
+| One producer paused for 9 s | Ready 0.3 s after it resumed |
+| All 8 killed and restarted | 1.4 to 2.3 s each to load the state; a new block was final 5.3 s after the restart |
+| The same, three times at a load average of 150 to 340 | A new block was final 2.9, 3.8 and 3.3 s after the restart |
+
+The run that took 5.3 s waited for the second block after the last one seen before the kill; why it was slower than the
+later ones was not found. Loading 3 million accounts dominates a restart, and 8 processes did it at once on a busy machine.
+
+At 63 ms per block, the first threshold of 256 blocks would have taken 16 s, so it is now 128.
+
+`go test ./internal/producer -run Random -seeds 120` runs seeded crashes, wipes, pauses, loss and one-way partitions
+against real hosts. It found that a client could hold a receipt and still be refused with "finality is stalled".
