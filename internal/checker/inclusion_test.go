@@ -144,14 +144,29 @@ func TestReceiptIsTheExecutedOneWhenTheListedEntryIsSkipped(t *testing.T) {
 	_, errs := n.producers[0].SubmitTransfers([]protocol.Transfer{transfer})
 	n.check(errs[0])
 	n.waitForBlocks(4, 5*time.Second)
-	// No answer arrives until the skipped entry is final too.
-	n.isDropped = func(entry envelope) bool { _, isAnswer := entry.message.(*wire.ReceiptAnswer); return isAnswer }
+	// The executed result stays hidden until the skipped entry has been final for three lookups.
+	n.isDropped = func(entry envelope) bool {
+		answer, isAnswer := entry.message.(*wire.ReceiptAnswer)
+		return isAnswer && answer.Transactions[0].Result == protocol.ResultExecuted
+	}
 	var list *protocol.InclusionList
 	for _, host := range n.hosts {
 		list = n.obtainList(host, transfer, nil)
 	}
 	n.waitUntil(6*time.Second, "the deadline", func() bool { return n.getFinalNumber() >= list.Proposal.Deadline() })
-	n.isDropped = nil
+	n.scheduler.After(700*time.Millisecond, func() { n.isDropped = nil })
+	n.waitUntil(2*time.Second, "every receipt", func() bool {
+		count := 0
+		for _, host := range n.hosts {
+			switch transaction, _ := host.GetTransaction(transfer.ComputeID(n.Chain.ID)); transaction.Status {
+			case api.StatusSkipped:
+				t.Fatal("a host served the skipped result")
+			case api.StatusExecuted:
+				count++
+			}
+		}
+		return count == len(n.hosts)
+	})
 	for _, host := range n.hosts {
 		if number := n.obtainReceipt(host, transfer, protocol.ResultExecuted).Certificate.Header.Number; number > list.Proposal.Anchor {
 			t.Fatalf("the receipt is of number %d, expected one before the list", number)

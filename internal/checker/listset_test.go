@@ -105,6 +105,13 @@ func TestHoldDelaysRushedBlocksOnlyWhileListsAreInUse(t *testing.T) {
 	n.checkVoteCount(rushed, 0, n.hosts[:9]...)
 	n.scheduler.RunFor(60 * time.Millisecond)
 	n.checkVoteCount(rushed, 1, n.hosts[:9]...)
+	// The vote is the cutoff, although the block is not final.
+	late := n.ProposeList(anchor, 1, n.NewTransfer(12, 13, 5, 0))
+	n.send(0, &wire.CertifiedList{List: *n.CertifyList(late)}, n.hosts[:9]...)
+	n.scheduler.RunFor(settleTime)
+	if count := n.countSignatures(&late, true); count != 0 {
+		t.Fatalf("%d hosts confirmed after their vote", count)
+	}
 }
 
 func TestHostAcknowledgesOneValidProposalPerAuthorAndReportsADoubleList(t *testing.T) {
@@ -126,5 +133,23 @@ func TestHostAcknowledgesOneValidProposalPerAuthorAndReportsADoubleList(t *testi
 		if len(host.records.ListRecords(0, 10, wire.KindDoubleList)) != 1 {
 			t.Errorf("%s has no evidence of the double list", host.GetStatus().Name)
 		}
+	}
+}
+
+func TestAlwaysHoldDelaysHonestBlocksAfterAStall(t *testing.T) {
+	n := newFullNetwork(t, nil, nil)
+	n.settings.AlwaysHold = true
+	n.crashHosts(n.hosts...)
+	n.startHosts(n.hosts...)
+	n.waitForBlocks(4, 8*time.Second)
+	before := n.getMetric(n.hosts[0], "hold_seconds_total")
+	n.links.Partition(wire.ListProducers(n.Chain), wire.ListHosts(n.Chain))
+	n.scheduler.RunFor(3 * time.Second)
+	n.links.Heal()
+	n.waitForBlocks(5, 8*time.Second)
+	held := n.getMetric(n.hosts[0], "hold_seconds_total") - before
+	t.Logf("votes were held for %.3f s", held)
+	if held == 0 {
+		t.Fatal("no vote was held")
 	}
 }

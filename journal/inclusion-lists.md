@@ -1,0 +1,91 @@
+# Inclusion lists
+
+## Problem
+
+A censored wallet needs a promise that binds the producers, within 3 s, from a path that no producer is on. It then
+needs its receipt, although the producers may refuse reads too.
+
+## Why two quorums
+
+One checker's signature binds nobody: the signer may be cut off, or may sign many lists. If an acknowledgement were
+binding, an author that sends two lists could leave hosts with demands that no bounded list set satisfies. So a pool
+quorum of acknowledgements first makes a proposal unique, and a pool quorum of confirmations then makes it binding.
+A host confirms only until it votes on a+2, and stores the list before it signs. `internal/signer` enforces both.
+
+## The hold applies while lists are in demand
+
+Producers that rush blocks would pass a+2 before any list is confirmed, so a host holds that vote until 1.5 block
+intervals after it learned that a was final.
+
+At a steady pace the hold never delays a block, at 1 s or at 100 ms
+(`TestHonestPaceNeverWaitsForTheHoldWhileListsAreInUse`). The wrong guess was that honest blocks never wait at all.
+After a stall a+1 is built at once, so a+2 comes half an interval early. A host that learns a certificate late also
+starts its timer late.
+
+| Hold | Wait of honest blocks after a 3 s partition, with no list in use | Test |
+|---|---|---|
+| Unconditional (`always_hold`) | 1.94 s in total, at a 1 s interval | `TestAlwaysHoldDelaysHonestBlocksAfterAStall` |
+| While lists are in demand (default) | 0 (the test has a 2 s partition and a 100 ms interval) | `TestUnusedListsCostNoMessageAndNoHold` |
+
+A host with an unlisted transfer broadcasts a `ListDemand` before it forwards. That message, a forward or a proposal
+enables the hold for 30 s. Hosts always note when they learned each number, so an enabled hold is as long as the
+unconditional one.
+
+- Safety is unchanged. The argument that a listed transfer lands uses the cutoff and the list set rule, and no timing.
+- Liveness loses at most the first attempt: a demand takes one message delay, and a proposal two. Producers carry neither.
+- A dishonest host can keep the hold enabled, which gives the unconditional rule.
+
+While lists are in use, honest blocks do wait after a stall, as in the first row.
+
+The header is recorded only after the hold, because recording it also passes the cutoff.
+
+## Reaching an author
+
+| Choice | Reason |
+|---|---|
+| Three authors per attempt, retried after 0.6 intervals (150 to 600 ms) | With 30% of stake faulty an attempt fails with probability 2.7% |
+| The choice follows the transfer's ID | A wallet that asks three hosts would use up to nine of the 16 authors if each host chose at random |
+| A retry also goes to the next anchor's authors | Under a flood every author proposes within milliseconds of a new anchor. A host from which producers withhold certificates would always be too late |
+| Separate quotas for funded and unfunded transfers at each author | Junk from the same host must not use up the room first |
+| About 16 confirmers pass a list to the producers | 1,000 copies of 16 full lists would be 150 MB per producer. Any other confirmer sends it when a list set lacks it |
+
+During a halt the anchor stays fixed, so lists are issued until its 16 authors have each proposed. Further transfers
+wait at the next anchor's authors.
+
+Time from submission to the list, on simulated time with 10 hosts and 1 to 3 ms links, one seed
+(`go test ./internal/checker -v -run 'CensoredTransfer|Flood'`):
+
+| Condition | Time |
+|---|---|
+| Honest pace, or rushed blocks with withheld certificates, a host cut off from producers, or 30% of stake ignoring lists | 31 to 57 ms |
+| Rushed blocks, 80 ms round trip | 288 ms |
+| Every list full of junk, with a proof of funds | 1,251 ms |
+
+With real processes (`bucketchain-chaos run censor`, on a shared machine with a load average above 200) the slowest
+wallet had its list 2.9 s after sending, of which the client spends 1.5 s waiting for the producers.
+
+## Receipts without producers
+
+The wallet's host must find the bucket that holds the transfer. That is often not in a+4, because honest producers
+execute a listed transfer at once and a+4 then only skips it.
+
+| Option | Outcome |
+|---|---|
+| Fetch the first buckets of a+4 from their committees | Finds only the skipped entry |
+| Ask which bucket holds the ID, then fetch it | Two round trips, and 60 KB per bucket |
+| Ask for proofs by ID; a host that verified the bucket derives them | Chosen: one round trip, about 2 KB per transfer plus a certificate |
+
+A lookup asks random hosts with three checkers per bucket in total. Each host keeps 4 bytes per verified transaction
+and scans them on demand, so the index costs almost nothing while unused. The account proof is the bucket's multiproof,
+re-executed and cut down to one key, so it exists only while the whole bucket is in memory; the entry in a+4 always
+supplies a recent one.
+
+A skipped result is served at once if the account proof shows the nonce unused. Otherwise it is withheld for eight
+lookups, which miss an earlier execution with probability 4e-8 at 30% faulty stake.
+
+## Limits
+
+- The index is in memory and covers minutes. A transfer that executed before that gets a skipped receipt with an account
+  proof that shows its nonce used.
+- A proof of funds may be old, so an emptied account keeps its priority. It still gets only one sender's share.
+- Hosts answer receipt queries one at a time in arrival order. Hundreds of hosts that query without pause delay a receipt by seconds.
