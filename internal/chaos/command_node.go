@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -105,7 +106,10 @@ func (f *nodeFlags) runNode(ctx context.Context, role api.Role, configuration *c
 		WrapProducerService: injector.WrapProducerService, WrapHandler: injector.WrapHandler,
 	}
 	if f.controlAddress != "" {
-		listener, err := listenForControl(f.controlAddress)
+		if err := checkControlAddress(f.controlAddress); err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", f.controlAddress)
 		if err != nil {
 			return err
 		}

@@ -28,11 +28,11 @@ const (
 	controlTimeout     = 10 * time.Second
 )
 
-func listenForControl(address string) (net.Listener, error) {
+func checkControlAddress(address string) error {
 	if parsed, err := netip.ParseAddrPort(address); err != nil || !parsed.Addr().IsLoopback() {
-		return nil, fmt.Errorf("--control-address is %q, expected a loopback IP address and a port", address)
+		return fmt.Errorf("--control-address is %q, expected a loopback IP address and a port", address)
 	}
-	return net.Listen("tcp", address)
+	return nil
 }
 
 // serveControl returns when listener is closed. The injector must be attached.
@@ -58,7 +58,8 @@ func serveControl(listener net.Listener, injector *behavior.Injector) {
 func decodeFaults(input io.Reader) (faults behavior.Faults, err error) {
 	decoder := json.NewDecoder(input)
 	decoder.DisallowUnknownFields()
-	return faults, decoder.Decode(&faults)
+	err = decoder.Decode(&faults)
+	return faults, err
 }
 
 func (r *Run) getFaultsPath(name string) string {

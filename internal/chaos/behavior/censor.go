@@ -52,7 +52,7 @@ type serviceHooks struct {
 }
 
 func init() {
-	register(Censor, api.RoleProducer, "refuses or ignores the unlisted transfers of the censored keys", func(b *instance) hooks {
+	register(Censor, api.RoleProducer, "refuses or ignores the unlisted transfers of the censored keys", func(*instance) hooks {
 		dropCensored := func(_ uint64, _ *protocol.Header, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
 			return listed, slices.DeleteFunc(slices.Clone(pending), func(entry *mempool.Entry) bool { return isCensored(entry.Sender) })
 		}
@@ -64,13 +64,24 @@ func init() {
 	register(Rush, api.RoleProducer, "starts each block as soon as its parent is final", func(*instance) hooks {
 		return hooks{policyHooks: policyHooks{isRushing: true}}
 	})
-	register(IgnoreLists, api.RoleProducer, "asks for votes without the lists of its anchors, until the duration has passed", func(b *instance) hooks {
-		getEndTime := sync.OnceValue(func() time.Time {
-			b.recordEvent(0, "")
-			return b.Loop.Now().Add(b.Duration)
-		})
-		return hooks{policyHooks: policyHooks{isListIgnored: func(*protocol.ListProposal) bool { return b.Loop.Now().Before(getEndTime()) }}}
-	})
+	register(IgnoreLists, api.RoleProducer, "asks for votes without any list, until that has halted one block for the duration", newIgnoreListsHooks)
+}
+
+func newIgnoreListsHooks(b *instance) hooks {
+	var mutex sync.Mutex
+	var anchor uint64
+	var endTime time.Time
+	return hooks{policyHooks: policyHooks{isListIgnored: func(list *protocol.ListProposal) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		// A block can be final without a list that few hosts confirmed. The halt then starts with a later anchor.
+		now := b.Loop.Now()
+		if endTime.IsZero() || list.Anchor > anchor && now.Before(endTime.Add(-b.Chain.BlockInterval())) {
+			anchor, endTime = list.Anchor, now.Add(b.Duration)
+			b.recordEvent(anchor+protocol.ListVoteOffset, "")
+		}
+		return now.Before(endTime)
+	}}}
 }
 
 // WrapProducerService returns what the HTTP server must call in place of the producer.
