@@ -1,0 +1,64 @@
+package simulation
+
+// Counter names a state whose absence would make a promise checker vacuous.
+type Counter string
+
+// Coverage holds how often each state was reached.
+type Coverage map[Counter]int
+
+// allCounters holds every Counter that newCounter returned.
+var allCounters []Counter
+
+func newCounter(name Counter) Counter {
+	allCounters = append(allCounters, name)
+	return name
+}
+
+var (
+	counterEightProducers       = newCounter("eight_producers")
+	counterFinalBlock           = newCounter("final_block")
+	counterBackupBlock          = newCounter("final_block_with_backup")
+	counterLaterRound           = newCounter("seal_share_after_leader_change")
+	counterOrderingEquivocation = newCounter("ordering_equivocation")
+	counterVoid                 = newCounter("void_certificate")
+	counterConsecutiveVoids     = newCounter("consecutive_voids")
+	counterVoidAfterVote        = newCounter("void_vote_after_vote")
+	counterDoubleSeal           = newCounter("double_seal")
+	counterSplitVotes           = newCounter("honest_votes_for_two_headers")
+	counterConflictingVoid      = newCounter("void_votes_and_votes_for_different_headers")
+	counterSkippedHeight        = newCounter("seal_at_skipped_height")
+	counterForgedParent         = newCounter("seal_naming_parent_without_lists")
+	counterOmittedList          = newCounter("seal_omitting_listed_transfers")
+	counterSealedFraudProof     = newCounter("fraud_proof_against_seal")
+	counterProposalFraudProof   = newCounter("fraud_proof_against_proposal")
+	counterInclusionList        = newCounter("inclusion_list")
+	counterAuthorEquivocation   = newCounter("acknowledgements_for_two_proposals")
+	counterSecondListSet        = newCounter("votes_over_two_list_sets")
+	counterListDeadline         = newCounter("list_deadline_checked")
+	counterListWithVoid         = newCounter("list_deadline_after_void")
+	counterListWithBackup       = newCounter("list_set_certified_with_backup")
+	counterListWithLaterRound   = newCounter("list_deadline_after_leader_change")
+	counterOverlappingAnchors   = newCounter("list_deadline_with_overlapping_anchors")
+	counterExecutedReceipt      = newCounter("receipt_executed")
+	counterFailedReceipt        = newCounter("receipt_failed")
+	counterSkippedReceipt       = newCounter("receipt_skipped")
+	counterHostReceipt          = newCounter("receipt_from_host")
+	counterAccountProof         = newCounter("account_proof")
+	counterPowerLoss            = newCounter("power_loss")
+	counterWriteFailure         = newCounter("stop_after_failed_write")
+	counterEmptyDisk            = newCounter("empty_disk")
+	counterOldDisk              = newCounter("old_disk")
+	counterVoteAfterRestart     = newCounter("host_votes_after_restart")
+	counterVoteAfterEmptyDisk   = newCounter("host_votes_after_empty_disk")
+	counterSnapshotChunk        = newCounter("snapshot_chunk_served")
+	counterStoredBucket         = newCounter("stored_bucket_served")
+	counterProgress             = newCounter("progress_checked")
+)
+
+func (s *simulation) count(counter Counter) { s.result.Coverage[counter]++ }
+
+func (s *simulation) countIf(condition bool, counter Counter) {
+	if condition {
+		s.count(counter)
+	}
+}

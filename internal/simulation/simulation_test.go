@@ -1,0 +1,145 @@
+package simulation
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const defaultSeedCount = 300
+
+var (
+	firstSeedFlag  = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
+	seedCountFlag  = flag.Uint64("seeds", defaultSeedCount, "the count of seeds that TestSeeds runs")
+	maxFailureFlag = flag.Int("max-failures", 10, "TestSeeds stops after this many failed seeds")
+	traceFlag      = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
+)
+
+func TestMain(m *testing.M) {
+	// A run's heap is a few megabytes, so the default target would collect many times per seed.
+	debug.SetGCPercent(1600)
+	os.Exit(m.Run())
+}
+
+// summary accumulates the results of a seed range.
+type summary struct {
+	mutex        sync.Mutex
+	seedCount    int
+	elapsed      time.Duration
+	coverage     Coverage
+	seedCoverage Coverage
+	resumeDelays []time.Duration
+	slowestSeed  uint64
+	slowestDelay time.Duration
+	violations   map[uint64]*Violation
+}
+
+// add reports whether fewer than -max-failures seeds have failed.
+func (s *summary) add(seed uint64, result Result) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.seedCount++
+	s.elapsed += result.Elapsed
+	for counter, count := range result.Coverage {
+		s.coverage[counter] += count
+		s.seedCoverage[counter]++
+	}
+	if result.Violation != nil {
+		s.violations[seed] = result.Violation
+	} else if result.ResumeDelay > 0 {
+		s.resumeDelays = append(s.resumeDelays, result.ResumeDelay)
+		if result.ResumeDelay > s.slowestDelay {
+			s.slowestSeed, s.slowestDelay = seed, result.ResumeDelay
+		}
+	}
+	return len(s.violations) < *maxFailureFlag
+}
+
+func (s *summary) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d seeds, %d failed, %v simulated\n", s.seedCount, len(s.violations), s.elapsed.Round(time.Second))
+	if slices.Sort(s.resumeDelays); len(s.resumeDelays) > 0 {
+		getQuantile := func(perMille int) time.Duration {
+			return s.resumeDelays[(len(s.resumeDelays)-1)*perMille/1000].Round(time.Millisecond)
+		}
+		fmt.Fprintf(&text, "healing to the next final block: median %v, p99 %v, p99.9 %v, maximum %v (seed %d)\n",
+			getQuantile(500), getQuantile(990), getQuantile(999), getQuantile(1000), s.slowestSeed)
+	}
+	fmt.Fprintf(&text, "%-45s %10s %10s\n", "state", "seeds", "times")
+	for _, counter := range slices.Sorted(maps.Keys(s.coverage)) {
+		fmt.Fprintf(&text, "%-45s %10d %10d\n", counter, s.seedCoverage[counter], s.coverage[counter])
+	}
+	return text.String()
+}
+
+// runSeeds runs seeds on every core. It starts them in order and finishes each that it started, so the lowest failed
+// seed does not depend on the core count.
+func runSeeds(first, count uint64) *summary {
+	total := &summary{coverage: Coverage{}, seedCoverage: Coverage{}, violations: map[uint64]*Violation{}}
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for {
+				offset := startedCount.Add(1) - 1
+				if offset >= count || !total.add(first+offset, Run(first+offset, nil)) {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return total
+}
+
+func TestSeeds(t *testing.T) {
+	total := runSeeds(*firstSeedFlag, *seedCountFlag)
+	t.Log(total)
+	for _, seed := range slices.Sorted(maps.Keys(total.violations)) {
+		t.Errorf("seed %d: %v", seed, total.violations[seed])
+	}
+	if t.Failed() || total.seedCount < defaultSeedCount {
+		return
+	}
+	for _, counter := range allCounters {
+		if total.coverage[counter] == 0 {
+			t.Errorf("no seed reached the state %s", counter)
+		}
+	}
+}
+
+func TestTrace(t *testing.T) {
+	if *traceFlag < 0 {
+		t.Skip("pass -trace-seed to print a trace")
+	}
+	if violation := Run(uint64(*traceFlag), os.Stdout).Violation; violation != nil {
+		t.Error(violation)
+	}
+}
+
+// A trace holds the time and a digest of each message, so equal traces mean equal runs.
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		var first, second bytes.Buffer
+		traced, _, untraced := Run(seed, &first), Run(seed, &second), Run(seed, nil)
+		firstLines, secondLines := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
+		for index, line := range firstLines {
+			if index >= len(secondLines) || line != secondLines[index] {
+				t.Fatalf("seed %d: line %d of the trace differs in a replay: %s", seed, index+1, line)
+			}
+		}
+		if traced.Elapsed != untraced.Elapsed || !maps.Equal(traced.Coverage, untraced.Coverage) {
+			t.Fatalf("seed %d: tracing changes the result from %+v to %+v", seed, untraced, traced)
+		}
+	}
+}
