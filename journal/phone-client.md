@@ -1,0 +1,69 @@
+# The phone client
+
+All times are for 20,000 checkers and 100 buckets, in Node.js 20 on one core of a 32-vCPU AMD EPYC virtual machine. The
+machine was shared and saturated, so one operation varied by up to a factor of two between runs.
+
+## A second implementation as a check of the specification
+
+The verifier was written from docs/protocol.md and docs/state-trie.md alone. It passed all 99 cases of the vectors on its
+first run. Then 21 correctly signed but unusual values, none of them in the vectors, were given to both verifiers. Four
+verdicts differed, for two reasons:
+
+| Case | Go | First TypeScript reading | Resolution |
+|---|---|---|---|
+| A double list that is empty, too long, or by a checker that is not an author | valid | invalid | The page said only "validly signed". It now says that only the signature counts |
+| A fully signed certificate with number 0 | valid | invalid | The page said that number 0 has one certificate. It now applies the ordinary rules, and the client raises its conflict alarm |
+
+The vectors have no case for either.
+
+## Verifying a certificate
+
+The budget is 200 ms, or 600 ms with 30% of stake silent. The stage figures are medians of 7 calls, over three runs.
+
+| Stage | Option | Time | Used |
+|---|---|---|---|
+| Decode keys | noble's `fromBytes`, with the subgroup check | 1.3 to 1.8 ms a key: 27 to 37 s for the pool | no |
+| | Two `BigInt` parses, on first use. The pinned hash covers the keys | 31 to 38 ms for 6,000 | yes |
+| Sum 14,000 signers | Projective additions | 159 to 186 ms | no |
+| | The total minus 6,000 absent keys, projective | 40 to 82 ms | no |
+| | The same, affine with one inversion per level | 36 to 64 ms | yes |
+| The total of all keys | Computed at every start | 177 to 257 ms; in Hermes, part of the 6.6 s first start | no |
+| | Stored beside the genesis | a decode of one key | yes |
+| Seal and votes | Two calls of noble's `verify` | 74 to 130 ms | no |
+| | Two Miller loops and final exponentiations, without repeated subgroup checks | 72 to 99 ms | no |
+| | One multi-pairing | 46 to 83 ms | yes |
+| A backup draw | A whole shuffle | 4 to 10 ms | no |
+| | Stopping at the draw's lowest bucket | proportionally less; within the noise | yes |
+
+Wrong guess: affine additions need half the multiplications, and were expected to halve the time. They gained 10 to 40%,
+probably because each `BigInt` operation allocates, whatever it computes. Subtracting from the total was the larger gain.
+
+The multi-pairing needs a coefficient that the signer cannot predict. Without one, a seal plus any point and a vote signature
+minus that point verify together. The seal seeds the committees, so that would let producers choose them. React Native has no
+`crypto.getRandomValues` by default, so the coefficient is a hash of every input instead of a random number.
+`test/primitives.test.ts` has the forgery.
+
+Result, from `npm run benchmark`: medians of 75 to 101 ms, and 153 to 281 ms with 30% silent. Receipts of a devnet with 6 of 20
+hosts stopped, with up to 4 backup draws, took 241 and 258 ms.
+
+The first certificate in a process misses the budget: 204 to 293 ms. One hash to the curve and one pairing take 150 ms cold
+and 39 ms warm. A warm-up in `open` would only move that time, so there is none.
+
+Hermes interprets, and is 10 to 20 times slower. Not tried: WebAssembly or native code, which the package excludes.
+
+## Never paying twice
+
+| Question | Options | Choice |
+|---|---|---|
+| Storage layout | A value for each payment and an index: two writes, and a crash between them leaves a key without a reserved nonce | Open payments and the nonce floor share one value. A closed payment is written to its own value first, then removed from the shared one |
+| A server's refusal | End the payment, so that the user sees the reason at once | Never: a server can execute the transfer and still refuse. The refusal is only `detail`. The wallet checks the balance itself before signing |
+| The first read is censored | Guess nonce 0. For a restored wallet that payment can be neither executed nor, after the retention, proven dead. A required `initialNonce` option was the first version | List a transfer with nonce 2^64 - 1, as the Go client does, and read the account proof from the checker |
+| A nonce gap after an expiry | Fill it with a transfer to oneself, as the Go client does | Leave it: later payments expire provably, and the wallet signs no fee that the app did not ask for. They can wait up to 2 minutes |
+| Failover | One loop over producers, then checkers: each silent endpoint adds a whole timeout | Three concurrent loops, for producers, checkers and the halt and expiry checks |
+| Detecting a halt | Compare the header's timestamp with the device's clock, which may be wrong | Time since the latest block changed. The clock only decides whether more endpoints are asked |
+
+## The explorer
+
+A certificate takes about 115 ms in Chromium with 30% silent, once a second, and a block of 5,000 transactions about 0.5 s.
+So the client runs in a worker. With that load, the page's thread had one task above 50 ms (61 ms) in a run that included
+opening a bucket.
