@@ -48,6 +48,10 @@ sender enforces, and the trusting host enforces those too, and signs for no anch
 The shortcuts give an attacker nothing: abusing trust needs two seals, and a quorum that can make those can also stall
 finality for the length of the timer.
 
+Step 1 counts as stalled too, after about 4 s without its quorum. The simulation found the need
+([simulation.md](simulation.md)): dishonest stake that votes but withholds its answers keeps finality going, so a restarted
+host stayed recovering for good, and without it no inclusion list reached a quorum. This gives an attacker nothing either.
+
 ## Checks
 
 On simulated time with real producers, finality resumes within 5 s of a power loss of every node, continues through a rolling

@@ -16,6 +16,8 @@ const (
 	// minTrustDelay is the least time without a new final block after which a host may trust its record.
 	// It is two block intervals if that is longer.
 	minTrustDelay = time.Second
+	// maxQueryRoundCount is the count of query rounds, about 4 s, after which phaseQuerying counts as stalled.
+	maxQueryRoundCount = 5
 )
 
 type recoveryPhase int
@@ -45,8 +47,9 @@ type recovery struct {
 	// number is the final number at which phaseAwaitingHeight ended or phaseTrusting began.
 	number uint64
 
-	queryTime  time.Time
-	queryDelay time.Duration
+	queryTime       time.Time
+	queryDelay      time.Duration
+	queryRoundCount int
 }
 
 func newRecovery(nonce uint64, hostCount int) recovery {
@@ -59,6 +62,7 @@ func (h *Host) sendRecoveryQueries() {
 	r, now := &h.recovery, h.options.Loop.Now()
 	if r.phase != phaseRecovered && now.Sub(r.queryTime).Abs() >= r.queryDelay {
 		r.queryTime, r.queryDelay = now, min(2*r.queryDelay, maxQueryDelay)
+		r.queryRoundCount++
 		h.queryHosts(h.hosts...)
 	}
 }
@@ -187,7 +191,12 @@ func (h *Host) advanceRecovery() {
 
 // isStalledForRecovery reports whether finality has stalled, by this host's timer or because the hosts without
 // which there is no pool quorum are recovering or resuming at the same height.
+// Unanswered queries count too: dishonest stake can keep finality going while it withholds its answers, and each
+// host that then stays recovering is missing from the quorums of inclusion lists.
 func (h *Host) isStalledForRecovery() bool {
+	if r := &h.recovery; r.phase == phaseQuerying && r.queryRoundCount > maxQueryRoundCount {
+		return true
+	}
 	if h.options.Loop.Now().Sub(h.finalTime) >= max(2*h.chain.BlockInterval(), minTrustDelay) {
 		return true
 	}
