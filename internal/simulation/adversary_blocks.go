@@ -61,6 +61,10 @@ func (a *adversary) sealAt(target *position) {
 	if a.attackRate > 0 && a.drawChance(0.7) && a.sealWithForgedParent(target) {
 		return
 	}
+	if a.HidesSeals && !a.isHealed && a.drawChance(a.attackRate/2) {
+		a.attackRestart(target)
+		return
+	}
 	first := a.seal(target, a.chooseParentCertificate(target), 0, a.drawFraudKind(a.fraudRate))
 	if first != nil && a.drawChance(0.15) {
 		first.withholdsData = a.drawChance(0.5)
@@ -88,6 +92,35 @@ func (a *adversary) sealAt(target *position) {
 			}
 			a.restrictAudience(second, audience)
 		}
+	}
+}
+
+// attackRestart shows a header to one host, cuts its power as its vote leaves, and shows it a second header. No other
+// host knows either one until the host has had time to trust its record, so only that record prevents a second vote.
+func (a *adversary) attackRestart(target *position) {
+	victim := choose(a.random, a.nodes...)
+	offerToVictim := func() {
+		if o := a.seal(target, a.chooseParentCertificate(target), 0, fraudNone); o != nil {
+			o.audience[victim.peer], o.revealTime = true, a.scheduler.Elapsed()+time.Second+2*a.chain.BlockInterval()
+		}
+	}
+	offerToVictim()
+	p := victim.process
+	if p == nil {
+		return
+	}
+	p.loop.stallRate = 0.25
+	a.crashTrigger = func(sender *node, message any) {
+		if _, isVote := message.(*wire.Vote); !isVote || sender != victim {
+			return
+		}
+		a.crashTrigger = nil
+		a.scheduler.After(0, func() {
+			a.count(counterRestartAttack)
+			victim.crash(true)
+			victim.start()
+			offerToVictim()
+		})
 	}
 }
 

@@ -26,6 +26,7 @@ var (
 	counterDoubleSeal           = newCounter("double_seal")
 	counterSplitVotes           = newCounter("honest_votes_for_two_headers")
 	counterConflictingVoid      = newCounter("void_votes_and_votes_for_different_headers")
+	counterRestartAttack        = newCounter("second_header_after_power_loss_at_vote")
 	counterSkippedHeight        = newCounter("seal_at_skipped_height")
 	counterForgedParent         = newCounter("seal_naming_parent_without_lists")
 	counterOmittedList          = newCounter("seal_omitting_listed_transfers")

@@ -55,7 +55,11 @@ func (s *simulation) scheduleRestart(n *node) {
 	if s.isHealed {
 		n.start()
 	}
-	s.scheduleUndo(n.start)
+	s.scheduleUndo(func() {
+		if n.start(); s.adversary != nil {
+			s.adversary.handleHostRestart(n)
+		}
+	})
 }
 
 // heal ends every fault. Clocks stay apart by up to a tenth of max_clock_drift_ms.
@@ -70,8 +74,22 @@ func (s *simulation) heal() {
 		n.start()
 		n.setClockOffset(n.clockOffset % (s.chain.MaxClockDrift() / 20))
 		if n.process != nil {
-			n.process.loop.MaxWorkDelay = s.MaxWorkDelay
+			n.process.loop.MaxWorkDelay, n.process.loop.stallRate = s.MaxWorkDelay, 0
 			n.process.loop.Resume()
+		}
+	}
+}
+
+// injectTotalDiskLoss empties the disks of all producers, or of all hosts if the adversary replaces those. That can halt
+// finality for good, so it is the last fault of a run that checks only safety.
+func (s *simulation) injectTotalDiskLoss() {
+	for _, n := range s.nodes {
+		if n.isProducer() || s.hasAdversary() {
+			n.hasLostDisk = true
+			s.replaceDisk(n, newEmptyDisk(), counterEmptyDisk)
+			if s.adversary != nil {
+				s.adversary.handleHostRestart(n)
+			}
 		}
 	}
 }
@@ -134,8 +152,8 @@ func (s *simulation) injectSlowWork() {
 	if n := choose(s.random, s.nodes...); n.process != nil {
 		s.writeTrace("%s has slow work", n.name)
 		loop := n.process.loop
-		loop.MaxWorkDelay = choose(s.random, 50*time.Millisecond, 400*time.Millisecond)
-		s.scheduleUndo(func() { loop.MaxWorkDelay = s.MaxWorkDelay })
+		loop.MaxWorkDelay, loop.stallRate = choose(s.random, s.MaxWorkDelay, 50*time.Millisecond, 400*time.Millisecond), 0.2
+		s.scheduleUndo(func() { loop.MaxWorkDelay, loop.stallRate = s.MaxWorkDelay, 0 })
 	}
 }
 

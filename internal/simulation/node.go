@@ -35,10 +35,25 @@ type stateMachine interface {
 	Start()
 }
 
+// stallingLoop delays a share of its work far beyond the rest, as a disk with a slow sync does.
+type stallingLoop struct {
+	*looptest.Loop
+	simulation *simulation
+	stallRate  float64
+}
+
+func (l *stallingLoop) Go(work func() func()) {
+	if l.stallRate > 0 && l.simulation.drawChance(l.stallRate) {
+		l.MinWorkDelay = 200 * time.Millisecond
+	}
+	l.Loop.Go(work)
+	l.MinWorkDelay = 0
+}
+
 // process is one start of a node.
 type process struct {
 	stateMachine
-	loop    *looptest.Loop
+	loop    *stallingLoop
 	records *records.Store
 	// finalNumber is the highest that the process has reported.
 	finalNumber uint64
@@ -116,9 +131,6 @@ func (n *node) start() {
 	endpoint := s.network.NewEndpoint(n.peer)
 	if n.process = n.newProcess(&port{simulation: s, self: n.peer, endpoint: endpoint, node: n}); n.process != nil {
 		endpoint.Attach(n.process.loop, n.process)
-		if s.adversary != nil && n.startCount > 1 {
-			s.adversary.handleHostRestart(n)
-		}
 	}
 }
 
@@ -127,7 +139,7 @@ func (n *node) newProcess(network wire.Network) *process {
 	s := n.simulation
 	s.writeTrace("%s starts", n.name)
 	n.startCount++
-	p := &process{loop: s.scheduler.NewLoop()}
+	p := &process{loop: &stallingLoop{Loop: s.scheduler.NewLoop(), simulation: s}}
 	p.loop.ClockOffset, p.loop.MaxWorkDelay = n.clockOffset, s.MaxWorkDelay
 	var err error
 	if p.records, err = records.Open(n.disk.database, s.chain, records.NewDefaultRetention()); err == nil {

@@ -15,7 +15,7 @@ func (o *observer) checkInclusion(l *list) {
 	}
 	final := o.finalBlocks[deadline]
 	for _, transfer := range l.proposal.Transfers {
-		if _, exists := o.findResult(final, transfer.ComputeID(o.chain.ID)); !exists {
+		if len(o.listResults(final, transfer.ComputeID(o.chain.ID))) == 0 {
 			o.reportViolation(PromiseInclusion, "number %d is final without transfer %s of the inclusion list %s of anchor %d", deadline, transfer.ComputeID(o.chain.ID), l.hash, anchor)
 		}
 	}
@@ -27,14 +27,16 @@ func (o *observer) checkInclusion(l *list) {
 	}), counterOverlappingAnchors)
 }
 
-// findResult returns the result of the first transaction with id in the valid block b.
-func (o *observer) findResult(b *block, id protocol.Hash) (result protocol.Result, exists bool) {
+// listResults returns the results of id in the valid block b. A listed transfer can be skipped and then execute.
+func (o *observer) listResults(b *block, id protocol.Hash) (results []protocol.Result) {
 	if content := o.bodies[b.getHeader().DescriptorRoot]; content != nil {
-		if index := slices.Index(protocol.ComputeTransferIDs(o.chain.ID, content.transfers), id); index >= 0 {
-			return content.Results[index], true
+		for index := range content.transfers {
+			if content.transfers[index].ComputeID(o.chain.ID) == id {
+				results = append(results, content.Results[index])
+			}
 		}
 	}
-	return 0, false
+	return results
 }
 
 // checkSingleList: an author has one certified list per anchor, which is what bounds a list set.

@@ -21,6 +21,9 @@ func (s *simulation) checkProgress() {
 	o, healingTime := s.observer, s.scheduler.Elapsed()
 	healedNumber := o.getFinalNumber()
 	if !s.isProgressRequired() {
+		if s.drawChance(0.5) {
+			s.injectTotalDiskLoss()
+		}
 		s.runUntil(safetyOnlyDuration, func() bool { return o.getFinalNumber() > healedNumber+1 })
 		return
 	}

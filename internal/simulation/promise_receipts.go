@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -55,10 +56,10 @@ func (o *observer) checkReceipt(n *node, id protocol.Hash) protocol.Result {
 		return 0
 	}
 	provenID, err := o.chain.VerifyReceipt(&protocol.Receipt{Certificate: *answer.Certificate, Proof: *answer.Proof})
-	result, exists := o.findResult(final, id)
-	if err != nil || provenID != id || !exists || result != answer.Proof.Result || result.String() != string(answer.Status) {
+	result, results := answer.Proof.Result, o.listResults(final, id)
+	if err != nil || provenID != id || !slices.Contains(results, result) || result.String() != string(answer.Status) {
 		o.reportViolation(PromiseReceipts, "%s reports %s for transfer %s in number %d, which holds %v; verification gives ID %s and error %v",
-			n.name, answer.Status, id, final.getHeader().Number, result, provenID, err)
+			n.name, answer.Status, id, final.getHeader().Number, results, provenID, err)
 		return 0
 	}
 	o.count(receiptCounters[result])

@@ -41,7 +41,7 @@ type summary struct {
 	resumeDelays []time.Duration
 	slowestSeed  uint64
 	slowestDelay time.Duration
-	violations   map[uint64]*Violation
+	failureCount int
 }
 
 // add reports whether fewer than -max-failures seeds have failed.
@@ -55,19 +55,19 @@ func (s *summary) add(seed uint64, result Result) bool {
 		s.seedCoverage[counter]++
 	}
 	if result.Violation != nil {
-		s.violations[seed] = result.Violation
+		s.failureCount++
 	} else if result.ResumeDelay > 0 {
 		s.resumeDelays = append(s.resumeDelays, result.ResumeDelay)
 		if result.ResumeDelay > s.slowestDelay {
 			s.slowestSeed, s.slowestDelay = seed, result.ResumeDelay
 		}
 	}
-	return len(s.violations) < *maxFailureFlag
+	return s.failureCount < *maxFailureFlag
 }
 
 func (s *summary) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d seeds, %d failed, %v simulated\n", s.seedCount, len(s.violations), s.elapsed.Round(time.Second))
+	fmt.Fprintf(&text, "%d seeds, %d failed, %v simulated\n", s.seedCount, s.failureCount, s.elapsed.Round(time.Second))
 	if slices.Sort(s.resumeDelays); len(s.resumeDelays) > 0 {
 		getQuantile := func(perMille int) time.Duration {
 			return s.resumeDelays[(len(s.resumeDelays)-1)*perMille/1000].Round(time.Millisecond)
@@ -82,17 +82,23 @@ func (s *summary) String() string {
 	return text.String()
 }
 
-// runSeeds runs seeds on every core. It starts them in order and finishes each that it started, so the lowest failed
-// seed does not depend on the core count.
-func runSeeds(first, count uint64) *summary {
-	total := &summary{coverage: Coverage{}, seedCoverage: Coverage{}, violations: map[uint64]*Violation{}}
+// runSeeds runs seeds in ascending order on every core, and reports each failure as it happens.
+func runSeeds(t *testing.T, first, count uint64) *summary {
+	total := &summary{coverage: Coverage{}, seedCoverage: Coverage{}}
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for {
 				offset := startedCount.Add(1) - 1
-				if offset >= count || !total.add(first+offset, Run(first+offset, nil)) {
+				if offset >= count {
+					return
+				}
+				result := Run(first+offset, nil)
+				if result.Violation != nil {
+					t.Errorf("seed %d: %v", first+offset, result.Violation)
+				}
+				if !total.add(first+offset, result) {
 					return
 				}
 			}
@@ -103,11 +109,8 @@ func runSeeds(first, count uint64) *summary {
 }
 
 func TestSeeds(t *testing.T) {
-	total := runSeeds(*firstSeedFlag, *seedCountFlag)
+	total := runSeeds(t, *firstSeedFlag, *seedCountFlag)
 	t.Log(total)
-	for _, seed := range slices.Sorted(maps.Keys(total.violations)) {
-		t.Errorf("seed %d: %v", seed, total.violations[seed])
-	}
 	if t.Failed() || total.seedCount < defaultSeedCount {
 		return
 	}
@@ -140,6 +143,20 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 		if traced.Elapsed != untraced.Elapsed || !maps.Equal(traced.Coverage, untraced.Coverage) {
 			t.Fatalf("seed %d: tracing changes the result from %+v to %+v", seed, untraced, traced)
+		}
+	}
+}
+
+// regressionSeeds once broke a promise; journal/simulation.md has each diagnosis. A change to the system's messages
+// or to the simulator can change what a seed does.
+var regressionSeeds = []uint64{
+	50, 310, 862, 1008, 1327, // Dishonest hosts voted but withheld recovery answers, so no list reached a quorum.
+}
+
+func TestRegressionSeeds(t *testing.T) {
+	for _, seed := range regressionSeeds {
+		if violation := Run(seed, nil).Violation; violation != nil {
+			t.Errorf("seed %d: %v", seed, violation)
 		}
 	}
 }
