@@ -68,8 +68,9 @@ func executeListFlood(ctx context.Context, r *Run) error {
 	}
 	stopFlood := r.startFlood(ctx, hosts)
 	defer stopFlood()
-	endTime := time.Now().Add(2 * floodPeriod)
-	if err := Sleep(ctx, floodPeriod); err != nil {
+	halfDuration := max(floodPeriod, r.Load.Duration/2)
+	endTime := time.Now().Add(2 * halfDuration)
+	if err := Sleep(ctx, halfDuration); err != nil {
 		return err
 	}
 	firstNumber := r.Observer.GetLatestNumber()

@@ -10,7 +10,7 @@ import (
 )
 
 // The behaviors that make large, valid buckets. They only cut the block, so the load must supply the transfers:
-// about 1,000 per MB. With too few, the later buckets stay small. Each block's event has the sizes.
+// 1,500 to 2,000 per MB. With too few, the later buckets stay small. Each block's event has the sizes.
 const (
 	UnevenBuckets = "uneven-buckets"
 	LargeBuckets  = "large-buckets"
