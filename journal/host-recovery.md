@@ -72,7 +72,9 @@ Each of these changes was applied on its own, to see whether the tests of `inter
 ## Limits
 
 - An old disk, together with two seals at one height of which one is hidden from the answering quorum, counts toward the 30%.
+- For a list that it confirmed and forgot, an old disk counts toward the 30% even without a second seal: the answering quorum
+  may hold no other honest confirmer ([simulation.md](simulation.md)).
 - A host that knows two seals at its uncertain height signs neither, unless its record names one. That can halt finality,
   as any double seal can.
 - If 30% of stake votes but never answers, a host with more than 3.3% of stake cannot finish step 1. With a record it
-  rejoins as soon as finality needs it. Without one it stays out.
+  rejoins after about 4 s, or as soon as finality needs it. Without one it stays out.

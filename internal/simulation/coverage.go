@@ -6,6 +6,9 @@ type Counter string
 // Coverage holds how often each state was reached.
 type Coverage map[Counter]int
 
+// counterForgottenList counts listed transfers that were omitted outside the stake assumption. It is too rare to require.
+const counterForgottenList Counter = "listed_transfer_lost_to_old_disks"
+
 // allCounters holds every Counter that newCounter returned.
 var allCounters []Counter
 

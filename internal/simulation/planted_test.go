@@ -78,6 +78,9 @@ var plantedBugs = []plantedBug{
 	{"recovery_counts_recovering_peers", []Promise{PromiseSingleVote, PromiseSingleChain}, []patch{{
 		"internal/checker/recovery.go", "bool { return !answer.IsRecovering }", "bool { return true }",
 	}}},
+	{"recovery_waits_for_withheld_answers", []Promise{PromiseProgress}, []patch{{
+		"internal/checker/recovery.go", "r.queryRoundCount > maxQueryRoundCount", "false",
+	}}},
 	{"any_parent_certificate_accepted", []Promise{PromiseInclusion}, []patch{{
 		"internal/checker/inputs.go", "\t\tif verified, exists := h.certificates.Get(",
 		"if block.parent != nil && block.parent.Header == h.final.Header { h.rememberCertificate(block.parent) }\nif verified, exists := h.certificates.Get(",

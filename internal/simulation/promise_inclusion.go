@@ -15,8 +15,12 @@ func (o *observer) checkInclusion(l *list) {
 	}
 	final := o.finalBlocks[deadline]
 	for _, transfer := range l.proposal.Transfers {
-		if len(o.listResults(final, transfer.ComputeID(o.chain.ID))) == 0 {
-			o.reportViolation(PromiseInclusion, "number %d is final without transfer %s of the inclusion list %s of anchor %d", deadline, transfer.ComputeID(o.chain.ID), l.hash, anchor)
+		switch id := transfer.ComputeID(o.chain.ID); {
+		case len(o.listResults(final, id)) > 0:
+		case o.isForgottenBeyondAssumption(o.chain.BuildConfirmationMessage(l.hash)):
+			o.count(counterForgottenList)
+		default:
+			o.reportViolation(PromiseInclusion, "number %d is final without transfer %s of the inclusion list %s of anchor %d", deadline, id, l.hash, anchor)
 		}
 	}
 	o.count(counterListDeadline)
@@ -25,6 +29,20 @@ func (o *observer) checkInclusion(l *list) {
 	o.countIf(slices.ContainsFunc(o.certifiedLists, func(other *list) bool {
 		return other.isBinding && other.proposal.Anchor > anchor && other.proposal.Anchor < deadline
 	}), counterOverlappingAnchors)
+}
+
+// isForgottenBeyondAssumption reports whether the dishonest stake and the signers of message whose signing record was
+// rolled back exceed 30% together. No rule can then protect a list and also let the whole network restart.
+func (o *observer) isForgottenBeyondAssumption(message []byte) bool {
+	stake := uint32(len(o.dishonestCheckers.Indexes()))
+	for _, n := range o.nodes {
+		if !n.isProducer() && n.hasOldDisk {
+			if first, end := o.chain.CheckerRange(n.peer.HostIndex(o.chain)); o.getSigners(message).Has(first) {
+				stake += end - first
+			}
+		}
+	}
+	return 10*stake > 3*o.chain.CheckerCount
 }
 
 // listResults returns the results of id in the valid block b. A listed transfer can be skipped and then execute.

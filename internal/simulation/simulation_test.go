@@ -151,6 +151,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 // or to the simulator can change what a seed does.
 var regressionSeeds = []uint64{
 	50, 310, 862, 1008, 1327, // Dishonest hosts voted but withheld recovery answers, so no list reached a quorum.
+	20289, // Every honest confirmer of a list had its record rolled back, which is outside the stake assumption.
 }
 
 func TestRegressionSeeds(t *testing.T) {
