@@ -28,7 +28,7 @@ const (
 	junkWorkerCount  = 512
 	floodPeriod      = 14 * time.Second
 	floodWalletCount = 5
-	// The memory limits are those of a small host, and a tenth of a small producer's.
+	// The memory limits suit the default size, whose hosts are small (journal/byzantine-scenarios.md).
 	maxHostMemoryMB     = 200
 	maxProducerMemoryMB = 1000
 

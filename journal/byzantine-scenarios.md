@@ -1,0 +1,80 @@
+# Scenarios with dishonest nodes
+
+All figures are from one 32-core AMD EPYC virtual machine that other jobs used at the same time.
+
+## Problem
+
+The promises must be shown against the shipped state machines while all producers and 30% of the stake cheat, with no
+misbehaving code in `bucketchain`, and in a form that also runs on hundreds of machines without a control channel.
+
+## Where the misbehavior lives
+
+| Option | Outcome |
+|---|---|
+| A separate dishonest producer | Not built. It needs a second mempool, ordering and relay, and leaves the real void path untested |
+| Rewriting messages only | Used for votes, shards, lists and second seals. It cannot make the real producer seal an invalid block |
+| `producer.Policy`, five methods with one honest implementation | Used for selection, cutting, execution and pacing. Colluders derive the same invalid block from the same input, so it passes through the real ordering, seal, relay and void code |
+
+Behaviors are scheduled by block number, and a scenario assigns them as a pure function of the genesis and the peer. So
+one command line serves every machine. Expectations come from the public API; the nodes' own reports add only seal times
+and counts of acts. `invalid-bucket`, `censor` and `withhold-data` passed in that mode on 14 loopback processes.
+
+Each forgery spoils exactly one bucket, which a unit test checks. Minting in a middle bucket would also break the next
+bucket's multiproof, so that two committees could find it; forgeries that change a root therefore use the last bucket.
+
+The first finder is chosen by a race: each honest host tries to create one symbolic link before its first fraud message
+leaves, and the winner kills itself. Killing from outside would come after the proof had spread.
+
+## Default size
+
+A host with c checkers sees under half of B buckets if c < B/2. With H hosts a committee has cH/B < H/2 members, so safe
+committees need many hosts. 20 hosts give at most 9 members, captured about once in 250 draws. The choice is 70 hosts,
+7 checkers each and 15 buckets: committees of 32, captured with probability 3.2e-6 (`bucketchain odds --checkers 490
+--buckets 15 --dishonest 0.3 --max-draws 64`). 21 hosts are exactly 30%.
+
+## Cost of 78 processes
+
+`time bucketchain-chaos run faulty-producers`, one run each:
+
+| Cores per process | User | System | Wall |
+|---|---|---|---|
+| All 32 | 225 s | 125 s | 45 s |
+| 8 per producer, 1 per host | 167 s | 79 s | 47 s |
+
+Three scenarios at once without the limit took the load average above 600. Four of the six then missed a time limit (with a
+gap of 7.8 s in `faulty-producers`), and no audit found a violation. Two at a time with the limit, the seven pass in
+191 s. `list-flood` runs alone: a host spends 10 to 20% of a core, mostly on the three BLS verifications per list.
+
+## Can the scenarios fail?
+
+Each bug was planted with `go build -overlay` and run with 4 producers, 10 hosts and 2,000 checkers.
+
+| Planted bug | Scenario | Failure |
+|---|---|---|
+| Hosts ignore the error of `VerifyBucket` | `invalid-bucket` | 4 violations of `invalid_bucket_never_final`, 4,542 wrong answers |
+| Hosts sign a list set that lacks a list they confirmed | `censor` | Listed payments never end |
+| The signing record allows a second header at a height | `equivocate` | 400 violations of `no_double_vote` |
+
+## Wrong guesses
+
+- Honest hosts were expected to serve double-vote evidence in `equivocate`. They cannot: votes go only to producers, and
+  these collude. Hosts detect the double seal. Double votes are now read from the producers' API, which a real cartel
+  would not serve, so against all 8 producers only the double seal is certain to become public.
+- The junk flood had 64 workers. Slow answers made it a closed loop that offered a quarter of its rate, which the
+  scenario's own count caught. It has 512.
+
+## Open: list-flood with 20,000 checkers
+
+The memory limits were set before any run, from the budget of a host with 20 checkers, and have not been changed.
+
+| Run | Hosts | Producers | Other |
+|---|---|---|---|
+| Default size, 3 runs | 127 to 176 MB | 282 to 330 MB | |
+| 20 hosts, 3 million accounts, 5,000/s, 28 s | 413 MB | 1,132 MB | |
+| The same for 120 s | 513 MB | 1,356 MB | Longest gap 1,708 ms |
+| 70 hosts, 500/s, machine saturated | 265 MB | 394 MB | Lists after up to 8.8 s. One of 5 wallets got its receipt before any list, which also fails the run |
+
+In the 120 s run, resident memory sampled every 14 s was 159, 369, 380, 438, 385, 405, 423 and 421 MB on a flooded host, and
+147, 302, 317, 297, 288, 327, 287 and 329 MB on another. Their live heaps were 167 and 130 MB, of which 87 MB are bucket
+payloads, about the size of the bucket cache. So the flood adds about 40 MB of live heap and levels off; the rest is the size of these hosts. A
+limit relative to an unflooded node of the same network would hold at every size.
