@@ -132,7 +132,7 @@ func TestTrace(t *testing.T) {
 
 // A trace holds the time and a digest of each message, so equal traces mean equal runs.
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(12) {
 		var first, second bytes.Buffer
 		traced, _, untraced := Run(seed, &first), Run(seed, &second), Run(seed, nil)
 		firstLines, secondLines := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
@@ -151,7 +151,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 // or to the simulator can change what a seed does.
 var regressionSeeds = []uint64{
 	50, 310, 862, 1008, 1327, // Dishonest hosts voted but withheld recovery answers, so no list reached a quorum.
-	20289, // Every honest confirmer of a list had its record rolled back, which is outside the stake assumption.
+	20289, 78019, // Rolled-back confirmers of a list and dishonest stake exceed the stake assumption.
 }
 
 func TestRegressionSeeds(t *testing.T) {

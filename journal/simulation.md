@@ -1,0 +1,59 @@
+# Simulating the production state machines
+
+## Problem
+
+A model check covers the signing rules for four hosts. It leaves out lists together with voids, several anchors, backups,
+ordering and timing, and it does not run the code. Real-process scenarios run the code, but only a few schedules a minute, and
+none of them twice. [docs/simulation.md](../docs/simulation.md) describes what was built and has the current figures.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| When is a block final? | As soon as honest signatures plus the dishonest keys allow a certificate that the production verifier accepts | Checking only what nodes commit would miss a certificate that a dishonest producer hides and later shows to one phone |
+| Where are signatures observed? | At the key, not on the network | It does not depend on message formats, and includes a signature that a crash kept from being sent |
+| Signatures | `key × hash(message)` modulo 2^61 - 1 for BLS, with Shamir shares for the seal | One BLS verification takes about 2 ms, and a seed makes thousands. Aggregation, bisection and thresholds still work, and wrong signers fail |
+| Ed25519 | Real | It is about a quarter of the CPU time. A stand-in would need a switch in `protocol` |
+| Dishonest minority of producers | Two production processes with one key | They equivocate at every step of ordering with no second implementation of it |
+| Dishonest quorum | Both a shared `producer.Policy` and a scripted adversary | The policy reaches the real void and rollback path. Only the script can seal twice |
+| Faults per seed | About a third of the kinds | With every kind in every seed, few runs would get far enough to reach a list's deadline |
+
+A seed costs about 0.09 s of CPU on a shared AMD EPYC virtual machine. After Ed25519, the largest part is allocation, also about a quarter.
+
+## What it found
+
+**Recovery could stall for good while finality continued** (seeds 50, 310, 862, 1008, 1327 and 4 more of the first 2,000).
+Dishonest stake voted on blocks, but withheld recovery answers and list signatures. A restarted host could not collect answers
+from a pool quorum of other hosts. It did not trust its record either, because finality had not stalled. Without that host no
+list reached a quorum, so producers could censor for ever while blocks stayed final. A host with a record now also trusts it
+after about 4 s of unanswered queries ([host-recovery.md](host-recovery.md)). A host without a record still stays out in this
+case. The planted bug `recovery_waits_for_withheld_answers` removes the fix.
+
+**A rolled-back record can break the list promise without a double seal** (seeds 20289 and 78019 of 100,000). The assumption had been that an old
+disk matters only together with two seals at one height. In seed 20289, 25% of stake was dishonest, and both honest confirmers of a list
+restarted from older disks. No honest host remembered the confirmation, so a + 3 became final without the list. One such host is
+enough if the other confirmers are cut off. To that host the run looks exactly like a restart of the whole network in which it never
+confirmed, and there it must vote. So this is a limit and not a fix: for a list, rolled-back confirmers count toward the 30%.
+The `inclusion` check applies exactly that condition, and counts each case.
+
+Seed 78019 is the case with one old disk. The host trusted its record on the answers of a non-confirmer and the dishonest host, and
+received the list from the other confirmer 50 ms later. Enforcing lists from such late answers would narrow the window, but a
+partition would still open it. That was not tried.
+
+**One failure was the checker's own** (seed 279). A block may hold one transfer twice: skipped in the listed prefix, and executed
+later. The receipt check had compared with the first occurrence only.
+
+## What the planted bugs showed about the simulator
+
+| Bug | First attempt | Change | After |
+|---|---|---|---|
+| A signature leaves before the record's sync | Not caught in 3,000 seeds. The sync starts before the buckets are verified, so it nearly always won | Some work stalls for 200 ms. The adversary shows a header to one host, cuts its power as the vote leaves, and shows it another | Seed 304 |
+| Recovery counts recovering peers | Seed 147, then 2,728 after an unrelated change, so it depended on luck | Half of the `equivocating` seeds end by emptying every host's disk and replaying an old certificate | Seed 68 |
+
+Three rejected rules have no direct counterpart in this code, so the closest one is planted:
+
+| Rejected rule | Planted as |
+|---|---|
+| One round of acknowledgements, released when the author equivocates | A host drops a confirmed list when it sees the author's second proposal |
+| The header proposes a list set that may only grow | A host signs only the first list set that any producer asks for |
+| Any valid parent certificate is accepted | A host that knows the parent header to be final does not verify the certificate that the child names |
