@@ -6,6 +6,10 @@ These choices were made by argument. Their alternatives were not built or timed.
 did not execute, so the payment could never be retried safely. The sender instead lists a transfer with nonce 2^64 - 1,
 which cannot execute, and reads its account from the host. That takes about 5 blocks, once for each key and store.
 
+**A key that `wallet new` made.** Its nonce is 0, so its first censored payment need not wait for that read. A flag in the
+key file would return with every restored backup, and `wallet new` does not know the state directory. The statement is
+therefore an empty file beside the key, and deleting it is the claim: one `send` succeeds in that.
+
 **States.** Pending, listed, final, failed, expired and halted do not cover a nonce that is used while its receipt is
 hidden. Calling that expired would make a wallet pay twice, so `unresolved` and `replaced` exist.
 

@@ -42,7 +42,8 @@ func (f *transferFlags) getRecipient() (protocol.Address, error) {
 
 // sendJob is one payment from the command line.
 type sendJob struct {
-	key protocol.PrivateKey
+	key         protocol.PrivateKey
+	isKeyUnused bool
 	// request gets a fresh idempotency key if it has none.
 	request     client.PaymentRequest
 	timeout     time.Duration
@@ -87,6 +88,7 @@ func newWalletSendCommand() *cobra.Command {
 		if chain := lightClient.Chain(); (key.testAccount.isSet || transfer.testRecipient.isSet) && !chain.IsTestNetwork {
 			return fmt.Errorf("chain %q is not a test network, and anyone can spend from a test account", chain.Name)
 		}
+		job.isKeyUnused = key.claimUnusedKey(job.key)
 		return job.sendPayment(command.Context(), output, lightClient)
 	}
 	return command
@@ -109,7 +111,7 @@ func (j *sendJob) sendPayment(ctx context.Context, output *Output, lightClient *
 	ctx, cancel := context.WithTimeout(ctx, j.timeout)
 	defer cancel()
 	progress := &sendProgress{output: output, request: j.request}
-	sender, err := lightClient.OpenSender(ctx, j.key, client.SenderOptions{OnUpdate: progress.reportUpdate})
+	sender, err := lightClient.OpenSender(ctx, j.key, client.SenderOptions{IsKeyUnused: j.isKeyUnused, OnUpdate: progress.reportUpdate})
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,9 @@ func Read(input io.Reader, chainID protocol.Hash, visit func(*Record) error) err
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 	}
-	if err := scanner.Err(); err != nil {
+	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return fmt.Errorf("line %d: %w: the line exceeds %d bytes", lineNumber, ErrMalformed, maxLineSize)
+	} else if err != nil {
 		return fmt.Errorf("line %d: %w", lineNumber, err)
 	}
 	if lineNumber == 1 {

@@ -64,7 +64,24 @@ func CreateKeyFile(path, passphrase string, workFactor int) (*KeyFile, error) {
 		return nil, err
 	}
 	file := &KeyFile{Format: keyFileFormat, Address: protocol.NewPrivateKey(seed).PublicKey().Address(), EncryptedSeed: encrypted.String()}
-	return file, durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: file})
+	if err := durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: file}); err != nil {
+		return nil, err
+	}
+	// Without the marker a first censored payment is only slower, so a failed write does not fail the key's creation.
+	_ = durablefile.Replace(formatMarkerPath(path, file.Address), durablefile.Private, &bytes.Buffer{})
+	return file, nil
+}
+
+// formatMarkerPath names the empty file whose existence states that the key has signed nothing. It is outside the
+// key file, so that a backup of that file does not make the statement again.
+func formatMarkerPath(keyPath string, address protocol.Address) string {
+	return fmt.Sprintf("%s.unused-%.8s", keyPath, address)
+}
+
+// ClaimUnusedKey reports whether CreateKeyFile made the key at path and no earlier call has claimed it, which is the
+// condition of client.SenderOptions.IsKeyUnused. Call it before each use of the key for signing.
+func ClaimUnusedKey(path string, address protocol.Address) bool {
+	return os.Remove(formatMarkerPath(path, address)) == nil
 }
 
 // LoadKeyFile reads a key file, which only its owner may be able to access.
