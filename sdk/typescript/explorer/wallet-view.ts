@@ -11,9 +11,9 @@ function readInteger(id: string, name: string): bigint {
   return BigInt(text);
 }
 
-function showPayment({ id, state, failure, receipt }: Payment): void {
-  const tone = state === 'final' ? 'good' : state === 'failed' || state === 'expired' ? 'bad' : 'warning';
-  setContent('payment', createBadge(tone, failure ?? state), ' ', createLookupLink(id), receipt ? ` in block ${formatInteger(receipt.block.header.number)}` : '');
+function showPayment({ id, state, receipt }: Payment): void {
+  const tone = state === 'final' ? 'good' : state === 'failed' || state === 'expired' || state === 'replaced' ? 'bad' : 'warning';
+  setContent('payment', createBadge(tone, state), ' ', createLookupLink(id), receipt ? ` in block ${formatInteger(receipt.block.header.number)}` : '');
 }
 
 function showError(error: unknown): void {

@@ -40,7 +40,7 @@ test('overspending and a nonce taken by another device are proven failures', asy
   const controller = new AbortController();
   await otherDevice.send(REQUEST, { signal: controller.signal, onUpdate: () => controller.abort() });
   const payments = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: DEVNET_BALANCE - 1n })));
-  assert.deepEqual([...payments, await otherDevice.send(REQUEST)].map(({ state, failure }) => failure ?? state), ['final', 'insufficient_funds', 'nonce_taken']);
+  assert.deepEqual([...payments, await otherDevice.send(REQUEST)].map(({ state }) => state), ['final', 'failed', 'replaced']);
 });
 
 test('a payment succeeds once through a proxy that executes it and alters every proof', async (context) => {

@@ -115,17 +115,17 @@ test('a payment that the balance does not cover is refused before signing, or fa
   await assert.rejects(wallet.send({ ...REQUEST, amount: 1001n }), { code: 'insufficient_funds' });
   assert.equal(await wallet.getPayment(REQUEST.idempotencyKey), undefined);
   const payments = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: 600n })));
-  assert.deepEqual(payments.map(({ state, failure, receipt }) => [state, failure, receipt?.result]), [['final', undefined, 'executed'], ['failed', 'insufficient_funds', 'failed']]);
+  assert.deepEqual(payments.map(({ state, receipt }) => [state, receipt?.result]), [['final', 'executed'], ['failed', 'failed']]);
 });
 
-test('a nonce that another device took is a proven failure, and the next payment succeeds', async () => {
+test('a nonce that another device took is a proven replacement, and the next payment succeeds', async () => {
   const network = new MockNetwork();
   const storage = new MemoryStorage();
   await (await openWallet(network, { storage })).send(REQUEST, stopAtState('pending'));
   const other = await (await openWallet(network)).send({ ...REQUEST, amount: 7n });
   const wallet = await openWallet(network, { storage }, { censorshipTimeoutMs: 600_000 });
-  const { state, failure, receipt } = await wallet.send(REQUEST);
-  assert.deepEqual([state, failure, receipt?.id], ['failed', 'nonce_taken', other.id]);
+  const { state, receipt } = await wallet.send(REQUEST);
+  assert.deepEqual([state, receipt?.id], ['replaced', other.id]);
   assert.equal((await wallet.send({ ...REQUEST, idempotencyKey: 'retry' })).state, 'final');
 });
 
@@ -160,6 +160,34 @@ test('an executed transfer whose receipt is hidden is never called expired or fa
   assert.equal((await wallet.send(REQUEST)).state, 'final');
 });
 
+test('a payment whose receipt stays hidden is unresolved, and its key finds the receipt later', async () => {
+  const network = new MockNetwork();
+  network.setProducerBehavior(({ path, transfer }) => {
+    if (transfer) network.addBlock(transfer);
+    return path.includes('transactions') ? buildRefusal(409, 'nonce_used') : undefined;
+  });
+  const wallet = await openWallet(network, { checkerUrls: [], haltTimeoutMs: 500 });
+  assert.equal((await wallet.send(REQUEST)).state, 'unresolved');
+  network.setProducerBehavior(undefined);
+  assert.deepEqual([(await wallet.send(REQUEST)).state, network.getBalance(0), countDistinctTransfers(network)], ['final', 990n, 1]);
+});
+
+test('the nonces of expired payments are filled once, so that a later payment executes', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  const shortLived = await openWallet(network, { storage }, { expiryBlocks: 2 });
+  for (const idempotencyKey of ['expiring-0', 'expiring-1']) await shortLived.send({ ...REQUEST, idempotencyKey }, stopAtState('pending'));
+  const wallet = await openWallet(network, { storage, checkerUrls: [] });
+  await wallet.send(REQUEST, stopAtState('pending'));
+  network.setProducerBehavior((request) => (request.transfer && request.transfer.expiry < 1000n ? censorTransfers(request) : undefined));
+  const [payment, resumed] = await Promise.all([wallet.send(REQUEST), wallet.resumePayments()]);
+  assert.deepEqual([payment.state, payment.transfer.nonce, ...resumed.map(({ state }) => state)], ['final', 2n, 'expired', 'expired', 'final']);
+  const fillers = network.receivedTransfers.filter(({ recipient }) => recipient === wallet.address);
+  assert.deepEqual([new Set(fillers.map(({ signature }) => signature.join())).size, network.getBalance(0), network.getBalance(1)], [2, 990n, 1010n]);
+  assert.ok((await wallet.resumePayments()).every(({ state }) => state === 'final'));
+  assert.deepEqual(await wallet.resumePayments(), []);
+});
+
 test('a halted network is reported, and the payment completes after a restart of both', async () => {
   const network = new MockNetwork();
   const storage = new MemoryStorage();
@@ -190,7 +218,7 @@ test('on a successor chain, old keys do not pay again, and only an unused nonce 
   await wallet.send({ ...REQUEST, idempotencyKey: 'never-sent' }, stopAtState('pending'));
   const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock(unseen.transfer) }));
   const moved = await openWallet(successor, { storage });
-  assert.deepEqual((await moved.resumePayments()).map(({ state }) => state), ['pending', 'expired']);
+  assert.deepEqual((await moved.resumePayments()).map(({ state }) => state), ['unresolved', 'expired']);
   assert.equal((await moved.send(REQUEST)).state, 'final');
   assert.equal((await moved.send({ ...REQUEST, idempotencyKey: 'new' })).state, 'final');
   assert.equal(successor.getBalance(0), 970n);
@@ -199,7 +227,7 @@ test('on a successor chain, old keys do not pay again, and only an unused nonce 
 test('invalid requests name the parameter and send nothing', async () => {
   const network = new MockNetwork();
   const wallet = await openWallet(network);
-  for (const change of [{ amount: 0n }, { amount: 1n << 64n }, { amount: 1.5 as unknown as bigint }, { fee: -1n }, { memo: 'é'.repeat(129) }, { recipient: 'abc' }, { idempotencyKey: '' }]) {
+  for (const change of [{ amount: 0n }, { amount: 1n << 64n }, { amount: 1.5 as unknown as bigint }, { fee: -1n }, { memo: 'é'.repeat(129) }, { recipient: 'abc' }, { idempotencyKey: '' }, { idempotencyKey: 'nonce-gap/0' }]) {
     await assert.rejects(wallet.send({ ...REQUEST, ...change }), { code: 'invalid_argument', message: new RegExp(Object.keys(change).join()) });
   }
   assert.equal(network.receivedTransfers.length, 0);

@@ -64,7 +64,7 @@ export class LightClient {
   readonly checkers: EndpointPool;
   readonly storage: KeyValueStorage;
   readonly storagePrefix: string;
-  private readonly haltTimeoutMs: number;
+  readonly haltTimeoutMs: number;
 
   private constructor(verifier: Verifier, producers: EndpointPool, checkers: EndpointPool, options: ClientOptions & { storagePrefix: string }) {
     this.chain = verifier.chain;

@@ -20,6 +20,8 @@ const MAX_BACKOFF_MS = 4000;
 export interface Progress {
   record: PaymentRecord;
   isHalted?: boolean;
+  /** The nonce is used, and the search for its transfer has ended. The record stays open, so that a later call searches again. */
+  isUnresolved?: boolean;
   /** The last obstacle. It may quote a server. */
   detail?: string;
 }
@@ -46,6 +48,8 @@ export class Delivery {
   private outcome: Outcome | undefined;
   private failure: { error: unknown } | undefined;
   private isNonceSuspect = false;
+  /** When the nonce was first proven used. */
+  private searchStartMs: number | undefined;
 
   constructor(options: DeliveryOptions, record: PaymentRecord, signal: AbortSignal) {
     this.options = options;
@@ -56,7 +60,7 @@ export class Delivery {
     this.scope = createDeadline(Infinity, signal);
   }
 
-  /** Resolves when the outcome is stored or the signal aborts. It rejects on a conflict or a storage failure. */
+  /** Resolves when the outcome is stored, the payment is unresolved or the signal aborts. It rejects on a conflict or a storage failure. */
   async run(): Promise<Progress> {
     const { client, store } = this.options;
     const isCurrentChain = this.progress.record.chainId === client.chain.id;
@@ -154,7 +158,7 @@ export class Delivery {
           this.progress.isHalted = isHalted;
           onProgress(this.progress);
         }
-        if (this.isNonceSuspect || client.latestHeader.number >= this.progress.record.transfer.expiry) await this.checkAccount();
+        if (this.isNonceSuspect || this.searchStartMs !== undefined || client.latestHeader.number >= this.progress.record.transfer.expiry) await this.checkAccount();
       });
     }
   }
@@ -172,6 +176,11 @@ export class Delivery {
     this.finishIfProven(deriveAccountOutcome(record, sender));
     if (sender.nonce <= nonce) return;
     this.progress.detail = `nonce ${nonce} is used, and no endpoint has shown by which transfer`;
-    if (isCurrentChain) this.finishIfProven(await findNonceOutcome(client, record, signal));
+    this.searchStartMs ??= Date.now();
+    if (isCurrentChain) await this.attempt(async () => this.finishIfProven(await findNonceOutcome(client, record, signal)));
+    if (this.isRunning() && (!isCurrentChain || Date.now() - this.searchStartMs >= client.haltTimeoutMs)) {
+      this.progress.isUnresolved = true;
+      this.scope.cancel();
+    }
   }
 }

@@ -14,8 +14,8 @@ const MAX_SEARCH_PAGE_COUNT = 20;
 /** Returns the outcome that `receipt` proves for a payment, if any. */
 export function deriveReceiptOutcome({ chainId, transfer }: PaymentRecord, receipt: VerifiedReceipt | undefined): Outcome | undefined {
   if (!receipt || receipt.result === 'skipped' || receipt.transfer.senderKey !== transfer.senderKey || receipt.transfer.nonce !== transfer.nonce) return undefined;
-  if (receipt.id !== computeTransferId(chainId, transfer)) return { kind: 'nonce_taken', receipt: receipt.bytes };
-  return { kind: receipt.result === 'executed' ? 'executed' : 'insufficient_funds', receipt: receipt.bytes };
+  if (receipt.id !== computeTransferId(chainId, transfer)) return { kind: 'replaced', receipt: receipt.bytes };
+  return { kind: receipt.result === 'executed' ? 'final' : 'failed', receipt: receipt.bytes };
 }
 
 /** Returns the outcome that the sender's account proves for a payment, if any. */

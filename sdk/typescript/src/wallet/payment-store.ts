@@ -11,9 +11,12 @@ import { Transfer } from '../protocol/structures.ts';
 export const MAX_IDEMPOTENCY_KEY_SIZE = 256;
 const MAX_OPEN_PAYMENT_COUNT = 256;
 
+/** Starts the key of a transfer of 1 to the wallet's own account, which takes an expired transfer's nonce so that later ones can execute. */
+export const GAP_KEY_PREFIX = 'nonce-gap/';
+
 const Outcome = struct({
-  kind: enumeration(['executed', 'insufficient_funds', 'nonce_taken', 'expired']),
-  /** The encoded receipt. For `nonce_taken` it is that of the other transfer. */
+  kind: enumeration(['final', 'failed', 'replaced', 'expired']),
+  /** The encoded receipt. For `replaced` it is that of the other transfer. */
   receipt: optional(boundedBytes(1 << 20)),
 });
 /** The proven end of a payment. */
@@ -41,6 +44,14 @@ function isSamePayment(left: PaymentRecord, right: PaymentRecord): boolean {
 
 function raiseMinNonce(state: WalletState, nonce: bigint): WalletState {
   return state.minNonce !== undefined && state.minNonce >= nonce ? state : { ...state, minNonce: nonce };
+}
+
+/** Returns the lowest nonce that is neither used nor reserved. */
+function findFreeNonce({ minNonce, openPayments }: WalletState): bigint {
+  const reservedNonces = new Set(openPayments.map(({ transfer }) => transfer.nonce));
+  let nonce = minNonce ?? 0n;
+  while (reservedNonces.has(nonce)) nonce++;
+  return nonce;
 }
 
 /** Every operation reads the storage under a lock, so instances on one storage object agree. */
@@ -82,14 +93,20 @@ export class PaymentStore {
     return this.withState(async (state) => {
       const existing = await this.findInState(state, idempotencyKey);
       if (existing) return existing;
+      requireCondition(state.openPayments.length < MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet has ${MAX_OPEN_PAYMENT_COUNT} open payments`);
+      return this.addPayment(state, idempotencyKey, chainId, await signWithNonce(findFreeNonce(state)));
+    });
+  }
+
+  /** Signs and stores a payment for the lowest free nonce if `blocked` is open and waits for it. Reports whether it did. */
+  fillNonceGap(blocked: PaymentRecord, signWithNonce: (nonce: bigint) => Promise<Transfer>): Promise<boolean> {
+    return this.withState(async (state) => {
+      const nonce = findFreeNonce(state);
       const { openPayments } = state;
-      requireCondition(openPayments.length < MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet has ${MAX_OPEN_PAYMENT_COUNT} unresolved payments`);
-      let nonce = state.minNonce ?? 0n;
-      const reservedNonces = new Set(openPayments.map(({ transfer }) => transfer.nonce));
-      while (reservedNonces.has(nonce)) nonce++;
-      const record = { idempotencyKey, chainId, transfer: await signWithNonce(nonce), deadline: undefined, outcome: undefined };
-      await this.state.write({ ...state, openPayments: [...openPayments, record] });
-      return record;
+      if (nonce > blocked.transfer.nonce || openPayments.length >= MAX_OPEN_PAYMENT_COUNT || !openPayments.some((other) => isSamePayment(other, blocked))) return false;
+      const transfer = await signWithNonce(nonce);
+      await this.addPayment(state, `${GAP_KEY_PREFIX}${nonce}/${transfer.expiry}`, blocked.chainId, transfer);
+      return true;
     });
   }
 
@@ -107,7 +124,8 @@ export class PaymentStore {
       const closed = { ...record, outcome };
       const openPayments = state.openPayments.filter((other) => !isSamePayment(other, record));
       if (openPayments.length === state.openPayments.length) return closed;
-      await this.getClosedPayment(record.idempotencyKey).write(closed);
+      // No app repeats the key of a payment that fills a gap, so it needs no record.
+      if (!record.idempotencyKey.startsWith(GAP_KEY_PREFIX)) await this.getClosedPayment(record.idempotencyKey).write(closed);
       await this.state.write({ ...(outcome.kind === 'expired' ? state : raiseMinNonce(state, record.transfer.nonce + 1n)), openPayments });
       return closed;
     });
@@ -116,9 +134,15 @@ export class PaymentStore {
   /** Removes a closed payment. */
   removePayment(idempotencyKey: string): Promise<void> {
     return this.withState(({ openPayments }) => {
-      requireCondition(!openPayments.some((record) => record.idempotencyKey === idempotencyKey), 'invalid_argument', `payment ${JSON.stringify(idempotencyKey)} is unresolved`);
+      requireCondition(!openPayments.some((record) => record.idempotencyKey === idempotencyKey), 'invalid_argument', `payment ${JSON.stringify(idempotencyKey)} is open`);
       return this.getClosedPayment(idempotencyKey).remove();
     });
+  }
+
+  private async addPayment(state: WalletState, idempotencyKey: string, chainId: Hex, transfer: Transfer): Promise<PaymentRecord> {
+    const record = { idempotencyKey, chainId, transfer, deadline: undefined, outcome: undefined };
+    await this.state.write({ ...state, openPayments: [...state.openPayments, record] });
+    return record;
   }
 
   /** A crash in `closePayment` leaves a payment both open and closed. The open record wins, so that it is closed again. */

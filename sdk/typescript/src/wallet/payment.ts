@@ -7,7 +7,7 @@ import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { MAX_MEMO_SIZE, type Transfer } from '../protocol/structures.ts';
 import { findAmountFault } from '../protocol/transfer.ts';
 import type { Progress } from './delivery.ts';
-import { MAX_IDEMPOTENCY_KEY_SIZE } from './payment-store.ts';
+import { GAP_KEY_PREFIX, MAX_IDEMPOTENCY_KEY_SIZE } from './payment-store.ts';
 
 /** What to pay. */
 export interface PaymentRequest {
@@ -22,10 +22,11 @@ export interface PaymentRequest {
 }
 
 /**
- * `final`, `failed` and `expired` are proven and permanent; only after the last two is it safe to pay again under a new key.
- * A payment that is `pending`, `listed` or `halted` may still execute.
+ * `final`, `failed`, `expired` and `replaced` are proven and permanent; only after the last three is it safe to pay again under a new key.
+ * A payment that is `pending`, `listed` or `halted` may still execute. One that is `unresolved` may have: its nonce is used,
+ * and no endpoint proves by which transfer.
  */
-export type PaymentState = 'pending' | 'listed' | 'halted' | 'final' | 'failed' | 'expired';
+export type PaymentState = 'pending' | 'listed' | 'halted' | 'final' | 'failed' | 'expired' | 'replaced' | 'unresolved';
 
 /** A payment at one moment. */
 export interface Payment {
@@ -33,9 +34,7 @@ export interface Payment {
   readonly id: Hex;
   readonly transfer: Transfer;
   readonly state: PaymentState;
-  /** Why the state is `failed`. */
-  readonly failure?: 'insufficient_funds' | 'nonce_taken';
-  /** The proof of `final` or `failed`. For `nonce_taken` it is the other transfer's. A predecessor chain's payment has none. */
+  /** The proof of `final` or `failed`. For `replaced` it is that of the transfer that used the nonce. A predecessor chain's payment has none. */
   readonly receipt?: VerifiedReceipt;
   /** The number by which a verified inclusion list puts the transfer in a final block. */
   readonly deadline?: bigint;
@@ -50,6 +49,7 @@ export type PaymentTerms = Pick<Transfer, 'recipient' | 'amount' | 'fee' | 'memo
 export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee = chain.parameters.minFee, memo = '' }: PaymentRequest): PaymentTerms {
   const keySize = typeof idempotencyKey === 'string' ? encodeText(idempotencyKey).length : 0;
   requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
+  requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
   const fault = findAmountFault(chain, amount, fee);
   requireCondition(fault === undefined, 'invalid_argument', fault ?? '');
@@ -65,17 +65,8 @@ export function requireSameTerms(idempotencyKey: string, transfer: Transfer, ter
 }
 
 /** Returns the app's view of `progress`, without a receipt. */
-export function describePayment({ record, isHalted, detail }: Progress): Payment {
+export function describePayment({ record, isHalted, isUnresolved, detail }: Progress): Payment {
   const { idempotencyKey, chainId, transfer, deadline, outcome } = record;
-  const payment = { idempotencyKey, id: computeTransferId(chainId, transfer), transfer, deadline, detail };
-  switch (outcome?.kind) {
-    case undefined:
-      return { ...payment, state: isHalted ? 'halted' : deadline === undefined ? 'pending' : 'listed' };
-    case 'executed':
-      return { ...payment, state: 'final' };
-    case 'expired':
-      return { ...payment, state: 'expired' };
-    default:
-      return { ...payment, state: 'failed', failure: outcome?.kind };
-  }
+  const openState = isUnresolved ? 'unresolved' : isHalted ? 'halted' : deadline === undefined ? 'pending' : 'listed';
+  return { idempotencyKey, id: computeTransferId(chainId, transfer), transfer, deadline, detail, state: outcome?.kind ?? openState };
 }

@@ -1,14 +1,15 @@
 import type { Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { createDeadline, waitForAbort } from '../client/timers.ts';
+import { createDeadline, sleep, waitForAbort } from '../client/timers.ts';
 import { hasErrorCode, requireCondition } from '../errors.ts';
 import { deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
+import type { Transfer } from '../protocol/structures.ts';
 import { signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
 import { Delivery, type Progress } from './delivery.ts';
-import { readAccountThroughCheckers } from './inclusion.ts';
+import { computeWaitMs, readAccountThroughCheckers } from './inclusion.ts';
 import { deriveAccountOutcome } from './outcome.ts';
-import { PaymentStore, type PaymentRecord } from './payment-store.ts';
+import { GAP_KEY_PREFIX, PaymentStore, type PaymentRecord } from './payment-store.ts';
 import { describePayment, parseRequest, requireSameTerms, type Payment, type PaymentRequest, type PaymentTerms } from './payment.ts';
 
 /** How long `send` reuses a verified account, which saves a round trip and a certificate. */
@@ -84,7 +85,7 @@ export class Wallet {
     });
   }
 
-  /** Resumes every unresolved payment. An app calls it at start. */
+  /** Resumes every open payment. An app calls it at start. */
   async resumePayments(options: WaitOptions = {}): Promise<Payment[]> {
     this.client.verifier.checkConflict();
     const records = await this.store.listOpenPayments();
@@ -98,7 +99,7 @@ export class Wallet {
     return record && this.addReceipt({ record });
   }
 
-  /** Deletes a resolved payment, which frees its storage. Its key can then pay again. */
+  /** Deletes a payment that has an outcome, which frees its storage. Its key can then pay again. */
   forgetPayment(idempotencyKey: string): Promise<void> {
     return this.store.removePayment(idempotencyKey);
   }
@@ -127,12 +128,15 @@ export class Wallet {
       if (existing) return existing;
       requireCondition(!account || account.balance >= cost, 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${cost}`);
     }
-    return this.store.openPayment(idempotencyKey, chain.id, async (nonce) => {
-      const transfer = await signTransfer(chain.id, this.signer, { ...terms, nonce, expiry: this.client.latestHeader.number + BigInt(this.expiryBlocks) });
-      // An invalid signature from an external signer would reserve the nonce until the expiry.
-      verifyTransfer(chain, transfer);
-      return transfer;
-    });
+    return this.store.openPayment(idempotencyKey, chain.id, (nonce) => this.signTerms(terms, nonce));
+  }
+
+  private async signTerms(terms: PaymentTerms, nonce: bigint): Promise<Transfer> {
+    const { chain, latestHeader } = this.client;
+    const transfer = await signTransfer(chain.id, this.signer, { ...terms, nonce, expiry: latestHeader.number + BigInt(this.expiryBlocks) });
+    // An invalid signature from an external signer would reserve the nonce until the expiry.
+    verifyTransfer(chain, transfer);
+    return transfer;
   }
 
   /** A censor may refuse reads too. Then the stored nonce serves, and the latest block sets the expiry. */
@@ -156,14 +160,39 @@ export class Wallet {
       [progress] = await Promise.all([delivery, this.deliverEarlierPayments(record, deadline.signal)]).finally(deadline.cancel);
     }
     const payment = await this.addReceipt(progress);
-    if (progress.record.outcome) onUpdate?.(payment);
+    if (progress.record.outcome || progress.isUnresolved) onUpdate?.(payment);
     return payment;
   }
 
-  /** A transfer cannot execute before those with lower nonces, which an earlier run of the app may have left. */
-  private async deliverEarlierPayments({ transfer }: PaymentRecord, signal: AbortSignal): Promise<void> {
-    const records = (await this.store.listOpenPayments()).filter((other) => other.transfer.nonce < transfer.nonce && !this.activeKeys.has(other.idempotencyKey));
-    await Promise.all(records.map((record) => this.deliver(record, signal, () => undefined)));
+  /** A transfer cannot execute before those with lower nonces, which an earlier run of the app may have left, and which may expire. */
+  private async deliverEarlierPayments(record: PaymentRecord, signal: AbortSignal): Promise<void> {
+    const deliveries = new Map<string, Promise<Progress>>();
+    const scope = createDeadline(Infinity, signal);
+    try {
+      while (!scope.signal.aborted) {
+        await this.fillNonceGaps(record);
+        for (const other of await this.store.listOpenPayments()) {
+          const { idempotencyKey, transfer } = other;
+          if (transfer.nonce >= record.transfer.nonce || this.activeKeys.has(idempotencyKey) || deliveries.has(idempotencyKey)) continue;
+          const delivery = this.deliver(other, scope.signal, () => undefined);
+          // A rejection ends the loop, and is thrown below.
+          delivery.catch(scope.cancel);
+          deliveries.set(idempotencyKey, delivery);
+        }
+        await sleep(computeWaitMs(this.client, 1), scope.signal);
+      }
+    } finally {
+      scope.cancel();
+    }
+    await Promise.all(deliveries.values());
+  }
+
+  /** Takes each free nonce below that of `blocked`, if that is an app's payment that can still execute. */
+  private async fillNonceGaps(blocked: PaymentRecord): Promise<void> {
+    const { chain, latestHeader } = this.client;
+    if (blocked.chainId !== chain.id || blocked.transfer.expiry <= latestHeader.number || blocked.idempotencyKey.startsWith(GAP_KEY_PREFIX)) return;
+    const terms = { recipient: this.address, amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array() };
+    while (await this.store.fillNonceGap(blocked, (nonce) => this.signTerms(terms, nonce)));
   }
 
   private async deliver(record: PaymentRecord, signal: AbortSignal, onProgress: (progress: Progress) => void): Promise<Progress> {
