@@ -44,7 +44,7 @@ func newGenesisTestCommand() *cobra.Command {
 
 Copy the two files and a node's directory to its machine, run 'bucketchain init' there once, and start the node.
 One process makes every key, and anyone can compute the keys of the accounts.`,
-		Example: "  bucketchain genesis test --dir network --producer-addresses 'node{0..7}' --host-addresses 'node{8..997}' \\\n" +
+		Example: "  bucketchain genesis test --dir network --producer-addresses 'producer{0..7}' --host-addresses 'host{0..989}' \\\n" +
 			"    --checkers 20000 --buckets 100 --accounts 3000000 --api-host 0.0.0.0",
 		Args: cobra.NoArgs,
 	}

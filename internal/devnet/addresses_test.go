@@ -7,8 +7,8 @@ import (
 )
 
 func TestAddressPatternsExpandInOrder(t *testing.T) {
-	addresses, err := ExpandAddresses([]string{"node{9..10}", "n{08..09}.example", "127.0.0.1:{1..2}", "::1", "[::2]:5"}, 7)
-	expected := []string{"node9:7", "node10:7", "n08.example:7", "n09.example:7", "127.0.0.1:1", "127.0.0.1:2", "[::1]:7", "[::2]:5"}
+	addresses, err := ExpandAddresses([]string{"host{9..10}", "n{08..09}.example", "127.0.0.1:{1..2}", "::1", "[::2]:5"}, 7)
+	expected := []string{"host9:7", "host10:7", "n08.example:7", "n09.example:7", "127.0.0.1:1", "127.0.0.1:2", "[::1]:7", "[::2]:5"}
 	if err != nil || !slices.Equal(addresses, expected) {
 		t.Fatalf("got %v, %v, expected %v", addresses, err, expected)
 	}
