@@ -8,9 +8,10 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// groupKey identifies one encoding. The root binds the code.
+// groupKey identifies one encoding. The root alone does not: a dishonest sender can put several codes in one tree.
 type groupKey struct {
 	root erasure.Hash
+	code erasure.Code
 	size uint32
 }
 
@@ -40,7 +41,7 @@ func (r *Receiver) collectShard(current *fetch, sender wire.Peer, shard *wire.Sh
 		}
 		return
 	}
-	key := groupKey{root: code.ComputeRoot(int(shard.Index), shard.Data, shard.Path), size: shard.Size}
+	key := groupKey{root: code.ComputeRoot(int(shard.Index), shard.Data, shard.Path), code: code, size: shard.Size}
 	group := current.groups[key]
 	if group == nil {
 		group = &shardGroup{code: code, size: int(shard.Size), indexes: protocol.NewBitmap(code.TotalCount)}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/relay/erasure"
 	"github.com/sitarapay/bucketchain/internal/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -185,4 +186,34 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 		cluster.requireNoHeldShards()
 	})
+}
+
+// The sender builds the Merkle tree, so it can put the shards of two codes under one root.
+func TestShardsOfTwoCodesUnderOneRootAreNotDecodedTogether(t *testing.T) {
+	const size = 60
+	for name, second := range map[string]erasure.Code{"shard size": {DataCount: 2, TotalCount: 4}, "data count": {DataCount: 4, TotalCount: 4}} {
+		t.Run(name, func(t *testing.T) {
+			cluster, receiver, _ := startSingleFetch(t)
+			codes := []erasure.Code{{DataCount: 3, TotalCount: 4}, second, second, {DataCount: 3, TotalCount: 4}}
+			shards, leaves := make([]wire.Shard, len(codes)), make([]erasure.Hash, len(codes))
+			for index, code := range codes {
+				shards[index] = wire.Shard{
+					Size: size, DataCount: uint8(code.DataCount), TotalCount: uint8(code.TotalCount), Index: uint8(index), Data: make([]byte, code.GetShardSize(size)),
+				}
+				leaves[index] = code.ComputeRoot(index, shards[index].Data, nil)
+			}
+			for index := range shards {
+				other := index ^ 2
+				uncle := codes[other].ComputeRoot(other, shards[other].Data, leaves[other^1][:])
+				shards[index].Path = slices.Concat(leaves[index^1][:], uncle[:])
+			}
+			receiver.HandleMessage(10, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: shards})
+			cluster.distributors[1].Prepare(&cluster.header, cluster.buckets)
+			cluster.scheduler.RunFor(30 * time.Second)
+			if receiver.blocks[0].fetches[0].result == nil {
+				t.Fatal("the shards prevented the fetch")
+			}
+			cluster.requireNoHeldShards()
+		})
+	}
 }

@@ -113,8 +113,8 @@ func (e *Encoding) GetPath(index int) []byte {
 	return path
 }
 
-// ComputeRoot returns the root that a shard implies. It binds the code, the index and the shard's bytes.
-// path must have GetPathSize bytes.
+// ComputeRoot returns the root that a shard implies. It binds the code, the index and the shard's bytes,
+// but other shards under the same root may have another code. path must have GetPathSize bytes.
 func (c Code) ComputeRoot(index int, shard, path []byte) Hash {
 	node := c.hashLeaf(index, shard)
 	for ; len(path) > 0; path, index = path[HashSize:], index/2 {
