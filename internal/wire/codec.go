@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -30,6 +32,7 @@ type messageType struct {
 	priority   Priority
 	maxSize    int
 	structType reflect.Type
+	checkShape shapeChecker
 }
 
 var (
@@ -52,7 +55,17 @@ func register[T any](code byte, priority Priority, maxSize int) {
 		panic(fmt.Sprintf("message code %d is registered twice", code))
 	}
 	entry := &messageType{code: code, priority: priority, maxSize: maxSize, structType: reflect.TypeFor[T]()}
+	entry.checkShape = newShapeChecker(entry.structType)
 	typesByCode[code], typesByStruct[reflect.TypeFor[*T]()] = entry, entry
+}
+
+// ListMessageTypes returns every registered struct type, in order of type byte.
+func ListMessageTypes() []reflect.Type {
+	var types []reflect.Type
+	for _, code := range slices.Sorted(maps.Keys(typesByCode)) {
+		types = append(types, typesByCode[code].structType)
+	}
+	return types
 }
 
 // GetPriority returns the priority of the message's type.
@@ -67,7 +80,7 @@ func Encode(message Message) []byte {
 	return buffer.Bytes()
 }
 
-// Decode parses one message. Absent fields have their zero value, so pointer fields may be nil.
+// Decode parses one message. Every protocol value in it has passed protocol.Decode. Pointer fields may be nil.
 func Decode(data []byte) (Message, error) {
 	if len(data) == 0 || typesByCode[data[0]] == nil {
 		return nil, fmt.Errorf("%w: unknown type", ErrMalformed)
@@ -75,6 +88,9 @@ func Decode(data []byte) (Message, error) {
 	entry := typesByCode[data[0]]
 	if len(data) > entry.maxSize {
 		return nil, fmt.Errorf("%w: %s has %d bytes, maximum is %d", ErrMalformed, entry.structType.Name(), len(data), entry.maxSize)
+	}
+	if _, err := entry.checkShape(data[1:]); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrMalformed, entry.structType.Name(), err)
 	}
 	message := reflect.New(entry.structType).Interface()
 	if err := decodeMode.Unmarshal(data[1:], message); err != nil {

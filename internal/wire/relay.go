@@ -22,7 +22,7 @@ type Shards struct {
 // MaxShardCount is the largest length of a ShardList.
 const MaxShardCount = 255
 
-// ShardList has at most MaxShardCount elements, because one byte of input can decode to a whole Shard.
+// ShardList has at most MaxShardCount elements, because 9 bytes of input can decode to a whole Shard.
 type ShardList []Shard
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
