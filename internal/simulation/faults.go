@@ -239,6 +239,9 @@ func (s *simulation) injectOldDisk() {
 			n.hasLostDisk, backup.files = true, newEmptyDisk().files
 		}
 		s.replaceDisk(n, backup, counterOldDisk)
+		if !n.isProducer() {
+			s.observer.recordForgottenLists(n, backup)
+		}
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/state"
 	"github.com/sitarapay/bucketchain/internal/storage"
 	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // disk is a node's durable state.
@@ -75,6 +76,8 @@ type node struct {
 	isDiskFailing bool
 	// hasLostDisk and hasOldDisk report an earlier restart with an empty or an old disk.
 	hasLostDisk, hasOldDisk bool
+	// forgottenLists holds the proposal hashes of the confirmations that a restored signing record lacked.
+	forgottenLists []protocol.Hash
 }
 
 func (s *simulation) startNodes() {

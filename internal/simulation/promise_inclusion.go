@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/signer"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -17,7 +19,7 @@ func (o *observer) checkInclusion(l *list) {
 	for _, transfer := range l.proposal.Transfers {
 		switch id := transfer.ComputeID(o.chain.ID); {
 		case len(o.listResults(final, id)) > 0:
-		case o.isForgottenBeyondAssumption(o.chain.BuildConfirmationMessage(l.hash)):
+		case o.isForgottenBeyondAssumption(l):
 			o.count(counterForgottenList)
 		default:
 			o.reportViolation(PromiseInclusion, "number %d is final without transfer %s of the inclusion list %s of anchor %d", deadline, id, l.hash, anchor)
@@ -31,18 +33,31 @@ func (o *observer) checkInclusion(l *list) {
 	}), counterOverlappingAnchors)
 }
 
-// isForgottenBeyondAssumption reports whether the dishonest stake and the signers of message whose signing record was
-// rolled back exceed 30% together. No rule can then protect a list and also let the whole network restart.
-func (o *observer) isForgottenBeyondAssumption(message []byte) bool {
-	stake := uint32(len(o.dishonestCheckers.Indexes()))
+// isForgottenBeyondAssumption reports whether the dishonest stake and the confirmers that restarted with a signing
+// record without l can be the whole intersection of two pool quorums. No rule can then protect l and also let the
+// whole network restart.
+func (o *observer) isForgottenBeyondAssumption(l *list) bool {
+	stake := len(o.dishonestCheckers.Indexes())
 	for _, n := range o.nodes {
-		if !n.isProducer() && n.hasOldDisk {
-			if first, end := o.chain.CheckerRange(n.peer.HostIndex(o.chain)); o.getSigners(message).Has(first) {
-				stake += end - first
-			}
+		if slices.Contains(n.forgottenLists, l.hash) {
+			stake += int(o.chain.Hosts[n.peer.HostIndex(o.chain)].CheckerCount)
 		}
 	}
-	return 10*stake > 3*o.chain.CheckerCount
+	return stake >= 2*o.chain.PoolQuorum()-int(o.chain.CheckerCount)
+}
+
+// recordForgottenLists notes the lists that the host n has confirmed and that the signing record on restored lacks.
+func (o *observer) recordForgottenLists(n *node, restored disk) {
+	exported, err := signer.ExportRecord(restored.files.Clone())
+	if err != nil {
+		return // A host without a record recovers without trusting one, so no omission is excused.
+	}
+	first, _ := o.chain.CheckerRange(n.peer.HostIndex(o.chain))
+	for _, l := range o.certifiedLists {
+		if o.getSigners(o.chain.BuildConfirmationMessage(l.hash)).Has(first) && !bytes.Contains(exported, []byte(`"hash": "`+l.hash.String())) {
+			n.forgottenLists = append(n.forgottenLists, l.hash)
+		}
+	}
 }
 
 // listResults returns the results of id in the valid block b. A listed transfer can be skipped and then execute.

@@ -87,7 +87,10 @@ type simulation struct {
 }
 
 // Run simulates seed. If trace is not nil, it receives every message, fault and log record.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result { return runWithSetup(seed, trace, func(*simulation) {}) }
+
+// runWithSetup is Run with a call of setUp before the first event.
+func runWithSetup(seed uint64, trace io.Writer, setUp func(*simulation)) (result Result) {
 	s := &simulation{scheduler: looptest.NewScheduler(seed), trace: trace, result: Result{Coverage: Coverage{}}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -96,6 +99,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result, result.Elapsed = s.result, s.scheduler.Elapsed()
 	}()
 	s.start(seed)
+	setUp(s)
 	s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= maxFaultPhaseBlocks })
 	if s.result.Violation == nil {
 		s.heal()

@@ -156,8 +156,10 @@ var regressionSeeds = []uint64{
 
 func TestRegressionSeeds(t *testing.T) {
 	for _, seed := range regressionSeeds {
-		if violation := Run(seed, nil).Violation; violation != nil {
-			t.Errorf("seed %d: %v", seed, violation)
+		result := Run(seed, nil)
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
+		t.Logf("seed %d: %d transfers lost to old disks", seed, result.Coverage[counterForgottenList])
 	}
 }
