@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"bytes"
+	"crypto/sha512"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/sitarapay/bucketchain/internal/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -98,7 +101,7 @@ func (f *fixture) buildTransferVectors() []vector {
 	}
 	foreign := f.NewTransfer(0, 1, 5, 0)
 	foreign.Sign(protocol.Hash{1}, protocol.DeriveTestAccountKey(0))
-	smallOrder := f.buildSmallOrderTransfer()
+	smallOrder, nonCanonical := f.buildSmallOrderTransfer(), f.buildNonCanonicalTransfer()
 	return []vector{
 		edit("from test account 0", true, func(*protocol.Transfer) {}),
 		edit("longest memo", true, func(t *protocol.Transfer) { t.Memo = string(bytes.Repeat([]byte{0xfe}, 256)) }),
@@ -108,12 +111,26 @@ func (f *fixture) buildTransferVectors() []vector {
 		edit("amount plus fee overflows", false, func(t *protocol.Transfer) { t.Amount = math.MaxUint64 }),
 		newVector("transfer", "signed for another chain", false, &foreign),
 		newVector("transfer", "small-order key, valid under ZIP-215", true, &smallOrder),
+		newVector("transfer", "non-canonical R that is hashed as sent, valid under ZIP-215", true, &nonCanonical),
 	}
 }
 
 // buildSmallOrderTransfer returns a transfer whose key and R have order 4, and whose S is 0.
 func (f *fixture) buildSmallOrderTransfer() protocol.Transfer {
 	return protocol.Transfer{Amount: 1, Fee: f.Chain.MinFee}
+}
+
+// buildNonCanonicalTransfer returns a transfer whose R is the identity with its sign bit set, so that S = H(R, A, M) * a.
+func (f *fixture) buildNonCanonicalTransfer() protocol.Transfer {
+	transfer, seed := f.NewTransfer(0, 1, 5, 0), protocol.DeriveTestAccountKey(0).Seed()
+	id, encodedR, secret := transfer.ComputeID(f.Chain.ID), [32]byte{0: 1, 31: 0x80}, sha512.Sum512(seed[:])
+	secret[0], secret[31] = secret[0]&0xf8, secret[31]&0x3f|0x40
+	challenge := sha512.Sum512(slices.Concat(encodedR[:], transfer.Sender[:], protocol.BuildMessage("transfer", f.Chain.ID, id[:])))
+	secretScalar, _ := scalar.NewFromBytesModOrder(secret[:32])
+	product, _ := scalar.NewFromBytesModOrderWide(challenge[:])
+	encodedS, _ := product.Mul(product, secretScalar).MarshalBinary()
+	transfer.Signature = protocol.Ed25519Signature(slices.Concat(encodedR[:], encodedS))
+	return transfer
 }
 
 func (f *fixture) buildCertificateVectors() []vector {
@@ -137,6 +154,8 @@ func (f *fixture) buildCertificateVectors() []vector {
 	return []vector{
 		newVector("certificate", "genesis", true, f.Chain.GenesisCertificate()),
 		newVector("certificate", "genesis with another state", false, otherGenesis),
+		newVector("certificate", "fully signed with number 0", true, f.Certify(f.Seal(otherGenesis.Header), nil, all)),
+		newVector("certificate", "number 0 and one short of a pool quorum", false, f.Certify(f.Seal(otherGenesis.Header), nil, all[:40], everyBackup...)),
 		newVector("certificate", "with lists", true, f.blocks[3].Certificate),
 		newVector("certificate", "with backups", true, f.buildBackedCertificate()),
 		newVector("certificate", "one share as the seal", false, f.Certify(unsealed, nil, all)),
@@ -217,6 +236,14 @@ func (f *fixture) buildAccusationVectors() []vector {
 	doubleList := func(second protocol.ListProposal) *protocol.Evidence {
 		return &protocol.Evidence{Kind: protocol.EvidenceDoubleList, Lists: [2]protocol.ListProposal{f.lists[0], second}}
 	}
+	// Double-list evidence proves only that a checker signed twice, whatever the proposals hold.
+	outsider := all[slices.IndexFunc(all, func(checker uint32) bool { return !slices.Contains(f.Chain.SampleAuthors(0), checker) })]
+	outsiderLists := [2]protocol.ListProposal{{Author: outsider}, {Author: outsider, Transfers: []protocol.Transfer{{}}}}
+	for index := range outsiderLists {
+		outsiderLists[index].Signature = f.PoolKeys.Sign(f.Chain.BuildListMessage(&outsiderLists[index]), []uint32{outsider})
+	}
+	unsignedList := f.ProposeList(0, 0, f.transfers[5])
+	unsignedList.Signature = f.lists[0].Signature
 	vectors := []vector{
 		newVector("inclusion_list", "confirmed", true, f.ConfirmList(f.lists[0])),
 		newVector("inclusion_list", "only acknowledged", false, &acknowledged),
@@ -229,6 +256,8 @@ func (f *fixture) buildAccusationVectors() []vector {
 		newVector("evidence", "double vote", true, doubleVote(all[:3], all[2:5])),
 		newVector("evidence", "votes of different checkers", false, doubleVote(all[:3], all[3:5])),
 		newVector("evidence", "double list", true, doubleList(f.ProposeList(0, 0, f.transfers[5]))),
+		newVector("evidence", "double list of a non-author with invalid transfers", true, &protocol.Evidence{Kind: protocol.EvidenceDoubleList, Lists: outsiderLists}),
+		newVector("evidence", "double list with a copied signature", false, doubleList(unsignedList)),
 		newVector("evidence", "lists of two authors", false, doubleList(f.lists[1])),
 		newVector("fraud_proof", "valid bucket with listed transactions", false, honest.BuildFraudProof(1)),
 		newVector("fraud_proof", "valid bucket of the first block", false, f.blocks[1].BuildFraudProof(0)),
