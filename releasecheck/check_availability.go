@@ -1,0 +1,150 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+)
+
+// staleIntervalCount is the "several block intervals" after which a node must stop reporting that it is ready.
+// It equals the phone client's default halt timeout.
+const staleIntervalCount = 10
+
+var errorStatuses = map[string]int{
+	"bad_request": 400, "not_found": 404, "wrong_role": 404, "method_not_allowed": 405, "request_timeout": 408, "nonce_used": 409,
+	"nonce_conflict": 409, "pruned": 410, "too_large": 413, "invalid_transfer": 422, "invalid_fraud_proof": 422, "unknown_sender": 422,
+	"expired": 422, "overloaded": 429, "sender_limit": 429, "not_ready": 503,
+}
+
+type timeSpan struct{ startMS, endMS int64 }
+
+// findOutages returns the spans from the end of one unanswered poll to the start of the last consecutive one.
+func findOutages(reads []StatusRead) (outages []timeSpan) {
+	for index, read := range reads {
+		switch {
+		case read.Status != 0:
+		case index > 0 && reads[index-1].Status == 0:
+			outages[len(outages)-1].endMS = read.StartMS
+		default:
+			outages = append(outages, timeSpan{read.EndMS, read.EndMS})
+		}
+	}
+	return outages
+}
+
+// findDarkSpans returns the spans of over two block intervals in which no producer of the genesis answered.
+func (a *analysis) findDarkSpans() []timeSpan {
+	spans, producerCount := []timeSpan{{0, a.SweepStartMS}}, 0
+	for node, reads := range a.statusesByNode {
+		if a.Nodes[node].Role != roleProducer {
+			continue
+		}
+		producerCount++
+		var common []timeSpan
+		for _, outage := range findOutages(reads) {
+			for _, span := range spans {
+				if both := (timeSpan{max(span.startMS, outage.startMS), min(span.endMS, outage.endMS)}); both.endMS-both.startMS > 2*int64(a.BlockIntervalMS) {
+					common = append(common, both)
+				}
+			}
+		}
+		spans = common
+	}
+	if producerCount < len(a.Spec.Producers) {
+		return nil
+	}
+	return spans
+}
+
+func checkDarkProducers(a *analysis, p *promiseResult) {
+	for _, span := range a.findDarkSpans() {
+		a.notes["dark_ms"] += int(span.endMS - span.startMS)
+		// One interval lets the clients read what was already final. One block may have been sealed before the outage.
+		before, after := a.getNumberAt(span.startMS+int64(a.BlockIntervalMS)), a.getNumberAt(span.endMS)
+		p.expect(after <= before+1, "the final number rose from %d to %d while no producer answered, at %d..%d ms", before, after, span.startMS, span.endMS)
+		for _, outcome := range a.Outcomes {
+			if a.Transfers[outcome.ID].FirstSentMS > span.startMS && outcome.EndMS < span.endMS {
+				p.expect(len(outcome.Proof) == 0 && !isSettled(outcome.State), "%s: %s is %s, and no producer has answered since it was signed",
+					a.describeCall(outcome.Call), outcome.ID, outcome.State)
+			}
+		}
+	}
+}
+
+// checkFreshness allows an old balance from a node that is not ready, because the balance carries its number.
+func checkFreshness(a *analysis, p *promiseResult) {
+	staleMS := staleIntervalCount * int64(a.BlockIntervalMS)
+	for _, read := range a.Statuses {
+		if isReadinessProbe := read.Route == "GET /readyz"; read.Body.Ready || isReadinessProbe && read.Status == http.StatusOK {
+			oldNumber := a.getNumberAt(read.StartMS - staleMS)
+			p.expect(read.Body.FinalNumber >= oldNumber, "%s: ready at number %d, although number %d was final %d ms earlier",
+				a.describeCall(read.Call), read.Body.FinalNumber, oldNumber, staleMS)
+			p.require(!isReadinessProbe || read.StartMS < staleMS || read.Body.FinalNumber > oldNumber || a.hasJustLearned(read, staleMS),
+				"%s: ready, although it has had number %d for over %d ms", a.describeCall(read.Call), read.Body.FinalNumber, staleMS)
+		}
+	}
+	for _, read := range a.Accounts {
+		if a.Nodes[read.Node].Role != roleProducer {
+			continue
+		}
+		if before, after := a.findSurroundingStatuses(read.Call); before.Body.Ready && after.Body.Ready {
+			p.expect(read.Number >= before.Body.FinalNumber, "%s: balance of number %d from a ready node that had reported %d",
+				a.describeCall(read.Call), read.Number, before.Body.FinalNumber)
+		} else if read.Number < a.getNumberAt(read.StartMS-staleMS) {
+			a.notes["old_balances_from_unready_producers"]++
+		}
+	}
+}
+
+// hasJustLearned reports whether the node lacked its final number at some poll in the last periodMS.
+func (a *analysis) hasJustLearned(read StatusRead, periodMS int64) bool {
+	return slices.ContainsFunc(a.statusesByNode[read.Node], func(poll StatusRead) bool {
+		return poll.Status == http.StatusOK && poll.EndMS > read.StartMS-periodMS && poll.StartMS <= read.StartMS && poll.Body.FinalNumber < read.Body.FinalNumber
+	})
+}
+
+func checkErrors(a *analysis, p *promiseResult) {
+	for _, call := range a.Calls {
+		if call.Status == 0 {
+			a.notes["unanswered_requests"]++
+			continue
+		}
+		p.require(call.ParseError == "", "%s: status %d: %s", a.describeCall(call), call.Status, call.ParseError)
+		if call.Status < 300 && call.ExpectedCode == "" {
+			continue
+		}
+		isTemporary := call.Status == http.StatusTooManyRequests || call.Status == http.StatusServiceUnavailable
+		p.expect(errorStatuses[call.Code] == call.Status && (!isTemporary || call.HasRetryAfter) && (isTemporary || call.ExpectedCode == "" || call.ExpectedCode == call.Code),
+			"%s: status %d, code %q, expected code %q, Retry-After: %t", a.describeCall(call), call.Status, call.Code, call.ExpectedCode, call.HasRetryAfter)
+	}
+}
+
+func checkEvents(a *analysis, p *promiseResult) {
+	for _, event := range a.Events {
+		p.expect(event.ID > event.PreviousID, "%s: event %d follows event %d", a.describeCall(event.Call), event.ID, event.PreviousID)
+	}
+}
+
+// checkRecovery tolerates a node that is down at the end only if the faults came from elsewhere.
+func checkRecovery(a *analysis, p *promiseResult) {
+	for _, fault := range a.Faults {
+		p.expect(fault.Error == "", "%s at %d ms: %s", fault.Kind, fault.StartMS, fault.Error)
+	}
+	p.require(a.lastNumber > a.getNumberAt(a.LoadEndMS), "no block became final after the load ended at number %d", a.lastNumber)
+	for _, reads := range a.statusesByNode {
+		if len(reads) == 0 || reads[len(reads)-1].Status == 0 && len(a.Faults) == 0 {
+			a.notes["unreachable_nodes_at_end"]++
+			continue
+		}
+		last := reads[len(reads)-1]
+		p.expect(last.Body.Ready, "%s: not ready at the end: status %d, %q", a.describeCall(last.Call), last.Status, last.Body.Detail)
+	}
+	for id, sent := range a.Transfers {
+		if t := a.sent[id]; slices.Contains([]string{kindDirect, kindListed, kindOverdraft, kindConflicting}, sent.Kind) {
+			p.expect(len(a.nonceUsers[senderNonce{t.senderKey, t.nonce}]) > 0, "%s transfer %s was retried from %d ms to the end, and its nonce %d is unused",
+				sent.Kind, id, sent.FirstSentMS, t.nonce)
+		}
+	}
+	for number := 2; number < len(a.firstSeenMS); number++ {
+		a.notes["max_block_gap_ms"] = max(a.notes["max_block_gap_ms"], int(a.firstSeenMS[number]-a.firstSeenMS[number-1]))
+	}
+}

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+)
+
+func checkQuorums(a *analysis, p *promiseResult) {
+	isChecked := map[Hash]bool{}
+	for _, read := range a.Certificates {
+		if c := a.certificates[read.Blob]; !isChecked[read.Blob] {
+			isChecked[read.Blob] = true
+			p.expect(c.err == nil, "%s: certificate of number %d: %v", a.describeCall(read.Call), read.Number, c.err)
+			a.notes["backup_committees"] += len(c.backups)
+		}
+	}
+}
+
+// checkVoidedHeights reads only the sealed header of a fraud proof. It does not run VerifyBucket on the rest.
+func checkVoidedHeights(a *analysis, p *promiseResult) {
+	type attempt struct {
+		height     uint64
+		parentHash Hash
+	}
+	isAccused := map[attempt]bool{}
+	for _, proof := range a.FraudProofs {
+		d := &decoder{data: proof.Encoded}
+		sealed := sealedHeader{header: readHeader(d)}
+		final := a.headers[sealed.number]
+		p.require(final == nil || final.hash != sealed.hash, "%s: fraud proof against final number %d", a.describeCall(proof.Call), sealed.number)
+		if d.readBool() {
+			if sealed.seal = d.readFixed(signatureSize); a.verifySeal(&sealed) {
+				isAccused[attempt{sealed.height, sealed.parentHash}] = true
+			}
+		}
+	}
+	for number := uint64(1); number <= a.lastNumber; number++ {
+		if parent, h := a.headers[number-1], a.headers[number]; parent != nil && h != nil {
+			p.CheckedCount++
+			for height := parent.height + 1; height < h.height; height++ {
+				a.notes["voided_heights"]++
+				p.require(isAccused[attempt{height, parent.hash}], "the chain skips height %d, and no node serves a fraud proof for it", height)
+			}
+		}
+	}
+}
+
+func checkOneChain(a *analysis, p *promiseResult) {
+	for _, read := range a.Certificates {
+		if h := a.getValidHeader(read.Blob); h != nil {
+			p.expect(h.number == read.Number && h.hash == a.headers[h.number].hash, "%s: header %s with number %d served as number %d, the chain has %s",
+				a.describeCall(read.Call), h.hash, h.number, read.Number, a.headers[h.number].hash)
+		}
+	}
+	for number := uint64(1); number <= a.lastNumber; number++ {
+		parent, h := a.headers[number-1], a.headers[number]
+		p.expect(parent != nil && h != nil && h.parentHash == parent.hash && h.height > parent.height && h.timestampMS > parent.timestampMS &&
+			h.registryHash == a.Spec.RegistryHash, "number %d is missing or does not extend number %d", number, number-1)
+	}
+	for _, read := range a.Statuses {
+		if status, h := read.Body, a.headers[read.Body.FinalNumber]; read.Status == http.StatusOK {
+			p.expect(h != nil && h.hash == status.FinalHash && h.height == status.FinalHeight, "%s: no valid certificate has number %d, height %d and hash %s",
+				a.describeCall(read.Call), status.FinalNumber, status.FinalHeight, status.FinalHash)
+		}
+	}
+	for _, read := range a.Blocks {
+		p.expect(read.Blob == a.blocks[read.Number], "%s: block %d differs from the certified one", a.describeCall(read.Call), read.Number)
+	}
+}
+
+// checkNoRevert allows a lower number only from a node that says that it is not ready, as after a lost disk.
+func checkNoRevert(a *analysis, p *promiseResult) {
+	var sweptNumber, earlierNumber uint64
+	for _, reads := range a.statusesByNode {
+		var highest uint64
+		for _, read := range reads {
+			if read.Body.Ready {
+				p.expect(read.Body.FinalNumber >= highest, "%s: ready at number %d after it reported %d", a.describeCall(read.Call), read.Body.FinalNumber, highest)
+			}
+			highest = max(highest, read.Body.FinalNumber)
+		}
+	}
+	for _, read := range a.Certificates {
+		if h := a.getValidHeader(read.Blob); h != nil && read.StartMS >= a.SweepStartMS {
+			sweptNumber = max(sweptNumber, h.number)
+		} else if h != nil {
+			earlierNumber = max(earlierNumber, h.number)
+		}
+	}
+	p.require(sweptNumber >= earlierNumber, "number %d was final, and at the end no node proves more than %d", earlierNumber, sweptNumber)
+}
+
+// checkNoDoubleVote compares header hashes, which is stricter than comparing roots: a header fixes every bucket's root.
+func checkNoDoubleVote(a *analysis, p *promiseResult) {
+	signed := map[uint64]map[Hash][]bool{} // by height, header hash and checker
+	addSigners := func(h *header, checkers []uint32) {
+		if signed[h.height] == nil {
+			signed[h.height] = map[Hash][]bool{}
+		}
+		if signed[h.height][h.hash] == nil {
+			signed[h.height][h.hash] = make([]bool, a.CheckerCount)
+		}
+		for _, checker := range checkers {
+			signed[h.height][h.hash][checker] = true
+		}
+	}
+	headers, votes, isValid := make([]sealedHeader, len(a.Votes)), make([]vote, len(a.Votes)), make([]bool, len(a.Votes))
+	forEachInParallel(len(a.Votes), func(index int) {
+		var headerError, voteError error
+		headers[index], headerError = decodeAll(a.Votes[index].SealedHeader, readSealedHeader)
+		votes[index], voteError = decodeAll(a.Votes[index].Vote, readVote)
+		isValid[index] = headerError == nil && voteError == nil && a.verifyVote(&headers[index], &votes[index])
+	})
+	for index, read := range a.Votes {
+		if !isValid[index] {
+			a.notes["invalid_votes"]++
+			continue
+		}
+		p.CheckedCount += len(votes[index].checkers)
+		addSigners(&headers[index].header, votes[index].checkers)
+		err := a.compareVotedRoots(&headers[index].header, &read)
+		p.require(err == nil, "%s: %v", a.describeCall(read.Call), err)
+	}
+	for _, c := range a.certificates {
+		if c.err == nil {
+			addSigners(&c.header, c.allSigners)
+		}
+	}
+	for height, signersByHeader := range signed {
+		for checker := range a.CheckerCount {
+			headerCount := 0
+			for _, hasSigned := range signersByHeader {
+				if hasSigned[checker] {
+					headerCount++
+				}
+			}
+			p.require(headerCount <= 1, "checker %d signed %d headers at height %d", checker, headerCount, height)
+		}
+	}
+	for _, evidence := range a.Evidence {
+		p.require(false, "%s: serves evidence of kind %d, although no node is dishonest", a.describeCall(evidence.Call), (&decoder{data: evidence.Encoded}).readU8())
+	}
+}
+
+// compareVotedRoots checks the height and the roots that a node reports beside a vote.
+func (a *analysis) compareVotedRoots(h *header, read *VoteRead) error {
+	if h.height != read.Height {
+		return fmt.Errorf("vote of height %d served for height %d", h.height, read.Height)
+	}
+	d := &decoder{data: a.Blobs[a.blocks[h.number]]}
+	if readHeader(d).hash != h.hash {
+		return nil
+	}
+	descriptors := readList(d, 4096, readDescriptor)
+	for _, voted := range read.Buckets {
+		if int(voted.Bucket) >= len(descriptors) || voted.Root != (Hash{}) && voted.Root != descriptors[voted.Bucket].stateRoot {
+			return fmt.Errorf("root %s is not that of bucket %d at height %d", voted.Root, voted.Bucket, h.height)
+		}
+	}
+	return nil
+}

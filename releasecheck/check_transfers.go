@@ -1,0 +1,145 @@
+package main
+
+import (
+	"bytes"
+	"slices"
+)
+
+// listDeadlineDistance is the number of blocks from a list's anchor to its deadline.
+const listDeadlineDistance = 4
+
+func checkLists(a *analysis, p *promiseResult) {
+	lists := map[Hash]inclusionList{}
+	for _, read := range a.Lists {
+		list, isKnown := lists[read.Blob]
+		if !isKnown {
+			var err error
+			if list, err = a.verifyInclusionList(a.Blobs[read.Blob]); err != nil {
+				p.require(false, "%s: %v", a.describeCall(read.Call), err)
+				continue
+			}
+			lists[read.Blob] = list
+		}
+		p.require(read.Deadline == list.anchor+listDeadlineDistance, "%s: deadline %d for anchor %d", a.describeCall(read.Call), read.Deadline, list.anchor)
+		if read.RequestedID != (Hash{}) {
+			p.require(slices.ContainsFunc(list.transfers, func(t transfer) bool { return a.computeTransferID(&t) == read.RequestedID }),
+				"%s: the list lacks transfer %s", a.describeCall(read.Call), read.RequestedID)
+			p.require(list.anchor <= a.lastNumber, "%s: anchor %d never became final", a.describeCall(read.Call), list.anchor)
+		}
+	}
+	listedByDeadline := map[uint64][]transfer{}
+	for _, list := range lists {
+		deadline := list.anchor + listDeadlineDistance
+		listedByDeadline[deadline] = append(listedByDeadline[deadline], list.transfers...)
+	}
+	for deadline, listed := range listedByDeadline {
+		if deadline > a.lastNumber {
+			a.notes["listed_transfers_not_yet_due"] += len(listed)
+			continue
+		}
+		b, err := a.decodeFinalBlock(deadline)
+		if err != nil {
+			p.require(false, "deadline %d: %v", deadline, err)
+			continue
+		}
+		prefix := b.transfers[:min(len(b.transfers), int(a.ListAuthorCount*a.MaxListTransactions))]
+		for _, t := range listed {
+			p.expect(slices.ContainsFunc(prefix, func(other transfer) bool {
+				return other.senderKey == t.senderKey && bytes.Equal(other.encodeUnsigned(), t.encodeUnsigned())
+			}), "block %d does not begin with listed transfer %s", deadline, a.computeTransferID(&t))
+		}
+	}
+}
+
+func checkReceipts(a *analysis, p *promiseResult) {
+	for _, outcome := range a.Outcomes {
+		if !isSettled(outcome.State) && outcome.State != "skipped" && len(outcome.Proof) == 0 {
+			continue
+		}
+		h := a.getValidHeader(outcome.Certificate)
+		if h == nil {
+			p.expect(false, "%s: %s is %s without a valid certificate", a.describeCall(outcome.Call), outcome.ID, outcome.State)
+			continue
+		}
+		id, result, err := a.verifyTransactionProof(h, outcome.Proof)
+		p.expect(err == nil && id == outcome.ID && resultNames[result] == outcome.State && slices.Contains(a.inclusions[id], inclusion{h.number, result}),
+			"%s: %s is %s, its proof shows %s as %s at number %d with error %v, the chain has %v",
+			a.describeCall(outcome.Call), outcome.ID, outcome.State, id, resultNames[result], h.number, err, a.inclusions[id])
+	}
+}
+
+// checkReceiptsKept accepts not_found from one producer, which the API allows, but not from all of them.
+func checkReceiptsKept(a *analysis, p *promiseResult) {
+	first, isServedAtEnd := map[Hash]Outcome{}, map[Hash]bool{}
+	for _, outcome := range a.Outcomes {
+		earlier, hasReceipt := first[outcome.ID]
+		switch {
+		case isSettled(outcome.State):
+			if !hasReceipt {
+				first[outcome.ID], earlier = outcome, outcome
+			}
+			p.require(outcome.State == earlier.State && outcome.Number == earlier.Number, "%s: %s is %s at number %d, and was %s at number %d",
+				a.describeCall(outcome.Call), outcome.ID, outcome.State, outcome.Number, earlier.State, earlier.Number)
+			isServedAtEnd[outcome.ID] = isServedAtEnd[outcome.ID] || outcome.StartMS >= a.SweepStartMS
+		case hasReceipt && a.Nodes[outcome.Node].Role == roleProducer && (outcome.State == "pending" || outcome.State == "skipped"):
+			before, after := a.findSurroundingStatuses(outcome.Call)
+			p.require(!before.Body.Ready || !after.Body.Ready || before.Body.FinalNumber < earlier.Number, "%s: %s is %s, although the node had reported number %d and the receipt has number %d",
+				a.describeCall(outcome.Call), outcome.ID, outcome.State, before.Body.FinalNumber, earlier.Number)
+		}
+	}
+	for id, outcome := range first {
+		p.expect(isServedAtEnd[id], "no producer still serves the receipt of %s at number %d", id, outcome.Number)
+	}
+}
+
+func checkBadTransfers(a *analysis, p *promiseResult) {
+	for id, sent := range a.Transfers {
+		result := a.findSettlement(id).result
+		switch sent.Kind {
+		case kindInvalid:
+			p.expect(len(a.inclusions[id]) == 0, "invalid transfer %s is in the chain: %v", id, a.inclusions[id])
+		case kindOverdraft:
+			p.expect(result != resultExecuted, "overdraft %s executed", id)
+		case kindExpired, kindUnknownSender, kindUsedNonce:
+			p.expect(result == 0, "%s transfer %s is %s", sent.Kind, id, resultNames[result])
+		}
+	}
+	for _, outcome := range a.Outcomes {
+		if a.Transfers[outcome.ID].Kind == kindInvalid {
+			p.require(outcome.State == "refused", "%s: invalid transfer %s is %s", a.describeCall(outcome.Call), outcome.ID, outcome.State)
+		}
+	}
+}
+
+// checkRefusals compares each permanent refusal with the chain: a false one makes a user pay again.
+func checkRefusals(a *analysis, p *promiseResult) {
+	sentCounts := map[senderNonce]int{}
+	for _, t := range a.sent {
+		sentCounts[senderNonce{t.senderKey, t.nonce}]++
+	}
+	for _, outcome := range a.Outcomes {
+		t, kind := a.sent[outcome.ID], a.Transfers[outcome.ID].Kind
+		if outcome.State != "refused" {
+			continue
+		}
+		a.notes["refused_"+outcome.RefusalCode]++
+		key := senderNonce{t.senderKey, t.nonce}
+		var isTrue bool
+		switch outcome.RefusalCode {
+		case "nonce_used":
+			isTrue = len(a.nonceUsers[key]) > 0 && !slices.Contains(a.nonceUsers[key], outcome.ID)
+		case "nonce_conflict": // A transfer of an earlier run shows only if it took the nonce.
+			isTrue = sentCounts[key] > 1 || len(a.nonceUsers[key]) > 0 && a.nonceUsers[key][0] != outcome.ID
+		case "expired":
+			isTrue = t.expiry <= a.lastNumber && a.findSettlement(outcome.ID).result == 0
+		case "invalid_transfer":
+			isTrue = kind == kindInvalid
+		case "unknown_sender":
+			isTrue = kind == kindUnknownSender
+		case "overloaded", "sender_limit", "not_ready", "request_timeout", "pruned":
+			continue
+		}
+		p.expect(isTrue, "%s: %s transfer %s with nonce %d refused as %s; in the chain (number, result): %v",
+			a.describeCall(outcome.Call), kind, outcome.ID, t.nonce, outcome.RefusalCode, a.inclusions[outcome.ID])
+	}
+}

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+)
+
+type faultAction int
+
+const (
+	actionKill faultAction = iota
+	actionPause
+	actionWipe
+)
+
+type faultPlan struct {
+	kind      string
+	action    faultAction
+	processes []*process
+	// intervalCount is the length of the outage in block intervals.
+	intervalCount float64
+}
+
+type injector struct {
+	*recorder
+	devnet  *devnet
+	random  *rand.Rand
+	options *options
+}
+
+// pickProcesses returns random nodes of a role. They are as many as possible that leave a quorum, plus extraCount.
+func (i *injector) pickProcesses(role string, extraCount int) []*process {
+	candidates := slices.DeleteFunc(slices.Clone(i.devnet.Nodes), func(p *process) bool { return p.Role != role })
+	i.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+	spareCount := len(candidates) - computeQuorum(len(candidates))
+	if role == roleChecker {
+		largestStake := 1
+		for _, host := range i.Hosts {
+			largestStake = max(largestStake, host.CheckerCount)
+		}
+		spareCount = (int(i.CheckerCount) - computeQuorum(int(i.CheckerCount))) / largestStake
+	}
+	return candidates[:min(spareCount+extraCount, len(candidates))]
+}
+
+// planRound returns every kind of fault once, in a seeded order.
+func (i *injector) planRound() []faultPlan {
+	pickMinority := func() []*process {
+		return slices.Concat(i.pickProcesses(roleProducer, 0), i.pickProcesses(roleChecker, 0))
+	}
+	killOrPause := func() faultAction { return faultAction(i.random.IntN(2)) }
+	plans := []faultPlan{
+		{"kill_minority", actionKill, pickMinority(), 3 * i.random.Float64()},
+		{"pause_minority", actionPause, pickMinority(), staleIntervalCount + 2},
+		{"wipe_minority", actionWipe, pickMinority(), i.random.Float64()},
+		{"producers_dark", killOrPause(), i.pickProcesses(roleProducer, len(i.devnet.Nodes)), staleIntervalCount + 2},
+		{"no_producer_quorum", killOrPause(), i.pickProcesses(roleProducer, 1), 3 * i.random.Float64()},
+		{"no_pool_quorum", killOrPause(), i.pickProcesses(roleChecker, 2), 1 + 3*i.random.Float64()},
+		{"restart_all", actionKill, i.devnet.Nodes, i.random.Float64()},
+	}
+	i.random.Shuffle(len(plans), func(a, b int) { plans[a], plans[b] = plans[b], plans[a] })
+	return plans
+}
+
+// injectFaults runs one whole round, then continues until options.duration has elapsed. It stops at the first error.
+func (i *injector) injectFaults(ctx context.Context) {
+	for round := 0; ; round++ {
+		for _, plan := range i.planRound() {
+			isOver := round > 0 && time.Since(i.startTime) > i.options.duration
+			if isOver || !sleepFor(ctx, i.convertIntervals(1+2*i.random.Float64())) {
+				return
+			}
+			fault := Fault{Kind: plan.kind + []string{"/kill", "/pause", "/wipe"}[plan.action]}
+			for _, p := range plan.processes {
+				fault.Nodes = append(fault.Nodes, p.Name)
+			}
+			if err := i.applyFault(ctx, plan, &fault); err != nil {
+				fault.Error = err.Error()
+			}
+			log.Printf("fault %+v", fault)
+			i.updateRecord(func(record *Record) { record.Faults = append(record.Faults, fault) })
+			if fault.Error != "" {
+				return
+			}
+		}
+	}
+}
+
+func (i *injector) convertIntervals(count float64) time.Duration {
+	return time.Duration(count * float64(i.BlockIntervalMS) * float64(time.Millisecond))
+}
+
+func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault) error {
+	// Less than a third may lack its disk at one time, so every node must have recovered before a wipe.
+	sinceMS, timeout := i.getElapsedMS(), i.options.settleTimeout
+	if plan.action == actionWipe && !waitUntil(ctx, timeout, func() bool { return i.areNodesReady(sinceMS, false) }) {
+		return fmt.Errorf("not every node is ready after %s", timeout)
+	}
+	fault.StartMS = i.getElapsedMS()
+	var err error
+	if plan.action == actionPause {
+		err = signalAll(plan.processes, syscall.SIGSTOP)
+		sleepFor(ctx, i.convertIntervals(plan.intervalCount))
+		err = errors.Join(err, signalAll(plan.processes, syscall.SIGCONT))
+	} else {
+		if err = errors.Join(signalAll(plan.processes, syscall.SIGKILL), applyToAll(plan.processes, (*process).waitForExit)); err != nil {
+			return err
+		}
+		if plan.action == actionWipe {
+			err = applyToAll(plan.processes, func(p *process) error { return os.RemoveAll(p.DataDirectory) })
+		}
+		sleepFor(ctx, i.convertIntervals(plan.intervalCount))
+		err = errors.Join(err, applyToAll(plan.processes, (*process).startCommand))
+	}
+	fault.EndMS = i.getElapsedMS()
+	// The next block may have been final before the fault, so only the one after it proves progress.
+	target := i.finalNumber.Load() + 2
+	if err == nil && !waitUntil(ctx, timeout, func() bool { return i.finalNumber.Load() >= target }) {
+		err = fmt.Errorf("number %d is not final %s after the fault ended", target, timeout)
+	}
+	fault.RecoveryMS = i.getElapsedMS() - fault.EndMS
+	return err
+}

@@ -1,0 +1,256 @@
+package main
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// The fixture has one producer (node 0), one host (node 1), 24 checkers, 2 buckets and 4 accounts.
+// Checker i has the secret key i + 1. Every transfer is in bucket 0.
+const (
+	fixtureCheckerCount = 24
+	fixtureSealSecret   = 1000
+	fixtureSweepMS      = 30_000
+)
+
+type fixture struct {
+	*Record
+	*network
+	ledger *ledger
+	// headers and certificates are indexed by number.
+	headers      [][]byte
+	certificates []Hash
+	// proofs has the transaction proof of each transfer's first appearance.
+	proofs          map[Hash][]byte
+	paid, overdraft *transfer
+}
+
+func createSecretKey(scalar uint64) *blst.SecretKey {
+	return new(blst.SecretKey).Deserialize(append(make([]byte, 24), encodeU64(scalar)...))
+}
+
+func encodePublicKey(scalar uint64) []byte {
+	return new(blst.P1Affine).From(createSecretKey(scalar)).Serialize()
+}
+
+func signMessage(scalar uint64, message []byte) []byte {
+	return new(blst.P2Affine).Sign(createSecretKey(scalar), message, ciphersuite).Compress()
+}
+
+func signAsCheckers(checkers []uint32, message []byte) []byte {
+	var sum uint64
+	for _, checker := range checkers {
+		sum += uint64(checker) + 1
+	}
+	return signMessage(sum, message)
+}
+
+func encodeBitmap(indexes []uint32, indexCount int) []byte {
+	bitmap := make([]byte, (indexCount+7)/8)
+	for _, index := range indexes {
+		bitmap[index/8] |= 1 << (index % 8)
+	}
+	return encodeBytes(bitmap)
+}
+
+func listIndexes(count int) (indexes []uint32) {
+	for index := range uint32(count) {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+func decodeHeader(encoded []byte) header { return readHeader(&decoder{data: encoded}) }
+
+func createCall(node int, route string, timeMS int64) Call {
+	return Call{Node: node, Route: route, StartMS: timeMS, EndMS: timeMS + 1, Status: 200}
+}
+
+// newFixture returns a record that keeps every promise. Blocks 1 to 5 are final after 1 to 5 s,
+// the producer is dark from 6 to 20 s, and block 6 is final after 21 s.
+func newFixture() *fixture {
+	f := &fixture{ledger: createGenesisLedger(4), proofs: map[Hash][]byte{}}
+	var keys []byte
+	for checker := range uint64(fixtureCheckerCount) {
+		keys = append(keys, encodePublicKey(checker+1)...)
+	}
+	genesisJSON, _ := json.Marshal(map[string]any{"checker_keys": keys, "spec": map[string]any{
+		"test_network": true, "account_count": 4, "state_root": f.ledger.root.computeHash().String(),
+		"registry_hash": hashTagged(tagRegistry, keys).String(), "seal_key": fmt.Sprintf("%x", encodePublicKey(fixtureSealSecret)),
+		"producers":  []any{map[string]any{}},
+		"parameters": Parameters{CheckerCount: fixtureCheckerCount, BucketCount: 2, MaxDraws: 2, BlockIntervalMS: 1000, ListAuthorCount: 2, MaxListTransactions: 2},
+	}})
+	var err error
+	if f.network, err = parseNetwork(genesisJSON); err != nil {
+		panic(err)
+	}
+	f.Record = &Record{Version: recordVersion, GenesisJSON: genesisJSON, Blobs: map[Hash][]byte{}, Transfers: map[Hash]SentTransfer{},
+		Nodes: []Node{{Name: "producer", Role: roleProducer}, {Name: "host", Role: roleChecker}}, LoadEndMS: 20_500, SweepStartMS: fixtureSweepMS}
+	f.headers, f.certificates = [][]byte{f.genesisCertificate}, []Hash{f.addBlob(f.genesisCertificate)}
+
+	f.paid, f.overdraft = f.createTransfer(kindDirect, 0, 250), f.createTransfer(kindOverdraft, 1, 2*genesisBalance)
+	listed := f.createTransfer(kindListed, 2, 7)
+	for index, transfers := range [][]*transfer{{f.paid}, {f.overdraft}, nil, nil, {listed}} {
+		f.appendBlock(int64(index+1)*1000, transfers...)
+	}
+	for _, timeMS := range []int64{6000, 20_000} {
+		f.Statuses = append(f.Statuses, StatusRead{Call: Call{Route: "GET " + routeStatus, StartMS: timeMS, EndMS: timeMS}})
+	}
+	f.appendBlock(21_000)
+	f.addList(1, listed, listIndexes(fixtureCheckerCount))
+	f.addVote(f.headers[1], 3)
+	for _, timeMS := range []int64{1500, fixtureSweepMS} {
+		f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(0, "receipt", timeMS), ID: f.computeTransferID(f.paid), State: "executed",
+			Number: 1, Certificate: f.certificates[1], Proof: f.proofs[f.computeTransferID(f.paid)]})
+	}
+	f.addRefusal(f.createTransfer(kindUsedNonce, 0, 251), "nonce_used")
+	f.addAccountRead(22_000)
+	f.Certificates = append(f.Certificates, CertificateRead{createCall(0, "certificate", fixtureSweepMS), 6, f.certificates[6]})
+	f.addStatus(0, fixtureSweepMS, 6)
+	f.Calls = []Call{{Status: 503, Code: "not_ready", HasRetryAfter: true}}
+	f.Events = []EventRead{{PreviousID: 1, ID: 2}}
+	return f
+}
+
+func (f *fixture) createTransfer(kind string, sender, amount uint64) *transfer {
+	t := &transfer{recipient: deriveAddress(3), amount: amount, expiry: 100}
+	f.signTransfer(t, deriveAccountKey(sender))
+	f.Transfers[f.computeTransferID(t)] = SentTransfer{t.encodeSigned(), kind, 0}
+	return t
+}
+
+func (f *fixture) addRefusal(t *transfer, code string) {
+	f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(0, "submit", 3000), ID: f.computeTransferID(t), State: "refused", RefusalCode: code})
+}
+
+func (f *fixture) addStatus(node int, timeMS int64, number uint64) {
+	h := decodeHeader(f.headers[number])
+	f.Statuses = append(f.Statuses, StatusRead{createCall(node, "GET "+routeStatus, timeMS), Status{FinalNumber: number, FinalHeight: h.height, FinalHash: h.hash, Ready: true}})
+}
+
+// appendBlock executes at most one transfer honestly.
+func (f *fixture) appendBlock(timeMS int64, transfers ...*transfer) {
+	var results []byte
+	for _, t := range transfers {
+		results = append(results, f.ledger.executeTransfer(t, uint64(len(f.headers))))
+	}
+	f.appendClaimedBlock(timeMS, 1, transfers, results)
+}
+
+// appendClaimedBlock certifies the results and the ledger's root as they are.
+func (f *fixture) appendClaimedBlock(timeMS int64, heightStep uint64, transfers []*transfer, results []byte) {
+	parent, root, count := decodeHeader(f.headers[len(f.headers)-1]), f.ledger.root.computeHash(), encodeU32(uint32(len(transfers)))
+	var resultRoot Hash
+	var body []byte
+	for index, t := range transfers {
+		id := f.computeTransferID(t)
+		resultRoot, body = hashTagged(tagResultLeaf, id[:], results[index:]), t.encodeSigned()
+	}
+	first := slices.Concat(root[:], count, count, resultRoot[:], make([]byte, 36))
+	second := slices.Concat(root[:], count, make([]byte, 4+32+36))
+	secondLeaf := hashTagged(tagDescriptor, second)
+	descriptorRoot := hashPair(hashTagged(tagDescriptor, first), secondLeaf)
+	number := parent.number + 1
+	encoded := slices.Concat([]byte{1}, f.chainID[:], encodeU64(parent.height+heightStep), encodeU64(number), encodeU64(number), parent.hash[:],
+		make([]byte, 32), f.Spec.RegistryHash[:], root[:], count, descriptorRoot[:], make([]byte, 32))
+	for _, t := range transfers {
+		f.proofs[f.computeTransferID(t)] = slices.Concat(t.encodeUnsigned(), results, make([]byte, 4+4+4), first, encodeU32(1), secondLeaf[:])
+	}
+	f.headers = append(f.headers, encoded)
+	f.certificates = append(f.certificates, f.addCertificate(timeMS, encoded, listIndexes(fixtureCheckerCount)))
+	f.Blocks = append(f.Blocks, BlockRead{createCall(0, "block", timeMS), number, f.addBlob(slices.Concat(encoded, encodeU32(2), first, second, count, body, results))})
+	f.addStatus(0, timeMS, number)
+	f.addStatus(1, timeMS, number)
+}
+
+func (f *fixture) sealHeader(encoded []byte) *sealedHeader {
+	h := decodeHeader(encoded)
+	return &sealedHeader{h, signMessage(fixtureSealSecret, f.buildMessage("seal", h.hash[:]))}
+}
+
+// createSibling returns another header of the same height and number.
+func (f *fixture) createSibling(number int) []byte {
+	sibling := slices.Clone(f.headers[number])
+	sibling[len(sibling)-1] ^= 1
+	return sibling
+}
+
+// addCertificate adds a backup committee for bucket 0 if backupPositions is not empty.
+func (f *fixture) addCertificate(timeMS int64, encodedHeader []byte, signers []uint32, backupPositions ...uint32) Hash {
+	sealed, listSetHash := f.sealHeader(encodedHeader), hashTagged(tagListSet, encodeU32(0))
+	backups, signature := encodeU32(0), signAsCheckers(signers, f.buildVoteMessage(sealed, listSetHash, 0))
+	if len(backupPositions) > 0 {
+		committee := f.drawCommittees(sealed.seal, 1)[0]
+		var checkers []uint32
+		for _, position := range backupPositions {
+			checkers = append(checkers, committee[position])
+		}
+		backups = slices.Concat(encodeU32(1), encodeU32(0), encodeU32(1), encodeBitmap(backupPositions, len(committee)))
+		var sum blst.P2Aggregate
+		sum.AggregateCompressed([][]byte{signature, signAsCheckers(checkers, f.buildVoteMessage(sealed, listSetHash, 1))}, false)
+		signature = sum.ToAffine().Compress()
+	}
+	digest := f.addBlob(slices.Concat(encodedHeader, sealed.seal, encodeU32(0), encodeBitmap(signers, fixtureCheckerCount), backups, signature))
+	f.Certificates = append(f.Certificates, CertificateRead{createCall(0, "certificate", timeMS), sealed.number, digest})
+	return digest
+}
+
+// listSignersWithWeakBucket returns a pool quorum in which bucket 0 of number 1 has 8 of 12 signers, one below its quorum.
+func (f *fixture) listSignersWithWeakBucket() []uint32 {
+	committees := f.drawCommittees(f.sealHeader(f.headers[1]).seal, 0)
+	return slices.Concat(committees[0][:8], committees[1])
+}
+
+func (f *fixture) addVote(encodedHeader []byte, checker uint32) {
+	sealed := f.sealHeader(encodedHeader)
+	encoded := slices.Concat(sealed.hash[:], make([]byte, 32+4), encodeU32(1), encodeU32(checker), signAsCheckers([]uint32{checker}, f.buildVoteMessage(sealed, Hash{}, 0)))
+	f.Votes = append(f.Votes, VoteRead{Call: createCall(1, "votes", 1000), Height: sealed.height, SealedHeader: slices.Concat(encodedHeader, sealed.seal), Vote: encoded})
+}
+
+func (f *fixture) addList(anchor uint64, t *transfer, signers []uint32) {
+	proposal := slices.Concat(encodeU64(anchor), encodeU32(0), encodeU32(1), t.encodeSigned(), make([]byte, signatureSize))
+	proposalHash := hashTagged(tagProposal, proposal)
+	encoded := slices.Concat(proposal, encodeBitmap(signers, fixtureCheckerCount), signAsCheckers(signers, f.buildMessage("confirm", proposalHash[:])))
+	f.Lists = append(f.Lists, ListRead{createCall(1, "list", 1500), f.computeTransferID(t), f.addBlob(encoded), anchor + listDeadlineDistance})
+}
+
+// addAccountRead proves account 0 in the ledger under the last certificate.
+func (f *fixture) addAccountRead(timeMS int64) {
+	address := deriveAddress(0)
+	key := computeTrieKey(address)
+	var tags []byte
+	var data []byte
+	writeSibling := func(node *trieNode) {
+		if tags = append(tags, 0); node != nil {
+			sibling := node.computeHash()
+			tags[len(tags)-1], data = 1, append(data, sibling[:]...)
+		}
+	}
+	var writeSubtree func(node *trieNode, depth int)
+	writeSubtree = func(node *trieNode, depth int) {
+		if node.leaf != nil {
+			tags, data = append(tags, 0, 1), binary.AppendUvarint(binary.AppendUvarint(data, node.leaf.value.balance), node.leaf.value.nonce)
+			return
+		}
+		tags = append(tags, 1)
+		for bit, child := range node.children {
+			if byte(bit) == getKeyBit(&key, depth) {
+				writeSubtree(child, depth+1)
+			} else {
+				writeSibling(child)
+			}
+		}
+	}
+	writeSubtree(f.ledger.root, 0)
+	packed := make([]byte, (len(tags)+7)/8)
+	for index, tag := range tags {
+		packed[index/8] |= tag << (7 - index%8)
+	}
+	value, number := f.ledger.root.getAccount(key), len(f.headers)-1
+	f.Accounts = append(f.Accounts, AccountRead{createCall(0, "account", timeMS), address, f.certificates[number], true, value.balance, value.nonce,
+		uint64(number), slices.Concat(address[:], []byte{0}, encodeBytes(slices.Concat([]byte{byte(len(packed))}, packed, data)))})
+}

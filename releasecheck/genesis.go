@@ -1,0 +1,118 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+const genesisBalance = 1_000_000_000
+
+// Parameters are the genesis parameters, in the order of their encoding.
+type Parameters struct {
+	CheckerCount         uint32 `json:"checker_count"`
+	BucketCount          uint32 `json:"bucket_count"`
+	MaxDraws             uint32 `json:"max_draws"`
+	BlockIntervalMS      uint32 `json:"block_interval_ms"`
+	MaxClockDriftMS      uint32 `json:"max_clock_drift_ms"`
+	MaxBlockTransactions uint32 `json:"max_block_transactions"`
+	MaxPayloadSize       uint32 `json:"max_payload_size"`
+	ListAuthorCount      uint32 `json:"list_author_count"`
+	MaxListTransactions  uint32 `json:"max_list_transactions"`
+	MinFee               uint64 `json:"min_fee,string"`
+}
+
+// Genesis is the content of genesis.json, the only input that the checks trust.
+type Genesis struct {
+	Spec struct {
+		Name          string
+		IsTestNetwork bool `json:"test_network"`
+		Parameters    Parameters
+		TimestampMS   uint64 `json:"timestamp_ms"`
+		StateRoot     Hash   `json:"state_root"`
+		AccountCount  uint64 `json:"account_count"`
+		TotalSupply   uint64 `json:"total_supply,string"`
+		RegistryHash  Hash   `json:"registry_hash"`
+		HostsHash     Hash   `json:"hosts_hash"`
+		SealKey       string `json:"seal_key"`
+		Producers     []struct {
+			Name         string
+			NodeKey      Hash   `json:"node_key"`
+			SealShareKey string `json:"seal_share_key"`
+		}
+	}
+	Hosts []struct {
+		Name         string
+		CheckerCount int `json:"checker_count"`
+	}
+	CheckerKeys []byte `json:"checker_keys"`
+}
+
+// network holds what verification needs from a genesis.
+type network struct {
+	Genesis
+	Parameters
+	chainID            Hash
+	sealKey            *blst.P1Affine
+	checkerKeys        []*blst.P1Affine
+	genesisCertificate []byte
+}
+
+// parseNetwork accepts a test network that has no predecessor.
+func parseNetwork(genesisJSON []byte) (*network, error) {
+	n := &network{}
+	if err := json.Unmarshal(genesisJSON, &n.Genesis); err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	spec, p := &n.Spec, n.Spec.Parameters
+	n.Parameters = p
+	if !spec.IsTestNetwork {
+		return nil, errors.New("genesis has test_network false, so its account keys cannot be derived")
+	}
+	if len(n.CheckerKeys) != int(p.CheckerCount)*publicKeySize || hashTagged(tagRegistry, n.CheckerKeys) != spec.RegistryHash {
+		return nil, errors.New("genesis checker_keys do not match checker_count and registry_hash")
+	}
+	for key := range slices.Chunk(n.CheckerKeys, publicKeySize) {
+		n.checkerKeys = append(n.checkerKeys, new(blst.P1Affine).Deserialize(key))
+	}
+	sealKey, err := hex.DecodeString(spec.SealKey)
+	n.sealKey = new(blst.P1Affine).Deserialize(sealKey)
+	if err != nil || n.sealKey == nil || slices.Contains(n.checkerKeys, nil) {
+		return nil, errors.New("genesis seal_key or a checker key is not a G1 point")
+	}
+	encoded := slices.Concat([]byte{1}, encodeBytes([]byte(spec.Name)), []byte{1})
+	for _, value := range []uint32{p.CheckerCount, p.BucketCount, p.MaxDraws, p.BlockIntervalMS, p.MaxClockDriftMS,
+		p.MaxBlockTransactions, p.MaxPayloadSize, p.ListAuthorCount, p.MaxListTransactions} {
+		encoded = append(encoded, encodeU32(value)...)
+	}
+	encoded = slices.Concat(encoded, encodeU64(p.MinFee), encodeU64(spec.TimestampMS), spec.StateRoot[:], encodeU64(spec.AccountCount),
+		encodeU64(spec.TotalSupply), spec.RegistryHash[:], spec.HostsHash[:], sealKey, encodeU32(uint32(len(spec.Producers))))
+	for _, producer := range spec.Producers {
+		shareKey, err := hex.DecodeString(producer.SealShareKey)
+		if err != nil {
+			return nil, fmt.Errorf("seal_share_key of %s: %w", producer.Name, err)
+		}
+		encoded = slices.Concat(encoded, encodeBytes([]byte(producer.Name)), producer.NodeKey[:], shareKey)
+	}
+	n.chainID = hashTagged(tagGenesis, encoded, make([]byte, 32+8+32))
+	n.genesisCertificate = slices.Concat([]byte{1}, n.chainID[:], make([]byte, 8+8), encodeU64(spec.TimestampMS), make([]byte, 32+32),
+		spec.RegistryHash[:], spec.StateRoot[:], make([]byte, 4+32+32), make([]byte, signatureSize+4+4+4+signatureSize))
+	return n, nil
+}
+
+func deriveAccountKey(index uint64) ed25519.PrivateKey {
+	seed := sha256.Sum256(append([]byte("bucketchain/v1/test-account\x00"), encodeU64(index)...))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func getPublicKey(key ed25519.PrivateKey) Hash { return Hash(key[ed25519.SeedSize:]) }
+
+func computeAddress(publicKey Hash) Hash { return hashTagged(tagAddress, publicKey[:]) }
+
+func deriveAddress(index uint64) Hash { return computeAddress(getPublicKey(deriveAccountKey(index))) }

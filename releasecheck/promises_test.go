@@ -1,0 +1,174 @@
+package main
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func mustCheckRecord(t *testing.T, record *Record, allowUnchecked ...string) *summary {
+	t.Helper()
+	result, err := checkRecord(record, allowUnchecked)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestHonestRecordPassesAfterSaving(t *testing.T) {
+	f := newFixture()
+	f.addCertificate(1000, f.headers[1], f.listSignersWithWeakBucket(), listIndexes(9)...)
+	path := filepath.Join(t.TempDir(), "record.gob")
+	if err := saveRecord(path, f.Record); err != nil {
+		t.Fatal(err)
+	}
+	record, err := loadRecord(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result := mustCheckRecord(t, record); !result.Passed {
+		t.Fatalf("%+v", result.Promises)
+	}
+}
+
+func TestEveryPromiseFailsOnEmptyRecord(t *testing.T) {
+	for _, promise := range mustCheckRecord(t, &Record{GenesisJSON: newFixture().GenesisJSON}).Promises {
+		if promise.CheckedCount != 0 || promise.ViolationCount == 0 {
+			t.Errorf("%+v", promise)
+		}
+	}
+}
+
+func TestAllowUncheckedExemptsOnlyAnEmptyCheck(t *testing.T) {
+	f := newFixture()
+	if f.Events = nil; !mustCheckRecord(t, f.Record, "events_resume_in_order").Passed {
+		t.Error("an allowed empty check failed")
+	}
+	if f.Events = []EventRead{{}}; mustCheckRecord(t, f.Record, "events_resume_in_order").Passed {
+		t.Error("a violation of an allowed check passed")
+	}
+}
+
+// doctoredRecords names the promise that each edit breaks, and a part of the expected message.
+var doctoredRecords = []struct {
+	promise, message string
+	edit             func(f *fixture)
+}{
+	{"every_quorum_signed", "pool: 16 of 24", func(f *fixture) { f.addCertificate(1000, f.headers[1], listIndexes(16)) }},
+	{"every_quorum_signed", "bucket 0 has 8 of 12", func(f *fixture) { f.addCertificate(1000, f.headers[1], f.listSignersWithWeakBucket()) }},
+	{"every_quorum_signed", "backup of bucket 0", func(f *fixture) {
+		f.addCertificate(1000, f.headers[1], f.listSignersWithWeakBucket(), listIndexes(8)...)
+	}},
+	{"every_quorum_signed", "invalid aggregate", func(f *fixture) { f.addCertificate(1000, f.headers[1], append(listIndexes(24), 0)) }},
+	{"every_quorum_signed", "invalid seal", func(f *fixture) { f.Blobs[f.certificates[3]][100] ^= 1 }},
+	{"invalid_bucket_never_final", "differs from the replay", func(f *fixture) { mintMoney(f) }},
+	{"invalid_bucket_never_final", "valid: false", func(f *fixture) { f.appendBlock(22_000, createForgery(f)) }},
+	{"invalid_bucket_never_final", "no node served", func(f *fixture) { f.Blocks = f.Blocks[1:] }},
+	{"voided_height_has_fraud_proof", "skips height 7", func(f *fixture) { f.appendClaimedBlock(22_000, 2, nil, nil) }},
+	{"voided_height_has_fraud_proof", "against final number 2", func(f *fixture) { f.FraudProofs = []Accusation{{Encoded: f.headers[2]}} }},
+	{"one_final_chain", "the chain has", func(f *fixture) { f.addCertificate(9000, f.createSibling(2), listIndexes(24)) }},
+	{"one_final_chain", "does not extend", func(f *fixture) { f.addCertificate(0, f.createSibling(2), listIndexes(24)) }},
+	{"one_final_chain", "no valid certificate has", func(f *fixture) { f.Statuses[0].Body.FinalNumber = 7 }},
+	{"one_final_chain", "differs from the certified", func(f *fixture) { f.Blocks[0].Blob = f.Blocks[1].Blob }},
+	{"final_never_reverts", "after it reported 6", func(f *fixture) { f.addStatus(1, 22_000, 5) }},
+	{"final_never_reverts", "no node proves more than 6", func(f *fixture) { f.appendBlock(22_000) }},
+	{"no_double_vote", "checker 3 signed 2 headers at height 1", func(f *fixture) { f.addVote(f.createSibling(1), 3) }},
+	{"no_double_vote", "checker 5 signed 2 headers at height 4", func(f *fixture) { f.addVote(f.createSibling(4), 5) }},
+	{"no_double_vote", "is not that of bucket", func(f *fixture) { f.Votes[0].Buckets = []VotedBucket{{Root: Hash{1}}} }},
+	{"no_double_vote", "evidence of kind 2", func(f *fixture) { f.Evidence = []Accusation{{Encoded: []byte{2}}} }},
+	{"listed_transfer_lands", "block 6 does not begin", func(f *fixture) { f.addList(2, f.createTransfer(kindListed, 3, 1), listIndexes(24)) }},
+	{"listed_transfer_lands", "below the quorum", func(f *fixture) { f.addList(1, f.paid, listIndexes(16)) }},
+	{"listed_transfer_lands", "lacks transfer", func(f *fixture) { f.Lists[0].RequestedID = Hash{1} }},
+	{"listed_transfer_lands", "deadline 6 for anchor 1", func(f *fixture) { f.Lists[0].Deadline++ }},
+	{"dark_producers_halt_finality", "rose from 3 to 5", func(f *fixture) { f.Certificates[3].EndMS, f.Certificates[4].EndMS = 9000, 10_000 }},
+	{"dark_producers_halt_finality", "since it was signed", func(f *fixture) {
+		f.Transfers[f.Outcomes[0].ID], f.Outcomes[0].EndMS = SentTransfer{f.paid.encodeSigned(), kindDirect, 8000}, 9000
+	}},
+	{"saved_only_once_final", "without a valid certificate", func(f *fixture) { f.Outcomes[0].Certificate = Hash{} }},
+	{"saved_only_once_final", "invalid Merkle path", func(f *fixture) { f.Outcomes[0].Certificate = f.certificates[2] }},
+	{"saved_only_once_final", "is failed, its proof shows", func(f *fixture) { f.Outcomes[0].State = "failed" }},
+	{"receipt_never_lost", "no producer still serves", func(f *fixture) { f.Outcomes[1].State = "" }},
+	{"receipt_never_lost", "and was executed at number 1", func(f *fixture) { f.Outcomes[1].Number = 2 }},
+	{"receipt_never_lost", "is pending, although", func(f *fixture) {
+		f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(0, "receipt", 2500), ID: f.Outcomes[0].ID, State: "pending"})
+	}},
+	{"no_double_payment", "uses nonce 0", func(f *fixture) { f.appendClaimedBlock(22_000, 1, []*transfer{f.paid}, []byte{resultExecuted}) }},
+	{"bad_transfer_never_executes", "is in the chain", func(f *fixture) { f.appendBlock(22_000, createForgery(f)) }},
+	{"bad_transfer_never_executes", "overdraft", func(f *fixture) { f.appendBlock(22_000, f.createTransfer(kindOverdraft, 3, 1)) }},
+	{"bad_transfer_never_executes", "expired transfer", func(f *fixture) { f.appendBlock(22_000, f.createTransfer(kindExpired, 3, 1)) }},
+	{"refusals_are_true", "refused as nonce_used", func(f *fixture) { f.addRefusal(f.paid, "nonce_used") }},
+	{"refusals_are_true", "refused as nonce_conflict", func(f *fixture) { f.addRefusal(f.overdraft, "nonce_conflict") }},
+	{"refusals_are_true", "refused as expired", func(f *fixture) { f.addRefusal(f.paid, "expired") }},
+	{"refusals_are_true", "refused as unknown_sender", func(f *fixture) { f.addRefusal(f.paid, "unknown_sender") }},
+	{"refusals_are_true", "refused as invalid_transfer", func(f *fixture) { f.addRefusal(f.paid, "invalid_transfer") }},
+	{"balances_match_replay", "and proves", func(f *fixture) { f.Accounts[0].Balance++ }},
+	{"balances_match_replay", "expected the state root", func(f *fixture) { f.Accounts[0].Certificate = f.certificates[1] }},
+	{"balances_match_replay", "the replay has", func(f *fixture) { mintMoney(f); f.addAccountRead(23_000) }},
+	{"no_stale_read_as_current", "ready at number 2", func(f *fixture) { f.addStatus(1, 25_000, 2) }},
+	{"no_stale_read_as_current", "balance of number 5", func(f *fixture) { f.Accounts[0].Number = 5 }},
+	{"no_stale_read_as_current", "has had number 5", func(f *fixture) {
+		f.addStatus(1, 19_000, 5)
+		f.Statuses[len(f.Statuses)-1].Route = "GET /readyz"
+	}},
+	{"errors_are_explicit", "Retry-After: false", func(f *fixture) { f.Calls[0].HasRetryAfter = false }},
+	{"errors_are_explicit", "status 500", func(f *fixture) { f.Calls[0] = Call{Status: 500, Code: "internal"} }},
+	{"errors_are_explicit", "status 202", func(f *fixture) { f.Calls[0] = Call{Status: 202, ExpectedCode: "invalid_transfer"} }},
+	{"errors_are_explicit", "not JSON", func(f *fixture) { f.Calls[0].ParseError = "not JSON" }},
+	{"events_resume_in_order", "event 2 follows event 2", func(f *fixture) { f.Events[0].PreviousID = 2 }},
+	{"network_recovers", "timeout", func(f *fixture) { f.Faults = []Fault{{Error: "timeout"}} }},
+	{"network_recovers", "no block became final", func(f *fixture) { f.LoadEndMS = 25_000 }},
+	{"network_recovers", "not ready at the end", func(f *fixture) { f.Statuses[len(f.Statuses)-1].Body.Ready = false }},
+	{"network_recovers", "is unused", func(f *fixture) { f.createTransfer(kindDirect, 3, 1) }},
+}
+
+func mintMoney(f *fixture) {
+	f.ledger.root = f.ledger.root.setAccount(computeTrieKey(deriveAddress(0)), account{true, 2 * genesisBalance, 1}, 0)
+	f.appendBlock(22_000)
+}
+
+func createForgery(f *fixture) *transfer {
+	t := f.createTransfer(kindInvalid, 3, 1)
+	t.signature[0] ^= 1
+	return t
+}
+
+func TestEveryPromiseFailsOnDoctoredRecord(t *testing.T) {
+	isCovered := map[string]bool{}
+	for _, test := range doctoredRecords {
+		isCovered[test.promise] = true
+		t.Run(test.promise+"/"+test.message, func(t *testing.T) {
+			f := newFixture()
+			test.edit(f)
+			result := mustCheckRecord(t, f.Record)
+			promise := result.Promises[slices.IndexFunc(result.Promises, func(p promiseResult) bool { return p.Name == test.promise })]
+			if result.Passed || !strings.Contains(strings.Join(promise.Violations, "\n"), test.message) {
+				t.Errorf("passed %t with %+v", result.Passed, promise)
+			}
+		})
+	}
+	for _, promise := range promises {
+		if !isCovered[promise.name] {
+			t.Errorf("promise %s has no doctored record", promise.name)
+		}
+	}
+}
+
+func FuzzVerifiersNeverPanic(fuzzer *testing.F) {
+	f := newFixture()
+	for _, seed := range [][]byte{f.Blobs[f.certificates[1]], f.Blobs[f.Blocks[0].Blob], f.Blobs[f.Lists[0].Blob], f.Votes[0].Vote, f.Outcomes[0].Proof, f.Accounts[0].Proof} {
+		fuzzer.Add(seed)
+	}
+	sealed := f.sealHeader(f.headers[1])
+	fuzzer.Fuzz(func(t *testing.T, data []byte) {
+		if _, signers, err := f.verifyCertificate(data); err == nil && signers != nil && len(signers) < computeQuorum(fixtureCheckerCount) {
+			t.Errorf("a certificate with %d signers is valid", len(signers))
+		}
+		v, _ := decodeAll(data, readVote)
+		f.verifyVote(sealed, &v)
+		_, _ = decodeAll(data, readBlock)
+		_, _ = f.verifyInclusionList(data)
+		_, _, _ = f.verifyTransactionProof(&sealed.header, data)
+		_, _, _ = f.verifyAccountProof(&sealed.header, f.Accounts[0].Address, data)
+	})
+}

@@ -1,0 +1,187 @@
+package main
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Results of a transfer in a block.
+const (
+	resultExecuted = 1
+	resultFailed   = 2
+	resultSkipped  = 3
+)
+
+var resultNames = map[byte]string{resultExecuted: "executed", resultFailed: "failed", resultSkipped: "skipped"}
+
+type transfer struct {
+	senderKey, recipient       Hash
+	amount, fee, nonce, expiry uint64
+	memo, signature            []byte
+}
+
+func readUnsignedTransfer(d *decoder) transfer {
+	return transfer{senderKey: d.readHash(), recipient: d.readHash(), amount: d.readU64(), fee: d.readU64(),
+		nonce: d.readU64(), expiry: d.readU64(), memo: d.readBytes(256)}
+}
+
+func readTransfer(d *decoder) transfer {
+	value := readUnsignedTransfer(d)
+	value.signature = d.readFixed(64)
+	return value
+}
+
+func (t *transfer) encodeUnsigned() []byte {
+	return slices.Concat(t.senderKey[:], t.recipient[:], encodeU64(t.amount), encodeU64(t.fee), encodeU64(t.nonce),
+		encodeU64(t.expiry), encodeBytes(t.memo))
+}
+
+func (t *transfer) encodeSigned() []byte { return append(t.encodeUnsigned(), t.signature...) }
+
+func readResult(d *decoder) byte {
+	result := d.readU8()
+	d.require(result >= resultExecuted && result <= resultSkipped, "a result from 1 to 3")
+	return result
+}
+
+type header struct {
+	hash, chainID, parentHash, registryHash, stateRoot, descriptorRoot Hash
+	height, number, timestampMS                                        uint64
+	transactionCount                                                   uint32
+}
+
+func readHeader(d *decoder) (h header) {
+	start := d.offset
+	d.require(d.readU8() == 1, "version 1")
+	h.chainID, h.height, h.number, h.timestampMS, h.parentHash = d.readHash(), d.readU64(), d.readU64(), d.readU64(), d.readHash()
+	d.readHash() // parent_certificate_hash
+	h.registryHash, h.stateRoot, h.transactionCount, h.descriptorRoot = d.readHash(), d.readHash(), d.readU32(), d.readHash()
+	d.readHash() // resolved_lists_hash
+	h.hash = hashTagged(tagHeader, d.getBytesSince(start))
+	return h
+}
+
+type sealedHeader struct {
+	header
+	seal []byte
+}
+
+func readSealedHeader(d *decoder) sealedHeader {
+	return sealedHeader{readHeader(d), d.readFixed(signatureSize)}
+}
+
+type descriptor struct {
+	leaf, stateRoot, resultRoot Hash
+	endIndex, transactionCount  uint32
+}
+
+func readDescriptor(d *decoder) descriptor {
+	start := d.offset
+	value := descriptor{stateRoot: d.readHash(), endIndex: d.readU32(), transactionCount: d.readU32(), resultRoot: d.readHash()}
+	d.readFixed(4 + 32) // payload_size and payload_hash
+	value.leaf = hashTagged(tagDescriptor, d.getBytesSince(start))
+	return value
+}
+
+func readPath(d *decoder) []Hash { return readList(d, 32, (*decoder).readHash) }
+
+type block struct {
+	header
+	descriptors []descriptor
+	transfers   []transfer
+	results     []byte
+}
+
+func readBlock(d *decoder) *block {
+	value := &block{header: readHeader(d), descriptors: readList(d, 4096, readDescriptor), transfers: readList(d, 1<<18, readTransfer)}
+	for range value.transfers {
+		value.results = append(value.results, readResult(d))
+	}
+	return value
+}
+
+type backup struct {
+	bucket, draw uint32
+	signers      []byte
+}
+
+type certificate struct {
+	sealedHeader
+	listSet            []Hash
+	listSetHash        Hash
+	signers, signature []byte
+	backups            []backup
+}
+
+func readCertificate(d *decoder) *certificate {
+	value := &certificate{sealedHeader: readSealedHeader(d)}
+	start := d.offset
+	value.listSet = readList(d, 16, (*decoder).readHash)
+	value.listSetHash = hashTagged(tagListSet, d.getBytesSince(start))
+	value.signers = d.readBytes(maxBitmapBytes)
+	value.backups = readList(d, 4096, func(d *decoder) backup { return backup{d.readU32(), d.readU32(), d.readBytes(maxBitmapBytes)} })
+	value.signature = d.readFixed(signatureSize)
+	return value
+}
+
+type vote struct {
+	headerHash, listSetHash Hash
+	draw                    uint32
+	checkers                []uint32
+	signature               []byte
+}
+
+func readVote(d *decoder) vote {
+	return vote{d.readHash(), d.readHash(), d.readU32(), readList(d, 1<<20, (*decoder).readU32), d.readFixed(signatureSize)}
+}
+
+type transactionProof struct {
+	transfer       transfer
+	result         byte
+	bucket, index  uint32
+	path           []Hash
+	descriptor     descriptor
+	descriptorPath []Hash
+}
+
+func readTransactionProof(d *decoder) transactionProof {
+	return transactionProof{readUnsignedTransfer(d), readResult(d), d.readU32(), d.readU32(), readPath(d), readDescriptor(d), readPath(d)}
+}
+
+type accountProof struct {
+	address        Hash
+	isAfterBucket  bool
+	bucket         uint32
+	descriptor     descriptor
+	descriptorPath []Hash
+	trieProof      []byte
+}
+
+func readAccountProof(d *decoder) accountProof {
+	proof := accountProof{address: d.readHash(), isAfterBucket: d.readBool()}
+	if proof.isAfterBucket {
+		proof.bucket, proof.descriptor, proof.descriptorPath = d.readU32(), readDescriptor(d), readPath(d)
+	}
+	proof.trieProof = d.readBytes(16384)
+	return proof
+}
+
+type inclusionList struct {
+	anchor             uint64
+	transfers          []transfer
+	proposalHash       Hash
+	signers, signature []byte
+}
+
+func readInclusionList(d *decoder) inclusionList {
+	start := d.offset
+	list := inclusionList{anchor: d.readU64()}
+	d.readU32() // author
+	list.transfers = readList(d, 64, readTransfer)
+	d.readFixed(signatureSize)
+	list.proposalHash = hashTagged(tagProposal, d.getBytesSince(start))
+	list.signers, list.signature = d.readBytes(maxBitmapBytes), d.readFixed(signatureSize)
+	return list
+}
+
+func compareHashes(left, right Hash) int { return bytes.Compare(left[:], right[:]) }
