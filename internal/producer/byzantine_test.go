@@ -276,3 +276,33 @@ func TestVotesAreRequestedAgainWithMissingList(t *testing.T) {
 		t.Errorf("receipt came at number %d, after the deadline %d", n.getFinalNumber(), deadline)
 	}
 }
+
+// One queue verifies every peer's certificates and lists, so a host must not be able to keep it busy.
+func TestFloodingHostCostsAtMostOneVerification(t *testing.T) {
+	for name, newMessage := range map[string]func(n *network, index byte) wire.Message{
+		"forged certificates": func(n *network, index byte) wire.Message {
+			header := protocol.Header{ChainID: n.Chain.ID, Number: 100 + uint64(index)}
+			return &wire.Final{Certificate: *n.Certify(&protocol.SealedHeader{Header: header}, nil, n.ListCheckers())}
+		},
+		"valid confirmations of unknown lists": func(n *network, index byte) wire.Message {
+			hash := protocol.Hash{index}
+			return &wire.ListConfirmed{ProposalHash: hash, Quorum: n.SignQuorum(n.Chain.BuildConfirmationMessage(hash), n.ListCheckers())}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, nil)
+			n.startAll()
+			n.runFor(100 * time.Millisecond)
+			verified := n.Chain.Scheme.(*cachingScheme).results
+			initialCount := len(verified)
+			for index := range byte(20) {
+				n.nodes[1].endpoint.Send(newMessage(n, index), 0)
+				n.runFor(time.Duration(index%2) * 10 * time.Millisecond)
+			}
+			if count := len(verified) - initialCount; count > 1 {
+				t.Errorf("the flood caused %d verifications, expected at most 1", count)
+			}
+			n.waitForReceipts(0, n.submit(0, 3), 2*time.Second)
+		})
+	}
+}

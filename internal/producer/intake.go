@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -62,13 +63,11 @@ type intakeWaiter struct {
 
 // admit verifies transfers and adds them to the mempool. It makes the cheap checks first, and is safe for concurrent use.
 func (p *Producer) admit(transfers []protocol.Transfer, origin mempool.Origin) ([]*mempool.Entry, []error) {
-	entries, errs := newEntries(p.chain, transfers), make([]error, len(transfers))
+	entries := newEntries(p.chain, transfers)
+	errs := p.pool.Check(entries, origin)
 	indexes, batch := make([]int, 0, len(transfers)), make([]protocol.Transfer, 0, len(transfers))
 	for index, entry := range entries {
-		if errs[index] = p.chain.CheckTransferFields(&entry.Transfer); errs[index] == nil {
-			errs[index] = p.pool.Check(entry, origin)
-		}
-		if errs[index] == nil {
+		if errs[index] = cmp.Or(p.chain.CheckTransferFields(&entry.Transfer), errs[index]); errs[index] == nil {
 			indexes, batch = append(indexes, index), append(batch, entry.Transfer)
 		}
 	}

@@ -62,11 +62,14 @@ func (p *Producer) acceptList(sender wire.Peer, list *protocol.CertifiedList) {
 }
 
 // handleListConfirmed records an inclusion list for clients and auditors. Producers act on certified lists alone.
-// The message follows its CertifiedList, whose verification may still be queued, so it is looked up afterwards.
+// The message follows its CertifiedList, whose verification may still be queued, so an unknown list excludes it
+// only when its job starts. That keeps a replay of old confirmations from costing verifications.
 func (p *Producer) handleListConfirmed(sender wire.Peer, message *wire.ListConfirmed) {
+	isQueued := false
 	isNeeded := func() bool {
-		list := p.findList(message.ProposalHash)
-		return list == nil || !list.isConfirmed
+		list, isStarting := p.findList(message.ProposalHash), isQueued
+		isQueued = true
+		return list == nil && !isStarting || list != nil && !list.isConfirmed
 	}
 	p.verify(sender, isNeeded, func() error {
 		return p.chain.VerifyQuorumSignature(p.chain.BuildConfirmationMessage(message.ProposalHash), &message.Quorum)

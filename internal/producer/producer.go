@@ -61,6 +61,8 @@ type Producer struct {
 	log            *orderingLog
 	// verifications checks peers' certificates, seals and lists. requests answers their requests for data.
 	verifications, requests *fairQueue
+	// bannedUntil holds the uptime before which a host's data is not verified.
+	bannedUntil map[wire.Peer]time.Duration
 
 	// height is closed while its outcome is being committed.
 	height       *height
@@ -93,7 +95,7 @@ func New(options Options) (*Producer, error) {
 		logger: options.Logger, records: options.Records, random: options.Random, loop: newScope(options.Loop),
 		others: slices.Delete(wire.ListProducers(chain), options.Index, options.Index+1), hosts: wire.ListHosts(chain),
 		early: make([][]earlyMessage, len(chain.Producers)+len(chain.Hosts)), peers: make([]peerState, len(chain.Producers)),
-		responsiveness: aggregator.NewResponsiveness(len(chain.Hosts)),
+		responsiveness: aggregator.NewResponsiveness(len(chain.Hosts)), bannedUntil: map[wire.Peer]time.Duration{},
 	}
 	if p.policy == nil {
 		p.policy = HonestPolicy{}

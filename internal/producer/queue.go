@@ -1,12 +1,18 @@
 package producer
 
 import (
+	"time"
+
 	"github.com/sitarapay/bucketchain/internal/eventloop"
 	"github.com/sitarapay/bucketchain/internal/wire"
 )
 
 // maxQueuedJobs is the count of one peer's jobs that may wait. It exceeds the lists of two anchors.
 const maxQueuedJobs = 40
+
+// hostBanDuration is how long a host's data is not verified after a failed check, which no honest host causes.
+// Otherwise hundreds of dishonest hosts could delay each job of a producer by one verification each.
+const hostBanDuration = 30 * time.Second
 
 // job is work that a peer's message causes.
 type job struct {
@@ -76,9 +82,15 @@ func (q *fairQueue) pop() job {
 
 // verify queues a check of sender's data, and runs onValid on the loop if it passes.
 func (p *Producer) verify(sender wire.Peer, isNeeded func() bool, check func() error, onValid func()) {
-	p.verifications.push(sender, job{isNeeded: isNeeded, work: func() func() {
+	isAllowed := func() bool { return p.uptime >= p.bannedUntil[sender] && isNeeded() }
+	p.verifications.push(sender, job{isNeeded: isAllowed, work: func() func() {
 		if err := check(); err != nil {
-			return func() { p.reportInvalidMessage(sender, err) }
+			return func() {
+				if !sender.IsProducer(p.chain) {
+					p.bannedUntil[sender] = p.uptime + hostBanDuration
+				}
+				p.reportInvalidMessage(sender, err)
+			}
 		}
 		return onValid
 	}})

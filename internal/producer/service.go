@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/service"
 	"github.com/sitarapay/bucketchain/internal/wire"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 var (
@@ -60,10 +61,19 @@ func (p *Producer) WatchChanges() <-chan struct{} {
 // recipient of a final transfer is never an unknown sender.
 type nonceReader struct{ producer *Producer }
 
-// GetNonce implements mempool.Accounts.
-func (r nonceReader) GetNonce(address protocol.Address) (uint64, bool) {
-	slot := r.producer.getAccounts().GetAccount(address.TrieKey())
-	return slot.Nonce, slot.Exists
+// GetAccounts implements mempool.Accounts.
+func (r nonceReader) GetAccounts(addresses []protocol.Address) []trie.Slot {
+	accounts, slots := r.producer.getAccounts(), make([]trie.Slot, len(addresses))
+	_ = forEachChunk(len(addresses), hashChunkSize, func(start, end int) error {
+		keys := make([]trie.Key, end-start)
+		for offset := range keys {
+			keys[offset] = addresses[start+offset].TrieKey()
+		}
+		chunk, _ := accounts.GetAccounts(keys)
+		copy(slots[start:], chunk)
+		return nil
+	})
+	return slots
 }
 
 // checkCurrent fails if the head may not be the latest final block.
