@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/chaos/behavior"
 	"github.com/sitarapay/bucketchain/internal/wire"
@@ -116,40 +115,14 @@ func (r *Run) payOverdraft(ctx context.Context, w *wallet) error {
 	return nil
 }
 
-func (r *Run) expectResultByDeadline(name string, receipt *client.Receipt, list *protocol.InclusionList) {
-	r.ExpectAtMost(name+".blocks_from_anchor_to_receipt", float64(receipt.Certificate.Header.Number)-float64(list.Proposal.Anchor), protocol.ListDeadlineOffset)
-}
-
-// listNonceGap lists a transfer that no wallet would sign, through one host's HTTP API.
+// listNonceGap lists a transfer that no wallet would sign.
 func (r *Run) listNonceGap(ctx context.Context) error {
-	const waitTimeout = 20 * time.Second
-	transfer := protocol.Transfer{Recipient: getMerchant(), Amount: 1, Fee: r.Chain.MinFee, Nonce: 1000, Expiry: math.MaxUint64}
-	id, host := transfer.Sign(r.Chain.ID, behavior.DeriveCensoredKey(nonceGapKeyIndex)), r.GetEndpoint(r.ListHonestHosts()[0])
-	r.recordSubmission(&transfer)
-	served, err := host.SubmitForInclusion(ctx, &api.InclusionRequest{Transaction: protocol.Encode(&transfer)}, waitTimeout)
-	if err != nil {
-		return fmt.Errorf("listing a nonce gap: %w", err)
-	}
-	var list protocol.InclusionList
-	if err := errors.Join(protocol.Decode(served.List, &list), r.Chain.VerifyInclusionList(&list)); err != nil {
-		return err
-	}
-	var answer *api.Transaction
-	if err := WaitUntil(ctx, "the receipt of a nonce gap", func() bool {
-		answer, err = host.GetTransaction(ctx, id, time.Second)
-		return err == nil && answer.Receipt != nil
-	}); err != nil {
-		return err
-	}
-	receipt, err := client.NewVerifier(r.Chain, nil).VerifyReceipt(answer.Receipt)
+	host := r.ListHonestHosts()[0]
+	listed, err := r.listTransfer(ctx, host, behavior.DeriveCensoredKey(nonceGapKeyIndex), 1000)
 	if err != nil {
 		return err
 	}
-	if receipt.ID != id || receipt.Proof.Result != protocol.ResultSkipped {
-		return fmt.Errorf("the receipt of nonce gap %s shows %s as %s, expected it as skipped", id, receipt.ID, receipt.Proof.Result)
-	}
-	r.expectResultByDeadline("nonce_gap.skipped", receipt, &list)
-	return nil
+	return r.expectListedResult(ctx, "nonce_gap.skipped", host, listed, protocol.ResultSkipped)
 }
 
 // payBeforeFunding shows that a skipped payment stays open: it executes once its sender exists.

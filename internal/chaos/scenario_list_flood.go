@@ -1,17 +1,12 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/chaos/behavior"
@@ -32,8 +27,7 @@ const (
 	maxHostMemoryMB     = 200
 	maxProducerMemoryMB = 1000
 
-	residentMemoryMetric = "process_resident_memory_bytes"
-	pendingMetric        = "bucketchain_checker_list_backlog"
+	pendingMetric = "bucketchain_checker_list_backlog"
 )
 
 func init() {
@@ -74,16 +68,16 @@ func executeListFlood(ctx context.Context, r *Run) error {
 		return err
 	}
 	firstNumber := r.Observer.GetLatestNumber()
-	earlierMemory, earlierErr := r.fetchMaxGauge(ctx, residentMemoryMetric, hosts)
+	earlierMemory, earlierErr := r.fetchMaxMetric(ctx, residentMemoryMetric, hosts)
 	traces, err := r.sendFromEach(ctx, wallets)
 	r.Measure("funded.send_to_list_ms", convertToMS(r.expectListedPayments("funded", traces...)))
 	if err := errors.Join(earlierErr, err, Sleep(ctx, time.Until(endTime))); err != nil {
 		return err
 	}
-	hostMemory, hostErr := r.fetchMaxGauge(ctx, residentMemoryMetric, r.ListHonestHosts())
-	floodedMemory, floodedErr := r.fetchMaxGauge(ctx, residentMemoryMetric, hosts)
-	producerMemory, producerErr := r.fetchMaxGauge(ctx, residentMemoryMetric, r.ListProducers())
-	pendingCount, pendingErr := r.fetchMaxGauge(ctx, pendingMetric, hosts)
+	hostMemory, hostErr := r.fetchMaxMetric(ctx, residentMemoryMetric, r.ListHonestHosts())
+	floodedMemory, floodedErr := r.fetchMaxMetric(ctx, residentMemoryMetric, hosts)
+	producerMemory, producerErr := r.fetchMaxMetric(ctx, residentMemoryMetric, r.ListProducers())
+	pendingCount, pendingErr := r.fetchMaxMetric(ctx, pendingMetric, hosts)
 	limit := float64(checker.NewDefaultSettings().MaxPendingTransfers)
 	r.ExpectAtLeast("junk_per_flooded_host", float64(stopFlood())/float64(len(hosts)), 2*limit)
 	r.ExpectAtMost("pending_transfers_on_flooded_host", pendingCount, limit)
@@ -143,26 +137,4 @@ func (r *Run) startFlood(ctx context.Context, hosts []wire.Peer) (stop func() in
 		workers.Wait()
 		return answeredCount.Load()
 	}
-}
-
-// fetchMaxGauge returns the highest value of a gauge on any of the peers.
-func (r *Run) fetchMaxGauge(ctx context.Context, name string, peers []wire.Peer) (highest float64, err error) {
-	for _, peer := range peers {
-		text, err := r.GetEndpoint(peer).GetMetrics(ctx)
-		if err != nil {
-			return 0, err
-		}
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
-		if err != nil {
-			return 0, err
-		}
-		if families[name] == nil {
-			return 0, fmt.Errorf("%s has no metric %s", r.GetName(peer), name)
-		}
-		for _, metric := range families[name].Metric {
-			highest = max(highest, metric.GetGauge().GetValue())
-		}
-	}
-	return highest, nil
 }
