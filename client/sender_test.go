@@ -212,3 +212,25 @@ func TestTransferOfAnotherDeviceReplacesThePayment(t *testing.T) {
 	f.requireSuccess(err)
 	f.requireReceived(5)
 }
+
+func TestStoredPaymentsAreReadableWithoutAnEndpoint(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openSender(client.SenderOptions{})
+	final, err := sender.Send(f.ctx, newRequest("closed", 5))
+	f.requireSuccess(err)
+	f.SetHalted(true)
+	started, err := sender.Start(f.ctx, newRequest("open", 6))
+	f.requireSuccess(err)
+	sender.Close()
+	testapi.SetBehavior(refuseEverything, append(f.Producers, f.Hosts...)...)
+	sender = f.openSender(client.SenderOptions{})
+	if open := sender.ListOpenPayments(); len(open) != 1 || open[0].ID != started.ID {
+		t.Fatalf("open payments are %+v, expected only %s", open, started.ID)
+	}
+	if stored, err := sender.GetPayment("closed"); err != nil || stored.State != client.StateFinal || stored.Receipt.ID != final.ID {
+		t.Fatalf("the closed payment is %+v: %v", stored, err)
+	}
+	if _, err := sender.GetPayment("unknown"); !errors.Is(err, client.ErrUnknownPayment) {
+		t.Fatalf("an unknown key gave %v", err)
+	}
+}

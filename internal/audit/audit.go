@@ -118,13 +118,3 @@ func (a *auditor) getFinalNumber() uint64 { return uint64(len(a.final) - 1) }
 func (a *auditor) isFinal(number uint64, headerHash protocol.Hash) bool {
 	return number <= a.getFinalNumber() && a.finalHashes[number] == headerHash
 }
-
-// runParallel calls work for each index below count on up to limit goroutines.
-func runParallel(count, limit int, work func(index int)) {
-	var group errgroup.Group
-	group.SetLimit(limit)
-	for index := range count {
-		group.Go(func() error { work(index); return nil })
-	}
-	_ = group.Wait() // work returns no error
-}

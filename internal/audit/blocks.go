@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -99,7 +100,7 @@ func (a *auditor) verifyBlock(number uint64, block *protocol.Block) (*fetchedBlo
 	}
 	fetched := &fetchedBlock{Block: block, ids: ids, keys: make([]accountKeys, len(ids))}
 	errs := make([]error, (len(ids)+signatureBatchSize-1)/signatureBatchSize)
-	runParallel(len(errs), runtime.GOMAXPROCS(0), func(batch int) {
+	parallel.Run(runtime.GOMAXPROCS(0), len(errs), func(batch int) {
 		start := batch * signatureBatchSize
 		transfers := block.Transfers[start:min(start+signatureBatchSize, len(ids))]
 		_, transferErrs := a.Chain.VerifyTransfers(transfers)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/parallel"
 )
 
 const (
@@ -43,7 +44,7 @@ type node struct {
 // discoverNodes finds the nodes that answer for this chain.
 func (a *auditor) discoverNodes(ctx context.Context) error {
 	nodes, errs := make([]*node, len(a.Endpoints)), make([]error, len(a.Endpoints))
-	runParallel(len(nodes), 8*maxRequestCount, func(index int) {
+	parallel.Run(8*maxRequestCount, len(nodes), func(index int) {
 		statusContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
 		nodes[index] = &node{Endpoint: client.NewEndpoint(a.Endpoints[index], nil), slots: make(chan struct{}, maxRequestsPerNode)}
@@ -127,7 +128,7 @@ func visitPages[T any](ctx context.Context, a *auditor, nodes []*node,
 	list func(*client.Endpoint, context.Context, string) (*T, error), visit func(*node, *T) string,
 ) int {
 	var completeCount atomic.Int64
-	runParallel(len(nodes), maxRequestCount/4, func(index int) {
+	parallel.Run(maxRequestCount/4, len(nodes), func(index int) {
 		cursor := ""
 		for range maxPageCount {
 			page, err := request(ctx, a, nodes[index], func(ctx context.Context) (*T, error) { return list(nodes[index].Endpoint, ctx, cursor) })

@@ -7,13 +7,14 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // collectLists sets lists to one verified inclusion list for each proposal that a history or a sampled node has.
 func (a *auditor) collectLists(ctx context.Context) error {
 	var verified verifiedSet[protocol.InclusionList, *protocol.InclusionList]
-	runParallel(len(a.history.lists), maxRequestCount, func(index int) {
+	parallel.Run(maxRequestCount, len(a.history.lists), func(index int) {
 		received := a.history.lists[index]
 		list, err := verified.add(received.List, a.Chain.VerifyInclusionList)
 		isListed := err == nil && slices.Contains(protocol.ComputeTransferIDs(a.Chain.ID, list.Proposal.Transfers), received.ID)

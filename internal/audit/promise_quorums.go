@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -48,7 +49,7 @@ func (a *auditor) findFinalNumber(ctx context.Context) (finalNumber uint64) {
 		claimedNumber = max(claimedNumber, node.status.FinalNumber)
 	}
 	a.retry(ctx, func() bool {
-		runParallel(len(nodes), maxRequestCount, func(index int) {
+		parallel.Run(maxRequestCount, len(nodes), func(index int) {
 			if latest := a.fetchCertificate(ctx, nodes[index], 0); latest != nil {
 				a.report.update(func() { finalNumber = max(finalNumber, latest.Header.Number) })
 			}
@@ -65,15 +66,15 @@ func (a *auditor) collectCertificates(ctx context.Context) error {
 	if a.report.FinalNumber = finalNumber; finalNumber == 0 {
 		return fmt.Errorf("%w: no node proves a final block", ErrUnavailable)
 	}
-	runParallel(len(a.history.certificates), maxRequestCount, func(index int) { a.checkCertificate("a history", a.history.certificates[index]) })
+	parallel.Run(maxRequestCount, len(a.history.certificates), func(index int) { a.checkCertificate("a history", a.history.certificates[index]) })
 	a.final, a.finalHashes = make([]*protocol.Certificate, finalNumber+1), make([]protocol.Hash, finalNumber+1)
 	a.final[0] = a.Chain.GenesisCertificate()
-	runParallel(int(finalNumber), maxRequestCount/4, func(index int) {
+	parallel.Run(maxRequestCount/4, int(finalNumber), func(index int) {
 		number := uint64(index + 1)
 		sample, others := a.splitByBudget(index, int(finalNumber))
 		for _, nodes := range [][]*node{sample, others} {
 			served := make([]*protocol.Certificate, len(nodes))
-			runParallel(len(nodes), maxRequestCount/4, func(index int) { served[index] = a.fetchCertificate(ctx, nodes[index], number) })
+			parallel.Run(maxRequestCount/4, len(nodes), func(index int) { served[index] = a.fetchCertificate(ctx, nodes[index], number) })
 			for _, certificate := range served {
 				if certificate != nil && certificate.Header.Number == number {
 					a.final[number] = certificate

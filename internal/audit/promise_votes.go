@@ -11,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -59,7 +60,7 @@ func (a *auditor) checkVotes(ctx context.Context) error {
 	}
 	slices.Sort(heights)
 	heights = slices.Compact(heights)
-	runParallel(len(heights), runtime.GOMAXPROCS(0), func(index int) {
+	parallel.Run(runtime.GOMAXPROCS(0), len(heights), func(index int) {
 		height := heights[index]
 		statements := &heightStatements{byHeader: map[protocol.Hash][]statement{}, isKnown: map[string]bool{}}
 		for _, certificate := range certificates[height] {
@@ -122,7 +123,7 @@ func (a *auditor) collectEvidence(ctx context.Context) map[uint64][]*protocol.Ev
 // fetchVotes adds what nodes serve for height to statements, and reports whether that includes a vote.
 func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, statements *heightStatements) bool {
 	var isServed atomic.Bool
-	runParallel(len(nodes), maxRequestCount/4, func(index int) {
+	parallel.Run(maxRequestCount/4, len(nodes), func(index int) {
 		served, err := request(ctx, a, nodes[index], func(ctx context.Context) (*api.Votes, error) { return nodes[index].GetVotes(ctx, height) })
 		if err != nil {
 			return
@@ -160,7 +161,7 @@ func (a *auditor) compareStatements(height uint64, byHeader map[protocol.Hash][]
 	signerCount, signedHeaderCount := 0, 0
 	for headerIndex, statements := range slices.Collect(maps.Values(byHeader)) {
 		isValid := make([]bool, len(statements))
-		runParallel(len(statements), runtime.GOMAXPROCS(0), func(index int) {
+		parallel.Run(runtime.GOMAXPROCS(0), len(statements), func(index int) {
 			isValid[index] = len(byHeader) == 1 || statements[index].verify == nil || statements[index].verify() == nil
 		})
 		if slices.Contains(isValid, true) {

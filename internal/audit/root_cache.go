@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -41,7 +42,7 @@ func (c *rootCache) markChanged(key trie.Key, isNew bool) {
 
 func (c *rootCache) computeRoot(accounts map[trie.Key]trie.Account) trie.Hash {
 	batches := slices.Collect(slices.Chunk(c.changed, 128))
-	runParallel(len(batches), runtime.GOMAXPROCS(0), func(batch int) {
+	parallel.Run(runtime.GOMAXPROCS(0), len(batches), func(batch int) {
 		var leaves []trie.Leaf
 		for _, index := range batches[batch] {
 			changed := &c.partitions[index]

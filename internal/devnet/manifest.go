@@ -52,14 +52,3 @@ func LoadManifest(directory string) (*Manifest, error) {
 	}
 	return &manifest, nil
 }
-
-// ListAPIURLs returns the API URL of each node with the given role.
-func (m *Manifest) ListAPIURLs(role api.Role) []string {
-	var urls []string
-	for _, node := range m.Nodes {
-		if node.Role == role {
-			urls = append(urls, node.APIURL)
-		}
-	}
-	return urls
-}

@@ -117,15 +117,6 @@ func New(options Options) (*Server, error) {
 	return s, nil
 }
 
-// ListenAndServe calls Serve on Settings.Address.
-func (s *Server) ListenAndServe(ctx context.Context) error {
-	listener, err := net.Listen("tcp", s.options.Settings.Address)
-	if err != nil {
-		return fmt.Errorf("API address: %w", err)
-	}
-	return s.Serve(ctx, listener)
-}
-
 // Serve serves listener, over TLS if configured, until ctx ends. It then answers every waiting request, and returns
 // nil once no handler uses the node or the records any more. It closes listener, and may be called once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {

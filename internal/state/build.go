@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -19,7 +20,7 @@ func Build(number uint64, accounts []trie.Leaf) (*State, error) {
 	})
 	target := &assembler{tree: new(tree), roots: make([]nodeID, len(c.subtrees))}
 	errs := make([]error, len(c.subtrees))
-	runParallel(getWorkerCount(len(accounts)), len(c.subtrees), func(index int) {
+	parallel.Run(getWorkerCount(len(accounts)), len(c.subtrees), func(index int) {
 		node, s := c.getSubtree(index), subtreePool.Get().(*subtree)
 		defer subtreePool.Put(s)
 		s.leaves = append(s.leaves[:0], node.value...)

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -123,7 +124,7 @@ func (s *State) Commit(changes *ChangeSet) error {
 		placements[index].firstLeaf = s.tree.leaves.grow(int(p.newLeafCount))
 		leafCount += len(p.leaves)
 	}
-	runParallel(getWorkerCount(leafCount), len(placements), func(index int) {
+	parallel.Run(getWorkerCount(leafCount), len(placements), func(index int) {
 		placement := &placements[index]
 		placement.root = changes.patches[index].apply(&changes.base, placement.firstBranch, placement.firstLeaf)
 	})

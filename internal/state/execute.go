@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -76,7 +77,7 @@ func (s *State) Execute(block Block) (*Execution, error) {
 		execution.Results = u.buckets[index].applyTransfers(execution.Results, block.Number, block.Transfers[start:end])
 	}
 	execution.Changes = u.hashPartitions(block.Number)
-	runWorkers(len(u.workers), bucketCount, func(worker, index int) {
+	parallel.RunWorkers(len(u.workers), bucketCount, func(worker, index int) {
 		execution.encodeBucket(&block, u, &u.workers[worker], index)
 	})
 	execution.StateRoot = execution.Descriptors[bucketCount-1].StateRoot
@@ -86,7 +87,7 @@ func (s *State) Execute(block Block) (*Execution, error) {
 // loadTransfers makes one bucket of u for each list of transfers, and loads their accounts from s.
 func (u *update) loadTransfers(s *State, baseNumber uint64, bucketCount, transferCount int, get func(index int) []protocol.Transfer) error {
 	u.buckets = resize(u.buckets, bucketCount)
-	runParallel(getWorkerCount(2*transferCount), bucketCount, func(index int) {
+	parallel.Run(getWorkerCount(2*transferCount), bucketCount, func(index int) {
 		b, touched := &u.buckets[index], protocol.GetTouchedKeys(get(index))
 		b.keys, b.senders, b.recipients = touched.Keys, touched.SenderIndexes, touched.RecipientIndexes
 	})

@@ -14,6 +14,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -26,7 +27,7 @@ func makePublicKey(index int) (key protocol.PublicKey) {
 
 func makeAccounts(count int, balance uint64) []trie.Leaf {
 	leaves := make([]trie.Leaf, count)
-	runParallel(getWorkerCount(count), 64, func(part int) {
+	parallel.Run(getWorkerCount(count), 64, func(part int) {
 		for i := part * count / 64; i < (part+1)*count/64; i++ {
 			leaves[i] = trie.Leaf{Key: makePublicKey(i).Address().TrieKey(), Account: trie.Account{Balance: balance}}
 		}

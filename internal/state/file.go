@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -52,7 +53,7 @@ func ReadSnapshot(reader io.Reader) (*State, error) {
 				return nil, fmt.Errorf("chunk %d: %w", start+i, err)
 			}
 		}
-		runParallel(getWorkerCount(count*maxChunkAccounts), count, func(i int) {
+		parallel.Run(getWorkerCount(count*maxChunkAccounts), count, func(i int) {
 			errs[i] = builder.AddChunk(start+i, chunks[i])
 		})
 		if err := cmp.Or(errs...); err != nil {

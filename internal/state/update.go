@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/parallel"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -83,8 +84,8 @@ func (u *update) load(s *State, baseNumber uint64) error {
 	u.base = s.getVersion()
 	u.cut = cutTree(s.tree, func(_ *branch, depth int) bool { return depth < partitionDepth })
 	u.partitions = resize(u.partitions, len(u.cut.subtrees))
-	runParallel(len(u.workers), len(u.buckets), func(index int) { u.buckets[index].splitKeys(u.cut) })
-	runWorkers(len(u.workers), len(u.partitions), func(worker, index int) {
+	parallel.Run(len(u.workers), len(u.buckets), func(index int) { u.buckets[index].splitKeys(u.cut) })
+	parallel.RunWorkers(len(u.workers), len(u.partitions), func(worker, index int) {
 		w, root := &u.workers[worker], u.cut.getSubtree(index)
 		u.mergeKeys(w, index)
 		u.partitions[index].load(s.tree, root.value, root.depth, &w.loader)

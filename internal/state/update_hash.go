@@ -1,6 +1,9 @@
 package state
 
-import "github.com/sitarapay/bucketchain/protocol/trie"
+import (
+	"github.com/sitarapay/bucketchain/internal/parallel"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
 
 // partitionOutput is one partition's part of a bucket's multiproof, and the partition's hash after the bucket.
 type partitionOutput struct {
@@ -57,7 +60,7 @@ func (u *update) hashFinalSlots(number uint64) (*ChangeSet, trie.Hash) {
 // makeChangeSet calls run for each partition, to update and evaluate the worker's overlay of it.
 func (u *update) makeChangeSet(number uint64, run func(w *worker, index int)) *ChangeSet {
 	changes := &ChangeSet{base: u.base, number: number, cut: u.cut, patches: make([]patch, len(u.partitions))}
-	runWorkers(len(u.workers), len(u.partitions), func(worker, index int) {
+	parallel.RunWorkers(len(u.workers), len(u.partitions), func(worker, index int) {
 		w, p := &u.workers[worker], &u.partitions[index]
 		w.overlay.reset(&p.paths, u.cut.getSubtree(index).depth)
 		run(w, index)
