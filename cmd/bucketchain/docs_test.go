@@ -10,24 +10,43 @@ import (
 	"testing"
 )
 
+const repositoryDirectory = "../.."
+
 var shellBlockPattern = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$")
+
+// runShellBlocks runs the sh blocks of the page at pagePath, relative to docs/, as one script in directory.
+func runShellBlocks(t *testing.T, pagePath, directory string) {
+	var script strings.Builder
+	for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, filepath.Join(repositoryDirectory, "docs", pagePath)), -1) {
+		script.WriteString(block[1])
+	}
+	if script.Len() == 0 {
+		t.Fatal("the page has no shell block")
+	}
+	command := exec.Command("bash", "-euxo", "pipefail", "-c", script.String())
+	command.Dir = directory
+	command.Env = append(os.Environ(),
+		"PATH="+filepath.Dir(binaryPath)+":"+os.Getenv("PATH"), fmt.Sprintf("BASE_PORT=%d", reserveConsecutivePorts(t, 20)))
+	startCommand(t, command).requireExit(t, 0)
+}
+
+func TestShellBlocksOfTheReadmeRunAsWritten(t *testing.T) {
+	runShellBlocks(t, "../README.md", repositoryDirectory)
+}
 
 // The blocks of operations.md set up a network with a key ceremony, halt it, and move a wallet to its successor.
 func TestShellBlocksOfTheOperatorDocsRunAsWritten(t *testing.T) {
 	for _, page := range []string{"configuration.md", "devnet.md", "odds.md", "operations.md"} {
-		t.Run(page, func(t *testing.T) {
-			var script strings.Builder
-			for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, filepath.Join("../../docs", page)), -1) {
-				script.WriteString(block[1])
-			}
-			if script.Len() == 0 {
-				t.Fatal("the page has no shell block")
-			}
-			command := exec.Command("bash", "-euxo", "pipefail", "-c", script.String())
-			command.Dir = t.TempDir()
-			command.Env = append(os.Environ(),
-				"PATH="+filepath.Dir(binaryPath)+":"+os.Getenv("PATH"), fmt.Sprintf("BASE_PORT=%d", reserveConsecutivePorts(t, 20)))
-			startCommand(t, command).requireExit(t, 0)
-		})
+		t.Run(page, func(t *testing.T) { runShellBlocks(t, page, t.TempDir()) })
 	}
+}
+
+// The pages share one default devnet, so the audit also covers the wallet's transfer and both runs of bench.
+func TestShellBlocksThatNeedADevnetRunAsWritten(t *testing.T) {
+	directory := t.TempDir()
+	network, _ := startDevnet(t, filepath.Join(directory, "devnet"))
+	for _, page := range []string{"wallet.md", "bench.md", "audit.md"} {
+		t.Run(page, func(t *testing.T) { runShellBlocks(t, page, directory) })
+	}
+	network.terminate(t)
 }
