@@ -10,8 +10,18 @@ import (
 var End = Position{Number: math.MaxUint64}
 
 // FindRecentTransaction returns the executed or failed transaction with id if a block in memory has it, without I/O.
-func (s *Store) FindRecentTransaction(id protocol.Hash) (transaction *Transaction) {
+func (s *Store) FindRecentTransaction(id protocol.Hash) *Transaction {
 	_, recent := s.getView()
+	return findExecuted(recent, id)
+}
+
+// FindHeadTransaction is FindRecentTransaction for the latest published block alone.
+func (s *Store) FindHeadTransaction(id protocol.Hash) *Transaction {
+	_, recent := s.getView()
+	return findExecuted(recent[max(0, len(recent)-1):], id)
+}
+
+func findExecuted(recent []Final, id protocol.Hash) (transaction *Transaction) {
 	visitRecent(recent, tableIDs, getIndexKey(id), End, func(final Final, index uint32) bool {
 		if final.Block.getIDs()[index] == id && final.Block.Results[index] != protocol.ResultSkipped {
 			transaction = final.proveTransaction(index)

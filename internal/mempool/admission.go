@@ -3,6 +3,10 @@ package mempool
 import (
 	"errors"
 	"fmt"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // Origin says how a transfer reached this producer.
@@ -33,30 +37,49 @@ var (
 	ErrExpired = errors.New("the transfer has expired")
 )
 
-// Check returns what Add would return now, without changing the pool. Call it before verifying the
-// signature, so that overload and duplicates cost no verification.
-func (p *Pool) Check(entry *Entry, origin Origin) error {
-	p.mutex.RLock()
+// Check returns what Add would return now for each entry alone, without changing the pool. Call it before
+// verifying the signatures, so that overload and duplicates cost no verification.
+func (p *Pool) Check(entries []*Entry, origin Origin) []error {
+	errs, accounts := make([]error, len(entries)), p.lockWithSenders(p.mutex.RLocker(), entries)
 	defer p.mutex.RUnlock()
-	queue := p.senders[entry.Sender]
-	if queue == nil {
-		queue = new(senderQueue)
-		queue.nonce, queue.hasAccount = p.accounts.GetNonce(entry.Sender)
+	for i, entry := range entries {
+		queue := p.senders[entry.Sender]
+		if queue == nil {
+			queue = &senderQueue{nonce: accounts[i].Nonce, hasAccount: accounts[i].Exists}
+		}
+		errs[i] = p.checkAdmission(entry, origin, queue)
 	}
-	return p.checkAdmission(entry, origin, queue)
+	return errs
+}
+
+// lockWithSenders acquires lock and returns the accounts of the entries' senders, as of finalNumber or later.
+// It reads them before it locks, because the reads miss the CPU cache (journal/throughput.md).
+func (p *Pool) lockWithSenders(lock sync.Locker, entries []*Entry) []trie.Slot {
+	senders := make([]protocol.Address, len(entries))
+	for i, entry := range entries {
+		senders[i] = entry.Sender
+	}
+	p.mutex.RLock()
+	finalNumber := p.finalNumber
+	p.mutex.RUnlock()
+	accounts := p.accounts.GetAccounts(senders)
+	lock.Lock()
+	if p.finalNumber != finalNumber {
+		// Finalize updated only the senders that had a queue.
+		accounts = p.accounts.GetAccounts(senders)
+	}
+	return accounts
 }
 
 // Add admits entries whose signatures have been verified, in order, and returns one error or nil for each.
 // Forward exactly the Local entries with a nil error.
 func (p *Pool) Add(entries []*Entry, origin Origin) []error {
-	errs := make([]error, len(entries))
-	p.mutex.Lock()
+	errs, accounts := make([]error, len(entries)), p.lockWithSenders(&p.mutex, entries)
 	defer p.mutex.Unlock()
 	for i, entry := range entries {
 		queue, isPooled := p.senders[entry.Sender]
 		if !isPooled {
-			queue = new(senderQueue)
-			queue.nonce, queue.hasAccount = p.accounts.GetNonce(entry.Sender)
+			queue = &senderQueue{nonce: accounts[i].Nonce, hasAccount: accounts[i].Exists}
 		}
 		if errs[i] = p.checkAdmission(entry, origin, queue); errs[i] != nil {
 			continue

@@ -74,7 +74,7 @@ func BenchmarkRefusal(b *testing.B) {
 	c.pool.Add(entries, Local)
 	refused := entries[5*benchmarkBlockSize:]
 	for i := 0; b.Loop(); i++ {
-		if c.pool.Check(makeEntry(refused[i%len(refused)].Transfer), Local) == nil {
+		if c.pool.Check([]*Entry{makeEntry(refused[i%len(refused)].Transfer)}, Local)[0] == nil {
 			b.Fatal("the full pool accepts a transfer")
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // makeTransfer returns an unsigned transfer between numbered accounts.
@@ -98,3 +99,12 @@ func (c *chain) finalize(t failureReporter, limit int) []*Entry {
 }
 
 func makeEntry(transfer protocol.Transfer) *Entry { return NewEntry(protocol.Hash{1}, transfer) }
+
+// GetAccounts implements Accounts.
+func (c *chain) GetAccounts(addresses []protocol.Address) []trie.Slot {
+	accounts := make([]trie.Slot, len(addresses))
+	for i, address := range addresses {
+		accounts[i].Nonce, accounts[i].Exists = c.GetNonce(address)
+	}
+	return accounts
+}

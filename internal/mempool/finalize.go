@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // evictionGraceBlocks is the number of final blocks that a waiting transfer survives even in a crowded pool.
@@ -16,13 +17,14 @@ func (p *Pool) Finalize(number uint64, transfers []protocol.Transfer) {
 	for i := range transfers {
 		senders[i] = transfers[i].Sender.Address()
 	}
+	accounts := p.accounts.GetAccounts(senders)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.finalNumber = number
 	for i := range transfers {
-		// A sender's later transfers in the block need no second read of its account.
+		// A sender's later transfers in the block need no second update of its queue.
 		if queue := p.senders[senders[i]]; queue != nil && queue.nonce <= transfers[i].Nonce {
-			p.reloadAccount(senders[i], queue)
+			p.updateAccount(queue, accounts[i])
 		}
 		if p.waitingCount == 0 {
 			continue
@@ -54,10 +56,14 @@ func (p *Pool) Reload(number uint64) {
 	p.sweep()
 }
 
-// reloadAccount drops the queue's executable transfers whose nonces are used and extends its run.
-// Until sweep, the slots' ranks are stale and waiting transfers with used nonces remain.
 func (p *Pool) reloadAccount(address protocol.Address, queue *senderQueue) {
-	nonce, hasAccount := p.accounts.GetNonce(address)
+	p.updateAccount(queue, p.accounts.GetAccounts([]protocol.Address{address})[0])
+}
+
+// updateAccount drops the queue's executable transfers whose nonces are used and extends its run.
+// Until sweep, the slots' ranks are stale and waiting transfers with used nonces remain.
+func (p *Pool) updateAccount(queue *senderQueue, account trie.Slot) {
+	nonce, hasAccount := account.Nonce, account.Exists
 	if nonce < queue.nonce || queue.hasAccount && !hasAccount {
 		panic("mempool: Accounts returned a state older than an earlier one")
 	}

@@ -84,7 +84,7 @@ func TestPoolMatchesTheNaiveModel(t *testing.T) {
 				origin := rapid.SampledFrom([]Origin{Local, Forwarded}).Draw(t, "origin")
 				for _, transfer := range rapid.SliceOfN(drawTransfer, 5, 30).Draw(t, "transfers") {
 					entry := makeEntry(transfer)
-					predicted, err := c.pool.Check(entry, origin), c.pool.Add([]*Entry{entry}, origin)[0]
+					predicted, err := c.pool.Check([]*Entry{entry}, origin)[0], c.pool.Add([]*Entry{entry}, origin)[0]
 					if !errors.Is(err, predicted) && !errors.Is(err, errors.Unwrap(predicted)) {
 						t.Fatalf("Check returned %v and Add %v", predicted, err)
 					}

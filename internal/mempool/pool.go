@@ -10,13 +10,14 @@ import (
 	"sync"
 
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // Accounts reads the latest final state.
 type Accounts interface {
-	// GetNonce returns the next nonce of the account at address, and whether the account exists.
-	// It is called concurrently, with the pool's lock held. It may run ahead of Pool.Finalize.
-	GetNonce(address protocol.Address) (nonce uint64, exists bool)
+	// GetAccounts returns the account at each address. It is called concurrently, with or without the pool's lock.
+	// It may run ahead of Pool.Finalize, but must not advance during that call.
+	GetAccounts(addresses []protocol.Address) []trie.Slot
 }
 
 // Config bounds a pool. Waiting transfers use at most a third of it.

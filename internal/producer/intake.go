@@ -22,11 +22,12 @@ const (
 	intakeBatchSize = 256
 	// maxQueuedTransfers bounds one producer's forwarded transfers that wait for verification. A dropped transfer
 	// is fetched when a proposal names it.
-	maxQueuedTransfers = 1 << 15
+	maxQueuedTransfers = 1 << 16
 	// The processors count as saturated, and submissions are refused before they cost anything, while more than
-	// maxVerifyingTransfers submitted transfers wait for a core, or more than backlogTransfers from an honest producer.
+	// maxVerifyingTransfers submitted transfers wait for a core, or an honest producer's exceed its share of
+	// backlogTransfers. That is a second of peak traffic, because a refusal also stalls the sender's later transfers.
 	maxVerifyingTransfers = 1 << 14
-	backlogTransfers      = 1 << 12
+	backlogTransfers      = 1 << 16
 	// badForwarderDelay is how long a producer's transfers are ignored after an invalid one.
 	badForwarderDelay = 10 * time.Second
 )
@@ -127,7 +128,7 @@ func (p *Producer) handleForwardedTransfers(sender wire.Peer, transfers []protoc
 func (p *Producer) detectBacklog() {
 	count := 0
 	for index := range p.peers {
-		if p.peers[index].queuedTransfers > backlogTransfers {
+		if p.peers[index].queuedTransfers > backlogTransfers/len(p.peers) {
 			count++
 		}
 	}

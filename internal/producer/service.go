@@ -168,12 +168,12 @@ func newServiceTransaction(transaction *blockstore.Transaction) service.Transact
 
 // GetTransaction implements service.Node. A skipped transfer that can still execute is pending.
 func (p *Producer) GetTransaction(id protocol.Hash) (service.Transaction, error) {
-	// A block is published before its transfers leave the mempool, so this order misses no transfer.
-	isPending := p.pool.Get(id) != nil
-	if found := p.store.FindRecentTransaction(id); found != nil {
+	// The head comes first, so that its receipts do not wait for the mempool's lock. A block's transfers leave the
+	// mempool after it is published and before the next one is, so this order misses no transfer.
+	if found := p.store.FindHeadTransaction(id); found != nil {
 		return newServiceTransaction(found), nil
 	}
-	if isPending {
+	if p.pool.Get(id) != nil {
 		return service.Transaction{Status: api.StatusPending}, nil
 	}
 	found, err := p.store.FindTransaction(id)
