@@ -125,15 +125,17 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 	if !slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error == nil }) {
 		return response{}, list.Results[0].Error
 	}
+	if slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error != nil && result.Error.IsRetryable() }) {
+		writer.Header().Set("Retry-After", "1")
+		// Accepted transfers may wait for the nonce of a refused one, which only the client's retry supplies.
+		timeout = 0
+	}
 	ctx, isComplete := request.Context(), false
 	// The transfers are accepted, so a lack of workers or waiters leaves them pending and is no failure.
 	_ = s.waitUntil(ctx, timeout, int64(len(list.Results)+transfersPerWaiter-1)/transfersPerWaiter, func() bool {
 		_ = s.lookups.run(ctx, func() error { isComplete = list.updatePending(); return nil })
 		return isComplete
 	})
-	if slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error != nil && result.Error.IsRetryable() }) {
-		writer.Header().Set("Retry-After", "1")
-	}
 	if isComplete {
 		return newJSONResponse(http.StatusOK, list.TransactionList)
 	}
