@@ -86,6 +86,38 @@ func TestMerklePathProvesOnlyItsIndex(t *testing.T) {
 	}
 }
 
+func TestNoTwoLeafListsShareARoot(t *testing.T) {
+	// Every list of up to 8 results of one ID, which includes each list with its last leaves repeated.
+	seen := map[protocol.Hash][]protocol.Result{}
+	for count := range 9 {
+		for choice := range 1 << count {
+			results := make([]protocol.Result, count)
+			for index := range results {
+				results[index] = protocol.ResultExecuted + protocol.Result(choice>>index&1)
+			}
+			root := protocol.NewResultTree(make([]protocol.Hash, count), results).Root()
+			if other, exists := seen[root]; exists {
+				t.Fatalf("results %v and %v have one root", results, other)
+			}
+			seen[root] = results
+		}
+	}
+	leaves := []protocol.Hash{{1}, {2}, {3}, {4}}
+	tree, inner := protocol.NewMerkleTree(leaves), protocol.NewMerkleTree(leaves[:2]).Root()
+	if protocol.VerifyMerklePath(tree.Root(), inner, 0, 4, tree.Path(0)[1:]) {
+		t.Fatal("an inner node verifies as a leaf")
+	}
+}
+
+func TestFailedTransferCannotExecuteAfterItsSenderIsFunded(t *testing.T) {
+	transfer, sender, recipient := &protocol.Transfer{Amount: 5, Expiry: 9}, &trie.Slot{Exists: true}, &trie.Slot{}
+	first := protocol.ApplyTransfer(transfer, 1, sender, recipient)
+	sender.Balance = 5
+	if second := protocol.ApplyTransfer(transfer, 2, sender, recipient); first != protocol.ResultFailed || second != protocol.ResultSkipped || recipient.Exists {
+		t.Fatalf("results are %s and %s with the recipient %+v, expected failed and skipped with none", first, second, recipient)
+	}
+}
+
 func newUnsignedChain(checkerCount, bucketCount uint32) *protocol.Chain {
 	return protocol.NewChain(protocol.Spec{Parameters: protocol.Parameters{CheckerCount: checkerCount, BucketCount: bucketCount, MaxDraws: 64}}, nil, nil)
 }
