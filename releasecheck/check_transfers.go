@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 )
 
@@ -9,17 +10,22 @@ import (
 const listDeadlineDistance = 4
 
 func checkLists(a *analysis, p *promiseResult) {
-	lists := map[Hash]inclusionList{}
+	type verifiedList struct {
+		inclusionList
+		err error
+	}
+	lists := map[Hash]*verifiedList{}
 	for _, read := range a.Lists {
-		list, isKnown := lists[read.Blob]
-		if !isKnown {
-			var err error
-			if list, err = a.verifyInclusionList(a.Blobs[read.Blob]); err != nil {
-				p.require(false, "%s: %v", a.describeCall(read.Call), err)
-				continue
-			}
-			lists[read.Blob] = list
-		}
+		lists[read.Blob] = &verifiedList{}
+	}
+	digests := slices.Collect(maps.Keys(lists))
+	forEachInParallel(len(digests), func(index int) {
+		list := lists[digests[index]]
+		list.inclusionList, list.err = a.verifyInclusionList(a.Blobs[digests[index]])
+	})
+	for _, read := range a.Lists {
+		list := lists[read.Blob]
+		p.require(list.err == nil, "%s: %v", a.describeCall(read.Call), list.err)
 		p.require(read.Deadline == list.anchor+listDeadlineDistance, "%s: deadline %d for anchor %d", a.describeCall(read.Call), read.Deadline, list.anchor)
 		if read.RequestedID != (Hash{}) {
 			p.require(slices.ContainsFunc(list.transfers, func(t transfer) bool { return a.computeTransferID(&t) == read.RequestedID }),

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -17,7 +18,10 @@ type faultAction int
 const (
 	actionKill faultAction = iota
 	actionPause
+	// actionWipe also deletes the data directories of faultPlan.wiped.
 	actionWipe
+	// actionKillInTurn kills and restarts one process after the other, without waiting for any to recover.
+	actionKillInTurn
 )
 
 type faultPlan struct {
@@ -26,6 +30,7 @@ type faultPlan struct {
 	processes []*process
 	// intervalCount is the length of the outage in block intervals.
 	intervalCount float64
+	wiped         []*process
 }
 
 type injector struct {
@@ -56,14 +61,18 @@ func (i *injector) planRound() []faultPlan {
 		return slices.Concat(i.pickProcesses(roleProducer, 0), i.pickProcesses(roleChecker, 0))
 	}
 	killOrPause := func() faultAction { return faultAction(i.random.IntN(2)) }
+	wiped, shuffled := pickMinority(), slices.Clone(i.devnet.Nodes)
+	i.random.Shuffle(len(shuffled), func(a, b int) { shuffled[a], shuffled[b] = shuffled[b], shuffled[a] })
 	plans := []faultPlan{
-		{"kill_minority", actionKill, pickMinority(), 3 * i.random.Float64()},
-		{"pause_minority", actionPause, pickMinority(), staleIntervalCount + 2},
-		{"wipe_minority", actionWipe, pickMinority(), i.random.Float64()},
-		{"producers_dark", killOrPause(), i.pickProcesses(roleProducer, len(i.devnet.Nodes)), staleIntervalCount + 2},
-		{"no_producer_quorum", killOrPause(), i.pickProcesses(roleProducer, 1), 3 * i.random.Float64()},
-		{"no_pool_quorum", killOrPause(), i.pickProcesses(roleChecker, 2), 1 + 3*i.random.Float64()},
-		{"restart_all", actionKill, i.devnet.Nodes, i.random.Float64()},
+		{"minority", actionKill, pickMinority(), 3 * i.random.Float64(), nil},
+		{"minority", actionPause, pickMinority(), staleIntervalCount + 2, nil},
+		{"minority", actionWipe, wiped, i.random.Float64(), wiped},
+		{"producers_dark", killOrPause(), i.pickProcesses(roleProducer, len(i.devnet.Nodes)), staleIntervalCount + 2, nil},
+		{"no_producer_quorum", killOrPause(), i.pickProcesses(roleProducer, 1), 3 * i.random.Float64(), nil},
+		{"no_pool_quorum", killOrPause(), i.pickProcesses(roleChecker, 2), 1 + 3*i.random.Float64(), nil},
+		{"all", actionKill, i.devnet.Nodes, i.random.Float64(), nil},
+		{"all", actionWipe, i.devnet.Nodes, i.random.Float64(), pickMinority()},
+		{"all", actionKillInTurn, shuffled, 0.1 + 0.2*i.random.Float64(), nil},
 	}
 	i.random.Shuffle(len(plans), func(a, b int) { plans[a], plans[b] = plans[b], plans[a] })
 	return plans
@@ -77,10 +86,8 @@ func (i *injector) injectFaults(ctx context.Context) {
 			if isOver || !sleepFor(ctx, i.convertIntervals(1+2*i.random.Float64())) {
 				return
 			}
-			fault := Fault{Kind: plan.kind + []string{"/kill", "/pause", "/wipe"}[plan.action]}
-			for _, p := range plan.processes {
-				fault.Nodes = append(fault.Nodes, p.Name)
-			}
+			fault := Fault{Kind: plan.kind + []string{"/kill", "/pause", "/wipe", "/kill_in_turn"}[plan.action]}
+			fault.Nodes, fault.WipedNodes = joinNames(plan.processes), joinNames(plan.wiped)
 			if err := i.applyFault(ctx, plan, &fault); err != nil {
 				fault.Error = err.Error()
 			}
@@ -105,19 +112,15 @@ func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault)
 	}
 	fault.StartMS = i.getElapsedMS()
 	var err error
-	if plan.action == actionPause {
+	switch outage := i.convertIntervals(plan.intervalCount); plan.action {
+	case actionPause:
 		err = signalAll(plan.processes, syscall.SIGSTOP)
-		sleepFor(ctx, i.convertIntervals(plan.intervalCount))
+		sleepFor(ctx, outage)
 		err = errors.Join(err, signalAll(plan.processes, syscall.SIGCONT))
-	} else {
-		if err = errors.Join(signalAll(plan.processes, syscall.SIGKILL), applyToAll(plan.processes, (*process).waitForExit)); err != nil {
-			return err
-		}
-		if plan.action == actionWipe {
-			err = applyToAll(plan.processes, func(p *process) error { return os.RemoveAll(p.DataDirectory) })
-		}
-		sleepFor(ctx, i.convertIntervals(plan.intervalCount))
-		err = errors.Join(err, applyToAll(plan.processes, (*process).startCommand))
+	case actionKillInTurn:
+		err = applyToAll(plan.processes, func(p *process) error { return restartProcesses(ctx, []*process{p}, nil, outage) })
+	default:
+		err = restartProcesses(ctx, plan.processes, plan.wiped, outage)
 	}
 	fault.EndMS = i.getElapsedMS()
 	// The next block may have been final before the fault, so only the one after it proves progress.
@@ -127,4 +130,22 @@ func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault)
 	}
 	fault.RecoveryMS = i.getElapsedMS() - fault.EndMS
 	return err
+}
+
+// restartProcesses kills processes, deletes the data directories of those in wiped, and starts them after the outage.
+func restartProcesses(ctx context.Context, processes, wiped []*process, outage time.Duration) error {
+	if err := errors.Join(signalAll(processes, syscall.SIGKILL), applyToAll(processes, (*process).waitForExit)); err != nil {
+		return err
+	}
+	err := applyToAll(wiped, func(p *process) error { return os.RemoveAll(p.DataDirectory) })
+	sleepFor(ctx, outage)
+	return errors.Join(err, applyToAll(processes, (*process).startCommand))
+}
+
+func joinNames(processes []*process) string {
+	var names []string
+	for _, p := range processes {
+		names = append(names, p.Name)
+	}
+	return strings.Join(names, ",")
 }

@@ -14,6 +14,9 @@ import (
 // producerSampleStride spreads the large reads: each producer is asked for one in this many final blocks and vote sets.
 const producerSampleStride = 4
 
+// sweepAttemptCount is how often the last reads ask each producer, which may answer that it is overloaded.
+const sweepAttemptCount = 3
+
 // pollStatus runs apart from other reads, so that unanswered polls delimit the time in which a node is down.
 func (r *recorder) pollStatus(ctx context.Context, node int) {
 	for round := 0; sleepFor(ctx, pollInterval); round++ {
@@ -142,7 +145,7 @@ func (r *recorder) sweepNodes(ctx context.Context, firstNumber uint64) {
 		}
 	})
 	tryProducers := func(first int, try func(node int) bool) {
-		for offset := range producers {
+		for offset := range sweepAttemptCount * len(producers) {
 			if try(producers[(first+offset)%len(producers)]) {
 				return
 			}

@@ -149,12 +149,13 @@ type Accusation struct {
 
 // Fault is one injected fault. Error is set if it could not be applied, or if the network did not recover from it.
 type Fault struct {
-	Kind       string   `json:"kind"`
-	Nodes      []string `json:"nodes"`
-	StartMS    int64    `json:"start_ms"`
-	EndMS      int64    `json:"end_ms"`
-	RecoveryMS int64    `json:"recovery_ms"`
-	Error      string   `json:"error,omitempty"`
+	Kind       string `json:"kind"`
+	Nodes      string `json:"nodes"`
+	WipedNodes string `json:"wiped_nodes,omitempty"`
+	StartMS    int64  `json:"start_ms"`
+	EndMS      int64  `json:"end_ms"`
+	RecoveryMS int64  `json:"recovery_ms"`
+	Error      string `json:"error,omitempty"`
 }
 
 func (r *Record) addBlob(data []byte) Hash {
