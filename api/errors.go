@@ -21,9 +21,9 @@ const (
 	CodeWrongRole         ErrorCode = "wrong_role"          // 404: the route belongs to the other role
 	CodeMethodNotAllowed  ErrorCode = "method_not_allowed"  // 405
 	CodeRequestTimeout    ErrorCode = "request_timeout"     // 408: the body arrived too slowly
-	CodeNonceUsed         ErrorCode = "nonce_used"          // 409: a final transfer has the nonce
+	CodeNonceUsed         ErrorCode = "nonce_used"          // 409: another final transfer has the nonce
 	CodeNonceConflict     ErrorCode = "nonce_conflict"      // 409: another pending transfer has the nonce
-	CodePruned            ErrorCode = "pruned"              // 410: older than the retention
+	CodePruned            ErrorCode = "pruned"              // 410: in a block that the node does not store
 	CodeTooLarge          ErrorCode = "too_large"           // 413
 	CodeInvalidTransfer   ErrorCode = "invalid_transfer"    // 422: fails the stateless checks
 	CodeInvalidFraudProof ErrorCode = "invalid_fraud_proof" // 422

@@ -165,7 +165,7 @@ func (t *tracker) submitToProducers() {
 // submitTransfer returns nil if the producer claims to have accepted the transfer. It applies any receipt.
 func (t *tracker) submitTransfer(ctx context.Context, producer *Endpoint, waitTimeout time.Duration) error {
 	list, err := producer.SubmitTransactions(ctx, [][]byte{protocol.Encode(&t.transfer)}, waitTimeout)
-	if GetErrorCode(err) == api.CodeNonceUsed {
+	if code := GetErrorCode(err); code == api.CodeNonceUsed || code == api.CodePruned {
 		t.isNonceSuspect.Store(true)
 	}
 	if err != nil {

@@ -138,8 +138,8 @@ func (b *batch) applyResults(results []api.TransactionResult, receipts []*client
 		transfer.refusal = ""
 		if refusal := results[index].Error; refusal != nil {
 			transfer.refusal = refusal.Code
-			// A conflicting transfer may be evicted, and an unknown sender may yet be funded.
-			if !refusal.IsRetryable() && refusal.Code != api.CodeNonceConflict && refusal.Code != api.CodeUnknownSender {
+			// A conflicting transfer may be evicted, an unknown sender may yet be funded, and another producer may have a pruned receipt.
+			if !refusal.IsRetryable() && refusal.Code != api.CodeNonceConflict && refusal.Code != api.CodeUnknownSender && refusal.Code != api.CodePruned {
 				transfer.refusalCount++
 			}
 		}

@@ -31,6 +31,30 @@ func findExecuted(recent []Final, id protocol.Hash) (transaction *Transaction) {
 	return transaction
 }
 
+// HasEveryBlock reports whether no final block is pruned or was skipped by a snapshot, without I/O.
+func (s *Store) HasEveryBlock() bool {
+	current, _ := s.getView()
+	return current.First <= 1 && len(current.Gaps) == 0
+}
+
+// HasOtherNonceUser reports whether another transfer of the same sender consumed the nonce of transfer, without I/O.
+// It searches only the account's newest transactions in memory, because transfer may be unauthenticated.
+func (s *Store) HasOtherNonceUser(transfer *protocol.Transfer) (isFound bool) {
+	const maxVisitCount = 256
+	_, recent := s.getView()
+	visitCount := 0
+	visitRecent(recent, tableAccounts, getIndexKey(transfer.Sender.Address()), End, func(final Final, index uint32) bool {
+		other := &final.Block.Transfers[index]
+		if other.Sender == transfer.Sender && other.Nonce == transfer.Nonce && final.Block.Results[index] != protocol.ResultSkipped {
+			isFound = final.Block.getIDs()[index] != transfer.ComputeID(s.Chain.ID)
+			return false
+		}
+		visitCount++
+		return visitCount < maxVisitCount
+	})
+	return isFound
+}
+
 // FindTransaction returns the executed or failed transaction with id, or else its newest skipped one, or nil.
 func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error) {
 	err = s.visitTransactions(tableIDs, getIndexKey(id), End, func(transaction *Transaction) bool {

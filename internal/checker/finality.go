@@ -86,6 +86,7 @@ func (h *Host) acceptCertificate(certificate *protocol.Certificate) {
 	if h.storeCertificate(certificate) && header.Number > h.final.Header.Number {
 		previous := h.final
 		h.final, h.finalTime = certificate, h.options.Loop.Now()
+		h.freshness.ObserveHead(header, h.finalTime)
 		h.countMissedVotes(previous)
 		h.closeDecidedBlocks()
 		h.lists.HandleFinal(header.Number)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
+	"github.com/sitarapay/bucketchain/internal/freshness"
 	"github.com/sitarapay/bucketchain/internal/gossip"
 	"github.com/sitarapay/bucketchain/internal/inclusion"
 	"github.com/sitarapay/bucketchain/internal/relay"
@@ -47,6 +48,7 @@ type Host struct {
 	final *protocol.Certificate
 	// finalTime is when the host learned final, or when it started.
 	finalTime time.Time
+	freshness freshness.Monitor
 	// void is the highest known void certificate, or nil.
 	void *protocol.VoidCertificate
 	// certificates holds recent verified certificates by their hash.
@@ -133,6 +135,7 @@ func (h *Host) Start() {
 	}
 	h.options.Logger.Info("recovering", "has_signing_record", h.signer.HasRecord(), "final_number", h.final.Header.Number)
 	h.finalTime = h.options.Loop.Now()
+	h.freshness = freshness.NewMonitor(h.chain.BlockInterval(), &h.final.Header, h.finalTime)
 	h.tick()
 }
 

@@ -29,10 +29,14 @@ func TestEmptyDiskSignsOnlyNumbersAboveThoseItMayHaveForgotten(t *testing.T) {
 	n.checkVoteCount(twin, 0, host)
 	n.checkVoteCount(n.advance(1), 0, host)
 	n.checkVoteCount(n.advance(1), 0, host)
-	if !host.GetStatus().Ready {
+	if n.getMetric(host, "recovering") != 0 {
 		t.Fatalf("status after number n+2 is %+v", host.GetStatus())
 	}
 	n.checkVoteCount(n.advance(1), 1, host)
+	// Scripted timestamps omit the stall, so these blocks look like queued ones for 3 s.
+	if n.scheduler.RunFor(3 * time.Second); !host.GetStatus().Ready {
+		t.Fatalf("status after the first vote is %+v", host.GetStatus())
+	}
 }
 
 func TestRecoveringHostsDoNotCountTowardTheQueryQuorum(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/freshness"
 	"github.com/sitarapay/bucketchain/internal/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -21,6 +22,7 @@ var _ service.Checker = (*Host)(nil)
 type statusSnapshot struct {
 	final     *protocol.Certificate
 	finalTime time.Time
+	freshness freshness.Monitor
 	height    uint64
 	// obstacle is the reason for which the host does not vote, or "".
 	obstacle               string
@@ -29,7 +31,7 @@ type statusSnapshot struct {
 
 func (h *Host) publishStatus() {
 	h.snapshot.Store(&statusSnapshot{
-		final: h.final, finalTime: h.finalTime, height: h.getDecidedHeight() + 1, obstacle: h.describeObstacle(),
+		final: h.final, finalTime: h.finalTime, freshness: h.freshness, height: h.getDecidedHeight() + 1, obstacle: h.describeObstacle(),
 		isRecovering: h.recovery.isRecovering(), hasAlarm: h.signer.GetAlarm() != "",
 	})
 }
@@ -76,6 +78,9 @@ func (h *Host) GetStatus() api.Status {
 	}
 	if status.Stalled && status.Detail == "" {
 		status.Detail = fmt.Sprintf("no new final block for %s", age.Round(time.Second))
+	}
+	if status.Detail == "" && snapshot.freshness.IsSuspect(h.options.Loop.Now()) {
+		status.Detail = fmt.Sprintf("number %d arrived late, so a later block may be final", header.Number)
 	}
 	status.Ready = status.Detail == ""
 	return status

@@ -40,7 +40,7 @@ func (p *Producer) commit(certificate *protocol.Certificate, block *executedBloc
 	p.closeHeight()
 	p.markStage(api.StageCertificate) // The certificate may have arrived before the height started.
 	// A client that has a receipt of this block must not be told that finality is stalled.
-	p.health.lastFinalTime = p.loop.Now()
+	p.recordNewHead(header)
 	p.publishStatus()
 	if sealed := p.findSealedBlock(header.Hash()); sealed != nil {
 		p.writeVotes(sealed)

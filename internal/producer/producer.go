@@ -11,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/aggregator"
 	"github.com/sitarapay/bucketchain/internal/blockstore"
+	"github.com/sitarapay/bucketchain/internal/freshness"
 	"github.com/sitarapay/bucketchain/internal/gossip"
 	"github.com/sitarapay/bucketchain/internal/mempool"
 	"github.com/sitarapay/bucketchain/internal/records"
@@ -190,6 +191,7 @@ func (p *Producer) Start() {
 		p.responsiveness.SetConnected(host, p.network.IsConnected(peer))
 	}
 	p.health.lastTickTime, p.health.lastFinalTime = p.loop.Now(), p.loop.Now()
+	p.health.freshness = freshness.NewMonitor(p.chain.BlockInterval(), &p.height.parent.Header, p.loop.Now())
 	p.startHeight(p.height)
 	p.acceptCertificate(p.records.GetLatestCertificate(), false)
 	p.loop.After(tickInterval, p.tick)

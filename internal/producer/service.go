@@ -112,7 +112,7 @@ func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Ha
 	for index, entry := range entries {
 		if ids[index] = entry.ID; errs[index] == nil {
 			admitted = append(admitted, entry.Transfer)
-		} else if errs[index] = p.explainRefusal(entry.ID, errs[index]); errs[index] != nil {
+		} else if errs[index] = p.explainRefusal(entry, errs[index]); errs[index] != nil {
 			refusedCount++
 		}
 	}
@@ -135,7 +135,7 @@ func (p *Producer) refuseTransfers(transfers []protocol.Transfer, refusal error)
 }
 
 // explainRefusal turns an error of admit into an *api.Error, or into nil for a transfer that is pending or final.
-func (p *Producer) explainRefusal(id protocol.Hash, cause error) error {
+func (p *Producer) explainRefusal(entry *mempool.Entry, cause error) error {
 	code := api.CodeInvalidTransfer
 	switch {
 	case errors.Is(cause, mempool.ErrAlreadyPending):
@@ -154,9 +154,15 @@ func (p *Producer) explainRefusal(id protocol.Hash, cause error) error {
 		code = api.CodeExpired
 	}
 	if code == api.CodeNonceUsed || code == api.CodeExpired {
-		found, err := p.store.FindTransaction(id)
+		// Backfilling and pruning may run during the lookup, so absence counts only if no block is missing on either side of it.
+		hadEveryBlock := p.store.HasEveryBlock()
+		found, err := p.store.FindTransaction(entry.ID)
 		if err != nil || found != nil && found.Proof.Result != protocol.ResultSkipped {
 			return err
+		}
+		isAbsent := hadEveryBlock && p.store.HasEveryBlock()
+		if code == api.CodeNonceUsed && !isAbsent && !p.store.HasOtherNonceUser(&entry.Transfer) {
+			return api.NewError(api.CodePruned, "%v, possibly by this transfer, in a block that this producer does not store", cause)
 		}
 	}
 	return api.NewError(code, "%v", cause)

@@ -183,7 +183,7 @@ func (p *Producer) installSnapshot() {
 		p.logger.Info("installed a snapshot", "number", number, "accounts", d.accounts.GetAccountCount())
 		p.metrics.installedSnapshots.Inc()
 		p.maintenance.progress, p.pacing.startTime = blockstore.Progress{}, time.Time{}
-		p.health.lastFinalTime = p.loop.Now()
+		p.recordNewHead(&d.certificate.Header)
 		p.finishCommit(d.certificate, false)
 	})
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/freshness"
 	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -28,6 +30,9 @@ type health struct {
 	pausedUntil, nextHeartbeat  time.Duration
 	haltReason                  string
 	hasFailed                   bool
+	freshness                   freshness.Monitor
+	// isResuming is set from a pause until the head is no longer suspect. Queued heartbeats are old too.
+	isResuming bool
 }
 
 // statusSnapshot is what the service knows of the loop. It is immutable.
@@ -38,14 +43,22 @@ type statusSnapshot struct {
 	// staleReason tells why the head may not be the latest final block, or is empty.
 	staleReason         string
 	isVoting, hasHalted bool
+	freshness           freshness.Monitor
 }
 
 func (p *Producer) detectPause() {
 	now := p.loop.Now()
 	if now.Sub(p.health.lastTickTime) > pauseThreshold {
-		p.health.pausedUntil = p.uptime + pauseRecoveryDelay
+		p.health.pausedUntil, p.health.isResuming = p.uptime+pauseRecoveryDelay, true
+		p.health.freshness.ObserveHead(&p.height.parent.Header, now)
 	}
-	p.health.lastTickTime = now
+	p.health.lastTickTime, p.health.isResuming = now, p.health.isResuming && p.health.freshness.IsSuspect(now)
+}
+
+// recordNewHead notes that head has become the latest final block.
+func (p *Producer) recordNewHead(head *protocol.Header) {
+	p.health.lastFinalTime = p.loop.Now()
+	p.health.freshness.ObserveHead(head, p.health.lastFinalTime)
 }
 
 // isBehind reports a verified certificate that this producer is not about to commit.
@@ -64,7 +77,7 @@ func (p *Producer) findStaleReason() string {
 		return p.health.haltReason
 	case p.isBehind():
 		return fmt.Sprintf("catching up from number %d to %d", finalNumber, p.finality.highest.Header.Number)
-	case p.uptime < p.health.pausedUntil:
+	case p.uptime < p.health.pausedUntil || p.health.isResuming && p.health.freshness.IsSuspect(p.loop.Now()):
 		return "resuming after a pause"
 	case isRecent && p.recovery.isSynchronized:
 		return ""
@@ -81,7 +94,7 @@ func (p *Producer) publishStatus() {
 	h := p.height
 	snapshot := &statusSnapshot{
 		time: p.health.lastTickTime, lastFinalTime: p.health.lastFinalTime, height: h.index, staleReason: "starting",
-		hasHalted: p.health.haltReason != "",
+		hasHalted: p.health.haltReason != "", freshness: p.health.freshness,
 	}
 	if h.machine != nil || snapshot.hasHalted {
 		snapshot.staleReason = p.findStaleReason()
@@ -119,6 +132,9 @@ func (p *Producer) GetStatus() api.Status {
 		ChainID: p.chain.ID, Name: p.chain.Producers[p.options.Index].Name, Role: api.RoleProducer,
 		FinalNumber: header.Number, FinalHeight: header.Height, FinalHash: header.Hash(),
 		Stalled: p.isStalled(snapshot, now), Detail: snapshot.getStaleReason(now), Height: snapshot.height, Leader: snapshot.leader,
+	}
+	if status.Detail == "" && snapshot.freshness.IsSuspect(now) {
+		status.Detail = fmt.Sprintf("number %d arrived late, so a later block may be final", header.Number)
 	}
 	if status.Detail == "" && !snapshot.isVoting {
 		status.Detail = fmt.Sprintf("sitting out height %d, at which it may have voted before it restarted", snapshot.height)

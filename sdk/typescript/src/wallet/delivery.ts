@@ -90,7 +90,7 @@ export class Delivery {
       } else if (this.isRunning()) {
         this.progress.detail = error.message;
         if (error instanceof EndpointError) {
-          this.isNonceSuspect ||= error.serverCode === 'nonce_used';
+          this.isNonceSuspect ||= error.serverCode === 'nonce_used' || error.serverCode === 'pruned';
           return error.retryAfterMs;
         }
       }

@@ -1,0 +1,51 @@
+// Package freshness tells whether a node's latest final block is current, or an old one that was queued while the node
+// was paused or cut off. It compares elapsed local time with elapsed header time, so a clock offset does not matter.
+package freshness
+
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// lagSlack is how far, beyond one block interval, header time may fall behind local time in one step.
+	lagSlack = time.Second
+	// settleTimeout ends a suspicion that no fresh block ends, because the chain may be halted or a clock wrong.
+	// Queued messages arrive and peers reconnect within it.
+	settleTimeout = 3 * time.Second
+)
+
+// Monitor follows a node's latest final block. A copy is an independent snapshot.
+type Monitor struct {
+	maxLag time.Duration
+	// baseTime is when the node learned the last block that counted as current. baseTimestamp is that block's.
+	baseTime, baseTimestamp time.Time
+	// suspicionTime is the start of the current suspicion, or zero.
+	suspicionTime, observationTime time.Time
+}
+
+// NewMonitor returns a monitor for a node that starts at now with head.
+func NewMonitor(blockInterval time.Duration, head *protocol.Header, now time.Time) Monitor {
+	return Monitor{maxLag: blockInterval + lagSlack, baseTime: now, baseTimestamp: getTimestamp(head), observationTime: now}
+}
+
+func getTimestamp(header *protocol.Header) time.Time { return time.UnixMilli(int64(header.TimestampMS)) }
+
+// ObserveHead runs when head becomes the latest final block, and again when the node resumes after a pause.
+func (m *Monitor) ObserveHead(head *protocol.Header, now time.Time) {
+	isAfterSilence := now.Sub(m.observationTime) > m.maxLag
+	m.observationTime = now
+	isFresh := getTimestamp(head).After(m.baseTimestamp.Add(now.Sub(m.baseTime) - m.maxLag))
+	switch {
+	case !isFresh && (m.suspicionTime.IsZero() || isAfterSilence):
+		m.suspicionTime = now
+	case isFresh || !m.IsSuspect(now):
+		m.baseTime, m.baseTimestamp, m.suspicionTime = now, getTimestamp(head), time.Time{}
+	}
+}
+
+// IsSuspect reports whether the head is older than the elapsed time suggests, and a later block may still arrive.
+func (m *Monitor) IsSuspect(now time.Time) bool {
+	return !m.suspicionTime.IsZero() && now.Sub(m.suspicionTime).Abs() < settleTimeout
+}

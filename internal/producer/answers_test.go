@@ -1,0 +1,90 @@
+package producer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/service"
+	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// nonce_used tells a wallet that another transfer took the nonce, so a false one makes it pay twice.
+func TestRetryOfATransferWhoseBlockIsNotStoredIsNeverNonceUsed(t *testing.T) {
+	for name, loseBlock := range map[string]func(*network){
+		"pruned": func(n *network) {
+			n.settings.RetentionBlocks = 4
+			n.runWithLoad(0, 1)
+			n.crash(3)
+			n.start(3)
+			n.runWithLoad(0, 12)
+		},
+		"skipped by a snapshot": func(n *network) {
+			n.runWithLoad(0, 7)
+			n.wipe(3)
+			dropMessages(n, func(_, _ wire.Peer, blocks *wire.Blocks) bool { return blocks.FirstNumber < 8 })
+			n.start(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, useShortInterval)
+			n.settings.SnapshotSyncDistance = 4
+			n.startAll()
+			const sender = 8
+			pay := func(index int) protocol.Transfer {
+				transfer := n.newTransfer(sender, 1, 1)
+				id, err := n.submitOne(index, transfer)
+				n.check(err)
+				n.waitForReceipts(index, []protocol.Hash{id}, 4*time.Second)
+				return transfer
+			}
+			old := pay(0)
+			loseBlock(n)
+			n.waitUntilReady(3, 5*time.Second)
+			recent := pay(3)
+			_, err := n.submitOne(3, old)
+			n.checkErrorCode(err, api.CodePruned)
+			_, err = n.submitOne(3, recent)
+			n.check(err)
+			_, err = n.submitOne(3, n.NewTransfer(sender, 2, 2, recent.Nonce))
+			n.checkErrorCode(err, api.CodeNonceUsed)
+		})
+	}
+}
+
+func TestResumedNodeIsNotReadyOnQueuedMessagesAlone(t *testing.T) {
+	for name, index := range map[string]int{"producer": 0, "host": 4} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, nil)
+			n.startAll()
+			n.waitForBlocks(2, 4*time.Second)
+			machine, node := n.nodes[index], service.Node(n.nodes[index].host)
+			if machine.producer != nil {
+				node = machine.producer
+			}
+			// The node's socket buffers fill with one block's messages. Later ones are lost until it reconnects.
+			machine.loop.Pause()
+			n.runFor(900 * time.Millisecond)
+			isCutOff := false
+			n.links.Filter = func(_, receiver wire.Peer, _ wire.Message) bool { return !isCutOff || int(receiver) != index }
+			n.waitForBlocks(1, 4*time.Second)
+			n.runFor(100 * time.Millisecond)
+			isCutOff = true
+			n.waitForBlocks(10, 30*time.Second)
+			machine.loop.Resume()
+			n.scheduler.After(time.Second, func() { isCutOff = false })
+			n.waitUntil(5*time.Second, "readiness", func() bool {
+				status := node.GetStatus()
+				if status.Ready && status.FinalNumber+2 < n.getFinalNumber() {
+					t.Fatalf("ready at number %d, although number %d is final", status.FinalNumber, n.getFinalNumber())
+				}
+				if account, err := node.GetAccount(testchain.GetAddress(0)); err == nil && account.Certificate.Header.Number+2 < n.getFinalNumber() {
+					t.Fatalf("served a balance of number %d, although number %d is final", account.Certificate.Header.Number, n.getFinalNumber())
+				}
+				return status.Ready
+			})
+		})
+	}
+}
