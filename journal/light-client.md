@@ -1,6 +1,6 @@
 # Light client and load generator
 
-These choices were made by argument. Their alternatives were not built or timed.
+These choices were made by argument. Their alternatives were not built or timed, except where a figure is given.
 
 **The nonce when producers refuse reads.** Guessing 0 is fast, but after a wrong guess no proof can show that the transfer
 did not execute, so the payment could never be retried safely. The sender instead lists a transfer with nonce 2^64 - 1,
@@ -8,7 +8,9 @@ which cannot execute, and reads its account from the host. That takes about 5 bl
 
 **A key that `wallet new` made.** Its nonce is 0, so its first censored payment need not wait for that read. A flag in the
 key file would return with every restored backup, and `wallet new` does not know the state directory. The statement is
-therefore an empty file beside the key, and deleting it is the claim: one `send` succeeds in that.
+therefore an empty file beside the key, and deleting it is the claim: only one `send` can. On a default
+devnet on a shared machine, with only the hosts as `--endpoints`, `wallet send` had its list after 1.0 s with the file and
+after 3.8 to 4.9 s without it (three keys each, about 0.9 s of key decryption included).
 
 **States.** Pending, listed, final, failed, expired and halted do not cover a nonce that is used while its receipt is
 hidden. Calling that expired would make a wallet pay twice, so `unresolved` and `replaced` exist.
