@@ -34,7 +34,7 @@ disk matters only together with two seals at one height. In seed 20289, 25% of s
 restarted from older disks. No honest host remembered the confirmation, so a + 3 became final without the list. One such host is
 enough if the other confirmers are cut off. To that host the run looks exactly like a restart of the whole network in which it never
 confirmed, and there it must vote. So this is a limit and not a fix: for a list, rolled-back confirmers count toward the 30%.
-The `inclusion` check applies exactly that condition, and counts each case.
+The `inclusion` check counts each such case; [release-review.md](release-review.md) has its exact condition.
 
 Seed 78019 is the case with one old disk. The host trusted its record on the answers of a non-confirmer and the dishonest host, and
 received the list from the other confirmer 50 ms later. Enforcing lists from such late answers would narrow the window, but a

@@ -30,7 +30,9 @@ func NewMonitor(blockInterval time.Duration, head *protocol.Header, now time.Tim
 	return Monitor{maxLag: blockInterval + lagSlack, baseTime: now, baseTimestamp: getTimestamp(head), observationTime: now}
 }
 
-func getTimestamp(header *protocol.Header) time.Time { return time.UnixMilli(int64(header.TimestampMS)) }
+func getTimestamp(header *protocol.Header) time.Time {
+	return time.UnixMilli(int64(header.TimestampMS))
+}
 
 // ObserveHead runs when head becomes the latest final block, and again when the node resumes after a pause.
 func (m *Monitor) ObserveHead(head *protocol.Header, now time.Time) {

@@ -1,0 +1,79 @@
+# Release review
+
+## Problem
+
+The packages were tested against their own reading of the protocol. This pass read `protocol`, `wire`, `signer`, `checker`, `inclusion`,
+`aggregator`, the receiving side of `relay` and the message handling of `producer` and `gossip` against
+[docs/protocol.md](../docs/protocol.md) and the libraries' sources. It looked first for what one dishonest peer can do to a node.
+It did not cover the HTTP server, the trie, the key ceremony, or most of the two clients.
+
+## Faults found
+
+| Fault | Fix | Test |
+|---|---|---|
+| **One peer could crash any host.** Shards were grouped by Merkle root, which was thought to bind the code. It binds each leaf's code, and a sender can put leaves of two codes in one tree. Decoding them together panicked | The code is part of the group's key | `TestShardsOfTwoCodesUnderOneRootAreNotDecodedTogether` |
+| **Peer messages could bypass `protocol.Decode`.** The CBOR library calls `UnmarshalBinary` only for a byte string, and fills the same struct from a map. A leader could send a memo of over 256 bytes, which producers store before they validate it. Loading that body again is a fatal error, also after a restart. That consequence was read from the code and not reproduced | `wire.Decode` first checks that the bytes have the shape that `Encode` produces | `TestProtocolValueDecodesOnlyFromItsCanonicalBytes` |
+| One byte of a list decoded to a whole struct: up to 700 allocated bytes per input byte | The same check, with a minimum size for each protocol value | `TestListOfOneByteElementsAllocatesLittle` |
+| A producer verifies peers' certificates and lists one at a time, and never stopped serving a peer that sent invalid ones. 300 dishonest hosts could delay each job by 300 verifications. Replayed confirmations did the same with valid signatures | A host that fails a check is ignored there for 30 s. A confirmation of an unknown list is not verified | `TestFloodingHostCostsAtMostOneVerification` |
+| A producer without the block of a retried transfer answered `nonce_used`, which invites a second payment. `releasecheck` found it | `nonce_used` needs every block, or the other transfer in memory. Otherwise the answer is `pruned` | `TestRetryOfATransferWhoseBlockIsNotStoredIsNeverNonceUsed` |
+| After a long pause, queued blocks and heartbeats made both roles ready at a number 10 blocks old. `releasecheck` found it | `internal/freshness`, below | `TestResumedNodeIsNotReadyOnQueuedMessagesAlone` |
+
+A limit for each list would have bounded the allocation too, but it would not have closed the bypass, and every new field would need one.
+The first shape check had no minimum size. The allocation test then showed that an empty byte string was still a one-byte element.
+
+`TestMutatedMessagesStopNoNode` precedes the simulation's real messages with copies that have boundary values, for every type and
+pair of roles. It found nothing in 150 seeds, and `FuzzDecode` nothing in 830,000 inputs. Neither would have found the first fault,
+which needs consistent hashes.
+
+### Readiness after a pause
+
+| Option | Outcome |
+|---|---|
+| Compare a block's timestamp with the local clock | One leader's clock may be 30 s ahead, and a node's may be wrong by more |
+| A longer fixed delay after a pause | It delays every resume, and misses a partition, in which no pause is seen |
+| Compare elapsed header time with elapsed local time | Chosen. A lag of over one interval plus 1 s makes the head suspect until a fresh block arrives, for at most 3 s |
+
+A node that stays cut off for those 3 s can still be ready on an old block until its stall timeout, a few seconds later.
+
+`TestEmptyDiskSignsOnlyNumbersAboveThoseItMayHaveForgotten` had used readiness to see recovery end. Its scripted timestamps omit a
+10 s stall, so its blocks are now suspect. It checks the `recovering` metric at the same point, and readiness 3 s later. Its checks of votes are unchanged.
+
+## Libraries
+
+No mismatch, apart from the two above in the use of the CBOR library and of reedsolomon's equal shard sizes.
+
+| Library | Checked |
+|---|---|
+| blst 0.3.17 | Every verified signature, sums included, passes `SigValidate(true)`. The pairing rejects a key at infinity. Key subgroups are checked by `genesis verify` |
+| curve25519-voi | Batch and single verification use the ZIP-215 options. A failed batch is verified again one by one. An empty batch returns no results |
+| Pebble 2.1.7 | `LogData(nil, Sync)` is not an empty batch, so it syncs the log. `Get` copies its value before closing. Iterators are closed |
+| reedsolomon | Shard counts and sizes are validated first. An empty shard with capacity is reconstructed in place |
+| noble 2.5.2 | Decoding a signature checks its subgroup, and the SDK rejects infinity. The Ed25519 challenge hashes the bytes as sent, which a new vector with a non-canonical R pins |
+
+## The hold only while lists are in demand
+
+The argument in [inclusion-lists.md](inclusion-lists.md) holds. Rushing producers can outrun a proposal only if its a + 2 got a pool quorum
+of reserved votes before the demand arrived. That proposal binds nobody. The host records when it learned each number even while the hold
+is off, so every later anchor has the full 1.5 intervals, and the transfer is forwarded again. A host that missed the demand enables the
+hold on the proposal. The cost is one retry. `TestCensoredTransferIsListedAndLandsByItsDeadline` starts its rushed cases with the hold off.
+
+## Changes to fault tests after a failure
+
+### Old disks and the inclusion check (seeds 20289 and 78019)
+
+**The claim was wrong, and no rule can restore it.** The confirmers of a list and the voters on a + 3 share only a third of the stake. If
+that third is dishonest or has forgotten the list, nobody in it refuses. A rolled-back host then sees exactly what it would see in a restart
+of the whole network in which it never confirmed. Waiting for more than a pool quorum of answers would let dishonest stake block every
+restart. Another round of signatures does not help, because a rollback forgets it too.
+
+Enforcing lists from answers that arrive after the host trusts its record would have saved seed 78019. It was not done: a partition defeats
+it, and a list set that the host has already accepted would then stall without the producer being told which list it lacks.
+
+**The exception in the check was wider than that limit, and is now narrowed.**
+
+| | Before | Now |
+|---|---|---|
+| A host counts | If it confirmed the list and ever had an old disk, even one from after the confirmation, or restored before it | If it confirmed the list and then got a signing record that lacks that list |
+| With the dishonest stake, they must be | Over 30% | At least the intersection of two pool quorums, just over a third |
+
+Both seeds still meet the narrow condition. No other of the 100,000 seeds used the exception, so that range was not run again.
