@@ -17,6 +17,7 @@ It did not cover the HTTP server, the trie, the key ceremony, or most of the two
 | A producer verifies peers' certificates and lists one at a time, and never stopped serving a peer that sent invalid ones. 300 dishonest hosts could delay each job by 300 verifications. Replayed confirmations did the same with valid signatures | A host that fails a check is ignored there for 30 s. A confirmation of an unknown list is not verified | `TestFloodingHostCostsAtMostOneVerification` |
 | A producer without the block of a retried transfer answered `nonce_used`, which invites a second payment. `releasecheck` found it | `nonce_used` needs every block, or the other transfer in memory. Otherwise the answer is `pruned` | `TestRetryOfATransferWhoseBlockIsNotStoredIsNeverNonceUsed` |
 | After a long pause, queued blocks and heartbeats made both roles ready at a number 10 blocks old. `releasecheck` found it | `internal/freshness`, below | `TestResumedNodeIsNotReadyOnQueuedMessagesAlone` |
+| A killed host lost its last, unsynced certificate and was then ready at a lower number. A restarted producer was ready during a halt. `releasecheck` found both | After a start a node is ready only once it has a block that its disk lacked. Voting does not wait. A sync per block on hosts was not tried, as it would compete with the signing record's | `TestRestartedNodeIsNotReadyUntilAnotherBlockIsFinal` |
 
 A limit for each list would have bounded the allocation too, but it would not have closed the bypass, and every new field would need one.
 The first shape check had no minimum size. The allocation test then showed that an empty byte string was still a one-byte element.
@@ -37,6 +38,7 @@ A node that stays cut off for those 3 s can still be ready on an old block until
 
 `TestEmptyDiskSignsOnlyNumbersAboveThoseItMayHaveForgotten` had used readiness to see recovery end. Its scripted timestamps omit a
 10 s stall, so its blocks are now suspect. It checks the `recovering` metric at the same point, and readiness 3 s later. Its checks of votes are unchanged.
+The setup of the scripted host tests waits for that metric too, because it precedes the first block.
 
 ## Libraries
 

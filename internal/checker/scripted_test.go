@@ -49,7 +49,10 @@ func newScriptedNetwork(t *testing.T, edit func(*testchain.Options)) *scriptedNe
 		n.producers = append(n.producers, producer)
 	}
 	n.startHosts(n.hosts...)
-	n.waitUntilReady(time.Second, n.hosts...)
+	// Readiness needs a final block, and no producer makes one here.
+	n.waitUntil(time.Second, "hosts to end recovery", func() bool {
+		return !slices.ContainsFunc(n.hosts, func(host *hostMachine) bool { return n.getMetric(host, "recovering") != 0 })
+	})
 	n.head = n.GenesisBlock
 	n.advance(1)
 	return n

@@ -79,8 +79,8 @@ func (h *Host) GetStatus() api.Status {
 	if status.Stalled && status.Detail == "" {
 		status.Detail = fmt.Sprintf("no new final block for %s", age.Round(time.Second))
 	}
-	if status.Detail == "" && snapshot.freshness.IsSuspect(h.options.Loop.Now()) {
-		status.Detail = fmt.Sprintf("number %d arrived late, so a later block may be final", header.Number)
+	if status.Detail == "" {
+		status.Detail = snapshot.freshness.DescribeDoubt(header, h.options.Loop.Now())
 	}
 	status.Ready = status.Detail == ""
 	return status

@@ -3,6 +3,7 @@
 package freshness
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -19,6 +20,8 @@ const (
 // Monitor follows a node's latest final block. A copy is an independent snapshot.
 type Monitor struct {
 	maxLag time.Duration
+	// startNumber is the latest final number on the disk at the start.
+	startNumber uint64
 	// baseTime is when the node learned the last block that counted as current. baseTimestamp is that block's.
 	baseTime, baseTimestamp time.Time
 	// suspicionTime is the start of the current suspicion, or zero.
@@ -27,7 +30,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor for a node that starts at now with head.
 func NewMonitor(blockInterval time.Duration, head *protocol.Header, now time.Time) Monitor {
-	return Monitor{maxLag: blockInterval + lagSlack, baseTime: now, baseTimestamp: getTimestamp(head), observationTime: now}
+	return Monitor{maxLag: blockInterval + lagSlack, startNumber: head.Number, baseTime: now, baseTimestamp: getTimestamp(head), observationTime: now}
 }
 
 func getTimestamp(header *protocol.Header) time.Time {
@@ -50,4 +53,16 @@ func (m *Monitor) ObserveHead(head *protocol.Header, now time.Time) {
 // IsSuspect reports whether the head is older than the elapsed time suggests, and a later block may still arrive.
 func (m *Monitor) IsSuspect(now time.Time) bool {
 	return !m.suspicionTime.IsZero() && now.Sub(m.suspicionTime).Abs() < settleTimeout
+}
+
+// DescribeDoubt returns the reason not to report readiness with head as the latest final block, or "".
+// A disk may lack the last block that the node reported, and does not show whether finality has stalled since.
+func (m *Monitor) DescribeDoubt(head *protocol.Header, now time.Time) string {
+	switch {
+	case head.Number <= m.startNumber:
+		return fmt.Sprintf("waiting for a final block after number %d, which was the latest at the start", head.Number)
+	case m.IsSuspect(now):
+		return fmt.Sprintf("number %d arrived late, so a later block may be final", head.Number)
+	}
+	return ""
 }

@@ -60,10 +60,7 @@ func TestResumedNodeIsNotReadyOnQueuedMessagesAlone(t *testing.T) {
 			n := newNetwork(t, 4, nil)
 			n.startAll()
 			n.waitForBlocks(2, 4*time.Second)
-			machine, node := n.nodes[index], service.Node(n.nodes[index].host)
-			if machine.producer != nil {
-				node = machine.producer
-			}
+			machine, node := n.nodes[index], n.nodes[index].getService()
 			// The node's socket buffers fill with one block's messages. Later ones are lost until it reconnects.
 			machine.loop.Pause()
 			n.runFor(900 * time.Millisecond)
@@ -87,4 +84,41 @@ func TestResumedNodeIsNotReadyOnQueuedMessagesAlone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A power loss can take the last certificate from a disk, and a start says nothing of finality.
+func TestRestartedNodeIsNotReadyUntilAnotherBlockIsFinal(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.waitForBlocks(2, 4*time.Second)
+	n.runFor(100 * time.Millisecond)
+	reportedNumber := n.getFinalNumber()
+	for index := range n.nodes {
+		n.crash(index)
+	}
+	n.runFor(12 * time.Second)
+	isHalted := true
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.Vote) bool { return isHalted })
+	for index := range n.nodes {
+		n.start(index)
+	}
+	n.scheduler.After(3*time.Second, func() { isHalted = false })
+	n.waitUntil(10*time.Second, "every node to be ready", func() bool {
+		readyCount := 0
+		for index, machine := range n.nodes {
+			if status := machine.getService().GetStatus(); status.Ready {
+				if readyCount++; status.FinalNumber < reportedNumber || isHalted && machine.producer != nil {
+					t.Fatalf("node %d is ready at number %d with isHalted %t; it had reported %d", index, status.FinalNumber, isHalted, reportedNumber)
+				}
+			}
+		}
+		return readyCount == len(n.nodes)
+	})
+}
+
+func (n *node) getService() service.Node {
+	if n.producer != nil {
+		return n.producer
+	}
+	return n.host
 }

@@ -133,11 +133,11 @@ func (p *Producer) GetStatus() api.Status {
 		FinalNumber: header.Number, FinalHeight: header.Height, FinalHash: header.Hash(),
 		Stalled: p.isStalled(snapshot, now), Detail: snapshot.getStaleReason(now), Height: snapshot.height, Leader: snapshot.leader,
 	}
-	if status.Detail == "" && snapshot.freshness.IsSuspect(now) {
-		status.Detail = fmt.Sprintf("number %d arrived late, so a later block may be final", header.Number)
-	}
 	if status.Detail == "" && !snapshot.isVoting {
 		status.Detail = fmt.Sprintf("sitting out height %d, at which it may have voted before it restarted", snapshot.height)
+	}
+	if status.Detail == "" {
+		status.Detail = snapshot.freshness.DescribeDoubt(header, now)
 	}
 	status.Ready = status.Detail == ""
 	return status
