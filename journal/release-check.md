@@ -1,0 +1,31 @@
+# Release check
+
+## Problem
+
+`bucketchain audit` shares encodings, hashes and signature verification with the nodes, so a mistake there hides from it. It also
+checks the chain, and not whether each answer that a client got on the way was true.
+
+## Choice
+
+`releasecheck` is written from the docs alone. Recording and checking are separate: the checks are pure functions of a saved
+record, so a test can doctor one. The tests build their own signed chain, because a captured record cannot give a validly signed
+fork or double vote. Producer outages are inferred from unanswered polls, so one check serves injected and external faults.
+
+`docs/protocol.md` and `docs/state-trie.md` were enough: the verifier accepted real certificates, lists and proofs in its first run.
+
+## Findings
+
+All runs were on 4 cores of a shared, overloaded machine. None showed a fork, an invalid block, a double vote or a missed deadline.
+
+| Seed | Finding | Fixed in |
+|---|---|---|
+| 1, 3 | A producer that had loaded a snapshot answered `nonce_used` to a retry of a transfer that had itself executed. A user would pay again | 975093f |
+| 1 | After a 12 s pause, nodes reported `ready` with a block that was over 10 s old | 975093f |
+| 6, 7 | After SIGKILL, hosts reported `ready` with a final number one below the one that they had reported before | 2c33a38 |
+| 5 | A producer passed `/readyz` just after its start, although finality had been stalled for 14 s | 2c33a38 |
+
+A restarted node may still report a lower number while it is not ready.
+
+Two runs with `--genesis` used 20,000 checkers, 100 buckets, 4 producers, 7 hosts and a second sender, before 2c33a38. All producers ran
+`bucketchain-chaos node --behavior invalid-bucket` in one, which voided 8 heights, and `ignore-lists,rush` in the other. Both passed.
+The checker used 25 core-seconds and 0.3 GB for 65 blocks.
