@@ -18,7 +18,7 @@ const (
 	listWaitTimeout = time.Second
 )
 
-// submitToCheckers starts once producers have refused the transfer or left it pending for the inclusion delay.
+// submitToCheckers starts once producers have refused the transfer or its account read, or left it pending for the inclusion delay.
 func (t *tracker) submitToCheckers() {
 	select {
 	case <-t.refused:

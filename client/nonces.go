@@ -20,13 +20,14 @@ const GapKeyPrefix = "nonce-gap/"
 
 // prepareToSign learns the account's nonce and a recent block number. Once the nonce is known,
 // a refused or slow read delays the payment by at most two hedge delays.
-func (s *Sender) prepareToSign(ctx context.Context) error {
+// isReadRefused is set if the read of the account failed at every producer, other than by a timeout or an older block.
+func (s *Sender) prepareToSign(ctx context.Context) (isReadRefused bool, _ error) {
 	startTime := time.Now()
 	select {
 	case s.preparationSlot <- struct{}{}:
 		defer func() { <-s.preparationSlot }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return false, ctx.Err()
 	}
 	s.mutex.Lock()
 	isNonceKnown, isBusy := s.isNonceKnown, len(s.trackers) > 0
@@ -43,20 +44,21 @@ func (s *Sender) prepareToSign(ctx context.Context) error {
 		var account *Account
 		if account, readError = c.GetAccount(readContext, s.address); account != nil {
 			s.observeAccount(account)
-			return nil
+			return false, nil
 		}
+		isReadRefused = readContext.Err() == nil && !errors.Is(readError, ErrOlderBlock)
 	}
 	if c.isStale(&c.GetLatestCertificate().Header) {
 		if _, err := c.RefreshLatestCertificate(ctx); err != nil {
-			return fmt.Errorf("reading the latest block: %w", err)
+			return false, fmt.Errorf("reading the latest block: %w", err)
 		}
 	}
 	if !isNonceKnown {
 		if _, err := s.readAccountThroughCheckers(ctx); err != nil {
-			return fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
+			return false, fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
 		}
 	}
-	return nil
+	return isReadRefused, nil
 }
 
 // readAccountThroughCheckers gets the account's state when producers refuse reads. It lists a transfer whose nonce
@@ -128,6 +130,6 @@ func (s *Sender) fillNonceGaps() {
 			return
 		}
 		filler := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: chain.MinFee, Nonce: nonce, Expiry: s.computeExpiry(0)}
-		_, _ = s.signPayment(GapKeyPrefix+rand.Text(), filler, time.Now()) // a failed write ends the lifetime
+		_, _ = s.signPayment(GapKeyPrefix+rand.Text(), filler, time.Now(), false) // a failed write ends the lifetime
 	}
 }

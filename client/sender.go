@@ -23,7 +23,8 @@ const (
 // SenderOptions configure a Sender. The zero value selects the defaults.
 type SenderOptions struct {
 	// InclusionDelay is the time from a request until a pending transfer also goes through checkers.
-	// A refused one goes at once. Default: one block interval plus 500 ms.
+	// It goes at once if every producer refuses it or the read of its account.
+	// Default: one block interval plus 500 ms.
 	InclusionDelay time.Duration
 	// IsKeyUnused states that the key has signed nothing outside this store, as for a key that was just generated.
 	// The first payment then needs no read of the nonce. Without it, if producers refuse that first read,
@@ -121,7 +122,8 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 	if !errors.Is(err, ErrUnknownPayment) {
 		return payment, err
 	}
-	if err := s.prepareToSign(ctx); err != nil {
+	isReadRefused, err := s.prepareToSign(ctx)
+	if err != nil {
 		return Payment{}, fmt.Errorf("nothing was signed: %w", err)
 	}
 	s.mutex.Lock()
@@ -134,7 +136,7 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 		return Payment{}, fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
 	}
 	transfer.Nonce, transfer.Expiry = s.findFreeNonce(), s.computeExpiry(request.ExpiryBlocks)
-	return s.signPayment(request.IdempotencyKey, transfer, startTime)
+	return s.signPayment(request.IdempotencyKey, transfer, startTime, isReadRefused)
 }
 
 func (s *Sender) computeExpiry(blockCount uint64) uint64 {
@@ -144,11 +146,14 @@ func (s *Sender) computeExpiry(blockCount uint64) uint64 {
 }
 
 // signPayment makes the signed transfer durable before anything sends it. The caller holds the mutex.
-func (s *Sender) signPayment(idempotencyKey string, transfer protocol.Transfer, startTime time.Time) (Payment, error) {
+func (s *Sender) signPayment(idempotencyKey string, transfer protocol.Transfer, startTime time.Time, isReadRefused bool) (Payment, error) {
 	id := transfer.Sign(s.client.chain.ID, s.key)
 	added := s.addTracker(&Payment{IdempotencyKey: idempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending}, startTime)
 	if err := s.saveState(); err != nil {
 		return Payment{}, err
+	}
+	if isReadRefused {
+		added.closeRefused()
 	}
 	s.startTracker(added)
 	return added.payment, nil

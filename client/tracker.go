@@ -33,7 +33,7 @@ type tracker struct {
 	// scope ends when the payment closes or the sender stops.
 	scope  context.Context
 	cancel context.CancelFunc
-	// refused is closed when every producer has refused the transfer.
+	// refused is closed when every producer has refused the transfer, or the read of its account.
 	refused      chan struct{}
 	closeRefused func()
 	// isNonceSuspect is set by an unproven sign that the nonce is used, and makes the tracker read the account.

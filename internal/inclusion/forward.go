@@ -101,8 +101,8 @@ func isDue(deadline, now time.Time, maxDelay time.Duration) bool {
 }
 
 // forwardTransfers sends the transfers to authors of the current anchor that have not proposed yet. Authors are
-// known in advance, so after a failed attempt, or if too few are left, it also sends them to the next anchor's.
-// Those then propose as soon as they learn that anchor, however late this host does.
+// known in advance, so after a failed attempt, if too few are left, or if the anchor is old, it also sends them to the
+// next anchor's. Those then propose as soon as they learn that anchor, however late this host does.
 func (m *Manager) forwardTransfers(transfers []*pendingTransfer) {
 	// Hosts that received the same transfer choose the same authors, so it takes no more list space.
 	rotation := int(transfers[0].id[0]) + forwardFanout*transfers[0].attemptCount
@@ -119,7 +119,7 @@ func (m *Manager) forwardTransfers(transfers []*pendingTransfer) {
 	for _, index := range rankCandidates(candidates) {
 		transfer := transfers[index]
 		sentCount := current.assign(&transfer.ListCandidate)
-		if (sentCount < forwardFanout || transfer.attemptCount > 0) && transfer.advanceAnchor != next.anchor && next.assign(&transfer.ListCandidate) > 0 {
+		if (sentCount < forwardFanout || transfer.attemptCount > 0 || m.isAnchorOld()) && transfer.advanceAnchor != next.anchor && next.assign(&transfer.ListCandidate) > 0 {
 			transfer.advanceAnchor = next.anchor
 			sentCount++
 		}

@@ -37,13 +37,22 @@ func (m *Manager) enableHold() {
 	m.hold.enabledUntil = m.Loop.Now().Add(holdLifetime + protocol.ListDeadlineOffset*m.Chain.BlockInterval())
 }
 
+// isAnchorOld reports whether half of the current anchor's hold has passed. Its cutoff may then be only one rushed
+// block away, which can be too short for two quorums.
+func (m *Manager) isAnchorOld() bool {
+	learned := m.hold.learned
+	return len(learned) > 0 && m.Loop.Now().Sub(learned[len(learned)-1].time) > m.getHoldDuration()/2
+}
+
+func (m *Manager) getHoldDuration() time.Duration { return m.Chain.BlockInterval() * 3 / 2 }
+
 // GetHoldDelay returns how much longer the host must wait before it votes on number, whose parent it knows to be final.
 func (m *Manager) GetHoldDelay(number uint64) time.Duration {
 	now := m.Loop.Now()
 	if number <= protocol.ListCutoffOffset || !m.AlwaysHold && !now.Before(m.hold.enabledUntil) {
 		return 0
 	}
-	duration := m.Chain.BlockInterval() * 3 / 2
+	duration := m.getHoldDuration()
 	for _, learned := range m.hold.learned {
 		if learned.number >= number-protocol.ListCutoffOffset {
 			// A clock that stepped back must not lengthen the hold.
