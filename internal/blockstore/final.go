@@ -123,6 +123,18 @@ func (s *Store) readTransaction(position Position) (transaction *Transaction, er
 			transaction, err = nil, nil
 		}
 	}()
+	bucket := s.bucketCache.find(position)
+	if bucket == nil {
+		if bucket, err = s.readProvableBucket(position); err != nil {
+			return nil, err
+		}
+		s.bucketCache.add(bucket)
+	}
+	return bucket.proveTransaction(position), nil
+}
+
+// readProvableBucket reads and hashes the bucket that holds position.
+func (s *Store) readProvableBucket(position Position) (*provableBucket, error) {
 	record, err := s.readFinalRecord(position.Number)
 	if err != nil {
 		return nil, err
@@ -144,9 +156,9 @@ func (s *Store) readTransaction(position Position) (transaction *Transaction, er
 	if err != nil {
 		return nil, err
 	}
-	index := int(position.Index - start)
-	descriptor := protocol.DescriptorProof{Descriptor: outline.Descriptors[bucket], Path: protocol.NewDescriptorTree(outline.Descriptors).Path(bucket)}
-	tree := protocol.NewResultTree(protocol.ComputeTransferIDs(s.Chain.ID, transfers), results)
-	proof := protocol.NewTransactionProof(uint32(bucket), descriptor, tree, index, transfers[index], results[index])
-	return &Transaction{Certificate: &record.Certificate, Proof: &proof, Position: position}, nil
+	return &provableBucket{
+		certificate: &record.Certificate, index: uint32(bucket), start: start, transfers: transfers, results: results,
+		descriptor: protocol.DescriptorProof{Descriptor: outline.Descriptors[bucket], Path: protocol.NewDescriptorTree(outline.Descriptors).Path(bucket)},
+		tree:       protocol.NewResultTree(protocol.ComputeTransferIDs(s.Chain.ID, transfers), results),
+	}, nil
 }

@@ -76,6 +76,8 @@ type Store struct {
 	// recent holds consecutive blocks that end at head and include every block above metadata.Indexed.
 	// Its elements are never overwritten, so readers may keep the slice.
 	recent []Final
+
+	bucketCache bucketCache
 }
 
 // Open loads the store. Call LoadState next.
