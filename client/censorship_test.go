@@ -40,6 +40,19 @@ func TestCensoredPaymentGoesThroughCheckers(t *testing.T) {
 	}
 }
 
+func TestRefusedAccountReadSkipsTheInclusionDelay(t *testing.T) {
+	f := newFixture(t)
+	testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.Method == http.MethodPost {
+			testapi.Hang(writer, request, honest)
+		} else {
+			refuseEverything(writer, request, honest)
+		}
+	}, f.Producers...)
+	f.config.HedgeDelay = time.Minute // neither the read nor a submission may time out
+	f.requireListedThenFinal(f.openSender(client.SenderOptions{IsKeyUnused: true, InclusionDelay: time.Hour}))
+}
+
 func TestUnknownNonceIsReadThroughCheckers(t *testing.T) {
 	f := newFixture(t)
 	f.AddBlock(f.NewTransfer(0, 2, 1, 0), f.NewTransfer(0, 2, 1, 1))

@@ -64,6 +64,27 @@ Time from submission to the list, on simulated time with 10 hosts and 1 to 3 ms 
 With real processes (`bucketchain-chaos run censor`, on a shared machine with a load average above 200) the slowest
 wallet had its list 2.9 s after sending, of which the client spends 1.5 s waiting for the producers.
 
+## When a wallet turns to checkers
+
+On 300 one-core machines (290 hosts, 20,000 checkers, 5,000 transfers a second, blocks rushed at 307 ms)
+`bucketchain-chaos run censor` failed: the slowest wallet had its list after 3,194 ms, and the limit is 3,000 ms. A wallet
+whose transfer the producers claim is pending waited 1.5 s, although they had all just refused the read of its account.
+
+| Option | Outcome |
+|---|---|
+| Skip the wait if every producer refuses the account read | Chosen. Honest producers answer that read, so honest traffic requests no more lists. In the Go client a timeout or an older block does not count |
+| Send the first attempt also to the next anchor's authors once the anchor is 0.75 intervals old | Chosen. When the attempt under the old anchor fails, the list takes 246 ms instead of 718 ms on simulated time (`TestFirstAttemptReachesTheNextAnchorOnlyIfTheCurrentOneIsOld`). It costs up to three more proposals |
+| A shorter wait for every transfer | Rejected: the median receipt took 1,165 ms in that run, so honest traffic would request lists |
+
+A sweep of submission times under rushed blocks, with 10 hosts and 60 ms links, gave at most 410 ms with and without the
+second change. It matters only if the two quorums are slower than a block, and it is not proven that this happened in the
+failed run. The effect of both changes on separate machines was not measured when they were made.
+
+A censor that serves reads and claims that the transfer is pending still costs the wallet the 1.5 s.
+
+The TypeScript wallet waited 5 intervals. It now has the same default as the Go client, and skips it after any failed
+account read.
+
 ## Receipts without producers
 
 The wallet's host must find the bucket that holds the transfer. That is often not in a+4, because honest producers

@@ -19,7 +19,7 @@ const MAX_ACCOUNT_AGE_MS = 10_000;
 export interface WalletOptions {
   /** How many blocks a transfer stays valid. Default: 2 minutes of blocks, at least 20. */
   expiryBlocks?: number;
-  /** How long producers alone get before the transfer also goes to checkers. Default 5 block intervals. */
+  /** How long producers alone get before the transfer also goes to checkers. A failed account read skips it. Default: one block interval plus 500 ms. */
   censorshipTimeoutMs?: number;
   /** Says that the key has never paid. If producers refuse its first read, that saves the 5 blocks of a read through checkers. */
   isKeyUnused?: boolean;
@@ -50,6 +50,8 @@ export class Wallet {
   private readonly isKeyUnused: boolean;
   /** The idempotency keys that some call is delivering. */
   private readonly activeKeys = new Set<string>();
+  /** The idempotency keys of payments that were signed after a failed account read, until their delivery starts. */
+  private readonly failedReadKeys = new Set<string>();
   private account: { value: VerifiedAccount; timeMs: number } | undefined;
   private accountRequest: Promise<VerifiedAccount | undefined> | undefined;
 
@@ -60,7 +62,7 @@ export class Wallet {
     this.signer = signer;
     this.store = new PaymentStore(client.storage, client.storagePrefix, this.address);
     this.expiryBlocks = options.expiryBlocks ?? Math.max(Math.ceil(120_000 / blockIntervalMs), 20);
-    this.censorshipTimeoutMs = options.censorshipTimeoutMs ?? 5 * blockIntervalMs;
+    this.censorshipTimeoutMs = options.censorshipTimeoutMs ?? blockIntervalMs + 500;
     this.isKeyUnused = options.isKeyUnused ?? false;
     requireCondition(Number.isSafeInteger(this.expiryBlocks) && this.expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${this.expiryBlocks}`);
   }
@@ -126,6 +128,7 @@ export class Wallet {
       // A concurrent call with the same key may have spent the funds.
       const existing = await this.store.findPayment(idempotencyKey);
       if (existing) return existing;
+      if (!account) this.failedReadKeys.add(idempotencyKey);
       requireCondition(!account || account.balance >= cost, 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${cost}`);
     }
     return this.store.openPayment(idempotencyKey, chain.id, (nonce) => this.signTerms(terms, nonce));
@@ -196,7 +199,8 @@ export class Wallet {
   }
 
   private async deliver(record: PaymentRecord, signal: AbortSignal, onProgress: (progress: Progress) => void): Promise<Progress> {
-    const { client, store, censorshipTimeoutMs } = this;
+    const { client, store } = this;
+    const censorshipTimeoutMs = this.failedReadKeys.delete(record.idempotencyKey) ? 0 : this.censorshipTimeoutMs;
     this.activeKeys.add(record.idempotencyKey);
     try {
       return await new Delivery({ client, store, censorshipTimeoutMs, funds: this.account?.value, onProgress }, record, signal).run();
