@@ -59,6 +59,9 @@ of reserved votes before the demand arrived. That proposal binds nobody. The hos
 is off, so every later anchor has the full 1.5 intervals, and the transfer is forwarded again. A host that missed the demand enables the
 hold on the proposal. The cost is one retry. `TestCensoredTransferIsListedAndLandsByItsDeadline` starts its rushed cases with the hold off.
 
+The 1.5 intervals count from a, not from the submission. So with or without this change, producers can outrun a proposal that starts late
+in its anchor. That too costs a retry and breaks no promise.
+
 ## Changes to fault tests after a failure
 
 ### Old disks and the inclusion check (seeds 20289 and 78019)
@@ -79,3 +82,21 @@ it, and a list set that the host has already accepted would then stall without t
 | With the dishonest stake, they must be | Over 30% | At least the intersection of two pool quorums, just over a third |
 
 Both seeds still meet the narrow condition. No other of the 100,000 seeds used the exception, so that range was not run again.
+
+### The memory limits of list-flood
+
+The scenario failed its fixed limits with 20,000 checkers on 20 hosts, and commit `fb52c0e` changed them
+([byzantine-scenarios.md](byzantine-scenarios.md)). This verdict is from the change and its recorded runs; the scenario was not run again for it.
+
+| Size | Compared with the original expectation |
+|---|---|
+| Default | **At least as strict.** The limits of 200 and 1,000 MB remain, and now apply to the peak instead of one sample at the end |
+| Any other | **Weaker.** The absolute limits are gone, even for hosts as small as the default ones. Growth over the unflooded peak may be 150 and 900 MB |
+
+The original limit was wrong for large hosts, which exceed it without any junk, so a relative bound is the right kind. The change is not
+evidence that memory is bounded:
+
+- The growth bound rose from 130 to 150 MB after a run measured 132 MB. The new value does follow from the original limit.
+- The bound on the second half is the only check that memory levels off. It failed twice at the default size, with 59 and 51 MB against 50,
+  and is no longer enforced there. That failure is unexplained.
+- When this was written, the new version had no passing run, and no run with 20,000 checkers.
