@@ -51,6 +51,8 @@ type Run struct {
 	mutex        sync.Mutex
 	expectations []Expectation
 	mayExit      map[wire.Peer]bool
+	// loadOutcomes is empty unless Scenario.KeepsLoadOutcomes is set.
+	loadOutcomes []bench.TransferOutcome
 }
 
 // runScenario returns a result in every case, and an error unless the result passed.
@@ -157,6 +159,13 @@ func (r *Run) executeUnderLoad(ctx context.Context) (result *bench.Result, err e
 	options := bench.Options{
 		Load: r.Load, Chain: r.Chain, Endpoints: r.Endpoints, History: r.History, PrintProgress: r.PrintProgress,
 		OnStart: func(startTime time.Time) { started <- startTime }, Stop: stop,
+	}
+	if r.scenario.KeepsLoadOutcomes {
+		options.OnTransfer = func(outcome bench.TransferOutcome) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.loadOutcomes = append(r.loadOutcomes, outcome)
+		}
 	}
 	// Only the requested duration is signed ahead, if it is short enough.
 	options.Duration, options.PresignLimit = max(r.Load.Duration, r.Timeout), min(r.Load.PresignLimit, int(r.Load.Rate*r.Load.Duration.Seconds()))

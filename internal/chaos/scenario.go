@@ -26,6 +26,8 @@ type Scenario struct {
 	Summary string `json:"summary"`
 	// SupportsRemote marks a scenario that needs no control of its nodes beyond AssignBehaviors.
 	SupportsRemote bool `json:"supports_remote"`
+	// KeepsLoadOutcomes keeps the outcome of each transfer of the load in memory, for Execute to read.
+	KeepsLoadOutcomes bool `json:"-"`
 	// EditDefaults changes the defaults of the scenario's flags.
 	EditDefaults func(*Settings) `json:"-"`
 	// EditConfig changes a node's configuration before its first start.
