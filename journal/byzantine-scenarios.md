@@ -86,7 +86,9 @@ use 46 MB and producers 88 MB: 150 and 900 MB. At other sizes the second half of
 |---|---|---|---|---|
 | Run 1 (provisional growth bound of 130 MB, before the unflooded size was known) | 175 MB | 132 MB | 59 MB | 7,196 |
 | Run 2 | 164 MB | 120 MB | 51 MB | 7,834 |
+| Run 3, with the present bounds (passed) | 187 MB | 143 MB | 46 MB | 8,250 |
+| The scenario before this change (passed) | 183 MB | | 61 MB | 9,090 |
 
-Open: the second-half bound of 50 MB was meant for the default size too, and both runs missed it. They also offered too
-little junk, so the tables filled late; whether that is the cause is unknown. At the default size that figure is
+Open: the second-half bound of 50 MB was meant for the default size too, and runs 1 and 2 missed it. They also offered too
+little junk, but the earlier scenario grew as much with enough junk. At the default size that figure is
 therefore only reported, as before. The new bounds have not been run with 20,000 checkers.
