@@ -15,7 +15,7 @@ const maxAddressCount = 100_000
 var rangePattern = regexp.MustCompile(`\{(\d{1,9})\.\.(\d{1,9})\}`)
 
 // ExpandAddresses returns the distinct host:port addresses of patterns, in order. A pattern is a host with an
-// optional port, and may hold one inclusive range, as in "node{8..997}" or "127.0.0.1:{7400..7403}".
+// optional port, and may hold one inclusive range, as in "host{0..989}" or "127.0.0.1:{7400..7403}".
 // A first bound with leading zeros sets the width.
 func ExpandAddresses(patterns []string, defaultPort int) ([]string, error) {
 	var addresses []string
