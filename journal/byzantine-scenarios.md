@@ -92,3 +92,10 @@ use 46 MB and producers 88 MB: 150 and 900 MB. At other sizes the second half of
 Open: the second-half bound of 50 MB was meant for the default size too, and runs 1 and 2 missed it. They also offered too
 little junk, but the earlier scenario grew as much with enough junk. At the default size that figure is
 therefore only reported, as before. The new bounds have not been run with 20,000 checkers.
+
+## The replacement was reverted
+
+The growth bound of fb52c0e was raised from 130 to 150 MB after a run measured 131.5, and its level-off bound was dropped at the
+default size after two misses. Limits that are fitted to failing runs test nothing, and the review found the result weaker at
+other sizes. The scenario is back to its first expectations: 200 MB per host and 1,000 MB per producer. It therefore still fails
+with 20,000 checkers on 20 hosts. A replacement should derive its bounds from the configured cache and queue sizes before any run.

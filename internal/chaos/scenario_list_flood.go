@@ -23,23 +23,12 @@ const (
 	junkWorkerCount  = 512
 	floodPeriod      = 14 * time.Second
 	floodWalletCount = 5
-	// warmUpBlockCount blocks without junk fill the caches, which gives each node's unflooded memory.
-	warmUpBlockCount = 14
+	// The memory limits suit the default size, whose hosts are small (journal/byzantine-scenarios.md).
+	maxHostMemoryMB     = 200
+	maxProducerMemoryMB = 1000
 
 	pendingMetric = "bucketchain_checker_list_backlog"
 )
-
-// memoryBudget bounds the resident memory of one role, in MB. total holds at the default size only. growth is what
-// total leaves to the flood at that size, and holds at every size (journal/byzantine-scenarios.md).
-type memoryBudget struct{ total, growth float64 }
-
-var (
-	hostMemoryBudget     = memoryBudget{total: 200, growth: 150}
-	producerMemoryBudget = memoryBudget{total: 1000, growth: 900}
-)
-
-// floodMemory holds each node's peak before the flood, and in each half of it.
-type floodMemory struct{ unflooded, firstHalf, secondHalf peaks }
 
 func init() {
 	registerScenario(&Scenario{
@@ -50,7 +39,6 @@ func init() {
 			settings.Size.MaxBlockTransactions, settings.Load.Timeout = 300, 5*time.Second
 		},
 		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
-			fromNumber += warmUpBlockCount
 			switch {
 			case peer.IsProducer(chain):
 				return []behavior.Instruction{{Name: behavior.Censor, FromNumber: fromNumber}}
@@ -69,61 +57,35 @@ func executeListFlood(ctx context.Context, r *Run) error {
 	if err != nil {
 		return err
 	}
-	var memory floodMemory
-	nodes := append(r.ListProducers(), r.ListHonestHosts()...)
-	memory.unflooded, err = r.samplePeaks(ctx, residentMemoryMetric, nodes, func() bool {
-		return r.Observer.GetLatestNumber()+1 >= r.FromNumber+warmUpBlockCount
-	})
-	if err != nil {
-		return err
-	}
-	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+warmUpBlockCount); err != nil {
+	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber); err != nil {
 		return err
 	}
 	stopFlood := r.startFlood(ctx, hosts)
 	defer stopFlood()
 	halfDuration := max(floodPeriod, r.Load.Duration/2)
 	endTime := time.Now().Add(2 * halfDuration)
-	if memory.firstHalf, err = r.samplePeaks(ctx, residentMemoryMetric, nodes, newDeadlineCheck(endTime.Add(-halfDuration))); err != nil {
+	if err := Sleep(ctx, halfDuration); err != nil {
 		return err
 	}
 	firstNumber := r.Observer.GetLatestNumber()
-	var sampler sync.WaitGroup
-	var samplerErr error
-	sampler.Go(func() {
-		memory.secondHalf, samplerErr = r.samplePeaks(ctx, residentMemoryMetric, nodes, newDeadlineCheck(endTime))
-	})
+	earlierMemory, earlierErr := r.fetchMaxMetric(ctx, residentMemoryMetric, hosts)
 	traces, err := r.sendFromEach(ctx, wallets)
 	r.Measure("funded.send_to_list_ms", convertToMS(r.expectListedPayments("funded", traces...)))
-	if sampler.Wait(); err != nil || samplerErr != nil {
-		return errors.Join(err, samplerErr)
+	if err := errors.Join(earlierErr, err, Sleep(ctx, time.Until(endTime))); err != nil {
+		return err
 	}
+	hostMemory, hostErr := r.fetchMaxMetric(ctx, residentMemoryMetric, r.ListHonestHosts())
+	floodedMemory, floodedErr := r.fetchMaxMetric(ctx, residentMemoryMetric, hosts)
+	producerMemory, producerErr := r.fetchMaxMetric(ctx, residentMemoryMetric, r.ListProducers())
 	pendingCount, pendingErr := r.fetchMaxMetric(ctx, pendingMetric, hosts)
 	limit := float64(checker.NewDefaultSettings().MaxPendingTransfers)
 	r.ExpectAtLeast("junk_per_flooded_host", float64(stopFlood())/float64(len(hosts)), 2*limit)
 	r.ExpectAtMost("pending_transfers_on_flooded_host", pendingCount, limit)
-	r.expectBoundedMemory("host", r.ListHonestHosts(), &memory, hostMemoryBudget)
-	r.expectBoundedMemory("producer", r.ListProducers(), &memory, producerMemoryBudget)
+	r.ExpectAtMost("host_memory_mb", hostMemory/1e6, maxHostMemoryMB)
+	r.Measure("flooded_host_memory_growth_in_second_half_mb", (floodedMemory-earlierMemory)/1e6)
+	r.ExpectAtMost("producer_memory_mb", producerMemory/1e6, maxProducerMemoryMB)
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber), maxBlockGap)
-	return errors.Join(pendingErr, r.expectFullBlocks(ctx, firstNumber), r.ExpectActs(ctx, behavior.Censor, behavior.JunkLists))
-}
-
-func (r *Run) expectBoundedMemory(role string, peers []wire.Peer, memory *floodMemory, budget memoryBudget) {
-	computeGrowthMB := func(baseline peaks) float64 {
-		return max(memory.firstHalf.computeMaxGrowth(baseline, peers), memory.secondHalf.computeMaxGrowth(baseline, peers)) / 1e6
-	}
-	r.Measure(role+"_unflooded_memory_mb", memory.unflooded.computeMaxGrowth(nil, peers)/1e6)
-	r.ExpectAtMost(role+"_memory_growth_mb", computeGrowthMB(memory.unflooded), budget.growth)
-	size := r.scenario.newSettings().Size
-	if r.Chain.CheckerCount == size.CheckerCount && len(r.Chain.Hosts) == size.HostCount && r.Chain.AccountCount == size.AccountCount {
-		r.ExpectAtMost(role+"_memory_mb", computeGrowthMB(nil), budget.total)
-		// Hosts of this size are still growing when the default flood ends (journal/byzantine-scenarios.md).
-		r.Measure(role+"_memory_growth_in_second_half_mb", computeGrowthMB(memory.firstHalf))
-		return
-	}
-	r.Measure(role+"_memory_mb", computeGrowthMB(nil))
-	// Memory that grew linearly up to the budget would put half of it into the second half.
-	r.ExpectAtMost(role+"_memory_growth_in_second_half_mb", computeGrowthMB(memory.firstHalf), budget.growth/3)
+	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, r.expectFullBlocks(ctx, firstNumber), r.ExpectActs(ctx, behavior.Censor, behavior.JunkLists))
 }
 
 // expectFullBlocks expects that the flood took effect: in the mean, lists and blocks are nearly full.
