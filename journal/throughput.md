@@ -1,0 +1,84 @@
+# Throughput
+
+Figures come from `scripts/benchmark` on a dedicated VM with 32 AMD EPYC vCPUs, unless marked as shared. Every run of
+the script passed the audit. Hosts sign with summed keys. Runs last 6 to 15 s, so none shows sustained load.
+
+## The problem
+
+    PRODUCER_CORES=6 scripts/benchmark 50000 10s --producers 4 --hosts 1
+
+The first run of `baseline` gave 11,202 transfers a second and 57,946 timeouts, with producers at 1.8 of their 6 cores.
+A profile and the refusal counters on a shared machine pointed to this sequence:
+
+1. The mempool read each sender's account under its exclusive lock, one trie walk at a time. `Add` and `Finalize`
+   together took 2.4 s of a 6 s profile.
+2. A stall queued more than 4,096 forwarded transfers per peer, and the producer refused submissions.
+3. Each refusal left a nonce gap. With skewed senders nearly every later batch had a transfer behind a gap.
+4. A partly refused batch waited up to 2.6 s before it reported the refusal, which delayed the retry.
+
+## Changes
+
+| Change | Evidence |
+|---|---|
+| Read accounts in batches, before taking the lock | Alone, shared machine, 2 producers, one run each: 21,287 to 25,104 a second; `Finalize` 1.05 to 0.62 s per 6 s. `Add` did not shrink, and the run still collapsed |
+| Look up a receipt in the head block first, without the mempool's lock | Not measured alone. With the other changes, the `receipt` stage's p50 fell from 194-225 ms to 79-84 ms |
+| Refuse at a backlog of 65,536 / producer count per peer, not 4,096 | Not measured alone. A real overload is refused later |
+| Answer a batch with a retryable refusal without waiting | Not measured alone |
+
+The same command for 8 s, alternating, in run order:
+
+| Version | Final per second | Receipt p99, ms | Finality p99, ms | Timed out |
+|---|---|---|---|---|
+| `baseline`, first run on the VM | 10,720 | 30,000 | 1,927 | 33,991 |
+| changed | 50,000 | 1,759 | 702 | 0 |
+| `baseline` | 47,333 | 2,025 | 740 | 0 |
+| changed | 49,972 | 1,763 | 642 | 0 |
+| `baseline` | 50,000 | 1,913 | 697 | 0 |
+| changed | 49,029 | 1,866 | 732 | 0 |
+
+The first guess was that `baseline` could not reach the rate. It can: both of its collapses at this size were first
+runs on a fresh VM whose vCPUs also waited for the hypervisor. The gain on a warm VM is about 200 ms of p99. The changed
+version's only first run on a fresh VM had no refusal or timeout but a p99 of 4,456 ms, with system time at up to 26%
+of the machine. The next run had at most 5% and 1,790 ms. First-touch page faults of the 2 GB heaps are the likely cause.
+
+## Other conditions
+
+One run each, with 8 producers, 8 hosts, 20,000 checkers, 100 buckets and 3 million accounts. Times are in ms.
+
+| Arguments | Final per second | Receipt p99 | Finality p50 / p99 | Note |
+|---|---|---|---|---|
+| `5000 6s --block-interval 100ms` | 5,000 | 184 | 59 / 81 | `baseline`, 8 s: 189 |
+| `40000 6s --block-interval 100ms` | 25,706 | 5,054 | 762 / 1,257 | `baseline`, 8 s: 15,896 a second. Misses the goal of 37,000 |
+| `5000 6s` | 5,000 | 1,212 | 176 / 222 | `baseline`, 8 s: 202 / 260. No change targeted finality |
+| `5000 6s --set producer.full_proposal_bodies=true` | 5,000 | 1,217 | 188 / 217 | Ordering p50 52 against 37; a producer sends 18 against 13 Mbit/s |
+| `5000 6s --set checker.sign_per_checker=true` | 5,000 | 3,527 | 1,726 / 1,853 | 2,500 checkers per host |
+
+On a shared machine, `5000 15s --producers 1 --hosts 1 --accounts N` needs 825 MB with 3 million accounts and 3,993 MB
+with 30 million. The build stage's p50 / p99 goes from 11 / 26 ms to 14 / 31 ms.
+
+`go test ./protocol -run '^$' -bench VerifyCertificate -cpu 1` gives 5.66 ms for 2,957 bytes, so merging the seal and the
+votes into one multi-pairing was not tried.
+
+## Rooflines
+
+For a block of 50,000 transfers on 6 cores per node. Each bound is measured CPU cost divided by cores, so it bounds
+scheduling and not the algorithms.
+
+| Stage | Cost | Bound, ms | Measured p50, ms |
+|---|---|---|---|
+| Build | About 10 µs per transfer | 85 | 108-113 |
+| Ordering | The same execution, and three syncs of about 3 ms | 95 | 138-150 |
+| Seal | One sync, one signature and one pairing check | About 5 | 5-6 |
+| Relay, verification and votes, one host with every bucket | 30 µs per transfer | 250 | 297-316 |
+| Certificate | One pairing check | About 2 | 2-3 |
+
+Ed25519 verification is 59% of a host's CPU time and 33% of a producer's. With 8 hosts, each holds a member of every
+committee, so on one machine all 16 nodes verify every signature. At 30 µs per transfer on a host and 46 µs on a
+producer, 37,000 a second needs 22 cores before the generator and the per-block work. The measured peak used 27 cores in
+the nodes, with system time at 16 to 30% of the machine.
+
+## Not tried
+
+- Huge pages for the Go heap, and fewer copies of a bucket on hosts, against the system time.
+- Ed25519 batch verification on AVX-512 IFMA. The library in use has AVX2 only.
+- Eviction of waiting transfers by time. It counts 3 blocks, which at 100 ms blocks is less than a client's retry delay.
