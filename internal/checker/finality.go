@@ -20,6 +20,7 @@ const (
 // loadFinality restores what the records know beyond the latest certificate.
 func (h *Host) loadFinality() error {
 	h.rememberCertificate(h.final)
+	h.durableFinal = h.final
 	for {
 		void, err := h.options.Records.GetVoidCertificate(h.getDecidedHeight() + 1)
 		if void == nil || err != nil {
@@ -90,11 +91,31 @@ func (h *Host) acceptCertificate(certificate *protocol.Certificate) {
 		h.countMissedVotes(previous)
 		h.closeDecidedBlocks()
 		h.lists.HandleFinal(header.Number)
+		h.syncFinal()
 	}
 	if h.options.Records.FindSealedFraudProof(hash) != nil {
 		h.raiseFraudAlarm(certificate)
 	}
 	h.advance()
+}
+
+// syncFinal advances durableFinal, with one sync outstanding. Voting does not wait for it.
+func (h *Host) syncFinal() {
+	if h.isSyncingFinal || h.durableFinal == h.final {
+		return
+	}
+	final := h.final
+	h.isSyncingFinal = true
+	h.options.Loop.Go(func() func() {
+		err := h.options.Database.Sync()
+		return func() {
+			if h.reportFatal(err); err == nil {
+				h.durableFinal, h.isSyncingFinal = final, false
+				h.publishStatus()
+				h.syncFinal()
+			}
+		}
+	})
 }
 
 // storeCertificate reports false, and raises the alarm, if certificate contradicts a known one.

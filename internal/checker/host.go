@@ -48,7 +48,10 @@ type Host struct {
 	final *protocol.Certificate
 	// finalTime is when the host learned final, or when it started.
 	finalTime time.Time
-	freshness freshness.Monitor
+	// durableFinal is the latest synced certificate. The status reports it, so a power loss never lowers final_number.
+	durableFinal   *protocol.Certificate
+	isSyncingFinal bool
+	freshness      freshness.Monitor
 	// void is the highest known void certificate, or nil.
 	void *protocol.VoidCertificate
 	// certificates holds recent verified certificates by their hash.

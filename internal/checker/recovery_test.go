@@ -189,3 +189,15 @@ func TestHostLearnsFinalityFromHostsWhenProducersIgnoreIt(t *testing.T) {
 	number := n.getFinalNumber()
 	n.waitUntil(2*time.Second, "the certificate", func() bool { return host.GetStatus().FinalNumber >= number })
 }
+
+func TestPowerLossNeverLowersTheReportedNumber(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	host := n.hosts[0]
+	n.advance(3)
+	reported := host.GetStatus().FinalNumber
+	n.crashHosts(host)
+	n.startHosts(host)
+	if restored := host.GetStatus().FinalNumber; reported < 3 || restored < reported {
+		t.Fatalf("final_number is %d after a power loss, and was %d before", restored, reported)
+	}
+}

@@ -31,7 +31,7 @@ type statusSnapshot struct {
 
 func (h *Host) publishStatus() {
 	h.snapshot.Store(&statusSnapshot{
-		final: h.final, finalTime: h.finalTime, freshness: h.freshness, height: h.getDecidedHeight() + 1, obstacle: h.describeObstacle(),
+		final: h.durableFinal, finalTime: h.finalTime, freshness: h.freshness, height: h.getDecidedHeight() + 1, obstacle: h.describeObstacle(),
 		isRecovering: h.recovery.isRecovering(), hasAlarm: h.signer.GetAlarm() != "",
 	})
 }
