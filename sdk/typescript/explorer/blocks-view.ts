@@ -73,6 +73,11 @@ export class BlocksView {
     this.renderBuckets();
   }
 
+  /** Keeps the buckets that are shown, so that a click cannot land on a block that arrives meanwhile. */
+  stopFollowing(): void {
+    this.selectBlock(this.selectedBlock ?? this.rows[0]?.block);
+  }
+
   private renderSummary(): void {
     const { checkerCount } = this.chain.parameters;
     const latest = getElement(this.rows, 0).block;

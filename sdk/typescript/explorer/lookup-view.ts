@@ -1,7 +1,7 @@
 // The panel that shows one transaction, account or bucket.
 import { describeError, getElement } from '../src/errors.ts';
 import type { Hex, VerifiedReceipt } from '../src/index.ts';
-import { describeSigners } from './blocks-view.ts';
+import { describeSigners, type BlocksView } from './blocks-view.ts';
 import { createBadge, createButton, createElement, createFields, createLookupLink, createMemo, createNote, createRow, createTable, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent, type Content } from './dom.ts';
 import type { BlockView, TransactionView } from './messages.ts';
 import { callWorker } from './worker-client.ts';
@@ -35,7 +35,7 @@ export class LookupView {
   /** Identifies the newest request, whose answer alone is shown. */
   private requestCount = 0;
 
-  constructor(isProducer: boolean, onBlock: (block: BlockView) => void) {
+  constructor(isProducer: boolean, blocks: BlocksView) {
     this.isProducer = isProducer;
     findElement('close-lookup').addEventListener('click', () => (findElement('lookup').hidden = true));
     handleSubmit('search', () => {
@@ -43,9 +43,10 @@ export class LookupView {
       if (/^[0-9a-f]{64}$/.test(query)) return this.showHash(query);
       return this.showResult(async () => {
         if (!/^\d[\d,]{0,24}$/.test(query)) return ['Invalid query', createNote('Enter a block number, or the 64 hexadecimal digits of a transaction ID or an address.')];
+        blocks.stopFollowing();
         const block = await callWorker('getBlock', BigInt(query.replaceAll(',', '')));
         const { header } = block;
-        onBlock(block);
+        blocks.selectBlock(block);
         const time = new Date(Number(header.timestampMs)).toISOString();
         return [`Block ${formatInteger(header.number)}`, createFields({ Hash: createHash(block.hash), Time: time, Height: formatInteger(header.height), Transactions: formatInteger(header.transactionCount), 'State root': createHash(header.stateRoot) })];
       });

@@ -31,7 +31,7 @@ function showPin(pin: string | null): void {
 }
 
 function startViews(chain: ChainView, isProducer: boolean): void {
-  const lookup = new LookupView(isProducer, (block) => blocks.selectBlock(block));
+  const lookup = new LookupView(isProducer, blocks);
   const blocks: BlocksView = new BlocksView(chain, (block, bucket) => void lookup.showBucket(block, bucket));
   const records = new RecordsView();
   let hasBlock = false;
