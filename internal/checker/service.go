@@ -16,6 +16,9 @@ const (
 	minStallTime       = 2 * time.Second
 )
 
+// maxSyncLag is how much more than a block interval the reported block may be older than the latest one on a ready host.
+const maxSyncLag = time.Second
+
 var _ service.Checker = (*Host)(nil)
 
 // statusSnapshot is the loop state that other goroutines read. It is immutable.
@@ -46,6 +49,8 @@ func (h *Host) describeObstacle() string {
 		return fmt.Sprintf("signing has stopped after a storage failure: %v", h.fatalErr)
 	case h.signer.GetAlarm() != "":
 		return "signing has stopped after an alarm: " + h.signer.GetAlarm()
+	case h.final.Header.TimestampMS-h.durableFinal.Header.TimestampMS > uint64((h.chain.BlockInterval() + maxSyncLag).Milliseconds()):
+		return fmt.Sprintf("number %d is final but not synced yet", h.final.Header.Number)
 	case r.phase == phaseQuerying:
 		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering", state, h.chain.PoolQuorum())
 	case r.phase == phaseAwaitingHeight:

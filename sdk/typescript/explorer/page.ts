@@ -31,8 +31,8 @@ function showPin(pin: string | null): void {
 }
 
 function startViews(chain: ChainView, isProducer: boolean): void {
-  const lookup = new LookupView(isProducer, blocks);
   const blocks: BlocksView = new BlocksView(chain, (block, bucket) => void lookup.showBucket(block, bucket));
+  const lookup: LookupView = new LookupView(isProducer, blocks);
   const records = new RecordsView();
   let hasBlock = false;
   watchUpdates((update) => {
