@@ -29,3 +29,12 @@ A restarted node may still report a lower number while it is not ready.
 Two runs with `--genesis` used 20,000 checkers, 100 buckets, 4 producers, 7 hosts and a second sender, before 2c33a38. All producers ran
 `bucketchain-chaos node --behavior invalid-bucket` in one, which voided 8 heights, and `ignore-lists,rush` in the other. Both passed.
 The checker used 25 core-seconds and 0.3 GB for 65 blocks.
+
+## On 50 machines
+
+The first run with power loss failed `final_never_reverts`: four hosts were ready at number 76 after they had reported 77. A power loss
+had removed several unsynced certificates, and the rule "ready only above the number on disk" covers the loss of one. A host's status now
+reports the latest synced certificate, at the cost of one sync per block off the voting path. The same fault schedule then passed.
+
+That fix alone paired the newest block's freshness with an older synced number, which `TestResumedNodeIsNotReadyOnQueuedMessagesAlone`
+caught. A host is now also not ready while the synced block lags. This second change came after the 50-machine run.
