@@ -67,3 +67,9 @@ Hermes interprets, and is 10 to 20 times slower. Not tried: WebAssembly or nativ
 A certificate takes about 115 ms in Chromium with 30% silent, once a second, and a block of 5,000 transactions about 0.5 s.
 So the client runs in a worker. With that load, the page's thread had one task above 50 ms (61 ms) in a run that included
 opening a bucket.
+
+## A click that landed on the wrong block
+
+The explorer's browser test timed out once on a busy machine, waiting for a bucket's transaction after it had looked up a block by number.
+By reading the code, not by reproducing it: the bucket grid kept following new blocks until the look-up answered, so the click could select
+the next block. A block look-up now stops following at once. The test is unchanged.

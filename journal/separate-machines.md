@@ -35,6 +35,9 @@ still alive on machines that the rolling start had not reached. The producers re
 The likely cause is that they learned the old chain's certificates before its last copy was erased; the logs were not kept. Nothing became
 final, which is the right outcome for that state. A rerun needs a new genesis, or every process stopped first.
 
+On a new cluster of 290 hosts, with 4-core producers and commit 1d2d1ac, it passed: lists within 1,677 ms while producers ignored them and
+2,211 ms while they honored them. It has no valid run on 990 hosts.
+
 ## The audit at full size
 
 Comparing votes takes one pairing check per host and height: about 100 s for 777 blocks of 990 hosts on 8 cores. Two attempts were cut
