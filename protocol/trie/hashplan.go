@@ -59,11 +59,16 @@ func (p *HashPlan) GetHash(index HashIndex) *Hash {
 // Evaluate computes every branch hash from the current known hashes.
 func (p *HashPlan) Evaluate() {
 	for depth := len(p.levels) - 1; depth >= 0; depth-- {
-		for jobs := p.levels[depth]; len(jobs) > 0; {
-			count := min(len(jobs), hashBatchSize)
-			p.evaluateBatch(jobs[:count])
-			jobs = jobs[count:]
-		}
+		p.evaluateJobs(p.levels[depth])
+	}
+}
+
+// evaluateJobs runs jobs of which none reads the output of another.
+func (p *HashPlan) evaluateJobs(jobs []branchJob) {
+	for len(jobs) > 0 {
+		count := min(len(jobs), hashBatchSize)
+		p.evaluateBatch(jobs[:count])
+		jobs = jobs[count:]
 	}
 }
 

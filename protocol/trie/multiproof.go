@@ -12,8 +12,26 @@ type Partial struct {
 
 	keys      []Key
 	terminals []terminal
+	runs      []branchRun // in ascending order of output
+	runJobs   []branchJob
 	plan      HashPlan
 	root      HashIndex
+	// levelCount is the greatest depth of a terminal.
+	levelCount int
+}
+
+// subtree is a hash with the depth of its node.
+type subtree struct {
+	hash  HashIndex
+	depth int
+}
+
+// branchRun stands for the branches at depths [start, end) on the path of one key, whose siblings are all empty.
+// Such a branch takes only two bits of a proof, so it gets no memory of its own.
+type branchRun struct {
+	output, child HashIndex
+	keyIndex      uint32
+	start, end    uint16
 }
 
 // terminal is a subtree that covers keys[start:end] and held at most one account when the proof was made.
@@ -33,56 +51,84 @@ func VerifyProof(root Hash, key Key, proof []byte) (Slot, error) {
 }
 
 // OpenMultiproof verifies the states of keys under root. keys must be sorted and unique, may be empty, and must not
-// change while the result is in use. Time and memory are linear in min(len(proof), KeyBits*len(keys)).
+// change while the result is in use. Time is linear in min(len(proof), KeyBits*len(keys)). Memory is linear in the
+// count of keys and of 32-byte siblings.
 func OpenMultiproof(root Hash, keys []Key, proof []byte) (*Partial, error) {
-	for i := 1; i < len(keys); i++ {
-		if CompareKeys(keys[i-1], keys[i]) >= 0 {
-			return nil, fmt.Errorf("%w: key %d is not greater than key %d", ErrInvalidProof, i, i-1)
-		}
-	}
-	partial := &Partial{Slots: make([]Slot, len(keys)), keys: keys, terminals: make([]terminal, 0, len(keys))}
-	// A typical proof has one branch per 32-byte sibling, and a terminal and two more branches per key.
-	partial.plan.hashes = make([]Hash, 0, min(len(proof)/16, 128*len(keys))+3*len(keys)+2)
-	partial.plan.Reset()
-	if len(keys) == 0 {
-		if len(proof) != 0 {
-			return nil, fmt.Errorf("%w: %d bytes for no keys, expected 0", ErrInvalidProof, len(proof))
-		}
-		partial.root = partial.plan.AddHash(&root)
-		return partial, nil
-	}
-	reader := newProofReader(proof)
-	partial.root = partial.readSubtree(&reader, 0, len(keys), 0)
-	if err := reader.finish(); err != nil {
+	partial := &Partial{}
+	if err := partial.Open(root, keys, proof); err != nil {
 		return nil, err
-	}
-	if computedRoot := partial.ComputeRoot(); computedRoot != root {
-		return nil, fmt.Errorf("%w: root is %x, expected %x", ErrInvalidProof, computedRoot, root)
 	}
 	return partial, nil
 }
 
-func (p *Partial) readSubtree(reader *proofReader, start, end, depth int) HashIndex {
+// Open is OpenMultiproof in the memory of p. After an error, only Open may be called.
+func (p *Partial) Open(root Hash, keys []Key, proof []byte) error {
+	for i := 1; i < len(keys); i++ {
+		if CompareKeys(keys[i-1], keys[i]) >= 0 {
+			return fmt.Errorf("%w: key %d is not greater than key %d", ErrInvalidProof, i, i-1)
+		}
+	}
+	p.Slots, p.keys = append(p.Slots[:0], make([]Slot, len(keys))...), keys
+	p.terminals, p.runs, p.levelCount = slices.Grow(p.terminals[:0], len(keys)), p.runs[:0], 0
+	// A typical proof has one branch per 32-byte sibling, and a terminal, a branch and a run per key.
+	p.plan.hashes = slices.Grow(p.plan.hashes[:0], min(len(proof)/16, 128*len(keys))+3*len(keys)+2)
+	p.plan.Reset()
+	if len(keys) == 0 {
+		if len(proof) != 0 {
+			return fmt.Errorf("%w: %d bytes for no keys, expected 0", ErrInvalidProof, len(proof))
+		}
+		p.root = p.plan.AddHash(&root)
+		return nil
+	}
+	reader := newProofReader(proof)
+	p.root = p.addRun(p.readSubtree(&reader, 0, len(keys), 0), 0, 0)
+	if err := reader.finish(); err != nil {
+		return err
+	}
+	if computedRoot := p.ComputeRoot(); computedRoot != root {
+		return fmt.Errorf("%w: root is %x, expected %x", ErrInvalidProof, computedRoot, root)
+	}
+	return nil
+}
+
+// readSubtree returns the first node at or below depth that is not a branch with an empty sibling.
+func (p *Partial) readSubtree(reader *proofReader, start, end, depth int) subtree {
 	tag := reader.readTag()
 	switch {
 	case start == end && !tag:
-		return EmptyIndex
+		return subtree{EmptyIndex, depth}
 	case start == end:
 		hash := reader.readHash()
 		if *hash == (Hash{}) {
 			reader.fail("sibling at depth %d has an explicit zero hash", depth)
 		}
-		return p.plan.AddHash(hash)
+		return subtree{p.plan.AddHash(hash), depth}
 	case !tag:
-		return p.readTerminal(reader, start, end, depth)
+		return subtree{p.readTerminal(reader, start, end, depth), depth}
 	case depth == KeyBits:
 		reader.fail("branch at depth %d", depth)
-		return EmptyIndex
+		return subtree{EmptyIndex, depth}
 	}
 	split := start + SplitKeys(p.keys[start:end], depth)
 	left := p.readSubtree(reader, start, split, depth+1)
 	right := p.readSubtree(reader, split, end, depth+1)
-	return p.plan.AddBranch(depth, left, right)
+	switch {
+	case left.hash == EmptyIndex:
+		return right
+	case right.hash == EmptyIndex:
+		return left
+	}
+	return subtree{p.plan.AddBranch(depth, p.addRun(left, start, depth+1), p.addRun(right, split, depth+1)), depth}
+}
+
+// addRun returns the hash at depth of the node that readSubtree returned for keys from keyIndex.
+func (p *Partial) addRun(node subtree, keyIndex, depth int) HashIndex {
+	if node.depth == depth {
+		return node.hash
+	}
+	output := p.plan.AddHash(&Hash{})
+	p.runs = append(p.runs, branchRun{output, node.hash, uint32(keyIndex), uint16(depth), uint16(node.depth)})
+	return output
 }
 
 func (p *Partial) readTerminal(reader *proofReader, start, end, depth int) HashIndex {
@@ -100,7 +146,7 @@ func (p *Partial) readTerminal(reader *proofReader, start, end, depth int) HashI
 		}
 		node.otherLeaf = leaf
 	}
-	p.terminals = append(p.terminals, node)
+	p.terminals, p.levelCount = append(p.terminals, node), max(p.levelCount, depth)
 	return node.hash
 }
 
@@ -111,8 +157,35 @@ func (p *Partial) ComputeRoot() Hash {
 		leaves = p.collectLeaves(leaves, node)
 		*p.plan.GetHash(node.hash) = HashSubtree(leaves, node.depth)
 	}
-	p.plan.Evaluate()
+	for depth := p.levelCount - 1; depth >= 0; depth-- {
+		p.evaluateRuns(depth)
+		if depth < len(p.plan.levels) {
+			p.plan.evaluateJobs(p.plan.levels[depth])
+		}
+	}
 	return *p.plan.GetHash(p.root)
+}
+
+// evaluateRuns replaces the output of each run that has a branch at depth with that branch's hash.
+func (p *Partial) evaluateRuns(depth int) {
+	p.runJobs = p.runJobs[:0]
+	for _, run := range p.runs {
+		if depth < int(run.start) || depth >= int(run.end) {
+			continue
+		}
+		var children [2]HashIndex
+		children[p.keys[run.keyIndex].GetBit(depth)] = run.getChild(depth)
+		p.runJobs = append(p.runJobs, branchJob{run.output, children[0], children[1]})
+	}
+	p.plan.evaluateJobs(p.runJobs)
+}
+
+// getChild returns the index of the non-empty child of the run's branch at depth.
+func (r branchRun) getChild(depth int) HashIndex {
+	if depth+1 == int(r.end) {
+		return r.child
+	}
+	return r.output
 }
 
 // collectLeaves returns the current accounts under node in key order, reusing the memory of buffer.

@@ -55,10 +55,14 @@ func drawTrie(t *rapid.T, maxCount int) (map[trie.Key]trie.Account, []trie.Key) 
 }
 
 func TestMultiproofYieldsModelSlotsAndRoots(t *testing.T) {
+	var partial trie.Partial // shared by all cases, to cover the reuse of its memory
 	rapid.Check(t, func(t *rapid.T) {
 		accounts, keys := drawTrie(t, 16)
-		partial, err := trie.OpenMultiproof(hashModel(accounts, 0), keys, trie.BuildMultiproof(sortLeaves(accounts), keys))
-		if err != nil {
+		proof := trie.BuildMultiproof(sortLeaves(accounts), keys)
+		if len(proof) > 0 && partial.Open(hashModel(accounts, 0), keys, proof[:len(proof)-1]) == nil {
+			t.Fatal("a truncated proof was accepted")
+		}
+		if err := partial.Open(hashModel(accounts, 0), keys, proof); err != nil {
 			t.Fatal(err)
 		}
 		for range 2 {
