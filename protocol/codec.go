@@ -21,8 +21,11 @@ func Encode(value Encodable) []byte {
 
 // Decode parses exactly one canonical encoding into a zero value. value does not alias data.
 func Decode(data []byte, value Encodable) error {
-	c := codec{data: data, isDecoding: true}
-	value.transcode(&c)
+	return decode(&codec{data: data, isDecoding: true}, value)
+}
+
+func decode(c *codec, value Encodable) error {
+	value.transcode(c)
 	if c.err == nil && len(c.data) > 0 {
 		c.fail("%d trailing bytes", len(c.data))
 	}
@@ -37,6 +40,8 @@ func Decode(data []byte, value Encodable) error {
 type codec struct {
 	data       []byte
 	isDecoding bool
+	// isAliasing makes decoded byte slices refer to data instead of copies.
+	isAliasing bool
 	err        error
 }
 
@@ -132,6 +137,8 @@ func (c *codec) codeBytes(value *[]byte, limit int) {
 	size := c.codeCount(len(*value), limit, 1)
 	if !c.isDecoding {
 		c.data = append(c.data, *value...)
+	} else if c.isAliasing && size > 0 {
+		*value = slices.Clip(c.consume(size))
 	} else {
 		*value = append([]byte(nil), c.consume(size)...)
 	}

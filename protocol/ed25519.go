@@ -29,17 +29,3 @@ func (k PrivateKey) Sign(message []byte) Ed25519Signature {
 func (k PublicKey) Verify(message []byte, signature Ed25519Signature) bool {
 	return ed25519.VerifyWithOptions(k[:], message, signature[:], zip215Options)
 }
-
-// verifyTransferSignatures reports which transfers have a valid signature. ids is parallel to transfers.
-func verifyTransferSignatures(chainID Hash, transfers []Transfer, ids []Hash) []bool {
-	if len(transfers) == 1 {
-		return []bool{transfers[0].Sender.Verify(buildTransferMessage(chainID, ids[0]), transfers[0].Signature)}
-	}
-	batch := ed25519.NewBatchVerifierWithCapacity(len(transfers)).ForceNoPublicKeyExpansion()
-	for index := range transfers {
-		transfer := &transfers[index]
-		batch.AddWithOptions(transfer.Sender[:], buildTransferMessage(chainID, ids[index]), transfer.Signature[:], zip215Options)
-	}
-	_, isValid := batch.Verify(nil)
-	return isValid
-}

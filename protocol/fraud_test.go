@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -106,6 +107,26 @@ func TestEachKindOfFraudIsProvable(t *testing.T) {
 			fraud, err := f.Chain.VerifyFraudProof(proof)
 			if err != nil || fraud.Kind != test.kind {
 				t.Errorf("%s: fraud is %v and error is %v, expected the kind %s", test.name, fraud, err, test.kind)
+			}
+		}
+	}
+}
+
+func TestBucketsVerifiedTogetherHaveTheirSeparateOutcomes(t *testing.T) {
+	for _, test := range getFixture().buildFraudCases() {
+		uncommitted := test.block.Buckets[1]
+		uncommitted.Bucket++
+		buckets := []*protocol.BucketData{&uncommitted}
+		for _, index := range []int{4, 0, 3, 1, 2} {
+			buckets = append(buckets, &test.block.Buckets[index])
+		}
+		for index, result := range protocol.VerifyBuckets(test.block.Context, buckets) {
+			payload, err := protocol.VerifyBucket(test.block.Context, buckets[index])
+			if !reflect.DeepEqual(result.Err, err) || !reflect.DeepEqual(result.Payload, payload) {
+				t.Errorf("%s: bucket %d has the error %v in a batch, expected %v", test.name, buckets[index].Bucket, result.Err, err)
+			}
+			if err == nil && !slices.Equal(result.IDs, protocol.ComputeTransferIDs(test.block.Header.ChainID, payload.Transfers)) {
+				t.Errorf("%s: bucket %d has the IDs of other transfers", test.name, buckets[index].Bucket)
 			}
 		}
 	}

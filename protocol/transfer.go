@@ -112,13 +112,26 @@ func (c *Chain) CheckTransferFields(transfer *Transfer) error {
 
 // VerifyTransfers makes all stateless checks in one batch, on one core. It returns each transfer's ID and error.
 func (c *Chain) VerifyTransfers(transfers []Transfer) ([]Hash, []error) {
-	ids := ComputeTransferIDs(c.ID, transfers)
-	errs := make([]error, len(transfers))
+	return c.verifyTransfers(appendPointers(make([]*Transfer, 0, len(transfers)), transfers))
+}
+
+func (c *Chain) verifyTransfers(transfers []*Transfer) ([]Hash, []error) {
+	ids, errs := make([]Hash, len(transfers)), make([]error, len(transfers))
+	for index, transfer := range transfers {
+		ids[index] = transfer.ComputeID(c.ID)
+	}
 	for index, isSigned := range verifyTransferSignatures(c.ID, transfers, ids) {
-		errs[index] = c.CheckTransferFields(&transfers[index])
+		errs[index] = c.CheckTransferFields(transfers[index])
 		if errs[index] == nil && !isSigned {
 			errs[index] = newInvalidError("signature is not the sender's for chain %s", c.ID)
 		}
 	}
 	return ids, errs
+}
+
+func appendPointers(pointers []*Transfer, transfers []Transfer) []*Transfer {
+	for index := range transfers {
+		pointers = append(pointers, &transfers[index])
+	}
+	return pointers
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -81,49 +82,112 @@ func (c *Chain) CheckBucketCommitment(header *Header, data *BucketData) error {
 	return nil
 }
 
+// BucketResult is the outcome of one bucket's verification.
+type BucketResult struct {
+	// Payload is the decoded payload of a valid bucket. Its Multiproof aliases the bucket's data.
+	Payload *Payload
+	// IDs is parallel to Payload.Transfers.
+	IDs []Hash
+	// Err is a *FraudError if committed data breaks a rule, and ErrUncommitted for data that is not the block's.
+	Err error
+}
+
 // VerifyBucket re-executes one bucket. It is total and deterministic. It returns the decoded payload of a valid
 // bucket, a *FraudError if committed data breaks a rule, and ErrUncommitted for data that is not the block's.
 func VerifyBucket(block *BlockContext, data *BucketData) (*Payload, error) {
-	chain, descriptor := block.chain, &data.Current.Descriptor
-	if err := chain.CheckBucketCommitment(&block.Header, data); err != nil {
+	result := VerifyBuckets(block, []*BucketData{data})[0]
+	return result.Payload, result.Err
+}
+
+// VerifyBuckets returns the outcome of VerifyBucket for each bucket. It verifies the signatures of all buckets in
+// one batch, which costs less per signature. It uses one core.
+func VerifyBuckets(block *BlockContext, buckets []*BucketData) []BucketResult {
+	results, transferCount := make([]BucketResult, len(buckets)), 0
+	for index, data := range buckets {
+		if results[index].Payload, results[index].Err = block.decodeBucket(data); results[index].Err == nil {
+			transferCount += len(results[index].Payload.Transfers)
+		}
+	}
+	transfers := make([]*Transfer, 0, transferCount)
+	for _, result := range results {
+		if result.Err == nil {
+			transfers = appendPointers(transfers, result.Payload.Transfers)
+		}
+	}
+	ids, errs := block.chain.verifyTransfers(transfers)
+	for index, data := range buckets {
+		if result := &results[index]; result.Err == nil {
+			count := len(result.Payload.Transfers)
+			result.IDs = ids[:count:count]
+			if err := block.executeBucket(data, result.Payload, result.IDs, errs[:count]); err != nil {
+				*result = BucketResult{Err: err}
+			}
+			ids, errs = ids[count:], errs[count:]
+		}
+	}
+	return results
+}
+
+// getStart returns the descriptor that precedes the bucket, and the listed transfers from the bucket's first index.
+func (b *BlockContext) getStart(data *BucketData) (previous Descriptor, listed []Transfer) {
+	previous = Descriptor{StateRoot: b.Parent.Header.StateRoot}
+	if data.Bucket > 0 {
+		previous = data.Previous.Descriptor
+	}
+	return previous, b.Listed[min(uint64(previous.EndIndex), uint64(len(b.Listed))):]
+}
+
+// decodeBucket makes the checks that precede the stateless checks of the transactions.
+func (b *BlockContext) decodeBucket(data *BucketData) (*Payload, error) {
+	chain, descriptor := b.chain, &data.Current.Descriptor
+	if err := chain.CheckBucketCommitment(&b.Header, data); err != nil {
 		return nil, err
 	}
 	if descriptor.PayloadSize > chain.MaxPayloadSize {
 		return nil, newFraudError(FraudOversized, "payload size %d exceeds max_payload_size %d", descriptor.PayloadSize, chain.MaxPayloadSize)
 	}
-	if block.headerFraud != nil {
-		return nil, block.headerFraud
+	if b.headerFraud != nil {
+		return nil, b.headerFraud
 	}
-	previous := Descriptor{StateRoot: block.Parent.Header.StateRoot}
-	if data.Bucket > 0 {
-		previous = data.Previous.Descriptor
-	}
-	if err := block.checkJoins(data.Bucket, &previous, descriptor); err != nil {
+	previous, listed := b.getStart(data)
+	if err := b.checkJoins(data.Bucket, &previous, descriptor); err != nil {
 		return nil, err
 	}
 	var payload Payload
-	if err := Decode(data.Payload, &payload); err != nil {
+	if err := decode(&codec{data: data.Payload, isDecoding: true, isAliasing: true}, &payload); err != nil {
 		return nil, newFraudError(FraudUnparsable, "%v", err)
 	}
 	if len(payload.Transfers) != int(descriptor.TransactionCount) {
 		return nil, newFraudError(FraudJoin, "payload has %d transactions, its descriptor %d", len(payload.Transfers), descriptor.TransactionCount)
 	}
-	listed := block.Listed[min(int(previous.EndIndex), len(block.Listed)):]
-	ids, err := chain.checkTransactions(payload.Transfers, listed)
-	if err != nil {
-		return nil, err
-	}
-	stateRoot, err := executePayload(&payload, block.Header.Number, previous.StateRoot, len(listed))
-	if err != nil {
-		return nil, err
-	}
-	if stateRoot != descriptor.StateRoot {
-		return nil, newFraudError(FraudStateRoot, "execution gives state root %s, the descriptor has %s", stateRoot, descriptor.StateRoot)
-	}
-	if resultRoot := NewResultTree(ids, payload.Results).Root(); resultRoot != descriptor.ResultRoot {
-		return nil, newFraudError(FraudResultRoot, "transactions give result root %s, the descriptor has %s", resultRoot, descriptor.ResultRoot)
+	for index := range min(len(payload.Transfers), len(listed)) {
+		if payload.Transfers[index] != listed[index] {
+			return nil, newFraudError(FraudListed, "transaction %d is not the listed transfer %s", index, listed[index].ComputeID(chain.ID))
+		}
 	}
 	return &payload, nil
+}
+
+// executeBucket makes the remaining checks. ids and transferErrs are the outcome of the payload's stateless checks.
+func (b *BlockContext) executeBucket(data *BucketData, payload *Payload, ids []Hash, transferErrs []error) error {
+	for index, err := range transferErrs {
+		if err != nil {
+			return newFraudError(FraudTransfer, "transaction %d: %v", index, err)
+		}
+	}
+	descriptor := &data.Current.Descriptor
+	previous, listed := b.getStart(data)
+	stateRoot, err := executePayload(payload, b.Header.Number, previous.StateRoot, len(listed))
+	if err != nil {
+		return err
+	}
+	if stateRoot != descriptor.StateRoot {
+		return newFraudError(FraudStateRoot, "execution gives state root %s, the descriptor has %s", stateRoot, descriptor.StateRoot)
+	}
+	if resultRoot := NewResultTree(ids, payload.Results).Root(); resultRoot != descriptor.ResultRoot {
+		return newFraudError(FraudResultRoot, "transactions give result root %s, the descriptor has %s", resultRoot, descriptor.ResultRoot)
+	}
+	return nil
 }
 
 func (b *BlockContext) checkJoins(bucket uint32, previous, current *Descriptor) error {
@@ -138,29 +202,16 @@ func (b *BlockContext) checkJoins(bucket uint32, previous, current *Descriptor) 
 	return nil
 }
 
-// checkTransactions checks that transfers agree with listed where both have an index, makes the stateless checks,
-// and returns the IDs.
-func (c *Chain) checkTransactions(transfers, listed []Transfer) ([]Hash, error) {
-	for index := range min(len(transfers), len(listed)) {
-		if transfers[index] != listed[index] {
-			return nil, newFraudError(FraudListed, "transaction %d is not the listed transfer %s", index, listed[index].ComputeID(c.ID))
-		}
-	}
-	ids, errs := c.VerifyTransfers(transfers)
-	for index, err := range errs {
-		if err != nil {
-			return nil, newFraudError(FraudTransfer, "transaction %d: %v", index, err)
-		}
-	}
-	return ids, nil
-}
+// partialPool keeps the memory of opened multiproofs, which is three times their size.
+var partialPool = sync.Pool{New: func() any { return &trie.Partial{} }}
 
 // executePayload checks each claimed result and returns the state root after the payload.
 // The first listedCount transactions may be skipped.
 func executePayload(payload *Payload, number uint64, stateRoot Hash, listedCount int) (Hash, error) {
 	touched := GetTouchedKeys(payload.Transfers)
-	state, err := trie.OpenMultiproof(stateRoot, touched.Keys, payload.Multiproof)
-	if err != nil {
+	state := partialPool.Get().(*trie.Partial)
+	defer partialPool.Put(state)
+	if err := state.Open(stateRoot, touched.Keys, payload.Multiproof); err != nil {
 		return Hash{}, newFraudError(FraudMultiproof, "against state root %s: %v", stateRoot, err)
 	}
 	for index := range payload.Transfers {
