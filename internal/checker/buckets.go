@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/checker/verification"
 	"github.com/sitarapay/bucketchain/internal/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -19,7 +20,8 @@ type bucketWork struct {
 	buckets []*bucket
 	// members holds, for each computed draw, this host's checkers by bucket.
 	members map[uint32]map[uint32][]uint32
-	// received holds the buckets that await verification.
+	// batcher holds the draw 0 buckets that await verification, and received the others.
+	batcher  verification.Batcher[*bucket]
 	received []*bucket
 	// The counts of draw 0 buckets that are needed, received and valid.
 	firstCount, firstReceivedCount, firstValidCount int
@@ -76,8 +78,10 @@ func (h *Host) fetchBucket(block *block, committee wire.Committee) *bucket {
 			return
 		}
 		fetched.data, fetched.isReceived = data, true
-		block.received = append(block.received, fetched)
-		if fetched.isFirst {
+		if !fetched.isFirst {
+			block.received = append(block.received, fetched)
+		} else {
+			block.batcher.Add(fetched, data.Current.Descriptor.TransactionCount)
 			if block.firstReceivedCount++; block.firstReceivedCount == block.firstCount {
 				h.recordStage(block, api.StageRelay)
 			}
@@ -89,18 +93,15 @@ func (h *Host) fetchBucket(block *block, committee wire.Committee) *bucket {
 	return fetched
 }
 
-// verifyBuckets starts every received draw 0 bucket. Other buckets start only while none of those is being
+// verifyBuckets starts received draw 0 buckets in batches. Other buckets start only while none of those is being
 // verified, and the ones that most producers asked for go first, so that a few producers cannot delay the rest.
 func (h *Host) verifyBuckets(block *block) {
 	if block.context == nil || block.proof != nil {
 		return
 	}
-	block.received = slices.DeleteFunc(block.received, func(received *bucket) bool {
-		if received.isFirst {
-			h.startVerification(block, received)
-		}
-		return received.isFirst
-	})
+	for _, batch := range block.batcher.StartBatches(h.options.WorkerCount, block.firstReceivedCount == block.firstCount) {
+		h.startVerification(block, batch...)
+	}
 	for len(block.received) > 0 && block.firstValidCount == block.firstReceivedCount && block.backupWorkerCount < maxBackupWorkerCount {
 		next := slices.MaxFunc(block.received, func(a, b *bucket) int { return bits.OnesCount64(a.requesters) - bits.OnesCount64(b.requesters) })
 		block.received = slices.DeleteFunc(block.received, func(received *bucket) bool { return received == next })
@@ -109,15 +110,28 @@ func (h *Host) verifyBuckets(block *block) {
 	}
 }
 
-func (h *Host) startVerification(block *block, bucket *bucket) {
-	context, data := block.context, bucket.data
-	bucket.data = nil
+// startVerification verifies a batch of draw 0 buckets, or one other bucket.
+func (h *Host) startVerification(block *block, batch ...*bucket) {
+	context, data := block.context, make([]*protocol.BucketData, len(batch))
+	for index, bucket := range batch {
+		data[index], bucket.data = bucket.data, nil
+	}
 	h.options.Loop.Go(func() func() {
-		payload, err := protocol.VerifyBucket(context, data)
-		if err == nil {
-			h.buckets.Add(context, data, payload)
+		results := protocol.VerifyBuckets(context, data)
+		for index, result := range results {
+			if result.Err == nil {
+				h.buckets.Add(context, data[index], result.Payload)
+			}
 		}
-		return func() { h.finishVerification(block, bucket, data, err) }
+		return func() {
+			if batch[0].isFirst {
+				block.batcher.FinishBatch()
+			}
+			for index, bucket := range batch {
+				h.finishVerification(block, bucket, data[index], results[index].Err)
+			}
+			h.advanceBlock(block)
+		}
 	})
 }
 
@@ -137,7 +151,6 @@ func (h *Host) finishVerification(block *block, bucket *bucket, data *protocol.B
 		h.recordStage(block, api.StageVerification)
 		h.metrics.slowestBucket.Observe((block.stages[api.StageVerification] - block.stages[api.StageSeal]) / 1000)
 	}
-	h.advanceBlock(block)
 }
 
 func (h *Host) flushBuckets() {

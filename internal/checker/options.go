@@ -33,6 +33,8 @@ type Options struct {
 	Metrics prometheus.Registerer
 	// Random is used only on the loop. It must be seeded differently on every start, because it supplies nonces.
 	Random *rand.Rand
+	// WorkerCount bounds the concurrent verifications of one block's draw 0 buckets. 0 is the same as 1.
+	WorkerCount int
 	// OnFatal runs on the loop, once, after a failed write. The host has then stopped signing.
 	OnFatal  func(error)
 	Settings Settings

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker"
@@ -80,6 +81,7 @@ func (p *process) newHost(random *rand.Rand) (stateMachine, service.Node, error)
 		Chain: p.Chain, Index: p.Index, Keys: &protocol.BLSCheckerKeys{FirstChecker: firstChecker, Keys: p.Keys.CheckerKeys},
 		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Checker,
+		WorkerCount: runtime.GOMAXPROCS(0),
 	}
 	if p.hooks.EditCheckerOptions != nil {
 		p.hooks.EditCheckerOptions(&options)
