@@ -5,17 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	chainRecordKey = "chain"
-	// genesisHedgeDelay and genesisTimeout allow for a download of 2 MB on a slow link.
-	genesisHedgeDelay = 5 * time.Second
-	genesisTimeout    = 2 * time.Minute
-)
+const chainRecordKey = "chain"
 
 // chainRecord is what the store remembers of the chain.
 type chainRecord struct {
@@ -24,74 +18,6 @@ type chainRecord struct {
 	Latest []byte `json:"latest"`
 	// Conflict holds two encoded certificates, or none.
 	Conflict [][]byte `json:"conflict,omitempty"`
-}
-
-func formatGenesisKey(hash protocol.Hash) string { return "genesis-" + hash.String() }
-
-// loadGenesis returns the cached light genesis with the given hash, or an error if the cache has no valid one.
-func loadGenesis(store Store, hash protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
-	encoded, err := store.Load(formatGenesisKey(hash))
-	if err != nil {
-		return nil, nil, err
-	}
-	var genesis protocol.LightGenesis
-	if err := protocol.Decode(encoded, &genesis); err != nil {
-		return nil, nil, err
-	}
-	chain, err := genesis.Open(hash)
-	return &genesis, chain, err
-}
-
-// openGenesis sets c.chain. It replaces a missing or damaged cache.
-func (c *Client) openGenesis(ctx context.Context) (genesis *protocol.LightGenesis, err error) {
-	hash := c.config.GenesisHash
-	if genesis, c.chain, err = loadGenesis(c.config.Store, hash); err == nil {
-		return genesis, nil
-	}
-	if genesis = c.config.Genesis; genesis == nil {
-		if genesis, err = c.downloadGenesis(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if c.chain, err = genesis.Open(hash); err != nil {
-		return nil, err
-	}
-	return genesis, c.config.Store.Save(formatGenesisKey(hash), protocol.Encode(genesis))
-}
-
-// DownloadGenesis returns the light genesis with config.GenesisHash from config.Endpoints. It stores nothing.
-func DownloadGenesis(ctx context.Context, config Config) (*protocol.LightGenesis, error) {
-	endpoints, err := newEndpointSet(config.Endpoints, config.HTTPClient)
-	if err != nil {
-		return nil, err
-	}
-	config.Store = &MemoryStore{}
-	return (&Client{config: config, endpoints: endpoints}).downloadGenesis(ctx)
-}
-
-func (c *Client) downloadGenesis(ctx context.Context) (*protocol.LightGenesis, error) {
-	genesis, _, err := hedgeRequests(ctx, c.endpoints.listEndpoints(anyRole), genesisHedgeDelay, genesisTimeout, c.readGenesis)
-	if err != nil {
-		return nil, fmt.Errorf("downloading the genesis %s: %w", c.config.GenesisHash, err)
-	}
-	return genesis, nil
-}
-
-func (c *Client) readGenesis(ctx context.Context, endpoint *Endpoint) (*protocol.LightGenesis, error) {
-	genesis, err := endpoint.GetLightGenesis(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := genesis.Open(c.config.GenesisHash); err != nil {
-		return nil, err
-	}
-	// The hash does not cover the predecessor's certificate, so a false one must not reach the cache.
-	if predecessorID := genesis.Spec.Predecessor.ChainID; predecessorID != (protocol.Hash{}) {
-		if _, predecessor, err := loadGenesis(c.config.Store, predecessorID); err == nil {
-			return genesis, genesis.VerifySuccession(predecessor, nil)
-		}
-	}
-	return genesis, nil
 }
 
 // saveProgress makes the latest block or a conflict durable. It returns the conflict, if there is one.
@@ -134,7 +60,7 @@ func (c *Client) updateChainRecord(ctx context.Context, genesis *protocol.LightG
 	case stored.ChainID == c.chain.ID:
 		err = c.restoreChainRecord(stored)
 	case genesis == nil:
-		err = fmt.Errorf("another process has moved the store to chain %s", stored.ChainID)
+		err = newMovedStoreError(stored)
 	default:
 		err = c.checkSuccession(stored, genesis)
 	}
@@ -151,6 +77,20 @@ func (c *Client) updateChainRecord(ctx context.Context, genesis *protocol.LightG
 	}
 	c.savedNumber = latest.Header.Number
 	return nil
+}
+
+func newMovedStoreError(stored *chainRecord) error {
+	return fmt.Errorf("another client has moved the store to chain %s", stored.ChainID)
+}
+
+// checkStoredChain fails if the store has moved to a successor. A halted chain yields no new block, so
+// saveProgress would never notice.
+func (c *Client) checkStoredChain() error {
+	stored, err := loadRecord[chainRecord](c.config.Store, chainRecordKey)
+	if stored != nil && stored.ChainID != c.chain.ID {
+		return newMovedStoreError(stored)
+	}
+	return err
 }
 
 // restoreChainRecord passes the stored certificates to the verifier, which keeps any conflict among them.

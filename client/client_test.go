@@ -83,55 +83,19 @@ func TestConflictRaisesAnAlarmThatSurvivesARestart(t *testing.T) {
 			_, receiptError := lightClient.VerifyReceipt(protocol.Encode(fork.BuildReceipt(0)))
 			_, waitError := sender.Wait(f.ctx, "order")
 			_, readError := lightClient.GetAccount(f.ctx, sender.Address())
+			_, paymentError := sender.GetPayment("order")
 			sender.Close()
+			_, senderError := lightClient.OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
 			if alarmCount != 1 {
 				t.Errorf("OnConflict was called %d times", alarmCount)
 			}
 			_, openError := client.Open(f.ctx, f.config)
-			for index, err := range []error{receiptError, waitError, readError, openError} {
+			for index, err := range []error{receiptError, waitError, readError, paymentError, senderError, openError} {
 				if _, isConflict := errors.AsType[*client.ConflictError](err); !isConflict {
 					t.Errorf("call %d gave %v", index, err)
 				}
 			}
 		})
-	}
-}
-
-func TestSuccessorMustBePinnedAndExtendWhatWasSeenFinal(t *testing.T) {
-	f := newFixture(t)
-	older := f.GetLatestBlock()
-	sender := f.openSender(client.SenderOptions{})
-	_, err := sender.Send(f.ctx, newRequest("paid", 5))
-	f.requireSuccess(err)
-	f.SetHalted(true)
-	_, err = sender.Start(f.ctx, newRequest("open", 70))
-	f.requireSuccess(err)
-	sender.Close()
-
-	options := testapi.NewOptions()
-	options.Name = "successor"
-	for name, chain := range map[string]*testchain.Network{"unrelated": testchain.New(options), "reverting": testchain.NewSuccessor(options, older)} {
-		config := client.Config{GenesisHash: chain.Chain.ID, Genesis: chain.Genesis.Light(), Store: f.config.Store}
-		if _, err := client.Open(f.ctx, config); !errors.Is(err, protocol.ErrInvalid) {
-			t.Errorf("the %s chain gave %v", name, err)
-		}
-	}
-	successor := startFixture(t, testchain.NewSuccessor(options, f.GetLatestBlock()), f.config.Store)
-	f.config.Endpoints = successor.ListURLs()
-	if account, err := f.openClient().GetAccount(f.ctx, sender.Address()); account != nil {
-		t.Fatalf("the successor was accepted without being pinned: %v", err)
-	}
-	sender = successor.openSender(client.SenderOptions{})
-	if payment, err := sender.Wait(f.ctx, "open"); payment.State != client.StateExpired {
-		t.Fatalf("the predecessor's open payment is %s: %v", payment.State, err)
-	}
-	for _, request := range []client.PaymentRequest{newRequest("paid", 5), newRequest("new", 100)} {
-		_, err = sender.Send(f.ctx, request)
-		f.requireSuccess(err)
-	}
-	successor.requireReceived(105)
-	if _, err := client.Open(f.ctx, f.config); err == nil {
-		t.Fatal("the store went back to the predecessor")
 	}
 }
 

@@ -61,6 +61,22 @@ func TestFalseBalancesAreRejectedAndAnHonestProducerIsFound(t *testing.T) {
 	}
 }
 
+// A producer could choose the bucket after which the balance was highest.
+func TestBalanceInTheMiddleOfABlockIsNotTheBalanceOfThatBlock(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	address, parent, credit := testchain.GetAddress(1), f.GetLatestBlock(), f.NewTransfer(0, 1, 500, 0)
+	block := f.AddBlock(credit, f.NewTransfer(1, 0, 500, 0))
+	creditProof, proof := &block.BuildReceipt(0).Proof, f.BuildBlock(parent, credit).ProveAccount(address)
+	proof.IsAfterBucket, proof.Bucket, proof.Descriptor = true, creditProof.Bucket, creditProof.Descriptor
+	_, err := f.Chain.VerifyAccountProof(&block.Header, proof)
+	f.requireSuccess(err)
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.Account) { answer.Proof = protocol.Encode(proof) }), "/v1/accounts"), f.Producers...)
+	if account, _ := f.openClient().GetAccount(f.ctx, address); account != nil {
+		t.Fatalf("the balance at number %d is %d, expected %d", account.Certificate.Header.Number, account.Balance, protocol.TestAccountBalance)
+	}
+}
+
 func TestClientNeverGoesBackToAnOlderBlockAfterARestart(t *testing.T) {
 	f := newFixture(t)
 	address, older := testchain.GetAddress(1), f.GetLatestBlock()

@@ -111,6 +111,9 @@ func (c *Client) requestAccount(ctx context.Context, address protocol.Address, m
 	var newestStale *Account
 	account, _, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
 		account, err := c.readAccount(ctx, endpoint, address, minimumNumber)
+		if err == nil && account.Proof.IsAfterBucket {
+			return nil, fmt.Errorf("%s: the proof is of the state after bucket %d, expected the state after a block", endpoint.URL, account.Proof.Bucket)
+		}
 		if err != nil || !c.isStale(&account.Certificate.Header) {
 			return account, err
 		}

@@ -70,7 +70,8 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 		return nil, err
 	}
 	open, err := s.loadState()
-	if err != nil {
+	// Trackers take a payment of another chain for one of a predecessor, so the store must not be on a successor.
+	if err = cmp.Or(context.Cause(c.alarm), err, c.checkStoredChain()); err != nil {
 		unlock()
 		return nil, err
 	}
@@ -81,6 +82,7 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 	for _, payment := range open {
 		s.startTracker(s.addTracker(payment, time.Now()))
 	}
+	s.fillNonceGaps() // the earlier process may have stopped between an expiry and its filler
 	return s, nil
 }
 
@@ -201,7 +203,7 @@ func (s *Sender) GetPayment(idempotencyKey string) (Payment, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	payment, _, err := s.findPayment(idempotencyKey)
-	return payment, err
+	return payment, cmp.Or(context.Cause(s.client.alarm), err)
 }
 
 // ListOpenPayments returns the payments that may still execute, oldest first.

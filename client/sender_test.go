@@ -195,6 +195,38 @@ func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
 	f.requireReceived(70)
 }
 
+// Closing an expired payment takes three writes: its own record, the sender's, and the sender's with the filler.
+func TestNonceGapIsFilledAfterACrashAtAnyWrite(t *testing.T) {
+	for writeCount := range 3 {
+		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+			f := newFixture(t)
+			f.SetHalted(true)
+			testapi.SetBehavior(refuseSubmissions, f.Producers...)
+			durable := f.config.Store
+			crashing := &crashingStore{Store: durable}
+			crashing.remainingCount.Store(int64(2 + writeCount))
+			f.config.Endpoints, f.config.Store = f.ListURLs()[:len(f.Producers)], crashing
+			sender := f.openSender(client.SenderOptions{})
+			expiring := newRequest("expiring", 5)
+			expiring.ExpiryBlocks = 2
+			for _, request := range []client.PaymentRequest{expiring, newRequest("later", 70)} {
+				_, err := sender.Start(f.ctx, request)
+				f.requireSuccess(err)
+			}
+			f.SetHalted(false)
+			if _, err := sender.Wait(f.ctx, "later"); !errors.Is(err, errCrash) {
+				t.Fatalf("the crash gave %v", err)
+			}
+			sender.Close()
+			testapi.SetBehavior(nil, f.Producers...)
+			f.config.Store = durable
+			_, err := f.openSender(client.SenderOptions{}).Wait(f.ctx, "later")
+			f.requireSuccess(err)
+			f.requireReceived(70)
+		})
+	}
+}
+
 func TestTransferOfAnotherDeviceReplacesThePayment(t *testing.T) {
 	f := newFixture(t)
 	f.SetHalted(true)

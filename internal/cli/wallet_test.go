@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -111,6 +112,30 @@ func TestIDHoldsAcrossASuccessorGenesis(t *testing.T) {
 	successor.walletFlags = slices.Concat(successor.networkFlags, []string{"--state-dir", f.getPath("state")})
 	successor.requireOutput(buildArguments(sendWords+" --id order-1", successor.walletFlags))
 	successor.requireReceived(250)
+}
+
+func TestEndpointWithAFalsePredecessorCertificateDoesNotBlockTheSuccessor(t *testing.T) {
+	f := newFixture(t)
+	f.requireOutput(buildArguments(sendWords+" --id order-1", f.walletFlags))
+	f.SetHalted(true)
+	successor := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), f.GetLatestBlock()))
+	forged := successor.Genesis.Light()
+	forged.PredecessorCertificate = protocol.Encode(f.GenesisBlock.Certificate)
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_, _ = writer.Write(protocol.Encode(forged))
+	}, "/v1/genesis"), slices.Concat(successor.Producers[1:], successor.Hosts)...)
+	successor.walletFlags = []string{"--genesis-hash", successor.Chain.ID.String(), "--endpoints", strings.Join(successor.ListURLs(), ","), "--state-dir", f.getPath("state")}
+	successor.requireOutput(buildArguments(sendWords+" --id order-1", successor.walletFlags))
+	successor.requireReceived(250)
+}
+
+// An unset shell variable gives an empty value. Read as the default, it would pay again or drop the pin.
+func TestEmptyFlagValueIsNotTheDefault(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"--id", "--genesis-hash", "--receipt"} {
+		f.requireFailure(name+" is empty", buildArguments(sendWords, f.walletFlags, name, ""))
+	}
+	f.requireReceived(0)
 }
 
 func TestNewKeyNeedsNoNonceReadButItsBackupDoes(t *testing.T) {

@@ -16,16 +16,18 @@ import (
 func OpenClient(ctx context.Context, stateDirectory string, config client.Config) (*client.Client, error) {
 	directory := filepath.Join(stateDirectory, config.GenesisHash.String())
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
-		if config.Genesis == nil {
-			if config.Genesis, err = client.DownloadGenesis(ctx, config); err != nil {
+		genesis := config.Genesis
+		if genesis == nil {
+			if genesis, err = client.DownloadGenesis(ctx, config); err != nil {
 				return nil, err
 			}
 		}
-		predecessor := config.Genesis.Spec.Predecessor.ChainID.String()
-		if _, err := os.Stat(filepath.Join(stateDirectory, predecessor)); err == nil {
-			if err := os.Symlink(predecessor, directory); err != nil && !errors.Is(err, fs.ErrExist) {
-				return nil, err
-			}
+		predecessor := genesis.Spec.Predecessor.ChainID.String()
+		// Only the client can verify the predecessor certificate of a download, so with a predecessor it downloads again.
+		if _, err := os.Stat(filepath.Join(stateDirectory, predecessor)); err != nil {
+			config.Genesis = genesis
+		} else if err := os.Symlink(predecessor, directory); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
 		}
 	}
 	store, err := client.OpenFileStore(directory)

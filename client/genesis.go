@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// genesisHedgeDelay and genesisTimeout allow for a download of 2 MB on a slow link.
+const (
+	genesisHedgeDelay = 5 * time.Second
+	genesisTimeout    = 2 * time.Minute
+)
+
+func formatGenesisKey(hash protocol.Hash) string { return "genesis-" + hash.String() }
+
+// loadGenesis returns the cached light genesis with the given hash, or an error if the cache has no valid one.
+func loadGenesis(store Store, hash protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
+	encoded, err := store.Load(formatGenesisKey(hash))
+	if err != nil {
+		return nil, nil, err
+	}
+	var genesis protocol.LightGenesis
+	if err := protocol.Decode(encoded, &genesis); err != nil {
+		return nil, nil, err
+	}
+	chain, err := genesis.Open(hash)
+	return &genesis, chain, err
+}
+
+// openGenesis sets c.chain. It replaces a missing or damaged cache.
+func (c *Client) openGenesis(ctx context.Context) (genesis *protocol.LightGenesis, err error) {
+	hash := c.config.GenesisHash
+	if genesis, c.chain, err = loadGenesis(c.config.Store, hash); err == nil && c.verifyPredecessorCertificate(genesis) == nil {
+		return genesis, nil
+	}
+	if genesis = c.config.Genesis; genesis == nil {
+		if genesis, err = c.downloadGenesis(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if c.chain, err = genesis.Open(hash); err != nil {
+		return nil, err
+	}
+	if err := c.verifyPredecessorCertificate(genesis); err != nil {
+		return nil, err
+	}
+	return genesis, c.config.Store.Save(formatGenesisKey(hash), protocol.Encode(genesis))
+}
+
+// DownloadGenesis returns the light genesis with config.GenesisHash from config.Endpoints. It stores nothing,
+// and does not verify the predecessor certificate of a successor.
+func DownloadGenesis(ctx context.Context, config Config) (*protocol.LightGenesis, error) {
+	endpoints, err := newEndpointSet(config.Endpoints, config.HTTPClient)
+	if err != nil {
+		return nil, err
+	}
+	config.Store = &MemoryStore{}
+	return (&Client{config: config, endpoints: endpoints}).downloadGenesis(ctx)
+}
+
+func (c *Client) downloadGenesis(ctx context.Context) (*protocol.LightGenesis, error) {
+	genesis, _, err := hedgeRequests(ctx, c.endpoints.listEndpoints(anyRole), genesisHedgeDelay, genesisTimeout, c.readGenesis)
+	if err != nil {
+		return nil, fmt.Errorf("downloading the genesis %s: %w", c.config.GenesisHash, err)
+	}
+	return genesis, nil
+}
+
+func (c *Client) readGenesis(ctx context.Context, endpoint *Endpoint) (*protocol.LightGenesis, error) {
+	genesis, err := endpoint.GetLightGenesis(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := genesis.Open(c.config.GenesisHash); err != nil {
+		return nil, err
+	}
+	return genesis, c.verifyPredecessorCertificate(genesis)
+}
+
+// verifyPredecessorCertificate checks the part of a successor genesis that its hash does not cover, if the store has
+// the predecessor. A false certificate in the cache would block the move to the successor for good.
+func (c *Client) verifyPredecessorCertificate(genesis *protocol.LightGenesis) error {
+	if predecessorID := genesis.Spec.Predecessor.ChainID; predecessorID != (protocol.Hash{}) {
+		if _, predecessor, err := loadGenesis(c.config.Store, predecessorID); err == nil {
+			return genesis.VerifySuccession(predecessor, nil)
+		}
+	}
+	return nil
+}
