@@ -91,9 +91,8 @@ func New(options Options) (*Host, error) {
 		earlyBackups: make([]*wire.BackupRequest, len(chain.Producers)),
 		recovery:     newRecovery(options.Random.Uint64(), len(chain.Hosts)),
 	}
-	cacheSize := settings.getCacheSize(chain.Hosts[options.Index].CheckerCount, chain.BucketCount)
 	var err error
-	if h.buckets, err = bucketstore.Open(chain, options.Database, cacheSize, settings.BucketStoreMiB<<20); err != nil {
+	if h.buckets, err = bucketstore.Open(chain, options.Database, settings.BucketCacheMiB<<20, settings.BucketStoreMiB<<20); err != nil {
 		return nil, err
 	}
 	h.signer, err = signer.Open(signer.Options{

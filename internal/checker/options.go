@@ -45,8 +45,7 @@ type Settings struct {
 	// BucketStoreMiB bounds the transactions of verified buckets on disk. 0 stores none.
 	BucketStoreMiB int `toml:"bucket_store_mib" comment:"Disk space for the transactions of verified buckets, from which producers can rebuild recent blocks. 0 stores none."`
 	// BucketCacheMiB bounds the whole buckets in memory, which supply receipts and account proofs of listed transfers.
-	// A host that verifies more than cachedCommitteeCount buckets of each block gets proportionally more.
-	BucketCacheMiB int `toml:"bucket_cache_mib" comment:"Memory for recently verified buckets, which supply receipts and account proofs of listed transfers. A host that verifies more than 20 buckets of each block uses proportionally more."`
+	BucketCacheMiB int `toml:"bucket_cache_mib" comment:"Memory for recently verified buckets, which supply receipts and account proofs of listed transfers. Buckets with listed transfers have priority for three quarters of it."`
 	// MaxPendingTransfers bounds the transfers that await an inclusion list or a receipt.
 	MaxPendingTransfers int `toml:"max_pending_transfers" comment:"The most transfers that may await an inclusion list or a receipt at this host."`
 	// SignPerChecker signs once per checker and aggregates, in place of one signature with the summed key.
@@ -60,17 +59,9 @@ type Settings struct {
 	Relay      relay.Settings `toml:"relay"`
 }
 
-// cachedCommitteeCount is the count of buckets per block for which BucketCacheMiB is sized.
-const cachedCommitteeCount = 20
-
-// getCacheSize returns the bytes of the bucket cache of a host with checkerCount checkers.
-func (s *Settings) getCacheSize(checkerCount, bucketCount uint32) int {
-	return s.BucketCacheMiB << 20 * max(int(min(checkerCount, bucketCount)), cachedCommitteeCount) / cachedCommitteeCount
-}
-
 // NewDefaultSettings returns the settings of a small host.
 func NewDefaultSettings() Settings {
-	return Settings{BucketStoreMiB: 256, BucketCacheMiB: 16, MaxPendingTransfers: 4096, Relay: relay.NewDefaultSettings()}
+	return Settings{BucketStoreMiB: 256, BucketCacheMiB: 8, MaxPendingTransfers: 4096, Relay: relay.NewDefaultSettings()}
 }
 
 // Validate checks the range of every setting.

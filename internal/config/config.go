@@ -74,7 +74,7 @@ func NewDefault(role api.Role) *Config {
 	}
 	config.HTTP.Address = fmt.Sprintf("127.0.0.1:%d", DefaultAPIPort)
 	if role == api.RoleProducer {
-		config.GCPercent = 300 // the account state is outside the heap, so this multiplies only blocks and the mempool
+		config.GCPercent = 150 // the account state is outside the heap, so this multiplies only blocks and the mempool
 	}
 	return config
 }

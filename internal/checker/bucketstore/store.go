@@ -21,8 +21,6 @@ const (
 	sizeTag = 's'
 	// maxUnwrittenSize bounds the bytes that wait for a slow disk. Further buckets are not written.
 	maxUnwrittenSize = 32 << 20
-	// cacheOverhead approximates the memory of a cached bucket beyond its payload.
-	cacheOverhead = 1024
 	// pruneDivisor makes each pruning free a sixteenth of the limit, so that range deletions stay few.
 	pruneDivisor = 16
 )
@@ -36,14 +34,12 @@ type Key struct {
 
 // Store is safe for concurrent use. Methods that access the database block.
 type Store struct {
-	chain                 *protocol.Chain
-	database              storage.Database
-	cacheLimit, diskLimit int
+	chain     *protocol.Chain
+	database  storage.Database
+	diskLimit int
 
 	mutex         sync.Mutex
-	cache         map[Key]*protocol.BucketData
-	cacheOrder    []Key
-	cacheSize     int
+	cache         bucketCache
 	unwritten     []unwrittenBucket
 	unwrittenSize int
 	index         transactionIndex
@@ -54,9 +50,18 @@ type Store struct {
 	diskSize   int
 }
 
+// unwrittenBucket is encoded by Flush, because Add precedes the vote. It does not retain the multiproof.
 type unwrittenBucket struct {
-	key   Key
-	value []byte
+	key Key
+	// data lacks its payload.
+	data    protocol.BucketData
+	payload protocol.Payload
+}
+
+func (b *unwrittenBucket) encode() []byte {
+	data := b.data
+	data.Payload = b.payload.Encode()
+	return protocol.Encode(&data)
 }
 
 type heightSize struct {
@@ -66,7 +71,7 @@ type heightSize struct {
 
 // Open returns a store that keeps cacheLimit bytes in memory and diskLimit bytes in database.
 func Open(chain *protocol.Chain, database storage.Database, cacheLimit, diskLimit int) (*Store, error) {
-	s := &Store{chain: chain, database: database, cacheLimit: cacheLimit, diskLimit: diskLimit, cache: map[Key]*protocol.BucketData{}}
+	s := &Store{chain: chain, database: database, diskLimit: diskLimit, cache: bucketCache{limit: cacheLimit, buckets: map[Key]*protocol.BucketData{}}}
 	err := database.Scan(buildHeightKey(sizeTag, 0), buildHeightKey(sizeTag+1, 0), func(key, value []byte) bool {
 		size, _ := binary.Uvarint(value)
 		s.heights = append(s.heights, heightSize{binary.BigEndian.Uint64(key[len(key)-8:]), int(size)})
@@ -91,26 +96,20 @@ func (k Key) encode() []byte {
 func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, payload *protocol.Payload) {
 	key := Key{Height: block.Header.Height, HeaderHash: block.HeaderHash, Bucket: data.Bucket}
 	entry := newIndexEntry(key, block, protocol.ComputeTransferIDs(s.chain.ID, payload.Transfers))
-	stripped := *data
-	stripped.Payload = (&protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}).Encode()
-	value := protocol.Encode(&stripped)
+	descriptor := &data.Current.Descriptor
+	hasListedTransfer := descriptor.TransactionCount > 0 && int(descriptor.EndIndex-descriptor.TransactionCount) < len(block.Listed)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.cache[key] != nil {
+	if s.cache.buckets[key] != nil {
 		return
 	}
-	s.cache[key], s.cacheOrder = data, append(s.cacheOrder, key)
-	s.cacheSize += len(data.Payload) + cacheOverhead
-	for s.cacheSize > s.cacheLimit {
-		oldest := s.cacheOrder[0]
-		s.cacheSize -= len(s.cache[oldest].Payload) + cacheOverhead
-		s.cacheOrder = s.cacheOrder[1:]
-		delete(s.cache, oldest)
-	}
+	s.cache.add(key, data, hasListedTransfer)
 	s.index.add(entry)
 	if s.diskLimit > 0 && s.unwrittenSize < maxUnwrittenSize {
-		s.unwritten, s.unwrittenSize = append(s.unwritten, unwrittenBucket{key, value}), s.unwrittenSize+len(value)
+		bucket := unwrittenBucket{key, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}}
+		bucket.data.Payload = nil
+		s.unwritten, s.unwrittenSize = append(s.unwritten, bucket), s.unwrittenSize+getCachedSize(data)-len(payload.Multiproof)
 	}
 }
 
@@ -132,9 +131,9 @@ func (s *Store) Flush() error {
 
 	var entries []storage.Entry
 	for index, bucket := range buckets {
-		key := bucket.key.encode()
-		size := s.addSize(bucket.key.Height, len(key)+len(bucket.value))
-		entries = append(entries, storage.Entry{Key: key, Value: bucket.value})
+		key, value := bucket.key.encode(), bucket.encode()
+		size := s.addSize(bucket.key.Height, len(key)+len(value))
+		entries = append(entries, storage.Entry{Key: key, Value: value})
 		if index+1 == len(buckets) || buckets[index+1].key.Height != bucket.key.Height {
 			entries = append(entries, storage.Entry{Key: buildHeightKey(sizeTag, bucket.key.Height), Value: binary.AppendUvarint(nil, uint64(size))})
 		}
@@ -172,7 +171,7 @@ func (s *Store) addSize(height uint64, size int) int {
 // Get returns a bucket, or nil. Its payload has an empty multiproof unless it is still in memory.
 func (s *Store) Get(key Key) (*protocol.BucketData, error) {
 	s.mutex.Lock()
-	data := s.cache[key]
+	data := s.cache.buckets[key]
 	s.mutex.Unlock()
 	if data != nil {
 		return data, nil

@@ -32,6 +32,39 @@ func addBlock(t *testing.T, network *testchain.Network, store *bucketstore.Store
 	return block
 }
 
+// addListingBlock adds a block whose first bucket holds two listed transfers.
+func addListingBlock(t *testing.T, network *testchain.Network, store *bucketstore.Store, parent *testchain.Block) *testchain.Block {
+	nonce := parent.Header.Number
+	network.SetLists(parent, network.ProposeList(0, 0, network.NewTransfer(0, 100, 1, nonce), network.NewTransfer(1, 101, 1, nonce)))
+	return addBlock(t, network, store, parent, 1)
+}
+
+func TestOnlyListedBucketsEvictListedOnes(t *testing.T) {
+	network := testchain.New(testchain.NewOptions())
+	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), 8000, 0)
+	check(t, err)
+	expectCached := func(block *testchain.Block, bucket uint32, expected bool) {
+		t.Helper()
+		data, err := store.Get(bucketstore.Key{Height: block.Header.Height, HeaderHash: block.Header.Hash(), Bucket: bucket})
+		if check(t, err); (data != nil) != expected {
+			t.Fatalf("bucket %d of number %d is cached: %t, expected %t", bucket, block.Header.Number, data != nil, expected)
+		}
+	}
+	listing := addListingBlock(t, network, store, addBlock(t, network, store, network.GenesisBlock, 1))
+	head := listing
+	for range 10 {
+		head = addBlock(t, network, store, head, 1)
+	}
+	expectCached(listing, 0, true)
+	expectCached(listing, 1, false)
+	for range 10 {
+		head = addListingBlock(t, network, store, head)
+	}
+	expectCached(listing, 0, false)
+	expectCached(head, 0, true)
+	expectCached(head, network.Chain.BucketCount-1, true)
+}
+
 func TestDiskUseStaysBoundedAcrossRestarts(t *testing.T) {
 	const diskLimit = 20_000
 	network, database := testchain.New(testchain.NewOptions()), storage.NewMemoryDatabase()
