@@ -6,10 +6,7 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/checker/verification"
 	"github.com/sitarapay/bucketchain/internal/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -18,8 +15,6 @@ const (
 	// senderShareDivisor limits one sender to this fraction of the table, or minSenderLimit transfers.
 	senderShareDivisor = 8
 	minSenderLimit     = 16
-	// finishedFactor sizes the caches of receipts and account proofs relative to the table.
-	finishedFactor = 2
 )
 
 // pendingTransfer is a submitted transfer. The table's mutex guards it.
@@ -47,6 +42,14 @@ type pendingTransfer struct {
 	skippedLookupCount int
 }
 
+// getResultClass counts a transfer that paid its fee as funded, even if it was submitted without a proof of funds.
+func (p *pendingTransfer) getResultClass() int {
+	if p.receipt.Proof != nil && p.receipt.Status != api.StatusSkipped {
+		return classFunded
+	}
+	return getClass(&p.ListCandidate)
+}
+
 // pendingTable is shared between the loop and the service's callers.
 type pendingTable struct {
 	mutex sync.Mutex
@@ -56,8 +59,8 @@ type pendingTable struct {
 	byID         map[protocol.Hash]*pendingTransfer
 	clientCounts map[string]int
 	senderCounts map[protocol.PublicKey]int
-	finished     *lru.Cache[protocol.Hash, *pendingTransfer]
-	accounts     *lru.Cache[protocol.Address, service.Account]
+	finished     resultCache[protocol.Hash, *pendingTransfer]
+	accounts     resultCache[protocol.Address, service.Account]
 	changed      chan struct{}
 	isWakePosted bool
 }
@@ -65,8 +68,8 @@ type pendingTable struct {
 func newPendingTable(limit int) *pendingTable {
 	return &pendingTable{
 		limit: limit, byID: map[protocol.Hash]*pendingTransfer{}, clientCounts: map[string]int{}, senderCounts: map[protocol.PublicKey]int{},
-		finished: verification.NewCache[protocol.Hash, *pendingTransfer](finishedFactor * limit),
-		accounts: verification.NewCache[protocol.Address, service.Account](finishedFactor * limit),
+		finished: newResultCache[protocol.Hash, *pendingTransfer](limit),
+		accounts: newResultCache[protocol.Address, service.Account](limit),
 		changed:  make(chan struct{}),
 	}
 }
@@ -80,7 +83,7 @@ func (t *pendingTable) find(id protocol.Hash) *pendingTransfer {
 	if transfer := t.byID[id]; transfer != nil {
 		return transfer
 	}
-	transfer, _ := t.finished.Peek(id)
+	transfer, _ := t.finished.get(id)
 	return transfer
 }
 
@@ -96,7 +99,7 @@ func (t *pendingTable) admit(entry candidate, now time.Time) error {
 		return nil
 	}
 	added := &pendingTransfer{candidate: entry, submitTime: now}
-	if earlier, exists := t.finished.Peek(entry.id); exists {
+	if earlier, exists := t.finished.get(entry.id); exists {
 		if earlier.receipt.Proof != nil && earlier.receipt.Status != api.StatusSkipped {
 			return nil
 		}
@@ -114,7 +117,7 @@ func (t *pendingTable) admit(entry candidate, now time.Time) error {
 		}
 		t.remove(func(transfer *pendingTransfer) bool { return transfer == victim })
 	}
-	t.finished.Remove(entry.id)
+	t.finished.remove(entry.id)
 	t.transfers, t.byID[entry.id] = append(t.transfers, added), added
 	t.clientCounts[entry.source]++
 	t.senderCounts[entry.Transfer.Sender]++
@@ -154,8 +157,8 @@ func (t *pendingTable) remove(isMatch func(*pendingTransfer) bool) {
 		decrementCount(t.clientCounts, transfer.source)
 		decrementCount(t.senderCounts, transfer.Transfer.Sender)
 		if transfer.list != nil {
+			t.finished.add(transfer.id, transfer, transfer.getResultClass())
 			transfer.FundsCertificate, transfer.FundsProof = nil, nil
-			t.finished.Add(transfer.id, transfer)
 		}
 		return true
 	})

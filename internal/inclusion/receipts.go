@@ -155,9 +155,13 @@ func (m *Manager) storeProofs(block *provenBlock) {
 	slots := map[accountKey]trie.Slot{}
 	for index, proof := range block.accounts {
 		slots[accountKey{proof.Address, proof.Bucket}] = block.slots[index]
-		known, exists := table.accounts.Get(proof.Address)
+		known, exists := table.accounts.get(proof.Address)
 		if !exists || cmp.Or(cmp.Compare(number, known.Certificate.Header.Number), cmp.Compare(proof.Bucket, known.Proof.Bucket)) > 0 {
-			table.accounts.Add(proof.Address, service.Account{Certificate: block.certificate, Proof: proof})
+			class := classUnfunded
+			if block.slots[index].Exists {
+				class = classFunded
+			}
+			table.accounts.add(proof.Address, service.Account{Certificate: block.certificate, Proof: proof}, class)
 		}
 	}
 	hasChanged := false

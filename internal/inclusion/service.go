@@ -64,7 +64,9 @@ func (m *Manager) GetTransaction(id protocol.Hash) (service.Transaction, error) 
 
 // GetAccount returns the newest known proof of a sender or recipient of a transfer that this host listed.
 func (m *Manager) GetAccount(address protocol.Address) (service.Account, error) {
-	account, exists := m.pending.accounts.Peek(address)
+	m.pending.mutex.Lock()
+	defer m.pending.mutex.Unlock()
+	account, exists := m.pending.accounts.get(address)
 	if !exists {
 		return account, api.NewError(api.CodeNotFound, "account %s is not party to a final transfer that this host recently listed", address)
 	}
