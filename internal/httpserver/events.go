@@ -19,6 +19,8 @@ const (
 	eventPageLimit    = 64
 	// maxCachedEventSize bounds an event that is encoded once for all streams.
 	maxCachedEventSize = 256 << 10
+	// cachedEventCount covers two blocks whose 16 authors all publish a list. A stream that lags further encodes its own events.
+	cachedEventCount = 34
 )
 
 // streamEvents reads each stream's events from the records, so a slow client needs no buffer and misses nothing.

@@ -102,7 +102,7 @@ func New(options Options) (*Server, error) {
 	s.submissions = &submissionQueue{producer: s.producer, maxWorkerCount: workerCount, maxTransferCount: settings.MaxQueuedTransfers}
 	// lru.New fails only for a size below 1.
 	s.certificates, _ = lru.New[protocol.Header, *api.Certificate](cacheEntryCount)
-	s.events, _ = lru.New[uint64, []byte](cacheEntryCount)
+	s.events, _ = lru.New[uint64, []byte](cachedEventCount)
 	if settings.TLSCertificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
 		if err != nil {

@@ -24,8 +24,8 @@ const (
 	shutdownTimeout  = 3 * time.Second
 	defaultPageLimit = 100
 	maxPageLimit     = 1000
-	// maxPageSize is the size of encoded records at which a page ends early.
-	maxPageSize = 8 << 20
+	// maxPageSize is the size of encoded records at which a page ends early. Encoding a page takes several times as much memory.
+	maxPageSize = 1 << 20
 )
 
 // Settings are the server's tunables.
