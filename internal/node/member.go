@@ -15,7 +15,8 @@ import (
 
 // Member is a node whose keys have been checked against its genesis.
 type Member struct {
-	Genesis *protocol.Genesis
+	// Genesis omits the proofs of possession, which a running node does not need.
+	Genesis *protocol.LightGenesis
 	Chain   *protocol.Chain
 	Keys    *keys.Private
 	// Index is the node's index among the producers or among the hosts.
@@ -39,7 +40,7 @@ func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
-	return &Member{Genesis: file, Chain: chain, Keys: private, Index: index}, nil
+	return &Member{Genesis: file.Light(), Chain: chain, Keys: private, Index: index}, nil
 }
 
 // InitializeData creates the data directory at path with an empty write-ahead log or signing record, which

@@ -153,7 +153,7 @@ func (p *process) serve(ctx context.Context) error {
 	}
 	p.registerStatusMetrics(nodeService)
 	server, err := httpserver.New(httpserver.Options{
-		Chain: p.Chain, Genesis: p.Genesis.Light(), Node: nodeService, Records: p.records,
+		Chain: p.Chain, Genesis: p.Genesis, Node: nodeService, Records: p.records,
 		Metrics: p.registry, Logger: p.logger, Settings: p.config.HTTP, Root: explorer.NewHandler(),
 	})
 	if err != nil {
