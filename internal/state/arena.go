@@ -7,7 +7,7 @@ const (
 )
 
 // arena is an append-only array of values without pointers. The first page grows on the Go heap, so a small state is
-// cheap. Later pages come from allocatePage and stay valid only while the arena is reachable.
+// cheap. The pages of a larger one come from allocatePage and stay valid only while the arena is reachable.
 type arena[T any] struct {
 	pages  [][]T
 	length int
@@ -27,8 +27,12 @@ func (a *arena[T]) grow(count int) uint32 {
 	if a.pages == nil {
 		a.pages = [][]T{nil}
 	}
-	if missing := min(a.length, pageSize) - len(a.pages[0]); missing > 0 {
-		a.pages[0] = append(a.pages[0], make([]T, missing)...)
+	if a.length <= pageSize {
+		a.pages[0] = append(a.pages[0], make([]T, count)...)
+	} else if start <= pageSize {
+		page := allocatePage(a)
+		copy(page, a.pages[0])
+		a.pages[0] = page
 	}
 	for len(a.pages)*pageSize < a.length {
 		a.pages = append(a.pages, allocatePage(a))
