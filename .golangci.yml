@@ -12,11 +12,20 @@ linters:
   settings:
     depguard:
       rules:
-        public-packages:
-          files: ["**/protocol/**", "**/client/**", "!$test"]
+        protocol:
+          files: ["**/protocol/**", "!$test"]
           deny:
             - pkg: github.com/sitarapay/bucketchain/internal
-              desc: protocol and client are public and import nothing from internal
+              desc: protocol imports nothing from internal
+        client:
+          list-mode: lax
+          files: ["**/client/**", "!$test"]
+          allow:
+            - github.com/sitarapay/bucketchain/internal/durablefile
+            - github.com/sitarapay/bucketchain/internal/timing
+          deny:
+            - pkg: github.com/sitarapay/bucketchain/internal
+              desc: client must not link node code
         product:
           files: ["$all", "!$test", "!**/chaos/**", "!**/bucketchain-chaos/**", "!**/simulation/**"]
           deny:

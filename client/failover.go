@@ -181,11 +181,3 @@ func requestVerified[T any](ctx context.Context, c *Client, endpoints []*rankedE
 	}
 	return value, endpoint, nil
 }
-
-// sleepFor returns after delay, or at the end of ctx.
-func sleepFor(ctx context.Context, delay time.Duration) {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-}

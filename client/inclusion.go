@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -37,7 +38,7 @@ func (t *tracker) submitToCheckers() {
 				if err := t.pursueInclusion(hosts[index].Endpoint); err != nil && t.scope.Err() == nil {
 					hosts[index].recordFailure()
 				}
-				sleepFor(t.scope, backoff-time.Since(roundTime))
+				timing.Sleep(t.scope, backoff-time.Since(roundTime))
 				if index += workerCount; index >= len(hosts) {
 					index = worker
 				}
@@ -74,7 +75,7 @@ func (t *tracker) pursueInclusion(host *Endpoint) error {
 				return nil
 			}
 		}
-		sleepFor(t.scope, c.config.HedgeDelay-time.Since(pollTime))
+		timing.Sleep(t.scope, c.config.HedgeDelay-time.Since(pollTime))
 	}
 	return fmt.Errorf("%s: %w by number %d", host.URL, errNotFinal, deadline)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -102,7 +103,7 @@ func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Acc
 		if account != nil || !errors.Is(err, ErrOlderBlock) || retryCount == olderRetryCount || ctx.Err() != nil {
 			return account, err
 		}
-		sleepFor(ctx, c.config.HedgeDelay/2)
+		timing.Sleep(ctx, c.config.HedgeDelay/2)
 	}
 }
 

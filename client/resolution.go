@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -25,7 +26,7 @@ func (t *tracker) watchChain() {
 	}
 	number, progressTime := c.getLatestNumber(), t.startTime
 	var firstSearchTime time.Time
-	for ; t.scope.Err() == nil; sleepFor(t.scope, min(c.chain.BlockInterval(), c.config.HaltTimeout/4)) {
+	for ; t.scope.Err() == nil; timing.Sleep(t.scope, min(c.chain.BlockInterval(), c.config.HaltTimeout/4)) {
 		// Endpoints that do not answer look like a halt, and neither ends the payment.
 		_, _ = c.RefreshLatestCertificate(t.scope)
 		if latest := c.getLatestNumber(); latest > number {

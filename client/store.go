@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/sitarapay/bucketchain/internal/durablefile"
 )
 
 // recordVersion is the version of every JSON record in a Store.
@@ -34,10 +36,10 @@ type FileStore struct{ directory string }
 
 // OpenFileStore creates directory if it does not exist.
 func OpenFileStore(directory string) (*FileStore, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durablefile.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	return &FileStore{directory: directory}, syncDirectory(filepath.Dir(filepath.Clean(directory)))
+	return &FileStore{directory: directory}, nil
 }
 
 // Load implements Store.
@@ -51,18 +53,7 @@ func (s *FileStore) Load(key string) ([]byte, error) {
 
 // Save implements Store.
 func (s *FileStore) Save(key string, value []byte) error {
-	file, err := os.CreateTemp(s.directory, ".partial-*")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(value)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), filepath.Join(s.directory, key))
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return syncDirectory(s.directory)
+	return durablefile.Replace(filepath.Join(s.directory, key), durablefile.Private, bytes.NewReader(value))
 }
 
 // Lock implements Store. The operating system releases the lock of a process that dies.
@@ -72,14 +63,6 @@ func (s *FileStore) Lock(ctx context.Context, key string) (func(), error) {
 		return nil, fmt.Errorf("waiting for the holder of %s: %w", lock.Path(), err)
 	}
 	return func() { _ = lock.Unlock() }, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // MemoryStore is a Store for tests and short-lived readers. With it, a payment that is retried after a restart

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -149,7 +150,7 @@ func (t *tracker) submitToProducers() {
 		if err != nil {
 			t.closeRefused()
 			t.updatePayment(func(payment *Payment) { payment.LastError = err })
-			sleepFor(t.scope, max(backoff, getRetryAfter(err)))
+			timing.Sleep(t.scope, max(backoff, getRetryAfter(err)))
 			continue
 		}
 		ctx, cancel := context.WithTimeout(t.scope, t.getWaitTimeout()+c.config.HedgeDelay)
@@ -157,7 +158,7 @@ func (t *tracker) submitToProducers() {
 		cancel()
 		if t.scope.Err() == nil {
 			producer.recordFailure()
-			sleepFor(t.scope, min(backoff, t.getWaitTimeout())-time.Since(roundTime))
+			timing.Sleep(t.scope, min(backoff, t.getWaitTimeout())-time.Since(roundTime))
 		}
 	}
 }

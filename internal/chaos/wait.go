@@ -6,18 +6,16 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/timing"
 )
 
 const pollInterval = 10 * time.Millisecond
 
-// Sleep returns after duration, or with the cause of the end of ctx.
+// Sleep is timing.Sleep that returns the cause if ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	timing.Sleep(ctx, duration)
+	return context.Cause(ctx)
 }
 
 // WaitUntil polls isDone. Its error names description, which completes "waiting for".

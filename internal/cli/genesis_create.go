@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/internal/config"
+	"github.com/sitarapay/bucketchain/internal/durablefile"
 	"github.com/sitarapay/bucketchain/internal/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -61,7 +62,7 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 		return err
 	}
 	b.output.PrintProgress("writing %d accounts to %s", file.Spec.AccountCount, b.outputDirectory)
-	if err := os.MkdirAll(b.outputDirectory, 0o755); err != nil {
+	if err := durablefile.CreateDirectory(b.outputDirectory, 0o755); err != nil {
 		return err
 	}
 	if err := b.inputs.Accounts.Create(filepath.Join(b.outputDirectory, genesis.AccountsFileName)); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/config"
+	"github.com/sitarapay/bucketchain/internal/durablefile"
 	"github.com/sitarapay/bucketchain/internal/keys"
 	"github.com/sitarapay/bucketchain/internal/node"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -85,7 +86,7 @@ func (o *keysOptions) writeNode(configuration *config.Config, private *keys.Priv
 	if entries, _ := os.ReadDir(resolved.DataDirectory); len(entries) > 0 {
 		return "", fmt.Errorf("data_directory %s is not empty; new keys need a new directory", resolved.DataDirectory)
 	}
-	if err := os.MkdirAll(o.directory, 0o755); err != nil {
+	if err := durablefile.CreateDirectory(o.directory, 0o755); err != nil {
 		return "", err
 	}
 	if err := private.Create(resolved.KeysFile); err != nil {

@@ -35,12 +35,8 @@ func Replace(path string, mode fs.FileMode, content io.WriterTo) error {
 
 // publish syncs content to a temporary file, gives it the name path with move, and syncs the directory.
 func publish(path string, mode fs.FileMode, content io.WriterTo, move func(from, to string) error) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), "."+filepath.Base(path)+".*")
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
@@ -53,7 +49,7 @@ func publish(path string, mode fs.FileMode, content io.WriterTo, move func(from,
 	if err := move(file.Name(), path); err != nil {
 		return err
 	}
-	return directory.Sync()
+	return SyncDirectory(directory)
 }
 
 // JSON is file content that encodes Value as indented JSON.

@@ -21,7 +21,7 @@ const (
 
 // WriteFinalState stores a final state and the certificate of its block as new files in directory.
 func WriteFinalState(directory string, final *state.State, certificate *protocol.Certificate) error {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := durablefile.CreateDirectory(directory, 0o755); err != nil {
 		return err
 	}
 	snapshot := final.OpenSnapshot()

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/gofrs/flock"
+
+	"github.com/sitarapay/bucketchain/internal/durablefile"
 )
 
 const (
@@ -33,7 +35,7 @@ type Directory struct {
 // OpenDirectory creates the directory at path if needed, locks it until Close or process exit, and checks that
 // its format file has the current version and role, such as "producer" or "checker".
 func OpenDirectory(path, role string) (*Directory, error) {
-	if err := createDirectory(path); err != nil {
+	if err := durablefile.CreateDirectory(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	directory := &Directory{path: path, lock: flock.New(filepath.Join(path, lockFileName))}
@@ -48,29 +50,6 @@ func OpenDirectory(path, role string) (*Directory, error) {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return directory, nil
-}
-
-// createDirectory is os.MkdirAll that also syncs the parent of each directory that it creates.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(parent)
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (d *Directory) checkFormat(expected string) error {
@@ -118,4 +97,4 @@ func (d *Directory) Rename(oldName, newName string) error {
 }
 
 // SyncDirectory implements FileSystem.
-func (d *Directory) SyncDirectory() error { return syncDirectory(d.path) }
+func (d *Directory) SyncDirectory() error { return durablefile.SyncDirectory(d.path) }

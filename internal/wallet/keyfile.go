@@ -60,7 +60,7 @@ func CreateKeyFile(path, passphrase string, workFactor int) (*KeyFile, error) {
 		return nil, err
 	}
 	_, err = plaintext.Write(seed[:])
-	if err := errors.Join(err, plaintext.Close(), armored.Close(), os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+	if err := errors.Join(err, plaintext.Close(), armored.Close(), durablefile.CreateDirectory(filepath.Dir(path), 0o700)); err != nil {
 		return nil, err
 	}
 	file := &KeyFile{Format: keyFileFormat, Address: protocol.NewPrivateKey(seed).PublicKey().Address(), EncryptedSeed: encrypted.String()}

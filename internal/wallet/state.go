@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/durablefile"
 )
 
 // OpenClient opens config's chain with a store in stateDirectory, which has one subdirectory for each genesis hash.
@@ -27,6 +28,8 @@ func OpenClient(ctx context.Context, stateDirectory string, config client.Config
 		if _, err := os.Stat(filepath.Join(stateDirectory, predecessor)); err != nil {
 			config.Genesis = genesis
 		} else if err := os.Symlink(predecessor, directory); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		} else if err := durablefile.SyncDirectory(stateDirectory); err != nil {
 			return nil, err
 		}
 	}
