@@ -3,6 +3,8 @@ package ordering
 import (
 	"fmt"
 	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Config identifies a machine.
@@ -66,7 +68,7 @@ func Start(config Config, log []Message) (*Machine, []Action) {
 	if config.Self < 0 || config.Self >= config.ProducerCount {
 		panic(fmt.Sprintf("ordering: Self %d is not an index of %d producers", config.Self, config.ProducerCount))
 	}
-	quorumSize := GetQuorum(config.ProducerCount)
+	quorumSize := protocol.Quorum(config.ProducerCount)
 	m := &Machine{
 		config:      config,
 		quorumSize:  quorumSize,

@@ -46,11 +46,6 @@ func (p position) isBefore(other position) bool {
 	return p.round < other.round || p.round == other.round && p.step < other.step
 }
 
-// GetQuorum returns the quorum of producerCount producers.
-func GetQuorum(producerCount int) int {
-	return 2*producerCount/3 + 1
-}
-
 // GetLeader returns the index of the producer that proposes in round, which must not be negative.
 func GetLeader(height uint64, round int32, producerCount int) int {
 	count := uint64(producerCount)

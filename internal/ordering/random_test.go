@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 var seedCount = flag.Int("seeds", 400, "number of seeds of the random network test")
@@ -190,7 +192,7 @@ func runNetwork(seed uint64, producerCount int, dropsJustifications bool) (int, 
 		producers: make([]*simulatedProducer, producerCount), events: map[int][]func(){}, signed: map[[3]int]Value{},
 		values: []Value{invalidValue, {2}, {3}}, dropsJustifications: dropsJustifications,
 	}
-	for _, self := range random.Perm(producerCount)[:GetQuorum(producerCount)] {
+	for _, self := range random.Perm(producerCount)[:protocol.Quorum(producerCount)] {
 		n.producers[self] = &simulatedProducer{}
 	}
 	for range producerCount {
