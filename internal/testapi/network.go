@@ -13,7 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/records"
 	"github.com/sitarapay/bucketchain/internal/service"
-	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/service/servicetest"
 	"github.com/sitarapay/bucketchain/internal/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -25,14 +25,13 @@ const FinalityMS = 7
 type Network struct {
 	*testchain.Network
 	Producers, Hosts []*Server
-	records          *records.Store
+	// node holds the final blocks, which all servers share.
+	node *servicetest.Node
 
+	// mutex guards the fields below, and is held while a block is added to node.
 	mutex    sync.Mutex
-	blocks   []*testchain.Block
 	isHalted bool
-	changed  chan struct{}
 	pending  map[protocol.Hash]protocol.Transfer
-	results  map[protocol.Hash]service.Transaction
 	// lists holds the newest inclusion list of each transfer.
 	lists map[protocol.Hash]*protocol.InclusionList
 }
@@ -46,19 +45,15 @@ func NewOptions() testchain.Options {
 
 // Start serves chain from 3 producers and 4 hosts. Block 1 is final when it returns.
 func Start(t testing.TB, chain *testchain.Network) *Network {
-	store, err := records.Open(storage.NewMemoryDatabase(), chain.Chain, records.NewArchiveRetention())
-	if err != nil {
-		t.Fatal(err)
-	}
 	n := &Network{
-		Network: chain, records: store, blocks: []*testchain.Block{chain.GenesisBlock}, changed: make(chan struct{}),
-		pending: map[protocol.Hash]protocol.Transfer{}, results: map[protocol.Hash]service.Transaction{}, lists: map[protocol.Hash]*protocol.InclusionList{},
+		Network: chain, node: servicetest.NewNode(chain, api.RoleProducer, records.NewArchiveRetention()),
+		pending: map[protocol.Hash]protocol.Transfer{}, lists: map[protocol.Hash]*protocol.InclusionList{},
 	}
 	for range 3 {
-		n.Producers = append(n.Producers, n.startServer(t, producerService{nodeService{n, api.RoleProducer}}))
+		n.Producers = append(n.Producers, n.startServer(t, producerService{servicetest.Producer{Node: n.node}, n}))
 	}
 	for range 4 {
-		n.Hosts = append(n.Hosts, n.startServer(t, checkerService{nodeService{n, api.RoleChecker}}))
+		n.Hosts = append(n.Hosts, n.startServer(t, checkerService{n.node, n}))
 	}
 	n.AddBlock()
 	var producer sync.WaitGroup
@@ -99,7 +94,7 @@ func (n *Network) SetHalted(isHalted bool) {
 func (n *Network) GetLatestBlock() *testchain.Block {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.blocks[len(n.blocks)-1]
+	return n.node.GetLatestBlock()
 }
 
 // AddBlock makes a block now, also during a halt. transfers precede the pending ones.
@@ -111,7 +106,7 @@ func (n *Network) AddBlock(transfers ...protocol.Transfer) *testchain.Block {
 
 // appendBlock executes transfers, the lists that are due, and the pending transfers with the right nonces.
 func (n *Network) appendBlock(transfers []protocol.Transfer) *testchain.Block {
-	parent := n.blocks[len(n.blocks)-1]
+	parent := n.node.GetLatestBlock()
 	number := parent.Header.Number + 1
 	var due []protocol.ListProposal
 	for _, list := range n.lists {
@@ -139,22 +134,16 @@ func (n *Network) appendBlock(transfers []protocol.Transfer) *testchain.Block {
 	}
 	setTimestamp := func(header *protocol.Header) { header.TimestampMS = uint64(time.Now().UnixMilli()) }
 	block := n.BuildEditedBlock(parent, testchain.Edits{Header: setTimestamp}, transfers...)
-	n.blocks = append(n.blocks, block)
-	for index, id := range protocol.ComputeTransferIDs(n.Chain.ID, transfers) {
-		if known := n.results[id]; known.Proof == nil || known.Proof.Result == protocol.ResultSkipped {
-			n.results[id] = newTransaction(block, index)
-		}
+	for _, id := range protocol.ComputeTransferIDs(n.Chain.ID, transfers) {
 		delete(n.pending, id)
 	}
-	if err := n.records.PutCertificate(block.Certificate); err != nil {
-		panic(err)
-	}
-	n.records.PutTimings(api.BlockTimings{Number: number, IsLeader: true, StagesMS: map[string]float64{api.StageBuild: 1, api.StageCertificate: FinalityMS}})
-	close(n.changed)
-	n.changed = make(chan struct{})
+	n.node.Records.PutTimings(api.BlockTimings{Number: number, IsLeader: true, StagesMS: map[string]float64{api.StageBuild: 1, api.StageCertificate: FinalityMS}})
+	n.node.Finalize(block)
 	return block
 }
 
-func newTransaction(block *testchain.Block, index int) service.Transaction {
-	return service.Transaction{Status: api.TransactionStatus(block.Results[index].String()), Certificate: block.Certificate, Proof: &block.BuildReceipt(index).Proof}
+// findResult returns the zero value for a transfer that no block holds.
+func (n *Network) findResult(id protocol.Hash) service.Transaction {
+	result, _ := n.node.GetTransaction(id)
+	return result
 }

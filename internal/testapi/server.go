@@ -25,7 +25,7 @@ type Server struct {
 }
 
 func (n *Network) startServer(t testing.TB, node service.Node) *Server {
-	honest, err := httpserver.New(httpserver.Options{Chain: n.Chain, Genesis: n.Genesis.Light(), Node: node, Records: n.records, Settings: httpserver.NewDefaultSettings()})
+	honest, err := httpserver.New(httpserver.Options{Chain: n.Chain, Genesis: n.Genesis.Light(), Node: node, Records: n.node.Records, Settings: httpserver.NewDefaultSettings()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -67,11 +67,23 @@ func (n *Node) Finalize(blocks ...*testchain.Block) {
 			n.blocks = append(n.blocks, block)
 			n.status.FinalNumber, n.status.FinalHeight, n.status.FinalHash = block.Header.Number, block.Header.Height, block.Header.Hash()
 			for index, id := range protocol.ComputeTransferIDs(n.network.Chain.ID, block.Transfers) {
-				status := api.TransactionStatus(block.Results[index].String())
-				n.transactions[id] = service.Transaction{Status: status, Certificate: block.Certificate, Proof: &block.BuildReceipt(index).Proof}
+				if known := n.transactions[id].Proof; known == nil || known.Result == protocol.ResultSkipped {
+					n.transactions[id] = newTransaction(block, index)
+				}
 			}
 		})
 	}
+}
+
+func newTransaction(block *testchain.Block, index int) service.Transaction {
+	return service.Transaction{Status: api.TransactionStatus(block.Results[index].String()), Certificate: block.Certificate, Proof: &block.BuildReceipt(index).Proof}
+}
+
+// GetLatestBlock returns the last block of the node's chain.
+func (n *Node) GetLatestBlock() *testchain.Block {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.blocks[len(n.blocks)-1]
 }
 
 // AddInclusionList stores list as the list of each of its transfers.
@@ -107,9 +119,7 @@ func (n *Node) GetTransaction(id protocol.Hash) (service.Transaction, error) {
 
 // GetAccount implements service.Node.
 func (n *Node) GetAccount(address protocol.Address) (service.Account, error) {
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	block := n.blocks[len(n.blocks)-1]
+	block := n.GetLatestBlock()
 	return service.Account{Certificate: block.Certificate, Proof: *block.ProveAccount(address)}, nil
 }
 
@@ -155,22 +165,25 @@ func (p Producer) GetBlock(number uint64) (*protocol.Block, error) {
 	return &p.blocks[number].Block, nil
 }
 
-// ListAccountTransactions implements service.Producer. The cursor is an offset.
+// ListAccountTransactions implements service.Producer. The cursor is the count of older transactions.
 func (p Producer) ListAccountTransactions(address protocol.Address, cursor string, limit int) (page []service.Transaction, nextCursor string, err error) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	for _, block := range slices.Backward(p.blocks) {
-		for _, transfer := range slices.Backward(block.Transfers) {
+	for _, block := range p.blocks {
+		for index, transfer := range block.Transfers {
 			if transfer.Sender.Address() == address || transfer.Recipient == address {
-				page = append(page, p.transactions[transfer.ComputeID(p.network.Chain.ID)])
+				page = append(page, newTransaction(block, index))
 			}
 		}
 	}
-	offset, _ := strconv.Atoi(cursor)
-	if page = page[offset:]; len(page) > limit {
-		return page[:limit], strconv.Itoa(offset + limit), nil
+	if count, err := strconv.Atoi(cursor); err == nil {
+		page = page[:count]
 	}
-	return page, "", nil
+	if len(page) > limit {
+		page, nextCursor = page[len(page)-limit:], strconv.Itoa(len(page)-limit)
+	}
+	slices.Reverse(page)
+	return page, nextCursor, nil
 }
 
 // SubmitForInclusion implements service.Checker. It only makes the stateless checks.
