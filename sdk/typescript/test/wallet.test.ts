@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { getElement } from '../src/errors.ts';
+import { getElement, hasErrorCode } from '../src/errors.ts';
 import { InclusionList, MemoryStorage, Wallet, type ClientOptions, type Payment, type PaymentState, type WalletOptions } from '../src/index.ts';
 import { buildRefusal, buildTransactionList, encodeField, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
@@ -224,10 +224,50 @@ test('on a successor chain, old keys do not pay again, and only an unused nonce 
   assert.equal(successor.getBalance(0), 970n);
 });
 
+test('a wallet of the halted predecessor cannot expire a payment of the successor', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  const outdated = await openWallet(network, { storage });
+  await outdated.send(REQUEST);
+  network.isHalted = true;
+  const successor = new MockNetwork(new TestChain({ predecessor: network.latestBlock }));
+  const moved = await openWallet(successor, { storage });
+  const request = { ...REQUEST, idempotencyKey: 'order-2' };
+  await moved.send(request, stopAtState('pending'));
+  for (const call of [() => outdated.getAccount(), () => outdated.send(request), () => outdated.resumePayments()]) {
+    const error = await call().then(() => undefined, (cause: unknown) => cause);
+    assert.equal((await moved.getPayment('order-2'))?.state, 'pending');
+    assert.ok(hasErrorCode(error, 'invalid_storage'), String(error));
+  }
+  assert.equal((await moved.send(request)).state, 'final');
+  assert.equal(successor.getBalance(0), 980n);
+});
+
+test('producers that never answer are asked concurrently, and the payment goes through checkers', async () => {
+  const network = new MockNetwork();
+  const storage = new MemoryStorage();
+  await (await openWallet(network, { storage })).send(REQUEST);
+  const producerNames = Array.from({ length: 8 }, (_, index) => `producer${index}`);
+  let [openReadCount, maxOpenReadCount] = [0, 0];
+  for (const name of producerNames) {
+    network.behaviors[name] = (request) => {
+      if (request.path.startsWith('/v1/accounts/')) {
+        maxOpenReadCount = Math.max(maxOpenReadCount, ++openReadCount);
+        request.signal?.addEventListener('abort', () => openReadCount--);
+      }
+      return neverRespond(request);
+    };
+  }
+  const wallet = await openWallet(network, { storage, requestTimeoutMs: 400, producerUrls: producerNames.map((name) => `http://${name}.invalid`) });
+  assert.equal((await wallet.send({ ...REQUEST, idempotencyKey: 'order-2' })).state, 'final');
+  assert.ok(maxOpenReadCount > 1, 'each producer took a whole timeout before the next was asked');
+  assert.equal(openReadCount, 0);
+});
+
 test('invalid requests name the parameter and send nothing', async () => {
   const network = new MockNetwork();
   const wallet = await openWallet(network);
-  for (const change of [{ amount: 0n }, { amount: 1n << 64n }, { amount: 1.5 as unknown as bigint }, { fee: -1n }, { memo: 'é'.repeat(129) }, { recipient: 'abc' }, { idempotencyKey: '' }, { idempotencyKey: 'nonce-gap/0' }]) {
+  for (const change of [{ amount: 0n }, { amount: 1n << 64n }, { amount: 1.5 as unknown as bigint }, { fee: -1n }, { memo: 'é'.repeat(129) }, { memo: 1042 as unknown as string }, { memo: null as unknown as string }, { recipient: 'abc' }, { idempotencyKey: '' }, { idempotencyKey: 'nonce-gap/0' }]) {
     await assert.rejects(wallet.send({ ...REQUEST, ...change }), { code: 'invalid_argument', message: new RegExp(Object.keys(change).join()) });
   }
   assert.equal(network.receivedTransfers.length, 0);

@@ -38,7 +38,7 @@ async function loadChain({ genesisHash, storage, storagePrefix, maxGenesisSize, 
       if (hasErrorCode(error, 'invalid_successor')) return error;
       throw error;
     }
-  }, (result) => !(result instanceof BucketchainError));
+  }, { isSufficient: (result) => !(result instanceof BucketchainError) });
   if (download instanceof BucketchainError) throw download;
   await cache.saveChain(download.chain, download.bytes);
   return download.chain;

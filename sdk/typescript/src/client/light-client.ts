@@ -8,7 +8,7 @@ import { Receipt, type Header } from '../protocol/structures.ts';
 import { verifyAccountAnswer, verifyCertificateAnswer, verifyHistoryAnswer, verifyReceipt, verifyTransactionAnswer } from './answers.ts';
 import { bootstrapVerifier } from './bootstrap.ts';
 import { Endpoint, EndpointError, getField } from './endpoint.ts';
-import { EndpointPool, requestWithFailover } from './failover.ts';
+import { EndpointPool, MAX_ATTEMPT_COUNT, requestWithFailover, type FailoverOptions } from './failover.ts';
 import type { KeyValueStorage } from './storage.ts';
 import { sleep } from './timers.ts';
 import type { ConflictError, Verifier } from './verifier.ts';
@@ -28,7 +28,7 @@ export interface ClientOptions {
   storage: KeyValueStorage;
   /** Precedes every storage key. Unrelated networks need different prefixes. Default `bucketchain/`. */
   storagePrefix?: string;
-  /** Default 5,000. */
+  /** Default 5,000. After an eighth of it, a read also goes to the next endpoint. */
   requestTimeoutMs?: number;
   /** How long the latest final block may stay the same before the network counts as halted. Default 10 block intervals, at least 10 s. */
   haltTimeoutMs?: number;
@@ -65,8 +65,10 @@ export class LightClient {
   readonly storage: KeyValueStorage;
   readonly storagePrefix: string;
   readonly haltTimeoutMs: number;
+  /** Lets a read reach every producer within one request timeout, also if none answers. */
+  private readonly hedgeDelayMs: number;
 
-  private constructor(verifier: Verifier, producers: EndpointPool, checkers: EndpointPool, options: ClientOptions & { storagePrefix: string }) {
+  private constructor(verifier: Verifier, producers: EndpointPool, checkers: EndpointPool, options: ClientOptions & { storagePrefix: string; requestTimeoutMs: number }) {
     this.chain = verifier.chain;
     this.verifier = verifier;
     this.producers = producers;
@@ -74,6 +76,7 @@ export class LightClient {
     this.storage = options.storage;
     this.storagePrefix = options.storagePrefix;
     this.haltTimeoutMs = options.haltTimeoutMs ?? Math.max(10 * this.chain.parameters.blockIntervalMs, 10_000);
+    this.hedgeDelayMs = options.requestTimeoutMs / MAX_ATTEMPT_COUNT;
   }
 
   /** Downloads the genesis once, and works offline afterwards. A `genesisHash` other than the storage's must be its successor. */
@@ -85,7 +88,7 @@ export class LightClient {
     const checkers = createPool(options.checkerUrls ?? []);
     const genesisHash = parseHash(options.genesisHash, 'genesisHash');
     const verifier = await bootstrapVerifier({ genesisHash, storage, storagePrefix, maxGenesisSize, onConflict, pools: [producers, checkers] });
-    return new LightClient(verifier, producers, checkers, { ...options, storagePrefix });
+    return new LightClient(verifier, producers, checkers, { ...options, storagePrefix, requestTimeoutMs });
   }
 
   /** The final header with the highest number that this storage has seen. */
@@ -95,7 +98,7 @@ export class LightClient {
 
   /** Returns the latest final block. It is never older than one that this storage has seen. */
   getLatestBlock(signal?: AbortSignal): Promise<FinalBlock> {
-    return this.readRecent(this.latestHeader.number, async (endpoint) => {
+    return this.readRecent(this.latestHeader.number, async (endpoint, signal) => {
       const block = await verifyCertificateAnswer(this.verifier, await endpoint.requestJson('/v1/certificates/latest', { signal }));
       return { value: block, block, number: block.header.number };
     }, signal);
@@ -103,11 +106,11 @@ export class LightClient {
 
   /** Returns the final block with `number`, if an endpoint retains it. */
   getBlock(number: bigint, signal?: AbortSignal): Promise<FinalBlock> {
-    return this.requestAny(async (endpoint) => {
+    return this.requestAny(async (endpoint, signal) => {
       const block = await verifyCertificateAnswer(this.verifier, await endpoint.requestJson(`/v1/certificates/${number}`, { signal }));
       requireValid(block.header.number === number, `the certificate is of number ${block.header.number}, expected ${number}`);
       return block;
-    });
+    }, { signal });
   }
 
   /** Asks for the latest block and reports whether finality continues. */
@@ -124,7 +127,7 @@ export class LightClient {
   /** Returns an account as of `minNumber` or later. The default is the latest block that this storage has seen. */
   async getAccount(address: Hex, { minNumber = this.latestHeader.number, signal }: { minNumber?: bigint; signal?: AbortSignal } = {}): Promise<VerifiedAccount> {
     const canonicalAddress = parseHash(address, 'address');
-    return this.readRecent(minNumber, async (endpoint) => {
+    return this.readRecent(minNumber, async (endpoint, signal) => {
       const account = await verifyAccountAnswer(this.verifier, await endpoint.requestJson(`/v1/accounts/${canonicalAddress}`, { signal }), canonicalAddress);
       return { value: account, block: account.block, number: account.number };
     }, signal);
@@ -134,14 +137,14 @@ export class LightClient {
   async getReceipt(id: Hex, signal?: AbortSignal): Promise<VerifiedReceipt | undefined> {
     const canonicalId = parseHash(id, 'id');
     let receipt: VerifiedReceipt | undefined;
-    return this.requestAny(async (endpoint) => {
+    return this.requestAny(async (endpoint, signal) => {
       try {
         receipt = (await verifyTransactionAnswer(this.verifier, await endpoint.requestJson(`/v1/transactions/${canonicalId}`, { signal }), canonicalId)) ?? receipt;
       } catch (error) {
         if (!(error instanceof EndpointError && error.serverCode === 'not_found')) throw error;
       }
       return receipt;
-    }, (found) => found !== undefined && found.result !== 'skipped');
+    }, { isSufficient: (found) => found !== undefined && found.result !== 'skipped', signal });
   }
 
   /** Returns one page of the executed and failed transfers from and to `address`, newest first. An endpoint can omit some, but not invent any. */
@@ -177,26 +180,27 @@ export class LightClient {
     return Date.now() - this.verifier.lastAdvanceTimeMs < this.haltTimeoutMs;
   }
 
-  private async requestAny<T>(request: (endpoint: Endpoint) => Promise<T>, isSufficient?: (value: T) => boolean): Promise<T> {
+  private async requestAny<T>(request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>, options: FailoverOptions<T>): Promise<T> {
     this.verifier.checkConflict();
-    return requestWithFailover([this.producers, this.checkers], request, isSufficient);
+    return requestWithFailover([this.producers, this.checkers], request, { ...options, hedgeDelayMs: this.hedgeDelayMs });
   }
 
   /**
    * Returns the first answer of at least `minNumber` that looks recent, else the newest one. The device's clock only
    * decides whether more endpoints are asked, so a wrong clock costs requests and never changes a result's validity.
    */
-  private async readRecent<T>(minNumber: bigint, request: (endpoint: Endpoint) => Promise<{ value: T; block: FinalBlock; number: bigint }>, signal?: AbortSignal): Promise<T> {
+  private async readRecent<T>(minNumber: bigint, request: (endpoint: Endpoint, signal: AbortSignal) => Promise<{ value: T; block: FinalBlock; number: bigint }>, signal?: AbortSignal): Promise<T> {
     let newestNumber = minNumber;
-    const requestNewer = async (endpoint: Endpoint) => {
-      const answer = await request(endpoint);
+    const requestNewer = async (endpoint: Endpoint, attemptSignal: AbortSignal) => {
+      const answer = await request(endpoint, attemptSignal);
       requireCondition(answer.number >= newestNumber, 'stale', `the answer is of number ${answer.number}, expected at least ${newestNumber}`);
       newestNumber = answer.number;
       return answer;
     };
+    const isSufficient = ({ block }: { block: FinalBlock }) => this.hasAdvancedRecently() && Date.now() - Number(block.header.timestampMs) < this.haltTimeoutMs;
     for (let retryCount = 0; ; retryCount++) {
       try {
-        return (await this.requestAny(requestNewer, ({ block }) => this.hasAdvancedRecently() && Date.now() - Number(block.header.timestampMs) < this.haltTimeoutMs)).value;
+        return (await this.requestAny(requestNewer, { isSufficient, signal })).value;
       } catch (error) {
         if (!hasErrorCode(error, 'stale') || retryCount === STALE_RETRY_COUNT) throw error;
         await sleep(50 << retryCount, signal);

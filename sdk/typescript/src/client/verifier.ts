@@ -79,6 +79,18 @@ export class Verifier {
     return block;
   }
 
+  /** Throws `invalid_storage` if the storage has moved to a successor. A halted chain has no new block that would reveal it. */
+  async checkStoredChain(): Promise<void> {
+    await this.readCheckpoint();
+  }
+
+  private async readCheckpoint(): Promise<Checkpoint | undefined> {
+    const checkpoint = await this.stored.read();
+    const chainId = checkpoint?.latest.header.chainId ?? this.chain.id;
+    requireCondition(chainId === this.chain.id, 'invalid_storage', `the storage has moved from chain ${this.chain.id} to ${chainId}`);
+    return checkpoint;
+  }
+
   private mergeCertificate(certificate: Certificate): void {
     const { latest, conflict } = this.checkpoint;
     if (conflict) return;
@@ -98,10 +110,8 @@ export class Verifier {
     return this.stored.runExclusive(async () => {
       if (this.checkpoint === this.savedCheckpoint) return;
       // Another client on this storage may have written since.
-      const other = await this.stored.read();
+      const other = await this.readCheckpoint();
       if (other) {
-        const { chainId } = other.latest.header;
-        requireCondition(chainId === this.chain.id, 'invalid_storage', `the storage has moved from chain ${this.chain.id} to ${chainId}`);
         this.mergeCertificate(other.latest);
         if (other.conflict) this.checkpoint = other;
       }

@@ -173,7 +173,7 @@ export class Delivery {
     // Nonces only rise, so an old state is safe here. A checker has no other.
     const sender = await client.getAccount(deriveAddress(senderKey), { minNumber: isCurrentChain && client.latestHeader.number >= expiry ? expiry : 0n, signal });
     await store.saveAccountNonce(sender.nonce);
-    this.finishIfProven(deriveAccountOutcome(record, sender));
+    this.finishIfProven(await deriveAccountOutcome(client, record, sender));
     if (sender.nonce <= nonce) return;
     this.progress.detail = `nonce ${nonce} is used, and no endpoint has shown by which transfer`;
     this.searchStartMs ??= Date.now();

@@ -19,9 +19,11 @@ export function deriveReceiptOutcome({ chainId, transfer }: PaymentRecord, recei
 }
 
 /** Returns the outcome that the sender's account proves for a payment, if any. */
-export function deriveAccountOutcome({ chainId, transfer }: PaymentRecord, sender: VerifiedAccount): Outcome | undefined {
-  // A transfer of a predecessor chain is invalid on this one, and nonces carry over.
-  const isExpired = chainId === sender.block.header.chainId ? isProvablyExpired(transfer, sender) : sender.nonce <= transfer.nonce;
+export async function deriveAccountOutcome(client: LightClient, { chainId, transfer }: PaymentRecord, sender: VerifiedAccount): Promise<Outcome | undefined> {
+  const isCurrentChain = chainId === client.chain.id;
+  // A transfer of a predecessor chain is invalid on this one, and nonces carry over. A successor's may still execute.
+  if (!isCurrentChain) await client.verifier.checkStoredChain();
+  const isExpired = isCurrentChain ? isProvablyExpired(transfer, sender) : sender.nonce <= transfer.nonce;
   return isExpired ? { kind: 'expired', receipt: undefined } : undefined;
 }
 
@@ -40,5 +42,5 @@ async function searchHistory(client: LightClient, endpoint: Endpoint, { senderKe
 /** Looks for the transfer that consumed a payment's nonce. It may be the payment itself. */
 export async function findNonceOutcome(client: LightClient, record: PaymentRecord, signal: AbortSignal): Promise<Outcome | undefined> {
   const ownOutcome = deriveReceiptOutcome(record, await client.getReceipt(computeTransferId(record.chainId, record.transfer), signal));
-  return ownOutcome ?? deriveReceiptOutcome(record, await requestWithFailover([client.producers], (endpoint) => searchHistory(client, endpoint, record.transfer, signal), Boolean));
+  return ownOutcome ?? deriveReceiptOutcome(record, await requestWithFailover([client.producers], (endpoint) => searchHistory(client, endpoint, record.transfer, signal), { isSufficient: Boolean }));
 }

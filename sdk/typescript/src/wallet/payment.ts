@@ -53,6 +53,7 @@ export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, 
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
   const fault = findAmountFault(chain, amount, fee);
   requireCondition(fault === undefined, 'invalid_argument', fault ?? '');
+  requireCondition(typeof memo === 'string' || ArrayBuffer.isView(memo), 'invalid_argument', `memo must be a string or a Uint8Array, got ${typeof memo}`);
   const memoBytes = Uint8Array.from(encodeMemo(memo));
   requireCondition(memoBytes.length <= MAX_MEMO_SIZE, 'invalid_argument', `memo has ${memoBytes.length} bytes, the limit is ${MAX_MEMO_SIZE}`);
   return { recipient: parseHash(recipient, 'recipient'), amount, fee, memo: memoBytes };

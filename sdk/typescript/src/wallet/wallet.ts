@@ -109,7 +109,7 @@ export class Wallet {
   private async saveAccount(value: VerifiedAccount): Promise<VerifiedAccount> {
     await this.store.saveAccountNonce(value.nonce);
     for (const record of await this.store.listOpenPayments()) {
-      const outcome = deriveAccountOutcome(record, value);
+      const outcome = await deriveAccountOutcome(this.client, record, value);
       if (outcome) await this.store.closePayment(record, outcome);
     }
     this.account = { value, timeMs: Date.now() };
