@@ -30,25 +30,26 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return response{}, err
 	}
-	if !s.streams.TryAcquire(1) {
+	client := identifyClient(request.RemoteAddr)
+	if !s.streams.tryAcquire(client, 1) {
 		return response{}, errTooManyStreams
 	}
-	defer s.streams.Release(1)
+	defer s.streams.release(client, 1)
 	writer.Header().Set("Content-Type", contentTypeEvents)
 	writer.Header().Set("Cache-Control", "no-store")
 	ctx, heartbeat := request.Context(), time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	// The ID without data lets a client resume even if it is disconnected before the first event.
-	err = s.writeEvent(writer, fmt.Appendf(nil, "retry: 1000\nid: %d\n\n", position))
+	err = s.writeEvent(writer, request, fmt.Appendf(nil, "retry: 1000\nid: %d\n\n", position))
 	for err == nil && request.Method != http.MethodHead {
 		_, changed := s.options.Records.WatchEvents()
-		if position, err = s.writeStoredEvents(ctx, writer, position); err != nil {
+		if position, err = s.writeStoredEvents(writer, request, position); err != nil {
 			break
 		}
 		select {
 		case <-changed:
 		case <-heartbeat.C:
-			err = s.writeEvent(writer, []byte(":\n\n"))
+			err = s.writeEvent(writer, request, []byte(":\n\n"))
 		case <-ctx.Done():
 			return response{}, nil
 		case <-s.stopping:
@@ -73,7 +74,8 @@ func (s *Server) parseEventPosition(request *http.Request) (uint64, error) {
 }
 
 // writeStoredEvents writes every event after position and returns the new position.
-func (s *Server) writeStoredEvents(ctx context.Context, writer http.ResponseWriter, position uint64) (uint64, error) {
+func (s *Server) writeStoredEvents(writer http.ResponseWriter, request *http.Request, position uint64) (uint64, error) {
+	ctx := request.Context()
 	for {
 		var page []*records.Metadata
 		err := s.lookups.run(ctx, func() (err error) {
@@ -86,7 +88,7 @@ func (s *Server) writeStoredEvents(ctx context.Context, writer http.ResponseWrit
 				event, err = s.encodeEvent(ctx, record)
 			}
 			if err == nil {
-				position, err = record.Sequence, s.writeEvent(writer, event)
+				position, err = record.Sequence, s.writeEvent(writer, request, event)
 			}
 		}
 		if err != nil || len(page) < eventPageLimit {
@@ -115,8 +117,8 @@ func (s *Server) encodeEvent(ctx context.Context, record *records.Metadata) (eve
 	return event, err
 }
 
-func (s *Server) writeEvent(writer http.ResponseWriter, event []byte) error {
-	release, err := s.reserveResponseMemory(event)
+func (s *Server) writeEvent(writer http.ResponseWriter, request *http.Request, event []byte) error {
+	release, err := s.reserveResponseMemory(request, event)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package httpserver
 import (
 	"cmp"
 	"net/http"
-	"net/netip"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/service"
@@ -27,7 +26,7 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 			return err
 		}
 		return s.verifications.run(request.Context(), func() (err error) {
-			id, err = s.checker.SubmitForInclusion(&transfer, funds, identifyClient(request))
+			id, err = s.checker.SubmitForInclusion(&transfer, funds, identifyClient(request.RemoteAddr).String())
 			return err
 		})
 	})
@@ -36,7 +35,7 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 	}
 	body = api.InclusionRequest{} // its memory is no longer charged
 	var list *protocol.InclusionList
-	if err := s.waitUntil(request.Context(), timeout, 1, func() bool { list = s.checker.GetInclusionList(id); return list != nil }); err != nil {
+	if err := s.waitUntil(request, timeout, 1, func() bool { list = s.checker.GetInclusionList(id); return list != nil }); err != nil {
 		return response{}, err
 	}
 	if list == nil {
@@ -52,11 +51,4 @@ func decodeFunds(body *api.InclusionRequest) (*service.Account, error) {
 	}
 	funds := &service.Account{Certificate: &protocol.Certificate{}}
 	return funds, cmp.Or(decodeField("funds_certificate", body.FundsCertificate, funds.Certificate), decodeField("funds_proof", body.FundsProof, &funds.Proof))
-}
-
-// identifyClient returns the remote IPv4 address or IPv6 /64 prefix. A port or a header would cost a caller nothing to vary.
-func identifyClient(request *http.Request) string {
-	remote, _ := netip.ParseAddrPort(request.RemoteAddr)
-	address := remote.Addr().Unmap()
-	return netip.PrefixFrom(address, min(64, address.BitLen())).Masked().String()
 }

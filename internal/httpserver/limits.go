@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -26,8 +27,8 @@ const (
 var (
 	errBusy            = api.NewError(api.CodeOverloaded, "no worker was free within %s", queueTimeout)
 	errTooManyRequests = api.NewError(api.CodeOverloaded, "requests in progress have reached max_connections")
-	errTooManyWaiters  = api.NewError(api.CodeOverloaded, "max_waiters is reached")
-	errTooManyStreams  = api.NewError(api.CodeOverloaded, "max_event_streams is reached")
+	errTooManyWaiters  = api.NewError(api.CodeOverloaded, "max_waiters, or this client's share of it, is reached")
+	errTooManyStreams  = api.NewError(api.CodeOverloaded, "max_event_streams, or this client's share of it, is reached")
 	errQueueFull       = api.NewError(api.CodeOverloaded, "max_queued_transfers is reached")
 	errNoMemory        = api.NewError(api.CodeOverloaded, "the memory for request and response bodies is in use")
 )
@@ -66,15 +67,16 @@ func (p workerPool) run(ctx context.Context, work func() error) error {
 
 // waitUntil calls isDone now and after each change of the node, until it reports true, timeout elapses or the server
 // stops. It calls isDone once and returns errTooManyWaiters if that does not suffice and weight waiters are too many.
-func (s *Server) waitUntil(ctx context.Context, timeout time.Duration, weight int64, isDone func() bool) error {
+func (s *Server) waitUntil(request *http.Request, timeout time.Duration, weight int64, isDone func() bool) error {
 	changed := s.options.Node.WatchChanges()
 	if isDone() || timeout == 0 {
 		return nil
 	}
-	if !s.waiters.TryAcquire(weight) {
+	client := identifyClient(request.RemoteAddr)
+	if !s.waiters.tryAcquire(client, weight) {
 		return errTooManyWaiters
 	}
-	defer s.waiters.Release(weight)
+	defer s.waiters.release(client, weight)
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for {
@@ -82,7 +84,7 @@ func (s *Server) waitUntil(ctx context.Context, timeout time.Duration, weight in
 		case <-changed:
 		case <-timer.C:
 			return nil
-		case <-ctx.Done():
+		case <-request.Context().Done():
 			return nil
 		case <-s.stopping:
 			return nil

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"strconv"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -19,7 +18,8 @@ import (
 // meteredBody charges the bytes beyond smallBodySize as they arrive, so that a declared size reserves nothing.
 type meteredBody struct {
 	body         io.Reader
-	memory       *semaphore.Weighted
+	memory       *fairSemaphore
+	client       netip.Prefix
 	size, charge int64
 }
 
@@ -27,7 +27,7 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	count, err := b.body.Read(buffer)
 	b.size += int64(count)
 	if extra := b.size - smallBodySize - b.charge; extra > 0 {
-		if !b.memory.TryAcquire(extra) {
+		if !b.memory.tryAcquire(b.client, extra) {
 			return 0, errNoMemory
 		}
 		b.charge += extra
@@ -35,12 +35,22 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// withJSONBody parses the request's body into value, then calls use while the body's size is charged to memory.
-func withJSONBody(request *http.Request, sizeLimit int64, memory *semaphore.Weighted, value any, use func() error) error {
-	body := &meteredBody{body: io.LimitReader(request.Body, sizeLimit+1), memory: memory}
+// withJSONBody is withBody for a body that is parsed into value.
+func withJSONBody(request *http.Request, sizeLimit int64, memory *fairSemaphore, value any, use func() error) error {
+	return withBody(request, sizeLimit, memory, func(data []byte) error {
+		if err := parseJSON(data, value); err != nil {
+			return err
+		}
+		return use()
+	})
+}
+
+// withBody reads the request's body, then calls use while the body's size is charged to memory.
+func withBody(request *http.Request, sizeLimit int64, memory *fairSemaphore, use func(data []byte) error) error {
+	body := &meteredBody{body: io.LimitReader(request.Body, sizeLimit+1), memory: memory, client: identifyClient(request.RemoteAddr)}
 	defer func() {
 		if body.charge > 0 {
-			memory.Release(body.charge)
+			memory.release(body.client, body.charge)
 		}
 	}()
 	var buffer bytes.Buffer
@@ -54,16 +64,24 @@ func withJSONBody(request *http.Request, sizeLimit int64, memory *semaphore.Weig
 		return api.NewError(api.CodeTooLarge, "the body exceeds %d bytes", sizeLimit)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return api.NewError(api.CodeRequestTimeout, "the body did not arrive within read_timeout_ms")
-	case err == nil:
-		err = json.Unmarshal(buffer.Bytes(), value)
+	case err != nil:
+		return convertBodyError(err)
 	}
+	return use(buffer.Bytes())
+}
+
+func parseJSON(data []byte, value any) error {
+	if err := json.Unmarshal(data, value); err != nil {
+		return convertBodyError(err)
+	}
+	return nil
+}
+
+func convertBodyError(err error) *api.Error {
 	if apiError, ok := errors.AsType[*api.Error](err); ok {
 		return apiError
 	}
-	if err != nil {
-		return api.NewError(api.CodeBadRequest, "body: %.200v", err)
-	}
-	return use()
+	return api.NewError(api.CodeBadRequest, "body: %.200v", err)
 }
 
 // decodeField parses the canonical bytes of the body's field name.

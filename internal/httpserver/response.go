@@ -42,22 +42,23 @@ func (s *Server) convertError(err error) *api.Error {
 }
 
 // reserveResponseMemory charges a large body until release, so that slow readers hold bounded memory.
-func (s *Server) reserveResponseMemory(body []byte) (release func(), err error) {
+func (s *Server) reserveResponseMemory(request *http.Request, body []byte) (release func(), err error) {
 	size := int64(len(body))
 	if size <= smallBodySize {
 		return func() {}, nil
 	}
-	if !s.responseMemory.TryAcquire(size) {
+	client := identifyClient(request.RemoteAddr)
+	if !s.responseMemory.tryAcquire(client, size) {
 		return nil, errNoMemory
 	}
-	return func() { s.responseMemory.Release(size) }, nil
+	return func() { s.responseMemory.release(client, size) }, nil
 }
 
 // writeResponse writes answer, or err if it is not nil, and returns the status.
-func (s *Server) writeResponse(writer http.ResponseWriter, answer response, err error) int {
+func (s *Server) writeResponse(writer http.ResponseWriter, request *http.Request, answer response, err error) int {
 	if err == nil && !answer.isShared {
 		var release func()
-		if release, err = s.reserveResponseMemory(answer.body); err == nil {
+		if release, err = s.reserveResponseMemory(request, answer.body); err == nil {
 			defer release()
 		}
 	}

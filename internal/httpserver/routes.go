@@ -124,7 +124,7 @@ func (s *Server) serveRoute(route route) http.HandlerFunc {
 			defer s.requests.Release(1)
 			answer, err = s.callHandler(&route, writer, request)
 		}
-		status := s.writeResponse(writer, answer, err)
+		status := s.writeResponse(writer, request, answer, err)
 		s.requestCounts.WithLabelValues(route.operation, strconv.Itoa(status)).Inc()
 	}
 }

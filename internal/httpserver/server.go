@@ -8,12 +8,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -56,10 +54,10 @@ type Server struct {
 	lookups, bulkReads, verifications, accusations workerPool
 	submissions                                    *submissionQueue
 	// requests also bounds HTTP/2 streams, which the connection limit does not.
-	requests, waiters, streams *semaphore.Weighted
+	requests                      *semaphore.Weighted
+	connections, waiters, streams *fairSemaphore
 	// Fraud proofs have their own memory, so that slow uploads of them cannot block transfers.
-	requestMemory, fraudProofMemory, responseMemory *semaphore.Weighted
-	connectionCount                                 atomic.Int64
+	requestMemory, fraudProofMemory, responseMemory *fairSemaphore
 
 	certificates  *lru.Cache[protocol.Header, *api.Certificate]
 	events        *lru.Cache[uint64, []byte]
@@ -88,12 +86,13 @@ func New(options Options) (*Server, error) {
 		bulkReads:        make(workerPool, max(1, workerCount/2)),
 		verifications:    make(workerPool, workerCount),
 		accusations:      make(workerPool, 1),
+		connections:      newFairSemaphore(settings.MaxConnections),
 		requests:         semaphore.NewWeighted(int64(settings.MaxConnections)),
-		waiters:          semaphore.NewWeighted(int64(settings.MaxWaiters)),
-		streams:          semaphore.NewWeighted(int64(settings.MaxEventStreams)),
-		requestMemory:    semaphore.NewWeighted(requestMemorySize),
-		fraudProofMemory: semaphore.NewWeighted(fraudProofMemorySize),
-		responseMemory:   semaphore.NewWeighted(responseMemorySize),
+		waiters:          newFairSemaphore(settings.MaxWaiters),
+		streams:          newFairSemaphore(settings.MaxEventStreams),
+		requestMemory:    newFairSemaphore(requestMemorySize),
+		fraudProofMemory: newFairSemaphore(fraudProofMemorySize),
+		responseMemory:   newFairSemaphore(responseMemorySize),
 		encodeGenesis:    sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
 		stopping:         make(chan struct{}),
 	}
@@ -127,9 +126,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ReadTimeout:    time.Duration(s.options.Settings.ReadTimeoutMS) * time.Millisecond,
 		WriteTimeout:   maxWaitTimeout + writeTimeout,
 		IdleTimeout:    idleTimeout,
-		ConnState:      s.countConnection,
 		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
+	listener = newLimitedListener(listener, s.connections, s.tlsConfig == nil)
 	failure := make(chan error, 1)
 	go func() {
 		if s.tlsConfig != nil {
@@ -153,28 +152,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return errors.Join(err, s.requests.Acquire(context.WithoutCancel(ctx), int64(s.options.Settings.MaxConnections)))
 }
 
-const connectionRefusal = "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nRetry-After: 1\r\nConnection: close\r\n\r\n" +
-	`{"code":"overloaded","message":"max_connections is reached"}`
-
-// countConnection closes a connection beyond max_connections. It runs on the accept loop, so it does no TLS handshake.
-func (s *Server) countConnection(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if s.connectionCount.Add(1) > int64(s.options.Settings.MaxConnections) {
-			if s.tlsConfig == nil {
-				_, _ = io.WriteString(connection, connectionRefusal)
-			}
-			_ = connection.Close()
-		}
-	case http.StateClosed, http.StateHijacked:
-		s.connectionCount.Add(-1)
-	}
-}
-
 func (s *Server) registerMetrics() error {
 	s.requestCounts = prometheus.NewCounterVec(
 		prometheus.CounterOpts{Name: "bucketchain_http_requests_total", Help: "Answered HTTP requests."}, []string{"operation", "status"})
 	connections := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_http_connections", Help: "Open HTTP connections."},
-		func() float64 { return float64(s.connectionCount.Load()) })
+		func() float64 { return float64(s.connections.getUsed()) })
 	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(connections))
 }

@@ -56,7 +56,7 @@ func TestOversizedAndSlowRequestsAreRefused(t *testing.T) {
 func TestLargeBodiesAreRefusedWhileTheirMemoryIsInUse(t *testing.T) {
 	f := newFixture(t, api.RoleProducer)
 	body := strings.Repeat(" ", 2*smallBodySize) + encodeSubmission(payment)
-	if f.send("POST /v1/transactions", body).status != http.StatusAccepted || !f.server.requestMemory.TryAcquire(requestMemorySize) {
+	if f.send("POST /v1/transactions", body).status != http.StatusAccepted || !f.server.requestMemory.tryAcquire(identifyClient("192.0.2.1:1"), requestMemorySize) {
 		t.Fatal("a large body is refused, or its memory is not released")
 	}
 	f.requireFailure(f.send("POST /v1/transactions", body), api.CodeOverloaded)
@@ -70,7 +70,7 @@ func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
 	first := f.openConnection("")
 	f.requireFailure(f.sendRaw(""), api.CodeOverloaded)
 	first.Close()
-	for f.server.connectionCount.Load() > 0 {
+	for f.server.connections.getUsed() > 0 {
 		runtime.Gosched()
 	}
 	requireSuccess(f.CheckHealth(t.Context()))

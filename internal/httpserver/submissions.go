@@ -7,9 +7,6 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// mergedBatchSize is the transfer count up to which queued requests are merged. Batch verification gains little beyond it.
-const mergedBatchSize = 256
-
 type submission struct {
 	transfers []protocol.Transfer
 	// ids and errs are set before done is closed.
@@ -19,13 +16,15 @@ type submission struct {
 }
 
 // submissionQueue passes transfers to the producer on a bounded count of goroutines. It adds no delay while a worker
-// is free. Otherwise the next free worker merges the queued requests, so that their signatures are verified in one batch.
+// is free. Otherwise workers alternate between small and large requests, and merge small ones so that their signatures
+// are verified in one batch. A merged batch stays within service.MaxPriorityBatchSize.
 type submissionQueue struct {
 	producer                         service.Producer
 	maxWorkerCount, maxTransferCount int
 
 	mutex                      sync.Mutex
-	queue                      []*submission
+	small, large               []*submission
+	isLargeNext                bool
 	workerCount, transferCount int
 }
 
@@ -42,19 +41,30 @@ func (q *submissionQueue) submit(transfers []protocol.Transfer) ([]protocol.Hash
 		return nil, nil, nil
 	}
 	entry := &submission{transfers: transfers, done: make(chan struct{})}
-	q.mutex.Lock()
-	if q.transferCount > 0 && q.transferCount+len(transfers) > q.maxTransferCount {
-		q.mutex.Unlock()
-		return nil, nil, errQueueFull
+	if err := q.push(entry); err != nil {
+		return nil, nil, err
 	}
-	q.queue, q.transferCount = append(q.queue, entry), q.transferCount+len(transfers)
+	<-entry.done
+	return entry.ids, entry.errs, nil
+}
+
+func (q *submissionQueue) push(entry *submission) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	transfers := entry.transfers
+	if q.transferCount > 0 && q.transferCount+len(transfers) > q.maxTransferCount {
+		return errQueueFull
+	}
+	queue := &q.small
+	if len(transfers) > service.MaxPriorityBatchSize {
+		queue = &q.large
+	}
+	*queue, q.transferCount = append(*queue, entry), q.transferCount+len(transfers)
 	if q.workerCount < q.maxWorkerCount {
 		q.workerCount++
 		go q.runWorker()
 	}
-	q.mutex.Unlock()
-	<-entry.done
-	return entry.ids, entry.errs, nil
+	return nil
 }
 
 func (q *submissionQueue) runWorker() {
@@ -72,15 +82,22 @@ func (q *submissionQueue) runWorker() {
 	}
 }
 
-// takeBatch removes the oldest requests. An empty result ends the calling worker.
+// takeBatch removes the oldest requests of one size class. An empty result ends the calling worker.
 func (q *submissionQueue) takeBatch() (batch []*submission) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for count := 0; count < mergedBatchSize && len(q.queue) > 0; {
-		entry := q.queue[0]
-		q.queue[0], q.queue = nil, q.queue[1:]
-		batch, count = append(batch, entry), count+len(entry.transfers)
-		q.transferCount -= len(entry.transfers)
+	queue := &q.small
+	if len(q.small) == 0 || q.isLargeNext && len(q.large) > 0 {
+		queue = &q.large
+	}
+	q.isLargeNext = queue == &q.small
+	for count := 0; len(*queue) > 0; {
+		entry := (*queue)[0]
+		if count += len(entry.transfers); count > service.MaxPriorityBatchSize && len(batch) > 0 {
+			break
+		}
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		batch, q.transferCount = append(batch, entry), q.transferCount-len(entry.transfers)
 	}
 	if len(batch) == 0 {
 		q.workerCount--

@@ -3,8 +3,10 @@ package httpserver
 import (
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 
@@ -58,12 +60,36 @@ func isTerminal(status api.TransactionStatus) bool {
 	return status == api.StatusExecuted || status == api.StatusFailed
 }
 
+// countElements returns the size of the batch in data, without parsing it. Base64 has no comma, so every comma of a
+// valid batch separates two elements.
+func countElements(data []byte) int { return bytes.Count(data, []byte{','}) + 1 }
+
+// parseCompactBatch returns the transactions of a body without whitespace or escapes, and nil for any other body.
+// encoding/json scans each byte four times, which is most of the cost of a refusal (journal/mempool.md).
+func parseCompactBatch(data []byte) transferBatch {
+	data, hasPrefix := bytes.CutPrefix(data, []byte(`{"transactions":["`))
+	data, hasSuffix := bytes.CutSuffix(data, []byte(`"]}`))
+	count := countElements(data)
+	// The base64 decoder would skip line breaks.
+	if !hasPrefix || !hasSuffix || count > api.MaxBatchSize || bytes.IndexByte(data, '\n') >= 0 || bytes.IndexByte(data, '\r') >= 0 {
+		return nil
+	}
+	batch, buffer := make(transferBatch, 0, count), make([]byte, 0, base64.StdEncoding.DecodedLen(len(data)))
+	for element := range bytes.SplitSeq(data, []byte(`","`)) {
+		decoded, err := base64.StdEncoding.AppendDecode(buffer, element)
+		if err != nil {
+			return nil
+		}
+		batch, buffer = append(batch, decoded), decoded[len(decoded):]
+	}
+	return batch
+}
+
 // transferBatch is api.SubmitRequest.Transactions with a bound on the element count that applies before allocation.
 type transferBatch [][]byte
 
 func (b *transferBatch) UnmarshalJSON(data []byte) error {
-	// Base64 has no comma, so every comma of a valid batch separates two elements.
-	if bytes.Count(data, []byte{','}) >= api.MaxBatchSize {
+	if countElements(data) > api.MaxBatchSize {
 		return api.NewError(api.CodeTooLarge, "transactions has more than %d elements", api.MaxBatchSize)
 	}
 	return json.Unmarshal(data, (*[][]byte)(b))
@@ -75,7 +101,12 @@ func (s *Server) admitTransfers(request *http.Request) (list *resultList, err er
 		Transaction  []byte        `json:"transaction"`
 		Transactions transferBatch `json:"transactions"`
 	}
-	err = withJSONBody(request, maxSubmitBodySize, s.requestMemory, &body, func() error {
+	err = withBody(request, maxSubmitBodySize, s.requestMemory, func(data []byte) error {
+		if body.Transactions = parseCompactBatch(data); body.Transactions == nil {
+			if err := parseJSON(data, &body); err != nil {
+				return err
+			}
+		}
 		if (body.Transaction == nil) == (len(body.Transactions) == 0) {
 			return api.NewError(api.CodeBadRequest, "the body must have either transaction or a non-empty transactions")
 		}
@@ -116,6 +147,8 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		return response{}, err
 	}
 	if s.submissions.isFull() {
+		// net/http closes a connection with a large unread body, and the client may then miss the refusal.
+		_, _ = io.CopyN(io.Discard, request.Body, maxSubmitBodySize)
 		return response{}, errQueueFull
 	}
 	list, err := s.admitTransfers(request)
@@ -132,7 +165,7 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 	}
 	ctx, isComplete := request.Context(), false
 	// The transfers are accepted, so a lack of workers or waiters leaves them pending and is no failure.
-	_ = s.waitUntil(ctx, timeout, int64(len(list.Results)+transfersPerWaiter-1)/transfersPerWaiter, func() bool {
+	_ = s.waitUntil(request, timeout, int64(len(list.Results)+transfersPerWaiter-1)/transfersPerWaiter, func() bool {
 		_ = s.lookups.run(ctx, func() error { isComplete = list.updatePending(); return nil })
 		return isComplete
 	})
@@ -154,7 +187,7 @@ func (s *Server) getTransaction(_ http.ResponseWriter, request *http.Request) (r
 	ctx, wasUnskipped := request.Context(), false
 	var transaction service.Transaction
 	var lookupErr error
-	err = s.waitUntil(ctx, timeout, 1, func() bool {
+	err = s.waitUntil(request, timeout, 1, func() bool {
 		lookupErr = s.lookups.run(ctx, func() (err error) {
 			transaction, err = s.options.Node.GetTransaction(id)
 			return err

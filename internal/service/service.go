@@ -9,6 +9,10 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// MaxPriorityBatchSize is the largest batch of Producer.SubmitTransfers that may use the mempool's reserve, so that
+// a flood of large batches does not displace wallets.
+const MaxPriorityBatchSize = 64
+
 // Transaction is what a node knows of one transaction. The pointers are shared and immutable.
 type Transaction struct {
 	Status api.TransactionStatus
