@@ -17,6 +17,9 @@ const (
 	Local Origin = iota
 	// Forwarded marks a transfer that another producer admitted.
 	Forwarded
+	// Priority marks a local transfer of a small request. These have a reserve that large batches cannot use.
+	Priority
+	originCount
 )
 
 // The errors of Check and Add. Those that overload produces are returned unwrapped, without allocation.
@@ -37,22 +40,50 @@ var (
 	ErrExpired = errors.New("the transfer has expired")
 )
 
-// Check returns what Add would return now for each entry alone, without changing the pool. Call it before
-// verifying the signatures, so that overload and duplicates cost no verification.
+// Check returns what Add would return now, without changing the pool, and also applies the backlog limit to local
+// entries. Call it before verifying the signatures, so that overload and duplicates cost no verification.
+// It does not report conflicts among entries, because any of them may be forged.
 func (p *Pool) Check(entries []*Entry, origin Origin) []error {
 	errs, accounts := make([]error, len(entries)), p.lockWithSenders(p.mutex.RLocker(), entries)
 	defer p.mutex.RUnlock()
+	// usage and projected hold what the pool and each sender would use after the earlier entries.
+	usage, projected, currentBacklog := p.usage, map[protocol.Address]senderUsage{}, p.getBacklog()
 	for i, entry := range entries {
 		queue := p.senders[entry.Sender]
 		if queue == nil {
 			queue = &senderQueue{nonce: accounts[i].Nonce, hasAccount: accounts[i].Exists}
 		}
-		errs[i] = p.checkAdmission(entry, origin, queue)
+		sender, isProjected := projected[entry.Sender]
+		if !isProjected {
+			sender = queue.getUsage()
+		}
+		nonce, applied := entry.Transfer.Nonce, currentBacklog
+		// A transfer that closes a gap is exempt, because the transfers behind it are already verified.
+		if origin == Forwarded || sender.wouldExecute(nonce) && queue.waiting[nonce+1] != nil {
+			applied = backlog{limit: p.config.MaxBytes}
+		}
+		if errs[i] = p.checkNonce(entry, queue); errs[i] == nil {
+			errs[i] = p.checkCapacity(entry, origin, sender, usage, applied)
+		}
+		switch cost := p.getCost(entry); {
+		case errs[i] == nil && sender.wouldExecute(nonce):
+			usage.charge(origin, cost)
+			sender.executableCost, sender.nextNonce = sender.executableCost+cost, max(sender.nextNonce, nonce+1)
+		case errs[i] == nil:
+			usage.charge(origin, cost)
+			usage.chargeWaiting(!sender.hasAccount, cost)
+			sender.waitingCost += cost
+		case isProjected && nonce == sender.nextNonce && errors.Is(errs[i], ErrAlreadyPending):
+			sender.nextNonce++
+		default:
+			continue
+		}
+		projected[entry.Sender] = sender
 	}
 	return errs
 }
 
-// lockWithSenders acquires lock and returns the accounts of the entries' senders, as of finalNumber or later.
+// lockWithSenders acquires lock and returns the accounts of the entries' senders, as of the head or later.
 // It reads them before it locks, because the reads miss the CPU cache (journal/throughput.md).
 func (p *Pool) lockWithSenders(lock sync.Locker, entries []*Entry) []trie.Slot {
 	senders := make([]protocol.Address, len(entries))
@@ -60,11 +91,11 @@ func (p *Pool) lockWithSenders(lock sync.Locker, entries []*Entry) []trie.Slot {
 		senders[i] = entry.Sender
 	}
 	p.mutex.RLock()
-	finalNumber := p.finalNumber
+	finalNumber := p.head.Number
 	p.mutex.RUnlock()
 	accounts := p.accounts.GetAccounts(senders)
 	lock.Lock()
-	if p.finalNumber != finalNumber {
+	if p.head.Number != finalNumber {
 		// Finalize updated only the senders that had a queue.
 		accounts = p.accounts.GetAccounts(senders)
 	}
@@ -72,7 +103,7 @@ func (p *Pool) lockWithSenders(lock sync.Locker, entries []*Entry) []trie.Slot {
 }
 
 // Add admits entries whose signatures have been verified, in order, and returns one error or nil for each.
-// Forward exactly the Local entries with a nil error.
+// It applies only the limits of Config, so that no verification is wasted. Forward exactly the local entries with a nil error.
 func (p *Pool) Add(entries []*Entry, origin Origin) []error {
 	errs, accounts := make([]error, len(entries)), p.lockWithSenders(&p.mutex, entries)
 	defer p.mutex.Unlock()
@@ -81,7 +112,10 @@ func (p *Pool) Add(entries []*Entry, origin Origin) []error {
 		if !isPooled {
 			queue = &senderQueue{nonce: accounts[i].Nonce, hasAccount: accounts[i].Exists}
 		}
-		if errs[i] = p.checkAdmission(entry, origin, queue); errs[i] != nil {
+		if errs[i] = p.checkNonce(entry, queue); errs[i] != nil {
+			continue
+		}
+		if errs[i] = p.checkCapacity(entry, origin, queue.getUsage(), p.usage, backlog{limit: p.config.MaxBytes}); errs[i] != nil {
 			continue
 		}
 		if !isPooled {
@@ -92,13 +126,14 @@ func (p *Pool) Add(entries []*Entry, origin Origin) []error {
 	return errs
 }
 
-func (p *Pool) checkAdmission(entry *Entry, origin Origin, queue *senderQueue) error {
+// checkNonce returns the refusals that do not depend on the free space.
+func (p *Pool) checkNonce(entry *Entry, queue *senderQueue) error {
 	transfer := &entry.Transfer
 	if transfer.Nonce < queue.nonce {
 		return fmt.Errorf("%w: nonce %d, next nonce of the account %d", ErrNonceUsed, transfer.Nonce, queue.nonce)
 	}
 	if p.isExpired(transfer) {
-		return fmt.Errorf("%w: expiry %d, next block %d", ErrExpired, transfer.Expiry, p.finalNumber+1)
+		return fmt.Errorf("%w: expiry %d, next block %d", ErrExpired, transfer.Expiry, p.head.Number+1)
 	}
 	if pending := queue.find(transfer.Nonce); pending != nil {
 		if pending.ID == entry.ID {
@@ -106,50 +141,5 @@ func (p *Pool) checkAdmission(entry *Entry, origin Origin, queue *senderQueue) e
 		}
 		return fmt.Errorf("%w: nonce %d, pending ID %s", ErrNonceConflict, transfer.Nonce, pending.ID)
 	}
-	cost, capacity := p.getCost(entry), p.getCapacity(origin)
-	if queue.wouldExecute(transfer.Nonce) {
-		// The sender's waiting transfers do not count, so they never prevent it from filling their gap.
-		return checkShare(cost, queue.executableCost, capacity-p.totalCost)
-	}
-	if err := checkShare(cost, queue.executableCost+queue.waitingCost, capacity-p.totalCost); err != nil {
-		return err
-	}
-	waitingCapacity := capacity / 3
-	// The transfer that creates the account may still be on its way from another producer, so a sender
-	// without one can wait too, but only in the first half of the waiting area.
-	if !queue.hasAccount && p.waitingCost+cost > waitingCapacity/2 && p.recipientCounts[entry.Sender] == 0 {
-		return ErrUnknownSender
-	}
-	return checkShare(cost, queue.waitingCost, waitingCapacity-p.waitingCost)
-}
-
-// checkShare applies a dynamic threshold (Choudhury and Hahne, 1998): a sender may hold twice the free
-// space. One sender can take two thirds of an empty pool, and k senders leave 1/(2k+1) of it to the rest.
-func checkShare(cost, senderCost, freeCost int) error {
-	if cost > freeCost {
-		return ErrFull
-	}
-	if senderCost+cost > 2*(freeCost-cost) && senderCost > 0 {
-		return ErrSenderLimit
-	}
 	return nil
-}
-
-// getCapacity returns the total cost up to which a transfer of origin is admitted. Forwarded transfers
-// get a quarter more, because producers admit concurrently and should all end up with each transfer.
-// Local ones keep a reserve beyond that, so that a faulty producer cannot block admission by forwarding.
-func (p *Pool) getCapacity(origin Origin) int {
-	capacity := p.config.MaxBytes
-	switch reserve := capacity / 16; {
-	case origin == Forwarded:
-		return capacity + capacity/4
-	case p.localCost < reserve && p.totalCost > capacity-reserve:
-		return capacity + capacity/4 + reserve
-	default:
-		return capacity
-	}
-}
-
-func (p *Pool) getCost(entry *Entry) int {
-	return max(entry.Transfer.Size(), p.minCost)
 }

@@ -62,7 +62,7 @@ func BenchmarkBlock(b *testing.B) {
 				c.pool.Add(entries, Local)
 				c.apply(transfers)
 				b.StartTimer()
-				c.pool.Finalize(1, transfers)
+				c.pool.Finalize(Head{Number: 1}, transfers)
 			}
 		})
 	}

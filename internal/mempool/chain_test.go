@@ -30,18 +30,18 @@ type failureReporter interface {
 
 // chain is a ledger of nonces that drives a pool.
 type chain struct {
-	pool   *Pool
-	number uint64
-	mutex  sync.RWMutex
-	nonces map[protocol.Address]uint64
+	pool               *Pool
+	number, intervalMS uint64
+	mutex              sync.RWMutex
+	nonces             map[protocol.Address]uint64
 }
 
 func newChain(config Config, accountCount int) *chain {
-	c := &chain{nonces: map[protocol.Address]uint64{}}
+	c := &chain{intervalMS: 1000, nonces: map[protocol.Address]uint64{}}
 	for account := range accountCount {
 		c.nonces[getAddress(account)] = 0
 	}
-	c.pool = New(config, c, 0)
+	c.pool = New(config, c, Head{})
 	return c
 }
 
@@ -50,6 +50,10 @@ func (c *chain) GetNonce(address protocol.Address) (uint64, bool) {
 	defer c.mutex.RUnlock()
 	nonce, exists := c.nonces[address]
 	return nonce, exists
+}
+
+func (c *chain) getHead() Head {
+	return Head{Number: c.number, TimestampMS: c.number * c.intervalMS}
 }
 
 func (c *chain) clone() *chain {
@@ -89,7 +93,7 @@ func (c *chain) execute(t failureReporter, prefix []protocol.Transfer, selected 
 		t.Fatalf("%d selected transfers are skipped", skippedCount)
 	}
 	c.number++
-	c.pool.Finalize(c.number, transfers)
+	c.pool.Finalize(c.getHead(), transfers)
 }
 
 func (c *chain) finalize(t failureReporter, limit int) []*Entry {

@@ -33,5 +33,5 @@ func ComputeShortID(id protocol.Hash, transfer *protocol.Transfer) uint64 {
 
 // isExpired reports whether the block after the last final one is past the transfer's expiry.
 func (p *Pool) isExpired(transfer *protocol.Transfer) bool {
-	return transfer.Expiry <= p.finalNumber
+	return transfer.Expiry <= p.head.Number
 }

@@ -7,12 +7,17 @@ import (
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
-// evictionGraceBlocks is the number of final blocks that a waiting transfer survives even in a crowded pool.
-const evictionGraceBlocks = 3
+// A waiting transfer survives evictionGraceBlocks final blocks and evictionGraceSeconds even in a crowded pool.
+// The time covers retries of the missing nonce under overload, when verifying the transfer again would cost goodput
+// (journal/mempool.md). The blocks cover a stall.
+const (
+	evictionGraceBlocks  = 3
+	evictionGraceSeconds = 30
+)
 
-// Finalize updates the pool for the final block number, which holds transfers. Accounts must already
+// Finalize updates the pool for the final block head, which holds transfers. Accounts must already
 // reflect that block. Call it for every block, in order, before the next Select.
-func (p *Pool) Finalize(number uint64, transfers []protocol.Transfer) {
+func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	senders := make([]protocol.Address, len(transfers))
 	for i := range transfers {
 		senders[i] = transfers[i].Sender.Address()
@@ -20,7 +25,7 @@ func (p *Pool) Finalize(number uint64, transfers []protocol.Transfer) {
 	accounts := p.accounts.GetAccounts(senders)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.finalNumber = number
+	p.head = head
 	for i := range transfers {
 		// A sender's later transfers in the block need no second update of its queue.
 		if queue := p.senders[senders[i]]; queue != nil && queue.nonce <= transfers[i].Nonce {
@@ -36,12 +41,12 @@ func (p *Pool) Finalize(number uint64, transfers []protocol.Transfer) {
 	p.sweep()
 }
 
-// Reload replaces Finalize when Accounts has advanced to the final block number without the blocks in
+// Reload replaces Finalize when Accounts has advanced to the final block head without the blocks in
 // between, as after a snapshot is installed. It reads every pending sender's account.
-func (p *Pool) Reload(number uint64) {
+func (p *Pool) Reload(head Head) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.finalNumber = number
+	p.head = head
 	entries := slices.Clone(p.waiting)
 	for _, slot := range p.executable {
 		if slot.rank == 0 {
@@ -109,14 +114,15 @@ func (p *Pool) demoteFrom(queue *senderQueue, rank int) {
 
 // removeIfObsolete is called on waiting entries, oldest first, and reports whether it removed entry.
 func (p *Pool) removeIfObsolete(entry *pooledEntry) bool {
-	age := p.finalNumber - entry.waitingSince
-	// A twelfth of the pool is a quarter of the waiting area, which leaves room for unknown senders.
+	blockCount, secondCount := p.head.Number-entry.waitingSince.Number, (p.head.TimestampMS-entry.waitingSince.TimestampMS)/1000
+	isPastGrace := blockCount >= evictionGraceBlocks && secondCount >= evictionGraceSeconds
+	// A twelfth of the pool is a quarter of the waiting area.
 	isCrowded := p.waitingCost > p.config.MaxBytes/12
 	switch {
 	case entry.Transfer.Nonce < entry.queue.nonce:
 	case p.isExpired(&entry.Transfer):
 		p.expiredCount++
-	case age >= p.config.MaxWaitingBlocks || isCrowded && age >= evictionGraceBlocks && !p.isAccountPending(entry):
+	case min(blockCount, secondCount) >= p.config.MaxWaitingBlocks || isCrowded && isPastGrace && !p.isAccountPending(entry):
 		p.evictedCount++
 	default:
 		return false

@@ -81,7 +81,7 @@ func TestPoolMatchesTheNaiveModel(t *testing.T) {
 		})
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
-				origin := rapid.SampledFrom([]Origin{Local, Forwarded}).Draw(t, "origin")
+				origin := rapid.SampledFrom([]Origin{Local, Forwarded, Priority}).Draw(t, "origin")
 				for _, transfer := range rapid.SliceOfN(drawTransfer, 5, 30).Draw(t, "transfers") {
 					entry := makeEntry(transfer)
 					predicted, err := c.pool.Check([]*Entry{entry}, origin)[0], c.pool.Add([]*Entry{entry}, origin)[0]
@@ -116,7 +116,7 @@ func TestPoolMatchesTheNaiveModel(t *testing.T) {
 					return isRemoved
 				})
 			},
-			"reload": func(*rapid.T) { c.pool.Reload(c.number); pending = dropRemoved(c, pending) },
+			"reload": func(*rapid.T) { c.pool.Reload(c.getHead()); pending = dropRemoved(c, pending) },
 			"":       func(t *rapid.T) { checkAgainstModel(t, c, pending) },
 		})
 	})

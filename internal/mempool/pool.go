@@ -8,6 +8,7 @@ package mempool
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -23,11 +24,21 @@ type Accounts interface {
 // Config bounds a pool. Waiting transfers use at most a third of it.
 type Config struct {
 	// MaxTransferCount and MaxBytes bound the admission of submitted transfers. Forwarded transfers and the
-	// reserve for local ones (see getCapacity) can add up to 5/16 more.
+	// reserve for local ones (see computeSpace) can add up to 5/16 more.
 	MaxTransferCount int
 	MaxBytes         int
-	// MaxWaitingBlocks is the number of final blocks after which a waiting transfer is evicted.
+	// MaxWaitingBlocks is the number of final blocks, and of seconds, after which a waiting transfer is evicted.
 	MaxWaitingBlocks uint64
+}
+
+// Head identifies the last final block.
+type Head struct {
+	Number, TimestampMS uint64
+}
+
+// NewHead returns the Head of a final header.
+func NewHead(header *protocol.Header) Head {
+	return Head{Number: header.Number, TimestampMS: header.TimestampMS}
 }
 
 // NewConfig returns the default limits: a backlog of three blocks of maxBlockTransactions transfers.
@@ -43,12 +54,14 @@ type Pool struct {
 	accounts Accounts
 	// minCost is the least that a transfer is charged against MaxBytes, so that one budget enforces both limits.
 	minCost int
+	// backlogLimitCount and incomingCount are the arguments of SetBacklog.
+	backlogLimitCount, incomingCount atomic.Int64
 
-	mutex       sync.RWMutex
-	finalNumber uint64
-	senders     map[protocol.Address]*senderQueue
-	byID        map[protocol.Hash]*pooledEntry
-	byShortID   map[uint64]*pooledEntry
+	mutex     sync.RWMutex
+	head      Head
+	senders   map[protocol.Address]*senderQueue
+	byID      map[protocol.Hash]*pooledEntry
+	byShortID map[uint64]*pooledEntry
 	// recipientCounts holds the number of executable transfers to each address.
 	recipientCounts map[protocol.Address]int32
 	// executable is in the order in which transfers became executable, which is nonce order for each sender.
@@ -56,26 +69,28 @@ type Pool struct {
 	// waiting is in order of arrival. Until the next Finalize it also holds entries that no longer wait.
 	waiting []*pooledEntry
 
-	totalCost, waitingCost, localCost int
-	waitingCount                      int
-	evictedCount, expiredCount        uint64
+	usage
+	waitingCount               int
+	evictedCount, expiredCount uint64
 }
 
-// New returns an empty pool on top of the final block finalNumber. It panics if a limit is not positive.
-func New(config Config, accounts Accounts, finalNumber uint64) *Pool {
+// New returns an empty pool on top of head. It panics if a limit is not positive.
+func New(config Config, accounts Accounts, head Head) *Pool {
 	if config.MaxTransferCount <= 0 || config.MaxBytes <= 0 || config.MaxWaitingBlocks == 0 {
 		panic(fmt.Sprintf("mempool: every limit must be positive in %+v", config))
 	}
-	return &Pool{
+	p := &Pool{
 		config:          config,
 		accounts:        accounts,
 		minCost:         (config.MaxBytes + config.MaxTransferCount - 1) / config.MaxTransferCount,
-		finalNumber:     finalNumber,
+		head:            head,
 		senders:         map[protocol.Address]*senderQueue{},
 		byID:            map[protocol.Hash]*pooledEntry{},
 		byShortID:       map[uint64]*pooledEntry{},
 		recipientCounts: map[protocol.Address]int32{},
 	}
+	p.SetBacklog(config.MaxTransferCount, 0)
+	return p
 }
 
 // Get returns the pending transfer with the given ID, or nil.

@@ -97,7 +97,7 @@ func TestEveryKindOfNonceGapCloses(t *testing.T) {
 		"another producer's block": func(c *chain) { c.execute(t, []protocol.Transfer{makeTransfer(0, 1, 0)}, nil) },
 		"snapshot": func(c *chain) {
 			c.nonces[getAddress(0)], c.number = 1, 10
-			c.pool.Reload(c.number)
+			c.pool.Reload(c.getHead())
 		},
 		"replacement of an expired transfer": func(c *chain) {
 			expiring := makeTransfer(0, 0, 0)
@@ -149,7 +149,7 @@ func TestJunkLeavesRoomForOthersAndIsEvicted(t *testing.T) {
 	for sender := 1; sender < 199; sender++ {
 		requireError(t, c.submit(makeTransfer(sender, 0, 0)), nil)
 	}
-	for range evictionGraceBlocks {
+	for range evictionGraceSeconds {
 		c.finalize(t, 100)
 	}
 	requireError(t, c.submit(makeTransfer(6000, 0, 0)), nil)

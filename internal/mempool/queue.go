@@ -12,11 +12,13 @@ const (
 type pooledEntry struct {
 	*Entry
 	queue *senderQueue
-	// waitingSince is the final number at which the entry started to wait.
-	waitingSince uint64
+	// waitingSince is the last final block when the entry started to wait.
+	waitingSince Head
 	cost         int
 	state        entryState
 	origin       Origin
+	// isUnfunded reports that the sender had no account when the entry started to wait.
+	isUnfunded bool
 }
 
 func (e *pooledEntry) getEntry() *Entry {
@@ -60,8 +62,8 @@ func (q *senderQueue) getNextNonce() uint64 {
 	return q.nonce + uint64(len(q.executable))
 }
 
-func (q *senderQueue) wouldExecute(nonce uint64) bool {
-	return q.hasAccount && nonce == q.getNextNonce()
+func (q *senderQueue) getUsage() senderUsage {
+	return senderUsage{hasAccount: q.hasAccount, nextNonce: q.getNextNonce(), executableCost: q.executableCost, waitingCost: q.waitingCost}
 }
 
 func (p *Pool) insert(entry *pooledEntry) {
@@ -69,11 +71,8 @@ func (p *Pool) insert(entry *pooledEntry) {
 	if p.byShortID[entry.ShortID] == nil {
 		p.byShortID[entry.ShortID] = entry
 	}
-	p.totalCost += entry.cost
-	if entry.origin == Local {
-		p.localCost += entry.cost
-	}
-	if entry.queue.wouldExecute(entry.Transfer.Nonce) {
+	p.charge(entry.origin, entry.cost)
+	if entry.queue.getUsage().wouldExecute(entry.Transfer.Nonce) {
 		p.appendExecutable(entry)
 		p.promoteWaiting(entry.queue)
 	} else {
@@ -88,10 +87,7 @@ func (p *Pool) release(entry *pooledEntry) {
 	if p.byShortID[entry.ShortID] == entry {
 		delete(p.byShortID, entry.ShortID)
 	}
-	p.totalCost -= entry.cost
-	if entry.origin == Local {
-		p.localCost -= entry.cost
-	}
+	p.charge(entry.origin, -entry.cost)
 	if entry.queue.executableCost+entry.queue.waitingCost == 0 {
 		delete(p.senders, entry.Sender)
 	}
@@ -134,11 +130,11 @@ func (p *Pool) addWaiting(entry *pooledEntry) {
 	if queue.waiting == nil {
 		queue.waiting = map[uint64]*pooledEntry{}
 	}
-	entry.state, entry.waitingSince = stateWaiting, p.finalNumber
+	entry.state, entry.waitingSince, entry.isUnfunded = stateWaiting, p.head, !queue.hasAccount
 	queue.waiting[entry.Transfer.Nonce] = entry
 	queue.waitingCost += entry.cost
 	p.waiting = append(p.waiting, entry)
-	p.waitingCost += entry.cost
+	p.chargeWaiting(entry.isUnfunded, entry.cost)
 	p.waitingCount++
 }
 
@@ -150,6 +146,6 @@ func (p *Pool) takeWaiting(entry *pooledEntry) {
 		queue.waiting = nil
 	}
 	queue.waitingCost -= entry.cost
-	p.waitingCost -= entry.cost
+	p.chargeWaiting(entry.isUnfunded, -entry.cost)
 	p.waitingCount--
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/blockstore"
+	"github.com/sitarapay/bucketchain/internal/mempool"
 	"github.com/sitarapay/bucketchain/internal/state"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -79,7 +80,7 @@ func (p *Producer) applyFinal(final blockstore.Final, changes *state.ChangeSet, 
 		return servedTime, err
 	}
 	err = errors.Join(p.records.PutCertificate(final.Certificate), p.store.WriteFinal(final, hasBody))
-	p.pool.Finalize(final.Block.Header.Number, final.Block.Transfers)
+	p.pool.Finalize(mempool.NewHead(&final.Block.Header), final.Block.Transfers)
 	return servedTime, errors.Join(err, p.options.Database.Sync())
 }
 

@@ -3,7 +3,7 @@
 // A transfer passes through these files:
 //
 //	service.go, intake.go        admission to the mempool, and forwarding to the other producers
-//	height.go, pacing.go         the start of a height, and when its block is due
+//	height.go, pacing.go         the start of a height, and when its block is due (sizing.go: how large it may be)
 //	build.go, policy.go          the leader selects and executes a block
 //	candidate.go, validate.go    the others fetch, execute and store it (accuse.go, if it is invalid)
 //	ordering.go, log.go          signed ordering messages and the write-ahead log

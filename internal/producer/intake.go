@@ -124,21 +124,32 @@ func (p *Producer) handleForwardedTransfers(sender wire.Peer, transfers []protoc
 	p.startIntakeJobs()
 }
 
-// detectBacklog ignores as many long queues as there may be faulty producers, who could otherwise stop admission.
-func (p *Producer) detectBacklog() {
-	count := 0
+// updateBacklog tells admission how many transfers may be pending, and how many wait for verification.
+func (p *Producer) updateBacklog() {
+	lengths := make([]int, len(p.peers))
 	for index := range p.peers {
-		if p.peers[index].queuedTransfers > backlogTransfers/len(p.peers) {
-			count++
-		}
+		lengths[index] = p.peers[index].queuedTransfers
 	}
-	p.admission.hasBacklog.Store(count > p.getFaultLimit())
+	incomingCount, honestLength := countIncomingTransfers(lengths, p.getFaultLimit())
+	p.admission.hasBacklog.Store(honestLength > backlogTransfers/len(p.peers))
+	p.pool.SetBacklog(p.pacing.getBacklogLimit(), incomingCount)
+}
+
+// countIncomingTransfers sorts and sums the lengths of the producers' queues. The faultLimit longest count as
+// honestLength, the next longest, because faulty producers could otherwise stop admission.
+func countIncomingTransfers(lengths []int, faultLimit int) (count, honestLength int) {
+	slices.Sort(lengths)
+	honestLength = lengths[len(lengths)-1-faultLimit]
+	for _, length := range lengths {
+		count += min(length, honestLength)
+	}
+	return count, honestLength
 }
 
 // startIntakeJobs uses more than one job only for a backlog, so that batches stay large. Unless a proposal waits for
 // the transfers, it leaves half of the workers' cores to blocks and votes.
 func (p *Producer) startIntakeJobs() {
-	p.detectBacklog()
+	p.updateBacklog()
 	in, jobLimit := &p.intake, p.settings.WorkerCount
 	if len(in.waiters) == 0 {
 		jobLimit = (jobLimit + 1) / 2

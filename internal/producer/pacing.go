@@ -16,16 +16,13 @@ const (
 	// shortTimeoutDivisor relates the other timeouts, which wait only for votes, to the propose timeout.
 	shortTimeoutDivisor = 3
 	maxTimeout          = 30 * time.Second
-	// minBlockLimit is the size below which slow blocks are not caused by their size.
-	minBlockLimit = 10_000
 )
 
 // pacing decides when the next block is due and how large it may be. It uses only this producer's clock.
 type pacing struct {
 	// startTime is when the last final block's leader started to build it, or zero if this producer did not see that.
 	startTime time.Time
-	// blockLimit is the count of pending transfers that lets a block finish within an interval.
-	blockLimit int
+	blockSizer
 }
 
 func clampDuration(value, minimum, maximum time.Duration) time.Duration {
@@ -52,16 +49,10 @@ func (p *Producer) getDueDelay(h *height) time.Duration {
 // adaptBlockLimit runs when a block of transferCount transfers is committed. Under overload it shrinks the next
 // blocks until they are on time, so that the mempool fills and refuses the excess.
 func (p *Producer) adaptBlockLimit(transferCount int) {
-	limit := p.pacing.blockLimit + p.pacing.blockLimit/8 + 1
-	if !p.pacing.startTime.IsZero() && transferCount >= minBlockLimit {
-		budget, duration := max(p.chain.BlockInterval(), time.Second), p.loop.Now().Sub(p.pacing.startTime)
-		// One slow block at most halves the limit, because a fault may have delayed it.
-		limit = max(minBlockLimit, int(float64(transferCount)*float64(budget)/float64(clampDuration(duration, budget/2, 2*budget))))
-		if duration <= budget {
-			limit = max(limit, p.pacing.blockLimit)
-		}
+	if !p.pacing.startTime.IsZero() {
+		p.pacing.observeBlock(transferCount, p.loop.Now().Sub(p.pacing.startTime))
 	}
-	p.pacing.blockLimit = min(limit, int(p.chain.MaxBlockTransactions))
+	p.updateBacklog()
 }
 
 // estimateBlockSize returns the count of transfers that an honest leader would select now.

@@ -106,7 +106,7 @@ func New(options Options) (*Producer, error) {
 	}
 	p.verifications, p.requests = newFairQueue(p.loop), newFairQueue(p.loop)
 	p.verifier = aggregator.NewVerifier(p.loop, chain, p.settings.WorkerCount)
-	p.pacing.blockLimit = int(chain.MaxBlockTransactions)
+	p.pacing.blockSizer = newBlockSizer(chain)
 	p.gossip = gossip.New(gossip.Options{
 		Chain: chain, Self: self, Loop: options.Loop, Network: p.network, Records: p.records, Random: p.random, Logger: p.logger,
 		OnFraud: p.handleFraud, OnFatal: p.fail,
@@ -153,7 +153,7 @@ func (p *Producer) load() (err error) {
 	if p.settings.MempoolTransfers > 0 {
 		poolConfig = mempool.NewConfig((p.settings.MempoolTransfers + 2) / 3)
 	}
-	p.pool = mempool.New(poolConfig, nonceReader{p}, head.Header.Number)
+	p.pool = mempool.New(poolConfig, nonceReader{p}, mempool.NewHead(&head.Header))
 	lists, err := p.store.GetLists()
 	if err != nil {
 		return err

@@ -107,7 +107,11 @@ func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Ha
 	if refusal := p.checkAdmission(a.verifyingCount.Add(count) - count); refusal != nil {
 		return p.refuseTransfers(transfers, refusal)
 	}
-	entries, errs := p.admit(transfers, mempool.Local)
+	origin := mempool.Local
+	if len(transfers) <= service.MaxPriorityBatchSize {
+		origin = mempool.Priority
+	}
+	entries, errs := p.admit(transfers, origin)
 	ids, admitted, refusedCount := make([]protocol.Hash, len(entries)), make([]protocol.Transfer, 0, len(entries)), 0
 	for index, entry := range entries {
 		if ids[index] = entry.ID; errs[index] == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/blockstore"
+	"github.com/sitarapay/bucketchain/internal/mempool"
 	"github.com/sitarapay/bucketchain/internal/state"
 	"github.com/sitarapay/bucketchain/internal/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -176,7 +177,7 @@ func (p *Producer) installSnapshot() {
 		err := p.store.Rebase(d.certificate)
 		p.accounts = d.accounts
 		p.headMutex.Unlock()
-		p.pool.Reload(number)
+		p.pool.Reload(mempool.NewHead(&d.certificate.Header))
 		p.changes.notify()
 		return err
 	}, func() {

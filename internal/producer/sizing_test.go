@@ -1,0 +1,97 @@
+package producer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// blockModel is a network whose blocks take fixedDuration plus transferDuration for each transfer.
+type blockModel struct {
+	blockSizer
+	fixedDuration, transferDuration time.Duration
+}
+
+func newBlockModel(fixedDuration, transferDuration time.Duration) *blockModel {
+	chain := &protocol.Chain{}
+	chain.MaxBlockTransactions, chain.BlockIntervalMS = 100_000, 1000
+	m := &blockModel{newBlockSizer(chain), fixedDuration, transferDuration}
+	m.runBlocks(20, 0)
+	return m
+}
+
+// runBlocks runs blockCount blocks with pendingCount transfers available for each, and returns the last one's duration.
+func (m *blockModel) runBlocks(blockCount, pendingCount int) (duration time.Duration) {
+	for range blockCount {
+		count := min(pendingCount, m.blockLimit)
+		duration = m.fixedDuration + time.Duration(count)*m.transferDuration
+		m.observeBlock(count, duration)
+	}
+	return duration
+}
+
+func TestBlockLimitConvergesJustBelowTheInterval(t *testing.T) {
+	for _, fixedDuration := range []time.Duration{0, 100 * time.Millisecond, 400 * time.Millisecond, 650 * time.Millisecond} {
+		for _, transferDuration := range []time.Duration{12 * time.Microsecond, 30 * time.Microsecond} {
+			m := newBlockModel(fixedDuration, transferDuration)
+			m.runBlocks(6, m.maxLimit)
+			for range 20 {
+				if duration := m.runBlocks(1, m.maxLimit); duration < 870*time.Millisecond || duration > time.Second {
+					t.Fatalf("with %s + %s per transfer a block takes %s, expected 870 ms to 1 s", fixedDuration, transferDuration, duration)
+				}
+			}
+			if limit := m.getBacklogLimit(); limit != max(2*m.blockLimit, minBacklogLimit) {
+				t.Errorf("backlog limit is %d for blocks of %d", limit, m.blockLimit)
+			}
+		}
+	}
+}
+
+func TestBlockLimitReachesAStepInLoadWithinTwoBlocks(t *testing.T) {
+	m := newBlockModel(400*time.Millisecond, 10*time.Microsecond)
+	if m.blockLimit != m.maxLimit {
+		t.Fatalf("limit of an idle network is %d, expected %d", m.blockLimit, m.maxLimit)
+	}
+	m.observeBlock(5000, time.Second)
+	if m.blockLimit > minBlockLimit {
+		t.Fatalf("limit after a slow block is %d, expected at most %d", m.blockLimit, minBlockLimit)
+	}
+	if m.runBlocks(2, 50_000); m.blockLimit < 50_000 {
+		t.Errorf("limit is %d, expected at least 50000", m.blockLimit)
+	}
+}
+
+func TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 60*time.Microsecond)
+	m.runBlocks(1, 10_000)
+	m.runBlocks(4, 0)
+	if duration := m.runBlocks(1, m.maxLimit); duration > time.Second {
+		t.Errorf("the first block of a burst takes %s, expected at most 1 s", duration)
+	}
+}
+
+func TestFaultsDoNotLimitTheNominalLoad(t *testing.T) {
+	for _, duration := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {
+		m, pendingCount := newBlockModel(duration, 0), int(5000*duration.Seconds())
+		if m.runBlocks(10, pendingCount); m.blockLimit < pendingCount {
+			t.Errorf("limit is %d with blocks of %s, expected at least %d", m.blockLimit, duration, pendingCount)
+		}
+	}
+}
+
+func TestOneSlowBlockDoesNotLowerTheBacklogLimit(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 12*time.Microsecond)
+	m.runBlocks(5, 50_000)
+	expected := m.getBacklogLimit()
+	m.observeBlock(50_000, 10*time.Second)
+	if m.blockLimit != 25_000 || m.getBacklogLimit() != expected {
+		t.Errorf("limits are %d and %d, expected 25000 and %d", m.blockLimit, m.getBacklogLimit(), expected)
+	}
+}
+
+func TestIncomingTransfersDiscountFaultyProducers(t *testing.T) {
+	if count, honestLength := countIncomingTransfers([]int{60_000, 0, 100, 60_000, 200, 300, 0, 0}, 2); count != 1200 || honestLength != 300 {
+		t.Errorf("count is %d and honest length %d, expected 1200 and 300", count, honestLength)
+	}
+}
