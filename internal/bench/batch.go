@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/history"
+	"github.com/sitarapay/bucketchain/internal/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -78,7 +79,7 @@ func (b *batch) resendUntilDone(ctx context.Context) {
 		}
 		b.requestSlots.Release(1)
 		if len(b.transfers) > 0 {
-			sleepFor(ctx, delay)
+			timing.Sleep(ctx, delay)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/timing"
 )
 
 const (
@@ -54,7 +55,7 @@ func startCollector(ctx context.Context, nodes *nodeSet, firstNumber uint64) *co
 	c := &collector{nodes: nodes, firstNumber: firstNumber, cancel: cancel, done: make(chan struct{}), observers: map[*node]*nodeObserver{}}
 	go func() {
 		defer close(c.done)
-		for ; ctx.Err() == nil; sleepFor(ctx, collectionInterval) {
+		for ; ctx.Err() == nil; timing.Sleep(ctx, collectionInterval) {
 			c.pollNodes(ctx)
 		}
 	}()
@@ -116,7 +117,7 @@ func (c *collector) finishCollection(ctx context.Context, lastNumber uint64) Nod
 	c.cancel()
 	<-c.done
 	// The last block's leader may publish its timings after another producer has served the last receipt.
-	sleepFor(ctx, statusInterval)
+	timing.Sleep(ctx, statusInterval)
 	c.pollNodes(context.WithoutCancel(ctx))
 	measurements := c.timings.summarizeTimings(lastNumber)
 	measurements.BlockCount = lastNumber + 1 - c.firstNumber

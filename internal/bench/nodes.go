@@ -10,6 +10,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/timing"
 )
 
 const (
@@ -132,7 +133,7 @@ func (s *nodeSet) swapError(err error) error {
 
 // watchEndpoint learns the endpoint's role, and monitors a producer until ctx ends.
 func (r *runner) watchEndpoint(ctx context.Context, endpoint *client.Endpoint) {
-	for ; ctx.Err() == nil; sleepFor(ctx, discoveryInterval) {
+	for ; ctx.Err() == nil; timing.Sleep(ctx, discoveryInterval) {
 		status, err := r.getStatus(ctx, endpoint, readTimeout)
 		if err != nil {
 			_ = r.nodes.swapError(err)
@@ -164,7 +165,7 @@ func (r *runner) monitorProducer(ctx context.Context, producer *node) {
 	// The producer is behind if it has not reached targetNumber, which was verified at targetTime.
 	var targetNumber uint64
 	var targetTime time.Time
-	for ; ctx.Err() == nil; sleepFor(ctx, statusInterval) {
+	for ; ctx.Err() == nil; timing.Sleep(ctx, statusInterval) {
 		pollTime, latestNumber := time.Now(), r.verifier.GetLatestCertificate().Header.Number
 		status, err := r.getStatus(ctx, producer.endpoint, failureTimeout)
 		if err == nil && status.FinalNumber > r.verifier.GetLatestCertificate().Header.Number {
@@ -200,15 +201,4 @@ func (r *runner) verifyLatestCertificate(ctx context.Context, endpoint *client.E
 	}
 	r.recorder.recordWrongAnswer(err)
 	return err
-}
-
-// sleepFor returns after delay, or at the end of ctx.
-func sleepFor(ctx context.Context, delay time.Duration) {
-	if delay <= 0 {
-		return
-	}
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
 }

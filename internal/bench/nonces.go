@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -136,7 +137,7 @@ func (r *runner) readAccount(ctx context.Context, endpoint *client.Endpoint, add
 func (r *runner) readFromProducers(ctx context.Context, roundCount int, read func(context.Context, *client.Endpoint) error) error {
 	err := errors.New("no producer is healthy")
 	for round := 0; round < roundCount && ctx.Err() == nil; round++ {
-		sleepFor(ctx, time.Duration(round)*statusInterval)
+		timing.Sleep(ctx, time.Duration(round)*statusInterval)
 		for _, producer := range r.nodes.listHealthyProducers() {
 			attemptContext, cancel := producer.deriveContext(ctx, readTimeout)
 			err = read(attemptContext, producer.endpoint)

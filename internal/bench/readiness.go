@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/timing"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 // waitUntilReady returns once a final block is verified and a quorum of the endpoints' producers is healthy.
 func (r *runner) waitUntilReady(ctx context.Context) error {
 	startTime, progressTime := time.Now(), time.Now()
-	for ; ctx.Err() == nil; sleepFor(ctx, statusInterval/4) {
+	for ; ctx.Err() == nil; timing.Sleep(ctx, statusInterval/4) {
 		producerCount, healthyCount := len(r.nodes.listNodes(api.RoleProducer)), len(r.nodes.listHealthyProducers())
 		isComplete := healthyCount+len(r.nodes.listNodes(api.RoleChecker)) == len(r.Endpoints)
 		hasQuorum := healthyCount > 0 && healthyCount >= min(r.Chain.ProducerQuorum(), producerCount)
@@ -55,7 +56,7 @@ func (r *runner) waitForPendingTransfers(ctx context.Context) {
 	deadline := time.Now().Add(min(maxDrainBlocks*r.Chain.BlockInterval()+progressInterval, r.ReadyTimeout))
 	var progressTime time.Time
 	previousCounts := map[*node]float64{}
-	for ; time.Now().Before(deadline) && ctx.Err() == nil; sleepFor(ctx, 2*statusInterval) {
+	for ; time.Now().Before(deadline) && ctx.Err() == nil; timing.Sleep(ctx, 2*statusInterval) {
 		var maxCount float64
 		var hasRisen bool
 		for _, producer := range r.nodes.listHealthyProducers() {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/timing"
 )
 
 const (
@@ -130,7 +131,7 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan *signing
 	if r.OnStart != nil {
 		r.OnStart(r.recorder.startTime)
 	}
-	sleepFor(ctx, time.Until(r.recorder.startTime))
+	timing.Sleep(ctx, time.Until(r.recorder.startTime))
 	return chunks, ctx.Err()
 }
 
@@ -142,7 +143,7 @@ func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingCh
 	var probeOffset time.Duration
 	for due := range groupTransfers(chunks, r.BatchSize, r.BatchWindow) {
 		offset := due[len(due)-1].offset
-		sleepFor(ctx, time.Until(r.recorder.startTime.Add(offset)))
+		timing.Sleep(ctx, time.Until(r.recorder.startTime.Add(offset)))
 		select {
 		case <-r.Stop:
 			uncounted.Wait()
@@ -169,7 +170,7 @@ func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingCh
 }
 
 func (r *runner) reportProgress(ctx context.Context, transferCount int) {
-	for sleepFor(ctx, progressInterval); ctx.Err() == nil; sleepFor(ctx, progressInterval) {
+	for timing.Sleep(ctx, progressInterval); ctx.Err() == nil; timing.Sleep(ctx, progressInterval) {
 		counts, number := r.recorder.getCounts()
 		r.printProgress("%4.0fs  block %d  submitted %d of %d  final %d  refused %d  timed out %d", time.Since(r.recorder.startTime).Seconds(),
 			number, counts.Submitted, transferCount, counts.Executed+counts.Failed, counts.Refused, counts.TimedOut)
