@@ -54,7 +54,7 @@ type Common struct {
 
 	LogLevel  slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	LogFormat string     `toml:"log_format" comment:"'text' (key=value) or 'json'. Logs go to standard error."`
-	GCPercent int        `toml:"gc_percent" comment:"Heap growth between garbage collections, in percent. The GOGC environment variable overrides it."`
+	GCPercent int        `toml:"gc_percent" comment:"Mean heap growth between garbage collections, in percent of the live heap, and at least 40 MiB. The node collects between blocks if it can. The GOGC environment variable overrides both."`
 
 	HTTP      httpserver.Settings `toml:"http"`
 	Retention records.Retention   `toml:"retention"`
@@ -67,7 +67,7 @@ func NewDefault(role api.Role) *Config {
 			Version: version, GenesisFile: genesis.FileName, AccountsFile: genesis.AccountsFileName,
 			PeersFile: PeersFileName, KeysFile: KeysFileName, DataDirectory: DataDirectoryName,
 			MeshAddress: fmt.Sprintf(":%d", DefaultMeshPort),
-			LogLevel:    slog.LevelInfo, LogFormat: "text", GCPercent: 100,
+			LogLevel:    slog.LevelInfo, LogFormat: "text", GCPercent: 60,
 			HTTP: httpserver.NewDefaultSettings(), Retention: records.NewDefaultRetention(),
 		},
 		Producer: producer.NewDefaultSettings(), Checker: checker.NewDefaultSettings(),

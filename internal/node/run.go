@@ -56,7 +56,7 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
+	if isGCConfigured() {
 		debug.SetGCPercent(configuration.GCPercent)
 	}
 	runContext, stop := context.WithCancelCause(ctx)
@@ -168,6 +168,9 @@ func (p *process) serve(ctx context.Context) error {
 	group.Go(func() { p.stop(server.Serve(ctx, p.apiListener)) })
 	if p.profilingListener != nil {
 		group.Go(func() { p.stop(serveProfiles(ctx, p.profilingListener)) })
+	}
+	if isGCConfigured() {
+		group.Go(func() { p.collectBetweenBlocks(ctx) })
 	}
 	p.loop.Run(ctx)
 	group.Wait()

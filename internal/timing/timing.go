@@ -1,4 +1,4 @@
-// Package timing waits on the real clock, for clients and tools. A node's state machine uses package eventloop.
+// Package timing waits on the real clock, outside the state machines. Those use package eventloop.
 package timing
 
 import (
