@@ -117,7 +117,7 @@ func (b *signatureBatch) addKey(key PublicKey) int {
 	if !exists {
 		index = len(b.keys)
 		b.keys, b.keyIndexes[key] = append(b.keys, keyTerm{}), index
-		b.keys[index].isPoint = decompressPoint(&b.keys[index].point, key[:])
+		b.keys[index].isPoint = decompressKey(&b.keys[index].point, &key)
 	}
 	return index
 }
