@@ -27,7 +27,7 @@ func (d *Descriptor) transcode(c *codec) {
 }
 
 // Hash returns the descriptor's leaf in the descriptor tree.
-func (d *Descriptor) Hash() Hash { return hashTagged(tagDescriptor, Encode(d)) }
+func (d *Descriptor) Hash() Hash { return hashEncoded(tagDescriptor, d) }
 
 // NewDescriptorTree returns the tree whose root a header holds.
 func NewDescriptorTree(descriptors []Descriptor) *MerkleTree {

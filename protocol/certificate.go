@@ -39,7 +39,7 @@ func (c *Certificate) transcode(coder *codec) {
 }
 
 // Hash returns the hash by which a child's header names this certificate.
-func (c *Certificate) Hash() Hash { return hashTagged(tagCertificate, Encode(c)) }
+func (c *Certificate) Hash() Hash { return hashEncoded(tagCertificate, c) }
 
 // SealedHeader returns the header with its seal.
 func (c *Certificate) SealedHeader() *SealedHeader {

@@ -136,3 +136,24 @@ func BenchmarkVerifyCertificate(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(encoded)), "bytes")
 }
+
+// BenchmarkHostBlock times the steps of a host between a sealed header and its vote, other than its buckets.
+func BenchmarkHostBlock(b *testing.B) {
+	network, sealed := getFullNetwork()
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"seal", func() { requireNoError(b, network.Chain.VerifySeal(sealed)) }},
+		{"draw", func() { network.Chain.NewCommittees(sealed.Seed()).Draw(0) }},
+		{"vote", func() {
+			network.Vote(sealed, nil, 0, []uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
+		}},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				step.run()
+			}
+		})
+	}
+}

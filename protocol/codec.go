@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // Encodable is a type with a canonical encoding. Its one transcode method serves both directions,
@@ -14,14 +15,50 @@ type Encodable interface {
 
 // Encode returns the canonical bytes of value. It does not modify value.
 func Encode(value Encodable) []byte {
-	c := codec{data: make([]byte, 0, 512)}
-	value.transcode(&c)
-	return c.data
+	e := getEncoder()
+	defer e.release()
+	value.transcode(&e.codec)
+	if len(e.data) > len(e.buffer) {
+		return e.data
+	}
+	return append([]byte{}, e.data...)
+}
+
+// hashEncoded returns hashTagged(tag, Encode(value)).
+func hashEncoded(tag hashTag, value Encodable) Hash {
+	e := getEncoder()
+	defer e.release()
+	value.transcode(&e.codec)
+	return hashTagged(tag, e.data)
+}
+
+// encoder is a codec whose data is in a reused buffer until it outgrows that.
+type encoder struct {
+	codec
+	buffer [32 << 10]byte
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
+
+func getEncoder() *encoder {
+	e := encoderPool.Get().(*encoder)
+	e.data = e.buffer[:0]
+	return e
+}
+
+func (e *encoder) release() {
+	e.data = nil
+	encoderPool.Put(e)
 }
 
 // Decode parses exactly one canonical encoding into a zero value. value does not alias data.
 func Decode(data []byte, value Encodable) error {
 	return decode(&codec{data: data, isDecoding: true}, value)
+}
+
+// DecodeAliased is Decode without the copies of byte slices, such as a payload. data must not change afterwards.
+func DecodeAliased(data []byte, value Encodable) error {
+	return decode(&codec{data: data, isDecoding: true, isAliasing: true}, value)
 }
 
 func decode(c *codec, value Encodable) error {

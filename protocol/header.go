@@ -36,7 +36,7 @@ func (h *Header) transcode(c *codec) {
 }
 
 // Hash returns the block's identity.
-func (h *Header) Hash() Hash { return hashTagged(tagHeader, Encode(h)) }
+func (h *Header) Hash() Hash { return hashEncoded(tagHeader, h) }
 
 // NewHeader returns the header of a child of parent with the given descriptors, one per bucket.
 func (c *Chain) NewHeader(parent *Certificate, height, timestampMS uint64, descriptors []Descriptor) Header {

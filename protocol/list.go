@@ -35,7 +35,7 @@ func (p *ListProposal) transcode(c *codec) {
 }
 
 // Hash returns the hash of the full bytes, signatures included.
-func (p *ListProposal) Hash() Hash { return hashTagged(tagListProposal, Encode(p)) }
+func (p *ListProposal) Hash() Hash { return hashEncoded(tagListProposal, p) }
 
 // Deadline returns the number of the last block that can hold the listed transactions.
 func (p *ListProposal) Deadline() uint64 { return p.Anchor + ListDeadlineOffset }
@@ -114,7 +114,7 @@ func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
 func (s *ListSet) transcode(c *codec) { c.codeHashes((*[]Hash)(s), MaxListAuthorCount) }
 
 // Hash returns the hash that votes and headers hold.
-func (s ListSet) Hash() Hash { return hashTagged(tagListSet, Encode(&s)) }
+func (s ListSet) Hash() Hash { return hashEncoded(tagListSet, &s) }
 
 // CheckListSet checks that set is strictly ascending and has at most list_author_count elements.
 func (c *Chain) CheckListSet(set ListSet) error {

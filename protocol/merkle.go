@@ -1,6 +1,9 @@
 package protocol
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"slices"
+)
 
 // maxMerkleDepth bounds a decoded path. Leaf counts are 32-bit.
 const maxMerkleDepth = 32
@@ -39,7 +42,7 @@ func (t *MerkleTree) Root() Hash {
 
 // Path returns the siblings of the leaf at index, from the leaf upward.
 func (t *MerkleTree) Path(index int) []Hash {
-	var path []Hash
+	path := slices.Grow([]Hash(nil), len(t.levels)-1)
 	for _, level := range t.levels {
 		if sibling := index ^ 1; sibling < len(level) {
 			path = append(path, level[sibling])

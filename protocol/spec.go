@@ -83,7 +83,7 @@ func (s *Spec) transcode(c *codec) {
 }
 
 // Hash returns the genesis hash, which is the chain ID.
-func (s *Spec) Hash() Hash { return hashTagged(tagSpec, Encode(s)) }
+func (s *Spec) Hash() Hash { return hashEncoded(tagSpec, s) }
 
 // Validate checks the parameters, the producer count and the name sizes.
 func (s *Spec) Validate() error {

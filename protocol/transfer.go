@@ -73,9 +73,10 @@ func (t *Transfer) Size() int { return MinTransferSize + len(t.Memo) }
 
 // ComputeID returns the hash of chainID and every field but the signature.
 func (t *Transfer) ComputeID(chainID Hash) Hash {
-	c := codec{data: make([]byte, 0, t.Size())}
-	t.transcodeUnsigned(&c)
-	return hashTagged(tagTransfer, chainID[:], c.data)
+	e := getEncoder()
+	defer e.release()
+	t.transcodeUnsigned(&e.codec)
+	return hashTagged(tagTransfer, chainID[:], e.data)
 }
 
 // Sign sets Sender and Signature, and returns the transfer's ID.

@@ -154,7 +154,7 @@ func (b *BlockContext) decodeBucket(data *BucketData) (*Payload, error) {
 		return nil, err
 	}
 	var payload Payload
-	if err := decode(&codec{data: data.Payload, isDecoding: true, isAliasing: true}, &payload); err != nil {
+	if err := DecodeAliased(data.Payload, &payload); err != nil {
 		return nil, newFraudError(FraudUnparsable, "%v", err)
 	}
 	if len(payload.Transfers) != int(descriptor.TransactionCount) {

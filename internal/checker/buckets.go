@@ -120,7 +120,7 @@ func (h *Host) startVerification(block *block, batch ...*bucket) {
 		results := protocol.VerifyBuckets(context, data)
 		for index, result := range results {
 			if result.Err == nil {
-				h.buckets.Add(context, data[index], result.Payload)
+				h.buckets.Add(context, data[index], result)
 			}
 		}
 		return func() {

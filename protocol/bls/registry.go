@@ -32,25 +32,25 @@ func ParseRegistry(data []byte) (*Registry, error) {
 // For more than half of the registry it subtracts the absent keys from the total.
 func (r *Registry) SumKeys(indexes []uint32) *PublicKey {
 	if len(indexes) <= len(r.keys)/2 {
-		selected := make(blst.P1Affines, len(indexes))
+		selected := make([]*blst.P1Affine, len(indexes))
 		for position, index := range indexes {
-			selected[position] = r.keys[index]
+			selected[position] = &r.keys[index]
 		}
-		return &PublicKey{point: *selected.Add().ToAffine()}
+		return &PublicKey{point: *blst.P1AffinesAdd(selected).ToAffine()}
 	}
 	isPresent := make([]bool, len(r.keys))
 	for _, index := range indexes {
 		isPresent[index] = true
 	}
-	absent := make(blst.P1Affines, 0, len(r.keys)-len(indexes))
+	absent := make([]*blst.P1Affine, 0, len(r.keys)-len(indexes))
 	for index := range r.keys {
 		if !isPresent[index] {
-			absent = append(absent, r.keys[index])
+			absent = append(absent, &r.keys[index])
 		}
 	}
 	sum := r.total
 	if len(absent) > 0 {
-		sum.SubAssign(absent.Add())
+		sum.SubAssign(blst.P1AffinesAdd(absent))
 	}
 	return &PublicKey{point: *sum.ToAffine()}
 }

@@ -92,10 +92,10 @@ func (k Key) encode() []byte {
 	return binary.BigEndian.AppendUint32(append(buildHeightKey(bucketTag, k.Height), k.HeaderHash[:]...), k.Bucket)
 }
 
-// Add keeps a bucket that protocol.VerifyBucket accepted with the result payload. It does no I/O.
-func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, payload *protocol.Payload) {
+// Add keeps a bucket that protocol.VerifyBuckets accepted with result. It does no I/O.
+func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
 	key := Key{Height: block.Header.Height, HeaderHash: block.HeaderHash, Bucket: data.Bucket}
-	entry := newIndexEntry(key, block, protocol.ComputeTransferIDs(s.chain.ID, payload.Transfers))
+	entry, payload := newIndexEntry(key, block, result.IDs), result.Payload
 	descriptor := &data.Current.Descriptor
 	hasListedTransfer := descriptor.TransactionCount > 0 && int(descriptor.EndIndex-descriptor.TransactionCount) < len(block.Listed)
 

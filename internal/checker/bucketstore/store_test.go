@@ -24,9 +24,9 @@ func addBlock(t *testing.T, network *testchain.Network, store *bucketstore.Store
 	}
 	block := network.BuildBlock(parent, transfers...)
 	for index := range block.Buckets {
-		payload, err := protocol.VerifyBucket(block.Context, &block.Buckets[index])
-		check(t, err)
-		store.Add(block.Context, &block.Buckets[index], payload)
+		result := protocol.VerifyBuckets(block.Context, []*protocol.BucketData{&block.Buckets[index]})[0]
+		check(t, result.Err)
+		store.Add(block.Context, &block.Buckets[index], result)
 	}
 	check(t, store.Flush())
 	return block
