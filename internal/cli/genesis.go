@@ -58,6 +58,10 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 	fmt.Fprintf(writer, "Name          %q (test network: %t)\n", s.Name, s.IsTestNetwork)
 	fmt.Fprintf(writer, "Nodes         %d producers, %d hosts with %d checkers\n", s.ProducerCount, s.HostCount, s.Parameters.CheckerCount)
 	fmt.Fprintf(writer, "Blocks        every %s; buckets: %d, draws: %d\n", s.Parameters.BlockInterval(), s.Parameters.BucketCount, s.Parameters.MaxDraws)
+	// Operators approve the genesis from this text, so it has every parameter.
+	fmt.Fprintf(writer, "Limits        %d transactions a block, %d bytes a bucket, clock drift %s; min_fee %d\n",
+		s.Parameters.MaxBlockTransactions, s.Parameters.MaxPayloadSize, s.Parameters.MaxClockDrift(), s.Parameters.MinFee)
+	fmt.Fprintf(writer, "Lists         %d authors, %d transactions each\n", s.Parameters.ListAuthorCount, s.Parameters.MaxListTransactions)
 	fmt.Fprintf(writer, "Accounts      %d, total supply %d\n", s.AccountCount, s.TotalSupply)
 	fmt.Fprintf(writer, "Capture time  %s, with %.0f%% dishonest stake\n", formatYears(s.YearsToCapture), 100*genesis.DishonestFraction)
 	if s.Predecessor != (protocol.Predecessor{}) {

@@ -28,8 +28,8 @@ Each parameter without a flag keeps the predecessor's value, whatever default is
 		if err != nil {
 			return err
 		}
-		if predecessor.IsTestNetwork && !builder.inputs.IsTestNetwork {
-			return errors.New("the predecessor is a test network, whose account keys may be public, so its successor needs --test-network")
+		if err := checkTestNetworkSuccession(predecessor, builder.inputs.IsTestNetwork); err != nil {
+			return err
 		}
 		if builder.inputs.Parameters, err = overrideParameters(predecessor.Parameters, command.Flags()); err != nil {
 			return err
@@ -40,6 +40,13 @@ Each parameter without a flag keeps the predecessor's value, whatever default is
 		})
 	}
 	return command
+}
+
+func checkTestNetworkSuccession(predecessor *protocol.Chain, isTestNetwork bool) error {
+	if predecessor.IsTestNetwork && !isTestNetwork {
+		return errors.New("the predecessor is a test network, whose account keys may be public, so its successor needs --test-network")
+	}
+	return nil
 }
 
 // overrideParameters returns parameters with the value of each parameter flag that was given.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,8 @@ func newGenesisVerifyCommand() *cobra.Command {
 		Short: "Check a genesis before pinning its hash",
 		Long: `Check every proof of possession, that names and keys are distinct, that the seal shares belong to the seal key,
 and the capture time. Each further flag adds a check.`,
-		Args: cobra.NoArgs,
+		Args:    cobra.NoArgs,
+		PreRunE: rejectEmptyFlags,
 	}
 	output, flags := NewOutput(command), command.Flags()
 	var verification genesisVerification
@@ -53,6 +55,13 @@ func (v *genesisVerification) verifyGenesis(output *Output) (*protocol.Genesis, 
 		subject, path string
 		verify        func(path string) error
 	}{
+		{"succession", v.predecessorPath, func(path string) error {
+			_, predecessor, err := genesis.Load(path)
+			if err != nil {
+				return err
+			}
+			return errors.Join(file.Light().VerifySuccession(predecessor, nil), checkTestNetworkSuccession(predecessor, chain.IsTestNetwork))
+		}},
 		{"keys, proofs of possession and capture time", v.genesisPath, func(string) error { return genesis.Verify(file) }},
 		{"accounts file", v.accountsPath, func(path string) error { return genesis.VerifyAccounts(&file.Spec, path) }},
 		{"account table", v.csvPath, func(path string) error { return verifyAccountsCSV(chain, path) }},
@@ -70,13 +79,6 @@ func (v *genesisVerification) verifyGenesis(output *Output) (*protocol.Genesis, 
 			}
 			return err
 		}},
-		{"succession", v.predecessorPath, func(path string) error {
-			_, predecessor, err := genesis.Load(path)
-			if err != nil {
-				return err
-			}
-			return file.Light().VerifySuccession(predecessor, nil)
-		}},
 	} {
 		if check.path != "" {
 			output.PrintProgress("verifying the %s (%s)", check.subject, check.path)
@@ -93,7 +95,8 @@ func verifyAccountsCSV(chain *protocol.Chain, path string) error {
 	if err != nil {
 		return err
 	}
-	if _, root := accounts.State.GetHead(); root != chain.StateRoot {
+	if _, root := accounts.State.GetHead(); root != chain.StateRoot ||
+		uint64(accounts.State.GetAccountCount()) != chain.AccountCount || accounts.TotalSupply != chain.TotalSupply {
 		return fmt.Errorf("%s has state root %x, %d accounts and supply %d, but the genesis has %s, %d and %d",
 			path, root, accounts.State.GetAccountCount(), accounts.TotalSupply, chain.StateRoot, chain.AccountCount, chain.TotalSupply)
 	}

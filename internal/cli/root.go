@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // NewRootCommand returns the bucketchain command with every subcommand.
@@ -75,4 +76,15 @@ func requireFlags(command *cobra.Command, names ...string) {
 			panic(err)
 		}
 	}
+}
+
+// rejectEmptyFlags catches an unset shell variable. As the default, an empty --id or --state-dir would pay again,
+// and an empty --genesis-hash or --public would skip a check.
+func rejectEmptyFlags(command *cobra.Command, _ []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" && flag.Name != "memo" && flag.Name != "cursor" {
+			err = fmt.Errorf("--%s is empty; give it a value, or omit it for the default", flag.Name)
+		}
+	})
+	return err
 }

@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/genesis"
@@ -22,17 +21,6 @@ func newWalletCommand() *cobra.Command {
 		newWalletNewCommand(), newWalletAddressCommand(), newWalletBalanceCommand(), newWalletSendCommand(), newWalletVerifyCommand(), newWalletHistoryCommand())
 	group.PersistentPreRunE = rejectEmptyFlags
 	return group
-}
-
-// rejectEmptyFlags catches an unset shell variable. As the default, an empty --id or --state-dir would pay again,
-// an empty --key would pay from another account, and an empty --genesis-hash would drop the pin.
-func rejectEmptyFlags(command *cobra.Command, _ []string) (err error) {
-	command.Flags().Visit(func(flag *pflag.Flag) {
-		if flag.Value.String() == "" && flag.Name != "memo" && flag.Name != "cursor" {
-			err = fmt.Errorf("--%s is empty; give it a value, or omit it for the default", flag.Name)
-		}
-	})
-	return err
 }
 
 // decimalFlag is an unsigned flag that reads 010 as ten, unlike pflag's, and knows whether it was given.
