@@ -172,18 +172,22 @@ func TestHaltIsReportedAndEndsNoPayment(t *testing.T) {
 	f.requireSuccess(err)
 }
 
-func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	testapi.SetBehavior(refuseSubmissions, f.Producers...)
-	f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
-	sender := f.openSender(client.SenderOptions{})
+func (f *fixture) startExpiringAndLaterPayments(sender *client.Sender) {
 	expiring := newRequest("expiring", 5)
 	expiring.ExpiryBlocks = 2
 	for _, request := range []client.PaymentRequest{expiring, newRequest("later", 70)} {
 		_, err := sender.Start(f.ctx, request)
 		f.requireSuccess(err)
 	}
+}
+
+func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	testapi.SetBehavior(refuseSubmissions, f.Producers...)
+	f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
+	sender := f.openSender(client.SenderOptions{})
+	f.startExpiringAndLaterPayments(sender)
 	f.SetHalted(false)
 	expired, err := sender.Wait(f.ctx, "expiring")
 	if !errors.Is(err, client.ErrNotExecuted) || expired.State != client.StateExpired || expired.ExpiryProof.GetCompleteNumber() < expired.Transfer.Expiry {
@@ -207,12 +211,7 @@ func TestNonceGapIsFilledAfterACrashAtAnyWrite(t *testing.T) {
 			crashing.remainingCount.Store(int64(2 + writeCount))
 			f.config.Endpoints, f.config.Store = f.ListURLs()[:len(f.Producers)], crashing
 			sender := f.openSender(client.SenderOptions{})
-			expiring := newRequest("expiring", 5)
-			expiring.ExpiryBlocks = 2
-			for _, request := range []client.PaymentRequest{expiring, newRequest("later", 70)} {
-				_, err := sender.Start(f.ctx, request)
-				f.requireSuccess(err)
-			}
+			f.startExpiringAndLaterPayments(sender)
 			f.SetHalted(false)
 			if _, err := sender.Wait(f.ctx, "later"); !errors.Is(err, errCrash) {
 				t.Fatalf("the crash gave %v", err)

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,9 +15,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/durablefile"
 )
-
-// recordVersion is the version of every JSON record in a Store.
-const recordVersion = 1
 
 // Store keeps a client's state across restarts. It never receives a private key. Keys hold only lower-case
 // letters, digits and hyphens. An implementation must be safe for concurrent use.
@@ -94,37 +90,4 @@ func (s *MemoryStore) Lock(ctx context.Context, key string) (func(), error) {
 	case <-ctx.Done():
 		return nil, fmt.Errorf("waiting for the holder of %s: %w", key, ctx.Err())
 	}
-}
-
-// envelope is the stored form of a record.
-type envelope[T any] struct {
-	Version int `json:"version"`
-	Record  *T  `json:"record"`
-}
-
-// loadRecord returns nil if key has no value. A damaged record is an error, never an empty one.
-func loadRecord[T any](store Store, key string) (*T, error) {
-	encoded, err := store.Load(key)
-	if err != nil || encoded == nil {
-		return nil, err
-	}
-	var stored envelope[T]
-	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return nil, fmt.Errorf("stored record %s is damaged: %w", key, err)
-	}
-	if stored.Version != recordVersion || stored.Record == nil {
-		return nil, fmt.Errorf("stored record %s is empty or has version %d, expected %d", key, stored.Version, recordVersion)
-	}
-	return stored.Record, nil
-}
-
-func saveRecord[T any](store Store, key string, record *T) error {
-	encoded, err := json.Marshal(envelope[T]{Version: recordVersion, Record: record})
-	if err == nil {
-		err = store.Save(key, encoded)
-	}
-	if err != nil {
-		return fmt.Errorf("saving record %s: %w", key, err)
-	}
-	return nil
 }
