@@ -5,7 +5,7 @@
 The packages were tested against their own reading of the protocol. This pass read `protocol`, `wire`, `signer`, `checker`, `inclusion`,
 `aggregator`, the receiving side of `relay` and the message handling of `producer` and `gossip` against
 [docs/protocol.md](../docs/protocol.md) and the libraries' sources. It looked first for what one dishonest peer can do to a node.
-It did not cover the HTTP server, the trie, the key ceremony, or most of the two clients.
+A [second pass](#second-pass) covered the HTTP server, the trie, the key ceremony and the two clients.
 
 ## Faults found
 
@@ -100,3 +100,56 @@ evidence that memory is bounded:
 - The bound on the second half is the only check that memory levels off. It failed twice at the default size, with 59 and 51 MB against 50,
   and is no longer enforced there. That failure is unexplained.
 - When this was written, the new version had no passing run, and no run with 20,000 checkers.
+
+## Second pass
+
+This pass read `httpserver`, `protocol/trie`, `state`, `dkg`, `keys`, `genesis`, `wallet`, `client` and the TypeScript client. It looked
+first for a client that calls a live transfer dead, pays twice or accepts an unproved answer. Each test below failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **Both clients could report a live payment as `expired`.** They took any payment of another chain for a predecessor's. A client that was still open on the predecessor so closed the successor's payment, with the halted chain's unused nonce as proof. The check that the store had moved ran only on a new block, which a halted chain never has | The stored chain is checked after the payment is read | `TestClientOfThePredecessorCannotExpireAPaymentOfTheSuccessor`, and its twin in `wallet.test.ts` |
+| **`wallet send --id ""` paid under a fresh key**, so a script with an unset variable paid on every retry. An empty `--genesis-hash` dropped the pin, and an empty path skipped a check of `genesis verify` | These commands refuse an empty value | `TestEmptyFlagValueIsNotTheDefault`, `TestGenesisVerifySkipsNoRequestedCheck` |
+| Go's `GetAccount` accepted the state after any bucket, and the wallet printed it as the block's. A producer could show a credit that the same block spent | It accepts only the state after a block. The TypeScript client also reads from hosts, and already labels such a state | `TestBalanceInTheMiddleOfABlockIsNotTheBalanceOfThatBlock` |
+| The wallet downloaded a successor genesis without its store, so one endpoint's false predecessor certificate reached the cache and blocked the move for good | A cached or configured genesis gets the same check as a download | `TestFalsePredecessorCertificateDoesNotBlockTheSuccessor`, `TestEndpointWithAFalsePredecessorCertificateDoesNotBlockTheSuccessor` |
+| A crash between an expiry and its filler left the Go sender's later payments blocked until they expired | `OpenSender` fills gaps | `TestNonceGapIsFilledAfterACrashAtAnyWrite` |
+| `GetPayment` and `OpenSender` succeeded after a conflict | They return it | `TestConflictRaisesAnAlarmThatSurvivesARestart` |
+| TypeScript reads were sequential. Eight producers that never answer cost 16 request timeouts before signing, 80 s by default, and `send` waits 30 s | The next endpoint starts after an eighth of the timeout. With a timeout of 400 ms the test took 7.3 s before and 1.9 s after | `wallet.test.ts` |
+| A numeric `memo` from JavaScript was sent as an empty one, so the money moved and the merchant refused the receipt | `invalid_argument` | `wallet.test.ts` |
+| `genesis verify` accepted a false supply or account count beside a true table, and a successor that hid its test network predecessor. Its text omitted `min_fee` and the limits | It checks and prints them | `TestGenesisVerifySkipsNoRequestedCheck` |
+| New key, genesis and wallet directories were not synced in their parents | One `durablefile.CreateDirectory` | None shows the loss: these files use the real file system |
+
+No fault was found in the trie, the state, the ceremony or the HTTP handlers. noble 2.5.2 was run on a signature with each coordinate
+raised by the modulus, without the compression flag and with the infinity flag, and rejected them all. Pebble, kyber and circl were judged
+from their use only. Every test that `docs/guarantees.md` names for a known kind of fault exists.
+
+Left as it is: a TypeScript payment that is `unresolved` for good keeps one of the 256 open slots. The Go sender closes such a payment.
+
+### Structure
+
+`deadcode -test` reports nothing. Without tests it reports only fixtures: the in-memory disk, `BuildMultiproof` and `ListMessageTypes`.
+The copies of the quorum, the sleep and the directory sync are merged, and `testapi` now builds on `servicetest`. To share them, `client` may
+import two leaf packages of `internal`. The alternative, making them public, would have added two APIs that no user needs.
+
+### Readiness
+
+A producer serves a block's receipts before it syncs the block, and its status had that block's number. With a disk that fails at that
+sync, the number fell from 2 to 1 across a power loss. Three properties cannot all hold:
+
+| Property | Cost of giving it up |
+|---|---|
+| A power loss never lowers `final_number` | The promise holds only for ready nodes, and only because at most one block is unsynced |
+| The status is never behind a receipt that the node served | It lags by one sync, as on hosts. `TestForgedAndMalformedMessagesChangeNothing` assumed that it does not |
+| No sync precedes a receipt | Every receipt waits for the disk |
+
+The review recommends giving up the second. Both roles then report their synced block under one rule in `freshness`, with no new sync.
+
+### Commands of the docs
+
+All on 2 cores.
+
+| Page | Result |
+|---|---|
+| `phone-client.md`, `explorer.md` | Ran as written, with `--producer`. `--hermes` was not run |
+| `state-trie.md` | The command was stopped after 200 s and 8 benchmarks. The others ran with `-benchtime 1x` |
+| `fault-testing.md` | The build left an unignored binary in the root, and now writes to `bin/`. The default `invalid-bucket` did not finish in 240 s, so the page gained a size that passed in 36 s. `censor` through `node` and `run --genesis`, with 14 nodes, passed its audit and **missed one bound**: a list took 3,367 ms against 3,000. It was run once. `scripts/fault-scenarios` was not run |
