@@ -23,8 +23,8 @@ type Profile struct {
 var (
 	// HostProfile uses at most about 20 MB.
 	HostProfile = Profile{CacheSize: 4 << 20, MemTableSize: 4 << 20, MaxCompactions: 1}
-	// ProducerProfile uses at most about 400 MB.
-	ProducerProfile = Profile{CacheSize: 128 << 20, MemTableSize: 64 << 20, MaxCompactions: 3}
+	// ProducerProfile uses at most about 200 MB.
+	ProducerProfile = Profile{CacheSize: 64 << 20, MemTableSize: 32 << 20, MaxCompactions: 3}
 )
 
 // PebbleDatabase implements Database on Pebble.
