@@ -22,6 +22,8 @@ var (
 	possessionDomain = []byte("BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
 )
 
+var negatedGenerator = new(blst.P1).SubAssign(blst.P1Generator()).ToAffine()
+
 // ErrInvalidPoint reports bytes that do not encode a usable curve point.
 var ErrInvalidPoint = errors.New("bytes do not encode a valid BLS12-381 point")
 
@@ -143,13 +145,13 @@ func (p *Point) verifyInDomain(domain []byte, keys []*PublicKey, messages [][]by
 		return false
 	}
 	pairing := blst.PairingCtx(true, domain)
-	signature := &p.point
 	for index, key := range keys {
-		if blst.PairingAggregatePkInG1(pairing, &key.point, false, signature, false, messages[index]) != success {
+		if blst.PairingAggregatePkInG1(pairing, &key.point, false, nil, false, messages[index]) != success {
 			return false
 		}
-		signature = nil // the pairing context adds every non-nil signature
 	}
+	// As one more pair, the signature shares the Miller loop of the keys. The product of all pairings must be one.
+	blst.PairingRawAggregate(pairing, &p.point, negatedGenerator)
 	blst.PairingCommit(pairing)
 	return blst.PairingFinalVerify(pairing)
 }
