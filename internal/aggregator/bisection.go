@@ -2,6 +2,13 @@ package aggregator
 
 import "github.com/sitarapay/bucketchain/protocol"
 
+// Bisection needs more than one verification per vote once over a fifth of the votes are invalid.
+// That share is estimated only from minDenseCount invalid votes.
+const (
+	denseDivisor  = 5
+	minDenseCount = 4
+)
+
 // hostVote is one host's signature for some of its checkers.
 type hostVote struct {
 	slot      *hostSlot
@@ -21,6 +28,8 @@ type batchResult struct {
 	batches                         []*verifiedBatch
 	invalid                         []*hostVote
 	decodedCount, verificationCount uint64
+	// passedCount and failedCount are the decoded votes that are in batches and in invalid.
+	passedCount, failedCount int
 }
 
 // verifyVotes partitions votes, which come from distinct hosts, into verified batches and invalid votes.
@@ -40,8 +49,8 @@ func verifyVotes(scheme protocol.Scheme, message []byte, votes []*hostVote) *bat
 		}
 		decoded = append(decoded, vote)
 	}
-	if len(decoded) > 0 && !result.tryBatch(scheme, message, decoded) {
-		result.bisect(scheme, message, decoded)
+	if len(decoded) > 0 {
+		result.partitionVotes(scheme, message, decoded, false)
 	}
 	return result
 }
@@ -59,21 +68,29 @@ func (r *batchResult) tryBatch(scheme protocol.Scheme, message []byte, votes []*
 		return false
 	}
 	r.batches = append(r.batches, &verifiedBatch{votes: votes, sum: sum})
+	r.passedCount += len(votes)
 	return true
 }
 
-// bisect partitions votes whose sum is known to be invalid. If one half is valid, the other is not.
-func (r *batchResult) bisect(scheme protocol.Scheme, message []byte, votes []*hostVote) {
-	if len(votes) == 1 {
-		r.invalid = append(r.invalid, votes[0])
-		return
-	}
-	left, right := votes[:len(votes)/2], votes[len(votes)/2:]
-	if !r.tryBatch(scheme, message, left) {
-		r.bisect(scheme, message, left)
-		if r.tryBatch(scheme, message, right) {
+// partitionVotes bisects votes unless their sum is valid. isSumInvalid says that it is known to be invalid.
+// While invalid votes are dense, it verifies votes one by one instead.
+func (r *batchResult) partitionVotes(scheme protocol.Scheme, message []byte, votes []*hostVote, isSumInvalid bool) {
+	if len(votes) == 1 || !r.areFailuresDense() {
+		if !isSumInvalid && r.tryBatch(scheme, message, votes) {
 			return
 		}
+		isSumInvalid = true
 	}
-	r.bisect(scheme, message, right)
+	if len(votes) == 1 {
+		r.invalid, r.failedCount = append(r.invalid, votes[0]), r.failedCount+1
+		return
+	}
+	failedCount := r.failedCount
+	r.partitionVotes(scheme, message, votes[:len(votes)/2], false)
+	// If the first half of an invalid sum is valid, the second is not.
+	r.partitionVotes(scheme, message, votes[len(votes)/2:], isSumInvalid && r.failedCount == failedCount)
+}
+
+func (r *batchResult) areFailuresDense() bool {
+	return r.failedCount >= minDenseCount && r.failedCount*denseDivisor > r.failedCount+r.passedCount
 }
