@@ -142,7 +142,21 @@ sync, the number fell from 2 to 1 across a power loss. Three properties cannot a
 | The status is never behind a receipt that the node served | It lags by one sync, as on hosts. `TestForgedAndMalformedMessagesChangeNothing` assumed that it does not |
 | No sync precedes a receipt | Every receipt waits for the disk |
 
-The review recommends giving up the second. Both roles then report their synced block under one rule in `freshness`, with no new sync.
+The review recommended giving up the second, so that both roles report their synced block under one rule in `freshness`.
+
+**A second reader rejected that patch.** The test is right, and the patch broke it:
+
+- The released docs make no promise of the first property. They say that a producer may report a lower number after a crash, and is not
+  `ready` until it learns another block. The release check requires the same.
+- That documented promise holds. The next height starts only after the sync, so at most one block is unsynced, and a restarted producer is not
+  ready until it has passed its disk's number. No test had a failure at that sync. `TestPowerLossNeverLowersTheFinalNumberOfAReadyProducer` now
+  does, on every producer at once. Without the start rule in `freshness`, 7 of its 10 cases fail.
+- With the patch, a ready producer answered `final_number` 1 after it had served a receipt of number 2. The release never does, so a client
+  that reads the status to bound its next read would lose its own write. If that sync fails, the status stays behind for good.
+- The replacement test waited until the status caught up. It was as strict about forged messages, but dropped the check that the status
+  is never behind a receipt.
+
+The cost of the decision is that the two roles keep slightly different readiness code.
 
 ### Commands of the docs
 

@@ -1,6 +1,9 @@
 package producer_test
 
 import (
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,6 +117,50 @@ func TestRestartedNodeIsNotReadyUntilAnotherBlockIsFinal(t *testing.T) {
 		}
 		return readyCount == len(n.nodes)
 	})
+}
+
+// Every producer's disk fails at each operation of one height in turn. The last is the sync that follows the block's
+// receipts, so the power loss then lowers final_number.
+func TestPowerLossNeverLowersTheFinalNumberOfAReadyProducer(t *testing.T) {
+	var wasLowered atomic.Bool
+	t.Cleanup(func() {
+		if !wasLowered.Load() {
+			t.Error("no power loss removed a reported block")
+		}
+	})
+	for operationCount := range 10 {
+		t.Run(fmt.Sprintf("after %d operations", operationCount), func(t *testing.T) {
+			n := newNetwork(t, 4, useShortInterval)
+			n.startAll()
+			producers, reportedNumber := n.getProducers(), uint64(0)
+			for _, machine := range producers {
+				machine.database.FailAfter(operationCount)
+			}
+			n.waitUntil(10*time.Second, "a storage failure", func() bool {
+				return slices.ContainsFunc(producers, func(machine *node) bool { return machine.fatalError != nil })
+			})
+			for index, machine := range producers {
+				reportedNumber = max(reportedNumber, machine.producer.GetStatus().FinalNumber)
+				n.crash(index)
+			}
+			for index := range producers {
+				n.start(index)
+			}
+			n.waitUntil(10*time.Second, "every producer to be ready", func() bool {
+				isEveryProducerReady := true
+				for index, machine := range producers {
+					status := machine.producer.GetStatus()
+					if status.FinalNumber < reportedNumber {
+						if wasLowered.Store(true); status.Ready {
+							t.Fatalf("producer %d is ready at number %d, expected at least %d", index, status.FinalNumber, reportedNumber)
+						}
+					}
+					isEveryProducerReady = isEveryProducerReady && status.Ready
+				}
+				return isEveryProducerReady
+			})
+		})
+	}
 }
 
 func (n *node) getService() service.Node {
