@@ -35,6 +35,8 @@ const (
 // admission is the part of the intake that is safe for concurrent use.
 type admission struct {
 	verifyingCount atomic.Int64
+	// submittedCount is the count of transfers submitted since the last tick.
+	submittedCount atomic.Int64
 	hasBacklog     atomic.Bool
 
 	mutex sync.Mutex
@@ -132,7 +134,7 @@ func (p *Producer) updateBacklog() {
 	}
 	incomingCount, honestLength := countIncomingTransfers(lengths, p.getFaultLimit())
 	p.admission.hasBacklog.Store(honestLength > backlogTransfers/len(p.peers))
-	p.pool.SetBacklog(p.pacing.getBacklogLimit(), incomingCount)
+	p.pool.SetBacklog(p.pacing.getBacklogLimit(p.uptime-p.pacing.previousCommitUptime), incomingCount)
 }
 
 // countIncomingTransfers sorts and sums the lengths of the producers' queues. The faultLimit longest count as

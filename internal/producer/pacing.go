@@ -22,6 +22,10 @@ const (
 type pacing struct {
 	// startTime is when the last final block's leader started to build it, or zero if this producer did not see that.
 	startTime time.Time
+	// lastCommitUptime and previousCommitUptime belong to the last two final blocks.
+	lastCommitUptime, previousCommitUptime time.Duration
+	// sampleTime is the time of the last sampleSubmissions.
+	sampleTime time.Time
 	blockSizer
 }
 
@@ -52,6 +56,15 @@ func (p *Producer) adaptBlockLimit(transferCount int) {
 	if !p.pacing.startTime.IsZero() {
 		p.pacing.observeBlock(transferCount, p.loop.Now().Sub(p.pacing.startTime))
 	}
+	p.pacing.previousCommitUptime, p.pacing.lastCommitUptime = p.pacing.lastCommitUptime, p.uptime
+	p.updateBacklog()
+}
+
+// sampleSubmissions runs on each tick. It assumes that every producer receives as many submissions as this one.
+func (p *Producer) sampleSubmissions() {
+	now := p.loop.Now()
+	p.pacing.observeSubmissions(int(p.admission.submittedCount.Swap(0))*len(p.peers), clampDuration(now.Sub(p.pacing.sampleTime), 0, time.Minute))
+	p.pacing.sampleTime = now
 	p.updateBacklog()
 }
 

@@ -211,6 +211,7 @@ func (p *Producer) tick() {
 		p.pollFinalityIfOverdue()
 	}
 	p.flushVotes()
+	p.sampleSubmissions()
 	p.advanceCatchUp()
 	p.advanceRebuild()
 	p.closeIdleSnapshots()

@@ -103,6 +103,7 @@ func (p *Producer) checkAdmission(verifyingCount int64) error {
 // SubmitTransfers implements service.Producer.
 func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	a, count := &p.admission, int64(len(transfers))
+	a.submittedCount.Add(count)
 	defer a.verifyingCount.Add(-count)
 	if refusal := p.checkAdmission(a.verifyingCount.Add(count) - count); refusal != nil {
 		return p.refuseTransfers(transfers, refusal)

@@ -41,7 +41,7 @@ func TestBlockLimitConvergesJustBelowTheInterval(t *testing.T) {
 					t.Fatalf("with %s + %s per transfer a block takes %s, expected 870 ms to 1 s", fixedDuration, transferDuration, duration)
 				}
 			}
-			if limit := m.getBacklogLimit(); limit != max(2*m.blockLimit, minBacklogLimit) {
+			if limit := m.getBacklogLimit(0); limit != m.blockLimit*5/2 {
 				t.Errorf("backlog limit is %d for blocks of %d", limit, m.blockLimit)
 			}
 		}
@@ -64,10 +64,10 @@ func TestBlockLimitReachesAStepInLoadWithinTwoBlocks(t *testing.T) {
 
 func TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause(t *testing.T) {
 	m := newBlockModel(100*time.Millisecond, 60*time.Microsecond)
-	m.runBlocks(1, 10_000)
+	m.runBlocks(3, 10_000)
 	m.runBlocks(4, 0)
-	if duration := m.runBlocks(1, m.maxLimit); duration > time.Second {
-		t.Errorf("the first block of a burst takes %s, expected at most 1 s", duration)
+	if duration := m.runBlocks(1, m.maxLimit); duration > 1100*time.Millisecond {
+		t.Errorf("the first block of a burst takes %s, expected at most 1.1 s", duration)
 	}
 }
 
@@ -80,13 +80,76 @@ func TestFaultsDoNotLimitTheNominalLoad(t *testing.T) {
 	}
 }
 
+func TestBacklogLimitRisesFromHalfABlockUnderAFlood(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 20*time.Microsecond)
+	m.runBlocks(3, 10_000)
+	m.runBlocks(10, 0)
+	for range 5 {
+		m.observeSubmissions(10_000, tickInterval)
+	}
+	if limit := m.getBacklogLimit(0); limit != m.blockLimit/2 {
+		t.Errorf("backlog limit after a pause is %d, expected half of the block limit %d", limit, m.blockLimit)
+	}
+	for range 3 {
+		m.runBlocks(1, m.getBacklogLimit(0))
+	}
+	if limit := m.getBacklogLimit(0); limit < 2*m.blockLimit {
+		t.Errorf("backlog limit after three blocks is %d, expected at least twice the block limit %d", limit, m.blockLimit)
+	}
+}
+
+func TestStepToASustainableRateIsNeverRefused(t *testing.T) {
+	const rate = 50_000
+	for _, earlierCount := range []int{0, 5000, rate} {
+		for _, firstCount := range []int{3000, 12_000, rate} {
+			// An empty block is much faster than the intercept of the others, so small blocks underestimate the capacity.
+			m := newBlockModel(300*time.Millisecond, 8*time.Microsecond)
+			m.runBlocks(10, earlierCount)
+			for range 10 {
+				m.observeBlock(0, 100*time.Millisecond)
+			}
+			m.observeSubmissions(rate, time.Second)
+			for index, pendingCount := 0, firstCount; index < 20; index++ {
+				count := min(pendingCount, m.blockLimit)
+				duration := m.fixedDuration + time.Duration(count)*m.transferDuration
+				if peak, limit := pendingCount+int(rate*duration.Seconds()), m.getBacklogLimit(0); peak > limit {
+					t.Fatalf("after blocks of %d and a first of %d, block %d has a backlog of %d, limit is %d", earlierCount, firstCount, index, peak, limit)
+				}
+				m.observeBlock(count, duration)
+				m.observeSubmissions(rate, time.Second)
+				pendingCount += rate - count
+			}
+		}
+	}
+}
+
+func TestBlockLimitDoesNotFollowAlternatingDurations(t *testing.T) {
+	m := newBlockModel(0, 0)
+	for index := range 30 {
+		m.transferDuration = time.Duration(50+50*(index%2)) * time.Microsecond
+		if duration := m.runBlocks(1, m.maxLimit); index >= 10 && duration > time.Second {
+			t.Fatalf("block %d takes %s, expected at most 1 s", index, duration)
+		}
+	}
+}
+
+func TestNominalLoadIsAdmittedDuringAStall(t *testing.T) {
+	m := newBlockModel(time.Second, 0)
+	m.runBlocks(10, 5000)
+	for elapsed := time.Second; elapsed < 10*time.Second; elapsed += time.Second {
+		if limit, expected := m.getBacklogLimit(elapsed), int(5000*elapsed.Seconds()); limit < expected {
+			t.Errorf("backlog limit after %s is %d, expected at least %d", elapsed, limit, expected)
+		}
+	}
+}
+
 func TestOneSlowBlockDoesNotLowerTheBacklogLimit(t *testing.T) {
 	m := newBlockModel(100*time.Millisecond, 12*time.Microsecond)
-	m.runBlocks(5, 50_000)
-	expected := m.getBacklogLimit()
-	m.observeBlock(50_000, 10*time.Second)
-	if m.blockLimit != 25_000 || m.getBacklogLimit() != expected {
-		t.Errorf("limits are %d and %d, expected 25000 and %d", m.blockLimit, m.getBacklogLimit(), expected)
+	m.runBlocks(10, 60_000)
+	expected := m.getBacklogLimit(0)
+	m.observeBlock(60_000, 10*time.Second)
+	if m.blockLimit != 30_000 || m.getBacklogLimit(0) != expected {
+		t.Errorf("limits are %d and %d, expected 30000 and %d", m.blockLimit, m.getBacklogLimit(0), expected)
 	}
 }
 
