@@ -1,0 +1,116 @@
+package main
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
+	"github.com/sitarapay/bucketchain/internal/genesis"
+	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Each archive is the output of scripts/create-release-fixture with a released binary. Never regenerate one.
+func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
+	archives, err := filepath.Glob("testdata/release-*.zip")
+	if err != nil || len(archives) == 0 {
+		t.Fatalf("testdata has no release archive: %v", err)
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Chdir(extractArchive(t, archive))
+			checkExports(t)
+			checkStoredBucket(t)
+			checkResumedNetwork(t)
+		})
+	}
+}
+
+func extractArchive(t *testing.T, path string) (directory string) {
+	archive, err := zip.OpenReader(path)
+	requireSuccess(t, err)
+	defer archive.Close()
+	directory = t.TempDir()
+	requireSuccess(t, os.CopyFS(directory, archive))
+	for _, file := range archive.File {
+		requireSuccess(t, os.Chmod(filepath.Join(directory, file.Name), file.Mode().Perm()))
+	}
+	return directory
+}
+
+// requireReleasedOutput runs a command and compares its JSON with the release's. It allows new top-level fields.
+func requireReleasedOutput(t *testing.T, expectedPath string, arguments ...string) {
+	t.Helper()
+	var actual, expected map[string]any
+	requireSuccess(t, json.Unmarshal([]byte(runBinary(t, arguments...)), &actual))
+	requireSuccess(t, json.Unmarshal([]byte(readFile(t, expectedPath)), &expected))
+	for name, value := range expected {
+		if !reflect.DeepEqual(actual[name], value) {
+			t.Errorf("%q: %s is %v, expected %v", arguments, name, actual[name], value)
+		}
+	}
+}
+
+func checkExports(t *testing.T) {
+	requireReleasedOutput(t, "expected/record.json", "checker", "record", "export", "--config", "network/host-0/config.toml")
+	runBinary(t, "producer", "export", "--config", "network/producer-0/config.toml", "--dir", "export")
+	for _, name := range []string{"export/state.bin", "export/certificate.bin"} {
+		if readFile(t, name) != readFile(t, filepath.Join("expected", name)) {
+			t.Errorf("%s differs from the release's", name)
+		}
+	}
+}
+
+// checkStoredBucket opens the host's database, because no route serves a stored bucket.
+func checkStoredBucket(t *testing.T) {
+	encoded, err := os.ReadFile("receipt.bin")
+	requireSuccess(t, err)
+	var receipt protocol.Receipt
+	requireSuccess(t, protocol.Decode(encoded, &receipt))
+	_, chain, err := genesis.Load("network/genesis.json")
+	requireSuccess(t, err)
+	database, err := storage.OpenDatabase("network/host-0/data/database", storage.HostProfile, slog.New(slog.DiscardHandler))
+	requireSuccess(t, err)
+	defer database.Close()
+	store, err := bucketstore.Open(chain, database, 0, 0)
+	requireSuccess(t, err)
+	header := &receipt.Certificate.Header
+	data, err := store.Get(bucketstore.Key{Height: header.Height, HeaderHash: header.Hash(), Bucket: receipt.Proof.Bucket})
+	if err != nil || data == nil {
+		t.Fatalf("bucket %d of height %d is not stored: %v", receipt.Proof.Bucket, header.Height, err)
+	}
+	var payload protocol.Payload
+	requireSuccess(t, protocol.Decode(data.Payload, &payload))
+	if id := receipt.Proof.Transfer.ComputeID(chain.ID); !slices.Contains(protocol.ComputeTransferIDs(chain.ID, payload.Transfers), id) {
+		t.Errorf("the stored bucket lacks transfer %s", id)
+	}
+}
+
+func checkResumedNetwork(t *testing.T) {
+	_, manifest := startDevnet(t, "network")
+	var payment struct{ Recipient string }
+	requireSuccess(t, json.Unmarshal([]byte(readFile(t, "expected/payment.json")), &payment))
+	send := []string{"wallet", "send", "--dir", "network", "--json"}
+
+	runBinary(t, "wallet", "verify", "receipt.bin", "--genesis", "network/genesis.json", "--to", payment.Recipient, "--amount", "250")
+	requireReleasedOutput(t, "expected/history.json", "wallet", "history", "--dir", "network", "--test-account", "0", "--json")
+	requireReleasedOutput(t, "expected/payment.json", append(send, "--test-account", "0", "--to", payment.Recipient, "--amount", "250", "--id", "order-1")...)
+	page, err := client.NewEndpoint(manifest.Nodes[1].APIURL, nil).ListInclusionLists(t.Context(), "")
+	if err != nil || len(page.InclusionLists) == 0 {
+		t.Errorf("the host serves no inclusion list: %v", err)
+	}
+
+	runBinary(t, append(send, "--key", "wallet-key.json", "--passphrase-file", "passphrase", "--to-test-account", "1", "--amount", "100")...)
+	var account struct{ Balance string }
+	if runJSON(t, &account, "wallet", "balance", payment.Recipient, "--dir", "network"); account.Balance != "150" {
+		t.Errorf("the recipient's balance is %s, expected 150", account.Balance)
+	}
+	runBinary(t, "audit", "--dir", "network", "--history", "history.jsonl")
+}
