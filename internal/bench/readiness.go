@@ -12,7 +12,7 @@ import (
 const (
 	// pendingMetric is the producers' gauge of transfers that are admitted and not yet final.
 	pendingMetric = "bucketchain_mempool_transfers"
-	// maxDrainBlocks exceeds the count of blocks for which a producer keeps a transfer behind a nonce gap.
+	// maxDrainBlocks exceeds the count of blocks, and of seconds, for which a producer keeps a transfer behind a nonce gap.
 	maxDrainBlocks = 70
 	// discoveryGracePeriod is how long a ready quorum waits for the remaining endpoints.
 	discoveryGracePeriod = 2 * time.Second
@@ -49,11 +49,15 @@ func (r *runner) waitUntilReady(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func computeDrainTimeout(blockInterval time.Duration) time.Duration {
+	return maxDrainBlocks*max(blockInterval, time.Second) + progressInterval
+}
+
 // waitForPendingTransfers lets the transfers that an earlier run left pending execute or be evicted, since they
 // would take the nonces of this run. It stops early if their count rises, which means that another client is active.
 // The count is only a hint: a false one delays the run or causes refusals, and never a wrong result.
 func (r *runner) waitForPendingTransfers(ctx context.Context) {
-	deadline := time.Now().Add(min(maxDrainBlocks*r.Chain.BlockInterval()+progressInterval, r.ReadyTimeout))
+	deadline := time.Now().Add(min(computeDrainTimeout(r.Chain.BlockInterval()), r.ReadyTimeout))
 	var progressTime time.Time
 	previousCounts := map[*node]float64{}
 	for ; time.Now().Before(deadline) && ctx.Err() == nil; timing.Sleep(ctx, 2*statusInterval) {
