@@ -65,7 +65,7 @@ func isTerminal(status api.TransactionStatus) bool {
 func countElements(data []byte) int { return bytes.Count(data, []byte{','}) + 1 }
 
 // parseCompactBatch returns the transactions of a body without whitespace or escapes, and nil for any other body.
-// encoding/json scans each byte four times, which is most of the cost of a refusal (journal/mempool.md).
+// encoding/json scans each byte four times, which is most of the cost of a refusal (journal/overload.md).
 func parseCompactBatch(data []byte) transferBatch {
 	data, hasPrefix := bytes.CutPrefix(data, []byte(`{"transactions":["`))
 	data, hasSuffix := bytes.CutSuffix(data, []byte(`"]}`))

@@ -9,7 +9,7 @@ import (
 
 // A waiting transfer survives evictionGraceBlocks final blocks and evictionGraceSeconds even in a crowded pool.
 // The time covers retries of the missing nonce under overload, when verifying the transfer again would cost goodput
-// (journal/mempool.md). The blocks cover a stall.
+// (journal/overload.md). The blocks cover a stall.
 const (
 	evictionGraceBlocks  = 3
 	evictionGraceSeconds = 30

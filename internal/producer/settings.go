@@ -17,7 +17,7 @@ type Settings struct {
 	// SnapshotSyncDistance is the count of missing blocks above which a producer downloads a snapshot.
 	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A producer that lacks more blocks than this downloads a snapshot."`
 	// MempoolTransfers is 0 for three full blocks, up to 180,000.
-	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks, up to 180000."`
+	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks, up to 180000. Slow blocks lower the limit."`
 	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.
 	WorkerCount int `toml:"worker_count" comment:"The most concurrent signature verification jobs of one kind."`
 	// ProposeTimeoutMS is the wait for a small block after it is due. It must exceed a round trip and two disk syncs.
