@@ -97,5 +97,28 @@ therefore only reported, as before. The new bounds have not been run with 20,000
 
 The growth bound of fb52c0e was raised from 130 to 150 MB after a run measured 131.5, and its level-off bound was dropped at the
 default size after two misses. Limits that are fitted to failing runs test nothing, and the review found the result weaker at
-other sizes. The scenario is back to its first expectations: 200 MB per host and 1,000 MB per producer. It therefore still fails
-with 20,000 checkers on 20 hosts. A replacement should derive its bounds from the configured cache and queue sizes before any run.
+other sizes. The scenario is back to its first expectations: 200 MB per host and 1,000 MB per producer. It therefore still failed
+with 20,000 checkers on 20 hosts, until the nodes' memory was cut. [memory.md](memory.md) has those changes and runs.
+
+## A receipt before any list
+
+In the saturated run above, one wallet's payment was final before it had a list. From the code, that is a fault of neither the
+client nor the nodes; the run was not reproduced. Producers execute a proposal once it is certified, which is one quorum before
+it is a list, and the second quorum may be late or miss its cutoff. The censors of `list-flood` serve reads, so the wallet can get the
+receipt from them. A verified receipt is more than a list promises, and waiting for a list would only delay the wallet.
+
+The expectation stays. It fails only when a list takes longer than a whole block, and then the lists are too slow, as they were at 8.8 s.
+
+## Full size after the memory changes
+
+`bucketchain-chaos run SCENARIO --checkers 20000 --buckets 100 --hosts 20 --accounts 3000000 --rate 5000`, on 32 otherwise idle cores.
+These are all the runs, and each passed. At 0.1.0 the machine was shared, so the differences are not gains.
+
+| Scenario | Figures, in ms | 0.1.0 | fffe33e |
+|---|---|---|---|
+| `invalid-bucket` | Seal to the first proof, to half of the hosts, to the next final block | 214, 260, 1,060 | 258, 300, 873 |
+| `censor` | Send to list, compliance to finality, `wallet send` | 1,945, 155, 6,600 | 906, 99, 7,274 |
+| `equivocate` | Honest double votes, a count | 0 | 0 |
+| `withhold-data` | Release to finality | 583 | 535 |
+| `faulty-producers` | Longest gap | 2,787 | 2,439 |
+| `faulty-checkers` | Receipt p99, longest gap | 1,571, 1,307 | 1,782, 1,457 |
