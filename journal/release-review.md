@@ -167,3 +167,35 @@ All on 2 cores.
 | `phone-client.md`, `explorer.md` | Ran as written, with `--producer`. `--hermes` was not run |
 | `state-trie.md` | The command was stopped after 200 s and 8 benchmarks. The others ran with `-benchtime 1x` |
 | `fault-testing.md` | The build left an unignored binary in the root, and now writes to `bin/`. The default `invalid-bucket` did not finish in 240 s, so the page gained a size that passed in 36 s. `censor` through `node` and `run --genesis`, with 14 nodes, passed its audit and **missed one bound**: a list took 3,367 ms against 3,000. It was run once. `scripts/fault-scenarios` was not run |
+
+## The changes after 0.1.0
+
+A second reader went through every commit after the release, for wrong answers, weakened checks and breaks of stored formats.
+
+| Finding | Outcome |
+|---|---|
+| Eviction now also needs 60 s, but `bench` still waited 70 blocks for an earlier run's transfers: 12 s at an interval of 100 ms | Fixed. `TestDrainTimeoutOutlastsAWaitingTransfer` runs the real mempool against the timeout |
+| The changelog lacked the new defaults, the unscaled bucket cache and the smaller pages | Added |
+| No test read bytes that the release wrote | `TestDataOfEveryReleaseOpensWhole` |
+| Junk holds a crowded waiting area for 30 s instead of 3 blocks, so keeping it full takes a tenth of the requests. `TestJunkLeavesRoomForOthersAndIsEvicted` was relaxed to match | Left as a documented trade-off. It refuses only transfers that arrive out of order, with a retryable code |
+| A host drops received buckets that still wait for a batch when the next block becomes final. The release verified them | Left. Their votes are useless by then, and that host is over a block behind |
+| Listed buckets never age out of the cache, so after a flood the others keep only a quarter of it | Left. Receipts then come from the disk, unless `bucket_store_mib` is 0 |
+| `SumKeys` no longer uses several cores for 768 keys or more | Not measured |
+
+No fault was found in the signature batch, the key cache, the pooled encoder, the shared Miller loop, the vote bisection or the HTTP limits.
+The multiproof verifier was compared with the release's on 200,000 random proofs, two thirds of them with flipped bits, reusing one
+`Partial`. Errors, slots, updated roots and `ProveKey` agreed on all. 85,246 of the changed proofs still parsed.
+
+### Upgrade
+
+4 producers and 4 hosts ran the release with a wallet and 7,500 transfers, and one of each got SIGKILL. The same directories and
+`config.toml` files then ran the new binary, and in another run half of each binary. Balances were equal, the old receipt verified, the old
+`--id` returned that receipt without paying, 5,000 new transfers executed, and both versions' audits found no violation.
+
+An account's history sometimes differed across the upgrade. The wallet had asked another producer, which held another certificate
+of the same block. Each producer's own answer was byte for byte the same.
+
+The fixture has one node of each role, so no peer can hide a failure to read. A changed key version of the bucket store and a renamed setting
+each fail the test. The release was built for it with `time.Now` set back three years through `go build -overlay`, because a chain cannot continue
+on a machine whose clock is behind its last block. The first fixture lacked its last bucket: SIGKILL came before the host's unsynced write.
+It holds no fraud proof, void certificate, evidence, key ceremony file or TypeScript storage.
