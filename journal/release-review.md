@@ -175,7 +175,6 @@ A second reader went through every commit after the release, for wrong answers, 
 | Finding | Outcome |
 |---|---|
 | Eviction now also needs 60 s, but `bench` still waited 70 blocks for an earlier run's transfers: 12 s at an interval of 100 ms | Fixed. `TestDrainTimeoutOutlastsAWaitingTransfer` runs the real mempool against the timeout |
-| The changelog lacked the new defaults, the unscaled bucket cache and the smaller pages | Added |
 | No test read bytes that the release wrote | `TestDataOfEveryReleaseOpensWhole` |
 | Junk holds a crowded waiting area for 30 s instead of 3 blocks, so keeping it full takes a tenth of the requests. `TestJunkLeavesRoomForOthersAndIsEvicted` was relaxed to match | Left as a documented trade-off. It refuses only transfers that arrive out of order, with a retryable code |
 | A host drops received buckets that still wait for a batch when the next block becomes final. The release verified them | Left. Their votes are useless by then, and that host is over a block behind |
