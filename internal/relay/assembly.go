@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/relay/erasure"
@@ -32,11 +33,12 @@ func (r *Receiver) collectShard(current *fetch, sender wire.Peer, shard *wire.Sh
 		if data := parseBucket(r.Chain, &current.block.header, shard.Bucket, shard.Data); data != nil {
 			current.block.progressTime = now
 			// An answer to a pull would feed the stall timeout back into the latency.
-			if current.roundTime.Equal(current.startTime) || current.round == 0 && sender.IsProducer(r.Chain) {
+			if !slices.Contains(current.askedPeers, sender) {
 				r.recordLatency(now.Sub(current.startTime))
 			}
 			r.completeFetch(current, data)
 		} else {
+			r.heardTimes[sender] = time.Time{}
 			r.statistics.RejectedShards++
 		}
 		return
@@ -88,10 +90,10 @@ func (r *Receiver) decodeGroup(current *fetch, group *shardGroup) {
 	})
 }
 
-// parseBucket returns nil unless encoded is the header's bucket.
+// parseBucket returns nil unless encoded is the header's bucket. The result aliases encoded.
 func parseBucket(chain *protocol.Chain, header *protocol.Header, bucket uint32, encoded []byte) *protocol.BucketData {
 	data := new(protocol.BucketData)
-	if protocol.Decode(encoded, data) != nil || data.Bucket != bucket || chain.CheckBucketCommitment(header, data) != nil {
+	if protocol.DecodeAliased(encoded, data) != nil || data.Bucket != bucket || chain.CheckBucketCommitment(header, data) != nil {
 		return nil
 	}
 	return data

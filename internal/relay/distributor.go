@@ -56,7 +56,7 @@ func (d *Distributor) Prepare(header *protocol.Header, buckets []protocol.Bucket
 	}
 	d.blocks = append(d.blocks, block)
 	settings := d.Settings
-	isCoded := settings.Strategy == StrategyShards && len(d.Chain.Hosts) > maxDirectHostCount
+	isCoded := settings.isCoded() && len(d.Chain.Hosts) > maxDirectHostCount
 	d.Loop.Go(func() func() {
 		sources := make([]source, len(buckets))
 		var group errgroup.Group

@@ -126,13 +126,13 @@ func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 	routed, whole := bucket.createShard(bucket.getEncoding(cluster.settings), 0), bucket.createWholeShard()
 	routed.Route, whole.Route = bucket.createRoute(0, 0, 1), bucket.createRoute(0, 0, 1)
 	inflated := routed
-	inflated.Size, inflated.Data = 12*100_000, make([]byte, 100_000)
+	inflated.Size, inflated.Data = uint32(cluster.settings.DataShards)*100_000, make([]byte, 100_000)
 	countForwarded := func(sender wire.Peer, shard wire.Shard) int {
 		receiver.HandleMessage(sender, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: slices.Repeat([]wire.Shard{shard}, 100)})
 		defer cluster.scheduler.RunFor(0)
 		return len(receiver.blocks[0].outbox.shards)
 	}
-	const quota = 2*15*16/40 + 3
+	quota := 2*15*cluster.settings.TotalShards/40 + 3
 	counts := []int{countForwarded(10, routed), countForwarded(0, whole), countForwarded(0, inflated), countForwarded(0, routed), countForwarded(1, routed)}
 	if expected := []int{0, 0, 0, quota, quota}; !slices.Equal(counts, expected) {
 		t.Fatalf("forwarded %v shards, expected %v", counts, expected)

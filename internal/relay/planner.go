@@ -69,9 +69,11 @@ func (p *planner) planTree(target wire.Committee, bucket *source, hosts []wire.P
 	groupCount := p.Settings.DataShards
 	for groupIndex := range min(groupCount, len(hosts)) {
 		if owner, isSender := p.findOwner(target.Bucket, groupIndex); isSender {
-			shard := bucket.createWholeShard()
-			shard.Route = bucket.createRoute(target.Draw, groupIndex, groupCount)
-			group := selectGroup(hosts, shard.Route)
+			shard, route := bucket.createWholeShard(), bucket.createRoute(target.Draw, groupIndex, groupCount)
+			group := selectGroup(hosts, route)
+			if len(group) > 1 {
+				shard.Route = route
+			}
 			candidates := p.listCandidates(group)
 			p.assign(shard, candidates[p.chooseRelay(owner, candidates, make([]int, len(candidates)), 1)], len(group))
 		}

@@ -17,7 +17,7 @@ type Receiver struct {
 	early      map[earlyKey]*earlyShards
 	// heldSizes holds the memory that each sender's early and undecoded shards occupy.
 	heldSizes []int
-	// heardTimes holds the time of each peer's last shard.
+	// heardTimes holds the time of each peer's last shard, unless that was an invalid whole bucket.
 	heardTimes []time.Time
 	// latency is the smoothed time from Fetch to the arrival of half of the shards needed.
 	latency time.Duration
@@ -27,6 +27,7 @@ type incomingBlock struct {
 	hash       protocol.Hash
 	header     protocol.Header
 	committees *protocol.Committees
+	openTime   time.Time
 	// fetches is nil once the block is released. The block stays listed so that its late shards are dropped.
 	fetches      map[uint32]*fetch
 	progressTime time.Time // When the last shard for an incomplete fetch arrived.
@@ -90,7 +91,7 @@ func (r *Receiver) openBlock(header *protocol.Header, committees *protocol.Commi
 			r.releaseBlock(r.blocks[index])
 			r.blocks = slices.Delete(r.blocks, index, index+1)
 		}
-		block = &incomingBlock{hash: hash, header: *header, forwardCounts: map[forwardKey]int{}}
+		block = &incomingBlock{hash: hash, header: *header, openTime: r.Loop.Now(), forwardCounts: map[forwardKey]int{}}
 		r.blocks = append(r.blocks, block)
 	}
 	if block.fetches == nil {

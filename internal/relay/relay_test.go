@@ -24,7 +24,7 @@ func (c *testCluster) requireProducerRatio(limit float64) {
 }
 
 func TestEveryNetworkSizeAndStrategyDeliversWithoutPulls(t *testing.T) {
-	for _, settings := range []Settings{NewDefaultSettings(), {StrategyShards, 12, 32}, {StrategyTree, 12, 16}, {StrategyDirect, 12, 16}} {
+	for _, settings := range []Settings{NewDefaultSettings(), {StrategyShards, 12, 16}, {StrategyShards, 12, 32}, {StrategyTree, 12, 16}, {StrategyDirect, 12, 16}} {
 		for _, sizes := range [][2]int{{1, 1}, {4, 2}, {8, 3}, {8, 4}, {1, 7}, {8, 10}, {7, 16}, {8, 150}} {
 			t.Run(fmt.Sprint(settings, sizes), func(t *testing.T) {
 				options := newClusterOptions()

@@ -7,17 +7,20 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/wire"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// A stalled fetch pulls in rounds. Every round asks one host of the draw 0 committee. If too many relays failed,
-// no host has the bucket and all stall together, so in each of the first repairRelayRounds only repairRelayCount
-// hosts ask a producer, and forward what they get. In later rounds every host asks a producer too.
+// A stalled fetch pulls in rounds. Every round asks one host of the draw 0 committee, which in a tree usually has
+// the bucket from another relay. If too many relays of shards failed, no host has the bucket and all stall together,
+// so in each of the first repairRelayRounds only repairRelayCount hosts ask a producer, and forward what they get.
+// In later rounds every host asks a producer too.
 const (
 	repairRelayRounds = 2
-	repairRelayCount  = 6
-	// peerChoiceCount is the number of random hosts among which a pull goes to the most recently heard.
+	repairRelayCount  = 12
+	// peerChoiceCount is the number of random hosts among which a pull goes to the most recently heard, if none was
+	// heard during the block.
 	peerChoiceCount = 3
+	// askedPeerCount is the number of its latest pull targets that a fetch remembers.
+	askedPeerCount = 8
 )
 
 const (
@@ -40,6 +43,7 @@ type repair struct {
 	round         int
 	roundTime     time.Time // When the last pull was sent, or the fetch started.
 	progressTime  time.Time // When the last shard was added to a group.
+	askedPeers    []wire.Peer
 	cancelTimer   func()
 	decodingCount int
 	largestGroup  *shardGroup
@@ -63,14 +67,14 @@ func (r *Receiver) recordLatency(sample time.Duration) {
 
 // computeStallTimeout returns how long a bucket of size bytes may take without any shard of its block arriving.
 func (r *Receiver) computeStallTimeout(size int) time.Duration {
-	shardSize := r.Settings.getCode(size).GetShardSize(size)
-	hostCount := min(len(r.Chain.Hosts), int(r.Chain.CheckerCount/r.Chain.BucketCount))
-	uploadTime := time.Duration(shardSize*hostCount) * time.Second / assumedUploadRate
-	if r.Settings.Strategy != StrategyShards {
-		shardSize, uploadTime = size, time.Duration(size*hostCount/r.Settings.DataShards)*time.Second/assumedUploadRate
+	// A relay uploads a shard to every host, or the bucket to a group. In a tree, latency includes TCP's slow start.
+	shardSize, networkTime := size/r.Settings.DataShards, 3*r.latency/2
+	if r.Settings.isCoded() {
+		shardSize = r.Settings.getCode(size).GetShardSize(size)
+		networkTime = time.Duration(1+bits.Len(uint(shardSize/initialWindowSize))) * 2 * r.latency
 	}
-	roundTripCount := time.Duration(1 + bits.Len(uint(shardSize/initialWindowSize)))
-	return min(maxStallTimeout, minStallTimeout+uploadTime+roundTripCount*2*r.latency)
+	hostCount := min(len(r.Chain.Hosts), int(r.Chain.CheckerCount/r.Chain.BucketCount))
+	return min(maxStallTimeout, minStallTimeout+time.Duration(shardSize*hostCount)*time.Second/assumedUploadRate+networkTime)
 }
 
 func (r *Receiver) startRepair(current *fetch) {
@@ -102,9 +106,11 @@ func (r *Receiver) checkStall(current *fetch) {
 	}
 	delay := current.roundTime.Add(timeout + postponement).Sub(now)
 	if delay <= 0 {
-		// Until a shard reveals the size, the bucket may be far above the mean and still in transit.
+		// Until a shard reveals the size, the bucket may be far above the mean and still in transit. Until a tree
+		// delivers any bucket, the producers themselves may be slow.
+		hasProgress := current.largestGroup != nil || !r.Settings.isCoded() && !current.block.progressTime.IsZero()
 		largestTimeout := r.computeStallTimeout(min(blockSize, int(r.Chain.MaxPayloadSize)))
-		r.pull(current, current.largestGroup != nil || now.Sub(current.startTime).Abs() >= largestTimeout)
+		r.pull(current, hasProgress || now.Sub(current.startTime).Abs() >= largestTimeout)
 		current.roundTime, delay = now, timeout
 	}
 	current.cancelTimer = r.Loop.After(min(delay, timeout), func() { r.checkStall(current) })
@@ -119,9 +125,9 @@ func (r *Receiver) pull(current *fetch, mayAskProducers bool) {
 		(round <= repairRelayRounds || round%2 == 0) {
 		request.Held = slices.Clone(group.indexes)
 	}
-	if peer, exists := r.choosePeer(block.committees, current.committee.Bucket); exists {
-		peerRequest := request
-		r.Network.Send(&peerRequest, peer)
+	peer, hasPeer := r.choosePeer(current)
+	if hasPeer {
+		r.sendPull(current, request, peer)
 		r.statistics.PeerPulls++
 	}
 	if !mayAskProducers {
@@ -130,21 +136,50 @@ func (r *Receiver) pull(current *fetch, mayAskProducers bool) {
 	current.round++
 	hosts := r.listCommitteeHosts(block.committees, current.committee)
 	if round < repairRelayRounds && len(hosts) > maxDirectHostCount {
-		partCount, rank := min(repairRelayCount, len(hosts)), slices.Index(hosts, r.Self)
-		partIndex := (rank + round*(len(hosts)-partCount)) % len(hosts)
-		if rank < 0 || partIndex >= partCount {
+		if r.Settings.isCoded() {
+			if request.PartIndex, request.PartCount = r.selectRepairPart(&request, current, hosts, round); request.PartCount == 0 {
+				return
+			}
+		} else if hasPeer {
 			return
 		}
-		request.PartIndex, request.PartCount = uint8(partIndex), uint8(partCount)
 	}
 	if producers := r.listConnected(wire.ListProducers(r.Chain)); len(producers) > 0 {
-		r.Network.Send(&request, producers[r.Random.IntN(len(producers))])
+		r.sendPull(current, request, producers[r.Random.IntN(len(producers))])
 		r.statistics.ProducerPulls++
 	}
 }
 
-func (r *Receiver) choosePeer(committees *protocol.Committees, bucket uint32) (chosen wire.Peer, exists bool) {
-	hosts := r.listConnected(r.listCommitteeHosts(committees, wire.Committee{Bucket: bucket}))
+// selectRepairPart returns the part of the missing shards that this host forwards in round. partCount is 0 if it is
+// not a repair relay.
+func (r *Receiver) selectRepairPart(request *wire.ShardPull, current *fetch, hosts []wire.Peer, round int) (partIndex, partCount uint8) {
+	relayCount, rank := min(repairRelayCount, len(hosts)), slices.Index(hosts, r.Self)
+	relayIndex, count := (rank+round*(len(hosts)-relayCount))%len(hosts), relayCount
+	if request.Held != nil {
+		// Repair relays fail as often as others, so each missing shard gets two if there are enough.
+		count = min(relayCount, current.largestGroup.code.TotalCount-len(current.largestGroup.shards))
+	}
+	if rank < 0 || relayIndex >= min(relayCount, 2*count) {
+		return 0, 0
+	}
+	return uint8(relayIndex % count), uint8(count)
+}
+
+func (r *Receiver) sendPull(current *fetch, request wire.ShardPull, peer wire.Peer) {
+	current.askedPeers = append(current.askedPeers[max(0, len(current.askedPeers)+1-askedPeerCount):], peer)
+	r.Network.Send(&request, peer)
+}
+
+// choosePeer returns a host of the bucket's draw 0 committee. It prefers one that has not been asked and has sent
+// data during this block, and so has not failed.
+func (r *Receiver) choosePeer(current *fetch) (chosen wire.Peer, exists bool) {
+	hosts := r.listConnected(r.listCommitteeHosts(current.block.committees, wire.Committee{Bucket: current.committee.Bucket}))
+	preferred := slices.DeleteFunc(slices.Clone(hosts), func(host wire.Peer) bool {
+		return r.heardTimes[host].Before(current.block.openTime) || slices.Contains(current.askedPeers, host)
+	})
+	if len(preferred) > 0 {
+		return preferred[r.Random.IntN(len(preferred))], true
+	}
 	for range min(peerChoiceCount, len(hosts)) {
 		if host := hosts[r.Random.IntN(len(hosts))]; !exists || r.heardTimes[host].After(r.heardTimes[chosen]) {
 			chosen, exists = host, true

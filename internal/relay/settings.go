@@ -22,8 +22,9 @@ const (
 	// StrategyShards sends each shard to one host, which forwards it to the committee. It is the default.
 	StrategyShards Strategy = "shards"
 	// StrategyTree sends the whole bucket to DataShards hosts, each of which forwards it to a part of the committee.
-	// Hosts receive fewer bytes and messages. It is off because producers send DataShards copies and every failed
-	// relay causes pulls. Use it if hosts are reliable and their downlink is the limit (journal/relay.md).
+	// Hosts receive fewer bytes and an eighth of the messages. It is off because producers send DataShards copies,
+	// every failed relay causes pulls, and a whole bucket needs more round trips than a shard. Use it with 12
+	// DataShards for small buckets in one data center (journal/relay.md).
 	StrategyTree Strategy = "tree"
 	// StrategyDirect sends the whole bucket to every committee host, which saves a hop and the coding. It is off
 	// because producers send one copy per host. Use it for a few hosts on one machine (journal/relay.md).
@@ -45,13 +46,14 @@ const (
 type Settings struct {
 	Strategy Strategy `toml:"strategy" comment:"How buckets reach hosts: 'shards', 'tree' or 'direct'. All nodes should use the same relay settings."`
 	// Any DataShards of a bucket's TotalShards decode it. Hosts receive TotalShards/DataShards times its bytes.
-	DataShards  int `toml:"data_shards" comment:"Shards that decode a bucket."`
+	DataShards  int `toml:"data_shards" comment:"Shards that decode a bucket, or the relays of a tree. Large buckets get a multiple of both shard counts."`
 	TotalShards int `toml:"total_shards" comment:"Shards that are sent. Hosts receive total_shards / data_shards times a bucket's bytes."`
 }
 
-// NewDefaultSettings returns shards with a redundancy of one third.
+// NewDefaultSettings returns the fewest shards with which two of eight producers may fail, at a redundancy of
+// one third. A host's cost grows with the count of messages.
 func NewDefaultSettings() Settings {
-	return Settings{Strategy: StrategyShards, DataShards: 12, TotalShards: 16}
+	return Settings{Strategy: StrategyShards, DataShards: 6, TotalShards: 8}
 }
 
 // Validate checks the strategy and the shard counts.
@@ -64,6 +66,9 @@ func (s Settings) Validate() error {
 	}
 	return nil
 }
+
+// isCoded reports whether buckets travel as shards, rather than whole.
+func (s Settings) isCoded() bool { return s.Strategy == StrategyShards }
 
 // getCode returns the code of a bucket of size bytes.
 func (s Settings) getCode(size int) erasure.Code {
