@@ -140,6 +140,12 @@ func (a *Aggregator) HasCompleteVote(listSet protocol.ListSet, host int) bool {
 	return max(slot.pending.getSize(), slot.active.getSize()) == int(a.chain.Hosts[host].CheckerCount)
 }
 
+// IsOverdue reports whether host has not voted although hosts with a pool quorum have. It tells of a failure
+// earlier than Responsiveness does, but is also true of the slowest healthy hosts.
+func (a *Aggregator) IsOverdue(host int) bool {
+	return !a.hasVoted[host] && a.votedCheckerCount >= a.chain.PoolQuorum()
+}
+
 // Stop ends the aggregation without a certificate, when another producer's certificate has arrived.
 // AddVote still records which hosts are responsive.
 func (a *Aggregator) Stop() {

@@ -186,3 +186,18 @@ func TestLostBackupRequestsAreRepeated(t *testing.T) {
 		t.Fatalf("certificate %v, expected one with a backup for bucket 0", f.certificate)
 	}
 }
+
+func TestHostIsOverdueOnlyAfterAPoolQuorumHasVoted(t *testing.T) {
+	f := newFixture(t, 1, 9, 20, 3)
+	f.sealBlock()
+	f.aggregator.AddListSet(nil)
+	for host := range 8 {
+		if isOverdue, expected := f.aggregator.IsOverdue(8), host*20 >= f.chain.PoolQuorum(); isOverdue != expected {
+			t.Errorf("after %d votes, IsOverdue = %t, expected %t", host, isOverdue, expected)
+		}
+		f.addVote(f.makeCompleteVote(host))
+		if f.aggregator.IsOverdue(host) {
+			t.Errorf("host %d is overdue after its vote", host)
+		}
+	}
+}

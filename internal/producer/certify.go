@@ -145,7 +145,6 @@ func (p *Producer) startAggregation(block *sealedBlock) {
 		OnCertificate: func(certificate *protocol.Certificate) {
 			p.finality.votingTime = p.loop.Now().Sub(block.sealTime)
 			p.metrics.slowestBucket.Set(p.finality.votingTime.Seconds())
-			h.stageTimes[api.StageVotes] = block.votes.lastTime
 			p.acceptCertificate(certificate, true)
 		},
 		RequestBackups: func(listSet protocol.ListSet, requests []wire.Committee) {
@@ -180,7 +179,7 @@ func (p *Producer) newSealedBlockMessage(block *sealedBlock, withParent bool) *w
 	return message
 }
 
-// requestVotes asks every host to vote over listSet, and the backups that are predicted to be needed.
+// requestVotes asks hosts to vote over listSet, and the backups that are predicted to be needed.
 func (p *Producer) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 	block.listSets = append(slices.DeleteFunc(block.listSets, func(old protocol.ListSet) bool { return slices.Equal(old, listSet) }), listSet)
 	if len(block.listSets) > maxListSets {
@@ -189,7 +188,11 @@ func (p *Producer) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 	}
 	block.repeatInterval = clampDuration(2*p.finality.votingTime, minRepeatInterval, maxRepeatInterval)
 	block.nextRepeat, block.nextListSet = p.uptime+block.repeatInterval, p.uptime+listSetInterval
-	p.network.Send(p.newSealedBlockMessage(block, false), p.hosts...)
+	// Hosts send each vote to every producer, so for the usual, empty set one honest producer's request is enough.
+	isShared, producerCount := len(listSet) == 0, len(p.peers)
+	p.network.Send(p.newSealedBlockMessage(block, false), p.filterHosts(func(host int) bool {
+		return !isShared || (host+producerCount-p.options.Index)%producerCount <= p.getFaultLimit()
+	})...)
 	p.requestBackups(block, listSet, block.aggregator.PredictBackups(listSet))
 }
 

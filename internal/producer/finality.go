@@ -91,6 +91,9 @@ func (p *Producer) acceptCertificate(certificate *protocol.Certificate, isOwn bo
 		return
 	}
 	f.next = certificate
+	if h.sealed != nil && !h.sealed.votes.lastTime.IsZero() {
+		h.stageTimes[api.StageVotes] = h.sealed.votes.lastTime
+	}
 	p.markStage(api.StageCertificate)
 	isNextLeader := f.highest == certificate && p.predictLeader(header.Height+1) == p.options.Index
 	if isOwn || isNextLeader {

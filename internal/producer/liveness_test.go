@@ -173,3 +173,29 @@ func TestBackupCommitteesCoverSilentStake(t *testing.T) {
 		t.Error("no certificate has a backup committee")
 	}
 }
+
+func TestTwoProducersThatRequestNoVotesDelayNoBlock(t *testing.T) {
+	n := newNetwork(t, 8, func(options *testchain.Options) { options.HostCount = 8 })
+	n.startAll()
+	n.waitForBlocks(2, 3*time.Second)
+	requestCount := 0
+	dropMessages(n, func(sender, receiver wire.Peer, _ *wire.SealedBlock) bool {
+		if sender.IsProducer(n.Chain) && !receiver.IsProducer(n.Chain) {
+			requestCount++
+		}
+		return sender == 3 || sender == 4
+	})
+	first := n.getFinalNumber() + 1
+	n.waitForBlocks(4, 5*time.Second)
+	n.checkGaps(first, 950*time.Millisecond, 1050*time.Millisecond)
+	n.runFor(500 * time.Millisecond)
+	if expected := 4 * 3 * len(n.Chain.Hosts); requestCount != expected {
+		t.Errorf("producers sent %d vote requests, expected %d, three per host and block", requestCount, expected)
+	}
+	for host, machine := range n.nodes[len(n.Chain.Producers):] {
+		votes, err := machine.records.GetVotes(first)
+		if n.check(err); len(votes) != 1 {
+			t.Errorf("host %d has the votes %+v at height %d, expected its own", host, votes, first)
+		}
+	}
+}

@@ -111,7 +111,9 @@ func (p *Producer) isResponsive(peer wire.Peer) bool {
 	if peer.IsProducer(p.chain) {
 		return !p.isSuspected(int(peer))
 	}
-	return p.responsiveness.IsResponsive(peer.HostIndex(p.chain))
+	host, block := peer.HostIndex(p.chain), p.height.sealed
+	// The backups of the block during which hosts fail must not be relayed through those hosts.
+	return p.responsiveness.IsResponsive(host) && (block == nil || !block.aggregator.IsOverdue(host))
 }
 
 // suspectLeader skips the round of a suspected leader, usually long before the block is due. After one turn of
