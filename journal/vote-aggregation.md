@@ -42,6 +42,12 @@ The last row is a real weakness. At 30% invalid, bisection needs about 1.2 verif
 pass-or-fail tests needs fewer than 0.88, the entropy. So 6,000 one-checker hosts can delay one block by 6 s. Each host can
 do that once per producer start, since suspects are kept in memory. The cost is proportional to the number of hosts.
 
+A job now verifies votes one by one while over a fifth of those it has resolved are invalid. That takes about one verification
+per vote at 30% invalid and at 100%, where bisection takes two. With the shared Miller loop (`signature-verification.md`), the last row
+went from 12.6 s to 9.7 s on 4 cores, one run each. Comparing pairing values would give the second half of a failed batch for
+free, and need 0.69 pairings per vote. It was not built: it needs a subgroup check of every vote and a wider `Scheme`, and would
+still take about 3 s.
+
 Batch size, with 20,000 separate votes (9 runs each, medians):
 
 | Batch size | At once | After the last needed vote, arrival over 200 ms |
