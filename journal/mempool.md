@@ -23,8 +23,8 @@ Producers admit concurrently, so forwarded transfers may exceed the capacity by 
 faulty producer block everybody's admission by forwarding, so local submissions keep a reserve of a sixteenth beyond it.
 
 Transfers that cannot execute yet wait in at most a third of the pool. A sender's waiting transfers do not count against
-the nonce that fills their gap. They are evicted after 60 blocks, or, oldest first, after 3 blocks while the waiting area
-is over a quarter full.
+the nonce that fills their gap. They are evicted after 60 blocks and 60 s, or, oldest first, after 3 blocks and 30 s while the
+waiting area is over a quarter full. [overload.md](overload.md) has the reason, and the limit that follows the block size.
 
 A sender without an account is not refused at once, because its funding may be a few milliseconds behind, at another
 producer. It may use the first half of the waiting area, and the second half only if an executable transfer pays it. The
@@ -56,4 +56,4 @@ over 200,000 accounts, nonces in a Go map.
 | Finalize, per transfer | 2.3 µs (115 ms for 50,000) |
 
 `Finalize` is dominated by look-ups in four large maps, and holds the lock meanwhile. It runs between blocks, so it was
-left as it is. It is the first thing to shard if the block interval is short and blocks are large.
+first left as it is. That was wrong at 50,000/s: see [overload.md](overload.md).

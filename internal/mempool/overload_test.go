@@ -140,3 +140,21 @@ func TestGoodputStaysAtThePeakUnderOverload(t *testing.T) {
 	stats := c.pool.GetStats()
 	requireCount(t, "verifications", verifiedCount, secondCount*blockSize+stats.ExecutableCount+stats.WaitingCount)
 }
+
+func TestLargeBlockLeavesOnlyTheOtherTransfersInEveryMap(t *testing.T) {
+	const blockSize, senderCount = 4*chunkSize + 1, 5 * chunkSize
+	c := newChain(NewConfig(senderCount), senderCount)
+	for sender := range senderCount {
+		requireError(t, c.submit(makeTransfer(sender, senderCount+sender, 0)), nil)
+	}
+	// The block funds this sender.
+	requireError(t, c.submit(makeTransfer(senderCount, 0, 0)), nil)
+	requireCount(t, "transfers in the block", len(c.finalize(t, blockSize)), blockSize)
+	pool, expected := c.pool, senderCount-blockSize+1
+	for name, count := range map[string]int{
+		"executable": len(pool.executable), "byID": len(pool.byID), "byShortID": len(pool.byShortID),
+		"senders": len(pool.senders), "recipientCounts": len(pool.recipientCounts),
+	} {
+		requireCount(t, name, count, expected)
+	}
+}

@@ -68,6 +68,8 @@ type Pool struct {
 	executable []executableSlot
 	// waiting is in order of arrival. Until the next Finalize it also holds entries that no longer wait.
 	waiting []*pooledEntry
+	// used holds the entries that updateAccount has removed, until sweep deletes them from the maps.
+	used []*pooledEntry
 
 	usage
 	waitingCount               int

@@ -82,20 +82,32 @@ func (p *Pool) insert(entry *pooledEntry) {
 
 // release undoes insert for an entry that has been taken out of its queue.
 func (p *Pool) release(entry *pooledEntry) {
+	p.markRemoved(entry)
+	p.deleteID(entry)
+	p.deleteShortID(entry)
+	p.deleteEmptyQueue(entry)
+}
+
+func (p *Pool) markRemoved(entry *pooledEntry) {
 	entry.state = stateRemoved
-	delete(p.byID, entry.ID)
+	p.charge(entry.origin, -entry.cost)
+}
+
+func (p *Pool) deleteID(entry *pooledEntry) { delete(p.byID, entry.ID) }
+
+func (p *Pool) deleteShortID(entry *pooledEntry) {
 	if p.byShortID[entry.ShortID] == entry {
 		delete(p.byShortID, entry.ShortID)
 	}
-	p.charge(entry.origin, -entry.cost)
+}
+
+func (p *Pool) deleteEmptyQueue(entry *pooledEntry) {
 	if entry.queue.executableCost+entry.queue.waitingCost == 0 {
 		delete(p.senders, entry.Sender)
 	}
 }
 
-// unchargeExecutable undoes the accounting of appendExecutable.
-func (p *Pool) unchargeExecutable(entry *pooledEntry) {
-	entry.queue.executableCost -= entry.cost
+func (p *Pool) decrementRecipientCount(entry *pooledEntry) {
 	recipient := entry.Transfer.Recipient
 	if count := p.recipientCounts[recipient]; count > 1 {
 		p.recipientCounts[recipient] = count - 1
