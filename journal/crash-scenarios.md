@@ -36,7 +36,7 @@ hashed its whole bucket, so a batch of 1,000 took seconds. The block store now k
 that are spread over many buckets still pay the full cost. Other jobs loaded the machine differently in the two runs, so
 the block times do not measure the cache.
 
-Open:
+Open at the time, and continued in [overload.md](overload.md):
 
 - Both runs miss the limits of 1,250 and 3,000 ms. The gap is at the start of the flood. Eight producers, ten hosts and
   the clients shared the cores, and hosts took up to 1.3 s to verify. The scenario has not run on 32 idle cores.

@@ -44,7 +44,7 @@ func (p *Producer) buildIfReady() {
 	startTime := p.loop.Now()
 	input := &draft{
 		height: h.index, timestampMS: max(uint64(max(0, startTime.UnixMilli())), h.parent.Header.TimestampMS+1),
-		parent: h.parent, lists: lists, limit: p.pacing.blockLimit,
+		parent: h.parent, lists: lists, limit: p.getRoundLimit(p.pool.GetStats().ExecutableCount),
 	}
 	h.loop.Go(func() func() {
 		block, shortIDs, err := p.buildBlock(input)

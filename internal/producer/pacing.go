@@ -68,9 +68,19 @@ func (p *Producer) sampleSubmissions() {
 	p.updateBacklog()
 }
 
+// getRoundLimit returns the most transfers to select in the current round. After a failed round, which the size may
+// have caused, no excess is included.
+func (p *Producer) getRoundLimit(pendingCount int) int {
+	if p.height.machine.Round() > 0 {
+		return p.pacing.blockLimit
+	}
+	return p.pacing.getSelectionLimit(pendingCount)
+}
+
 // estimateBlockSize returns the count of transfers that an honest leader would select now.
 func (p *Producer) estimateBlockSize() int {
-	return min(p.pool.GetStats().ExecutableCount, p.pacing.blockLimit)
+	pendingCount := p.pool.GetStats().ExecutableCount
+	return min(pendingCount, p.getRoundLimit(pendingCount))
 }
 
 // shrinkBlockLimit runs when a running leader's round times out. Under overload every leader would otherwise

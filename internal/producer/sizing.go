@@ -83,6 +83,15 @@ func (s *blockSizer) addEstimate(estimate int) int {
 	return sorted[1]
 }
 
+// getSelectionLimit returns the most transfers to select from pendingCount. An excess of up to a quarter is included:
+// that delays the block less than a whole interval would delay the excess, and the estimate is conservative.
+func (s *blockSizer) getSelectionLimit(pendingCount int) int {
+	if extendedLimit := min(s.blockLimit+s.blockLimit/4, s.maxLimit); pendingCount <= extendedLimit {
+		return extendedLimit
+	}
+	return s.blockLimit
+}
+
 // observeSubmissions updates submissionRate with transferCount transfers that were submitted within duration.
 func (s *blockSizer) observeSubmissions(transferCount int, duration time.Duration) {
 	s.submissionRate = (s.submissionRate*submissionWindow.Seconds() + float64(transferCount)) / (submissionWindow + duration).Seconds()

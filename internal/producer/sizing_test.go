@@ -24,7 +24,7 @@ func newBlockModel(fixedDuration, transferDuration time.Duration) *blockModel {
 // runBlocks runs blockCount blocks with pendingCount transfers available for each, and returns the last one's duration.
 func (m *blockModel) runBlocks(blockCount, pendingCount int) (duration time.Duration) {
 	for range blockCount {
-		count := min(pendingCount, m.blockLimit)
+		count := min(pendingCount, m.getSelectionLimit(pendingCount))
 		duration = m.fixedDuration + time.Duration(count)*m.transferDuration
 		m.observeBlock(count, duration)
 	}
@@ -35,9 +35,9 @@ func TestBlockLimitConvergesJustBelowTheInterval(t *testing.T) {
 	for _, fixedDuration := range []time.Duration{0, 100 * time.Millisecond, 400 * time.Millisecond, 650 * time.Millisecond} {
 		for _, transferDuration := range []time.Duration{12 * time.Microsecond, 30 * time.Microsecond} {
 			m := newBlockModel(fixedDuration, transferDuration)
-			m.runBlocks(6, m.maxLimit)
+			m.runBlocks(6, 2*m.maxLimit)
 			for range 20 {
-				if duration := m.runBlocks(1, m.maxLimit); duration < 870*time.Millisecond || duration > time.Second {
+				if duration := m.runBlocks(1, 2*m.maxLimit); duration < 870*time.Millisecond || duration > time.Second {
 					t.Fatalf("with %s + %s per transfer a block takes %s, expected 870 ms to 1 s", fixedDuration, transferDuration, duration)
 				}
 			}
@@ -66,7 +66,7 @@ func TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause(t *testing.T) {
 	m := newBlockModel(100*time.Millisecond, 60*time.Microsecond)
 	m.runBlocks(3, 10_000)
 	m.runBlocks(4, 0)
-	if duration := m.runBlocks(1, m.maxLimit); duration > 1100*time.Millisecond {
+	if duration := m.runBlocks(1, 2*m.maxLimit); duration > 1100*time.Millisecond {
 		t.Errorf("the first block of a burst takes %s, expected at most 1.1 s", duration)
 	}
 }
@@ -110,7 +110,7 @@ func TestStepToASustainableRateIsNeverRefused(t *testing.T) {
 			}
 			m.observeSubmissions(rate, time.Second)
 			for index, pendingCount := 0, firstCount; index < 20; index++ {
-				count := min(pendingCount, m.blockLimit)
+				count := min(pendingCount, m.getSelectionLimit(pendingCount))
 				duration := m.fixedDuration + time.Duration(count)*m.transferDuration
 				if peak, limit := pendingCount+int(rate*duration.Seconds()), m.getBacklogLimit(0); peak > limit {
 					t.Fatalf("after blocks of %d and a first of %d, block %d has a backlog of %d, limit is %d", earlierCount, firstCount, index, peak, limit)
@@ -123,11 +123,24 @@ func TestStepToASustainableRateIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestLoadNearTheCapacityLeavesNoTransferForTheNextBlock(t *testing.T) {
+	const rate = 50_000
+	m := newBlockModel(100*time.Millisecond, 0)
+	for index := range 30 {
+		// Blocks take 0.8 to 1.1 s.
+		m.transferDuration = time.Duration(14+index%4*2) * time.Microsecond
+		if limit := m.getSelectionLimit(rate); limit < rate {
+			t.Fatalf("selection limit of block %d is %d, expected at least %d", index, limit, rate)
+		}
+		m.runBlocks(1, rate)
+	}
+}
+
 func TestBlockLimitDoesNotFollowAlternatingDurations(t *testing.T) {
 	m := newBlockModel(0, 0)
 	for index := range 30 {
 		m.transferDuration = time.Duration(50+50*(index%2)) * time.Microsecond
-		if duration := m.runBlocks(1, m.maxLimit); index >= 10 && duration > time.Second {
+		if duration := m.runBlocks(1, 2*m.maxLimit); index >= 10 && duration > time.Second {
 			t.Fatalf("block %d takes %s, expected at most 1 s", index, duration)
 		}
 	}
