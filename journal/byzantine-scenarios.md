@@ -114,11 +114,14 @@ The expectation stays. It fails only when a list takes longer than a whole block
 `bucketchain-chaos run SCENARIO --checkers 20000 --buckets 100 --hosts 20 --accounts 3000000 --rate 5000`, on 32 otherwise idle cores.
 These are all the runs, and each passed. At 0.1.0 the machine was shared, so the differences are not gains.
 
-| Scenario | Figures, in ms | 0.1.0 | fffe33e |
-|---|---|---|---|
-| `invalid-bucket` | Seal to the first proof, to half of the hosts, to the next final block | 214, 260, 1,060 | 258, 300, 873 |
-| `censor` | Send to list, compliance to finality, `wallet send` | 1,945, 155, 6,600 | 906, 99, 7,274 |
-| `equivocate` | Honest double votes, a count | 0 | 0 |
-| `withhold-data` | Release to finality | 583 | 535 |
-| `faulty-producers` | Longest gap | 2,787 | 2,439 |
-| `faulty-checkers` | Receipt p99, longest gap | 1,571, 1,307 | 1,782, 1,457 |
+| Scenario | Figures, in ms | 0.1.0 | fffe33e | ffee2e7 | 607976f | Peak host / producer MB, last two runs |
+|---|---|---|---|---|---|---|
+| `invalid-bucket` | Seal to the first proof; to half of the hosts; to the next final block | 214; 260; 1,060 | 258; 300; 873 | 144; 177; 613 | 107; 119; 396 | 165 / 752, 193 / 742 |
+| `censor` | Send to list; compliance to finality; `wallet send` | 1,945; 155; 6,600 | 906; 99; 7,274 | 900; 193; 6,920 | 888; 192; 6,935 | 179 / 874, 184 / 874 |
+| `equivocate` | Honest double votes, a count | 0 | 0 | 0 | 0 | 167 / 725, 193 / 738 |
+| `withhold-data` | Release to finality | 583 | 535 | 944 | 384 | 168 / 814, 166 / 878 |
+| `faulty-producers` | Longest gap | 2,787 | 2,439 | 2,384 | 2,373 | 181 / 1,017, 174 / 1,021 |
+| `faulty-checkers` | Receipt p99; longest gap | 1,571; 1,307 | 1,782; 1,457 | 1,401; 1,256 | 1,507; 1,212 | 173 / 732, 184 / 712 |
+
+Peaks are from `ps` every second over all nodes, dishonest ones included. These scenarios have no memory limit, and the peak of
+`faulty-producers` was not profiled. The virtual machine of the fffe33e runs waited 25 to 258 core-seconds per run for its host, and that of 607976f at most 4.

@@ -117,7 +117,12 @@ On 32 otherwise idle cores. A peak is the largest sample of `ps` over all nodes 
 | fffe33e | Full | 161 (172) | 758 (857) | 1,155 / 4,984 | 1,037 | Passed |
 | fffe33e | Full, `--duration 120s` | 169 (183) | 876 (941) | 1,147 / 5,044 | 1,079 | Passed |
 | fffe33e | Default | 148 (151) | 194 (266) | 2,375 / 6,136 | 1,156 | Passed |
+| ffee2e7 | Full | 162 (179) | 750 (855) | 1,206 / 5,016 | 1,048 | Passed |
+| ffee2e7 | Full | 165 (173) | 764 (859) | 2,304 / 5,984 | 1,044 | Passed |
+| ffee2e7 | Full | 176 (179) | 756 (888) | 1,899 / 5,001 | 1,223 | Passed |
+| 607976f | Full | 160 (167) | 748 (837) | 2,177 / 5,884 | 1,067 | Passed |
 
-In the long run, hosts stayed between 151 and 183 MB from the 20th second on, and the largest producer between 762 and 941 MB from the 40th.
+The worst reading at full size leaves 12% of the hosts' limit and 24% of the producers'. The long run's peaks leave 8 and 6%.
+In that run, hosts stayed between 151 and 183 MB from the 20th second on, and the largest producer between 762 and 941 MB from the 40th.
 The guess that index segments cause the producers' peaks was wrong: a segment allocates 20 MB. In a profile at such a peak, the live heap was
 129 MB and the runtime held 462 MB, which is near the limit that `garbage.go` sets for that live heap.
