@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sitarapay/bucketchain/internal/relay"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -33,6 +34,13 @@ func (h *Host) registerMetrics() {
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
 		}),
 	}
+	addRelayCounter := func(name, help string, read func(relay.Statistics) uint64) {
+		options := prometheus.CounterOpts{Name: metricPrefix + "relay_" + name + "_total", Help: help}
+		factory.NewCounterFunc(options, func() float64 { return float64(read(h.snapshot.Load().relay)) })
+	}
+	addRelayCounter("peer_pulls", "Requests to hosts for a stalled bucket.", func(s relay.Statistics) uint64 { return s.PeerPulls })
+	addRelayCounter("producer_pulls", "Requests to producers for a stalled bucket.", func(s relay.Statistics) uint64 { return s.ProducerPulls })
+	addRelayCounter("rejected_shards", "Shards that were invalid or over their sender's limit.", func(s relay.Statistics) uint64 { return s.RejectedShards })
 	addGauge := func(name, help string, read func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/freshness"
+	"github.com/sitarapay/bucketchain/internal/relay"
 	"github.com/sitarapay/bucketchain/internal/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -27,6 +28,7 @@ type statusSnapshot struct {
 	finalTime time.Time
 	freshness freshness.Monitor
 	height    uint64
+	relay     relay.Statistics
 	// obstacle is the reason for which the host does not vote, or "".
 	obstacle               string
 	isRecovering, hasAlarm bool
@@ -35,7 +37,7 @@ type statusSnapshot struct {
 func (h *Host) publishStatus() {
 	h.snapshot.Store(&statusSnapshot{
 		final: h.durableFinal, finalTime: h.finalTime, freshness: h.freshness, height: h.getDecidedHeight() + 1, obstacle: h.describeObstacle(),
-		isRecovering: h.recovery.isRecovering(), hasAlarm: h.signer.GetAlarm() != "",
+		isRecovering: h.recovery.isRecovering(), hasAlarm: h.signer.GetAlarm() != "", relay: h.relay.GetStatistics(),
 	})
 }
 

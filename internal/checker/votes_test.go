@@ -135,6 +135,9 @@ func TestLateBucketGivesAPartialVoteAndThenACumulativeOne(t *testing.T) {
 			t.Fatalf("checker %d voted without its bucket", checker)
 		}
 	}
+	if pulls, rejections := n.getMetric(host, "relay_producer_pulls_total"), n.getMetric(host, "relay_rejected_shards_total"); pulls == 0 || rejections != 0 {
+		t.Errorf("metrics count %v pulls and %v rejected shards, expected only pulls", pulls, rejections)
+	}
 	n.isDropped = nil
 	n.scheduler.RunFor(2 * time.Second)
 	if votes = n.listVotes(host, block); len(votes[len(votes)-1].Checkers) != 12 {

@@ -27,8 +27,9 @@ type outgoingBlock struct {
 	committees *protocol.Committees
 	requested  map[wire.Committee]bool
 	unsent     []wire.Committee
-	// loads holds the bytes that this producer has asked each peer to forward.
-	loads []int
+	// loads and forwardCounts hold the bytes and the shards that this producer has asked each peer to forward.
+	loads         []int
+	forwardCounts map[forwardKey]int
 }
 
 // NewDistributor returns a producer's side of the relay. isResponsive reports whether a connected peer is believed
@@ -47,7 +48,7 @@ func (d *Distributor) Prepare(header *protocol.Header, buckets []protocol.Bucket
 	if d.findBlock(hash) != nil {
 		return
 	}
-	block := &outgoingBlock{hash: hash, height: header.Height, requested: map[wire.Committee]bool{}}
+	block := &outgoingBlock{hash: hash, height: header.Height, requested: map[wire.Committee]bool{}, forwardCounts: map[forwardKey]int{}}
 	block.loads = make([]int, len(d.Chain.Producers)+len(d.Chain.Hosts))
 	if len(d.blocks) == maxBlockCount {
 		// Later proposals must not evict a sealed block.

@@ -139,6 +139,23 @@ func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 	}
 }
 
+func TestOversizedShardOfALargeBucketIsNotForwarded(t *testing.T) {
+	options := newClusterOptions()
+	options.bucketCount, options.getPayloadSize = 1, func(int) int { return 3_000_000 }
+	cluster := newCluster(t, options)
+	cluster.createBlock()
+	receiver, bucket := cluster.receivers[0], &source{data: &cluster.buckets[0]}
+	receiver.Fetch(&cluster.header, cluster.committees, wire.Committee{}, func(*protocol.BucketData) {})
+	for expected, code := range []erasure.Code{cluster.settings.getCode(0), cluster.settings.getCode(3_000_000)} {
+		shard := bucket.createShard(code.Encode(bucket.getEncoded()), 0)
+		shard.Route = bucket.createRoute(0, 0, 1)
+		receiver.HandleMessage(0, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: []wire.Shard{shard}})
+		if count := len(receiver.blocks[0].outbox.shards); count != expected {
+			t.Errorf("%d shards of the code %+v were forwarded, expected %d", count, code, expected)
+		}
+	}
+}
+
 func TestRepeatedPullsCannotMultiplyLoad(t *testing.T) {
 	cluster := newCluster(t, newClusterOptions())
 	cluster.runBlock()

@@ -58,7 +58,7 @@ func (p *planner) planCommittee(target wire.Committee) {
 		if owner, isSender := p.findOwner(target.Bucket, index); isSender {
 			shard := bucket.createShard(encoding, index)
 			shard.Route = bucket.createRoute(target.Draw, 0, 1)
-			chosen := p.chooseRelay(owner, candidates, shardCounts, fairCount)
+			chosen := p.chooseRelay(&shard, owner, candidates, shardCounts, fairCount)
 			shardCounts[chosen]++
 			p.assign(shard, candidates[chosen], len(hosts))
 		}
@@ -69,13 +69,11 @@ func (p *planner) planTree(target wire.Committee, bucket *source, hosts []wire.P
 	groupCount := p.Settings.DataShards
 	for groupIndex := range min(groupCount, len(hosts)) {
 		if owner, isSender := p.findOwner(target.Bucket, groupIndex); isSender {
-			shard, route := bucket.createWholeShard(), bucket.createRoute(target.Draw, groupIndex, groupCount)
-			group := selectGroup(hosts, route)
-			if len(group) > 1 {
-				shard.Route = route
-			}
+			shard := bucket.createWholeShard()
+			shard.Route = bucket.createRoute(target.Draw, groupIndex, groupCount)
+			group := selectGroup(hosts, shard.Route)
 			candidates := p.listCandidates(group)
-			p.assign(shard, candidates[p.chooseRelay(owner, candidates, make([]int, len(candidates)), 1)], len(group))
+			p.assign(shard, candidates[p.chooseRelay(&shard, owner, candidates, make([]int, len(candidates)), 1)], len(group))
 		}
 	}
 }
@@ -89,9 +87,10 @@ func (p *planner) listCandidates(hosts []wire.Peer) []wire.Peer {
 	return working
 }
 
-// chooseRelay returns an index into candidates. In order, it prefers a host with fewer than fairCount of the bucket's
-// shards, a host in owner's subset, fewer of the bucket's shards, and less load.
-func (p *planner) chooseRelay(owner wire.Peer, candidates []wire.Peer, shardCounts []int, fairCount int) (chosen int) {
+// chooseRelay returns an index into candidates. In order, it prefers a host that has quota left for shard and for
+// one repair, fewer than fairCount of the bucket's shards, a host in owner's subset, fewer of the bucket's shards,
+// and less load.
+func (p *planner) chooseRelay(shard *wire.Shard, owner wire.Peer, candidates []wire.Peer, shardCounts []int, fairCount int) (chosen int) {
 	subsetCount := min(len(p.Chain.Producers), len(p.Chain.Hosts))
 	subset, bestCost := int(owner)%subsetCount, int64(math.MaxInt64)
 	for index, host := range candidates {
@@ -102,6 +101,12 @@ func (p *planner) chooseRelay(owner wire.Peer, candidates []wire.Peer, shardCoun
 		if shardCounts[index] >= fairCount {
 			cost |= 1 << 61
 		}
+		if cost >= bestCost {
+			continue
+		}
+		if key, limit := p.getForwardQuota(host, shard); p.block.forwardCounts[key] >= limit-1 {
+			cost |= 1 << 62
+		}
 		if cost < bestCost {
 			chosen, bestCost = index, cost
 		}
@@ -111,5 +116,7 @@ func (p *planner) chooseRelay(owner wire.Peer, candidates []wire.Peer, shardCoun
 
 func (p *planner) assign(shard wire.Shard, relay wire.Peer, recipientCount int) {
 	p.block.loads[relay] += getShardSize(&shard) * recipientCount
+	key, _ := p.getForwardQuota(relay, &shard)
+	p.block.forwardCounts[key]++
 	p.outbox.add(shard, relay)
 }

@@ -75,6 +75,22 @@ func TestSlowLinksAndLargeBucketsCauseNoPullStorm(t *testing.T) {
 	}
 }
 
+func TestLargeBucketsLeaveForwardingQuotaForSmallOnes(t *testing.T) {
+	for _, largeStride := range []int{2, 12} {
+		options := newClusterOptions()
+		options.hostCount, options.checkersPerHost, options.bucketCount = 64, 3, 12
+		options.getPayloadSize = func(bucket int) int {
+			if bucket%largeStride == 0 {
+				return 3_000_000
+			}
+			return 10_000
+		}
+		cluster := newCluster(t, options)
+		cluster.runBlock()
+		cluster.requireNoPulls()
+	}
+}
+
 func TestDisconnectedProducersAndHostsAreReplacedWithoutPulls(t *testing.T) {
 	cluster := newCluster(t, newClusterOptions())
 	for _, peer := range append(cluster.markFaultyHosts(30), 0, 1, 5) {
