@@ -1,0 +1,106 @@
+# Overload
+
+## Problem
+
+In 0.1.0 `bucketchain-chaos run overload` failed on 16 saturated cores, and 990 hosts finalized 15,500/s of 50,000/s offered.
+The mempool admitted 180,000 transfers whatever the blocks carried. Every admitted transfer is verified by every producer, which
+profiles showed to be half of a producer's CPU time under the flood, so the excess delayed the blocks that should drain it.
+
+All figures are from 16 cores of a 32-core AMD EPYC virtual machine, with every node and client on them. Other jobs used the
+other 16, and equal runs differ by up to 20%.
+
+## Every run of the scenario
+
+The scenario did not change. The bounds are a mean interval of 1,250 ms, a gap of 3,000 ms and 5,000 transfers/s.
+
+| Version | Mean interval | Longest gap | Goodput | Result |
+|---|---|---|---|---|
+| 0.1.0 | 2,233, 1,804 | 6,432, 5,352 | 5,249, 6,052 | Failed twice, also on unanswered requests |
+| 1. Admission stops at two block limits, while the HTTP and sizing changes were in progress | 1,348, 1,063 | 3,751, 1,957 | 8,300, 8,007 | Failed, passed |
+| 2. The same, complete (26b29ea) | 1,128, 1,196, 1,185 | 3,473, 3,389, 3,150 | 8,303, 8,148, 8,077 | Failed three times |
+| 3. The second block counts only with a recently reached size | 1,160, 1,190, 1,148 | 2,528, 3,018, 3,044 | 8,159, 8,381, 9,126 | Passed, failed twice |
+| 4. Admission starts at half a block after a pause | 1,236, 1,177 | 2,243, 2,103 | 10,316, 9,720 | Passed twice. Another run was interrupted |
+| 5. Growth bounded by recent estimates; half a block only under a flood (847eeda) | 1,048, 1,079, 1,069, 1,128 | 2,252, 2,288, 1,969, 2,059 | 14,076, 11,823, 10,928, 10,337 | Passed four times |
+| 6. A block may exceed its limit by a quarter | 1,029 | 2,177 | 12,099 | Passed |
+| 7. Parallel `Finalize` (394dec2) | 1,124, 1,088, 1,068 | 1,800, 1,856, 2,057 | 10,969, 13,133, 12,670 | Passed three times |
+
+Faster signature verification arrived between the two runs of version 4, so versions before and after it are not comparable in goodput.
+
+## Causes
+
+**The first block of the flood made the gap.** A small block is committed early in its interval, so a next block of 2 s is a gap of 3 s.
+That block had about 19,000 transfers, as estimated without the flood, and competed with the verification of as many again, 10,000 new
+connections and the refusals. Starting at half a block fixed it (version 4), but would refuse a sustainable step to 50,000/s. So the
+slow start applies only while submissions exceed 1.5 block limits per interval, when refusals are unavoidable.
+
+**The limit oscillated, which made the mean late.** Sizes ran 8,600, 18,400, 10,000, and 7,400, 19,300, 9,900. A lower limit pauses
+admission, the next block is fast without that competition, and its estimate is twice too high. Growth now stops at the second lowest of six
+estimates. That also replaced the hysteresis at 7/8 of the estimate, which gave up an eighth of the capacity.
+
+**A timely block of under 10,000 transfers no longer lowers the limit.** On a large network an empty block is much faster than the
+intercept of the others, so nominal blocks would leave a limit far below the capacity. This comes from a model
+(`TestStepToASustainableRateIsNeverRefused`), and was not measured on separate machines.
+
+**Near the capacity, the limit added a second to receipts.** With 2 producers and one host on 3 cores, 50,000 transfers take about 720 ms from
+build to receipts. The cycle was 950 ms, because the next height waits for `mempool.Finalize`, and the limit settled at 46,000. Fair selection
+then left a few transfers of every batch for the next block.
+
+| `bench --rate 50000 --duration 15s`, no refusal in any run | Receipt p50 | Receipt p99 |
+|---|---|---|
+| Version 5 | 2,306, 2,490, 2,376 | 2,900, 3,064, 3,002 |
+| Version 6 | 1,722, 2,380, 1,825, 1,790 | 2,798, 3,203, 2,900, 2,818 |
+| Version 7 | 1,315, 1,399, 1,706, 1,395 | 1,872, 2,068, 2,851, 2,028 |
+
+`Finalize` of 50,000 fell from 90–116 to 63–68 ms in `BenchmarkBlock` on 8 cores, and from 150–260 to 90–210 ms in a producer, which includes
+waits for the lock. The quarter first applied to every round, and `TestBlocksShrinkWhenLargeOnesTimeOut` showed that it undid the
+shrinking after a timeout. It now applies only to round 0. The cycle here is still 800 to 1,000 ms, and in the run with 2,851 the limit cut several blocks.
+
+## Beyond the peak
+
+8 producers, 8 hosts, 20,000 checkers, 100 buckets, 1 million accounts, 100 ms blocks, and `bench --duration 15s --timeout 15s`. The rate
+counts the transfers in the blocks of those 15 s. "Off" is the same binary with only the mempool's capacity as a limit.
+
+| Offered per second | Version 5: off | on | Version 7: off | on |
+|---|---|---|---|---|
+| 12,000 (12 s) | 11,943 | 11,966 | | |
+| 15,000 (12 s for version 5) | 14,659 | 14,650 | 14,886 | 14,878 |
+| 20,000 | 15,377 | 14,979 | 18,669 | 17,870 |
+| Its receipt p99 | 4,841 | 11,289 | 1,915 | 4,399 |
+| 45,000 | 10,715 | 13,810 | 12,583 | 14,626 |
+
+Each is one run. At 45,000/s the rate is still 8 and 18% below that at 20,000/s: the generator and the refusals use the same cores.
+At 30,000/s with a 30 s timeout, 0.1.0 and version 2 had given a `final_per_second` of 9,983 and 7,983 (3 million accounts), and versions 4 (10 s timeout) and 5 gave 7,249 and 12,708.
+
+The limit costs latency when the load exceeds the peak only briefly: a queue of 180,000 absorbs that, whereas a refused nonce stalls its sender
+until a retry. `final_per_second` understates the block rate under overload, because `bench` collects the receipts of a partly refused
+batch only with its next retry, and counts none after the timeout.
+
+At 5,000/s with 1 s blocks, nothing was refused when two producers were killed (two runs) or all hosts were paused for 2.5 s (two runs).
+A pause of 3.5 s gave a gap of 6.5 s and 966 refused submissions, all final after a retry. That exceeds the 5 s after which finality counts as stalled.
+
+## Smaller changes
+
+Their gains were not measured separately.
+
+- Waiting transfers were evicted after 3 blocks, which at 100 ms is less than a retry delay, so they were verified again and again. The grace is now also 30 s.
+  `TestJunkLeavesRoomForOthersAndIsEvicted` therefore runs 30 blocks of a second in place of 3.
+- Requests of up to 64 transfers have their own reserve and alternate with large ones. With versions 1 to 7, 82 to 90% of the other senders'
+  transfers were final during the flood, against 12 and 21% in 0.1.0.
+- `encoding/json` was most of the cost of a refusal, so a compact batch is parsed without it.
+- Requests lost their connection in two ways: `net/http` closes it when a large body is refused unread, and started the read timeout when a
+  client's pool opened it. The body is now drained, and the timeout starts at the first byte.
+- The bound in `TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause` went from 1 to 1.1 s, and it learns from three blocks in place of one.
+  The limit now aims at 31/32 of the interval and not 7/8, and one timely block at most halves it.
+
+## Tried and dropped
+
+Admitting a waiting transfer by its distance from the sender's next nonce, in place of the sender's count, should let retries close gaps
+faster. In a seeded model the backlog drained in 53 s in place of 55. One run at 30,000/s gave 9,573/s against 12,708/s, on a machine that
+was busier then. With no gain shown, it was removed.
+
+## Open
+
+- A network that has had no large block for about 100 s has no estimate. Its first burst is admitted up to the mempool's capacity, and one block is long.
+  In the scenario, the first phase supplies the estimate.
+- About a quarter of the transfers verified at twice the peak wait behind a refused nonce.
+- The limits have not run on separate machines.
