@@ -18,8 +18,11 @@ const (
 	forwardDelay = 5 * time.Millisecond
 	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
 	forwardBatchSize = 2000
-	// intakeBatchSize is the count of forwarded transfers that one job verifies.
-	intakeBatchSize = 256
+	// intakeBatchSize bounds a queued batch of forwarded transfers. A job takes batches until it has backgroundJobSize
+	// transfers, or urgentJobSize while a proposal waits for them. Larger jobs cost less per signature.
+	intakeBatchSize   = 256
+	backgroundJobSize = 512
+	urgentJobSize     = 128
 	// maxQueuedTransfers bounds one producer's forwarded transfers that wait for verification. A dropped transfer
 	// is fetched when a proposal names it.
 	maxQueuedTransfers = 1 << 16
@@ -152,16 +155,16 @@ func countIncomingTransfers(lengths []int, faultLimit int) (count, honestLength 
 // the transfers, it leaves half of the workers' cores to blocks and votes.
 func (p *Producer) startIntakeJobs() {
 	p.updateBacklog()
-	in, jobLimit := &p.intake, p.settings.WorkerCount
+	in, jobLimit, jobSize := &p.intake, p.settings.WorkerCount, urgentJobSize
 	if len(in.waiters) == 0 {
-		jobLimit = (jobLimit + 1) / 2
+		jobLimit, jobSize = (jobLimit+1)/2, backgroundJobSize
 	}
 	for len(in.queue) > 0 && len(in.running) < jobLimit {
 		batchCount, transferCount := 0, 0
-		for ; batchCount < len(in.queue) && transferCount < intakeBatchSize/2; batchCount++ {
+		for ; batchCount < len(in.queue) && transferCount < jobSize; batchCount++ {
 			transferCount += len(in.queue[batchCount].transfers)
 		}
-		if len(in.running) > 0 && transferCount < intakeBatchSize/2 && len(in.waiters) == 0 {
+		if len(in.running) > 0 && transferCount < jobSize && len(in.waiters) == 0 {
 			return
 		}
 		batches, number := slices.Clone(in.queue[:batchCount]), in.startedCount
