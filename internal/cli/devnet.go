@@ -32,7 +32,7 @@ Anyone can compute the keys of its accounts.`,
 	var isDemo bool
 	var assignments []string
 	options := devnet.Options{
-		Size: devnet.NewDefaultSize(), SizeFlags: command.Flags(), ReportProgress: output.PrintProgress,
+		Size: devnet.NewDefaultSize(), SizeFlags: command.Flags(), ReportProgress: output.PrintProgress, SharesCores: true,
 		EditConfig: func(_ int, configuration *config.Config) error { return configuration.Set(assignments...) },
 	}
 	command.Flags().StringVar(&options.Directory, "dir", "", "the network's `directory` (with --demo, a temporary one by default)")

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -51,7 +52,11 @@ func (n *Network) StartNode(index int) error {
 	if previous := n.children[index]; previous != nil && !previous.hasExited() {
 		return fmt.Errorf("cannot start %s: it is running as process %d", node.Name, node.PID)
 	}
-	started, err := startChild(node)
+	environment := os.Environ()
+	if n.options.SharesCores && os.Getenv("GOMAXPROCS") == "" {
+		environment = append(environment, fmt.Sprint("GOMAXPROCS=", computeCoreLimit(runtime.GOMAXPROCS(0), len(n.manifest.Nodes))))
+	}
+	started, err := startChild(node, environment)
 	if err != nil {
 		return err
 	}

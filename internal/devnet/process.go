@@ -15,6 +15,15 @@ import (
 // stopTimeout is the time between SIGTERM and SIGKILL.
 const stopTimeout = 15 * time.Second
 
+// coreShareFactor is how many equal shares of the cores a node may use at once, because the stages of a block are bursts.
+const coreShareFactor = 4
+
+// computeCoreLimit returns the GOMAXPROCS of one of nodeCount nodes on coreCount cores. A node that assumes every
+// core cuts its work into more and smaller batches, which cost more in total (journal/throughput.md).
+func computeCoreLimit(coreCount, nodeCount int) int {
+	return min(coreCount, coreShareFactor*max(coreCount, nodeCount)/nodeCount)
+}
+
 // child is one started process.
 type child struct {
 	process *os.Process
@@ -24,13 +33,14 @@ type child struct {
 }
 
 // startChild starts the node's command with its output appended to its log file.
-func startChild(node Node) (*child, error) {
+func startChild(node Node, environment []string) (*child, error) {
 	logFile, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
 	command := exec.Command(node.Command[0], node.Command[1:]...)
+	command.Env = environment
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newChildAttributes()
 	started, startError := &child{exited: make(chan struct{})}, make(chan error)
 	go func() {

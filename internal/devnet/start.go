@@ -27,6 +27,8 @@ type Options struct {
 	// BuildCommand returns the argument vector of the node with the given index. node.Command holds the default:
 	// this executable, the role, "--config" and the path of the node's configuration.
 	BuildCommand func(index int, node Node) []string
+	// SharesCores limits each node's GOMAXPROCS, unless the environment sets it.
+	SharesCores bool
 	// EditConfig changes a node's configuration before it starts. The change is saved.
 	EditConfig func(index int, configuration *config.Config) error
 	// ReportProgress receives progress lines and the exits of nodes. Calls may be concurrent.
