@@ -22,7 +22,7 @@ The scenario did not change. The bounds are a mean interval of 1,250 ms, a gap o
 | 4. Admission starts at half a block after a pause | 1,236, 1,177 | 2,243, 2,103 | 10,316, 9,720 | Passed twice. Another run was interrupted |
 | 5. Growth bounded by recent estimates; half a block only under a flood (847eeda) | 1,048, 1,079, 1,069, 1,128 | 2,252, 2,288, 1,969, 2,059 | 14,076, 11,823, 10,928, 10,337 | Passed four times |
 | 6. A block may exceed its limit by a quarter | 1,029 | 2,177 | 12,099 | Passed |
-| 7. Parallel `Finalize` (394dec2) | 1,124, 1,088, 1,068 | 1,800, 1,856, 2,057 | 10,969, 13,133, 12,670 | Passed three times |
+| 7. Parallel `Finalize` (394dec2) | 1,124, 1,088, 1,068 | 1,800, 1,856, 2,057 | 10,969, 13,133, 12,670 | Passed three times, then twice through `scripts/fault-scenarios` |
 
 Faster signature verification arrived between the two runs of version 4, so versions before and after it are not comparable in goodput.
 
@@ -103,4 +103,4 @@ was busier then. With no gain shown, it was removed.
 - A network that has had no large block for about 100 s has no estimate. Its first burst is admitted up to the mempool's capacity, and one block is long.
   In the scenario, the first phase supplies the estimate.
 - About a quarter of the transfers verified at twice the peak wait behind a refused nonce.
-- The limits have not run on separate machines.
+- The limits have not run on separate machines, nor the scenario on 32 cores since 0.1.0.
