@@ -39,6 +39,9 @@ type Aggregator struct {
 	startTime  time.Time
 	firstDraw  *protocol.Draw
 
+	// descriptors is nil until SetDescriptors.
+	descriptors []protocol.Descriptor
+
 	tallies []*listSetTally
 	// buffered holds each host's latest votes for list sets that have not been added.
 	buffered [][]*protocol.Vote
@@ -60,6 +63,9 @@ func New(config Config) *Aggregator {
 		buffered: make([][]*protocol.Vote, len(chain.Hosts)), hasVoted: make([]bool, len(chain.Hosts)),
 	}
 }
+
+// SetDescriptors gives the committees of large buckets more time before their backups are requested.
+func (a *Aggregator) SetDescriptors(descriptors []protocol.Descriptor) { a.descriptors = descriptors }
 
 // AddListSet starts to count the votes for listSet, which must be canonical, including a few that arrived
 // earlier. Adding a set again has no effect. The caller bounds the number of sets.

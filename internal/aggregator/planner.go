@@ -15,6 +15,9 @@ const (
 	// about as long as the first draw took. It doubles after every third retry, up to maxAnswerTicks.
 	answerTicks    = 4
 	maxAnswerTicks = 16
+	// assumedHostRate is the payload bytes per second that a one-core host relays and verifies. A committee is given
+	// that time too: small buckets make the pool quorum early, and a needless backup of a large one slows every host.
+	assumedHostRate = 5 << 20
 	// marginDivisor gives the responsive members that a backup should have beyond its quorum: 3 of 200.
 	marginDivisor = 64
 	// marginDrawCount is the number of draws with a bare quorum after which the first of them is accepted.
@@ -110,7 +113,8 @@ func (p *planner) planRetries() []wire.Committee {
 	var requests []wire.Committee
 	for bucket := range p.aggregator.chain.BucketCount {
 		plan := &p.plans[bucket]
-		if _, ok := p.tally.findQuorum(bucket, getClaimed); ok || p.tick < plan.retryTick && p.canReachQuorum(bucket, expected) {
+		isInTime := p.tick < plan.retryTick+p.countPayloadTicks(bucket)
+		if _, ok := p.tally.findQuorum(bucket, getClaimed); ok || isInTime && p.canReachQuorum(bucket, expected) {
 			continue
 		}
 		// Hosts that vote in the first draw but ignore backups spoil a committee unpredictably, so a
@@ -132,6 +136,13 @@ func (p *planner) planRetries() []wire.Committee {
 		}
 	}
 	return requests
+}
+
+func (p *planner) countPayloadTicks(bucket uint32) int {
+	if p.aggregator.descriptors == nil {
+		return 0
+	}
+	return int(time.Duration(p.aggregator.descriptors[bucket].PayloadSize) * time.Second / assumedHostRate / p.interval)
 }
 
 func (p *planner) canReachQuorum(bucket uint32, expected []bool) bool {

@@ -187,6 +187,32 @@ func TestLostBackupRequestsAreRepeated(t *testing.T) {
 	}
 }
 
+func TestLargeBucketGetsMoreTimeBeforeItsBackup(t *testing.T) {
+	f := newFixture(t, 1, 10, 200, 10)
+	f.sealBlock()
+	descriptors := make([]protocol.Descriptor, 10)
+	descriptors[1].PayloadSize = assumedHostRate / 2
+	f.aggregator.SetDescriptors(descriptors)
+	draw, start, requestTimes := f.config.Committees.Draw(0), f.scheduler.Elapsed(), map[uint32]time.Duration{}
+	f.onRequest = func(requests []wire.Committee) {
+		for _, request := range requests {
+			if requestTimes[request.Bucket] == 0 {
+				requestTimes[request.Bucket] = f.scheduler.Elapsed() - start
+			}
+		}
+	}
+	for host := range 10 {
+		f.addVote(f.makeVote(nil, 0, slices.DeleteFunc(listCheckers(f.chain, host), func(checker uint32) bool {
+			bucket, _ := draw.Locate(checker)
+			return bucket < 2
+		})))
+	}
+	f.scheduler.RunFor(time.Second)
+	if len(requestTimes) != 2 || requestTimes[1]-requestTimes[0] != 500*time.Millisecond {
+		t.Fatalf("backups were first requested at %v, expected bucket 1 to follow bucket 0 by 500 ms", requestTimes)
+	}
+}
+
 func TestHostIsOverdueOnlyAfterAPoolQuorumHasVoted(t *testing.T) {
 	f := newFixture(t, 1, 9, 20, 3)
 	f.sealBlock()

@@ -207,6 +207,7 @@ func (p *Producer) attachBlock(c *candidate) {
 		block.parent = c.block.body.Parent
 	}
 	block.votes.setRoots(c.block.body.Descriptors)
+	block.aggregator.SetDescriptors(c.block.body.Descriptors)
 	p.distributor.Distribute(c.header, block.committees, block.buckets)
 	if len(block.backups) > 0 {
 		p.distributor.Distribute(c.header, block.committees, block.buckets, block.backups...)

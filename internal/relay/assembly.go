@@ -31,7 +31,7 @@ func (r *Receiver) collectShard(current *fetch, sender wire.Peer, shard *wire.Sh
 	if code == erasure.Whole {
 		// Checking on the loop needs no memory reservation, which a large bucket would exceed.
 		if data := parseBucket(r.Chain, &current.block.header, shard.Bucket, shard.Data); data != nil {
-			current.block.progressTime = now
+			current.recordProgress(now)
 			// An answer to a pull would feed the stall timeout back into the latency.
 			if !slices.Contains(current.askedPeers, sender) {
 				r.recordLatency(now.Sub(current.startTime))
@@ -55,7 +55,8 @@ func (r *Receiver) collectShard(current *fetch, sender wire.Peer, shard *wire.Sh
 	if !isHeld {
 		return
 	}
-	current.groups[key], current.progressTime, current.block.progressTime = group, now, now
+	current.groups[key] = group
+	current.recordProgress(now)
 	group.shards = append(group.shards, held)
 	group.indexes.Set(uint32(shard.Index))
 	current.observeGroup(group)

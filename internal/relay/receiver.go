@@ -30,7 +30,7 @@ type incomingBlock struct {
 	openTime   time.Time
 	// fetches is nil once the block is released. The block stays listed so that its late shards are dropped.
 	fetches      map[uint32]*fetch
-	progressTime time.Time // When the last shard for an incomplete fetch arrived.
+	progressTime time.Time // When the last shard arrived for an incomplete draw 0 fetch in its first round.
 
 	outbox        outbox
 	forwardCounts map[forwardKey]int

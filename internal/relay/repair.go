@@ -61,6 +61,13 @@ func (p *repair) observeGroup(group *shardGroup) {
 	}
 }
 
+// recordProgress notes a useful shard. Backups and repairs start late, so they must not postpone other buckets' pulls.
+func (f *fetch) recordProgress(now time.Time) {
+	if f.progressTime = now; f.committee.Draw == 0 && f.round == 0 {
+		f.block.progressTime = now
+	}
+}
+
 func (r *Receiver) recordLatency(sample time.Duration) {
 	r.latency += (min(max(sample, 0), maxLatency) - r.latency) / 8
 }
@@ -95,9 +102,9 @@ func (r *Receiver) checkStall(current *fetch) {
 	if current.roundTime.After(now) {
 		current.roundTime = now // The clock was set back.
 	}
-	// At first the bucket may be queued behind others. Later, other buckets' repairs must not postpone this one.
+	// At first the bucket may be queued behind others.
 	progressTime := current.progressTime
-	if current.round == 0 {
+	if current.round == 0 && current.block.progressTime.After(progressTime) {
 		progressTime = current.block.progressTime
 	}
 	postponement := min(max(progressTime.Sub(current.roundTime), 0), maxPostponement*timeout)
