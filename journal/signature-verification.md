@@ -49,7 +49,8 @@ decompressions, for 240,000 transfers from the load generator's senders (exponen
 | ms, at the slower level | 0.27 | 0.08 | 0.42 | 0.59 | 0.59 | 1.76 |
 
 - The library ran a separate Miller loop for the signature. Passing it as one more pair took `BenchmarkVerifyCertificate` from
-  8.34, 8.58 and 8.41 ms to 7.79, 7.84 and 7.25, at the slower level.
+  8.34, 8.58 and 8.41 ms to 7.79, 7.84 and 7.25, at the slower level. On a dedicated VM with a busy hypervisor, 0da76bd took
+  7.16, 8.17 and 7.38 ms against 6.19, 6.48 and 7.15 for c114a7d. On a quieter one, c114a7d took 5.70, 5.52 and 6.99.
 - Since eb72d08 a key sum runs on one core. Before, the library split 768 or more keys over all cores. The largest usual sum is
   the 6,600 absent checkers of a certificate, which is half of that benchmark's time. A node with idle cores now waits that long
   when it verifies another producer's certificate. Vote batches were already spread over the workers.

@@ -77,8 +77,52 @@ committee, so on one machine all 16 nodes verify every signature. At 30 µs per 
 producer, 37,000 a second needs 22 cores before the generator and the per-block work. The measured peak used 27 cores in
 the nodes, with system time at 16 to 30% of the machine.
 
+## The peak with 100 ms blocks
+
+The goal is 37,000 a second with 8 producers and 8 hosts on 32 vCPUs, which allows 865 µs of CPU time per transfer for all
+processes. The best run used 137 core-seconds on producers and 103 on hosts for 320,000 transfers, or 750 µs each, and the
+generator up to 90 µs more. In profiles, signatures were 30 to 50% of both roles (`signature-verification.md`), and nothing else
+but a block's execution exceeded a tenth. **The goal is missed**: only single runs on a quiet hypervisor reached it.
+
+Each table is one VM, with its rows alternating. Runs last 8 s. The VMs' speed drifts by more than most changes gain, so compare
+within a column. The first two tables have no audit and a timeout of 10 s.
+
+| 45,000/s offered | Final per second | A host's CPU time, s |
+|---|---|---|
+| 0da76bd | 17,476 (cold VM), 25,878, 32,950 | 23.0, 19.9, 17.2 |
+| 50a3518 | 26,871, 30,255, 31,334 | 17.7, 16.4, 16.4 |
+| With `GOMAXPROCS=4` | 28,869, 28,936, 29,831 | 14.8, 14.6, 14.9 |
+| With `GOMAXPROCS=8`, and forwarded transfers held for 20 ms or until 512 wait | 27,689, 30,957, 31,575 | 16.4, 15.2, 15.1 |
+
+| 40,000/s offered; each row adds to the last | Final per second | A producer's CPU time, s | Its page faults, thousands |
+|---|---|---|---|
+| 607976f | 21,382 (cold VM), 31,194, 32,543 | 27.0, 20.5, 19.3 | 248 to 292 |
+| `GOMAXPROCS=8`, and jobs of 512 forwarded transfers (both chosen) | 27,868, 27,996, 37,293 | 20.9, 20.2, 17.1 | 261 to 277 |
+| Huge pages for the Go heap | 25,907, 34,228, 37,054 | 22.0, 18.2, 17.4 | 40 to 42 |
+| Profile-guided optimization | 27,931, 34,727, 35,861 | 20.8, 18.4, 17.7 | 54 to 67 |
+
+Fewer assumed cores save a host 7 to 16%, probably through larger signature batches. The larger jobs were not measured alone; their computed
+gain is 2 µs of a producer's 55. It was a wrong guess that page faults were a large cost: huge pages removed 85% of them and changed
+no time beyond the noise. Neither they nor the profile were kept.
+
+The final comparison ran `scripts/benchmark RATE 8s --block-interval 100ms` on two VMs. Every audit passed, and no transfer timed out.
+
+| Measurement | 0da76bd | c114a7d |
+|---|---|---|
+| 5,000/s, first VM: receipt p99, ms | 177, 198, 180 | 171, 186, 174 |
+| The same: cores per host | 0.73, 0.75, 0.73 | 0.45, 0.49, 0.46 |
+| The same: cores per producer | 0.78, 0.80, 0.78 | 0.72, 0.80, 0.73 |
+| 38,000/s, first VM: final per second | 28,125, 28,985, 30,247 | 18,599, 30,444, 23,553 |
+| Seconds that the vCPUs waited for the hypervisor, over both rates | 7, 55, 48 | 214, 74, 96 |
+| 38,000/s, second VM: final per second | 25,017, 28,458, 32,717 | 30,936, 33,687, 33,251 |
+| Seconds that the vCPUs waited | 20, 6, 0 | 11, 7, 2 |
+| The same without the mempool's backlog limit | | 32,886, 35,928, 33,218 |
+
+The first VM's comparison is confounded by the waits. Its two slow runs also sent 7,501 and 9,305 requests against 4,361, and
+used fewer cores. That suggests that slow blocks lowered the backlog limit, and the generator's retry delays then left the cores
+idle. On the second VM the limit cost 0 to 6%.
+
 ## Not tried
 
-- Huge pages for the Go heap, and fewer copies of a bucket on hosts, against the system time.
-- Ed25519 batch verification on AVX-512 IFMA. The library in use has AVX2 only.
-- Eviction of waiting transfers by time. It counts 3 blocks, which at 100 ms blocks is less than a client's retry delay.
+- Fewer copies of a bucket on hosts. The transport, the message decoder and the erasure decoder each make one.
+- Building a block while its parent is being verified. At the peak the cores are idle for 8 to 12% of the time.

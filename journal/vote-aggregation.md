@@ -44,7 +44,8 @@ do that once per producer start, since suspects are kept in memory. The cost is 
 
 A job now verifies votes one by one while over a fifth of those it has resolved are invalid. That takes about one verification
 per vote at 30% invalid and at 100%, where bisection takes two. With the shared Miller loop (`signature-verification.md`), the last row
-went from 12.6 s to 9.7 s on 4 cores, one run each. Comparing pairing values would give the second half of a failed batch for
+went from 12.6 s to 9.7 s on 4 cores, one run each. On 8 cores of a dedicated VM, c114a7d takes 4,122 ms for that row,
+97 ms with known suspects, and 121 ms for the first row. Comparing pairing values would give the second half of a failed batch for
 free, and need 0.69 pairings per vote. It was not built: it needs a subgroup check of every vote and a wider `Scheme`, and would
 still take about 3 s.
 
