@@ -38,7 +38,7 @@ const (
 // admission is the part of the intake that is safe for concurrent use.
 type admission struct {
 	verifyingCount atomic.Int64
-	// submittedCount is the count of transfers admitted or refused since the last tick.
+	// submittedCount is the count of transfers submitted since the last tick.
 	submittedCount atomic.Int64
 	hasBacklog     atomic.Bool
 

@@ -1,7 +1,6 @@
 package producer_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -34,22 +33,4 @@ func TestSmallRequestIsAdmittedWhileBatchesAreRefused(t *testing.T) {
 	id, err := n.submitOne(0, batch[index])
 	n.check(err)
 	n.waitForReceipts(0, []protocol.Hash{id}, 5*time.Second)
-}
-
-func TestResendsOfPendingAndFinalTransfersDoNotCountAsSubmissions(t *testing.T) {
-	n := newNetwork(t, 1, nil)
-	n.startAll()
-	producer, batch := n.nodes[0].producer, []protocol.Transfer{n.newTransfer(0, 0, 1), n.newTransfer(1, 0, 1)}
-	submitBatch := func(state string, expectedCount int64) []protocol.Hash {
-		ids, errs := producer.SubmitTransfers(batch)
-		n.check(errors.Join(errs...))
-		if count := producer.TakeSubmittedCount(); count != expectedCount {
-			t.Errorf("2 %s transfers count as %d submissions, expected %d", state, count, expectedCount)
-		}
-		return ids
-	}
-	ids := submitBatch("new", 2)
-	submitBatch("pending", 0)
-	n.waitForReceipts(0, ids, 5*time.Second)
-	submitBatch("final", 0)
 }

@@ -103,6 +103,7 @@ func (p *Producer) checkAdmission(verifyingCount int64) error {
 // SubmitTransfers implements service.Producer.
 func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	a, count := &p.admission, int64(len(transfers))
+	a.submittedCount.Add(count)
 	defer a.verifyingCount.Add(-count)
 	if refusal := p.checkAdmission(a.verifyingCount.Add(count) - count); refusal != nil {
 		return p.refuseTransfers(transfers, refusal)
@@ -121,29 +122,20 @@ func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Ha
 		}
 	}
 	p.queueForwarding(admitted)
-	p.countSubmissions(len(admitted), refusedCount)
-	return ids, errs
-}
-
-// countSubmissions must not receive resends of pending or final transfers. Slow blocks cause them, and they add no
-// backlog, so they would make a load near the capacity look like a flood.
-func (p *Producer) countSubmissions(admittedCount, refusedCount int) {
-	p.admission.submittedCount.Add(int64(admittedCount + refusedCount))
-	p.metrics.admittedTransfers.Add(float64(admittedCount))
+	p.metrics.admittedTransfers.Add(float64(len(admitted)))
 	p.metrics.refusedTransfers.Add(float64(refusedCount))
+	return ids, errs
 }
 
 // refuseTransfers refuses all but the transfers that are pending or recently final, so that a retry stays idempotent.
 func (p *Producer) refuseTransfers(transfers []protocol.Transfer, refusal error) ([]protocol.Hash, []error) {
 	ids, errs := protocol.ComputeTransferIDs(p.chain.ID, transfers), make([]error, len(transfers))
-	refusedCount := 0
 	for index, id := range ids {
 		if p.pool.Get(id) == nil && p.store.FindRecentTransaction(id) == nil {
 			errs[index] = refusal
-			refusedCount++
+			p.metrics.refusedTransfers.Inc()
 		}
 	}
-	p.countSubmissions(0, refusedCount)
 	return ids, errs
 }
 

@@ -23,9 +23,6 @@ const (
 	estimateCount = 6
 	// submissionWindow is the time constant of the submission rate.
 	submissionWindow = 250 * time.Millisecond
-	// Up to backlogBlockCount block limits may be pending, unless submissions exceed floodFactor limits per budget.
-	backlogBlockCount = 5
-	floodFactor       = 1.5
 )
 
 // blockSizer estimates the largest block that is committed within the budget, and derives the admission limit from it.
@@ -103,17 +100,16 @@ func (s *blockSizer) observeSubmissions(transferCount int, duration time.Duratio
 // getBacklogLimit returns the count of pending transfers at which submissions are refused. elapsed is the time since
 // the commit before the last, during which minRate is always admitted.
 //
-// A brief excess is queued, because a refusal also stalls the sender's later transfers until a retry. Under a flood the
-// limit is the block in progress, the next, and half a block for variations. One slow block does not lower it.
+// The limit is the block in progress, the next, and half a block for variations. One slow block does not lower it.
 func (s *blockSizer) getBacklogLimit(elapsed time.Duration) int {
 	blockLimit := max(s.blockLimit, s.previousLimit)
 	if blockLimit == s.maxLimit {
 		return math.MaxInt32 // only the mempool's own limit applies, which mempool_transfers can raise
 	}
-	limit := backlogBlockCount * blockLimit
-	if s.submissionRate*s.budget.Seconds() > floodFactor*float64(blockLimit) {
+	limit := 2 * blockLimit
+	if s.submissionRate*s.budget.Seconds() > 1.5*float64(blockLimit) {
 		// Refusals are unavoidable, and their cost may invalidate the estimate, so only committed sizes count.
-		limit = min(2*blockLimit, s.sizes[0]+s.sizes[1]) + blockLimit/2
+		limit = min(limit, s.sizes[0]+s.sizes[1])
 	}
-	return max(limit, int(minRate*max(elapsed, 2*s.budget).Seconds()))
+	return max(limit+blockLimit/2, int(minRate*max(elapsed, 2*s.budget).Seconds()))
 }

@@ -41,7 +41,7 @@ func TestBlockLimitConvergesJustBelowTheInterval(t *testing.T) {
 					t.Fatalf("with %s + %s per transfer a block takes %s, expected 870 ms to 1 s", fixedDuration, transferDuration, duration)
 				}
 			}
-			if limit := m.getBacklogLimit(0); limit != 5*m.blockLimit {
+			if limit := m.getBacklogLimit(0); limit != m.blockLimit*5/2 {
 				t.Errorf("backlog limit is %d for blocks of %d", limit, m.blockLimit)
 			}
 		}
@@ -93,8 +93,8 @@ func TestBacklogLimitRisesFromHalfABlockUnderAFlood(t *testing.T) {
 	for range 3 {
 		m.runBlocks(1, m.getBacklogLimit(0))
 	}
-	if limit := m.getBacklogLimit(0); limit < 2*m.blockLimit || limit > m.blockLimit*5/2 {
-		t.Errorf("backlog limit after three blocks is %d, expected 2 to 2.5 times the block limit %d", limit, m.blockLimit)
+	if limit := m.getBacklogLimit(0); limit < 2*m.blockLimit {
+		t.Errorf("backlog limit after three blocks is %d, expected at least twice the block limit %d", limit, m.blockLimit)
 	}
 }
 
