@@ -78,3 +78,8 @@ A leader that sends heartbeats and no usable block costs one timeout: 450 ms plu
 from the third round, so two such leaders in a row stay within 3 s at an 80 ms round trip, in simulation. Penalizing such
 leaders on later heights was considered and rejected: producers would disagree about penalties, and with two producers
 down a single wrong suspicion fails an honest round.
+
+## Separate machines
+
+With 240 hosts at 2,500/s (journal/relay.md), ordering ended after a median of 32 to 38 ms with IDs in three runs, and 54 ms with bodies in
+one. Producers sent 7.7 against 10.8 Mbit/s. IDs stay the default.

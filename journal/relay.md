@@ -37,7 +37,7 @@ case: hosts that are disconnected or reported unresponsive cause no pull at all.
 | Tree, 12 relays | 4,421 ms | 13.6 | 6,220 ms | 351 ms |
 | Direct | 295 ms | 182 | 639 ms | 295 ms |
 
-The default is 12 of 16. It leaves room under 15 Mbit/s for headers and votes, and gives each of 8 producers two shards per
+The first default was 12 of 16; [Real machines](#real-machines) says why it is now 6 of 8. 12 of 16 leaves room under 15 Mbit/s for headers and votes, and gives each of 8 producers two shards per
 bucket, so that two faulty producers cause no pull. 12 of 32 is much faster under faults and is the choice for a network
 with bandwidth to spare. 6 of 8 halves the messages but has a longer tail. The tree's figures under faults are pessimistic:
 it uses the pull timers that were designed for shards. All are selected by `strategy`, `data_shards` and `total_shards`.
@@ -101,3 +101,80 @@ Two feedback loops were found through the tree's 7,459 ms with silent hosts:
   pulled from hosts took the tree to 4,421 ms.
 
 Not done: redundancy that adapts to the observed loss, and avoiding relays that vote but drop shards.
+
+## Real machines
+
+On 990 hosts, 354 of 411 ms lay between the seal and the votes, and a host handled 272 messages per block. The model above has no
+cost per message, so it could not see this.
+
+"240 hosts" is 240 one-core hosts of 20 checkers, 50 buckets, 3 million accounts, 2,500/s, 4-core producers, a 60,000-byte MTU and BBR.
+"90 hosts" has 20 buckets, 500,000 accounts, 1,000/s, 2-core producers and a 1,500-byte MTU, at commit 009241b. Its producers have a fifth of
+the full-scale bytes to send, which favors the tree. Figures are finality p50 / p99 in ms. The 90-host runs were audited; the 240-host runs
+only verified each receipt.
+
+### First experiments, on the release with settings changed
+
+| Design | One 14 s run on 240 hosts | Host cores | Producer Mbit/s |
+|---|---|---|---|
+| 12 of 16 | 247 / 283 | 0.088 | 8.2 |
+| 6 of 8 | 219 / 287 | 0.078 | |
+| 3 of 4, to each of 2 groups | 266 / 335 | | 11.7 |
+| 2 of 3, to each of 4 groups | 186 / 235 | | 21.0 |
+| Tree of 12 | 178 / 237 | 0.077 | 36.8 |
+| Tree of 12, each host asked for its vote by 2 producers, not 8 | 154 / 239 | | |
+
+A program that only exchanged messages kept a one-core machine busy for 120 ms with 272 messages of 5 KB, 67 ms with 73 of 20 KB, 127 ms
+with 18 of 500 KB and 247 ms with 272 of 42 KB: about 0.27 ms a message. Groups were dropped as a noisy point between shards and the tree.
+
+### What each change gains
+
+| Step, 240 hosts | Runs | Median p50 |
+|---|---|---|
+| Release | 234 / 286, 222 / 325, 212 / 255 | 222 |
+| Shared vote requests, with batched signatures and collections between blocks (not separated here; the requests alone gained 24 above) | 185 / 202, 185 / 237 | 185 |
+| And 6 of 8 | 162 / 203, 176 / 194, 166 / 176 | 166 |
+| Or the tree | 131 / 160, 130 / 155, 130 / 150 | 130 |
+
+These ran the working tree that became 8d6f9fb and e93c66b. In the runs that restarted only the producers, the load started late and
+overlapped the next restart, so only their finality is valid. A host is asked by three producers, one more than may be faulty, and only
+for the empty list set: other sets can differ between producers, and each needs every host's vote.
+
+### Why the tree is not the default
+
+I first built an `auto` strategy, with the tree for blocks of at most 128 transfers a bucket, and made it the default. Two fault tests then
+failed: producers sent 10 to 19 times the payload against a limit of 3, and two faulty producers caused pulls. Both properties are worth
+having, so the tests stayed and `auto` was removed. Later runs showed that the tree would have been tuned to one data center with jumbo frames:
+
+| 90 hosts, MTU 1,500 | 6 of 8 | Tree of 12 |
+|---|---|---|
+| 2 ms | 142 / 169 | 128 / 173 |
+| 80 ms, BBR, no slow start after idle | 403 / 422 | 436 / 480 (hosts kept the shard timers) |
+| 80 ms, CUBIC, slow start after idle | 539 / 578 | 713 / 721 |
+
+A third design was rejected on paper: shards to about 12 hosts, which exchange them, decode and forward the whole bucket. It keeps the
+producers' ratio with about 40 messages, but adds a hop, needs producers to agree on those hosts, and repairs in two serial steps.
+
+### Repair
+
+6 of 8 had the longer tail with silent hosts, because each missing shard had one repair relay, which failed as often as the first.
+
+| Change | Model, 30% silent, slowest fetch |
+|---|---|
+| Pulls prefer a host that was heard during this block | 12 of 16: 420 to 367 ms |
+| The same, and a tree's own stall timeout, without repair relays | Tree: 4,421 to 494 ms; 6,220 to 3,457 ms at 80 ms |
+| And two repair relays for each missing shard, up to 12 | 12 of 16: 335 ms. 6 of 8: 962 to 367 ms |
+
+Backups are now relayed only through hosts that voted in the block. On 240 hosts with 30% paused by SIGSTOP, the slowest block went from
+1,413 to 793 ms with all of these, and the worst window from 2,335 to 1,712. The tree had 589, and timer-only backups 810, with a median of
+292 against 264. 12 of 32 had 405 on 90 hosts, against 638. Later, backups and repairs stopped postponing other buckets' first pull; that was not measured alone.
+
+### Large buckets
+
+Three buckets of 2 to 4 MB among 24 took 1,032 / 1,870 ms on 240 hosts. My first guess was retransmissions in the tunnel. But a host's
+verification ended 1 ms after its relay, so its last bucket was a small one. The model then showed rejected shards: a relay counted the 64
+shards of each large bucket against the quota for small ones. Quotas are now per code, and producers plan within them. On 90 hosts, no
+shard was rejected afterwards, but large buckets drew needless backups, since the small ones made the pool quorum early. A bucket now gets
+200 ms per MB before its backup. Neither fix was measured alone on machines.
+
+On 990 hosts it took 1,860 / 2,719 ms, and 24 sampled hosts rejected 9.7 shards each on average. One producer had lost its links to
+the others, so it may have had too few relays for its quota. The cause was not established.

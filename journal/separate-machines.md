@@ -42,3 +42,33 @@ On a new cluster of 290 hosts, with 4-core producers and commit 1d2d1ac, it pass
 
 Comparing votes takes one pairing check per host and height: about 100 s for 777 blocks of 990 hosts on 8 cores. Two attempts were cut
 off by my own timeouts of 110 and 70 s before the third was left to finish.
+
+## The second run on 1,000 machines
+
+Commit 2353e78, after comparisons on 240 hosts and a rehearsal of the script on 90 (journal/relay.md). It was not confirmed on 300 first.
+
+| Condition | 2c33a38: finality p50 / p99, receipt p99 | 2353e78 |
+|---|---|---|
+| 5,000/s | 411 / 563, 1,548 | 268 / 324, 1,384 |
+| 80 ms round trip | 617 / 682, 1,825 | 523 / 598, 1,780 |
+| 10% slowed | 387 / 488, 1,458 | 279 / 325, 1,376 |
+| Leader killed | 391 / 506, 1,452 (between blocks) | 274 / 340, 1,415 (8 ms after its block was due; that block started 140 ms late) |
+| 30% cut off, after the cut | windows of 1,683 and 1,700 | 1,530, 1,501, 1,528 |
+| 50,000/s offered | blocks of 16,000; 15,500 receipts/s | blocks of 32,000; 22,338 receipts/s over the run and its timeout |
+
+These are different machines on different days, so they are no alternating comparison; the 240-host runs are. At first 69 machines lacked
+some links, falling to 34. Before the load, hosts sent 67 pulls each while the mesh formed, and 5 more in the 60 s run.
+
+**A mistake in the script.** The load for the cut waited 60 s for the transfers that the overload had left behind nonce gaps, which the
+rehearsal's lower rate had not produced. The cut therefore hit empty blocks, whose finality was 282, 305, 638, 542, 724, 782, 1,136, 731 and
+309 ms as the partition spread. The load started 20 s later. After 32 s of it the script removed the hosts, as scheduled, so that run's last
+three windows, its 37.9 s gap and its refusals show a network without a quorum. The first audit also started while that load still wrote
+its history, and was repeated.
+
+50,000/s was rehearsed on 240 hosts with half the buckets: 15,000/s took 493 / 609 ms, and 25,000/s did not fit. To reach 50,000/s, a block would have
+to be built and ordered while its parent is voted on. The header names the parent's certificate, so that is a protocol change.
+
+## Packet loss
+
+The first 50-machine check had a receipt p99 of 10 to 29 s in a period with 2% loss. On 240 hosts, 2% loss alone gave 1,221 ms, and 1,522 with
+one producer's disk also capped at 20 operations/s. Neither is the cause.
