@@ -38,3 +38,19 @@ reports the latest synced certificate, at the cost of one sync per block off the
 
 That fix alone paired the newest block's freshness with an older synced number, which `TestResumedNodeIsNotReadyOnQueuedMessagesAlone`
 caught. A host is now also not ready while the synced block lags. This second change came after the 50-machine run.
+
+## Second check
+
+A new list of promises from the brief and the user docs had two that nothing checked: a stalled producer refuses new transfers, and finality
+continues during a minority's outage, not only after it. They are `halt_refuses_new_transfers` and `quorum_keeps_finality`. No injected fault
+kept a producer running through a stall, so a round now also kills three producers for 12 intervals.
+
+Changes to existing tests since 0.1.0, reviewed by a non-author:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `relay`: `TestOnlyProducersCauseForwardingAndOnlyWithinQuota` | Two constants followed the default code | As strict: the quota is exact, and fell from 15 to 9. It now runs with both codes, because upgraded nodes keep 12 of 16. The whole package also passed once with 12 of 16 as its default |
+| `mempool`: `TestJunkLeavesRoomForOthersAndIsEvicted` | Junk is evicted after 30 blocks, not 3 | Weaker, as the product is: junk can fill the waiting area ten times longer. The changelog says so, and executable transfers are still admitted at once. The test now has the documented 30, not the product's constant |
+| `producer`: `TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause` | 1 to 1.1 s, and one to three earlier blocks | Weaker. The block takes 969 ms, so the bound is 1 s again. After one earlier block it takes 3.3 s and after two 1.6 s, which only a change of the sizer could restore |
+| `producer`: `TestOneSlowBlockDoesNotLowerTheBacklogLimit`, `TestBlockLimitConvergesJustBelowTheInterval` | Larger workloads, a backlog of 2.5 blocks | As strict: the assertions are still exact |
+| `chaos.Sleep`, `scripts/fault-scenarios`, the trie's and the mempool's models, the clients' tests | More cases, or a moved test | As strict or stricter |

@@ -3,11 +3,15 @@ package main
 import (
 	"net/http"
 	"slices"
+	"sort"
 )
 
 // staleIntervalCount is the "several block intervals" after which a node must stop reporting that it is ready.
 // It equals the phone client's default halt timeout.
 const staleIntervalCount = 10
+
+// workingStakePercent is the share of the stake with which finality must continue.
+const workingStakePercent = 70
 
 var errorStatuses = map[string]int{
 	"bad_request": 400, "not_found": 404, "wrong_role": 404, "method_not_allowed": 405, "request_timeout": 408, "nonce_used": 409,
@@ -68,6 +72,62 @@ func checkDarkProducers(a *analysis, p *promiseResult) {
 			}
 		}
 	}
+}
+
+// checkHaltRefusals covers only the first submission of a transfer, because a retry may find it pending or final.
+func checkHaltRefusals(a *analysis, p *promiseResult) {
+	hasOutcome := map[Hash]bool{}
+	for _, outcome := range a.Outcomes {
+		isRetry := hasOutcome[outcome.ID] || outcome.StartMS-a.Transfers[outcome.ID].FirstSentMS >= retryDelay.Milliseconds()
+		if hasOutcome[outcome.ID] = true; isRetry || outcome.Route != "POST "+routeTransactions {
+			continue
+		}
+		if before, after := a.findSurroundingStatuses(outcome.Call); before.Body.Stalled && after.Body.Stalled && before.Body.FinalNumber == after.Body.FinalNumber {
+			p.expect(outcome.State == "refused", "%s: new transfer %s is %s, although the producer is stalled at number %d",
+				a.describeCall(outcome.Call), outcome.ID, outcome.State, before.Body.FinalNumber)
+		}
+	}
+}
+
+// checkQuorumProgress covers each period of staleIntervalCount intervals in which a node is down and a quorum works.
+// It needs a node that is down, because polls do not show a partition among the nodes.
+func checkQuorumProgress(a *analysis, p *promiseResult) {
+	periodMS, isChecked := staleIntervalCount*int64(a.BlockIntervalMS), map[int64]bool{}
+	for _, reads := range a.statusesByNode {
+		for _, outage := range findOutages(reads) {
+			for startMS := outage.startMS; startMS+periodMS <= outage.endMS; startMS += int64(a.BlockIntervalMS) {
+				interval, period := startMS/int64(a.BlockIntervalMS), timeSpan{startMS, startMS + periodMS}
+				if isChecked[interval] || !a.hasWorkingQuorum(period) {
+					continue
+				}
+				isChecked[interval] = true
+				p.expect(a.getNumberAt(period.endMS) > a.getNumberAt(period.startMS), "no block became final at %d..%d ms, although a quorum of producers and %d%% of the stake worked",
+					period.startMS, period.endMS, workingStakePercent)
+			}
+		}
+	}
+}
+
+// hasWorkingQuorum counts the nodes that were ready at their first poll of period and answered all the others.
+func (a *analysis) hasWorkingQuorum(period timeSpan) bool {
+	checkerCounts := map[string]int{}
+	for _, host := range a.Hosts {
+		checkerCounts[host.Name] = host.CheckerCount
+	}
+	producerCount, checkerCount := 0, 0
+	for node, reads := range a.statusesByNode {
+		first := sort.Search(len(reads), func(index int) bool { return reads[index].EndMS >= period.startMS })
+		end := sort.Search(len(reads), func(index int) bool { return reads[index].StartMS > period.endMS })
+		if first >= end || !reads[first].Body.Ready || len(findOutages(reads[first:end])) > 0 {
+			continue
+		}
+		if a.Nodes[node].Role == roleProducer {
+			producerCount++
+		} else {
+			checkerCount += checkerCounts[a.Nodes[node].Name]
+		}
+	}
+	return producerCount >= computeQuorum(len(a.Spec.Producers)) && 100*checkerCount >= workingStakePercent*int(a.CheckerCount)
 }
 
 // checkFreshness allows an old balance from a node that is not ready, because the balance carries its number.

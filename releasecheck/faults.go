@@ -69,6 +69,7 @@ func (i *injector) planRound() []faultPlan {
 		{"minority", actionWipe, wiped, i.random.Float64(), wiped},
 		{"producers_dark", killOrPause(), i.pickProcesses(roleProducer, len(i.devnet.Nodes)), staleIntervalCount + 2, nil},
 		{"no_producer_quorum", killOrPause(), i.pickProcesses(roleProducer, 1), 3 * i.random.Float64(), nil},
+		{"halt", actionKill, i.pickProcesses(roleProducer, 1), staleIntervalCount + 2, nil},
 		{"no_pool_quorum", killOrPause(), i.pickProcesses(roleChecker, 2), 1 + 3*i.random.Float64(), nil},
 		{"all", actionKill, i.devnet.Nodes, i.random.Float64(), nil},
 		{"all", actionWipe, i.devnet.Nodes, i.random.Float64(), pickMinority()},

@@ -9,7 +9,7 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// The fixture has one producer (node 0), one host (node 1), 24 checkers, 2 buckets and 4 accounts.
+// The fixture has one producer (node 0), a host with 24 checkers (node 1), one with none (node 2), 2 buckets and 4 accounts.
 // Checker i has the secret key i + 1. Every transfer is in bucket 0.
 const (
 	fixtureCheckerCount = 24
@@ -71,14 +71,14 @@ func createCall(node int, route string, timeMS int64) Call {
 }
 
 // newFixture returns a record that keeps every promise. Blocks 1 to 5 are final after 1 to 5 s,
-// the producer is dark from 6 to 20 s, and block 6 is final after 21 s.
+// the producer is dark from 6 to 20 s and then stalled, block 6 is final after 21 s, and node 2 is down from 20.9 s on.
 func newFixture() *fixture {
 	f := &fixture{ledger: createGenesisLedger(4), proofs: map[Hash][]byte{}}
 	var keys []byte
 	for checker := range uint64(fixtureCheckerCount) {
 		keys = append(keys, encodePublicKey(checker+1)...)
 	}
-	genesisJSON, _ := json.Marshal(map[string]any{"checker_keys": keys, "spec": map[string]any{
+	genesisJSON, _ := json.Marshal(map[string]any{"checker_keys": keys, "hosts": []any{map[string]any{"name": "host", "checker_count": fixtureCheckerCount}}, "spec": map[string]any{
 		"test_network": true, "account_count": 4, "state_root": f.ledger.root.computeHash().String(),
 		"registry_hash": hashTagged(tagRegistry, keys).String(), "seal_key": fmt.Sprintf("%x", encodePublicKey(fixtureSealSecret)),
 		"producers":  []any{map[string]any{}},
@@ -89,7 +89,8 @@ func newFixture() *fixture {
 		panic(err)
 	}
 	f.Record = &Record{Version: recordVersion, GenesisJSON: genesisJSON, Blobs: map[Hash][]byte{}, Transfers: map[Hash]SentTransfer{},
-		Nodes: []Node{{Name: "producer", Role: roleProducer}, {Name: "host", Role: roleChecker}}, LoadEndMS: 20_500, SweepStartMS: fixtureSweepMS}
+		Nodes:     []Node{{Name: "producer", Role: roleProducer}, {Name: "host", Role: roleChecker}, {Name: "spare", Role: roleChecker}},
+		LoadEndMS: 20_500, SweepStartMS: fixtureSweepMS}
 	f.headers, f.certificates = [][]byte{f.genesisCertificate}, []Hash{f.addBlob(f.genesisCertificate)}
 
 	f.paid, f.overdraft = f.createTransfer(kindDirect, 0, 250), f.createTransfer(kindOverdraft, 1, 2*genesisBalance)
@@ -97,9 +98,9 @@ func newFixture() *fixture {
 	for index, transfers := range [][]*transfer{{f.paid}, {f.overdraft}, nil, nil, {listed}} {
 		f.appendBlock(int64(index+1)*1000, transfers...)
 	}
-	for _, timeMS := range []int64{6000, 20_000} {
-		f.Statuses = append(f.Statuses, StatusRead{Call: Call{Route: "GET " + routeStatus, StartMS: timeMS, EndMS: timeMS}})
-	}
+	f.addOutage(0, 6000, 20_000)
+	haltRefusal := f.addStalledSubmission(20_300)
+	f.addOutage(2, 20_900, 31_000)
 	f.appendBlock(21_000)
 	f.addList(1, listed, listIndexes(fixtureCheckerCount))
 	f.addVote(f.headers[1], 3)
@@ -108,6 +109,7 @@ func newFixture() *fixture {
 			Number: 1, Certificate: f.certificates[1], Proof: f.proofs[f.computeTransferID(f.paid)]})
 	}
 	f.addRefusal(f.createTransfer(kindUsedNonce, 0, 251), "nonce_used")
+	f.Outcomes = append(f.Outcomes, haltRefusal)
 	f.addAccountRead(22_000)
 	f.Certificates = append(f.Certificates, CertificateRead{createCall(0, "certificate", fixtureSweepMS), 6, f.certificates[6]})
 	f.addStatus(0, fixtureSweepMS, 6)
@@ -130,6 +132,25 @@ func (f *fixture) addRefusal(t *transfer, code string) {
 func (f *fixture) addStatus(node int, timeMS int64, number uint64) {
 	h := decodeHeader(f.headers[number])
 	f.Statuses = append(f.Statuses, StatusRead{createCall(node, "GET "+routeStatus, timeMS), Status{FinalNumber: number, FinalHeight: h.height, FinalHash: h.hash, Ready: true}})
+}
+
+func (f *fixture) addOutage(node int, startMS, endMS int64) {
+	for _, timeMS := range []int64{startMS, endMS} {
+		f.Statuses = append(f.Statuses, StatusRead{Call: Call{Node: node, Route: "GET " + routeStatus, StartMS: timeMS, EndMS: timeMS}})
+	}
+}
+
+// addStalledSubmission returns the refusal of a new transfer, and adds the polls around it that report a stall.
+func (f *fixture) addStalledSubmission(timeMS int64) Outcome {
+	for _, offsetMS := range []int64{-100, 100} {
+		f.addStatus(0, timeMS+offsetMS, uint64(len(f.headers)-1))
+		status := &f.Statuses[len(f.Statuses)-1].Body
+		status.Ready, status.Stalled = false, true
+	}
+	t := f.createTransfer(kindUsedNonce, 0, 252)
+	id := f.computeTransferID(t)
+	f.Transfers[id] = SentTransfer{t.encodeSigned(), kindUsedNonce, timeMS}
+	return Outcome{Call: createCall(0, "POST "+routeTransactions, timeMS), ID: id, State: "refused", RefusalCode: "not_ready"}
 }
 
 // appendBlock executes at most one transfer honestly.

@@ -43,6 +43,7 @@ var promises = []struct {
 	{"no_double_vote", checkNoDoubleVote},
 	{"listed_transfer_lands", checkLists},
 	{"dark_producers_halt_finality", checkDarkProducers},
+	{"halt_refuses_new_transfers", checkHaltRefusals},
 	{"saved_only_once_final", checkReceipts},
 	{"receipt_never_lost", checkReceiptsKept},
 	{"no_double_payment", func(a *analysis, p *promiseResult) { *p = a.replay.payments }},
@@ -52,6 +53,7 @@ var promises = []struct {
 	{"no_stale_read_as_current", checkFreshness},
 	{"errors_are_explicit", checkErrors},
 	{"events_resume_in_order", checkEvents},
+	{"quorum_keeps_finality", checkQuorumProgress},
 	{"network_recovers", checkRecovery},
 }
 

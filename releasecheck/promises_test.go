@@ -85,6 +85,7 @@ var doctoredRecords = []struct {
 	{"dark_producers_halt_finality", "since it was signed", func(f *fixture) {
 		f.Transfers[f.Outcomes[0].ID], f.Outcomes[0].EndMS = SentTransfer{f.paid.encodeSigned(), kindDirect, 8000}, 9000
 	}},
+	{"halt_refuses_new_transfers", "is pending, although the producer is stalled", func(f *fixture) { f.Outcomes[len(f.Outcomes)-1].State = "pending" }},
 	{"saved_only_once_final", "without a valid certificate", func(f *fixture) { f.Outcomes[0].Certificate = Hash{} }},
 	{"saved_only_once_final", "invalid Merkle path", func(f *fixture) { f.Outcomes[0].Certificate = f.certificates[2] }},
 	{"saved_only_once_final", "is failed, its proof shows", func(f *fixture) { f.Outcomes[0].State = "failed" }},
@@ -116,6 +117,10 @@ var doctoredRecords = []struct {
 	{"errors_are_explicit", "status 202", func(f *fixture) { f.Calls[0] = Call{Status: 202, ExpectedCode: "invalid_transfer"} }},
 	{"errors_are_explicit", "not JSON", func(f *fixture) { f.Calls[0].ParseError = "not JSON" }},
 	{"events_resume_in_order", "event 2 follows event 2", func(f *fixture) { f.Events[0].PreviousID = 2 }},
+	{"quorum_keeps_finality", "no block became final at 21900..31900", func(f *fixture) {
+		f.addStatus(1, fixtureSweepMS, 6)
+		f.addOutage(2, 31_500, 32_000)
+	}},
 	{"network_recovers", "timeout", func(f *fixture) { f.Faults = []Fault{{Error: "timeout"}} }},
 	{"network_recovers", "no block became final", func(f *fixture) { f.LoadEndMS = 25_000 }},
 	{"network_recovers", "not ready at the end", func(f *fixture) { f.Statuses[len(f.Statuses)-1].Body.Ready = false }},

@@ -18,6 +18,7 @@ const (
 	statusTimeout   = 2 * time.Second
 	requestTimeout  = 6 * time.Second
 	pollInterval    = 250 * time.Millisecond
+	retryDelay      = 3 * pollInterval
 )
 
 // recorder makes HTTP requests and writes each one into the record. It verifies nothing.

@@ -152,7 +152,7 @@ func (w *wallet) payDirectly(ctx context.Context, transfers ...*transfer) {
 		if len(transfers) == 0 {
 			break
 		}
-		if !sleepFor(ctx, 3*pollInterval) {
+		if !sleepFor(ctx, retryDelay) {
 			return
 		}
 	}
@@ -201,7 +201,7 @@ func (w *wallet) payThroughList(ctx context.Context, t *transfer) {
 			w.nonce = nonce
 			return
 		}
-		if !sleepFor(ctx, 3*pollInterval) {
+		if !sleepFor(ctx, retryDelay) {
 			return
 		}
 	}
