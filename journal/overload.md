@@ -90,7 +90,7 @@ Their gains were not measured separately.
 - Requests lost their connection in two ways: `net/http` closes it when a large body is refused unread, and started the read timeout when a
   client's pool opened it. The body is now drained, and the timeout starts at the first byte.
 - The bound in `TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause` went from 1 to 1.1 s, and it learns from three blocks in place of one.
-  The limit now aims at 31/32 of the interval and not 7/8, and one timely block at most halves it.
+  The limit now aims at 31/32 of the interval and not 7/8, and one timely block at most halves it. The bound is 1 s again (journal/release-check.md).
 
 ## Tried and dropped
 

@@ -149,7 +149,7 @@ func TestJunkLeavesRoomForOthersAndIsEvicted(t *testing.T) {
 	for sender := 1; sender < 199; sender++ {
 		requireError(t, c.submit(makeTransfer(sender, 0, 0)), nil)
 	}
-	for range evictionGraceSeconds {
+	for range 30 { // docs/http-api.md promises eviction after 30 s, and a block takes 1 s.
 		c.finalize(t, 100)
 	}
 	requireError(t, c.submit(makeTransfer(6000, 0, 0)), nil)

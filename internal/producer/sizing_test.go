@@ -66,8 +66,8 @@ func TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause(t *testing.T) {
 	m := newBlockModel(100*time.Millisecond, 60*time.Microsecond)
 	m.runBlocks(3, 10_000)
 	m.runBlocks(4, 0)
-	if duration := m.runBlocks(1, 2*m.maxLimit); duration > 1100*time.Millisecond {
-		t.Errorf("the first block of a burst takes %s, expected at most 1.1 s", duration)
+	if duration := m.runBlocks(1, 2*m.maxLimit); duration > time.Second {
+		t.Errorf("the first block of a burst takes %s, expected at most 1 s", duration)
 	}
 }
 

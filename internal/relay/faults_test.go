@@ -86,8 +86,9 @@ func TestLossyNetworkDelivers(t *testing.T) {
 }
 
 // startSingleFetch returns a cluster in which one host has called Fetch for bucket 0, and that bucket.
-func startSingleFetch(t testing.TB) (*testCluster, *Receiver, *source) {
+func startSingleFetch(t testing.TB, settings Settings) (*testCluster, *Receiver, *source) {
 	options := newClusterOptions()
+	options.settings = settings
 	options.producerCount, options.hostCount, options.checkersPerHost = 2, 40, 15
 	cluster := newCluster(t, options)
 	cluster.createBlock()
@@ -101,7 +102,7 @@ func startSingleFetch(t testing.TB) (*testCluster, *Receiver, *source) {
 }
 
 func TestFloodIsBoundedPerSenderAndExpires(t *testing.T) {
-	cluster, receiver, bucket := startSingleFetch(t)
+	cluster, receiver, bucket := startSingleFetch(t, NewDefaultSettings())
 	const flooder, honest = 10, 11
 	encoding := bucket.getEncoding(cluster.settings)
 	for index := range 10_000 {
@@ -122,20 +123,21 @@ func TestFloodIsBoundedPerSenderAndExpires(t *testing.T) {
 }
 
 func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
-	cluster, receiver, bucket := startSingleFetch(t)
-	routed, whole := bucket.createShard(bucket.getEncoding(cluster.settings), 0), bucket.createWholeShard()
-	routed.Route, whole.Route = bucket.createRoute(0, 0, 1), bucket.createRoute(0, 0, 1)
-	inflated := routed
-	inflated.Size, inflated.Data = uint32(cluster.settings.DataShards)*100_000, make([]byte, 100_000)
-	countForwarded := func(sender wire.Peer, shard wire.Shard) int {
-		receiver.HandleMessage(sender, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: slices.Repeat([]wire.Shard{shard}, 100)})
-		defer cluster.scheduler.RunFor(0)
-		return len(receiver.blocks[0].outbox.shards)
-	}
-	quota := 2*15*cluster.settings.TotalShards/40 + 3
-	counts := []int{countForwarded(10, routed), countForwarded(0, whole), countForwarded(0, inflated), countForwarded(0, routed), countForwarded(1, routed)}
-	if expected := []int{0, 0, 0, quota, quota}; !slices.Equal(counts, expected) {
-		t.Fatalf("forwarded %v shards, expected %v", counts, expected)
+	for settings, quota := range map[Settings]int{{StrategyShards, 6, 8}: 2*15*8/40 + 3, {StrategyShards, 12, 16}: 2*15*16/40 + 3} {
+		cluster, receiver, bucket := startSingleFetch(t, settings)
+		routed, whole := bucket.createShard(bucket.getEncoding(settings), 0), bucket.createWholeShard()
+		routed.Route, whole.Route = bucket.createRoute(0, 0, 1), bucket.createRoute(0, 0, 1)
+		inflated := routed
+		inflated.Size, inflated.Data = uint32(settings.DataShards)*100_000, make([]byte, 100_000)
+		countForwarded := func(sender wire.Peer, shard wire.Shard) int {
+			receiver.HandleMessage(sender, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: slices.Repeat([]wire.Shard{shard}, 100)})
+			defer cluster.scheduler.RunFor(0)
+			return len(receiver.blocks[0].outbox.shards)
+		}
+		counts := []int{countForwarded(10, routed), countForwarded(0, whole), countForwarded(0, inflated), countForwarded(0, routed), countForwarded(1, routed)}
+		if expected := []int{0, 0, 0, quota, quota}; !slices.Equal(counts, expected) {
+			t.Errorf("with %+v, forwarded %v shards, expected %v", settings, counts, expected)
+		}
 	}
 }
 
@@ -180,7 +182,7 @@ func TestShardCountOfMessageIsLimited(t *testing.T) {
 }
 
 func FuzzHandleMessage(f *testing.F) {
-	cluster, _, bucket := startSingleFetch(f)
+	cluster, _, bucket := startSingleFetch(f, NewDefaultSettings())
 	routed, hash := bucket.createShard(bucket.getEncoding(cluster.settings), 3), cluster.header.Hash()
 	routed.Route = bucket.createRoute(0, 0, 1)
 	f.Add(wire.Encode(&wire.Shards{HeaderHash: hash, Shards: []wire.Shard{routed}}))
@@ -191,7 +193,7 @@ func FuzzHandleMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		cluster, receiver, _ := startSingleFetch(t)
+		cluster, receiver, _ := startSingleFetch(t, NewDefaultSettings())
 		cluster.distributors[1].Prepare(&cluster.header, cluster.buckets)
 		for range 2 { // Before and after the fetch completes.
 			receiver.HandleMessage(0, message)
@@ -210,7 +212,7 @@ func TestShardsOfTwoCodesUnderOneRootAreNotDecodedTogether(t *testing.T) {
 	const size = 60
 	for name, second := range map[string]erasure.Code{"shard size": {DataCount: 2, TotalCount: 4}, "data count": {DataCount: 4, TotalCount: 4}} {
 		t.Run(name, func(t *testing.T) {
-			cluster, receiver, _ := startSingleFetch(t)
+			cluster, receiver, _ := startSingleFetch(t, NewDefaultSettings())
 			codes := []erasure.Code{{DataCount: 3, TotalCount: 4}, second, second, {DataCount: 3, TotalCount: 4}}
 			shards, leaves := make([]wire.Shard, len(codes)), make([]erasure.Hash, len(codes))
 			for index, code := range codes {
