@@ -1,6 +1,6 @@
 # Comparison with CometBFT
 
-CometBFT is the closest established system that runs on one machine. Tuned, it is faster than bucketchain here on both
+CometBFT is the closest established system that runs on one machine. [The second comparison](#second-comparison) is current. In the first, it was faster than bucketchain on both
 latency and throughput, while doing less work per transaction. Medians of three alternating 8 s runs:
 
 | Measurement | CometBFT | bucketchain | bucketchain / CometBFT |
@@ -107,3 +107,19 @@ proposer +3 for higher rates. The `first` round showed that 60,000/s and more is
   tried, so it may be faster still. bucketchain was run with one configuration.
 - Routing matters: without gossip or proposer routing CometBFT's p99 at 5,000/s is 310 ms, which would reverse that result.
 - Loopback has no network delay, and bucketchain's producers and 20,000 checkers share the cores that CometBFT gives to 8 validators.
+
+## Second comparison
+
+bucketchain is f2d8712, through `scripts/benchmark RATE 8s --block-interval 100ms`: a new network and a passed audit for every run.
+CometBFT has the settings above, with gossip at 5,000/s and proposer +3 otherwise. Its generator was written again from that description, and waits 1.5 s after
+the load, or 4 s at the peak. Every transaction of both systems committed. The systems alternate within each of three rounds.
+
+| Measurement | CometBFT | bucketchain | With the `direct` relay |
+|---|---|---|---|
+| p50 / p99 at 5,000/s, ms | 57 / 96, 47 / 71, 49 / 78 | 110 / 161, 109 / 160, 109 / 160 | |
+| p50 / p99 at 20,000/s, ms | 149 / 192, 155 / 239, 142 / 189 | 148 / 210, 150 / 212, 155 / 242 | |
+| Committed per second, of 42,000 offered | 32,880, 35,768, 36,360 | 34,893, 33,785, 36,401 | 33,678, 37,471, 40,171 |
+| Its p99, ms | 2,491, 2,009, 1,629 | 3,785, 3,604, 2,367 | 4,133, 1,831, 1,262 |
+
+Three earlier rounds ran beside the reverted commit 7796928 (`throughput.md`). In them CometBFT had a p99 of 120, 73 and 79 at 5,000/s and of 222, 173 and 210 at
+20,000/s, and committed 31,474, 34,166 and 33,959 of 42,000/s. Two trials of the generator gave a p99 of 96 at 5,000/s, and 30,610 of 45,000/s.

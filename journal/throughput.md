@@ -82,7 +82,7 @@ the nodes, with system time at 16 to 30% of the machine.
 The goal is 37,000 a second with 8 producers and 8 hosts on 32 vCPUs, which allows 865 µs of CPU time per transfer for all
 processes. The best run used 137 core-seconds on producers and 103 on hosts for 320,000 transfers, or 750 µs each, and the
 generator up to 90 µs more. In profiles, signatures were 30 to 50% of both roles (`signature-verification.md`), and nothing else
-but a block's execution exceeded a tenth. **The goal is missed**: only single runs on a quiet hypervisor reached it.
+but a block's execution exceeded a tenth. **The goal is missed with the default relay**, and met in most runs with `direct` (next section).
 
 Each table is one VM, with its rows alternating. Runs last 8 s. The VMs' speed drifts by more than most changes gain, so compare
 within a column. The first two tables have no audit and a timeout of 10 s.
@@ -121,6 +121,52 @@ The final comparison ran `scripts/benchmark RATE 8s --block-interval 100ms` on t
 The first VM's comparison is confounded by the waits. Its two slow runs also sent 7,501 and 9,305 requests against 4,361, and
 used fewer cores. That suggests that slow blocks lowered the backlog limit, and the generator's retry delays then left the cores
 idle. On the second VM the limit cost 0 to 6%.
+
+## The backlog limit and the direct relay
+
+All runs are `scripts/benchmark RATE 8s --block-interval 100ms` unless stated, and passed the audit. Cells hold transfers per second
+and, in parentheses, receipt p99 in ms. "Current" is 2353e78 or f2d8712, which have the same code.
+
+**There is no throughput regression against 0da76bd.** Fewer cores stood in for a slow VM. The versions alternate.
+
+| Condition | 0da76bd | Current | Current with `direct` |
+|---|---|---|---|
+| 38,000/s, 32 cores | 24,798 (6,234) | 30,667 (4,284), 31,865 (3,211) | 34,855 (1,827) |
+| 38,000/s, 24 cores | 20,090 (8,585) | 23,840 (8,077) | |
+| The same, second VM | 19,099 (10,469), 27,627 (4,964), 26,814 (5,104) | 28,691 (5,661), 29,900 (5,169), 32,114 (3,772) | |
+| 42,000/s, 32 cores, second VM | 28,458 (5,628), 32,917 (4,059), 33,411 (4,006) | 32,188 (4,137), 36,122 (3,506), 39,370 (1,413) | 39,924 (1,479), 39,934 (1,593), 40,142 (1,190) |
+
+**The suspected sequence exists, and cost about 1 s of 12.** In an instrumented run on 24 cores (25,119/s), refusals began in the fourth second.
+Resends and retries raised the estimated submission rate to 55,000 to 70,000, which selects the limit of a flood. At the end, 5,536
+transfers of 87 senders waited behind refused nonces while blocks were nearly empty.
+
+Two changes were tried: **A** leaves resends of pending and final transfers out of the rate, and **B** admits 5 to 5.5 block limits unless
+the rate exceeds a factor times the limit. The 16-core runs have 1 million accounts and last 12 s. Those with the same letter ran at once, on the two halves of the machine.
+
+| Version | 38,000/s, 24 cores | 42,000/s, `direct` | 20,000/s, 16 cores |
+|---|---|---|---|
+| 0da76bd | | | b 13,965 (7,741), d 12,635 (9,798) |
+| Current | 23,840 | 34,032, 38,585, 37,144 (interrupted before its audit) | a 15,164 (5,603), c 15,629 (7,438), e 14,402 (10,732) |
+| A | 24,183 | 38,050, 39,376 | b 14,809 (7,225), d 13,904 (10,469) |
+| A and B, factor 1.5 (7796928) | 26,147 | 35,293, 37,555, 38,668 (later) | e 14,421 (8,421), f 14,919 (7,225) |
+| A and B, factor 2 | 24,261 | 38,293, 38,615 | a 17,306 (3,375), c 16,691 (4,891), f 14,860 (5,210) |
+| The same with `GODEBUG=asyncpreemptoff=1` | | 38,755, 39,305 | |
+
+With shards, 7796928 gave 31,961, 32,672 and 34,917 of 42,000/s. Its receipt p99 was 167, 162 and 160 at 5,000/s, 228, 228 and 236 at 20,000/s,
+and 1,186 for `5000 6s`.
+
+**Both were reverted, because the `overload` scenario failed.** On 16 cores its longest gap, bounded by 3,000 ms, was 2,940 with factor 2 and 2,563
+with 1.5. Alternating on the second VM, 7796928 gave 2,247, **3,947** and 2,804, against 1,996, 2,405 and 2,580 without it. The failed
+run had 171,528 pending transfers, so the flood was probably detected too late. Bounding the longer queue by the last committed sizes might keep the gain in p99; it was not tried.
+
+**`direct` stays a setting.** Raising `maxDirectHostCount` from 3 to 8 fails `TestEveryNetworkSizeAndStrategyDeliversWithoutPulls`: producers send
+up to 7.2 times the payload against a bound of 3.1. It would also remove shards from most simulated networks.
+
+Two unaudited profiling runs with `direct` gave 33,871 of 34,000/s and 33,909 of 36,000/s. In the second, producers used 126 s and hosts 79 s.
+Signatures took 98 s: 43 to decompress points and 42 in multiscalar multiplication. The mempool's `Check` and `Add` took 11 s, and the
+generator used one core, 40% of it in `encoding/json`. The machine was 10% idle. No simple cut was worth more than about 1%, and none was made.
+
+The final runs at f2d8712 are in `docs/performance.md` and `cometbft-comparison.md`. `BenchmarkVerifyCertificate` took 4.97, 4.97, 5.16, 5.22, 5.43 and 5.32 ms.
 
 ## Not tried
 
