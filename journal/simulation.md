@@ -57,3 +57,18 @@ Three rejected rules have no direct counterpart in this code, so the closest one
 | One round of acknowledgements, released when the author equivocates | A host drops a confirmed list when it sees the author's second proposal |
 | The header proposes a list set that may only grow | A host signs only the first list set that any producer asks for |
 | Any valid parent certificate is accepted | A host that knows the parent header to be final does not verify the certificate that the child names |
+
+## The second run of 100,000 seeds
+
+At 9bed4d4, three seeds failed `progress` with "a transfer through a producer gets no receipt". In each, the probe executed within a second.
+
+| Seed | What happened |
+|---|---|
+| 16117 | The probe's producer asked a dishonest peer for blocks and lost 1 s. It then committed five blocks in 4 ms. Its retention was 3 blocks, so the receipt existed for less than the 100 ms between two reads |
+| 66689 | The same delay, then a snapshot past the probe's block, with a retention of 3 |
+| 72912 | The same, with a long retention. Both other honest producers kept 3 blocks, and had pruned the probe's before the backfill reached it |
+
+The check was wrong: it demanded a receipt beyond the configured retention. If the probe executed and no retention obliges the producer to have
+its block, the same producer must now serve the receipt of a second transfer, within the same 60 s. No limit, timing, seed or random draw changed.
+
+The seeds also show a weakness that stays: a peer that ignores a block request delays a lagging producer by 1 s.

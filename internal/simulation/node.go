@@ -59,6 +59,8 @@ type process struct {
 	// finalNumber is the highest that the process has reported.
 	finalNumber uint64
 	hasVoted    bool
+	// retentionBlocks is a producer's setting.
+	retentionBlocks uint64
 }
 
 // node is a producer or a host across restarts.
@@ -170,6 +172,7 @@ func (n *node) newStateMachine(p *process, network wire.Network) (stateMachine, 
 	settings := producer.NewDefaultSettings()
 	// Small limits make pruning, snapshots and state sync happen within a few blocks.
 	settings.RetentionBlocks = choose(s.random, 3, settings.RetentionBlocks)
+	p.retentionBlocks = settings.RetentionBlocks
 	settings.SnapshotSyncDistance = choose(s.random, 2, settings.SnapshotSyncDistance)
 	settings.FullProposalBodies = s.drawChance(0.2)
 	return producer.New(producer.Options{

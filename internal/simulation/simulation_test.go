@@ -152,6 +152,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 var regressionSeeds = []uint64{
 	50, 310, 862, 1008, 1327, // Dishonest hosts voted but withheld recovery answers, so no list reached a quorum.
 	20289, 78019, // Rolled-back confirmers of a list and dishonest stake exceed the stake assumption.
+	16117, 66689, 72912, // The first probe's receipt left a retention of 3 blocks while its producer caught up.
 }
 
 func TestRegressionSeeds(t *testing.T) {

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -111,15 +113,43 @@ func (w *workload) readNodes() {
 }
 
 // startProbe submits an executable transfer to one producer or host until it is accepted, and sets *isFinal once that
-// node serves its receipt.
+// node serves its receipt. If the receipt leaves the retention between two reads, the same node must serve the next
+// transfer's.
 func (w *workload) startProbe(account int, isProducer bool, isFinal *bool) {
-	transfer := w.signTransfer(account, protocol.Transfer{Recipient: getAddress(1), Amount: 1, Fee: w.chain.MinFee, Expiry: math.MaxUint64})
-	probe := submission{w.chooseNode(isProducer), transfer.ComputeID(w.chain.ID)}
+	signProbe := func(nonce uint64) protocol.Transfer {
+		return w.signTransfer(account, protocol.Transfer{Recipient: getAddress(1), Amount: 1, Fee: w.chain.MinFee, Nonce: nonce, Expiry: math.MaxUint64})
+	}
+	transfer, target := signProbe(0), w.chooseNode(isProducer)
 	w.repeat(probeRetryGap, func() {
-		if !slices.Contains(w.submissions, probe) {
-			w.submit(probe.node, transfer)
+		id := transfer.ComputeID(w.chain.ID)
+		if !slices.Contains(w.submissions, submission{target, id}) {
+			w.submit(target, transfer)
 		} else if !*isFinal {
-			*isFinal = w.observer.checkReceipt(probe.node, probe.id) == protocol.ResultExecuted
+			*isFinal = w.observer.checkReceipt(target, id) == protocol.ResultExecuted
+			if !*isFinal && isProducer && w.isReceiptBeyondRetention(target, id) {
+				transfer = signProbe(transfer.Nonce + 1)
+			}
 		}
 	})
+}
+
+// isReceiptBeyondRetention reports whether id executed in a final block that producer need not store: the block is
+// older than its retention, or it has no such block and no other honest producer's retention covers it.
+func (w *workload) isReceiptBeyondRetention(producer *node, id protocol.Hash) bool {
+	number := slices.IndexFunc(w.observer.finalBlocks, func(final *block) bool {
+		return slices.Contains(w.observer.listResults(final, id), protocol.ResultExecuted)
+	})
+	if number < 0 {
+		return false
+	}
+	isRetained := func(n *node) bool {
+		return n.isProducer() && (n.process == nil || n.process.GetStatus().FinalNumber < uint64(number)+n.process.retentionBlocks)
+	}
+	if !isRetained(producer) {
+		return true
+	}
+	_, err := producer.process.stateMachine.(service.Producer).GetBlock(uint64(number))
+	var refusal *api.Error
+	return errors.As(err, &refusal) && refusal.Code == api.CodePruned &&
+		!slices.ContainsFunc(w.nodes, func(n *node) bool { return n != producer && isRetained(n) })
 }
