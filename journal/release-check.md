@@ -54,3 +54,26 @@ Changes to existing tests since 0.1.0, reviewed by a non-author:
 | `producer`: `TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause` | 1 to 1.1 s, and one to three earlier blocks | Weaker. The block takes 969 ms, so the bound is 1 s again. After one earlier block it takes 3.3 s and after two 1.6 s, which only a change of the sizer could restore |
 | `producer`: `TestOneSlowBlockDoesNotLowerTheBacklogLimit`, `TestBlockLimitConvergesJustBelowTheInterval` | Larger workloads, a backlog of 2.5 blocks | As strict: the assertions are still exact |
 | `chaos.Sleep`, `scripts/fault-scenarios`, the trie's and the mempool's models, the clients' tests | More cases, or a moved test | As strict or stricter |
+
+### Runs at 9bed4d4
+
+| Run | Result |
+|---|---|
+| Script, seeds 2701 and 2702 | Failed: `quorum_keeps_finality` had nothing to check, because polls that time out show only 7 s of a 12 s pause. No other violation |
+| The same seeds, with a minority also killed for 12 intervals | Passed |
+| 50 machines, first | Failed, by a mistake in the fault schedule: both power losses came after the load. `dark_producers_halt_finality` had nothing to check, and `receipt_never_lost` had 4,386 violations. All 105,264 reads of those receipts were unanswered, within the 13 s without producers. Read again after two more power losses, all 4,386 had the same result, number and proof |
+| 50 machines, corrected schedule, same chain | Passed |
+| 50 machines, `invalid-bucket` on every producer | Passed, with the three promises that need an outage allowed to be unchecked |
+
+The checker reports an outage during its last reads as lost receipts. It fails safe, so that was left.
+
+### Slow receipts after a partition
+
+The first check's p99 of 10 to 29 s from the partition on was not caused by packet loss. With over 40 s between them, the loss gave 1.9 s in both runs,
+and the partition alone gave 30.0, 25.5, 15.7 and 5.4 s in the first and 19.8, 29.5, 20.6, 10.7 and 2.6 s in the second. 311 and 150 transfers timed out.
+Finality resumed 2.5 and 1.9 s after the healing, and most of the backlog was final within 5 s.
+
+The rest drained in steps of 600 to 1,300 transfers, in blocks 76, 80, 84, 88, 92 and 95, and 396, 400, 404, 408, 411, 413 and 416. Ten of those 13 were led by
+producer 0 or 4, the first of each side in the rotation. `forwardTransfers` sends each transfer once, and nothing repairs the loss after a reconnection.
+`bench` spreads one sender's nonces over all producers, and waits up to 10.4 s before it resends. After a power loss on every producer, where all mempools
+are equally empty, the backlog was gone 6 s after the start. This is an inference: no run read the mempools or tried forwarding again after a reconnection.

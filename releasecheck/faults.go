@@ -24,6 +24,9 @@ const (
 	actionKillInTurn
 )
 
+// kindLongMinority is the fault that quorum_keeps_finality needs. Polls that time out hide too much of a pause.
+const kindLongMinority = "long_minority"
+
 type faultPlan struct {
 	kind      string
 	action    faultAction
@@ -66,6 +69,7 @@ func (i *injector) planRound() []faultPlan {
 	plans := []faultPlan{
 		{"minority", actionKill, pickMinority(), 3 * i.random.Float64(), nil},
 		{"minority", actionPause, pickMinority(), staleIntervalCount + 2, nil},
+		{kindLongMinority, actionKill, pickMinority(), staleIntervalCount + 2, nil},
 		{"minority", actionWipe, wiped, i.random.Float64(), wiped},
 		{"producers_dark", killOrPause(), i.pickProcesses(roleProducer, len(i.devnet.Nodes)), staleIntervalCount + 2, nil},
 		{"no_producer_quorum", killOrPause(), i.pickProcesses(roleProducer, 1), 3 * i.random.Float64(), nil},
@@ -107,8 +111,9 @@ func (i *injector) convertIntervals(count float64) time.Duration {
 
 func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault) error {
 	// Less than a third may lack its disk at one time, so every node must have recovered before a wipe.
+	// A recovering node would also leave no quorum beside the minority.
 	sinceMS, timeout := i.getElapsedMS(), i.options.settleTimeout
-	if plan.action == actionWipe && !waitUntil(ctx, timeout, func() bool { return i.areNodesReady(sinceMS, false) }) {
+	if (plan.action == actionWipe || plan.kind == kindLongMinority) && !waitUntil(ctx, timeout, func() bool { return i.areNodesReady(sinceMS, false) }) {
 		return fmt.Errorf("not every node is ready after %s", timeout)
 	}
 	fault.StartMS = i.getElapsedMS()
