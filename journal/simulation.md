@@ -72,3 +72,12 @@ The check was wrong: it demanded a receipt beyond the configured retention. If t
 its block, the same producer must now serve the receipt of a second transfer, within the same 60 s. No limit, timing, seed or random draw changed.
 
 The seeds also show a weakness that stays: a peer that ignores a block request delays a lagging producer by 1 s.
+
+An independent check found the first replacement too loose: it repeated the probe without limit, also after a read that should have returned the
+receipt. Now there is one repeat, and none once the producer has stored the block, or lacked one within its retention that no snapshot skipped.
+
+| Planted fault | Seeds | Failed with the original check | First replacement | Now |
+|---|---|---|---|---|
+| A producer serves no receipt | 0 to 59 | 31 | 31 | 31 |
+| It serves none for a quarter of the IDs | 0 to 59 | 12 | 6 | 12 |
+| It prunes to 1 block whatever its setting | 0 to 299 | 1 | 1 | 1 |

@@ -61,6 +61,8 @@ type process struct {
 	hasVoted    bool
 	// retentionBlocks is a producer's setting.
 	retentionBlocks uint64
+	// snapshotNumber is the highest number whose snapshot chunks a producer has requested.
+	snapshotNumber uint64
 }
 
 // node is a producer or a host across restarts.

@@ -159,6 +159,10 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 		for _, offer := range m.Offers {
 			o.observeFraudProof(sender, offer.Key)
 		}
+	case *wire.SnapshotChunkRequest:
+		if sender != nil && sender.process != nil {
+			sender.process.snapshotNumber = max(sender.process.snapshotNumber, m.Number)
+		}
 	case *wire.SnapshotChunk:
 		o.count(counterSnapshotChunk)
 	case *wire.StoredBucket:

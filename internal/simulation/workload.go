@@ -113,43 +113,67 @@ func (w *workload) readNodes() {
 }
 
 // startProbe submits an executable transfer to one producer or host until it is accepted, and sets *isFinal once that
-// node serves its receipt. If the receipt leaves the retention between two reads, the same node must serve the next
-// transfer's.
+// node serves its receipt. If the receipt leaves the retention between two reads, the same node must serve a second
+// transfer's. There is no third transfer, and no second one after a read that should have returned the receipt.
 func (w *workload) startProbe(account int, isProducer bool, isFinal *bool) {
 	signProbe := func(nonce uint64) protocol.Transfer {
 		return w.signTransfer(account, protocol.Transfer{Recipient: getAddress(1), Amount: 1, Fee: w.chain.MinFee, Nonce: nonce, Expiry: math.MaxUint64})
 	}
 	transfer, target := signProbe(0), w.chooseNode(isProducer)
+	mayRepeat := isProducer
 	w.repeat(probeRetryGap, func() {
 		id := transfer.ComputeID(w.chain.ID)
 		if !slices.Contains(w.submissions, submission{target, id}) {
 			w.submit(target, transfer)
 		} else if !*isFinal {
 			*isFinal = w.observer.checkReceipt(target, id) == protocol.ResultExecuted
-			if !*isFinal && isProducer && w.isReceiptBeyondRetention(target, id) {
-				transfer = signProbe(transfer.Nonce + 1)
+			if !*isFinal && mayRepeat {
+				availability := w.getReceiptAvailability(target, id)
+				mayRepeat = availability == receiptPending
+				if availability == receiptBeyondRetention {
+					transfer = signProbe(1)
+				}
 			}
 		}
 	})
 }
 
-// isReceiptBeyondRetention reports whether id executed in a final block that producer need not store: the block is
-// older than its retention, or it has no such block and no other honest producer's retention covers it.
-func (w *workload) isReceiptBeyondRetention(producer *node, id protocol.Hash) bool {
-	number := slices.IndexFunc(w.observer.finalBlocks, func(final *block) bool {
+// receiptAvailability is what the retention settings require of one producer for one transfer.
+type receiptAvailability int
+
+const (
+	// receiptPending: the producer has yet to commit or backfill the transfer's block.
+	receiptPending receiptAvailability = iota
+	// receiptRequired: the producer stores the block, or executed it within its retention.
+	receiptRequired
+	// receiptBeyondRetention: the block is older than the producer's retention, or a snapshot skipped it and no other
+	// honest producer's retention covers it.
+	receiptBeyondRetention
+)
+
+func (w *workload) getReceiptAvailability(producer *node, id protocol.Hash) receiptAvailability {
+	index := slices.IndexFunc(w.observer.finalBlocks, func(final *block) bool {
 		return slices.Contains(w.observer.listResults(final, id), protocol.ResultExecuted)
 	})
-	if number < 0 {
-		return false
+	if index < 0 || producer.process.GetStatus().FinalNumber < uint64(index) {
+		return receiptPending
 	}
+	number := uint64(index)
 	isRetained := func(n *node) bool {
-		return n.isProducer() && (n.process == nil || n.process.GetStatus().FinalNumber < uint64(number)+n.process.retentionBlocks)
+		return n.isProducer() && (n.process == nil || n.process.GetStatus().FinalNumber < number+n.process.retentionBlocks)
 	}
-	if !isRetained(producer) {
-		return true
-	}
-	_, err := producer.process.stateMachine.(service.Producer).GetBlock(uint64(number))
+	_, err := producer.process.stateMachine.(service.Producer).GetBlock(number)
 	var refusal *api.Error
-	return errors.As(err, &refusal) && refusal.Code == api.CodePruned &&
-		!slices.ContainsFunc(w.nodes, func(n *node) bool { return n != producer && isRetained(n) })
+	switch {
+	case !errors.As(err, &refusal) || refusal.Code != api.CodePruned:
+		return receiptRequired
+	case !isRetained(producer):
+		return receiptBeyondRetention
+	case producer.process.snapshotNumber < number:
+		return receiptRequired
+	case slices.ContainsFunc(w.nodes, func(n *node) bool { return n != producer && isRetained(n) }):
+		return receiptPending
+	default:
+		return receiptBeyondRetention
+	}
 }
