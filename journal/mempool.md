@@ -41,6 +41,32 @@ max-min fair. Fees do not affect the order.
 Executable transfers are kept in one array, in nonce order for each sender, each with its rank in its sender's queue.
 Max-min fairness is then a histogram of ranks and one pass, with no heap, sort or map.
 
+## Forwarding after a reconnection
+
+The release check found that receipts stayed slow for about 28 s after a partition between producers had healed. A transfer was forwarded
+once, so each side lacked what the other had admitted. A busy sender's nonces alternated between the sides, and each leader could include only
+the run up to the first nonce of the other side.
+
+| Option | Verdict |
+|---|---|
+| Rely on clients to resend | What happened before. A resend reaches the other side only half of the time, and every gap has to close |
+| Resend the whole mempool | Covers a dead origin too, but the receiver gets each transfer from every producer of the other side |
+| Exchange short IDs, then fetch | The fewest bytes, but two new messages for an event that is rare |
+| Resend after any silence | A saturated producer is silent too, and would get more load. TCP loses nothing without a disconnection |
+| **Resend what this producer admitted, on a new connection** | Chosen. Each transfer crosses once, and a duplicate costs a hash and no signature check |
+
+If the origin is dead, its own side still receives the other side's transfers, so that side's leaders have every nonce.
+
+Measured with the `even` episode of `partition` extended to 11 s, at 2,000/s with 200,000 accounts, old and new side by side on 32 cores:
+
+| Seed | Before: receipt p99 of the 10 s windows, in s | Timeouts | After | Timeouts |
+|---|---|---|---|---|
+| 1 | 30.0, 25.3, 15.3, 5.0, 1.1 | 284 | 13.1, 4.8, 1.1, 1.1, 1.1 | 0 |
+| 2 | 27.0, 20.7, 10.8, 2.6, 1.1 | 52 | 12.2, 3.7, 1.1, 1.1, 1.1 | 0 |
+| 3 | 27.8, 22.2, 11.7, 2.6, 1.1 | 37 | 12.2, 3.6, 1.1, 1.1, 1.1 | 0 |
+
+The first two windows contain the 12 s without a final block. The scenario's own 3 s partition was too short to reach the 30 s timeout.
+
 ## Figures
 
 `go test ./internal/mempool -run xxx -bench . -benchtime 20x`, one core of a shared AMD EPYC virtual machine, Zipf senders

@@ -114,6 +114,26 @@ func (p *Pool) GetByShortIDs(shortIDs []uint64) []*Entry {
 	return entries
 }
 
+// ListLocal returns up to limit pending transfers that clients submitted to this producer: the executable ones,
+// and then the waiting ones, each oldest first.
+func (p *Pool) ListLocal(limit int) []protocol.Transfer {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	var transfers []protocol.Transfer
+	collect := func(entry *pooledEntry, state entryState) {
+		if entry.state == state && entry.origin != Forwarded && len(transfers) < limit {
+			transfers = append(transfers, entry.Transfer)
+		}
+	}
+	for _, slot := range p.executable {
+		collect(slot.pooled, stateExecutable)
+	}
+	for _, entry := range p.waiting {
+		collect(entry, stateWaiting)
+	}
+	return transfers
+}
+
 // Stats describes a pool for metrics.
 type Stats struct {
 	ExecutableCount, WaitingCount, SenderCount int

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 
@@ -50,6 +51,20 @@ func TestLookUpsFindPendingTransfersOnly(t *testing.T) {
 	c.finalize(t, 1)
 	if c.pool.Get(pending.ID) != nil || c.pool.GetByShortIDs([]uint64{pending.ShortID})[0] != nil {
 		t.Fatal("a final transfer is still found")
+	}
+}
+
+func TestListLocalReturnsEachSubmittedTransferOnceWithExecutableOnesFirst(t *testing.T) {
+	c := newChain(NewConfig(100), 3)
+	waiting, promoted, first := makeTransfer(0, 1, 5), makeTransfer(1, 0, 1), makeTransfer(1, 0, 0)
+	c.pool.Add([]*Entry{makeEntry(waiting), makeEntry(promoted)}, Local)
+	c.pool.Add([]*Entry{makeEntry(makeTransfer(2, 0, 0)), makeEntry(makeTransfer(2, 0, 7))}, Forwarded)
+	c.pool.Add([]*Entry{makeEntry(first)}, Priority)
+	expected := []protocol.Transfer{first, promoted, waiting}
+	for limit := range 5 {
+		if actual := c.pool.ListLocal(limit); !slices.Equal(actual, expected[:min(limit, len(expected))]) {
+			t.Errorf("limit %d returned %+v, expected a prefix of %+v", limit, actual, expected)
+		}
 	}
 }
 

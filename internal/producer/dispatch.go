@@ -99,7 +99,7 @@ func (p *Producer) HandleConnect(peer wire.Peer) {
 		return
 	}
 	if peer.IsProducer(p.chain) {
-		p.peers[peer].isDisconnected = false
+		p.peers[peer].isDisconnected, p.peers[peer].mayLackTransfers = false, true
 		p.network.Send(p.newHeartbeat(), peer)
 		p.resendOrdering(peer)
 		return

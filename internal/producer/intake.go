@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// forwardDelay batches the transfers that are forwarded, which halves the cost of verifying them.
-	forwardDelay = 5 * time.Millisecond
-	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
-	forwardBatchSize = 2000
 	// intakeBatchSize bounds a queued batch of forwarded transfers. A job takes batches until it has backgroundJobSize
 	// transfers, or urgentJobSize while a proposal waits for them. Larger jobs cost less per signature.
 	intakeBatchSize   = 256
@@ -91,29 +87,6 @@ func (p *Producer) admit(transfers []protocol.Transfer, origin mempool.Origin) (
 		errs[verifiedIndexes[position]] = err
 	}
 	return entries, errs
-}
-
-// queueForwarding is safe for concurrent use.
-func (p *Producer) queueForwarding(transfers []protocol.Transfer) {
-	a := &p.admission
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if len(a.outgoing) == 0 && len(transfers) > 0 {
-		p.loop.Post(func() { p.loop.After(forwardDelay, p.forwardTransfers) })
-	}
-	a.outgoing = append(a.outgoing, transfers...)
-}
-
-// forwardTransfers sends each admitted transfer to the other producers once. They do not forward it again.
-func (p *Producer) forwardTransfers() {
-	a := &p.admission
-	a.mutex.Lock()
-	outgoing := a.outgoing
-	a.outgoing = nil
-	a.mutex.Unlock()
-	for batch := range slices.Chunk(outgoing, forwardBatchSize) {
-		p.network.Send(&wire.Transfers{Transfers: batch}, p.others...)
-	}
 }
 
 func (p *Producer) handleForwardedTransfers(sender wire.Peer, transfers []protocol.Transfer) {

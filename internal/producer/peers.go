@@ -27,6 +27,9 @@ type peerState struct {
 	signatureUptime time.Duration
 	// hasSentBadShare makes the peer's seal shares be verified before they are combined.
 	hasSentBadShare bool
+	// mayLackTransfers is set from a new connection until resendTransfersIfDue has run, at nextTransferResend or later.
+	mayLackTransfers   bool
+	nextTransferResend time.Duration
 	// queuedTransfers counts the peer's forwarded transfers that wait for verification.
 	queuedTransfers int
 	// ignoreTransfersUntil and avoidAsSourceUntil are uptimes that follow bad or missing data.
@@ -58,6 +61,7 @@ func (p *Producer) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) 
 	if message := p.findRepair(heartbeat); message != nil && p.isTimerDue(&peer.nextRepair, repairDelay) {
 		p.network.Send(message, sender)
 	}
+	p.resendTransfersIfDue(sender)
 }
 
 // findRepair returns the proof of progress that the sender of heartbeat lacks, or nil.
