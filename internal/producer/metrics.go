@@ -50,6 +50,9 @@ func newMetrics(p *Producer) *metrics {
 	addMempoolGauge("executable", func() int { return p.pool.GetStats().ExecutableCount })
 	addMempoolGauge("waiting", func() int { return p.pool.GetStats().WaitingCount })
 	addGauge("stored_block_bytes", "Size of the stored final blocks and their indexes.", func() float64 { return float64(p.store.GetStoredBytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: metricPrefix + "relay_resent_shards_total", Help: "Shards that went to a second relay, because the first was silent.",
+	}, func() float64 { return float64(p.status.Load().resentShardCount) })
 	return &metrics{
 		finalTransactions:  newCounter("final_transactions", "Transactions in committed blocks."),
 		rounds:             newCounter("ordering_rounds", "Ordering rounds of finished heights. A height without a leader change has one."),

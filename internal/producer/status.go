@@ -44,6 +44,7 @@ type statusSnapshot struct {
 	staleReason         string
 	isVoting, hasHalted bool
 	freshness           freshness.Monitor
+	resentShardCount    uint64
 }
 
 func (p *Producer) detectPause() {
@@ -94,7 +95,7 @@ func (p *Producer) publishStatus() {
 	h := p.height
 	snapshot := &statusSnapshot{
 		time: p.health.lastTickTime, lastFinalTime: p.health.lastFinalTime, height: h.index, staleReason: "starting",
-		hasHalted: p.health.haltReason != "", freshness: p.health.freshness,
+		hasHalted: p.health.haltReason != "", freshness: p.health.freshness, resentShardCount: p.distributor.GetStatistics().ResentShards,
 	}
 	if h.machine != nil || snapshot.hasHalted {
 		snapshot.staleReason = p.findStaleReason()

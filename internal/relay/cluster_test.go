@@ -257,6 +257,7 @@ func (c *testCluster) sumStatistics() (producers, hosts Statistics) {
 		sum.ServedBytes += term.ServedBytes
 		sum.PeerPulls += term.PeerPulls
 		sum.ProducerPulls += term.ProducerPulls
+		sum.ResentShards += term.ResentShards
 		sum.RejectedShards += term.RejectedShards
 	}
 	for _, distributor := range c.distributors {

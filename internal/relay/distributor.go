@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,8 @@ type Distributor struct {
 	isResponsive func(wire.Peer) bool
 	statistics   Statistics
 	blocks       []*outgoingBlock // In the order of their addition.
+	// answerTime is a decaying maximum of the time in which all but the tolerated share of a block's relays acknowledged.
+	answerTime time.Duration
 }
 
 type outgoingBlock struct {
@@ -30,6 +33,8 @@ type outgoingBlock struct {
 	// loads and forwardCounts hold the bytes and the shards that this producer has asked each peer to forward.
 	loads         []int
 	forwardCounts map[forwardKey]int
+
+	acknowledgements
 }
 
 // NewDistributor returns a producer's side of the relay. isResponsive reports whether a connected peer is believed
@@ -126,6 +131,9 @@ func (d *Distributor) HandleMessage(sender wire.Peer, message wire.Message) bool
 			d.servePull(sender, message, &block.sources[message.Committee.Bucket])
 		}
 	case *wire.Shards:
+		if block := d.findBlock(message.HeaderHash); block != nil {
+			d.handleAcknowledgement(block, sender)
+		}
 	default:
 		return false
 	}

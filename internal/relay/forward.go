@@ -20,7 +20,8 @@ func (o *Options) getForwardQuota(peer wire.Peer, shard *wire.Shard) (key forwar
 	return key, 2*int(o.Chain.BucketCount)*key.totalCount/len(o.Chain.Hosts) + 3
 }
 
-// forwardShard queues a producer's shard for its route. Shards queued during one loop event are sent together.
+// forwardShard queues a producer's shard for its route. Shards queued during one loop event are sent together,
+// and the first one from each producer is then acknowledged.
 func (r *Receiver) forwardShard(block *incomingBlock, producer wire.Peer, shard wire.Shard) {
 	route := shard.Route
 	key, limit := r.getForwardQuota(producer, &shard)
@@ -33,6 +34,9 @@ func (r *Receiver) forwardShard(block *incomingBlock, producer wire.Peer, shard 
 	recipients := r.listConnected(selectGroup(hosts, route))
 	if len(block.outbox.shards) == 0 {
 		r.Loop.Post(func() { r.statistics.PushedBytes += block.outbox.flush(r.Network, block.hash) })
+	}
+	if block.forwardCounts[key] == 1 && !key.isBackup {
+		r.Loop.Post(func() { r.Network.Send(&wire.Shards{HeaderHash: block.hash}, producer) })
 	}
 	shard.Route = nil
 	block.outbox.add(shard, recipients...)

@@ -119,4 +119,7 @@ func (p *planner) assign(shard wire.Shard, relay wire.Peer, recipientCount int) 
 	key, _ := p.getForwardQuota(relay, &shard)
 	p.block.forwardCounts[key]++
 	p.outbox.add(shard, relay)
+	if shard.Route.Draw == 0 {
+		p.block.recordAssignment(shard, relay, p.Loop.Now())
+	}
 }

@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/wire"
 )
 
 // The stall timeout is about 30 ms here and grows by half in each round. Shards should need one round, and a tree three.
@@ -32,4 +34,28 @@ func TestSilentRelaysAreRepairedInFewRounds(t *testing.T) {
 			cluster.requireProducerRatio(expected.producerRatio)
 		})
 	}
+}
+
+// Producers do not replace a relay that acknowledges, so these blocks depend on the pulls alone.
+func TestRelaysThatAcknowledgeWithoutForwardingAreRepairedInOneRound(t *testing.T) {
+	const blockCount, expectedMean = 12, 70 * time.Millisecond
+	cluster := newCluster(t, newClusterOptions())
+	for range 5 { // These train the latency estimate.
+		cluster.runBlock()
+	}
+	cluster.markFaultyHosts(30)
+	cluster.alter = func(sender wire.Peer, message wire.Message) wire.Message {
+		if shards, isShards := message.(*wire.Shards); cluster.isFaulty[sender] && (!isShards || len(shards.Shards) > 0) {
+			return nil
+		}
+		return message
+	}
+	var sum time.Duration
+	for range blockCount {
+		sum += cluster.runBlock()
+	}
+	if mean := sum / blockCount; mean > expectedMean || cluster.getResentCount() > 0 {
+		t.Errorf("a block took %s of simulated time on average and %d shards were resent, expected at most %s and none", mean, cluster.getResentCount(), expectedMean)
+	}
+	cluster.requireProducerRatio(2)
 }

@@ -1,8 +1,9 @@
 // Package relay distributes each bucket's data from the producers to the hosts of its committees.
 //
 // Every producer's Distributor computes the same Reed-Solomon shards and sends its part of them to committee hosts.
-// Each of those hosts' Receiver forwards its shard to the rest of the committee. A Receiver that stalls pulls from
-// committee hosts, then from producers. All methods must be called on the node's event loop.
+// Each of those hosts' Receiver forwards its shard to the rest of the committee. A Distributor replaces relays that
+// do not acknowledge that. A Receiver that stalls pulls from committee hosts, then from producers.
+// All methods must be called on the node's event loop.
 package relay
 
 import (
@@ -97,6 +98,8 @@ type Statistics struct {
 	PushedBytes, ServedBytes uint64
 	// PeerPulls and ProducerPulls count the pulls that a host sent.
 	PeerPulls, ProducerPulls uint64
+	// ResentShards went from a producer to a second relay, because the first one was silent.
+	ResentShards uint64
 	// RejectedShards were malformed, over their sender's memory limit, or decoded to uncommitted bytes.
 	RejectedShards uint64
 }

@@ -12,7 +12,8 @@ func init() {
 	register[ShardPull](21, Urgent, smallMessageSize)
 }
 
-// Shards carries shards of one block's buckets, from a producer or a host to a host.
+// Shards carries shards of one block's buckets, from a producer or a host to a host. Without shards, from a host to a
+// producer, it acknowledges that the host has forwarded that producer's shards of the block.
 type Shards struct {
 	_          struct{} `cbor:",toarray"`
 	HeaderHash protocol.Hash
