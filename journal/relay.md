@@ -178,3 +178,54 @@ shard was rejected afterwards, but large buckets drew needless backups, since th
 
 On 990 hosts it took 1,860 / 2,719 ms, and 24 sampled hosts rejected 9.7 shards each on average. One producer had lost its links to
 the others, so it may have had too few relays for its quota. The cause was not established.
+
+The model with 990 hosts and the same bucket sizes rejects no shard when healthy, with a silent producer or with 30% slow hosts. A producer that is
+cut off from the other seven sends all their shards too, which gives a producer ratio of 2.68 and twice the bytes per host; the run measured about 2.7.
+Cut off from five it gives 1.74, and cut off from the seven and from 90% of the hosts it causes 692 rejections in two blocks. That fits the run, but a
+producer with no link to another could not have had the block, so it remains a guess. Not done: no substitution by a producer that sees only a minority.
+
+### Replacing silent relays
+
+On 291 hosts (69 checkers each, 5,000/s, commit e2113c4), 88 were stopped by SIGSTOP 0.4 s before a block. It took 1,768 ms, and its window 2,724.
+The hosts' relay stage ended after 1,100 to 1,732 ms, with a median of 1,405, against 151 in the block before. The next block took 731 and the rest about 500.
+
+With 30% silent relays, 45% of the buckets lack 3 of their 8 shards. The pool quorum needs 95% of the live stake, so it waits for nearly all of them.
+The stall timeout is twice the hosts' latency estimate, which on one core is mostly their own CPU time, so each round takes 300 to 600 ms. The model has
+no CPU time and showed 367 ms. The smaller networks hid it too, with 20 checkers a host.
+
+| Option | Verdict |
+|---|---|
+| A shorter stall timeout | A busy host cannot tell a failed relay from its own queue, and every host pulls |
+| 12 of 32 | Twice the traffic in every block |
+| Transport keepalives | 500 ms apart, so too slow |
+| **Relays acknowledge, and the producer compares them** | Chosen. One more message per relay and block |
+
+The acknowledgement is a `Shards` message without shards, because a node closes the connection on an unknown message type, and released producers ignore this one.
+
+| Deadline, 128 hosts | Healthy: finality p50 / p99 | Shards resent while healthy | Mbit/s per host | Windows with a stop |
+|---|---|---|---|---|
+| None, first run | 281 / 559 | | 28.0 | 1,577, 2,220, 2,114 |
+| Twice the median acknowledgement time | 335 / 401 | 18% | 33.6 | 1,726, 1,716, 1,561 |
+| **And at least 1.5 times the recent time for 7/8 of them** | 290 / 333 | 0.6% | 28.4 | 1,550, 1,606, 2,003 |
+| None, second run | 320 / 414 | | 28.5 | 2,208, 2,339, 2,298 |
+| **The same, second run** | 291 / 426 | 1.3% | 28.3 | 1,665, 1,538, 1,604 |
+
+**Wrong guesses.** I expected healthy relays to answer within twice their median. Many did not, probably because a one-core host's acknowledgement competes with
+its shards to the whole committee. The first version also replaced relays of large shards that were still receiving them, which
+`TestSlowLinksAndLargeBucketsCauseNoPullStorm` caught with a ratio of 1.52; a relay now counts as silent only if one with half of its bytes has answered.
+There were two alternations, not three. The window of 2,003 was not analyzed.
+
+In the model with 990 hosts, 30% silent went from 367 to 69 ms and, at 80 ms, from 780 to 304. 10% slowed stayed at 128, and the healthy figures did not change.
+A dishonest relay can acknowledge and not forward. The pulls then repair it as before.
+
+### The remaining comparisons at a 1,500-byte MTU
+
+90 hosts as above, commit e2113c4, one audited run each: 15 s healthy, then 20 s in which 30% of the hosts stop.
+
+| Design | Healthy | With the stop | Its windows |
+|---|---|---|---|
+| Default | 134 / 176 | 216 / 404 | 1,329, 1,253 |
+| Backups on a timer only | 135 / 184 | 235 / 630 | 1,567, 1,264 |
+| Bodies in proposals | 141 / 182 | 199 / 610 | 1,554, 1,233 |
+
+The slowest block is one sample, and the default had 638 in the earlier run, so only the medians say anything: prediction gains about 20 ms and IDs about 7.

@@ -68,6 +68,13 @@ its history, and was repeated.
 50,000/s was rehearsed on 240 hosts with half the buckets: 15,000/s took 493 / 609 ms, and 25,000/s did not fit. To reach 50,000/s, a block would have
 to be built and ordered while its parent is voted on. The header names the parent's certificate, so that is a protocol change.
 
+## The second run on 300 machines
+
+Commit e2113c4, rehearsed on 90 hosts, with 8-core producers and a new genesis and ports for each of four phases. 5,000/s took 321 / 420 ms, against
+479 / 529 at the baseline. The stop of 30% missed its target, which led to the replacement of silent relays (journal/relay.md). The three scenarios with
+dishonest producers passed. Their earlier runs on 290 hosts had the proof on half of the hosts within 424 ms and the next block within 1,067
+(`invalid-bucket`), finality 696 ms after the release (`withhold-data`), and lists within 2,211 ms (`censor`).
+
 ## Packet loss
 
 The first 50-machine check had a receipt p99 of 10 to 29 s in a period with 2% loss. On 240 hosts, 2% loss alone gave 1,221 ms, and 1,522 with
