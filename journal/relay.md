@@ -216,7 +216,15 @@ its shards to the whole committee. The first version also replaced relays of lar
 There were two alternations, not three. The window of 2,003 was not analyzed.
 
 In the model with 990 hosts, 30% silent went from 367 to 69 ms and, at 80 ms, from 780 to 304. 10% slowed stayed at 128, and the healthy figures did not change.
-A dishonest relay can acknowledge and not forward. The pulls then repair it as before.
+
+An independent review in the 150-host model found these costs:
+
+| Case | Effect | Outcome |
+|---|---|---|
+| 30% acknowledge and do not forward | The pulls repair it as before | `drop-shards` now acknowledges, and the relay's tests have this fault |
+| 15% do that and 15% are silent | 53 to 70 ms, because resent shards postpone the first pull | Left. Slow dishonest shards could already cause that, up to `maxPostponement` |
+| A tree with 30% silent | 149 to 168 ms, because resent buckets raise the latency estimate | A tree's relays are no longer replaced |
+| 30% forward and do not acknowledge, as released hosts do | 1.27 times the bytes, the same latency | The changelog says to upgrade the hosts first |
 
 ### The remaining comparisons at a 1,500-byte MTU
 

@@ -235,6 +235,16 @@ func (c *testCluster) silenceFaultyPeers() {
 	}
 }
 
+// dropFaultyShards silences the faulty peers, except for their acknowledgements.
+func (c *testCluster) dropFaultyShards() {
+	c.alter = func(sender wire.Peer, message wire.Message) wire.Message {
+		if shards, isShards := message.(*wire.Shards); c.isFaulty[sender] && (!isShards || len(shards.Shards) > 0) {
+			return nil
+		}
+		return message
+	}
+}
+
 // alterFaultyShards applies edit to a copy of each shard that a faulty peer sends.
 func (c *testCluster) alterFaultyShards(edit func(shard *wire.Shard)) {
 	c.alter = func(sender wire.Peer, message wire.Message) wire.Message {

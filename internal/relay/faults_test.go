@@ -21,13 +21,18 @@ var shardEdits = map[string]func(shard *wire.Shard){
 
 func TestFaultyRelaysCannotPreventDeliveryOrOverloadProducers(t *testing.T) {
 	for _, hostCount := range []int{10, 150} {
-		for _, fault := range []string{"silent", "flipped byte", "another index", "another size", "truncated"} {
+		for _, fault := range []string{"silent", "acknowledges only", "flipped byte", "another index", "another size", "truncated"} {
 			t.Run(fmt.Sprint(hostCount, " hosts ", fault), func(t *testing.T) {
 				options := newClusterOptions()
 				options.hostCount, options.checkersPerHost = hostCount, 1200/hostCount
 				cluster := newCluster(t, options)
 				cluster.markFaultyHosts(30)
-				if cluster.silenceFaultyPeers(); fault != "silent" {
+				switch fault {
+				case "silent":
+					cluster.silenceFaultyPeers()
+				case "acknowledges only":
+					cluster.dropFaultyShards()
+				default:
 					cluster.alterFaultyShards(shardEdits[fault])
 				}
 				for range 3 {

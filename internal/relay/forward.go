@@ -21,7 +21,7 @@ func (o *Options) getForwardQuota(peer wire.Peer, shard *wire.Shard) (key forwar
 }
 
 // forwardShard queues a producer's shard for its route. Shards queued during one loop event are sent together,
-// and the first one from each producer is then acknowledged.
+// and the first draw 0 shard of each producer and code is then acknowledged.
 func (r *Receiver) forwardShard(block *incomingBlock, producer wire.Peer, shard wire.Shard) {
 	route := shard.Route
 	key, limit := r.getForwardQuota(producer, &shard)

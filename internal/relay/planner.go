@@ -61,6 +61,9 @@ func (p *planner) planCommittee(target wire.Committee) {
 			chosen := p.chooseRelay(&shard, owner, candidates, shardCounts, fairCount)
 			shardCounts[chosen]++
 			p.assign(shard, candidates[chosen], len(hosts))
+			if target.Draw == 0 {
+				p.block.recordAssignment(shard, candidates[chosen], p.Loop.Now())
+			}
 		}
 	}
 }
@@ -119,7 +122,4 @@ func (p *planner) assign(shard wire.Shard, relay wire.Peer, recipientCount int) 
 	key, _ := p.getForwardQuota(relay, &shard)
 	p.block.forwardCounts[key]++
 	p.outbox.add(shard, relay)
-	if shard.Route.Draw == 0 {
-		p.block.recordAssignment(shard, relay, p.Loop.Now())
-	}
 }

@@ -3,11 +3,10 @@ package relay
 import (
 	"testing"
 	"time"
-
-	"github.com/sitarapay/bucketchain/internal/wire"
 )
 
-// The stall timeout is about 30 ms here and grows by half in each round. Shards should need one round, and a tree three.
+// The stall timeout is about 30 ms here and grows by half in each round. Shards should take no longer than one round,
+// and a tree three.
 func TestSilentRelaysAreRepairedInFewRounds(t *testing.T) {
 	const blockCount = 12
 	for _, expected := range []struct {
@@ -44,12 +43,7 @@ func TestRelaysThatAcknowledgeWithoutForwardingAreRepairedInOneRound(t *testing.
 		cluster.runBlock()
 	}
 	cluster.markFaultyHosts(30)
-	cluster.alter = func(sender wire.Peer, message wire.Message) wire.Message {
-		if shards, isShards := message.(*wire.Shards); cluster.isFaulty[sender] && (!isShards || len(shards.Shards) > 0) {
-			return nil
-		}
-		return message
-	}
+	cluster.dropFaultyShards()
 	var sum time.Duration
 	for range blockCount {
 		sum += cluster.runBlock()

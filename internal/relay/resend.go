@@ -22,7 +22,7 @@ const (
 	answerTimeDecayDivisor = 16
 )
 
-// acknowledgements tracks the relays of one producer's draw 0 shards.
+// acknowledgements tracks the relays of one producer's draw 0 shards. A tree's relays are not tracked.
 type acknowledgements struct {
 	sendTime    time.Time
 	assignments []assignment
@@ -44,9 +44,6 @@ type relayState struct {
 }
 
 func (a *acknowledgements) recordAssignment(shard wire.Shard, relay wire.Peer, now time.Time) {
-	if a.isResendScheduled {
-		return
-	}
 	if a.relays == nil {
 		a.sendTime, a.relays = now, map[wire.Peer]relayState{}
 	}
@@ -95,11 +92,11 @@ func (d *Distributor) resendShards(block *outgoingBlock) {
 		if !block.isSilent(assigned.relay) {
 			continue
 		}
-		group := selectGroup(d.listCommitteeHosts(block.committees, wire.Committee{Bucket: assigned.shard.Bucket}), assigned.shard.Route)
-		candidates := slices.DeleteFunc(slices.Clone(group), func(host wire.Peer) bool { return !block.relays[host].hasAcknowledged })
+		hosts := d.listCommitteeHosts(block.committees, wire.Committee{Bucket: assigned.shard.Bucket})
+		candidates := slices.DeleteFunc(slices.Clone(hosts), func(host wire.Peer) bool { return !block.relays[host].hasAcknowledged })
 		if len(candidates) > 0 {
 			chosen := planner.chooseRelay(&assigned.shard, d.Self, candidates, make([]int, len(candidates)), 1)
-			planner.assign(assigned.shard, candidates[chosen], len(group))
+			planner.assign(assigned.shard, candidates[chosen], len(hosts))
 			d.statistics.ResentShards++
 		}
 	}

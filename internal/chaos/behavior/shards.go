@@ -17,16 +17,23 @@ const (
 )
 
 func init() {
-	register(DropShards, "", "forwards no shard and answers no pull", func(b *instance) hooks {
-		return hooks{send: b.dropMessages(func(message wire.Message) bool { _, ok := message.(*wire.Shards); return ok })}
+	register(DropShards, "", "acknowledges shards, but forwards none and answers no pull", func(b *instance) hooks {
+		return hooks{send: b.dropMessages(hasShards)}
 	})
 	register(CorruptShards, "", "flips a bit in every shard that it sends", newCorruptShardHooks)
 	register(WithholdData, api.RoleProducer, "sends no shard of the middle bucket of its first block until the duration has passed", newWithholdHooks)
 }
 
+// hasShards is false for an acknowledgement.
+func hasShards(message wire.Message) bool {
+	shards, ok := message.(*wire.Shards)
+	return ok && len(shards.Shards) > 0
+}
+
 func newCorruptShardHooks(b *instance) hooks {
 	return hooks{send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
-		if original, ok := message.(*wire.Shards); ok {
+		if hasShards(message) {
+			original := message.(*wire.Shards)
 			corrupt := &wire.Shards{HeaderHash: original.HeaderHash, Shards: slices.Clone(original.Shards)}
 			for index := range corrupt.Shards {
 				data := slices.Clone(corrupt.Shards[index].Data)
