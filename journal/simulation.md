@@ -81,3 +81,8 @@ receipt. Now there is one repeat, and none once the producer has stored the bloc
 | A producer serves no receipt | 0 to 59 | 31 | 31 | 31 |
 | It serves none for a quarter of the IDs | 0 to 59 | 12 | 6 | 12 |
 | It prunes to 1 block whatever its setting | 0 to 299 | 1 | 1 | 1 |
+
+## The third run of 100,000 seeds
+
+At d73de90 no seed failed, and three reached `listed_transfer_lost_to_old_disks`. The first run, at 4f027c4, took 91 ms of CPU a seed on a
+shared machine, and its slowest recovery took 4.8 s; this one took 69 ms and 4.48 s (seed 93463).
