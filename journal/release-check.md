@@ -77,3 +77,47 @@ The rest drained in steps of 600 to 1,300 transfers, in blocks 76, 80, 84, 88, 9
 producer 0 or 4, the first of each side in the rotation. `forwardTransfers` sends each transfer once, and nothing repairs the loss after a reconnection.
 `bench` spreads one sender's nonces over all producers, and waits up to 10.4 s before it resends. After a power loss on every producer, where all mempools
 are equally empty, the backlog was gone 6 s after the start. This is an inference: no run read the mempools or tried forwarding again after a reconnection.
+
+## Third check
+
+Two fixes followed 9bed4d4: the resend of pending transfers to a producer that reconnects, and the replacement of silent relays. Both change only latency,
+for which `releasecheck` has no bound, so they were measured beside it and are named under Limits. The checker's code did not change.
+
+### Runs at d73de90
+
+| Run | Result |
+|---|---|
+| Script, seeds 2701, 2702, 3811 and 3812, chosen beforehand | Passed |
+| Rehearsal of the start scripts on loopback, first | Did not run: the list of endpoints was empty |
+| The same, second: 72 nodes on 16 cores, 30 s, every producer killed for 13 s | Failed: `halt_refuses_new_transfers` and `quorum_keeps_finality` had nothing to check, as no fault was meant for them. No other violation, and the audit passed. The cores were saturated: of 60,000 transfers, 1,327 were refused and 161 timed out |
+| 74 machines, first, 300 s | Failed, by a mistake in the fault schedule; see below |
+| 74 machines, corrected schedule, same chain and seed, 220 s | Passed. The audit of both runs' histories passed |
+| One machine, `invalid-bucket` on every producer | Passed, with the three promises that need an outage allowed to be unchecked. No machine time was left to run it on the 74 |
+
+### The failed run
+
+The schedule assumed that a slow step delays the later ones only until they are due. In fact each delay shifts all later steps, and the two machine replacements
+and a 13 s wait added up to 85 s. The power loss on every producer came at seconds 291 to 305, across the end of the load, and the one on every node at 337 to 342,
+during the last reads. The second run was started before the first one's verdict was known, and is shorter to fit the machine time.
+
+All 35,400 unanswered requests of the last reads lie between seconds 337.1 and 341.5. They were the reads of 1,402 receipts and of blocks 1 to 37, which preceded the load.
+Without block 1 the replay stopped, which failed `invalid_bucket_never_final` (1 violation), `saved_only_once_final` (128,439), `refusals_are_true` (3,620) and
+`network_recovers` (65,590), and left `no_double_payment` and `balances_match_replay` with nothing to check. With those 37 blocks added from the second run's record,
+only the 1,402 violations of `receipt_never_lost` remain. The 8 that the output lists were read again from one producer after the second run, and had the same
+block numbers. The other 1,394 were not read again.
+
+All 600,000 transfers of `bench` got a receipt in time. The windows were at most 1.45 s for the loss of 30% of the hosts, and 17.5, 17.9 and 9.0 s for the partition.
+
+### Recovery times
+
+| After | 9bed4d4, 40 hosts, 4-core producers | d73de90, 64 hosts, 2-core producers |
+|---|---|---|
+| The partition: next final block | 2.5 and 1.9 s | 3.7 and 3.1 s |
+| The partition: slow receipts | About 28 s; 311 and 150 timeouts | 11.4 and 8.6 s; no timeout |
+| Power loss on every producer: next final block | 1.6 s | 1.8 and 1.9 s |
+| Power loss on every node: next final block | 1.6 s | 4.6 s |
+
+The networks differ, so this compares no commits. The 4.6 s is one sample, close to the fault scenarios' bound of 5 s, and its cause is unknown: the hosts' logs were not read.
+
+After the partition, over half of the backlog's receipts came in the last 2 to 3 s, although blocks were final for 4 to 5 s before that. `bench` waits up to 10.4 s before it
+resends a transfer, and a producer cannot forward one that it refused during the halt, so the remaining delay may be the client's. No run tested that.
