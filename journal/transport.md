@@ -50,10 +50,27 @@ also means that unauthenticated clients that fill the 256 inbound handshake slot
 |---|---|---|---|
 | Any link in a mesh of up to 64 nodes | 0.5 s | 3 s | 20 ms, doubling to 0.5 s |
 | To or from a producer | 0.5 s | 3 s | The host dials within 0.5 s |
-| Between hosts | 10 s | 30 s | Within 100 ms per node, at most 30 s |
+| Between hosts | 10 s | 30 s | First in ring order, 8 ms apart. After a failure, within 100 ms per node, at most 30 s |
 
-The cost of the last row: after a restart or a partition of over 30 s in a mesh of 1,000, a host needs about 13 s to reach
+The cost of the last row: after a partition of over 30 s in a mesh of 1,000, a host needs about 13 s to reach
 two thirds of the other hosts (computed from the dial window). Meanwhile it pulls its buckets from producers.
+
+### A restart of every node
+
+First dials used to be random within the same window. **Wrong guess:** that pulling from producers covered a restart too. A restarted host signs only after
+two thirds of the stake answered its recovery query, over links between hosts, so finality halted for 0.42 of the window. No scenario had more than 64 nodes
+and a restart. The release check on 74 machines took 4.6 s, and its reviewer traced that to the step between 64 and 65 nodes (0.6 to 1.4 s against 3.1 to 3.3 s).
+
+| Start to the next final block, one machine | Random window | Ring order |
+|---|---|---|
+| 64 hosts, no load | 3.36, 3.38, 3.38 s | 0.49, 0.54, 0.63 s |
+| 292 hosts, no load | 13.71, 13.66, 13.72 s | 4.53, 4.63, 4.23 s |
+| `restart-all` with 128 hosts, seed 1637431879530857, worst episode of three alternating runs | 7.77, 7.64, 7.75 s: failed | 2.58, 1.75, 1.98 s: passed |
+
+A random window of 10 ms per node also passed (3.6 s), but needs 4.2 s for 1,000 nodes. Ring order needs 2.7 s at nearly the same rate, because the two ends
+never dial one link in the first half. A limit on concurrent dials would adapt to the network, but unreachable peers would hold its slots; it was not built.
+Retries keep the long window, so a network that cannot take 125 dials a second forms its mesh as slowly as before. That was not tried on more than 256 machines,
+where an idle tunnel wakes slowly.
 
 ## Detecting a second process with the same key
 

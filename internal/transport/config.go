@@ -66,7 +66,9 @@ const (
 	writeTimeout         = 30 * time.Second
 
 	// smallMeshSize is the largest peer count at which every link is timed like a producer link.
-	smallMeshSize     = 64
+	smallMeshSize = 64
+	// firstDialInterval limits a node to 250 handshakes a second, inbound ones included, or a third of a core.
+	firstDialInterval = 8 * time.Millisecond
 	dialWindowPerPeer = 100 * time.Millisecond
 	maxDialWindow     = 30 * time.Second
 	fastDialWindow    = 500 * time.Millisecond
@@ -85,14 +87,20 @@ func (c *Config) getLinkTiming(first, second int) linkTiming {
 	return linkTiming{keepaliveInterval: 10 * time.Second, readTimeout: 30 * time.Second}
 }
 
-// drawDialDelay returns the delay before dialing peer after failureCount consecutive failures.
-// In a large mesh, dials to hosts are spread over a window; producer links still form at once because hosts dial them.
-func (c *Config) drawDialDelay(peer, failureCount int) time.Duration {
+// drawDialDelay returns the delay before self dials peer after failureCount consecutive failures.
+// In a large mesh, dials to hosts are spread over time; producer links still form at once because hosts dial them.
+func (c *Config) drawDialDelay(self, peer, failureCount int) time.Duration {
+	peerCount := len(c.Peers)
 	window := min(fastDialWindow, 20*time.Millisecond<<min(failureCount, 8))
-	if len(c.Peers) > smallMeshSize {
+	if peerCount > smallMeshSize {
 		window = fastDialWindow
 		if !c.Peers[peer].IsProducer {
-			window = min(maxDialWindow, time.Duration(len(c.Peers))*dialWindowPerPeer)
+			// After every node restarts, no host signs before it has links to two thirds of the stake. In ring order,
+			// each interval adds one outbound and one inbound link, so that takes peerCount/3 intervals.
+			if failureCount == 0 {
+				return time.Duration((peer-self+peerCount)%peerCount) * firstDialInterval
+			}
+			window = min(maxDialWindow, time.Duration(peerCount)*dialWindowPerPeer)
 		}
 	}
 	if failureCount == 0 {

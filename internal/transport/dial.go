@@ -15,7 +15,7 @@ func (m *Mesh) scheduleDial(peer int) {
 		return
 	}
 	link.isDialing = true
-	time.AfterFunc(m.config.drawDialDelay(peer, link.failureCount), func() {
+	time.AfterFunc(m.config.drawDialDelay(m.self, peer, link.failureCount), func() {
 		m.startTask(func() { m.dial(peer) })
 	})
 }

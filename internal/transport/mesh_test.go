@@ -199,8 +199,8 @@ func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {
 	config.Peers[0].IsProducer = true
 	var dialCounts [maxDialWindow / time.Second]int
 	for peer := 1; peer < len(config.Peers); peer++ {
-		dialCounts[config.drawDialDelay(peer, 0)/time.Second]++
-		if delay := config.drawDialDelay(0, peer); delay > fastDialWindow {
+		dialCounts[config.drawDialDelay(0, peer, 0)/time.Second]++
+		if delay := config.drawDialDelay(1, 0, peer); delay > fastDialWindow {
 			t.Fatalf("the delay before dialing a producer is %v after %d failures", delay, peer)
 		}
 	}
@@ -209,5 +209,22 @@ func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {
 	}
 	if timing := config.getLinkTiming(0, 1); timing != config.getLinkTiming(1, 0) || timing.readTimeout >= config.getLinkTiming(1, 2).readTimeout {
 		t.Fatalf("a producer link's timing %+v is asymmetric or no shorter than a host link's", timing)
+	}
+}
+
+func TestRestartedLargeMeshLinksEveryHostToTwoThirdsOfTheNodesWithinThreeSeconds(t *testing.T) {
+	for _, nodeCount := range []int{smallMeshSize + 1, 136, 1000} {
+		config := Config{Peers: make([]Peer, nodeCount)}
+		for self := range nodeCount {
+			linkCount := 0
+			for peer := range nodeCount {
+				if peer != self && min(config.drawDialDelay(self, peer, 0), config.drawDialDelay(peer, self, 0)) <= 3*time.Second {
+					linkCount++
+				}
+			}
+			if 3*linkCount <= 2*nodeCount {
+				t.Fatalf("node %d of %d has %d links after 3 s", self, nodeCount, linkCount)
+			}
+		}
 	}
 }
