@@ -91,7 +91,7 @@ for which `releasecheck` has no bound, so they were measured beside it and are n
 | Rehearsal of the start scripts on loopback, first | Did not run: the list of endpoints was empty |
 | The same, second: 72 nodes on 16 cores, 30 s, every producer killed for 13 s | Failed: `halt_refuses_new_transfers` and `quorum_keeps_finality` had nothing to check, as no fault was meant for them. No other violation, and the audit passed. The cores were saturated: of 60,000 transfers, 1,327 were refused and 161 timed out |
 | 74 machines, first, 300 s | Failed, by a mistake in the fault schedule; see below |
-| 74 machines, corrected schedule, same chain and seed, 220 s | Passed. The audit of both runs' histories passed |
+| 74 machines, corrected schedule, same chain, 220 s. `releasecheck` had the same seed, and `bench` drew a fresh one | Passed. The audit of both runs' histories passed |
 | One machine, `invalid-bucket` on every producer | Passed, with the three promises that need an outage allowed to be unchecked. No machine time was left to run it on the 74 |
 
 ### The failed run
@@ -117,7 +117,71 @@ All 600,000 transfers of `bench` got a receipt in time. The windows were at most
 | Power loss on every producer: next final block | 1.6 s | 1.8 and 1.9 s |
 | Power loss on every node: next final block | 1.6 s | 4.6 s |
 
-The networks differ, so this compares no commits. The 4.6 s is one sample, close to the fault scenarios' bound of 5 s, and its cause is unknown: the hosts' logs were not read.
+The networks differ, so this compares no commits. Of two figures for d73de90, the first is from the failed run. The 4.6 s is one sample, close to the fault scenarios' bound of 5 s.
+On one machine, the cause of such a delay is now known: [slow first dials between hosts](transport.md#a-restart-of-every-node). That it explains the 74-machine figure
+is an inference, because the hosts' logs were not read.
 
 After the partition, over half of the backlog's receipts came in the last 2 to 3 s, although blocks were final for 4 to 5 s before that. `bench` waits up to 10.4 s before it
 resends a transfer, and a producer cannot forward one that it refused during the halt, so the remaining delay may be the client's. No run tested that.
+
+The replaced producer, listed at seconds 116 to 153, first answered at second 155 and was ready at 157.
+
+`bucketchain_producer_relay_resent_shards_total`, summed over the producers, is weak evidence for the replacement of relays. It rose by 188 in the second after the power loss
+on 19 hosts, but also by 114 at second 1, before any fault. In the failed run it rose by 125 at the power loss and by 149 at second 1.
+
+### Review
+
+A review by a non-author of both the nodes and the runs accepted the replacement run. It was slightly shorter (220 s against 300 s, and a minority outage of 15.7 s
+against 18.0 s), and stricter in having both power losses under load.
+
+In the failed run, the 33,648 unanswered receipt reads are exactly 24 attempts for each of the 1,402 transfers, all within the outage. All 58,261 answered reads returned a
+settled receipt, and all 1,402 transfers are in the final chain. A lookup of those by ID was not shown. On loopback, after SIGKILL of every node, each of 8 producers
+served all 15,000 receipts unchanged.
+
+## Fourth check
+
+One fix followed d73de90: first dials in ring order. The checker's code did not change. All seeds were chosen beforehand, and no run was repeated.
+
+### Runs at 83f2b0f
+
+| Run | Result |
+|---|---|
+| Script, seeds 2701, 2702, 3811 and 3812 | Passed |
+| `--dir` with 8 producers and 128 hosts, seeds 4101 and 4102 | Both failed: `quorum_keeps_finality` had nothing to check. No other violation in 278,227 and 272,986 requests |
+| Rehearsal of the start scripts on loopback: 68 nodes on 28 cores, 60 s, SIGKILL for power loss, no partition | Failed: `halt_refuses_new_transfers` had nothing to check, as no fault was meant for it. No other violation, and the audit passed |
+| 29 machines, 68 nodes, seed 4201, 150 s | Passed, and so did the audit. The last fault ended at second 101. It used 2.5 core-hours |
+
+### The failed runs with 128 hosts
+
+The cause is in the checker. `pickProcesses` takes as many hosts as leave the pool's quorum of two thirds: 42 of 128, which leaves 688 of 1,024 checkers, or 67.2%.
+`hasWorkingQuorum` counts a period only with the promised 70%. The script's 3 of 10 hosts leave exactly 70%, which hid the mismatch.
+
+As a diagnosis, a copy of the checker with `workingStakePercent` at 67 read both saved records, and found 4 periods in each and no violation. The two verdicts stand.
+A limit of 30% of the stake on `long_minority` would remove the mismatch; it was not built.
+
+| Fault | `recovery_ms`, 4101 | 4102 | Repair to the next final block in ms, 4101 | 4102 |
+|---|---|---|---|---|
+| `minority/kill` | 2,467 | 1,583 | | |
+| `minority/pause` | 1,939 | 1,855 | | |
+| `minority/wipe` | 1,426 | 1,560 | | |
+| `long_minority/kill` | 1,713 | 1,794 | | |
+| `no_producer_quorum/pause` | 1,599 | 744 | 499 | 97 |
+| `no_pool_quorum`, kill and pause | 2,365 | 1,192 | 723 | 37 |
+| `halt/kill` | 2,508 | 1,567 | 396 | 346 |
+| `producers_dark`, pause and kill | 2,174 | 2,336 | 473 | 613 |
+| `all/kill` | 4,917 | 4,805 | 3,355 | 3,226 |
+| `all/wipe` | 4,608 | 4,430 | 3,025 | 2,837 |
+| `all/kill_in_turn` | 2,029 | 1,178 | | |
+
+`recovery_ms` waits for two blocks. Both times count from the start of the last process.
+
+### The restart of every node on 29 machines
+
+The next block was final 3.1 s after the first process started, against 0.9 s in the rehearsal, which also had one core for three hosts. In the record, the hosts first
+answered after 0.4 to 0.9 s, and all reported that they were waiting for answers to their recovery query until 2.0 s. Most had the answers by 3.0 s.
+
+Ring order alone needs 0.2 s for 68 nodes, so something else took most of that wait. The host machines used up to 87% of their core during the run, so handshakes may have
+waited for CPU time, or first dials may have failed and fallen back to the long window. The hosts' logs were not kept, and the old commit did not run on these machines.
+So the run shows a recovery within 5 s, but not how much the fix gains on separate machines.
+
+The power loss on 30% of the hosts and one producer gave block gaps of 2.7, 1.9, 1.4 and 1.3 s, and their restart 1.8 and 2.0 s.
