@@ -49,13 +49,18 @@ func (i *injector) pickProcesses(role string, extraCount int) []*process {
 	i.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	spareCount := len(candidates) - computeQuorum(len(candidates))
 	if role == roleChecker {
-		largestStake := 1
-		for _, host := range i.Hosts {
-			largestStake = max(largestStake, host.CheckerCount)
-		}
-		spareCount = (int(i.CheckerCount) - computeQuorum(int(i.CheckerCount))) / largestStake
+		spareCount = i.countSpareHosts(computeQuorum(int(i.CheckerCount)))
 	}
 	return candidates[:min(spareCount+extraCount, len(candidates))]
+}
+
+// countSpareHosts returns how many arbitrary hosts can stop while workingCheckerCount checkers remain.
+func (i *injector) countSpareHosts(workingCheckerCount int) int {
+	largestStake := 1
+	for _, host := range i.Hosts {
+		largestStake = max(largestStake, host.CheckerCount)
+	}
+	return (int(i.CheckerCount) - workingCheckerCount) / largestStake
 }
 
 // planRound returns every kind of fault once, in a seeded order.
@@ -80,6 +85,13 @@ func (i *injector) planRound() []faultPlan {
 		{"all", actionKillInTurn, shuffled, 0.1 + 0.2*i.random.Float64(), nil},
 	}
 	i.random.Shuffle(len(plans), func(a, b int) { plans[a], plans[b] = plans[b], plans[a] })
+	// A minority may leave less than workingStakePercent, so that quorum_keeps_finality does not apply to its outage.
+	quorumCount, workingCount := computeQuorum(int(i.CheckerCount)), (workingStakePercent*int(i.CheckerCount)+99)/100
+	if excessCount := i.countSpareHosts(quorumCount) - i.countSpareHosts(workingCount); excessCount > 0 {
+		smaller := plans[slices.IndexFunc(plans, func(plan faultPlan) bool { return plan.kind == kindLongMinority })]
+		smaller.processes = smaller.processes[:len(smaller.processes)-excessCount]
+		plans = append(plans, smaller)
+	}
 	return plans
 }
 

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestRoundHasLongOutagesOfTheLargestMinorityAndOfAtMostThirtyPercent(t *testing.T) {
+	for hostCount, expected := range map[int][]int{10: {3}, 64: {21, 19}, 128: {42, 38}} {
+		chain, nodes := &network{}, slices.Repeat([]*process{{Role: roleProducer}}, 8)
+		if err := json.Unmarshal([]byte(`{"hosts": [{"checker_count": 8}]}`), &chain.Genesis); err != nil {
+			t.Fatal(err)
+		}
+		chain.CheckerCount = uint32(8 * hostCount)
+		nodes = append(nodes, slices.Repeat([]*process{{Role: roleChecker}}, hostCount)...)
+		faults := injector{recorder: &recorder{network: chain}, devnet: &devnet{Nodes: nodes}, random: rand.New(rand.NewPCG(1, 1))}
+		var stoppedHostCounts []int
+		for _, plan := range faults.planRound() {
+			if plan.kind == kindLongMinority {
+				hosts := slices.DeleteFunc(slices.Clone(plan.processes), func(p *process) bool { return p.Role != roleChecker })
+				stoppedHostCounts = append(stoppedHostCounts, len(hosts))
+			}
+		}
+		if !slices.Equal(stoppedHostCounts, expected) {
+			t.Errorf("long outages stop %v of %d hosts, expected %v", stoppedHostCounts, hostCount, expected)
+		}
+	}
+}
