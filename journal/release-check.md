@@ -185,3 +185,68 @@ waited for CPU time, or first dials may have failed and fallen back to the long 
 So the run shows a recovery within 5 s, but not how much the fix gains on separate machines.
 
 The power loss on 30% of the hosts and one producer gave block gaps of 2.7, 1.9, 1.4 and 1.3 s, and their restart 1.8 and 2.0 s.
+
+## Review of a5aa00e, and the runs with 128 hosts
+
+The reviewer, a model, wrote neither a5aa00e nor 83f2b0f.
+
+### The checker: accepted
+
+a5aa00e is at least as strict. It changes no check, limit or outage length, and appends its fault after the shuffle without a random draw. In both runs below, the first
+11 faults had the kinds, order and nodes of the fourth check. The pause before the added fault takes one draw, so later rounds of a seed differ where the fault is added.
+With 10 hosts nothing is added. The added fault stops 2 producers and 38 hosts, which leaves 70.3%, and `quorum_keeps_finality` checked 3 periods in each run.
+
+### The node fix 83f2b0f: no fault found, but its test covers less
+
+`TestLargeMeshStaggersOnlyDialsToHosts` keeps its assertions and limits. But it draws only first dials to hosts, which no longer use the window that retries use.
+
+| Mutation | Before 83f2b0f | After |
+|---|---|---|
+| `dialWindowPerPeer` of 1 ms | That test fails | Every test of `internal/transport` passes |
+| `peer-self` without the modulo, so that a node dials all lower indexes at once | | Every test of `internal/transport` passes |
+
+The limit of 150 dials a second should also be asserted for a `failureCount` of 1, and for a `self` other than 0.
+
+### Runs: both failed
+
+Each seed ran once, alone, with the setup of the fourth check. The node binary was byte for byte that of the fourth check.
+
+| Seed | Requests | Result |
+|---|---|---|
+| 4101 | 306,239 | Failed `no_stale_read_as_current`: producers 4 and 5 passed `/readyz` at 21,919 ms with number 11, which was final at 9,472 ms |
+| 4102 | 308,962 | Failed `no_stale_read_as_current`: producer 3 passed `/readyz` at 27,746 ms with number 16, which was final at 15,413 ms |
+
+The other 19 promises passed in both.
+
+| Fault | `recovery_ms`, 4101 | 4102 | Repair to the next final block in ms, 4101 | 4102 |
+|---|---|---|---|---|
+| `minority/kill` | 2,894 | 1,646 | | |
+| `minority/pause` | 2,189 | 1,959 | | |
+| `minority/wipe` | 1,880 | 1,701 | | |
+| `long_minority/kill`, 42 hosts | 2,263 | 1,784 | | |
+| `long_minority/kill`, 38 hosts | 1,328 | 1,384 | | |
+| `no_producer_quorum/pause` | 1,312 | 1,469 | 141 | 402 |
+| `no_pool_quorum`, kill and pause | 2,486 | 1,004 | 777 | 26 |
+| `halt/kill` | 2,996 | 1,601 | 1,068 | 386 |
+| `producers_dark`, pause and kill | 1,536 | 1,813 | 15 | 516 |
+| `all/kill` | 4,938 | 4,647 | 3,285 | 3,056 |
+| `all/wipe` | 5,059 | 4,464 | 3,271 | 2,872 |
+| `all/kill_in_turn` | 1,676 | 1,759 | | |
+
+### The cause
+
+All three violations followed `halt/kill`, long before the added fault, and the code at fault predates both commits. In both runs one more block became final just after the kill,
+so the killed producers' disks lacked it. In the fourth check no block did. After the restart 12 s later:
+
+1. The producer fetches that block. It is above the number on disk, so the rule of 2c33a38 in `DescribeDoubt` is satisfied.
+2. `freshness.NewMonitor` pairs the disk's head with the start time, so the next block counts as fresh, whatever its age.
+3. `recordNewHead` sets `lastFinalTime` to now, so `isStalled` is false for 5 s. The producers that had stayed up answered 503 meanwhile.
+
+This is the finding of seed 5 under [Findings](#findings) again, with a disk that is one block behind. No answer had an old number, and the next block was final 472 and 98 ms later.
+
+A separate devnet with 8 producers and 10 hosts showed it at the first attempt. One producer and one host were killed at number 6, and five more hosts after number 7. The first two
+restarted 14 s later. The producer passed `/readyz` from 0.17 to 5.2 s after its start, while finality stayed halted. The host did not pass it.
+
+The checker's message, "has had number 11 for over 10000 ms", is wrong: the producers had had the block for under 0.6 s. `hasJustLearned` exempts that case only if a poll saw the
+lower number, and these producers caught up before their first poll. Widening that exemption would hide a real breach of "`/readyz` fails after 10 intervals without a block",
+so the fix belongs in the node. Neither was changed.
