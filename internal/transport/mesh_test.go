@@ -197,15 +197,21 @@ func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {
 	config := Config{Peers: make([]Peer, 1000)}
 	config.Peers[0].IsProducer = true
-	var dialCounts [maxDialWindow / time.Second]int
 	for peer := 1; peer < len(config.Peers); peer++ {
-		dialCounts[config.drawDialDelay(0, peer, 0)/time.Second]++
 		if delay := config.drawDialDelay(1, 0, peer); delay > fastDialWindow {
 			t.Fatalf("the delay before dialing a producer is %v after %d failures", delay, peer)
 		}
 	}
-	if busiest := slices.Max(dialCounts[:]); busiest > 150 {
-		t.Fatalf("%d of 999 dials fall in one second", busiest)
+	for _, self := range []int{0, 500, 999} {
+		for failureCount := range 2 {
+			var dialCounts [maxDialWindow / time.Second]int
+			for peer := 1; peer < len(config.Peers); peer++ {
+				dialCounts[max(0, config.drawDialDelay(self, peer, failureCount))/time.Second]++
+			}
+			if busiest := slices.Max(dialCounts[:]); busiest > 150 {
+				t.Fatalf("%d of node %d's dials after %d failures fall in one second", busiest, self, failureCount)
+			}
+		}
 	}
 	if timing := config.getLinkTiming(0, 1); timing != config.getLinkTiming(1, 0) || timing.readTimeout >= config.getLinkTiming(1, 2).readTimeout {
 		t.Fatalf("a producer link's timing %+v is asymmetric or no shorter than a host link's", timing)
