@@ -83,3 +83,16 @@ At 63 ms per block, the first threshold of 256 blocks would have taken 16 s, so 
 
 `go test ./internal/producer -run Random -seeds 120` runs seeded crashes, wipes, pauses, loss and one-way partitions
 against real hosts. It found that a client could hold a receipt and still be refused with "finality is stalled".
+
+## Readiness during a halt
+
+The release check with 128 hosts found a restarted producer passing `/readyz` for 5 s of a halt. It had missed the last block, and took the time at which it
+fetched that block for the block's age. The same kind had two more members: a reconnection, where the suspicion of a late block ended by a timeout, and a
+catch-up of over 3 s, which looked like a wrong clock.
+
+Now the first blocks after a start are compared with the local clock, and only a block ends a suspicion: a recent one, or late ones that keep arriving for 3 s
+no faster than they were built. A node whose clock is ahead is therefore ready 3 s later. One whose clock is behind by the length of the halt still has the old
+fault after a start. `stalled` still counts from the block's arrival, so such a producer admits transfers for 5 s; they stay pending.
+
+Two tests changed. The monitor's cases now begin after it has learned the clock offset, with the same steps and expectations. A host's test expected readiness
+3 s after old blocks with no further one, which is the fault; it now adds a block in each of those seconds.

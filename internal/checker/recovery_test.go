@@ -33,8 +33,12 @@ func TestEmptyDiskSignsOnlyNumbersAboveThoseItMayHaveForgotten(t *testing.T) {
 		t.Fatalf("status after number n+2 is %+v", host.GetStatus())
 	}
 	n.checkVoteCount(n.advance(1), 1, host)
-	// Scripted timestamps omit the stall, so these blocks look like queued ones for 3 s.
-	if n.scheduler.RunFor(3 * time.Second); !host.GetStatus().Ready {
+	// Scripted timestamps omit the stall, so these blocks look like queued ones until they have continued for 3 s.
+	for range 3 {
+		n.scheduler.RunFor(time.Second)
+		n.advance(1)
+	}
+	if !host.GetStatus().Ready {
 		t.Fatalf("status after the first vote is %+v", host.GetStatus())
 	}
 }

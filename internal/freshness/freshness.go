@@ -1,5 +1,6 @@
 // Package freshness tells whether a node's latest final block is current, or an old one that was queued while the node
-// was paused or cut off. It compares elapsed local time with elapsed header time, so a clock offset does not matter.
+// was down, paused or cut off. It compares elapsed local time with elapsed header time, so a clock offset only delays
+// readiness after a start.
 package freshness
 
 import (
@@ -12,8 +13,8 @@ import (
 const (
 	// lagSlack is how far, beyond one block interval, header time may fall behind local time in one step.
 	lagSlack = time.Second
-	// settleTimeout ends a suspicion that no fresh block ends, because the chain may be halted or a clock wrong.
-	// Queued messages arrive and peers reconnect within it.
+	// settleTimeout is the time within which queued messages arrive and peers reconnect. If late blocks keep arriving
+	// after it, no faster than they were built, then a clock is wrong and they count as current.
 	settleTimeout = 3 * time.Second
 )
 
@@ -24,13 +25,16 @@ type Monitor struct {
 	startNumber uint64
 	// baseTime is when the node learned the last block that counted as current. baseTimestamp is that block's.
 	baseTime, baseTimestamp time.Time
-	// suspicionTime is the start of the current suspicion, or zero.
-	suspicionTime, observationTime time.Time
+	// suspicionTime is the start of the current suspicion, or zero. suspicionTimestamp is the head's at that time.
+	suspicionTime, suspicionTimestamp time.Time
+	observationTime                   time.Time
 }
 
-// NewMonitor returns a monitor for a node that starts at now with head.
+// NewMonitor returns a monitor for a node that starts at now with head. The disk does not show the age of head,
+// so the first blocks are compared with the local clock.
 func NewMonitor(blockInterval time.Duration, head *protocol.Header, now time.Time) Monitor {
-	return Monitor{maxLag: blockInterval + lagSlack, startNumber: head.Number, baseTime: now, baseTimestamp: getTimestamp(head), observationTime: now}
+	baseTimestamp := time.UnixMilli(max(now.UnixMilli(), getTimestamp(head).UnixMilli()))
+	return Monitor{maxLag: blockInterval + lagSlack, startNumber: head.Number, baseTime: now, baseTimestamp: baseTimestamp, observationTime: now}
 }
 
 func getTimestamp(header *protocol.Header) time.Time {
@@ -41,12 +45,14 @@ func getTimestamp(header *protocol.Header) time.Time {
 func (m *Monitor) ObserveHead(head *protocol.Header, now time.Time) {
 	isAfterSilence := now.Sub(m.observationTime) > m.maxLag
 	m.observationTime = now
-	isFresh := getTimestamp(head).After(m.baseTimestamp.Add(now.Sub(m.baseTime) - m.maxLag))
+	timestamp := getTimestamp(head)
+	isFresh := timestamp.After(m.baseTimestamp.Add(now.Sub(m.baseTime) - m.maxLag))
+	isCatchingUp := timestamp.Sub(m.suspicionTimestamp) > now.Sub(m.suspicionTime)+m.maxLag
 	switch {
-	case !isFresh && (m.suspicionTime.IsZero() || isAfterSilence):
-		m.suspicionTime = now
+	case !isFresh && (m.suspicionTime.IsZero() || isAfterSilence || isCatchingUp):
+		m.suspicionTime, m.suspicionTimestamp = now, timestamp
 	case isFresh || !m.IsSuspect(now):
-		m.baseTime, m.baseTimestamp, m.suspicionTime = now, getTimestamp(head), time.Time{}
+		m.baseTime, m.baseTimestamp, m.suspicionTime = now, timestamp, time.Time{}
 	}
 }
 
@@ -63,6 +69,8 @@ func (m *Monitor) DescribeDoubt(head *protocol.Header, now time.Time) string {
 		return fmt.Sprintf("waiting for a final block after number %d, which was the latest at the start", head.Number)
 	case m.IsSuspect(now):
 		return fmt.Sprintf("number %d arrived late, so a later block may be final", head.Number)
+	case !m.suspicionTime.IsZero():
+		return fmt.Sprintf("number %d arrived late and no current block followed, so finality may be stalled", head.Number)
 	}
 	return ""
 }

@@ -119,6 +119,35 @@ func TestRestartedNodeIsNotReadyUntilAnotherBlockIsFinal(t *testing.T) {
 	})
 }
 
+func TestNodeThatMissedTheLastBlockBeforeAHaltIsNotReadyDuringIt(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.waitForBlocks(2, 4*time.Second)
+	n.runFor(100 * time.Millisecond)
+	producerIndex, hostIndex := (n.getLeader()+1)%4, len(n.nodes)-1
+	n.crash(producerIndex, hostIndex)
+	n.waitForBlocks(1, 4*time.Second)
+	isHalted := true
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.Vote) bool { return isHalted })
+	n.runFor(12 * time.Second)
+	n.start(producerIndex)
+	n.start(hostIndex)
+	for range 100 {
+		n.runFor(100 * time.Millisecond)
+		for _, index := range []int{producerIndex, hostIndex} {
+			if status := n.nodes[index].getService().GetStatus(); status.Ready && !status.Stalled {
+				t.Fatalf("node %d is ready during the halt: %+v", index, status)
+			}
+		}
+	}
+	if number := n.nodes[producerIndex].getService().GetStatus().FinalNumber; number != n.getFinalNumber() {
+		t.Fatalf("the restarted producer has number %d, expected %d", number, n.getFinalNumber())
+	}
+	isHalted = false
+	n.waitUntilReady(producerIndex, 10*time.Second)
+	n.waitUntil(10*time.Second, "the host to be ready", func() bool { return n.nodes[hostIndex].getService().GetStatus().Ready })
+}
+
 // Every producer's disk fails at each operation of one height in turn. The last is the sync that follows the block's
 // receipts, so the power loss then lowers final_number.
 func TestPowerLossNeverLowersTheFinalNumberOfAReadyProducer(t *testing.T) {
