@@ -86,3 +86,4 @@ receipt. Now there is one repeat, and none once the producer has stored the bloc
 
 At d73de90 no seed failed, and three reached `listed_transfer_lost_to_old_disks`. The first run, at 4f027c4, took 91 ms of CPU a seed on a
 shared machine, and its slowest recovery took 4.8 s; this one took 69 ms and 4.48 s (seed 93463).
+The run at b4d7ed9, after the change of readiness, had the same outcome and recovery times.
