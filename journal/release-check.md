@@ -250,3 +250,90 @@ restarted 14 s later. The producer passed `/readyz` from 0.17 to 5.2 s after its
 The checker's message, "has had number 11 for over 10000 ms", is wrong: the producers had had the block for under 0.6 s. `hasJustLearned` exempts that case only if a poll saw the
 lower number, and these producers caught up before their first poll. Widening that exemption would hide a real breach of "`/readyz` fails after 10 intervals without a block",
 so the fix belongs in the node. Neither was changed.
+
+## Check of b4d7ed9
+
+The reviewer, a model, wrote neither the nodes nor the tests. The checker is that of a5aa00e. All seeds were chosen beforehand, and no run was repeated.
+
+### Review: the fix works, and widens an older fault
+
+| Changed test | Verdict |
+|---|---|
+| `TestLargeMeshStaggersOnlyDialsToHosts` | Stricter. Both mutations of the last review now fail it, and it passed 300 repetitions |
+| `TestOnlyBlocksThatLagLocalTimeAreSuspectAndOnlyForATime` | The same steps and assertions. It no longer asserts that a node whose clock is ahead trusts its first blocks, which the fix gives up on purpose. A new case covers readiness after 3 s |
+| `TestEmptyDiskSignsOnlyNumbersAboveThoseItMayHaveForgotten` | The same assertions on votes. Readiness now needs three more blocks, which is weaker, but the old expectation was the fault |
+
+Both new tests fail with the old `freshness.go`. Two faults remain; neither was fixed, and neither showed in a run.
+
+**1. Slow blocks keep nodes from becoming ready.** If each block is older than `maxLag` (2 s) on arrival and follows the last by more than `maxLag`, `isAfterSilence` restarts the
+suspicion at every block, so it never ends. The table has the share of 60 s in which a node would pass `/readyz` in the network of `internal/producer`'s tests,
+with 4 producers. The delay was raised after two blocks, and one producer and one host restarted 20 s later.
+
+| One-way delay | Blocks in 60 s | Before: restarted nodes | Before: others | b4d7ed9: all |
+|---|---|---|---|---|
+| 200 and 250 ms | 42 and 34 | 100% | 100% | 100% |
+| 300, 350 and 400 ms | 28, 24 and 22 | 100% | 0% | 0% |
+| 500 ms | 12 | 81 to 100% | 20 to 40% | 0% |
+
+So running nodes had the fault before. With b4d7ed9 a restart no longer clears it, and gaps of over 3 s no longer leave a ready period. In the monitor alone, a clock that is
+ahead has the same effect at such gaps, although http-api.md says that 3 s of new blocks make that node ready. The doubt affects only the status, `/readyz` and the readiness metric,
+so blocks still become final. But a load balancer that uses `/readyz` would remove every node.
+
+**2. A slow catch-up during a halt still ends the doubt.** `isCatchingUp` allows `maxLag` of slack within the 3 s. In the monitor alone, 20 old blocks at 600 to 1,000 ms each ended
+as current, and at 100 or 500 ms each did not. Such a node could pass `/readyz` until it reports a stall. This was not shown with whole nodes.
+
+### Runs
+
+| Run | Requests | Result |
+|---|---|---|
+| `--dir` with 8 producers and 128 hosts, seed 4101 | 298,123 | Passed; `no_stale_read_as_current` checked 78,561 |
+| The same, seed 4102 | 298,323 | Passed; `no_stale_read_as_current` checked 76,123 |
+| The separate devnet of the last review | | The producer had number 7 from 0.17 s after its start. It and the host answered 503 for all 9 s |
+| Script, seeds 2701, 2702, 3811 and 3812 | 90,805, 89,295, 102,098 and 103,978 | Passed; `recovery_ms` was at most 2,258 |
+| 29 machines, 68 nodes, seed 4201, 150 s | 217,116 | Passed, and so did the audit. The last fault ended at second 101. It used 2.5 core-hours |
+
+**The two runs with 128 hosts did not repeat the trigger of the failure.** In `halt/kill`, no block became final between the kill and the restart: the producers came back with numbers 13
+and 16, which were the latest. So the evidence for the fix is the separate devnet and the new tests. In seed 4102 the restarted producers did treat number 17 as late, and were ready at 18.
+
+The review's tests ran at the lowest priority beside the end of seed 4102, the separate devnet and the script. Builds for the 29 machines ran beside the start of seed 4101.
+
+| Fault | `recovery_ms`, 4101 | 4102 | Repair to the next final block in ms, 4101 | 4102 |
+|---|---|---|---|---|
+| `minority/kill` | 1,828 | 1,616 | | |
+| `minority/pause` | 1,687 | 2,119 | | |
+| `minority/wipe` | 1,618 | 1,656 | | |
+| `long_minority/kill`, 42 hosts | 1,932 | 1,582 | | |
+| `long_minority/kill`, 38 hosts | 1,476 | 1,241 | | |
+| `no_producer_quorum/pause` | 1,551 | 380 | 103 | 62 |
+| `no_pool_quorum`, kill and pause | 2,388 | 1,158 | 762 | 62 |
+| `halt/kill` | 2,019 | 1,499 | 389 | 379 |
+| `producers_dark`, pause and kill | 1,869 | 1,847 | 403 | 505 |
+| `all/kill` | 4,885 | 4,651 | 2,846 | 3,105 |
+| `all/wipe` | 5,126 | 3,886 | 3,435 | 2,276 |
+| `all/kill_in_turn` | 1,161 | 1,788 | | |
+
+### 29 machines
+
+The layout, sizes and fault plan were those of the fourth check, with new keys. No promise had a violation.
+
+| Promise | Checked | Promise | Checked |
+|---|---|---|---|
+| `every_quorum_signed` | 205 | `receipt_never_lost` | 27,899 |
+| `invalid_bucket_never_final` | 774 | `no_double_payment` | 27,976 |
+| `voided_height_has_fraud_proof` | 129 | `bad_transfer_never_executes` | 4,696 |
+| `one_final_chain` | 132,811 | `refusals_are_true` | 3,378 |
+| `final_never_reverts` | 28,010 | `balances_match_replay` | 11,244 |
+| `no_double_vote` | 210,331 | `no_stale_read_as_current` | 43,715 |
+| `listed_transfer_lands` | 9,429 | `errors_are_explicit` | 19,548 |
+| `dark_producers_halt_finality` | 693 | `events_resume_in_order` | 87,291 |
+| `halt_refuses_new_transfers` | 998 | `quorum_keeps_finality` | 6 |
+| `saved_only_once_final` | 60,829 | `network_recovers` | 30,788 |
+
+| Fault | Repair command to the next final block | Block gap | Block gap at 83f2b0f |
+|---|---|---|---|
+| The partition | 1.9 s | 13.9 s | 14.0 s |
+| Power loss on every producer | 1.5 s | 15.1 s | 14.9 s |
+| Power loss on every node | 3.5 s | 8.5 s | 8.4 s |
+
+These times count from the start of the command, which takes up to 0.6 s, and the fourth check's from the start of the first process. So only the gaps compare.
+After the power loss on every node, producer 0 was not ready at the first block, and was ready at the second, 5.1 s after the command.
