@@ -47,9 +47,10 @@ func (m *Monitor) ObserveHead(head *protocol.Header, now time.Time) {
 	m.observationTime = now
 	timestamp := getTimestamp(head)
 	isFresh := timestamp.After(m.baseTimestamp.Add(now.Sub(m.baseTime) - m.maxLag))
-	isCatchingUp := timestamp.Sub(m.suspicionTimestamp) > now.Sub(m.suspicionTime)+m.maxLag
+	// A slow chain keeps a constant lag. A second pause increases it, and a catch-up decreases it.
+	lagIncrease := now.Sub(m.suspicionTime) - timestamp.Sub(m.suspicionTimestamp)
 	switch {
-	case !isFresh && (m.suspicionTime.IsZero() || isAfterSilence || isCatchingUp):
+	case !isFresh && (m.suspicionTime.IsZero() || isAfterSilence && lagIncrease > m.maxLag || lagIncrease < -m.maxLag):
 		m.suspicionTime, m.suspicionTimestamp = now, timestamp
 	case isFresh || !m.IsSuspect(now):
 		m.baseTime, m.baseTimestamp, m.suspicionTime = now, timestamp, time.Time{}

@@ -51,6 +51,8 @@ func TestOldBlocksNeverEndTheDoubtButCurrentBlocksDo(t *testing.T) {
 		"a reconnection during a halt":    {0, []step{{1000, 1000}, {14_000, 2000}}, false},
 		"a long catch-up during a halt":   {200_000, longCatchUp, false},
 		"a restart while blocks continue": {13_000, []step{{13_200, 1000}, {13_300, 13_000}}, true},
+		"a start on a slow chain":         {10_000, []step{{11_000, 8000}, {13_500, 10_400}, {16_000, 13_100}}, true},
+		"a chain that becomes slow":       {0, []step{{1000, 1000}, {7000, 2000}, {12_000, 7000}, {17_000, 12_000}}, true},
 		"a start with the clock ahead":    {60_000, []step{{61_000, 1000}, {62_000, 2000}, {63_000, 3000}, {64_000, 4000}}, true},
 	} {
 		monitor := NewMonitor(time.Second, &protocol.Header{}, time.UnixMilli(test.startMS))
