@@ -337,3 +337,59 @@ The layout, sizes and fault plan were those of the fourth check, with new keys. 
 
 These times count from the start of the command, which takes up to 0.6 s, and the fourth check's from the start of the first process. So only the gaps compare.
 After the power loss on every node, producer 0 was not ready at the first block, and was ready at the second, 5.1 s after the command.
+
+## Check of 9cc2898
+
+**Verdict: passed on one machine.** The reviewer, a model, wrote neither the nodes nor the tests. All seeds were chosen beforehand, and no run was repeated.
+There was no run on several machines, so those results remain b4d7ed9's and d73de90's.
+
+### Review: fault 1 of the last check is fixed, and fault 2 is slightly wider
+
+`lagIncrease < -maxLag` is the old `isCatchingUp`. The only change is that a silence restarts the suspicion only if the lag grew by over `maxLag`.
+The tests only gain two cases, and both fail with the old `freshness.go`. The last check's probe gave these counts of ready polls, out of 600, for a restarted
+producer, a restarted host, another producer and another host:
+
+| One-way delay | Blocks in 60 s | Old `freshness.go` | 9cc2898 |
+|---|---|---|---|
+| 200 and 250 ms | 42 and 34 | 600 each | 600 each |
+| 300, 350 and 400 ms | 28, 24 and 22 | 0 each | 600 each |
+| 500 ms | 12 | 0 each | Producers 600; hosts 483, with "no new final block for 5s" |
+
+So the changelog's "Nodes also stay ready while every block takes over 2 s" holds only below the 5 s at which a stall is reported.
+
+Fault 2 remains: a slow catch-up during a halt can count as current. The monitor alone got 20 old blocks at 15 intervals from 100 to 7,100 ms.
+The table lists the intervals at which it counted some as current. The new cases are the cost of the fix, because they look like a slow chain and a clock
+that is ahead. None was shown with whole nodes.
+
+| Blocks built every | Old `freshness.go` | 9cc2898 |
+|---|---|---|
+| 1,000 ms | 600 to 1,500 ms | The same, and 3,000 ms |
+| 2,500 ms | 1,500 ms | 1,500 to 4,000 ms |
+| 5,000 ms | None | 3,000 to 7,000 ms |
+
+### Runs
+
+| Run | Requests | Result |
+|---|---|---|
+| `--dir` with 8 producers and 128 hosts, seed 4101 | 297,760 | Passed; `no_stale_read_as_current` checked 80,115 |
+| The same, seed 4102 | 307,818 | Passed; `no_stale_read_as_current` checked 77,315 |
+| The separate devnet of the last two checks | | The host had number 7 from 0.06 s after its start, and the producer from 0.17 s. Neither answered 200 in 9 s |
+| Script, seeds 2701, 2702, 3811 and 3812 | 91,338, 90,147, 101,048 and 104,597 | Passed; `recovery_ms` was at most 2,253, 2,297, 2,127 and 2,013 |
+
+In seed 4102's `halt/kill`, number 19 was first seen 52 ms after the kill began. The three restarted producers were not ready with it or with 20, and were ready at 21.
+The review's tests ran at the lowest priority for 24 s beside seed 4101, and the analysis of the two records for 5 s beside the separate devnet.
+
+| Fault | `recovery_ms`, 4101 | 4102 | Repair to the next final block in ms, 4101 | 4102 |
+|---|---|---|---|---|
+| `minority/kill` | 1,546 | 1,278 | | |
+| `minority/pause` | 1,659 | 1,429 | | |
+| `minority/wipe` | 1,200 | 1,829 | | |
+| `long_minority/kill`, 42 hosts | 1,489 | 1,608 | | |
+| `long_minority/kill`, 38 hosts | 1,334 | 1,560 | | |
+| `no_producer_quorum/pause` | 1,627 | 1,132 | 536 | 105 |
+| `no_pool_quorum`, kill and pause | 2,395 | 823 | 789 | 16 |
+| `halt/kill` | 1,729 | 1,762 | 389 | 383 |
+| `producers_dark`, pause and kill | 1,858 | 2,729 | 458 | 608 |
+| `all/kill` | 4,414 | 5,083 | 2,827 | 3,532 |
+| `all/wipe` | 4,456 | 4,247 | 2,844 | 2,565 |
+| `all/kill_in_turn` | 1,181 | 1,660 | | |
