@@ -100,4 +100,4 @@ Two tests changed. The monitor's cases now begin after it has learned the clock 
 **That fix had a fault.** Any silence of over 2 s restarted the suspicion, so with a one-way delay of 300 ms or more, where each block takes that long, no node
 was ever ready. Before it, only nodes that had not restarted were affected. A silence now restarts the suspicion only if the lag also grew. In the producer tests' network,
 nodes are ready at every poll with delays up to 400 ms. With 500 ms blocks are 5 s apart, and hosts report a stall for a fifth of the time.
-A catch-up during a halt at nearly the chain's own pace, 600 to 1,000 ms a block, still counts as current.
+A catch-up during a halt at nearly the chain's own pace, 600 to 1,500 ms or 3 s for 1 s blocks, still counts as current.
