@@ -21,17 +21,17 @@ linters:
           list-mode: lax
           files: ["**/client/**", "!$test"]
           allow:
-            - github.com/sitarapay/bucketchain/internal/durablefile
-            - github.com/sitarapay/bucketchain/internal/timing
+            - github.com/sitarapay/bucketchain/internal/platform/durablefile
+            - github.com/sitarapay/bucketchain/internal/platform/timing
           deny:
             - pkg: github.com/sitarapay/bucketchain/internal
               desc: client must not link node code
         product:
           files: ["$all", "!$test", "!**/chaos/**", "!**/bucketchain-chaos/**", "!**/simulation/**"]
           deny:
-            - pkg: github.com/sitarapay/bucketchain/internal/chaos
+            - pkg: github.com/sitarapay/bucketchain/internal/testing/chaos
               desc: misbehaving nodes must not be linked into bucketchain
-            - pkg: github.com/sitarapay/bucketchain/internal/simulation
+            - pkg: github.com/sitarapay/bucketchain/internal/testing/simulation
               desc: simulated cryptography must not be linked into bucketchain
             - pkg: github.com/sitarapay/bucketchain/experiments
               desc: experiments are outside the product's imports

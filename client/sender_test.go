@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
-	"github.com/sitarapay/bucketchain/internal/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/sitarapay/bucketchain/internal/durablefile"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 )
 
 // Store keeps a client's state across restarts. It never receives a private key. Keys hold only lower-case

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/timing"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

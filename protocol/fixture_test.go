@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

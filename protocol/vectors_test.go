@@ -13,7 +13,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

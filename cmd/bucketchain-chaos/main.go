@@ -4,8 +4,8 @@ package main
 import (
 	"os"
 
-	"github.com/sitarapay/bucketchain/internal/chaos"
-	"github.com/sitarapay/bucketchain/internal/cli"
+	"github.com/sitarapay/bucketchain/internal/testing/chaos"
+	"github.com/sitarapay/bucketchain/internal/tools/cli"
 )
 
 func main() { os.Exit(cli.Execute(chaos.NewRootCommand())) }

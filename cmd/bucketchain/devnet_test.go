@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/devnet"
-	"github.com/sitarapay/bucketchain/internal/signer"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 )
 
 func isGone(node devnet.Node) bool { return errors.Is(syscall.Kill(node.PID, 0), syscall.ESRCH) }

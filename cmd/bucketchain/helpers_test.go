@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
-	"github.com/sitarapay/bucketchain/internal/devnet"
+	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 )
 
 // waitTimeout only ends a test that would otherwise hang.

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/sitarapay/bucketchain/internal/cli"
+	"github.com/sitarapay/bucketchain/internal/tools/cli"
 )
 
 func main() { os.Exit(cli.Execute(cli.NewRootCommand())) }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
-	"github.com/sitarapay/bucketchain/internal/genesis"
-	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

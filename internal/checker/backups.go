@@ -3,7 +3,7 @@ package checker
 import (
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // maxRequestedDrawCount bounds a request to this many committees per bucket. Honest producers ask for at most two.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

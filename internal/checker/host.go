@@ -15,13 +15,13 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
+	"github.com/sitarapay/bucketchain/internal/checker/inclusion"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
-	"github.com/sitarapay/bucketchain/internal/freshness"
-	"github.com/sitarapay/bucketchain/internal/gossip"
-	"github.com/sitarapay/bucketchain/internal/inclusion"
-	"github.com/sitarapay/bucketchain/internal/relay"
-	"github.com/sitarapay/bucketchain/internal/signer"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/node/freshness"
+	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
+	"github.com/sitarapay/bucketchain/internal/p2p/relay"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

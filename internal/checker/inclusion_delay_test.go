@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 func TestFirstAttemptReachesTheNextAnchorOnlyIfTheCurrentOneIsOld(t *testing.T) {

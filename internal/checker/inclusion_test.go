@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/service"
-	"github.com/sitarapay/bucketchain/internal/testchain"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )

@@ -12,13 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/internal/checker"
-	"github.com/sitarapay/bucketchain/internal/eventloop/looptest"
-	"github.com/sitarapay/bucketchain/internal/records"
-	"github.com/sitarapay/bucketchain/internal/signer"
-	"github.com/sitarapay/bucketchain/internal/storage"
-	"github.com/sitarapay/bucketchain/internal/testchain"
-	"github.com/sitarapay/bucketchain/internal/wire"
-	"github.com/sitarapay/bucketchain/internal/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

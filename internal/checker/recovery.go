@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/signer"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/freshness"
-	"github.com/sitarapay/bucketchain/internal/relay"
-	"github.com/sitarapay/bucketchain/internal/service"
+	"github.com/sitarapay/bucketchain/internal/node/freshness"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

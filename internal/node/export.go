@@ -7,10 +7,10 @@ import (
 	"os"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/config"
-	"github.com/sitarapay/bucketchain/internal/genesis"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/producer"
-	"github.com/sitarapay/bucketchain/internal/state"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/records"
-	"github.com/sitarapay/bucketchain/internal/timing"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 )
 
 const (

@@ -4,12 +4,12 @@ import (
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/config"
-	"github.com/sitarapay/bucketchain/internal/genesis"
-	"github.com/sitarapay/bucketchain/internal/keys"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer"
-	"github.com/sitarapay/bucketchain/internal/signer"
-	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

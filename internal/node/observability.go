@@ -14,10 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/config"
-	"github.com/sitarapay/bucketchain/internal/service"
-	"github.com/sitarapay/bucketchain/internal/transport"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/transport"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 func newLogger(configuration *config.Config, output io.Writer) *slog.Logger {

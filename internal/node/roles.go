@@ -7,13 +7,13 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker"
-	"github.com/sitarapay/bucketchain/internal/genesis"
-	"github.com/sitarapay/bucketchain/internal/keys"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer"
-	"github.com/sitarapay/bucketchain/internal/service"
-	"github.com/sitarapay/bucketchain/internal/state"
-	"github.com/sitarapay/bucketchain/internal/storage"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

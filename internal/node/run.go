@@ -16,14 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/config"
-	"github.com/sitarapay/bucketchain/internal/eventloop"
-	"github.com/sitarapay/bucketchain/internal/explorer"
-	"github.com/sitarapay/bucketchain/internal/httpserver"
-	"github.com/sitarapay/bucketchain/internal/records"
-	"github.com/sitarapay/bucketchain/internal/storage"
-	"github.com/sitarapay/bucketchain/internal/transport"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/node/explorer"
+	"github.com/sitarapay/bucketchain/internal/node/httpserver"
+	"github.com/sitarapay/bucketchain/internal/p2p/transport"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 const databaseDirectoryName = "database"

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/blockstore"
-	"github.com/sitarapay/bucketchain/internal/ordering"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

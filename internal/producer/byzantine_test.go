@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/mempool"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer"
-	"github.com/sitarapay/bucketchain/internal/state"
-	"github.com/sitarapay/bucketchain/internal/testchain"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/blockstore"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/blockstore"
-	"github.com/sitarapay/bucketchain/internal/mempool"
-	"github.com/sitarapay/bucketchain/internal/state"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -3,7 +3,7 @@ package producer
 import (
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // maxEarlyMessages is the count of one producer's buffered messages: those of several rounds.

@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 
 	"github.com/sitarapay/bucketchain/internal/checker"
-	"github.com/sitarapay/bucketchain/internal/signer"
-	"github.com/sitarapay/bucketchain/internal/wire"
-	"github.com/sitarapay/bucketchain/internal/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 )
 
 func (n *network) createHostRecord(index int) {

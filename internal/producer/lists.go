@@ -3,8 +3,8 @@ package producer
 import (
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/mempool"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"log/slog"
 
-	"github.com/sitarapay/bucketchain/internal/eventloop"
-	"github.com/sitarapay/bucketchain/internal/storage"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 const (

@@ -3,7 +3,7 @@ package producer
 import (
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/ordering"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

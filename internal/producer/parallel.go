@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sitarapay/bucketchain/internal/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/mempool"
-	"github.com/sitarapay/bucketchain/internal/state"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

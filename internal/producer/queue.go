@@ -3,8 +3,8 @@ package producer
 import (
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/eventloop"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 )
 
 // maxQueuedJobs is the count of one peer's jobs that may wait. It exceeds the lists of two anchors.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/testchain"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
 var seedCount = flag.Uint64("seeds", 6, "count of random fault schedules")

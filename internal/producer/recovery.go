@@ -3,7 +3,7 @@ package producer
 import (
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

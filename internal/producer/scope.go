@@ -3,7 +3,7 @@ package producer
 import (
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/eventloop"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 )
 
 // scope is an eventloop.Loop whose timers and completions are discarded once it is closed. Scopes nest.

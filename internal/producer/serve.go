@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/blockstore"
-	"github.com/sitarapay/bucketchain/internal/state"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // An open snapshot grows with every commit, so it is closed when it is idle or old.

@@ -3,7 +3,7 @@ package producer
 import (
 	"fmt"
 
-	"github.com/sitarapay/bucketchain/internal/relay"
+	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 )
 
 // Settings holds a producer's tunables. None of them has to agree between producers.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/blockstore"
-	"github.com/sitarapay/bucketchain/internal/mempool"
-	"github.com/sitarapay/bucketchain/internal/state"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/sitarapay/bucketchain/internal/aggregator"
-	"github.com/sitarapay/bucketchain/internal/wire"
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/sitarapay/bucketchain/internal/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

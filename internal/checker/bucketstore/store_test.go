@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
-	"github.com/sitarapay/bucketchain/internal/storage"
-	"github.com/sitarapay/bucketchain/internal/testchain"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

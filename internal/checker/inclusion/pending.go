@@ -1,0 +1,171 @@
+package inclusion
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// senderShareDivisor limits one sender to this fraction of the table, or minSenderLimit transfers.
+	senderShareDivisor = 8
+	minSenderLimit     = 16
+)
+
+// pendingTransfer is a submitted transfer. The table's mutex guards it.
+type pendingTransfer struct {
+	candidate
+	submitTime time.Time
+	list       *protocol.InclusionList
+	// minAnchor excludes the list of an earlier submission that ended as skipped.
+	minAnchor uint64
+
+	attemptCount    int
+	nextAttemptTime time.Time
+	// attemptAnchor is the current anchor of the latest attempt, and advanceAnchor the latest next anchor.
+	attemptAnchor, advanceAnchor uint64
+
+	// receipt has a nil Proof until one is found.
+	receipt service.Transaction
+	// hasAccount reports a proof of the sender after a bucket that holds the transfer.
+	hasAccount bool
+	// isNonceUnused reports that such a proof showed the nonce unused, so the transfer had not executed before.
+	isNonceUnused bool
+	// lookupCount counts the lookups since the last new final number or since the deadline.
+	lookupCount int
+	// skippedLookupCount counts the lookups since a skipped result was found.
+	skippedLookupCount int
+}
+
+// getResultClass counts a transfer that paid its fee as funded, even if it was submitted without a proof of funds.
+func (p *pendingTransfer) getResultClass() int {
+	if p.receipt.Proof != nil && p.receipt.Status != api.StatusSkipped {
+		return classFunded
+	}
+	return getClass(&p.ListCandidate)
+}
+
+// pendingTable is shared between the loop and the service's callers.
+type pendingTable struct {
+	mutex sync.Mutex
+	limit int
+	// transfers is in order of arrival.
+	transfers    []*pendingTransfer
+	byID         map[protocol.Hash]*pendingTransfer
+	clientCounts map[string]int
+	senderCounts map[protocol.PublicKey]int
+	finished     resultCache[protocol.Hash, *pendingTransfer]
+	accounts     resultCache[protocol.Address, service.Account]
+	changed      chan struct{}
+	isWakePosted bool
+}
+
+func newPendingTable(limit int) *pendingTable {
+	return &pendingTable{
+		limit: limit, byID: map[protocol.Hash]*pendingTransfer{}, clientCounts: map[string]int{}, senderCounts: map[protocol.PublicKey]int{},
+		finished: newResultCache[protocol.Hash, *pendingTransfer](limit),
+		accounts: newResultCache[protocol.Address, service.Account](limit),
+		changed:  make(chan struct{}),
+	}
+}
+
+func (t *pendingTable) notifyWatchers() {
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+func (t *pendingTable) find(id protocol.Hash) *pendingTransfer {
+	if transfer := t.byID[id]; transfer != nil {
+		return transfer
+	}
+	transfer, _ := t.finished.get(id)
+	return transfer
+}
+
+// admit adds a verified candidate, or refreshes the transfer that has its ID. A skipped one starts again.
+func (t *pendingTable) admit(entry candidate, now time.Time) error {
+	if existing := t.byID[entry.id]; existing != nil && existing.hasConclusiveReceipt() && existing.receipt.Status == api.StatusSkipped {
+		t.remove(func(transfer *pendingTransfer) bool { return transfer == existing })
+	} else if existing != nil {
+		existing.submitTime = now
+		if getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate) {
+			existing.ListCandidate, existing.nextAttemptTime, existing.advanceAnchor = entry.ListCandidate, time.Time{}, 0
+		}
+		return nil
+	}
+	added := &pendingTransfer{candidate: entry, submitTime: now}
+	if earlier, exists := t.finished.get(entry.id); exists {
+		if earlier.receipt.Proof != nil && earlier.receipt.Status != api.StatusSkipped {
+			return nil
+		}
+		if earlier.receipt.Proof != nil {
+			added.minAnchor = earlier.list.Proposal.Anchor + 1
+		}
+	}
+	if limit := max(t.limit/senderShareDivisor, minSenderLimit); t.senderCounts[entry.Transfer.Sender] >= limit {
+		return api.NewError(api.CodeSenderLimit, "the sender has %d transfers pending at this host, which is the limit", limit)
+	}
+	if len(t.transfers) >= t.limit {
+		victim := t.findVictim(added)
+		if victim == nil {
+			return api.NewError(api.CodeOverloaded, "%d transfers are pending at this host; a proof of funds gives priority", t.limit)
+		}
+		t.remove(func(transfer *pendingTransfer) bool { return transfer == victim })
+	}
+	t.finished.remove(entry.id)
+	t.transfers, t.byID[entry.id] = append(t.transfers, added), added
+	t.clientCounts[entry.source]++
+	t.senderCounts[entry.Transfer.Sender]++
+	return nil
+}
+
+// findVictim returns the transfer that must make room for added, or nil: an unfunded one for a funded one, or
+// within a class the newest unlisted one of a client that has more.
+func (t *pendingTable) findVictim(added *pendingTransfer) *pendingTransfer {
+	getPriority := func(transfer *pendingTransfer) int {
+		priority := -2 * getClass(&transfer.ListCandidate)
+		if transfer.list != nil {
+			priority++
+		}
+		return priority
+	}
+	victim := t.transfers[0]
+	for _, transfer := range t.transfers {
+		order := cmp.Compare(getPriority(transfer), getPriority(victim))
+		if order < 0 || order == 0 && (transfer.source == victim.source || t.clientCounts[transfer.source] >= t.clientCounts[victim.source]) {
+			victim = transfer
+		}
+	}
+	if order := cmp.Compare(getPriority(victim), getPriority(added)); order < 0 || order == 0 && t.clientCounts[victim.source] > t.clientCounts[added.source]+1 {
+		return victim
+	}
+	return nil
+}
+
+// remove removes the transfers that match. The listed ones remain readable as finished.
+func (t *pendingTable) remove(isMatch func(*pendingTransfer) bool) {
+	t.transfers = slices.DeleteFunc(t.transfers, func(transfer *pendingTransfer) bool {
+		if !isMatch(transfer) {
+			return false
+		}
+		delete(t.byID, transfer.id)
+		decrementCount(t.clientCounts, transfer.source)
+		decrementCount(t.senderCounts, transfer.Transfer.Sender)
+		if transfer.list != nil {
+			t.finished.add(transfer.id, transfer, transfer.getResultClass())
+			transfer.FundsCertificate, transfer.FundsProof = nil, nil
+		}
+		return true
+	})
+}
+
+func decrementCount[K comparable](counts map[K]int, key K) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+	}
+}

@@ -1,0 +1,188 @@
+package inclusion
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/checker/verification"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+const (
+	lookupInterval = 200 * time.Millisecond
+	// A lookup asks random hosts with checkersPerBucket checkers for each bucket, and at least minLookupHostCount.
+	// With 30% of them faulty it reaches a given bucket with probability 1-e^-2.1, or 88%.
+	checkersPerBucket  = 3
+	minLookupHostCount = 3
+	// maxLookupsPerNumber limits the lookups of a transfer while the final number is below its deadline and unchanged.
+	maxLookupsPerNumber = 3
+	// maxLookupsAfterDeadline is the count of lookups after which the host gives up.
+	maxLookupsAfterDeadline = 50
+	// maxSkippedLookups is the count of lookups for an earlier execution before a skipped result is served.
+	// They all miss an existing one with probability 4e-8.
+	maxSkippedLookups = 8
+)
+
+// hasConclusiveReceipt reports whether the receipt may be served. A skipped result is withheld while an executed or
+// failed one may exist in an earlier block.
+func (p *pendingTransfer) hasConclusiveReceipt() bool {
+	return p.receipt.Proof != nil && (p.receipt.Status != api.StatusSkipped || p.isNonceUnused || p.skippedLookupCount > maxSkippedLookups)
+}
+
+// lookUpReceipts asks for the results of listed transfers. The caller holds the table's mutex.
+func (m *Manager) lookUpReceipts() {
+	table, now := m.pending, m.Loop.Now()
+	if len(table.transfers) == 0 || !isDue(m.nextLookupTime, now, lookupInterval) {
+		return
+	}
+	table.remove(func(transfer *pendingTransfer) bool {
+		return transfer.list != nil && (transfer.hasConclusiveReceipt() && transfer.hasAccount || transfer.lookupCount >= maxLookupsAfterDeadline)
+	})
+	isPastDeadline := func(transfer *pendingTransfer) bool {
+		return m.finalNumber >= transfer.list.Proposal.Deadline() || transfer.receipt.Status == api.StatusSkipped
+	}
+	due := slices.DeleteFunc(slices.Clone(table.transfers), func(transfer *pendingTransfer) bool {
+		return transfer.list == nil || !isPastDeadline(transfer) && transfer.lookupCount >= maxLookupsPerNumber
+	})
+	if len(due) == 0 {
+		return
+	}
+	getUrgency := func(transfer *pendingTransfer) int {
+		if isPastDeadline(transfer) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(due, func(a, b *pendingTransfer) int {
+		return cmp.Or(cmp.Compare(getClass(&a.ListCandidate), getClass(&b.ListCandidate)),
+			cmp.Compare(getUrgency(a), getUrgency(b)), cmp.Compare(a.lookupCount, b.lookupCount))
+	})
+	query, hasChanged := &wire.ReceiptQuery{}, false
+	for _, transfer := range due[:min(len(due), wire.MaxReceiptQuerySize)] {
+		query.IDs = append(query.IDs, transfer.id)
+		transfer.lookupCount++
+		if transfer.receipt.Status == api.StatusSkipped {
+			transfer.skippedLookupCount++
+			hasChanged = hasChanged || transfer.skippedLookupCount == maxSkippedLookups+1
+		}
+	}
+	if hasChanged {
+		table.notifyWatchers()
+	}
+	m.nextLookupTime = now.Add(lookupInterval)
+	m.QueryOwnBuckets(query)
+	m.Network.Send(query, m.sampleLookupHosts()...)
+}
+
+func (m *Manager) sampleLookupHosts() []wire.Peer {
+	var peers []wire.Peer
+	var checkerCount uint32
+	for _, host := range m.Random.Perm(len(m.hosts)) {
+		if len(peers) >= minLookupHostCount && checkerCount >= checkersPerBucket*m.Chain.BucketCount {
+			break
+		}
+		if peer := m.hosts[host]; peer != m.self && m.Network.IsConnected(peer) && !m.Queue.IsBanned(peer) {
+			peers, checkerCount = append(peers, peer), checkerCount+m.Chain.Hosts[host].CheckerCount
+		}
+	}
+	return peers
+}
+
+// provenBlock is the verified part of a wire.ReceiptAnswer that concerns pending transfers.
+type provenBlock struct {
+	certificate  *protocol.Certificate
+	ids          []protocol.Hash
+	transactions []protocol.TransactionProof
+	accounts     []protocol.AccountProof
+	slots        []trie.Slot
+}
+
+func (m *Manager) handleReceiptAnswer(sender wire.Peer, answer *wire.ReceiptAnswer) {
+	if len(answer.Transactions) > 2*wire.MaxReceiptQuerySize || len(answer.Accounts) > 2*len(answer.Transactions) {
+		return
+	}
+	block, isParty := &provenBlock{}, map[protocol.Address]bool{}
+	m.pending.mutex.Lock()
+	for _, proof := range answer.Transactions {
+		if id := proof.Transfer.ComputeID(m.Chain.ID); m.pending.byID[id] != nil {
+			block.ids, block.transactions = append(block.ids, id), append(block.transactions, proof)
+			isParty[proof.Transfer.Sender.Address()], isParty[proof.Transfer.Recipient] = true, true
+		}
+	}
+	m.pending.mutex.Unlock()
+	for _, proof := range answer.Accounts {
+		if isParty[proof.Address] && proof.IsAfterBucket {
+			block.accounts = append(block.accounts, proof)
+		}
+	}
+	if len(block.ids) > 0 {
+		certificate := answer.Certificate // a copy, so that keeping it does not keep the answer
+		m.Queue.Verify(sender, verification.Key{}, func() error { return m.verifyBlock(block, &certificate) }, func() { m.storeProofs(block) })
+	}
+}
+
+// verifyBlock runs outside the loop.
+func (m *Manager) verifyBlock(block *provenBlock, certificate *protocol.Certificate) (err error) {
+	for index := range block.transactions {
+		if _, err := m.Chain.VerifyTransactionProof(&certificate.Header, &block.transactions[index]); err != nil {
+			return fmt.Errorf("receipt answer: %w", err)
+		}
+	}
+	block.slots = make([]trie.Slot, len(block.accounts))
+	for index := range block.accounts {
+		if block.slots[index], err = m.Chain.VerifyAccountProof(&certificate.Header, &block.accounts[index]); err != nil {
+			return fmt.Errorf("receipt answer: %w", err)
+		}
+	}
+	block.certificate, err = m.resolveCertificate(certificate)
+	return err
+}
+
+func (m *Manager) storeProofs(block *provenBlock) {
+	table, number := m.pending, block.certificate.Header.Number
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	type accountKey struct {
+		address protocol.Address
+		bucket  uint32
+	}
+	slots := map[accountKey]trie.Slot{}
+	for index, proof := range block.accounts {
+		slots[accountKey{proof.Address, proof.Bucket}] = block.slots[index]
+		known, exists := table.accounts.get(proof.Address)
+		if !exists || cmp.Or(cmp.Compare(number, known.Certificate.Header.Number), cmp.Compare(proof.Bucket, known.Proof.Bucket)) > 0 {
+			class := classUnfunded
+			if block.slots[index].Exists {
+				class = classFunded
+			}
+			table.accounts.add(proof.Address, service.Account{Certificate: block.certificate, Proof: proof}, class)
+		}
+	}
+	hasChanged := false
+	for index, proof := range block.transactions {
+		transfer, isSkipped := table.byID[block.ids[index]], proof.Result == protocol.ResultSkipped
+		// A skipped result below the deadline comes from an earlier list, and the current one may still execute.
+		if transfer == nil || isSkipped && (transfer.list == nil || number < transfer.list.Proposal.Deadline()) {
+			continue
+		}
+		wasConclusive := transfer.hasConclusiveReceipt()
+		if transfer.receipt.Proof == nil || !isSkipped && transfer.receipt.Status == api.StatusSkipped {
+			transfer.receipt = service.Transaction{Status: api.TransactionStatus(proof.Result.String()), Certificate: block.certificate, Proof: &proof}
+			wasConclusive = false
+		}
+		if sender, exists := slots[accountKey{proof.Transfer.Sender.Address(), proof.Bucket}]; exists {
+			transfer.hasAccount = true
+			transfer.isNonceUnused = transfer.isNonceUnused || isSkipped && sender.Nonce <= proof.Transfer.Nonce
+		}
+		hasChanged = hasChanged || !wasConclusive && transfer.hasConclusiveReceipt()
+	}
+	if hasChanged {
+		table.notifyWatchers()
+	}
+}

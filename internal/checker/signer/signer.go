@@ -1,0 +1,237 @@
+// Package signer holds a host's checker keys and its durable signing record. No other code signs with those keys.
+//
+// Each Sign method checks the record and updates it in memory before it returns, so requests are ordered by their
+// calls. The signature is computed and delivered only after that update is synced. A Signer checks everything that
+// needs no signature verification; its caller verifies seals, certificates, buckets and proposals.
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// compactionSize is the count of appended bytes after which the log is rewritten as one entry.
+const compactionSize = 1 << 20
+
+// ErrRefused is wrapped by the error of every request that the signing rules forbid.
+var ErrRefused = errors.New("signing refused")
+
+// Options are a Signer's dependencies.
+type Options struct {
+	Chain *protocol.Chain
+	// Host is the host's index in Chain.Hosts.
+	Host       int
+	Keys       protocol.CheckerKeys
+	Loop       eventloop.Loop
+	FileSystem storage.FileSystem
+	// SignPerChecker signs once per checker and aggregates, in place of one signature for all.
+	SignPerChecker bool
+	// OnFatal runs once, after a failed write. The signer has then stopped.
+	OnFatal func(error)
+}
+
+// Signer signs for one host. Its methods and callbacks run on the loop.
+type Signer struct {
+	options  Options
+	checkers []uint32
+	// record includes the changes that are not durable yet.
+	record    *record
+	hasRecord bool
+	isEnabled bool
+	isStopped bool
+
+	// queued collects changes while inFlight is being written.
+	queued       batch
+	inFlight     *batch
+	appendedSize int
+
+	// logMutex orders Close with the worker that creates the log.
+	logMutex sync.Mutex
+	log      *storage.FileLog
+	isClosed bool
+}
+
+// batch holds the changes of one sync and the callbacks that wait for it.
+type batch struct {
+	entries [][]byte
+	waiters []func()
+}
+
+// Open reads the signing record, which may be lost. The signer refuses every request until Enable.
+func Open(options Options) (*Signer, error) {
+	log, stored, err := openRecord(options.FileSystem, options.Chain, options.Host)
+	if err != nil {
+		return nil, err
+	}
+	s := &Signer{options: options, record: stored, log: log, hasRecord: log != nil}
+	for checker, end := options.Chain.CheckerRange(options.Host); checker < end; checker++ {
+		s.checkers = append(s.checkers, checker)
+	}
+	return s, nil
+}
+
+// Close closes the log. It is called after the loop has stopped.
+func (s *Signer) Close() error {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	s.isClosed = true
+	if s.log == nil {
+		return nil
+	}
+	return s.log.Close()
+}
+
+// HasRecord reports whether a record existed at Open or has been created since.
+func (s *Signer) HasRecord() bool { return s.hasRecord }
+
+// ListCheckers returns the host's pool indexes in ascending order. The caller must not modify them.
+func (s *Signer) ListCheckers() []uint32 { return s.checkers }
+
+// Enable ends recovery. It raises the floors, makes votes enforce lists as if this host had confirmed them,
+// and creates the record if it was lost.
+func (s *Signer) Enable(floors Floors, lists []*protocol.CertifiedList) {
+	change := &record{Floors: floors}
+	for _, list := range lists {
+		change.Confirmed = append(change.Confirmed, newConfirmedList(list))
+	}
+	s.isEnabled = true
+	s.apply(change)
+}
+
+// Stop makes the signer refuse every request and drop the signatures that are in progress.
+func (s *Signer) Stop() { s.isStopped = true }
+
+// RaiseAlarm stops signing on this chain for good. The first reason is kept in the record, if there is one.
+func (s *Signer) RaiseAlarm(reason string) {
+	if change := (&record{Alarm: reason}); s.hasRecord {
+		s.apply(change)
+	} else {
+		s.record.merge(change)
+	}
+}
+
+// GetAlarm returns the reason that was passed to RaiseAlarm, also before a restart, or "".
+func (s *Signer) GetAlarm() string { return s.record.Alarm }
+
+func (s *Signer) checkEnabled() error {
+	switch {
+	case s.isStopped:
+		return newRefusal("the signer has stopped")
+	case s.record.Alarm != "":
+		return newRefusal("alarm: %s", s.record.Alarm)
+	case !s.isEnabled:
+		return newRefusal("the host is recovering")
+	}
+	return nil
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, arguments...))
+}
+
+// apply merges change into the record and starts to make it durable.
+func (s *Signer) apply(change *record) {
+	s.record.merge(change)
+	s.queued.entries = append(s.queued.entries, change.encode())
+	s.startWrite()
+}
+
+// AfterSync runs callback once every earlier change is durable, which may be at once. It never runs after a failed write.
+func (s *Signer) AfterSync(callback func()) {
+	switch {
+	case s.isStopped:
+	case len(s.queued.entries) > 0:
+		s.queued.waiters = append(s.queued.waiters, callback)
+	case s.inFlight != nil && len(s.inFlight.entries) > 0:
+		s.inFlight.waiters = append(s.inFlight.waiters, callback)
+	default:
+		callback()
+	}
+}
+
+// startWrite writes the queued changes with one sync. A compaction that is due starts right after the previous
+// write, so it usually has no waiter.
+func (s *Signer) startWrite() {
+	needsCompaction := s.appendedSize > compactionSize
+	if s.inFlight != nil || s.isStopped || len(s.queued.entries) == 0 && !needsCompaction {
+		return
+	}
+	written := s.queued
+	s.queued, s.inFlight = batch{}, &written
+	entries, isWhole := written.entries, needsCompaction || !s.hasRecord
+	for _, entry := range entries {
+		s.appendedSize += len(entry)
+	}
+	if isWhole {
+		entries, s.appendedSize, s.hasRecord = [][]byte{s.record.encode()}, 0, true
+	}
+	s.options.Loop.Go(func() func() {
+		err := s.writeLog(entries, isWhole)
+		return func() { s.finishWrite(err) }
+	})
+}
+
+// writeLog runs outside the loop.
+func (s *Signer) writeLog(entries [][]byte, isWhole bool) (err error) {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	switch {
+	case s.isClosed:
+		return newRefusal("the signer is closed")
+	case s.log == nil:
+		s.log, err = storage.CreateLog(s.options.FileSystem, FileName, entries...)
+		return err
+	case isWhole:
+		return s.log.Replace(entries...)
+	}
+	return s.log.Append(entries...)
+}
+
+func (s *Signer) finishWrite(err error) {
+	waiters := s.inFlight.waiters
+	s.inFlight = nil
+	if err != nil {
+		s.isStopped = true
+		s.options.OnFatal(fmt.Errorf("signing record: %w", err))
+		return
+	}
+	s.startWrite()
+	for _, waiter := range waiters {
+		waiter()
+	}
+}
+
+// sign delivers the signature of message by checkers, after every earlier change is durable.
+func (s *Signer) sign(message []byte, checkers []uint32, done func(protocol.Signature)) {
+	s.AfterSync(func() {
+		s.options.Loop.Go(func() func() {
+			signature := s.computeSignature(message, checkers)
+			return func() {
+				if s.checkEnabled() == nil {
+					done(signature)
+				}
+			}
+		})
+	})
+}
+
+// computeSignature runs outside the loop.
+func (s *Signer) computeSignature(message []byte, checkers []uint32) protocol.Signature {
+	if !s.options.SignPerChecker {
+		return s.options.Keys.Sign(message, checkers)
+	}
+	scheme, points := s.options.Chain.Scheme, make([]protocol.Point, len(checkers))
+	for index := range checkers {
+		point, err := scheme.DecodeSignature(s.options.Keys.Sign(message, checkers[index:index+1]))
+		if err != nil {
+			panic(fmt.Sprintf("checker %d made an undecodable signature: %v", checkers[index], err))
+		}
+		points[index] = point
+	}
+	return scheme.EncodeSignature(scheme.Aggregate(points))
+}

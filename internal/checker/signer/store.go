@@ -1,0 +1,137 @@
+package signer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// FileName is the name of the signing record in the data directory. Backups must leave it out.
+const FileName = "signing-record.log"
+
+// The errors of reading a record.
+var (
+	// ErrFormat reports bytes that are not a signing record of this version.
+	ErrFormat = errors.New("invalid signing record")
+	// ErrForeignRecord reports the record of another chain or host.
+	ErrForeignRecord = errors.New("signing record belongs to another chain or host")
+)
+
+// CreateRecord creates the record of keys that have never signed. nodeKey is the host's node public key.
+// chainID is zero if no genesis exists yet: the first start then binds the record to its chain.
+// The error wraps fs.ErrExist if a record exists.
+func CreateRecord(fileSystem storage.FileSystem, chainID protocol.Hash, nodeKey protocol.PublicKey) error {
+	log, err := storage.CreateLog(fileSystem, FileName, (&record{ChainID: chainID, NodeKey: nodeKey}).encode())
+	if err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+// ForceCreateRecord gives a host that lost its record an empty one. It is the operator's exit from the halt that
+// follows the loss of a third of stake's records. The host then trusts the empty record as it would an old one,
+// so it may count toward the dishonest stake at the undecided height. The error wraps fs.ErrExist if a record exists.
+func ForceCreateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) error {
+	log, _, err := openRecord(fileSystem, chain, host)
+	if err != nil {
+		return err
+	}
+	if log != nil {
+		return errors.Join(fmt.Errorf("signing record %s: %w", FileName, fs.ErrExist), log.Close())
+	}
+	return CreateRecord(fileSystem, chain.ID, chain.Hosts[host].NodeKey)
+}
+
+// ExportRecord returns the record as JSON. The host must be stopped. The error wraps fs.ErrNotExist if there is none.
+func ExportRecord(fileSystem storage.FileSystem) ([]byte, error) {
+	log, stored, err := readRecord(fileSystem)
+	if err != nil {
+		return nil, err
+	}
+	var output bytes.Buffer
+	err = errors.Join(json.Indent(&output, stored.encode(), "", "  "), log.Close())
+	return append(output.Bytes(), '\n'), err
+}
+
+// ImportRecord merges an exported record into the host's, and creates that if needed. The result refuses
+// everything that either refuses. The host must be stopped.
+func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, exported []byte) error {
+	imported, err := decodeRecord(exported)
+	if err != nil {
+		return err
+	}
+	if err := imported.checkOwner(chain, host); err != nil {
+		return err
+	}
+	log, stored, err := openRecord(fileSystem, chain, host)
+	if err != nil {
+		return err
+	}
+	stored.merge(imported)
+	if log != nil {
+		return errors.Join(log.Replace(stored.encode()), log.Close())
+	}
+	if log, err = storage.CreateLog(fileSystem, FileName, stored.encode()); err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+func (r *record) checkOwner(chain *protocol.Chain, host int) error {
+	if r.ChainID != chain.ID && r.ChainID != (protocol.Hash{}) {
+		return fmt.Errorf("%w: chain ID is %s, expected %s", ErrForeignRecord, r.ChainID, chain.ID)
+	}
+	if expected := &chain.Hosts[host]; r.NodeKey != expected.NodeKey {
+		return fmt.Errorf("%w: node key is %x, host %q has %x", ErrForeignRecord, r.NodeKey[:], expected.Name, expected.NodeKey[:])
+	}
+	return nil
+}
+
+// readRecord opens the log and merges its entries.
+func readRecord(fileSystem storage.FileSystem) (*storage.FileLog, *record, error) {
+	log, entries, err := storage.OpenLog(fileSystem, FileName)
+	if err != nil {
+		return nil, nil, err
+	}
+	merged := &record{}
+	for index, entry := range entries {
+		change, err := decodeRecord(entry)
+		if err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("entry %d of %s: %w", index, FileName, err), log.Close())
+		}
+		merged.merge(change)
+	}
+	// The first entry is written atomically with the file, so only damage can remove it.
+	if len(entries) == 0 {
+		return nil, nil, errors.Join(fmt.Errorf("%s has no entry: %w", FileName, storage.ErrCorrupt), log.Close())
+	}
+	return log, merged, nil
+}
+
+// openRecord returns the host's record, bound to chain and compacted. If the record is lost, it returns a nil log
+// and an empty record. A corrupt record counts as lost and is renamed.
+func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) (*storage.FileLog, *record, error) {
+	owner := &record{ChainID: chain.ID, NodeKey: chain.Hosts[host].NodeKey}
+	log, stored, err := readRecord(fileSystem)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, owner, nil
+	case errors.Is(err, storage.ErrCorrupt):
+		return nil, owner, fileSystem.Rename(FileName, FileName+".corrupt")
+	case err != nil:
+		return nil, nil, err
+	}
+	if err = stored.checkOwner(chain, host); err == nil {
+		stored.merge(owner)
+		err = log.Replace(stored.encode())
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close())
+	}
+	return log, stored, nil
+}

@@ -1,0 +1,200 @@
+package aggregator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// maxBufferedVotes is the number of votes per host that wait for AddListSet.
+const maxBufferedVotes = 4
+
+// Config describes the block that an Aggregator certifies.
+type Config struct {
+	// Verifier and Responsiveness are shared by all heights.
+	Verifier       *Verifier
+	Responsiveness *Responsiveness
+	// Sealed has a verified seal, and Committees are those of its seed.
+	Sealed     *protocol.SealedHeader
+	Committees *protocol.Committees
+	// OnCertificate runs once, with a valid certificate, and never from within a method of the Aggregator.
+	OnCertificate func(*protocol.Certificate)
+	// RequestBackups runs from a timer, when buckets are still short of a quorum after a pool quorum has voted
+	// for listSet. A committee is named again if all of its bucket's candidates have been tried.
+	RequestBackups func(listSet protocol.ListSet, requests []wire.Committee)
+	// DisablePrediction makes PredictBackups return nothing. It saves the relay traffic of wrong predictions.
+	// It is off because, with 30% of stake silent, every block then waits for the timer and a second relay
+	// round. Turn it on only to compare the two (journal/backup-committees.md).
+	DisablePrediction bool
+}
+
+// Aggregator builds the certificate of one sealed header from hosts' votes.
+type Aggregator struct {
+	config     Config
+	chain      *protocol.Chain
+	headerHash protocol.Hash
+	startTime  time.Time
+	firstDraw  *protocol.Draw
+
+	// descriptors is nil until SetDescriptors.
+	descriptors []protocol.Descriptor
+
+	tallies []*listSetTally
+	// buffered holds each host's latest votes for list sets that have not been added.
+	buffered [][]*protocol.Vote
+	// hasVoted marks the hosts that have sent a first-draw vote, for any list set.
+	hasVoted []bool
+	// votedCheckerCount is the number of checkers that those hosts run.
+	votedCheckerCount int
+	// cancelObservation is not nil while the timer that reports absent hosts to Responsiveness runs.
+	cancelObservation func()
+	isStopped, isOpen bool
+}
+
+// New starts the aggregation. Call it when the seal is known: backup timers scale with the time since then.
+func New(config Config) *Aggregator {
+	chain := config.Verifier.chain
+	return &Aggregator{
+		config: config, chain: chain, headerHash: config.Sealed.Header.Hash(), isOpen: true,
+		startTime: config.Verifier.loop.Now(), firstDraw: config.Committees.Draw(0),
+		buffered: make([][]*protocol.Vote, len(chain.Hosts)), hasVoted: make([]bool, len(chain.Hosts)),
+	}
+}
+
+// SetDescriptors gives the committees of large buckets more time before their backups are requested.
+func (a *Aggregator) SetDescriptors(descriptors []protocol.Descriptor) { a.descriptors = descriptors }
+
+// AddListSet starts to count the votes for listSet, which must be canonical, including a few that arrived
+// earlier. Adding a set again has no effect. The caller bounds the number of sets.
+func (a *Aggregator) AddListSet(listSet protocol.ListSet) {
+	hash := listSet.Hash()
+	if a.isStopped || !a.isOpen || a.findTally(hash) != nil {
+		return
+	}
+	tally := newListSetTally(a, listSet)
+	a.tallies = append(a.tallies, tally)
+	for host := range a.buffered {
+		a.buffered[host] = slices.DeleteFunc(a.buffered[host], func(vote *protocol.Vote) bool {
+			if vote.ListSetHash == hash {
+				tally.addVote(host, vote)
+			}
+			return vote.ListSetHash == hash
+		})
+	}
+}
+
+// RemoveListSet discards the votes for listSet.
+func (a *Aggregator) RemoveListSet(listSet protocol.ListSet) {
+	if tally := a.findTally(listSet.Hash()); tally != nil {
+		tally.close()
+		a.tallies = slices.DeleteFunc(a.tallies, func(other *listSetTally) bool { return other == tally })
+	}
+}
+
+// PredictBackups returns the backups to request together with the first draw's votes for listSet, which it adds.
+// For each bucket whose first committee lacks a responsive quorum, that is the first draw that has one.
+func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []wire.Committee {
+	a.AddListSet(listSet)
+	tally := a.findTally(listSet.Hash())
+	if tally == nil || a.config.DisablePrediction {
+		return nil
+	}
+	return tally.planner.predict()
+}
+
+// AddVote adds vote, which it retains. host must be the authenticated sender, because an invalid signature
+// makes it a suspect. A first-draw vote replaces the host's earlier one if it has more checkers. A backup
+// vote must be for one bucket. The error wraps protocol.ErrInvalid and covers everything but the signature.
+//
+// Keep calling it after the certificate, until Close: late votes show which hosts are responsive.
+func (a *Aggregator) AddVote(host int, vote *protocol.Vote) error {
+	if err := checkOwnership(a.chain, host, vote); err != nil {
+		return err
+	}
+	if vote.HeaderHash != a.headerHash {
+		return fmt.Errorf("%w: vote is for header %s, expected %s", protocol.ErrInvalid, vote.HeaderHash, a.headerHash)
+	}
+	if vote.Draw == 0 && !a.hasVoted[host] && a.isOpen {
+		a.observeHost(host)
+	}
+	if a.isStopped || !a.isOpen {
+		return nil
+	}
+	if tally := a.findTally(vote.ListSetHash); tally != nil {
+		tally.addVote(host, vote)
+		return nil
+	}
+	// A cumulative vote must not push the host's other votes out of the buffer.
+	buffered := slices.DeleteFunc(a.buffered[host], func(old *protocol.Vote) bool {
+		return old.Draw == 0 && vote.Draw == 0 && old.ListSetHash == vote.ListSetHash && len(old.Checkers) <= len(vote.Checkers)
+	})
+	a.buffered[host] = append(slices.Delete(buffered, 0, max(0, len(buffered)+1-maxBufferedVotes)), vote)
+	return nil
+}
+
+// HasCompleteVote reports whether host has voted for listSet with all of its checkers in the first draw,
+// so that a repeated request can skip it.
+func (a *Aggregator) HasCompleteVote(listSet protocol.ListSet, host int) bool {
+	tally := a.findTally(listSet.Hash())
+	if tally == nil || tally.first.slots[host] == nil {
+		return false
+	}
+	slot := tally.first.slots[host]
+	return max(slot.pending.getSize(), slot.active.getSize()) == int(a.chain.Hosts[host].CheckerCount)
+}
+
+// IsOverdue reports whether host has not voted although hosts with a pool quorum have. It tells of a failure
+// earlier than Responsiveness does, but is also true of the slowest healthy hosts.
+func (a *Aggregator) IsOverdue(host int) bool {
+	return !a.hasVoted[host] && a.votedCheckerCount >= a.chain.PoolQuorum()
+}
+
+// Stop ends the aggregation without a certificate, when another producer's certificate has arrived.
+// AddVote still records which hosts are responsive.
+func (a *Aggregator) Stop() {
+	for _, tally := range a.tallies {
+		tally.close()
+	}
+	a.isStopped, a.tallies, a.buffered = true, nil, nil
+}
+
+// Close ends all activity. Call it when the next header is sealed, or when the height is voided.
+func (a *Aggregator) Close() {
+	a.Stop()
+	a.isOpen = false
+	if a.cancelObservation != nil {
+		a.cancelObservation()
+	}
+}
+
+func (a *Aggregator) findTally(listSetHash protocol.Hash) *listSetTally {
+	for _, tally := range a.tallies {
+		if tally.hash == listSetHash {
+			return tally
+		}
+	}
+	return nil
+}
+
+// observeHost records the host's first vote. A host is absent if it has not voted two timer intervals after
+// hosts with a pool quorum have. Without that slack the slowest third would always count as absent.
+func (a *Aggregator) observeHost(host int) {
+	isTimely := a.cancelObservation != nil || a.votedCheckerCount < a.chain.PoolQuorum()
+	a.hasVoted[host] = true
+	if !isTimely {
+		return
+	}
+	a.config.Responsiveness.isAbsent[host] = false
+	a.votedCheckerCount += int(a.chain.Hosts[host].CheckerCount)
+	if a.cancelObservation == nil && a.votedCheckerCount >= a.chain.PoolQuorum() {
+		a.cancelObservation = a.config.Verifier.loop.After(2*a.getTimerInterval(), func() {
+			a.cancelObservation = nil
+			for host, hasVoted := range a.hasVoted {
+				a.config.Responsiveness.isAbsent[host] = !hasVoted
+			}
+		})
+	}
+}

@@ -1,0 +1,222 @@
+package aggregator
+
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// The timer interval is a quarter of the time from the seal to the pool quorum, within these bounds.
+	minTimerInterval = 25 * time.Millisecond
+	maxTimerInterval = 150 * time.Millisecond
+	// answerTicks is the number of intervals that a committee with enough voting hosts is given, which is
+	// about as long as the first draw took. It doubles after every third retry, up to maxAnswerTicks.
+	answerTicks    = 4
+	maxAnswerTicks = 16
+	// assumedHostRate is the payload bytes per second that a one-core host relays and verifies. A committee is given
+	// that time too: small buckets make the pool quorum early, and a needless backup of a large one slows every host.
+	assumedHostRate = 5 << 20
+	// marginDivisor gives the responsive members that a backup should have beyond its quorum: 3 of 200.
+	marginDivisor = 64
+	// marginDrawCount is the number of draws with a bare quorum after which the first of them is accepted.
+	marginDrawCount = 4
+)
+
+// bucketPlan records the backups requested for one bucket.
+type bucketPlan struct {
+	// triedDraws and requestedDraws are bit sets. triedDraws is cleared when it holds every candidate.
+	triedDraws, requestedDraws uint64
+	// awaitedDraws holds the draws of the latest request.
+	awaitedDraws []uint32
+	retryCount   int
+	// retryTick is the tick at which the awaited committees have had enough time.
+	retryTick int
+}
+
+// planner chooses the backup committees of one list set. It always takes the lowest suitable draw, so
+// producers that agree on which hosts respond request the same committees.
+type planner struct {
+	tally       *listSetTally
+	aggregator  *Aggregator
+	plans       []bucketPlan
+	highestDraw uint32
+
+	interval    time.Duration
+	tick        int
+	cancelTimer func()
+}
+
+func newPlanner(tally *listSetTally) *planner {
+	p := &planner{tally: tally, aggregator: tally.aggregator, plans: make([]bucketPlan, tally.aggregator.chain.BucketCount)}
+	for bucket := range p.plans {
+		p.plans[bucket].retryTick = answerTicks
+	}
+	return p
+}
+
+func (a *Aggregator) getTimerInterval() time.Duration {
+	return min(max(a.config.Verifier.loop.Now().Sub(a.startTime)/4, minTimerInterval), maxTimerInterval)
+}
+
+func (p *planner) wasRequested(draw, bucket uint32) bool {
+	return p.plans[bucket].requestedDraws>>draw&1 == 1
+}
+
+// predict returns one backup for each bucket whose first committee lacks a responsive quorum.
+func (p *planner) predict() []wire.Committee {
+	expected, expectedCount := p.getExpectedCheckers(p.aggregator.config.Responsiveness.IsResponsive)
+	if expectedCount < p.aggregator.chain.PoolQuorum() {
+		// Either no certificate is possible or the record is wrong. In both cases backups only add load.
+		return nil
+	}
+	var requests []wire.Committee
+	for bucket := range p.aggregator.chain.BucketCount {
+		plan := &p.plans[bucket]
+		if len(plan.awaitedDraws) == 0 && p.getSurplus(0, bucket, expected) < 0 {
+			p.awaitNextDraw(bucket, expected)
+		}
+		requests = appendRequests(requests, bucket, plan.awaitedDraws)
+	}
+	return requests
+}
+
+// start starts the timer, once. The caller waits for a pool quorum, without which no backup can help.
+func (p *planner) start() {
+	if p.cancelTimer == nil && p.aggregator.chain.MaxDraws > 1 {
+		p.interval = p.aggregator.getTimerInterval()
+		p.scheduleTick()
+	}
+}
+
+func (p *planner) stop() {
+	if p.cancelTimer != nil {
+		p.cancelTimer()
+	}
+}
+
+func (p *planner) scheduleTick() {
+	p.cancelTimer = p.aggregator.config.Verifier.loop.After(p.interval, func() {
+		p.tick++
+		p.scheduleTick()
+		if requests := p.planRetries(); len(requests) > 0 {
+			p.aggregator.config.RequestBackups(p.tally.listSet, requests)
+		}
+	})
+}
+
+// planRetries returns backups for the buckets without a quorum for which either no awaited committee has a
+// quorum of hosts that voted in this block, or the timeout has expired.
+func (p *planner) planRetries() []wire.Committee {
+	expected, _ := p.getExpectedCheckers(func(host int) bool { return p.tally.first.slots[host] != nil })
+	var requests []wire.Committee
+	for bucket := range p.aggregator.chain.BucketCount {
+		plan := &p.plans[bucket]
+		isInTime := p.tick < plan.retryTick+p.countPayloadTicks(bucket)
+		if _, ok := p.tally.findQuorum(bucket, getClaimed); ok || isInTime && p.canReachQuorum(bucket, expected) {
+			continue
+		}
+		// Hosts that vote in the first draw but ignore backups spoil a committee unpredictably, so a
+		// bucket whose backup went unanswered gets two.
+		drawCount := 1 + min(len(plan.awaitedDraws), 1)
+		plan.awaitedDraws = nil
+		for range drawCount {
+			p.awaitNextDraw(bucket, expected)
+		}
+		if len(plan.awaitedDraws) == 0 && plan.triedDraws != 0 && p.tick >= plan.retryTick {
+			// Requests or votes may have been lost, so start again from the lowest draw.
+			plan.triedDraws = 0
+			p.awaitNextDraw(bucket, expected)
+		}
+		if len(plan.awaitedDraws) > 0 {
+			plan.retryTick = p.tick + min(answerTicks<<min(plan.retryCount/3, 8), maxAnswerTicks)
+			plan.retryCount++
+			requests = appendRequests(requests, bucket, plan.awaitedDraws)
+		}
+	}
+	return requests
+}
+
+func (p *planner) countPayloadTicks(bucket uint32) int {
+	if p.aggregator.descriptors == nil {
+		return 0
+	}
+	return int(time.Duration(p.aggregator.descriptors[bucket].PayloadSize) * time.Second / assumedHostRate / p.interval)
+}
+
+func (p *planner) canReachQuorum(bucket uint32, expected []bool) bool {
+	for _, draw := range p.plans[bucket].awaitedDraws {
+		if p.getSurplus(draw, bucket, expected) >= 0 {
+			return true
+		}
+	}
+	return p.getSurplus(0, bucket, expected) >= 0
+}
+
+// awaitNextDraw adds the lowest untried draw that has a quorum of expected checkers, preferably with a
+// margin, to the bucket's awaited draws. If there is none, it does nothing.
+func (p *planner) awaitNextDraw(bucket uint32, expected []bool) {
+	plan := &p.plans[bucket]
+	margin := len(p.aggregator.firstDraw.Committee(bucket)) / marginDivisor
+	chosen, bareCount := uint32(0), 0
+	for draw := uint32(1); draw < p.aggregator.chain.MaxDraws && bareCount < marginDrawCount; draw++ {
+		if plan.triedDraws>>draw&1 == 1 {
+			continue
+		}
+		if surplus := p.getSurplus(draw, bucket, expected); surplus >= margin {
+			chosen = draw
+			break
+		} else if surplus >= 0 {
+			if bareCount++; bareCount == 1 {
+				chosen = draw
+			}
+		}
+	}
+	if chosen > 0 {
+		plan.triedDraws |= 1 << chosen
+		plan.requestedDraws |= 1 << chosen
+		plan.awaitedDraws = append(plan.awaitedDraws, chosen)
+		p.highestDraw = max(p.highestDraw, chosen)
+	}
+}
+
+// getExpectedCheckers marks and counts the checkers of the hosts that satisfy isExpected and are not suspects.
+// Suspects are included if the others lack a pool quorum, since no certificate can do without them then.
+func (p *planner) getExpectedCheckers(isExpected func(host int) bool) (expected []bool, count int) {
+	chain := p.aggregator.chain
+	expected = make([]bool, chain.CheckerCount)
+	for _, isSuspect := range []bool{false, true} {
+		if count >= chain.PoolQuorum() {
+			break
+		}
+		for host := range chain.Hosts {
+			if p.aggregator.config.Verifier.isSuspect[host] == isSuspect && isExpected(host) {
+				for checker, end := chain.CheckerRange(host); checker < end; checker++ {
+					expected[checker] = true
+					count++
+				}
+			}
+		}
+	}
+	return expected, count
+}
+
+// getSurplus returns the number of expected checkers in a committee, minus its quorum.
+func (p *planner) getSurplus(draw, bucket uint32, expected []bool) int {
+	committee := p.aggregator.config.Committees.Draw(draw).Committee(bucket)
+	surplus := -protocol.Quorum(len(committee))
+	for _, checker := range committee {
+		if expected[checker] {
+			surplus++
+		}
+	}
+	return surplus
+}
+
+func appendRequests(requests []wire.Committee, bucket uint32, draws []uint32) []wire.Committee {
+	for _, draw := range draws {
+		requests = append(requests, wire.Committee{Draw: draw, Bucket: bucket})
+	}
+	return requests
+}

@@ -1,0 +1,123 @@
+// Package aggregator turns hosts' votes into certificates and other pool quorum signatures, and plans
+// backup committees. Everything in it must be called on one eventloop.Loop, which also runs its callbacks.
+//
+// Votes are verified in batches. Two invalid signatures can cancel out within a batch, so only a batch's
+// sum is known to be valid, and a result is always a sum of whole batches.
+package aggregator
+
+import (
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Verifier schedules the signature checks of all Aggregators and Collectors of one node, and remembers
+// which hosts have sent an invalid signature.
+type Verifier struct {
+	loop        eventloop.Loop
+	chain       *protocol.Chain
+	workerCount int
+	// isSuspect marks the hosts whose votes are verified one by one, and only by idle workers.
+	isSuspect []bool
+
+	batchQueue   []*batchJob
+	suspectQueue []*hostSlot
+	// runningCount includes runningSuspectCount.
+	runningCount, runningSuspectCount int
+	stats                             Stats
+}
+
+// Stats holds a Verifier's totals, for metrics.
+type Stats struct {
+	DecodedCount, VerificationCount, InvalidVoteCount uint64
+	SuspectCount                                      int
+}
+
+// NewVerifier returns a verifier that has at most workerCount Loop.Go calls outstanding.
+func NewVerifier(loop eventloop.Loop, chain *protocol.Chain, workerCount int) *Verifier {
+	return &Verifier{loop: loop, chain: chain, workerCount: max(workerCount, 1), isSuspect: make([]bool, len(chain.Hosts))}
+}
+
+// IsSuspect reports whether host has sent an invalid signature since the verifier was created.
+func (v *Verifier) IsSuspect(host int) bool { return v.isSuspect[host] }
+
+// GetStats returns the current totals.
+func (v *Verifier) GetStats() Stats { return v.stats }
+
+// batchJob is a list of votes of one group that are verified together.
+type batchJob struct {
+	group *group
+	votes []*hostVote
+	kind  jobKind
+}
+
+type jobKind uint8
+
+const (
+	// jobEarly verifies votes before the result is within reach.
+	jobEarly jobKind = iota
+	// jobFlush verifies the votes that complete the result.
+	jobFlush
+	jobSuspect
+)
+
+// dispatch starts queued jobs on idle workers. Suspects get at most a quarter of the workers, because
+// correct hosts alone can form a quorum and the node has other uses for its cores.
+func (v *Verifier) dispatch() {
+	for v.runningCount < v.workerCount {
+		switch {
+		case len(v.batchQueue) > 0:
+			job := v.batchQueue[0]
+			v.batchQueue[0], v.batchQueue = nil, v.batchQueue[1:]
+			v.startJob(job)
+		case len(v.suspectQueue) > 0 && v.runningSuspectCount < (v.workerCount+3)/4:
+			slot := v.suspectQueue[0]
+			v.suspectQueue[0], v.suspectQueue = nil, v.suspectQueue[1:]
+			if job := slot.group.takeSuspectVote(slot); job != nil {
+				v.startJob(job)
+			}
+		default:
+			return
+		}
+	}
+}
+
+func (v *Verifier) startJob(job *batchJob) {
+	v.countRunning(job, 1)
+	message := job.group.message
+	v.loop.Go(func() func() {
+		result := verifyVotes(v.chain.Scheme, message, job.votes)
+		return func() {
+			v.countRunning(job, -1)
+			v.recordResult(result)
+			job.group.finishJob(job, result)
+			v.dispatch()
+		}
+	})
+}
+
+func (v *Verifier) countRunning(job *batchJob, delta int) {
+	v.runningCount += delta
+	if job.kind == jobSuspect {
+		v.runningSuspectCount += delta
+	}
+}
+
+func (v *Verifier) recordResult(result *batchResult) {
+	v.stats.DecodedCount += result.decodedCount
+	v.stats.VerificationCount += result.verificationCount
+	for _, vote := range result.invalid {
+		v.stats.InvalidVoteCount++
+		if host := vote.slot.host; !v.isSuspect[host] {
+			v.isSuspect[host] = true
+			v.stats.SuspectCount++
+		}
+	}
+}
+
+// dropClosedGroups removes the queued work of closed groups.
+func (v *Verifier) dropClosedGroups() {
+	v.batchQueue = slices.DeleteFunc(v.batchQueue, func(job *batchJob) bool { return job.group.isClosed })
+	v.suspectQueue = slices.DeleteFunc(v.suspectQueue, func(slot *hostSlot) bool { return slot.group.isClosed })
+}

@@ -1,0 +1,148 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Body is a block without its results, with the inputs that hosts need to verify it.
+type Body struct {
+	Header      protocol.Header
+	Descriptors []protocol.Descriptor
+	// Parent is the certificate that the header names, and Lists are its proposals.
+	// They are absent from a block that was obtained after its seal.
+	Parent *protocol.Certificate
+	Lists  []protocol.ListProposal
+	// Transfers are stored by bucket, so that an old receipt reads one bucket.
+	Transfers []protocol.Transfer `cbor:"-"`
+}
+
+type bodyKey struct {
+	height uint64
+	hash   protocol.Hash
+}
+
+func getBodyKey(header *protocol.Header) bodyKey { return bodyKey{header.Height, header.Hash()} }
+
+func (k bodyKey) encode() []byte { return append(makeKey(tableBodies, k.height), k.hash[:]...) }
+
+func (k bodyKey) encodeBucket(bucket int) []byte {
+	return binary.BigEndian.AppendUint32(k.encode(), uint32(bucket))
+}
+
+// getBucketRange returns the bucket's transaction indexes as the half-open range [start, end).
+func getBucketRange(descriptors []protocol.Descriptor, bucket int) (start, end uint32) {
+	if bucket > 0 {
+		start = descriptors[bucket-1].EndIndex
+	}
+	return start, descriptors[bucket].EndIndex
+}
+
+func (b *Body) encode() []storage.Entry {
+	key := getBodyKey(&b.Header)
+	entries := []storage.Entry{newRecordEntry(key.encode(), b)}
+	for bucket := range b.Descriptors {
+		if start, end := getBucketRange(b.Descriptors, bucket); start < end {
+			transfers := protocol.TransferList(b.Transfers[start:end])
+			value, _ := transfers.MarshalBinary() // Encoding cannot fail.
+			entries = append(entries, storage.Entry{Key: key.encodeBucket(bucket), Value: value})
+		}
+	}
+	return entries
+}
+
+// PutBody durably stores the body of a block that is not final. Its end indexes must not decrease and must end at
+// len(Transfers). It replaces an earlier body of the same header, and does nothing at a final height.
+func (s *Store) PutBody(body *Body) error {
+	entries, key := body.encode(), getBodyKey(&body.Header)
+	var err error
+	s.writeMutex.Lock()
+	if current, _ := s.getView(); key.height > current.HeadHeight {
+		if !slices.Contains(s.unfinalized, key) {
+			s.unfinalized = append(s.unfinalized, key)
+		}
+		err = s.Database.Write(entries...)
+	}
+	s.writeMutex.Unlock()
+	if err == nil {
+		err = s.Database.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("storing the block of height %d: %w", key.height, err)
+	}
+	return nil
+}
+
+// ListBodies returns the header hashes of the stored bodies at a height that is not final.
+func (s *Store) ListBodies(height uint64) []protocol.Hash {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	var hashes []protocol.Hash
+	for _, key := range s.unfinalized {
+		if key.height == height {
+			hashes = append(hashes, key.hash)
+		}
+	}
+	return hashes
+}
+
+// GetBody returns a stored body. The error wraps ErrCorrupt if there is none.
+func (s *Store) GetBody(height uint64, headerHash protocol.Hash) (*Body, error) {
+	key, body := bodyKey{height, headerHash}, &Body{}
+	if err := s.requireRecord(key.encode(), body); err != nil {
+		return nil, err
+	}
+	body.Transfers = make([]protocol.Transfer, 0, body.Header.TransactionCount)
+	for bucket := range body.Descriptors {
+		transfers, err := s.readBucket(key, body.Descriptors, bucket)
+		if err != nil {
+			return nil, err
+		}
+		body.Transfers = append(body.Transfers, transfers...)
+	}
+	return body, nil
+}
+
+func (s *Store) readBucket(key bodyKey, descriptors []protocol.Descriptor, bucket int) ([]protocol.Transfer, error) {
+	start, end := getBucketRange(descriptors, bucket)
+	if start == end {
+		return nil, nil
+	}
+	value, err := s.Database.Get(key.encodeBucket(bucket))
+	if err != nil {
+		return nil, err
+	}
+	var transfers protocol.TransferList
+	if err := transfers.UnmarshalBinary(value); err != nil || len(transfers) != int(end-start) {
+		return nil, fmt.Errorf("%w: bucket %d at height %d does not have %d transfers", ErrCorrupt, bucket, key.height, end-start)
+	}
+	return transfers, nil
+}
+
+func (s *Store) loadUnfinalized() error {
+	outlineKeySize := len(bodyKey{}.encode())
+	return s.Database.Scan(makeKey(tableBodies, s.metadata.HeadHeight+1), makeKey(tableBodies, math.MaxUint64), func(key, _ []byte) bool {
+		if len(key) == outlineKeySize {
+			s.unfinalized = append(s.unfinalized, bodyKey{binary.BigEndian.Uint64(key[2:]), protocol.Hash(key[10:])})
+		}
+		return true
+	})
+}
+
+// deleteAbandonedBodies returns the deletions of every body up to final's height but final itself.
+// The caller holds writeMutex.
+func (s *Store) deleteAbandonedBodies(final bodyKey) []storage.Entry {
+	var entries []storage.Entry
+	s.unfinalized = slices.DeleteFunc(s.unfinalized, func(key bodyKey) bool {
+		if key.height <= final.height && key != final {
+			entries = append(entries, storage.Entry{Key: key.encode(), End: key.encodeBucket(protocol.MaxBucketCount)})
+		}
+		return key.height <= final.height
+	})
+	return entries
+}

@@ -1,0 +1,59 @@
+package blockstore
+
+import (
+	"errors"
+	"math"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// This file stores what the next blocks depend on, besides the head.
+
+// PutVoid durably stores the latest void certificate.
+func (s *Store) PutVoid(void *protocol.VoidCertificate) error {
+	if err := s.Database.Write(newRecordEntry(makeKey(tableVoid), void)); err != nil {
+		return err
+	}
+	return s.Database.Sync()
+}
+
+// GetVoid returns the latest void certificate if it voids a child of the head, and otherwise nil.
+func (s *Store) GetVoid() (*protocol.VoidCertificate, error) {
+	void := &protocol.VoidCertificate{}
+	if _, err := s.getRecord(makeKey(tableVoid), void); err != nil || void.ParentHash != s.GetHead().Header.Hash() {
+		return nil, err
+	}
+	return void, nil
+}
+
+func makeListKey(list *protocol.CertifiedList) []byte {
+	return makeKey(tableLists, list.Proposal.Anchor, uint64(list.Proposal.Author))
+}
+
+// PutList stores a certified list, unsynced. The next final block's sync covers it.
+func (s *Store) PutList(list *protocol.CertifiedList) error {
+	return s.Database.Write(newRecordEntry(makeListKey(list), list))
+}
+
+// DeleteLists deletes lists, unsynced.
+func (s *Store) DeleteLists(lists []*protocol.CertifiedList) error {
+	if len(lists) == 0 {
+		return nil
+	}
+	entries := make([]storage.Entry, len(lists))
+	for index, list := range lists {
+		entries[index].Key = makeListKey(list)
+	}
+	return s.Database.Write(entries...)
+}
+
+// GetLists returns the stored lists, by anchor and author.
+func (s *Store) GetLists() (lists []*protocol.CertifiedList, err error) {
+	scanErr := s.Database.Scan(makeKey(tableLists), makeKey(tableLists, math.MaxUint64), func(_, value []byte) bool {
+		list := &protocol.CertifiedList{}
+		lists, err = append(lists, list), decodeRecord(value, list)
+		return err == nil
+	})
+	return lists, errors.Join(err, scanErr)
+}

@@ -1,0 +1,77 @@
+package records
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// advanceSequence publishes the event that was just written. The caller holds both mutexes.
+func (s *Store) advanceSequence() {
+	s.sequence++
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// WatchEvents returns a sequence that no stored event exceeds and every later event does,
+// and a channel that is closed by the next event.
+func (s *Store) WatchEvents() (sequence uint64, changed <-chan struct{}) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.sequence, s.changed
+}
+
+// ListRecords returns up to limit records of the given kinds with a sequence above after, oldest first.
+// It does no I/O and does not list certificates.
+func (s *Store) ListRecords(after uint64, limit int, kinds ...wire.RecordKind) []*Metadata {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var page []*Metadata
+	for _, record := range s.index.ordered[s.index.findSequence(after):] {
+		if len(page) == limit {
+			break
+		}
+		if record.Sequence > after && slices.Contains(kinds, record.Key.Kind) {
+			page = append(page, record)
+		}
+	}
+	return page
+}
+
+// ListNewestRecords returns up to limit records of the given kinds, newest first. It does no I/O.
+func (s *Store) ListNewestRecords(limit int, kinds ...wire.RecordKind) []*Metadata {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var page []*Metadata
+	for _, record := range slices.Backward(s.index.ordered) {
+		if len(page) == limit {
+			break
+		}
+		if slices.Contains(kinds, record.Key.Kind) {
+			page = append(page, record)
+		}
+	}
+	return page
+}
+
+// ListEvents returns up to limit records and certificates with a sequence above after, oldest first.
+// No event that it omits can later appear before one that it returns.
+func (s *Store) ListEvents(after uint64, limit int) ([]*Metadata, error) {
+	last, _ := s.WatchEvents()
+	if after >= last {
+		return nil, nil
+	}
+	events := s.ListRecords(after, limit, wire.KindSealedFraud, wire.KindProposalFraud,
+		wire.KindDoubleSeal, wire.KindDoubleVote, wire.KindDoubleList, wire.KindInclusionList)
+	events = slices.DeleteFunc(events, func(record *Metadata) bool { return record.Sequence > last })
+	end := len(events) + limit
+	err := s.database.Scan(makeKey(tableEvent, after+1), makeKey(tableEvent, last+1), func(key, value []byte) bool {
+		recordKey := wire.RecordKey{Kind: wire.KindCertificate, Height: binary.BigEndian.Uint64(value)}
+		events = append(events, &Metadata{Sequence: parseKey(key), Key: recordKey})
+		return len(events) < end
+	})
+	slices.SortFunc(events, func(a, b *Metadata) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return events[:min(limit, len(events))], err
+}

@@ -1,0 +1,163 @@
+package records
+
+import (
+	"errors"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Evidence is never deleted. Once a signer's limit is reached, further evidence against it is refused,
+// so a signer that keeps equivocating cannot keep the network busy.
+const (
+	// MaxDoubleSealCount is the count of heights whose double seal is kept.
+	MaxDoubleSealCount = 1024
+	// MaxEvidencePerHost is the count of double votes, and of double lists, that is kept for one host.
+	MaxEvidencePerHost = 4
+)
+
+// GetFraudProofKey returns the key of proof: its sealed header, or its proposer and height.
+func GetFraudProofKey(proof *protocol.FraudProof) wire.RecordKey {
+	if proof.IsSealed {
+		return wire.RecordKey{Kind: wire.KindSealedFraud, Height: proof.Header.Height, Hash: proof.Header.Hash()}
+	}
+	return wire.RecordKey{Kind: wire.KindProposalFraud, Height: proof.Header.Height, Signer: proof.Proposer.Producer}
+}
+
+// GetEvidenceKey returns the key of evidence: its height or anchor, and the host of its first guilty checker.
+func GetEvidenceKey(chain *protocol.Chain, evidence *protocol.Evidence) wire.RecordKey {
+	key := wire.RecordKey{Kind: wire.KindDoubleSeal, Height: evidence.Headers[0].Header.Height}
+	switch evidence.Kind {
+	case protocol.EvidenceDoubleVote:
+		key.Kind = wire.KindDoubleVote
+	case protocol.EvidenceDoubleList:
+		key.Kind, key.Height = wire.KindDoubleList, evidence.Lists[0].Anchor
+	}
+	if guilty := evidence.GuiltyCheckers(); len(guilty) > 0 {
+		key.Signer = uint32(chain.FindHost(guilty[0]))
+	}
+	return key
+}
+
+// PutFraudProof stores proof with the fraud that it demonstrates, and syncs. It reports false if its key is stored already.
+func (s *Store) PutFraudProof(proof *protocol.FraudProof, fraud *protocol.FraudError) (isNew bool, err error) {
+	budget := s.retention.ProposalFraudSize
+	if proof.IsSealed {
+		budget = s.retention.SealedFraudSize
+	}
+	return s.syncIfNew(s.putRecord(&Metadata{Key: GetFraudProofKey(proof), Fraud: fraud}, proof, budget))
+}
+
+// PutEvidence stores evidence and syncs. It reports false if its key is stored already or its signer's limit is reached.
+func (s *Store) PutEvidence(evidence *protocol.Evidence) (isNew bool, err error) {
+	return s.syncIfNew(s.putRecord(&Metadata{Key: GetEvidenceKey(s.chain, evidence)}, evidence, math.MaxInt64))
+}
+
+// PutInclusionList stores the first inclusion list of each proposal.
+func (s *Store) PutInclusionList(list *protocol.InclusionList) error {
+	key := wire.RecordKey{Kind: wire.KindInclusionList, Height: list.Proposal.Anchor, Hash: list.Proposal.Hash()}
+	_, err := s.putRecord(&Metadata{Key: key}, list, s.retention.InclusionListSize)
+	return err
+}
+
+func (s *Store) syncIfNew(isNew bool, err error) (bool, error) {
+	if isNew {
+		err = s.database.Sync()
+	}
+	return isNew && err == nil, err
+}
+
+// putRecord stores value and deletes the oldest records of its group that exceed budget bytes.
+func (s *Store) putRecord(record *Metadata, value protocol.Encodable, budget int64) (isNew bool, err error) {
+	data := protocol.Encode(value)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if !s.IsStorable(record.Key) {
+		return false, nil
+	}
+	record.Sequence, record.Size = s.sequence+1, len(data)
+	metadata, err := cbor.Marshal(record)
+	if err != nil {
+		return false, err
+	}
+	entries := []storage.Entry{
+		{Key: makeKey(tableMetadata, record.Sequence), Value: metadata},
+		{Key: makeKey(tableData, record.Sequence), Value: data},
+	}
+	evictions := s.index.selectEvictions(record, budget)
+	for _, evicted := range evictions {
+		entries = append(entries, storage.Entry{Key: makeKey(tableMetadata, evicted.Sequence)}, storage.Entry{Key: makeKey(tableData, evicted.Sequence)})
+	}
+	if err := s.database.Write(entries...); err != nil {
+		return false, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, evicted := range evictions {
+		s.index.remove(evicted)
+	}
+	s.index.add(record)
+	s.advanceSequence()
+	return true, nil
+}
+
+func (s *Store) loadIndex() error {
+	var decodeErr error
+	err := s.database.Scan(makeKey(tableMetadata), makeKey(tableMetadata+1), func(_, value []byte) bool {
+		var record Metadata
+		if decodeErr = cbor.Unmarshal(value, &record); decodeErr == nil {
+			s.index.add(&record)
+		}
+		return decodeErr == nil
+	})
+	return errors.Join(err, decodeErr)
+}
+
+// IsStorable reports whether a record with key would be stored as new. It does no I/O.
+func (s *Store) IsStorable(key wire.RecordKey) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	limit := math.MaxInt
+	switch key.Kind {
+	case wire.KindDoubleSeal:
+		limit = MaxDoubleSealCount
+	case wire.KindDoubleVote, wire.KindDoubleList:
+		limit = MaxEvidencePerHost
+	}
+	return s.index.byKey[key] == nil && len(s.index.groups[getGroupKey(key)].records) < limit
+}
+
+// FindRecord returns the metadata of the record with key, or nil. It does no I/O.
+func (s *Store) FindRecord(key wire.RecordKey) *Metadata {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.byKey[key]
+}
+
+// FindSealedFraudProof returns the metadata of the proof against a sealed header, or nil. It does no I/O.
+func (s *Store) FindSealedFraudProof(headerHash protocol.Hash) *Metadata {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.sealedFraud[headerHash]
+}
+
+// GetSealedFraudProof returns the proof against a sealed header, or nil. It does I/O only if there is one.
+func (s *Store) GetSealedFraudProof(headerHash protocol.Hash) (*protocol.FraudProof, error) {
+	record := s.FindSealedFraudProof(headerHash)
+	if record == nil {
+		return nil, nil
+	}
+	return readValue[protocol.FraudProof](s.database, makeKey(tableData, record.Sequence))
+}
+
+// ReadRecord returns the canonical bytes of a record or certificate, or nil if it has been pruned.
+func (s *Store) ReadRecord(record *Metadata) ([]byte, error) {
+	if record.Key.Kind == wire.KindCertificate {
+		return s.database.Get(makeKey(tableCertificate, record.Key.Height))
+	}
+	return s.database.Get(makeKey(tableData, record.Sequence))
+}

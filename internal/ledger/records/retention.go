@@ -1,0 +1,91 @@
+package records
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+)
+
+// pruneInterval is the count of numbers between two deletions, which keeps range tombstones rare.
+const pruneInterval = 64
+
+// Retention bounds a store's disk use.
+type Retention struct {
+	CertificateCount  uint64 `toml:"certificate_count" comment:"Final numbers whose certificates are kept. 0 keeps all."`
+	VoteHeightCount   uint64 `toml:"vote_height_count" comment:"Heights whose votes and void certificates are kept. 0 keeps all."`
+	SealedFraudSize   int64  `toml:"sealed_fraud_size" comment:"Bytes of fraud proofs against sealed headers. The oldest are deleted first."`
+	ProposalFraudSize int64  `toml:"proposal_fraud_size" comment:"Bytes of fraud proofs against each producer's proposals. The oldest are deleted first."`
+	InclusionListSize int64  `toml:"inclusion_list_size" comment:"Bytes of inclusion lists. The oldest are deleted first."`
+}
+
+// NewDefaultRetention keeps a day of certificates and an hour of votes at one block a second.
+func NewDefaultRetention() Retention {
+	return Retention{CertificateCount: 86_400, VoteHeightCount: 3600, SealedFraudSize: 256 << 20, ProposalFraudSize: 16 << 20, InclusionListSize: 64 << 20}
+}
+
+// NewArchiveRetention keeps every certificate and vote.
+func NewArchiveRetention() Retention {
+	retention := NewDefaultRetention()
+	retention.CertificateCount, retention.VoteHeightCount = 0, 0
+	return retention
+}
+
+// Validate checks that every size is positive.
+func (r *Retention) Validate() error {
+	if min(r.SealedFraudSize, r.ProposalFraudSize, r.InclusionListSize) <= 0 {
+		return fmt.Errorf("sealed_fraud_size %d, proposal_fraud_size %d and inclusion_list_size %d must be positive",
+			r.SealedFraudSize, r.ProposalFraudSize, r.InclusionListSize)
+	}
+	return nil
+}
+
+// getFirstRetained returns the first of the last count positions up to latest.
+func getFirstRetained(latest, count uint64) uint64 {
+	if count == 0 || latest < count {
+		return 0
+	}
+	return latest - count + 1
+}
+
+// GetFirstNumber returns the lowest number whose certificate is within the retention.
+func (s *Store) GetFirstNumber() uint64 {
+	return getFirstRetained(s.latest.Load().Header.Number, s.retention.CertificateCount)
+}
+
+// GetFirstVoteHeight returns the lowest height whose votes are within the retention.
+func (s *Store) GetFirstVoteHeight() uint64 {
+	return getFirstRetained(s.latest.Load().Header.Height, s.retention.VoteHeightCount)
+}
+
+// prune deletes certificates and votes outside the retention. The caller holds writeMutex.
+func (s *Store) prune() error {
+	latestNumber := s.latest.Load().Header.Number
+	if latestNumber < s.prunedNumber+pruneInterval {
+		return nil
+	}
+	s.prunedNumber = latestNumber
+	var entries []storage.Entry
+	deleteBelow := func(table byte, end uint64) {
+		if end > 0 {
+			entries = append(entries, storage.Entry{Key: makeKey(table), End: makeKey(table, end)})
+		}
+	}
+	firstNumber := s.GetFirstNumber()
+	var firstSequence uint64
+	err := s.database.Scan(makeKey(tableEvent), makeKey(tableEvent+1), func(key, value []byte) bool {
+		isPruned := binary.BigEndian.Uint64(value) < firstNumber
+		if isPruned {
+			firstSequence = parseKey(key) + 1
+		}
+		return isPruned
+	})
+	deleteBelow(tableEvent, firstSequence)
+	deleteBelow(tableCertificate, firstNumber)
+	deleteBelow(tableVotes, s.GetFirstVoteHeight())
+	deleteBelow(tableVoid, s.GetFirstVoteHeight())
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	return s.database.Write(entries...)
+}

@@ -1,0 +1,118 @@
+// Package records stores what both roles serve to clients and auditors: certificates, votes, fraud proofs,
+// evidence, inclusion lists and timings, with a resumable sequence of events.
+//
+// A Store verifies nothing: callers pass verified values, except to PutVotes. Writes are unsynced unless stated.
+// Values that are passed in or returned are shared and immutable.
+package records
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const formatVersion = 1
+
+// A database key is 'r', a table byte, then big-endian integers.
+const (
+	tableFormat      = 'f' // -> version, open count
+	tableCertificate = 'c' // number -> certificate
+	tableVoid        = 'x' // height -> void certificate
+	tableVotes       = 'v' // height, header hash, content hash -> voteBatch
+	tableEvent       = 'e' // sequence -> certificate number
+	tableMetadata    = 'm' // sequence -> Metadata
+	tableData        = 'd' // sequence -> encoded record
+	tableLatest      = 'l' // -> latest number
+)
+
+// ErrConflict reports two final headers with one number, which means that the stake assumption has failed.
+var ErrConflict = errors.New("conflicting certificates")
+
+// Store is safe for concurrent use.
+type Store struct {
+	database  storage.Database
+	chain     *protocol.Chain
+	retention Retention
+	latest    atomic.Pointer[protocol.Certificate]
+
+	// writeMutex serializes the writes that assign sequences, so that they become visible in sequence order.
+	// It guards prunedNumber, and is acquired before mutex.
+	writeMutex   sync.Mutex
+	prunedNumber uint64
+
+	// mutex guards the fields below, and is never held during I/O. Writers of index and sequence hold both mutexes.
+	mutex    sync.RWMutex
+	sequence uint64
+	changed  chan struct{}
+	index    index
+	timings  []api.BlockTimings
+}
+
+// Open loads the store. It syncs once, so that event sequences are never reused after a crash.
+func Open(database storage.Database, chain *protocol.Chain, retention Retention) (*Store, error) {
+	if err := retention.Validate(); err != nil {
+		return nil, err
+	}
+	store := &Store{database: database, chain: chain, retention: retention, changed: make(chan struct{}), index: newIndex()}
+	store.latest.Store(chain.GenesisCertificate())
+	for _, load := range []func() error{store.startSequence, store.loadLatestCertificate, store.loadIndex} {
+		if err := load(); err != nil {
+			return nil, fmt.Errorf("opening records: %w", err)
+		}
+	}
+	return store, nil
+}
+
+// startSequence checks the format and moves the sequence to the next multiple of 2^32.
+func (s *Store) startSequence() error {
+	value, err := s.database.Get(makeKey(tableFormat))
+	if err != nil {
+		return err
+	}
+	var openCount uint64
+	if value != nil {
+		if len(value) != 9 || value[0] != formatVersion {
+			return fmt.Errorf("%w: format record is %x, expected version %d", storage.ErrFormat, value, formatVersion)
+		}
+		openCount = binary.BigEndian.Uint64(value[1:])
+	}
+	s.sequence = openCount << 32
+	value = binary.BigEndian.AppendUint64([]byte{formatVersion}, openCount+1)
+	if err := s.database.Write(storage.Entry{Key: makeKey(tableFormat), Value: value}); err != nil {
+		return err
+	}
+	return s.database.Sync()
+}
+
+func makeKey(table byte, integers ...uint64) []byte {
+	key := append(make([]byte, 0, 64), 'r', table)
+	for _, integer := range integers {
+		key = binary.BigEndian.AppendUint64(key, integer)
+	}
+	return key
+}
+
+// parseKey returns the first integer of a database key.
+func parseKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[2:]) }
+
+// readValue returns the decoded value of key, or nil if the key does not exist.
+func readValue[T any, P interface {
+	*T
+	protocol.Encodable
+}](database storage.Database, key []byte) (P, error) {
+	data, err := database.Get(key)
+	if data == nil || err != nil {
+		return nil, err
+	}
+	value := P(new(T))
+	if err := protocol.Decode(data, value); err != nil {
+		return nil, fmt.Errorf("record %x: %w", key, err)
+	}
+	return value, nil
+}

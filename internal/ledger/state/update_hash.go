@@ -1,0 +1,96 @@
+package state
+
+import (
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// partitionOutput is one partition's part of a bucket's multiproof, and the partition's hash after the bucket.
+type partitionOutput struct {
+	fragment trie.Fragment
+	root     trie.Hash
+}
+
+// bucketMark describes an overlay after a bucket.
+type bucketMark struct {
+	root  trie.HashIndex
+	proof proofPosition
+}
+
+// hashPartitions applies every bucket's slots, sets its outputs, and returns the changes that lead to block number.
+func (u *update) hashPartitions(number uint64) *ChangeSet {
+	return u.makeChangeSet(number, func(w *worker, index int) {
+		o, p := &w.overlay, &u.partitions[index]
+		w.marks = w.marks[:0]
+		for i := range u.buckets {
+			o.update(u.buckets[i].getPartition(index))
+			w.marks = append(w.marks, bucketMark{o.nodes[0].hash, o.proof.getPosition()})
+		}
+		o.plan.Evaluate()
+		p.proofs = p.proofs[:0]
+		var start proofPosition
+		for i, mark := range w.marks {
+			keys, _ := u.buckets[i].getPartition(index)
+			w.writer.Reset()
+			o.proof.writeRange(&w.writer, &o.plan, start, mark.proof, keys)
+			output := &u.buckets[i].outputs[index]
+			p.proofs, output.fragment = w.writer.AppendFragment(p.proofs)
+			output.root, start = *o.plan.GetHash(mark.root), mark.proof
+		}
+	})
+}
+
+func (b *bucket) getPartition(index int) ([]trie.Key, []trie.Slot) {
+	start, end := b.offsets[index], b.offsets[index+1]
+	return b.keys[start:end], b.slots[start:end]
+}
+
+// hashFinalSlots replaces hashPartitions and proveBucket when only the root after the last bucket is needed.
+func (u *update) hashFinalSlots(number uint64) (*ChangeSet, trie.Hash) {
+	outputs := make([]partitionOutput, len(u.partitions))
+	changes := u.makeChangeSet(number, func(w *worker, index int) {
+		o, p := &w.overlay, &u.partitions[index]
+		o.update(p.keys, p.slots)
+		o.plan.Evaluate()
+		outputs[index].root = *o.plan.GetHash(o.nodes[0].hash)
+	})
+	return changes, u.hashCut(outputs)[0]
+}
+
+// makeChangeSet calls run for each partition, to update and evaluate the worker's overlay of it.
+func (u *update) makeChangeSet(number uint64, run func(w *worker, index int)) *ChangeSet {
+	changes := &ChangeSet{base: u.base, number: number, cut: u.cut, patches: make([]patch, len(u.partitions))}
+	parallel.RunWorkers(len(u.workers), len(u.partitions), func(worker, index int) {
+		w, p := &u.workers[worker], &u.partitions[index]
+		w.overlay.reset(&p.paths, u.cut.getSubtree(index).depth)
+		run(w, index)
+		changes.patches[index] = w.overlay.makePatch(&u.base, len(p.keys))
+	})
+	return changes
+}
+
+// hashCut returns the hash of each node of the cut.
+func (u *update) hashCut(outputs []partitionOutput) []trie.Hash {
+	return foldCut(u.cut, func(index int) trie.Hash { return outputs[index].root },
+		func(_ *cutNode[nodeID], left, right trie.Hash) trie.Hash { return trie.HashBranch(left, right) })
+}
+
+// proveBucket returns the multiproof of a bucket's keys before it, valid until w's next use, and the root after it.
+func (u *update) proveBucket(w *worker, bucketIndex int) ([]byte, trie.Hash) {
+	b := &u.buckets[bucketIndex]
+	hashes := u.hashCut(b.outputs)
+	w.writer.Reset()
+	for i := 0; i < len(u.cut.nodes) && len(b.keys) > 0; i++ {
+		switch node := &u.cut.nodes[i]; {
+		case b.offsets[node.start] == b.offsets[node.end]:
+			w.writer.WriteSibling(&hashes[i])    // The bucket did not change it.
+			i += 2 * (node.end - node.start - 1) // Skip its descendants.
+		case node.isSubtree():
+			w.writer.WriteFragment(b.outputs[node.start].fragment)
+		default:
+			w.writer.WriteBranch()
+		}
+	}
+	w.proof = w.writer.AppendProof(w.proof[:0])
+	return w.proof, hashes[0]
+}

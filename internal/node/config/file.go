@@ -1,0 +1,120 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/producer"
+)
+
+// Read returns the role's defaults overlaid with the file at path. It leaves relative paths as they are.
+func Read(path string, role api.Role) (*Config, error) {
+	config := NewDefault(role)
+	if err := decodeFile(path, config); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// Load reads the file at path, resolves its paths, applies overrides with Set and validates the result.
+func Load(path string, role api.Role, overrides ...string) (*Config, error) {
+	config, err := Read(path, role)
+	if err != nil {
+		return nil, err
+	}
+	config.ResolvePaths(filepath.Dir(path))
+	if err := config.Set(overrides...); err != nil {
+		return nil, err
+	}
+	if err := config.Validate(); err != nil {
+		return nil, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Set applies assignments such as "producer.archive=true". A value that is not a TOML value is a string.
+func (c *Config) Set(assignments ...string) error {
+	for _, assignment := range assignments {
+		key, value, hasValue := strings.Cut(assignment, "=")
+		if !hasValue {
+			return fmt.Errorf("setting %q has no value, expected KEY=VALUE", assignment)
+		}
+		if toml.Unmarshal([]byte("value="+value), new(any)) != nil {
+			value = strconv.Quote(value)
+		}
+		if err := decodeStrictly([]byte(key+"="+value), c); err != nil {
+			return fmt.Errorf("setting %q: %w", assignment, err)
+		}
+	}
+	return nil
+}
+
+// FormatAssignment returns the assignment for Set that gives key a string value, whatever value looks like.
+func FormatAssignment(key, value string) string { return key + "=" + strconv.Quote(value) }
+
+// Encode returns the commented TOML of the common keys and the role's section.
+func (c *Config) Encode(role api.Role) []byte {
+	file := struct {
+		Common
+		Producer *producer.Settings `toml:"producer,omitempty"`
+		Checker  *checker.Settings  `toml:"checker,omitempty"`
+	}{Common: c.Common}
+	if role == api.RoleProducer {
+		file.Producer = &c.Producer
+	} else {
+		file.Checker = &c.Checker
+	}
+	return encode(file)
+}
+
+// Save atomically writes the result of Encode to path.
+func (c *Config) Save(path string, role api.Role) error {
+	return durablefile.Replace(path, durablefile.Public, bytes.NewReader(c.Encode(role)))
+}
+
+func encode(value any) []byte {
+	data, err := toml.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("config: %T is not encodable: %v", value, err))
+	}
+	return data
+}
+
+func decodeFile(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := decodeStrictly(bytes.TrimPrefix(data, []byte("\ufeff")), value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// decodeStrictly decodes TOML into value. Its errors name the line, and each unknown key.
+func decodeStrictly(data []byte, value any) error {
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(value)
+	if unknown := (*toml.StrictMissingError)(nil); errors.As(err, &unknown) {
+		var faults []error
+		for _, fault := range unknown.Errors {
+			line, _ := fault.Position()
+			faults = append(faults, fmt.Errorf("line %d: unknown key %q", line, strings.Join(fault.Key(), ".")))
+		}
+		return errors.Join(faults...)
+	}
+	if fault := (*toml.DecodeError)(nil); errors.As(err, &fault) {
+		line, _ := fault.Position()
+		return fmt.Errorf("line %d: %w\n%s", line, err, fault.String())
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+// Package httpserver serves the HTTP API of docs/http-api.md over a node's service and records.
+//
+// No request waits for the node's event loop, and every kind of work has a limit beyond which requests are refused.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Options are a server's dependencies.
+type Options struct {
+	Chain *protocol.Chain
+	// Genesis is served at /v1/genesis.
+	Genesis *protocol.LightGenesis
+	// Node is a service.Producer or a service.Checker, which selects the routes.
+	Node    service.Node
+	Records *records.Store
+	// Metrics is served at /metrics and receives the server's own metrics. It may be nil.
+	Metrics *prometheus.Registry
+	// Root, if not nil, serves every path that is neither a route nor under /v1/.
+	Root http.Handler
+	// Logger may be nil.
+	Logger   *slog.Logger
+	Settings Settings
+}
+
+// Server implements http.Handler.
+type Server struct {
+	http.Handler
+	options Options
+	// producer or checker is nil on a node of the other role.
+	producer  service.Producer
+	checker   service.Checker
+	tlsConfig *tls.Config
+
+	// lookups, bulkReads, verifications and accusations bound the cores that each kind of request uses.
+	lookups, bulkReads, verifications, accusations workerPool
+	submissions                                    *submissionQueue
+	// requests also bounds HTTP/2 streams, which the connection limit does not.
+	requests                      *semaphore.Weighted
+	connections, waiters, streams *fairSemaphore
+	// Fraud proofs have their own memory, so that slow uploads of them cannot block transfers.
+	requestMemory, fraudProofMemory, responseMemory *fairSemaphore
+
+	certificates  *lru.Cache[protocol.Header, *api.Certificate]
+	events        *lru.Cache[uint64, []byte]
+	encodeGenesis func() []byte
+	requestCounts *prometheus.CounterVec
+	// stopping is closed when shutdown begins, which releases waiters and event streams.
+	stopping chan struct{}
+}
+
+// New returns a server that does not listen yet.
+func New(options Options) (*Server, error) {
+	settings := &options.Settings
+	if err := settings.Validate(); err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Metrics == nil {
+		options.Metrics = prometheus.NewRegistry()
+	}
+	workerCount := settings.getWorkerCount()
+	s := &Server{
+		options:          options,
+		lookups:          make(workerPool, max(2, workerCount)),
+		bulkReads:        make(workerPool, max(1, workerCount/2)),
+		verifications:    make(workerPool, workerCount),
+		accusations:      make(workerPool, 1),
+		connections:      newFairSemaphore(settings.MaxConnections),
+		requests:         semaphore.NewWeighted(int64(settings.MaxConnections)),
+		waiters:          newFairSemaphore(settings.MaxWaiters),
+		streams:          newFairSemaphore(settings.MaxEventStreams),
+		requestMemory:    newFairSemaphore(requestMemorySize),
+		fraudProofMemory: newFairSemaphore(fraudProofMemorySize),
+		responseMemory:   newFairSemaphore(responseMemorySize),
+		encodeGenesis:    sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
+		stopping:         make(chan struct{}),
+	}
+	s.producer, _ = options.Node.(service.Producer)
+	s.checker, _ = options.Node.(service.Checker)
+	s.submissions = &submissionQueue{producer: s.producer, maxWorkerCount: workerCount, maxTransferCount: settings.MaxQueuedTransfers}
+	// lru.New fails only for a size below 1.
+	s.certificates, _ = lru.New[protocol.Header, *api.Certificate](cacheEntryCount)
+	s.events, _ = lru.New[uint64, []byte](cachedEventCount)
+	if settings.TLSCertificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("tls_certificate_file %q and tls_key_file %q: %w", settings.TLSCertificateFile, settings.TLSKeyFile, err)
+		}
+		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	}
+	if err := s.registerMetrics(); err != nil {
+		return nil, err
+	}
+	s.Handler = s.buildHandler()
+	return s, nil
+}
+
+// Serve serves listener, over TLS if configured, until ctx ends. It then answers every waiting request, and returns
+// nil once no handler uses the node or the records any more. It closes listener, and may be called once.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:        s.Handler,
+		TLSConfig:      s.tlsConfig,
+		MaxHeaderBytes: maxHeaderSize,
+		ReadTimeout:    time.Duration(s.options.Settings.ReadTimeoutMS) * time.Millisecond,
+		WriteTimeout:   maxWaitTimeout + writeTimeout,
+		IdleTimeout:    idleTimeout,
+		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+	}
+	listener = newLimitedListener(listener, s.connections, s.tlsConfig == nil)
+	failure := make(chan error, 1)
+	go func() {
+		if s.tlsConfig != nil {
+			failure <- server.ServeTLS(listener, "", "")
+		} else {
+			failure <- server.Serve(listener)
+		}
+	}()
+	var err error
+	select {
+	case err = <-failure:
+	case <-ctx.Done():
+	}
+	close(s.stopping)
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		err = errors.Join(err, server.Close())
+	}
+	// Close does not wait for handlers. Taking every request slot does, and refuses any later request.
+	return errors.Join(err, s.requests.Acquire(context.WithoutCancel(ctx), int64(s.options.Settings.MaxConnections)))
+}
+
+func (s *Server) registerMetrics() error {
+	s.requestCounts = prometheus.NewCounterVec(
+		prometheus.CounterOpts{Name: "bucketchain_http_requests_total", Help: "Answered HTTP requests."}, []string{"operation", "status"})
+	connections := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_http_connections", Help: "Open HTTP connections."},
+		func() float64 { return float64(s.connections.getUsed()) })
+	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(connections))
+}

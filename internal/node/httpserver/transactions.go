@@ -1,0 +1,214 @@
+package httpserver
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// resultList builds an api.TransactionList.
+type resultList struct {
+	api.TransactionList
+	server *Server
+}
+
+func (s *Server) newResultList(count int) *resultList {
+	return &resultList{api.TransactionList{Results: make([]api.TransactionResult, count), Certificates: []api.Certificate{}}, s}
+}
+
+// setResult sets a result's status and proof, and adds the proof's certificate unless the list has it.
+func (l *resultList) setResult(index int, transaction service.Transaction) {
+	result := &l.Results[index]
+	result.Status = transaction.Status
+	if transaction.Proof == nil {
+		return
+	}
+	result.Number, result.Proof = transaction.Certificate.Header.Number, protocol.Encode(transaction.Proof)
+	if !slices.ContainsFunc(l.Certificates, func(certificate api.Certificate) bool { return certificate.Number == result.Number }) {
+		l.Certificates = append(l.Certificates, *l.server.encodeCertificate(transaction.Certificate))
+	}
+}
+
+// updatePending looks up every pending transfer and reports whether none remains.
+// An accepted transfer whose look-up fails stays pending.
+func (l *resultList) updatePending() (isComplete bool) {
+	isComplete = true
+	for index := range l.Results {
+		if l.Results[index].Status != api.StatusPending {
+			continue
+		}
+		// A skipped result of an earlier list is not the answer to a submission that the mempool has accepted.
+		if transaction, err := l.server.options.Node.GetTransaction(l.Results[index].ID); err == nil && isTerminal(transaction.Status) {
+			l.setResult(index, transaction)
+		} else {
+			isComplete = false
+		}
+	}
+	return isComplete
+}
+
+func isTerminal(status api.TransactionStatus) bool {
+	return status == api.StatusExecuted || status == api.StatusFailed
+}
+
+// countElements returns the size of the batch in data, without parsing it. Base64 has no comma, so every comma of a
+// valid batch separates two elements.
+func countElements(data []byte) int { return bytes.Count(data, []byte{','}) + 1 }
+
+// parseCompactBatch returns the transactions of a body without whitespace or escapes, and nil for any other body.
+// encoding/json scans each byte four times, which is most of the cost of a refusal (journal/overload.md).
+func parseCompactBatch(data []byte) transferBatch {
+	data, hasPrefix := bytes.CutPrefix(data, []byte(`{"transactions":["`))
+	data, hasSuffix := bytes.CutSuffix(data, []byte(`"]}`))
+	count := countElements(data)
+	// The base64 decoder would skip line breaks.
+	if !hasPrefix || !hasSuffix || count > api.MaxBatchSize || bytes.IndexByte(data, '\n') >= 0 || bytes.IndexByte(data, '\r') >= 0 {
+		return nil
+	}
+	batch, buffer := make(transferBatch, 0, count), make([]byte, 0, base64.StdEncoding.DecodedLen(len(data)))
+	for element := range bytes.SplitSeq(data, []byte(`","`)) {
+		decoded, err := base64.StdEncoding.AppendDecode(buffer, element)
+		if err != nil {
+			return nil
+		}
+		batch, buffer = append(batch, decoded), decoded[len(decoded):]
+	}
+	return batch
+}
+
+// transferBatch is api.SubmitRequest.Transactions with a bound on the element count that applies before allocation.
+type transferBatch [][]byte
+
+func (b *transferBatch) UnmarshalJSON(data []byte) error {
+	if countElements(data) > api.MaxBatchSize {
+		return api.NewError(api.CodeTooLarge, "transactions has more than %d elements", api.MaxBatchSize)
+	}
+	return json.Unmarshal(data, (*[][]byte)(b))
+}
+
+// admitTransfers parses the body and submits its transfers. Each result is refused or pending.
+func (s *Server) admitTransfers(request *http.Request) (list *resultList, err error) {
+	var body struct {
+		Transaction  []byte        `json:"transaction"`
+		Transactions transferBatch `json:"transactions"`
+	}
+	err = withBody(request, maxSubmitBodySize, s.requestMemory, func(data []byte) error {
+		if body.Transactions = parseCompactBatch(data); body.Transactions == nil {
+			if err := parseJSON(data, &body); err != nil {
+				return err
+			}
+		}
+		if (body.Transaction == nil) == (len(body.Transactions) == 0) {
+			return api.NewError(api.CodeBadRequest, "the body must have either transaction or a non-empty transactions")
+		}
+		if body.Transaction != nil {
+			body.Transactions = transferBatch{body.Transaction}
+		}
+		list = s.newResultList(len(body.Transactions))
+		transfers := make([]protocol.Transfer, 0, len(body.Transactions))
+		for index, data := range body.Transactions {
+			var transfer protocol.Transfer
+			if err := protocol.Decode(data, &transfer); err != nil {
+				list.Results[index] = api.TransactionResult{Status: api.StatusRefused, Error: api.NewError(api.CodeInvalidTransfer, "%v", err)}
+			} else {
+				transfers = append(transfers, transfer)
+			}
+		}
+		ids, errs, err := s.submissions.submit(transfers)
+		if err != nil {
+			return err
+		}
+		for index := range list.Results {
+			if result := &list.Results[index]; result.Error == nil {
+				result.ID, result.Status = ids[0], api.StatusPending
+				if errs[0] != nil {
+					result.Status, result.Error = api.StatusRefused, s.convertError(errs[0])
+				}
+				ids, errs = ids[1:], errs[1:]
+			}
+		}
+		return nil
+	})
+	return list, err
+}
+
+func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Request) (response, error) {
+	timeout, err := parseWaitTimeout(request)
+	if err != nil {
+		return response{}, err
+	}
+	if s.submissions.isFull() {
+		// net/http closes a connection with a large unread body, and the client may then miss the refusal.
+		_, _ = io.CopyN(io.Discard, request.Body, maxSubmitBodySize)
+		return response{}, errQueueFull
+	}
+	list, err := s.admitTransfers(request)
+	if err != nil {
+		return response{}, err
+	}
+	if !slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error == nil }) {
+		return response{}, list.Results[0].Error
+	}
+	if slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error != nil && result.Error.IsRetryable() }) {
+		writer.Header().Set("Retry-After", "1")
+		// Accepted transfers may wait for the nonce of a refused one, which only the client's retry supplies.
+		timeout = 0
+	}
+	ctx, isComplete := request.Context(), false
+	// The transfers are accepted, so a lack of workers or waiters leaves them pending and is no failure.
+	_ = s.waitUntil(request, timeout, int64(len(list.Results)+transfersPerWaiter-1)/transfersPerWaiter, func() bool {
+		_ = s.lookups.run(ctx, func() error { isComplete = list.updatePending(); return nil })
+		return isComplete
+	})
+	if isComplete {
+		return newJSONResponse(http.StatusOK, list.TransactionList)
+	}
+	return newJSONResponse(http.StatusAccepted, list.TransactionList)
+}
+
+func (s *Server) getTransaction(_ http.ResponseWriter, request *http.Request) (response, error) {
+	id, err := parsePathHash(request, "id")
+	if err != nil {
+		return response{}, err
+	}
+	timeout, err := parseWaitTimeout(request)
+	if err != nil {
+		return response{}, err
+	}
+	ctx, wasUnskipped := request.Context(), false
+	var transaction service.Transaction
+	var lookupErr error
+	err = s.waitUntil(request, timeout, 1, func() bool {
+		lookupErr = s.lookups.run(ctx, func() (err error) {
+			transaction, err = s.options.Node.GetTransaction(id)
+			return err
+		})
+		if lookupErr != nil {
+			wasUnskipped = true
+			apiError, ok := errors.AsType[*api.Error](lookupErr)
+			return !ok || apiError.Code != api.CodeNotFound // an unknown transfer may be on its way from another node
+		}
+		// A skipped transfer may still execute, so only a skip that occurs during the wait ends it.
+		isSkipped := transaction.Status == api.StatusSkipped
+		wasUnskipped = wasUnskipped || !isSkipped
+		return isTerminal(transaction.Status) || isSkipped && wasUnskipped
+	})
+	if err = cmp.Or(err, lookupErr); err != nil {
+		return response{}, err
+	}
+	answer := api.Transaction{ID: id, Status: transaction.Status}
+	if transaction.Proof != nil {
+		certificate := s.encodeCertificate(transaction.Certificate)
+		answer.Number, answer.Receipt = certificate.Number, slices.Concat(certificate.Certificate, protocol.Encode(transaction.Proof))
+	}
+	return newJSONResponse(http.StatusOK, answer)
+}

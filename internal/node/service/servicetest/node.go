@@ -1,0 +1,200 @@
+// Package servicetest implements the node services over prebuilt test blocks, for tests of their callers.
+package servicetest
+
+import (
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Node implements service.Node. It serves whatever it is given, valid or not, and panics if its store fails.
+type Node struct {
+	Records *records.Store
+	network *testchain.Network
+
+	mutex        sync.RWMutex
+	status       api.Status
+	blocks       []*testchain.Block
+	transactions map[protocol.Hash]service.Transaction
+	lists        map[protocol.Hash]*protocol.InclusionList
+	changed      chan struct{}
+}
+
+// Producer implements service.Producer.
+type Producer struct{ *Node }
+
+// Checker implements service.Checker.
+type Checker struct{ *Node }
+
+// NewNode returns a ready node at the genesis block.
+func NewNode(network *testchain.Network, role api.Role, retention records.Retention) *Node {
+	store, err := records.Open(storage.NewMemoryDatabase(), network.Chain, retention)
+	requireSuccess(err)
+	return &Node{
+		Records: store, network: network, blocks: []*testchain.Block{network.GenesisBlock}, changed: make(chan struct{}),
+		status:       api.Status{ChainID: network.Chain.ID, Role: role, Ready: true, FinalHash: network.GenesisBlock.Certificate.Header.Hash()},
+		transactions: map[protocol.Hash]service.Transaction{}, lists: map[protocol.Hash]*protocol.InclusionList{},
+	}
+}
+
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// change runs edit under the lock and wakes the waiters.
+func (n *Node) change(edit func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	edit()
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+// Finalize appends blocks to the node's chain.
+func (n *Node) Finalize(blocks ...*testchain.Block) {
+	for _, block := range blocks {
+		requireSuccess(n.Records.PutCertificate(block.Certificate))
+		n.change(func() {
+			n.blocks = append(n.blocks, block)
+			n.status.FinalNumber, n.status.FinalHeight, n.status.FinalHash = block.Header.Number, block.Header.Height, block.Header.Hash()
+			for index, id := range protocol.ComputeTransferIDs(n.network.Chain.ID, block.Transfers) {
+				if known := n.transactions[id].Proof; known == nil || known.Result == protocol.ResultSkipped {
+					n.transactions[id] = newTransaction(block, index)
+				}
+			}
+		})
+	}
+}
+
+func newTransaction(block *testchain.Block, index int) service.Transaction {
+	return service.Transaction{Status: api.TransactionStatus(block.Results[index].String()), Certificate: block.Certificate, Proof: &block.BuildReceipt(index).Proof}
+}
+
+// GetLatestBlock returns the last block of the node's chain.
+func (n *Node) GetLatestBlock() *testchain.Block {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.blocks[len(n.blocks)-1]
+}
+
+// AddInclusionList stores list as the list of each of its transfers.
+func (n *Node) AddInclusionList(list *protocol.InclusionList) {
+	requireSuccess(n.Records.PutInclusionList(list))
+	n.change(func() {
+		for _, id := range protocol.ComputeTransferIDs(n.network.Chain.ID, list.Proposal.Transfers) {
+			n.lists[id] = list
+		}
+	})
+}
+
+// EditStatus changes what GetStatus returns.
+func (n *Node) EditStatus(edit func(*api.Status)) { n.change(func() { edit(&n.status) }) }
+
+// GetStatus implements service.Node.
+func (n *Node) GetStatus() api.Status {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.status
+}
+
+// GetTransaction implements service.Node.
+func (n *Node) GetTransaction(id protocol.Hash) (service.Transaction, error) {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	transaction, exists := n.transactions[id]
+	if !exists {
+		return transaction, api.NewError(api.CodeNotFound, "transaction %s is unknown", id)
+	}
+	return transaction, nil
+}
+
+// GetAccount implements service.Node.
+func (n *Node) GetAccount(address protocol.Address) (service.Account, error) {
+	block := n.GetLatestBlock()
+	return service.Account{Certificate: block.Certificate, Proof: *block.ProveAccount(address)}, nil
+}
+
+// SubmitFraudProof implements service.Node.
+func (n *Node) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error) {
+	fraud, err := n.network.Chain.VerifyFraudProof(proof)
+	if err != nil {
+		return nil, api.NewError(api.CodeInvalidFraudProof, "%v", err)
+	}
+	_, err = n.Records.PutFraudProof(proof, fraud)
+	return fraud, err
+}
+
+// WatchChanges implements service.Node.
+func (n *Node) WatchChanges() <-chan struct{} {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.changed
+}
+
+// SubmitTransfers implements service.Producer. It makes only the stateless checks.
+func (p Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
+	ids, errs := p.network.Chain.VerifyTransfers(transfers)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, id := range ids {
+		if errs[index] != nil {
+			errs[index] = api.NewError(api.CodeInvalidTransfer, "%v", errs[index])
+		} else if _, exists := p.transactions[id]; !exists {
+			p.transactions[id] = service.Transaction{Status: api.StatusPending}
+		}
+	}
+	return ids, errs
+}
+
+// GetBlock implements service.Producer.
+func (p Producer) GetBlock(number uint64) (*protocol.Block, error) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if number >= uint64(len(p.blocks)) {
+		return nil, api.NewError(api.CodeNotFound, "number %d is not final", number)
+	}
+	return &p.blocks[number].Block, nil
+}
+
+// ListAccountTransactions implements service.Producer. The cursor is the count of older transactions.
+func (p Producer) ListAccountTransactions(address protocol.Address, cursor string, limit int) (page []service.Transaction, nextCursor string, err error) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for _, block := range p.blocks {
+		for index, transfer := range block.Transfers {
+			if transfer.Sender.Address() == address || transfer.Recipient == address {
+				page = append(page, newTransaction(block, index))
+			}
+		}
+	}
+	if count, err := strconv.Atoi(cursor); err == nil {
+		page = page[:count]
+	}
+	if len(page) > limit {
+		page, nextCursor = page[len(page)-limit:], strconv.Itoa(len(page)-limit)
+	}
+	slices.Reverse(page)
+	return page, nextCursor, nil
+}
+
+// SubmitForInclusion implements service.Checker. It only makes the stateless checks.
+func (c Checker) SubmitForInclusion(transfer *protocol.Transfer, _ *service.Account, _ string) (protocol.Hash, error) {
+	ids, errs := Producer(c).SubmitTransfers([]protocol.Transfer{*transfer})
+	return ids[0], errs[0]
+}
+
+// GetInclusionList implements service.Checker.
+func (c Checker) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.lists[id]
+}

@@ -1,0 +1,108 @@
+package gossip
+
+import (
+	"math"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// spreadRecord pushes and offers a record that this node has just stored.
+func (g *Gossip) spreadRecord(record *wire.GossipRecord) {
+	g.newestRecord = record
+	peers := g.samplePeers(g.pushCount + noticeCount)
+	if len(record.Data) <= maxPushSize && record.Key.Kind == wire.KindSealedFraud {
+		g.options.Network.Send(record, peers[:min(g.pushCount, len(peers))]...)
+	}
+	g.sendOffers(wire.GossipOffer{Key: record.Key, Size: uint32(len(record.Data))}, peers)
+	g.setRepairTimer()
+}
+
+// sendOffers offers a record to peers in rounds, so that requests for a large one do not all share the uplink at once.
+func (g *Gossip) sendOffers(offer wire.GossipOffer, peers []wire.Peer) {
+	count := min(len(peers), noticeRoundSize/int(offer.Size))
+	g.options.Network.Send(&wire.GossipNotice{Offers: []wire.GossipOffer{offer}}, peers[:count]...)
+	if count < len(peers) {
+		g.options.Loop.After(noticeRoundInterval, func() { g.sendOffers(offer, peers[count:]) })
+	}
+}
+
+// samplePeers returns up to count random peers that are connected and not muted.
+func (g *Gossip) samplePeers(count int) []wire.Peer {
+	var peers []wire.Peer
+	for _, index := range g.options.Random.Perm(len(g.peers)) {
+		if peer := wire.Peer(index); peer != g.options.Self && !g.isMuted(peer) && g.options.Network.IsConnected(peer) {
+			if peers = append(peers, peer); len(peers) == count {
+				break
+			}
+		}
+	}
+	return peers
+}
+
+func (g *Gossip) setRepairTimer() {
+	if g.isRepairTimerSet || len(g.listRecentRecords()) == 0 {
+		return
+	}
+	g.isRepairTimerSet = true
+	g.options.Loop.After(repairInterval, func() {
+		g.isRepairTimerSet = false
+		for _, peer := range g.samplePeers(1) {
+			g.sendRepairNotice(peer)
+		}
+		g.setRepairTimer()
+	})
+}
+
+// listRecentRecords returns the newest fraud proofs, and fills a notice with evidence from a random start.
+func (g *Gossip) listRecentRecords() []*records.Metadata {
+	store := g.options.Records
+	recent := append(store.ListNewestRecords(recentCount, wire.KindSealedFraud), store.ListNewestRecords(recentCount, wire.KindProposalFraud)...)
+	evidence := store.ListNewestRecords(math.MaxInt, wire.KindDoubleSeal, wire.KindDoubleVote, wire.KindDoubleList)
+	if capacity := wire.MaxNoticeOffers - len(recent); len(evidence) > capacity {
+		start := g.options.Random.IntN(len(evidence))
+		evidence = slices.Concat(evidence[start:], evidence[:start])[:capacity]
+	}
+	return append(recent, evidence...)
+}
+
+func (g *Gossip) sendRepairNotice(peer wire.Peer) {
+	var notice wire.GossipNotice
+	for _, record := range g.listRecentRecords() {
+		notice.Offers = append(notice.Offers, wire.GossipOffer{Key: record.Key, Size: uint32(record.Size)})
+	}
+	if len(notice.Offers) > 0 {
+		g.options.Network.Send(&notice, peer)
+	}
+}
+
+// handleRequest sends a stored record, within the peer's upload budget.
+func (g *Gossip) handleRequest(peer wire.Peer, key wire.RecordKey) {
+	record, state := g.options.Records.FindRecord(key), &g.peers[peer]
+	if record == nil || !g.isGossiped(key) || g.isMuted(peer) {
+		return
+	}
+	if state.uploadBudget == nil {
+		state.uploadBudget = rate.NewLimiter(uploadBytesPerSecond, uploadBurstSize)
+	}
+	switch {
+	case !state.uploadBudget.AllowN(g.options.Loop.Now(), max(record.Size, minJobSize)):
+	case g.newestRecord != nil && g.newestRecord.Key == key:
+		g.options.Network.Send(g.newestRecord, peer)
+	case g.readCount < maxReadCount:
+		g.readCount++
+		g.options.Loop.Go(func() func() {
+			data, err := g.options.Records.ReadRecord(record)
+			return func() {
+				g.readCount--
+				g.reportStorageError(err)
+				if data != nil {
+					g.options.Network.Send(&wire.GossipRecord{Key: key, Data: data}, peer)
+				}
+			}
+		})
+	}
+}

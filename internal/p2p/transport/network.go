@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Each peer has deliverySlotCount slots for events that wait for the loop. A message takes one slot, plus one
+// per deliverySlotSize bytes. A peer without free slots is not read.
+const (
+	deliverySlotCount = 32
+	deliverySlotSize  = 32 << 10
+)
+
+// Options configures a Network.
+type Options struct {
+	Chain *protocol.Chain
+	// NodeKey is this node's key in the genesis.
+	NodeKey protocol.PrivateKey
+	// Addresses maps node names to mesh addresses. A node without an entry must dial this one.
+	Addresses map[string]string
+	// Listener accepts the peers' connections. Run closes it.
+	Listener net.Listener
+	Loop     eventloop.Loop
+	Logger   *slog.Logger
+}
+
+// Network implements wire.Network on a Mesh.
+type Network struct {
+	mesh *Mesh
+	loop eventloop.Loop
+}
+
+// NewNetwork returns a network that connects once Run is called.
+func NewNetwork(options Options) (*Network, error) {
+	chain, seed := options.Chain, options.NodeKey.Seed()
+	var peers []Peer
+	for _, producer := range chain.Producers {
+		peers = append(peers, Peer{Key: producer.NodeKey[:], Address: options.Addresses[producer.Name], IsProducer: true})
+	}
+	for _, host := range chain.Hosts {
+		peers = append(peers, Peer{Key: host.NodeKey[:], Address: options.Addresses[host.Name]})
+	}
+	mesh, err := NewMesh(Config{
+		ChainID: chain.ID[:], Key: ed25519.NewKeyFromSeed(seed[:]), Peers: peers,
+		Listener: options.Listener, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create mesh: %w", err)
+	}
+	return &Network{mesh: mesh, loop: options.Loop}, nil
+}
+
+// Run calls handler on the loop until ctx is cancelled, and then returns nil. It returns ErrDuplicateInstance
+// if another process has this node's key, in which case the caller must stop the node.
+func (n *Network) Run(ctx context.Context, handler wire.Handler) error {
+	slots := make([]chan struct{}, len(n.mesh.links))
+	for peer := range slots {
+		slots[peer] = make(chan struct{}, deliverySlotCount)
+	}
+	return n.mesh.Run(ctx, &dispatcher{Network: n, handler: handler, slots: slots})
+}
+
+// Send implements wire.Network.
+func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
+	priority := Urgent
+	if wire.GetPriority(message) == wire.Bulk {
+		priority = Bulk
+	}
+	var frame []byte
+	for _, peer := range peers {
+		if !n.IsConnected(peer) {
+			continue
+		}
+		if frame == nil {
+			frame = wire.Encode(message)
+		}
+		n.mesh.Send(int(peer), priority, frame)
+	}
+}
+
+// IsConnected implements wire.Network.
+func (n *Network) IsConnected(peer wire.Peer) bool { return n.mesh.links[peer].current.Load() != nil }
+
+// GetStatistics returns the mesh's counters.
+func (n *Network) GetStatistics() Statistics { return n.mesh.GetStatistics() }
+
+// dispatcher decodes frames on each connection's goroutine and posts the results to the loop.
+type dispatcher struct {
+	*Network
+	handler wire.Handler
+	slots   []chan struct{}
+}
+
+func (d *dispatcher) HandleConnect(peer int) {
+	d.post(peer, 1, func() { d.handler.HandleConnect(wire.Peer(peer)) })
+}
+
+func (d *dispatcher) HandleDisconnect(peer int) {
+	d.post(peer, 1, func() { d.handler.HandleDisconnect(wire.Peer(peer)) })
+}
+
+func (d *dispatcher) HandleFrame(peer int, frame []byte) error {
+	message, err := wire.Decode(frame)
+	if err != nil {
+		d.mesh.config.Logger.Warn("closing the connection of a peer that sent a malformed message", "peer", peer, "error", err)
+		return err
+	}
+	slotCount := min(deliverySlotCount, 1+len(frame)/deliverySlotSize)
+	d.post(peer, slotCount, func() { d.handler.HandleMessage(wire.Peer(peer), message) })
+	return nil
+}
+
+// post takes slots one at a time, which cannot deadlock because the calls for one peer are serial.
+func (d *dispatcher) post(peer, slotCount int, event func()) {
+	slots := d.slots[peer]
+	for range slotCount {
+		select {
+		case slots <- struct{}{}:
+		default:
+			select {
+			case slots <- struct{}{}:
+			case <-d.mesh.ctx.Done():
+				return
+			}
+		}
+	}
+	d.loop.Post(func() {
+		event()
+		for range slotCount {
+			<-slots
+		}
+	})
+}

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+)
+
+// recordingHandler sends "connect", "disconnect" and each message to its channel.
+type recordingHandler chan any
+
+func (h recordingHandler) HandleConnect(wire.Peer)                         { h <- "connect" }
+func (h recordingHandler) HandleDisconnect(wire.Peer)                      { h <- "disconnect" }
+func (h recordingHandler) HandleMessage(_ wire.Peer, message wire.Message) { h <- message }
+
+func TestNetworkDeliversMessagesAndDisconnectsOnMalformedBytes(t *testing.T) {
+	fixture := testchain.New(testchain.NewOptions())
+	chain := fixture.Chain
+	peers := []wire.Peer{1, wire.GetHostPeer(chain, 2)}
+	listeners := []net.Listener{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}
+	addresses := map[string]string{chain.Producers[1].Name: listeners[0].Addr().String(), chain.Hosts[2].Name: listeners[1].Addr().String()}
+	var networks []*Network
+	var handlers []recordingHandler
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for index, peer := range peers {
+		loop, handler := eventloop.NewRunner(), make(recordingHandler, 1000)
+		network, err := NewNetwork(Options{
+			Chain: chain, NodeKey: fixture.NodeKeys[peer], Addresses: addresses, Listener: listeners[index], Loop: loop,
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		running.Go(func() { loop.Run(t.Context()) })
+		running.Go(func() { _ = network.Run(t.Context(), handler) })
+		networks, handlers = append(networks, network), append(handlers, handler)
+	}
+	expectEvent := func(expected string) {
+		t.Helper()
+		for _, handler := range handlers {
+			if event := receive(t, handler); event != expected {
+				t.Fatalf("event = %v, expected %s", event, expected)
+			}
+		}
+	}
+	expectEvent("connect")
+	if !networks[0].IsConnected(peers[1]) || networks[0].IsConnected(0) {
+		t.Fatal("IsConnected does not report exactly the running peer")
+	}
+	for number := range uint64(500) {
+		networks[0].Send(&wire.FinalRequest{Number: number}, 0, peers[0], peers[1])
+	}
+	for number := range uint64(500) {
+		if request, isRequest := receive(t, handlers[1]).(*wire.FinalRequest); !isRequest || request.Number != number {
+			t.Fatalf("message %d is %+v", number, request)
+		}
+	}
+	networks[0].mesh.Send(int(peers[1]), Urgent, []byte{0xff})
+	expectEvent("disconnect")
+}
+
+func TestPeerIsNotReadWhileItsMessagesWaitForTheLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		loop, handler := eventloop.NewRunner(), make(recordingHandler, 1000)
+		dispatcher := &dispatcher{
+			Network: &Network{mesh: &Mesh{ctx: ctx}, loop: loop}, handler: handler,
+			slots: []chan struct{}{make(chan struct{}, deliverySlotCount)},
+		}
+		accepted := make(chan error, 100)
+		go func() {
+			for range cap(accepted) {
+				accepted <- dispatcher.HandleFrame(0, wire.Encode(&wire.FinalRequest{}))
+			}
+		}()
+		if synctest.Wait(); len(accepted) != deliverySlotCount {
+			t.Fatalf("accepted %d frames before the loop ran, expected %d", len(accepted), deliverySlotCount)
+		}
+		go loop.Run(ctx)
+		if synctest.Wait(); len(handler) != cap(accepted) {
+			t.Fatalf("delivered %d messages, expected %d", len(handler), cap(accepted))
+		}
+	})
+}

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+)
+
+const (
+	lockFileName   = "lock"
+	formatFileName = "format"
+	formatVersion  = 1
+)
+
+var (
+	// ErrLocked means that another process has the data directory open.
+	ErrLocked = errors.New("data directory is in use by another process")
+	// ErrFormat means that stored data has a format or version that this build does not read.
+	ErrFormat = errors.New("unsupported storage format")
+)
+
+// Directory is a node's data directory, locked against other processes. It implements FileSystem.
+type Directory struct {
+	path string
+	lock *flock.Flock
+}
+
+// OpenDirectory creates the directory at path if needed, locks it until Close or process exit, and checks that
+// its format file has the current version and role, such as "producer" or "checker".
+func OpenDirectory(path, role string) (*Directory, error) {
+	if err := durablefile.CreateDirectory(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	directory := &Directory{path: path, lock: flock.New(filepath.Join(path, lockFileName))}
+	isLocked, err := directory.lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
+	}
+	if !isLocked {
+		return nil, fmt.Errorf("%w: %s", ErrLocked, path)
+	}
+	if err := directory.checkFormat(fmt.Sprintf("bucketchain %s data, version %d", role, formatVersion)); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+func (d *Directory) checkFormat(expected string) error {
+	content, err := d.ReadFile(formatFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err := replaceFile(d, formatFileName, []byte(expected+"\n"))
+		if err != nil {
+			return err
+		}
+		return file.Close()
+	}
+	if err != nil {
+		return err
+	}
+	if found := strings.TrimSpace(string(content)); found != expected {
+		return fmt.Errorf("%w: %s has %.80q, expected %q", ErrFormat, d.GetPath(formatFileName), found, expected)
+	}
+	return nil
+}
+
+// GetPath returns the path of name inside the directory.
+func (d *Directory) GetPath(name string) string { return filepath.Join(d.path, name) }
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Unlock() }
+
+// ReadFile implements FileSystem.
+func (d *Directory) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.GetPath(name)) }
+
+// OpenFile implements FileSystem.
+func (d *Directory) OpenFile(name string, size int64) (File, error) {
+	file, err := os.OpenFile(d.GetPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.Truncate(size); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Rename implements FileSystem.
+func (d *Directory) Rename(oldName, newName string) error {
+	return os.Rename(d.GetPath(oldName), d.GetPath(newName))
+}
+
+// SyncDirectory implements FileSystem.
+func (d *Directory) SyncDirectory() error { return durablefile.SyncDirectory(d.path) }

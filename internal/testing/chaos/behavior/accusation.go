@@ -1,0 +1,51 @@
+package behavior
+
+import (
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
+	"github.com/sitarapay/bucketchain/internal/p2p/relay"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// FalseAccusations is the behavior of a host that accuses valid blocks.
+const FalseAccusations = "false-accusations"
+
+func init() {
+	register(FalseAccusations, api.RoleChecker, "sends every node a fraud proof and a void vote against each valid block", newAccusationHooks)
+}
+
+// silentNetwork lets a second relay receiver read the host's shards without forwarding or pulling.
+type silentNetwork struct{ wire.Network }
+
+func (silentNetwork) Send(wire.Message, ...wire.Peer) {}
+
+func newAccusationHooks(b *instance) hooks {
+	receiver := relay.NewReceiver(relay.Options{
+		Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: silentNetwork{b.Network}, Random: b.Random, Settings: b.RelaySettings,
+	})
+	checkers := b.listOwnCheckers()
+	var accusedHeight uint64
+	return hooks{receive: func(sender wire.Peer, message wire.Message) bool {
+		receiver.HandleMessage(sender, message)
+		block, ok := message.(*wire.SealedBlock)
+		if !ok || block.Sealed.Header.Height <= accusedHeight {
+			return false
+		}
+		header, committees := &block.Sealed.Header, b.Chain.NewCommittees(block.Sealed.Seed())
+		accusedHeight = header.Height
+		voidMessage := b.Chain.BuildVoidMessage(header.Height, header.Hash(), header.ParentHash)
+		b.Network.Send(&wire.VoidVote{
+			Height: header.Height, HeaderHash: header.Hash(), ParentHash: header.ParentHash, Signature: b.CheckerKeys.Sign(voidMessage, checkers),
+		}, wire.ListProducers(b.Chain)...)
+		bucket, _ := committees.Draw(0).Locate(checkers[0])
+		receiver.Release(header.Height)
+		receiver.Fetch(header, committees, wire.Committee{Bucket: bucket}, func(data *protocol.BucketData) {
+			// The true bucket and, usually, the named parent: a receiver must re-execute to refute this.
+			proof := &protocol.FraudProof{Header: *header, IsSealed: true, Seal: block.Sealed.Seal, Parent: *b.Records.GetLatestCertificate(), Data: *data}
+			b.countAct()
+			b.Network.Send(gossip.NewFraudProofMessage(proof), append(wire.ListProducers(b.Chain), wire.ListHosts(b.Chain)...)...)
+		})
+		return false
+	}}
+}

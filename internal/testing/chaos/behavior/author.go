@@ -1,0 +1,149 @@
+package behavior
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// The behaviors of a list author. Each ignores the transfers that other hosts forward to it.
+const (
+	SplitLists       = "split-lists"
+	LateLists        = "late-lists"
+	ConflictingLists = "conflicting-lists"
+	JunkLists        = "junk-lists"
+)
+
+func init() {
+	for _, entry := range []struct {
+		name, summary string
+		propose       func(*author, uint64, uint32)
+	}{
+		{SplitLists, "shows each of its certified lists to a tenth of the hosts and to no producer", (*author).proposeSplitList},
+		{LateLists, "shows each of its certified lists to the hosts around the time when they stop confirming", (*author).proposeLateList},
+		{ConflictingLists, "proposes two lists for each anchor, in another order to a few hosts", (*author).proposeConflictingLists},
+		{JunkLists, "fills each of its lists with the largest transfers from unfunded keys", (*author).proposeJunkList},
+	} {
+		register(entry.name, api.RoleChecker, entry.summary, func(b *instance) hooks {
+			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1), hosts: wire.ListHosts(b.Chain), checkers: b.listOwnCheckers()}
+			return hooks{receive: a.receiveMessage, tick: func() { a.proposeForNewAnchor(entry.propose) }}
+		})
+	}
+}
+
+// NewJunkTransfer returns a valid transfer of the largest size from the unfunded key that seed gives.
+func NewJunkTransfer(chain *protocol.Chain, seed [32]byte) protocol.Transfer {
+	transfer := protocol.Transfer{Recipient: seed, Amount: 1, Fee: chain.MinFee, Expiry: math.MaxUint64, Memo: string(make([]byte, protocol.MaxMemoSize))}
+	transfer.Sign(chain.ID, protocol.NewPrivateKey(seed))
+	return transfer
+}
+
+// author proposes lists in place of the host's state machine. It collects no confirmations, because hosts
+// enforce what they have confirmed whether or not a quorum did.
+type author struct {
+	*instance
+	verifier    *aggregator.Verifier
+	hosts       []wire.Peer
+	checkers    []uint32
+	anchor      uint64
+	collections []collection
+}
+
+type collection struct {
+	hash      protocol.Hash
+	collector *aggregator.Collector
+}
+
+func (a *author) receiveMessage(sender wire.Peer, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.ListForward:
+		return true
+	case *wire.ListSignature:
+		index := slices.IndexFunc(a.collections, func(c collection) bool { return c.hash == message.ProposalHash })
+		if index >= 0 && !message.IsConfirmation && !sender.IsProducer(a.Chain) {
+			signer := node{Chain: a.Chain, Self: sender}
+			_ = a.collections[index].collector.AddSignature(sender.HostIndex(a.Chain), signer.listOwnCheckers(), message.Signature) // the checkers are the host's
+		}
+		return index >= 0
+	}
+	return false
+}
+
+func (a *author) proposeForNewAnchor(propose func(*author, uint64, uint32)) {
+	anchor := a.Records.GetLatestCertificate().Header.Number
+	if anchor == a.anchor {
+		return
+	}
+	for _, old := range a.collections {
+		old.collector.Close()
+	}
+	a.anchor, a.collections = anchor, nil
+	for _, checker := range a.Chain.SampleAuthors(anchor) {
+		if slices.Contains(a.checkers, checker) {
+			propose(a, anchor, checker)
+		}
+	}
+}
+
+// newProposal returns a signed list of junk transfers. onCertified runs once a pool quorum has acknowledged it.
+func (a *author) newProposal(anchor uint64, checker, transferCount uint32, onCertified func(*wire.CertifiedList)) *wire.ListProposal {
+	proposal := protocol.ListProposal{Anchor: anchor, Author: checker}
+	for range transferCount {
+		var seed [32]byte
+		for index := range seed {
+			seed[index] = byte(a.Random.Uint32())
+		}
+		proposal.Transfers = append(proposal.Transfers, NewJunkTransfer(a.Chain, seed))
+	}
+	proposal.Signature = a.CheckerKeys.Sign(a.Chain.BuildListMessage(&proposal), []uint32{checker})
+	message := a.Chain.BuildAcknowledgementMessage(proposal.Hash())
+	collector := aggregator.NewCollector(a.verifier, message, func(quorum protocol.QuorumSignature) {
+		a.recordEvent(anchor, "certified")
+		onCertified(&wire.CertifiedList{List: protocol.CertifiedList{Proposal: proposal, Quorum: quorum}})
+	})
+	_ = collector.AddSignature(a.Self.HostIndex(a.Chain), a.checkers, a.CheckerKeys.Sign(message, a.checkers)) // the checkers are the host's
+	a.collections = append(a.collections, collection{proposal.Hash(), collector})
+	return &wire.ListProposal{Proposal: proposal}
+}
+
+func (a *author) sendToTenth(list *wire.CertifiedList) {
+	a.Network.Send(list, filterPeers(a.hosts, func(wire.Peer) bool { return a.Random.IntN(10) == 0 })...)
+}
+
+func (a *author) proposeSplitList(anchor uint64, checker uint32) {
+	a.Network.Send(a.newProposal(anchor, checker, 1, a.sendToTenth), a.hosts...)
+}
+
+func (a *author) proposeLateList(anchor uint64, checker uint32) {
+	// Hosts vote on the cutoff number about two block intervals after the anchor.
+	interval, start := a.Chain.BlockInterval(), a.Loop.Now()
+	a.Network.Send(a.newProposal(anchor, checker, 1, func(list *wire.CertifiedList) {
+		for _, host := range a.hosts {
+			delay := start.Add(interval*3/2 + time.Duration(a.Random.Int64N(int64(interval)))).Sub(a.Loop.Now())
+			a.Loop.After(max(delay, 0), func() { a.Network.Send(list, host) })
+		}
+	}), a.hosts...)
+}
+
+func (a *author) proposeConflictingLists(anchor uint64, checker uint32) {
+	first, second := a.newProposal(anchor, checker, 1, a.sendToTenth), a.newProposal(anchor, checker, 1, a.sendToTenth)
+	// The size of the minority varies, so that sometimes one list is certified and sometimes neither.
+	minority := filterPeers(a.hosts, func(peer wire.Peer) bool {
+		return int(peer) >= int(a.hosts[0])+len(a.hosts)-len(a.hosts)*int(anchor%2)/3-1
+	})
+	a.recordEvent(anchor, "proposed")
+	a.Network.Send(second, minority...)
+	a.Network.Send(first, a.hosts...)
+	a.Network.Send(second, a.hosts...)
+}
+
+func (a *author) proposeJunkList(anchor uint64, checker uint32) {
+	a.Network.Send(a.newProposal(anchor, checker, a.Chain.MaxListTransactions, func(list *wire.CertifiedList) {
+		a.Network.Send(list, append(wire.ListProducers(a.Chain), a.hosts...)...)
+	}), a.hosts...)
+}

@@ -1,0 +1,173 @@
+package behavior
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/p2p/relay"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Options are the parts of a node's environment that its own options lack.
+type Options struct {
+	// Faults must be valid. They apply from the node's first event.
+	Faults Faults
+	// Exit ends the node at once, as a crash does. It runs on the loop.
+	Exit func()
+	// Claim returns true for the first call with key on any node of the network. If it is nil, no claim succeeds.
+	Claim func(key string) bool
+}
+
+// node is what a behavior may use of its node.
+type node struct {
+	Chain *protocol.Chain
+	Self  wire.Peer
+	// Loop has no clock offset.
+	Loop eventloop.Loop
+	// Network is subject to link faults but not to behaviors.
+	Network       wire.Network
+	Records       *records.Store
+	Random        *rand.Rand
+	Logger        *slog.Logger
+	RelaySettings relay.Settings
+	NodeKey       protocol.PrivateKey
+	SealKey       protocol.SealKey
+	CheckerKeys   protocol.CheckerKeys
+}
+
+// Injector applies faults to one start of one node. Call EditProducerOptions or EditCheckerOptions before the
+// node's constructor, and WrapHandler after it.
+type Injector struct {
+	options Options
+	node    node
+	// network and handler are the wrapped ones.
+	network wire.Network
+	handler wire.Handler
+	current atomic.Pointer[configuration]
+	// sealedNumber is the highest number in a SealedBlock that the node sent or received.
+	sealedNumber atomic.Uint64
+
+	// These fields belong to the loop.
+	connections []connection
+	delayed     map[time.Duration][]func()
+	isTicking   bool
+
+	mutex  sync.Mutex
+	report Report
+}
+
+type connection struct{ isOpen, isVisible bool }
+
+// configuration is immutable, apart from the state in its instances.
+type configuration struct {
+	faults    Faults
+	links     map[wire.Peer]link
+	instances []*instance
+}
+
+// NewInjector returns an injector that is not yet attached to a node.
+func NewInjector(options Options) *Injector {
+	injector := &Injector{options: options, delayed: map[time.Duration][]func(){}, report: Report{Counts: map[string]uint64{}}}
+	injector.current.Store(&configuration{})
+	return injector
+}
+
+// EditProducerOptions attaches the injector to a producer.
+func (i *Injector) EditProducerOptions(options *producer.Options) {
+	i.attach(node{
+		Chain: options.Chain, Self: wire.Peer(options.Index), Loop: options.Loop, Network: options.Network, Records: options.Records,
+		Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay, NodeKey: options.NodeKey, SealKey: options.SealKey,
+	})
+	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
+	options.FileSystem, options.Policy = &faultyFileSystem{options.FileSystem, i}, policy{injector: i}
+}
+
+// EditCheckerOptions attaches the injector to a host.
+func (i *Injector) EditCheckerOptions(options *checker.Options) {
+	i.attach(node{
+		Chain: options.Chain, Self: wire.GetHostPeer(options.Chain, options.Index), Loop: options.Loop, Network: options.Network,
+		Records: options.Records, Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay, CheckerKeys: options.Keys,
+	})
+	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
+	options.FileSystem = &faultyFileSystem{options.FileSystem, i}
+}
+
+func (i *Injector) attach(parts node) {
+	i.node, i.network = parts, parts.Network
+	i.node.Network = linkNetwork{i}
+	i.connections = make([]connection, len(parts.Chain.Producers)+len(parts.Chain.Hosts))
+	i.storeFaults(i.options.Faults)
+}
+
+// WrapHandler returns the handler that the network must call in place of the node's.
+func (i *Injector) WrapHandler(handler wire.Handler) wire.Handler {
+	i.handler = handler
+	i.node.Loop.Post(i.startTicking)
+	return behaviorHandler{i}
+}
+
+// SetFaults replaces the node's faults. A behavior whose instruction is unchanged keeps its state.
+// It must be called on the loop, after WrapHandler.
+func (i *Injector) SetFaults(faults Faults) error {
+	if err := faults.Validate(i.node.Chain, i.node.Self); err != nil {
+		return err
+	}
+	i.storeFaults(faults)
+	for peer := range i.connections {
+		i.updateConnection(wire.Peer(peer))
+	}
+	i.startTicking()
+	return nil
+}
+
+// Post runs callback on the node's loop. It is safe for concurrent use once the injector is attached.
+func (i *Injector) Post(callback func()) { i.node.Loop.Post(callback) }
+
+func (i *Injector) storeFaults(faults Faults) {
+	previous, next := i.current.Load().instances, &configuration{faults: faults, links: buildLinks(faults.Links)}
+	for _, instruction := range faults.Behaviors {
+		if index := slices.IndexFunc(previous, func(b *instance) bool { return b.Instruction == instruction }); index >= 0 {
+			next.instances = append(next.instances, previous[index])
+			continue
+		}
+		created := &instance{Instruction: instruction, node: &i.node, injector: i}
+		created.hooks = definitions[instruction.Name].newHooks(created)
+		next.instances = append(next.instances, created)
+	}
+	i.current.Store(next)
+}
+
+// getCurrentNumber returns the number of the block that the node is working on.
+func (i *Injector) getCurrentNumber() uint64 {
+	return max(i.sealedNumber.Load(), i.node.Records.GetLatestCertificate().Header.Number+1)
+}
+
+// listInstances returns the behaviors that cover number. It is safe for concurrent use.
+func (i *Injector) listInstances(number uint64) (covering []*instance) {
+	for _, candidate := range i.current.Load().instances {
+		if candidate.Covers(number) {
+			covering = append(covering, candidate)
+		}
+	}
+	return covering
+}
+
+func (i *Injector) listActiveInstances() []*instance { return i.listInstances(i.getCurrentNumber()) }
+
+type offsetLoop struct {
+	eventloop.Loop
+	injector *Injector
+}
+
+func (l offsetLoop) Now() time.Time {
+	return l.Loop.Now().Add(l.injector.current.Load().faults.ClockOffset)
+}

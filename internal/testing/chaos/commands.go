@@ -1,0 +1,64 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/tools/cli"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// RunCommand runs a command of bucketchain in this process, and returns its standard output.
+func RunCommand(ctx context.Context, arguments ...string) (output []byte, err error) {
+	var outputBuffer bytes.Buffer
+	root := cli.NewRootCommand()
+	root.SilenceUsage, root.SilenceErrors = true, true
+	root.SetArgs(arguments)
+	root.SetOut(&outputBuffer)
+	root.SetErr(io.Discard)
+	if err = root.ExecuteContext(ctx); err != nil {
+		err = fmt.Errorf("bucketchain %s: %w", strings.Join(arguments[:min(2, len(arguments))], " "), err)
+	}
+	return outputBuffer.Bytes(), err
+}
+
+// verifyProofOffline saves proof in the run's directory and checks it with the genesis file alone.
+func (r *Run) verifyProofOffline(ctx context.Context, proof *protocol.FraudProof) error {
+	path := filepath.Join(r.Directory, fmt.Sprintf("fraud-proof-%d-%.8s.bin", proof.Header.Height, proof.Header.Hash()))
+	if err := os.WriteFile(path, protocol.Encode(proof), 0o644); err != nil {
+		return err
+	}
+	_, err := RunCommand(ctx, "fraud", "verify", path, "--genesis", r.GenesisPath)
+	return err
+}
+
+// payWithCommand runs wallet send for a censored key. The wallet has no state, so it also needs checkers for its nonce.
+func (r *Run) payWithCommand(ctx context.Context, keyIndex int) error {
+	startTime := time.Now()
+	output, err := RunCommand(ctx, "wallet", "send", "--json", "--genesis", r.GenesisPath, "--endpoints", strings.Join(r.Endpoints, ","),
+		"--state-dir", filepath.Join(r.Directory, "wallet-state"), "--test-account", fmt.Sprint(behavior.FirstCensoredAccount+keyIndex),
+		"--to", getMerchant().String(), "--amount", "1")
+	if err != nil {
+		return err
+	}
+	var payment struct {
+		State  client.State
+		Number uint64
+		List   *struct{ Anchor uint64 } `json:"inclusion_list"`
+	}
+	if err := json.Unmarshal(output, &payment); err != nil || payment.State != client.StateFinal || payment.List == nil || payment.Number == 0 {
+		return fmt.Errorf("wallet send printed %q, expected the state %s with a number and an inclusion list", output, client.StateFinal)
+	}
+	r.ExpectAtMost("wallet_send.blocks_from_anchor_to_receipt", float64(payment.Number)-float64(payment.List.Anchor), protocol.ListDeadlineOffset)
+	r.Measure("wallet_send.duration_ms", convertToMS(time.Since(startTime)))
+	return nil
+}

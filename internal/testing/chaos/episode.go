@@ -1,0 +1,185 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+const (
+	// minHaltTime is how long an episode that halts finality lasts, and minBlockCount how many blocks another one lasts.
+	minHaltTime   = 3 * time.Second
+	minBlockCount = 2
+	// maxReadyDelay bounds the time from the end of a fault until every node votes again.
+	maxReadyDelay = 30 * time.Second
+	statusTimeout = time.Second
+)
+
+// step is one action or check of a scenario.
+type step func(context.Context) error
+
+// fault is one failure of some nodes. inject returns once it is in effect. check may be nil, and runs just before heal.
+type fault struct{ inject, check, heal step }
+
+// episode is a set of simultaneous faults on a healthy network, followed by their repair.
+type episode struct {
+	// name is the prefix of the episode's expectations.
+	name   string
+	faults []fault
+	// haltsFinality selects the expectation while the faults last: no new block, or no gap above maxGap.
+	haltsFinality bool
+	// maxGap is 0 for maxResumeDelay.
+	maxGap time.Duration
+	// whileFaulty may be nil. The faults last until it returns.
+	whileFaulty func(context.Context, checkpoint) error
+}
+
+// checkpoint is a time with the latest final number at that time.
+type checkpoint struct {
+	time   time.Time
+	number uint64
+}
+
+// useSmallNetwork selects 10 hosts with a tenth of the stake each. It suits scenarios without dishonest nodes.
+func useSmallNetwork(settings *Settings) {
+	settings.Size.HostCount, settings.Size.CheckerCount, settings.Size.BucketCount = 10, 1000, 10
+	settings.Timeout = 3 * time.Minute
+}
+
+// registerEpisodeScenario registers a scenario without dishonest nodes, in which no transfer of the load may be lost.
+func registerEpisodeScenario(scenario *Scenario) {
+	scenario.EditDefaults = useSmallNetwork
+	scenario.Evaluate = func(r *Run, result *Result) {
+		r.ExpectCount("load_without_receipt_count", int(result.Bench.Refused+result.Bench.TimedOut), 0)
+		r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
+		r.ExpectCount("double_seal_count", len(result.Audit.DoubleSealHeights), 0)
+	}
+	registerScenario(scenario)
+}
+
+func (r *Run) takeCheckpoint() checkpoint {
+	return checkpoint{time.Now(), r.Observer.GetLatestNumber()}
+}
+
+// listBlocksBuiltAfter omits the blocks that were already in progress at start.
+func (r *Run) listBlocksBuiltAfter(start checkpoint) []*FinalBlock {
+	return slices.DeleteFunc(r.Observer.ListBlocks(start.number+1), func(block *FinalBlock) bool {
+		return int64(block.Header.TimestampMS) <= start.time.UnixMilli()
+	})
+}
+
+// waitForBlockBuiltAfter returns the first block of listBlocksBuiltAfter that matches. isMatch may be nil.
+func (r *Run) waitForBlockBuiltAfter(ctx context.Context, start checkpoint, description string, isMatch func(*FinalBlock) bool) (found *FinalBlock, err error) {
+	err = WaitUntil(ctx, description, func() bool {
+		blocks := r.listBlocksBuiltAfter(start)
+		index := slices.IndexFunc(blocks, func(block *FinalBlock) bool { return isMatch == nil || isMatch(block) })
+		if index >= 0 {
+			found = blocks[index]
+		}
+		return index >= 0
+	})
+	return found, err
+}
+
+// runEpisodes runs the episodes in order, and stops at the first error.
+func (r *Run) runEpisodes(ctx context.Context, episodes ...episode) error {
+	if _, err := r.waitUntilReady(ctx, checkpoint{}); err != nil {
+		return err
+	}
+	for _, next := range episodes {
+		r.PrintProgress("episode %s starts after number %d", next.name, r.Observer.GetLatestNumber())
+		if err := r.runEpisode(ctx, &next); err != nil {
+			return fmt.Errorf("episode %s: %w", next.name, err)
+		}
+	}
+	return nil
+}
+
+func (r *Run) runEpisode(ctx context.Context, e *episode) error {
+	healthy := r.takeCheckpoint()
+	if err := runForEach(e.faults, func(f fault) error { return f.inject(ctx) }); err != nil {
+		return err
+	}
+	if err := r.observeFaults(ctx, e, healthy); err != nil {
+		return err
+	}
+	healed := r.takeCheckpoint()
+	if err := runForEach(e.faults, func(f fault) error { return f.heal(ctx) }); err != nil {
+		return err
+	}
+	staleCount, err := r.waitUntilReady(ctx, healed)
+	if err != nil {
+		return err
+	}
+	r.ExpectWithin(e.name+".heal_to_all_voting", time.Since(healed.time), maxReadyDelay)
+	r.ExpectCount(e.name+".ready_but_stale_answers", staleCount, 0)
+	resumed, err := r.waitForBlockBuiltAfter(ctx, healed, "finality to resume", nil)
+	if err != nil {
+		return err
+	}
+	r.ExpectWithin(e.name+".heal_to_new_final_block", resumed.Time.Sub(healed.time), maxResumeDelay)
+	r.ExpectWithin(e.name+".max_gap_after_healing", r.Observer.ComputeMaxGap(resumed.Header.Number), maxResumeDelay)
+	return nil
+}
+
+// observeFaults keeps the faults in effect for the episode's duration, and checks finality meanwhile.
+func (r *Run) observeFaults(ctx context.Context, e *episode, healthy checkpoint) error {
+	faulty := r.takeCheckpoint()
+	if e.whileFaulty != nil {
+		if err := e.whileFaulty(ctx, faulty); err != nil {
+			return err
+		}
+	}
+	if e.haltsFinality {
+		if err := Sleep(ctx, time.Until(faulty.time.Add(minHaltTime))); err != nil {
+			return err
+		}
+		r.ExpectCount(e.name+".new_final_blocks_while_faulty", len(r.listBlocksBuiltAfter(faulty)), 0)
+	} else {
+		if err := WaitUntil(ctx, "final blocks during the fault", func() bool { return len(r.listBlocksBuiltAfter(faulty)) >= minBlockCount }); err != nil {
+			return err
+		}
+		r.ExpectWithin(e.name+".max_gap_while_faulty", r.Observer.ComputeMaxGap(healthy.number), cmp.Or(e.maxGap, maxResumeDelay))
+	}
+	return runForEach(e.faults, func(f fault) error {
+		if f.check == nil {
+			return nil
+		}
+		return f.check(ctx)
+	})
+}
+
+// waitUntilReady returns once every node has reported that it votes and has start.number. staleCount is the count of
+// answers in which a producer claimed to be ready while it lacked more than the latest block of start.
+func (r *Run) waitUntilReady(ctx context.Context, start checkpoint) (staleCount int, err error) {
+	var count atomic.Int64
+	err = runForEach(r.listAllNodes(), func(peer wire.Peer) error {
+		var detail string
+		err := WaitUntil(ctx, r.GetName(peer)+" to be ready", func() bool {
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
+			status, err := r.GetEndpoint(peer).GetStatus(ctx)
+			if err != nil {
+				return !r.Network.IsRunning(int(peer))
+			}
+			if status.Ready && peer.IsProducer(r.Chain) && status.FinalNumber+1 < start.number {
+				count.Add(1)
+			}
+			detail = status.Detail
+			return status.Ready && status.FinalNumber >= start.number
+		})
+		if !r.Network.IsRunning(int(peer)) {
+			return fmt.Errorf("%s has exited", r.GetName(peer))
+		}
+		if err != nil {
+			return fmt.Errorf("%w; its last status was %q", err, detail)
+		}
+		return nil
+	})
+	return int(count.Load()), err
+}

@@ -1,0 +1,204 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/tools/devnet"
+)
+
+// applyToNodes returns a step that calls action concurrently with the index of each peer.
+func applyToNodes(action func(index int) error, peers []wire.Peer) step {
+	return func(context.Context) error {
+		return runForEach(peers, func(peer wire.Peer) error { return action(int(peer)) })
+	}
+}
+
+// chainSteps returns a step that runs steps in order, up to the first error.
+func chainSteps(steps ...step) step {
+	return func(ctx context.Context) error {
+		for _, next := range steps {
+			if err := next(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (r *Run) getNode(index int) devnet.Node { return r.Network.GetManifest().Nodes[index] }
+
+func (r *Run) removeData(index int) error { return os.RemoveAll(r.getNode(index).DataDirectory) }
+
+// newKillFault sends SIGKILL, and restarts the nodes on their disks.
+func (r *Run) newKillFault(peers ...wire.Peer) fault {
+	return fault{inject: applyToNodes(r.Network.KillNode, peers), heal: applyToNodes(r.Network.StartNode, peers)}
+}
+
+// newDiskFault is newKillFault with a call of editDisk while each node is down.
+func (r *Run) newDiskFault(editDisk func(index int) error, peers ...wire.Peer) fault {
+	f := r.newKillFault(peers...)
+	f.inject = chainSteps(f.inject, applyToNodes(editDisk, peers))
+	return f
+}
+
+// newPauseFault sends SIGSTOP, and checks that the nodes do not answer.
+func (r *Run) newPauseFault(peers ...wire.Peer) fault {
+	check := func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		return runForEach(peers, func(peer wire.Peer) error {
+			if err := r.GetEndpoint(peer).CheckHealth(ctx); !errors.Is(err, context.DeadlineExceeded) {
+				return errors.Join(fmt.Errorf("the health check of paused node %s did not time out", r.GetName(peer)), err)
+			}
+			return nil
+		})
+	}
+	return fault{inject: applyToNodes(r.Network.PauseNode, peers), check: check, heal: applyToNodes(r.Network.ResumeNode, peers)}
+}
+
+// newInjectedFault gives faults to the nodes, and removes them again.
+func (r *Run) newInjectedFault(faults behavior.Faults, peers ...wire.Peer) fault {
+	return fault{
+		inject: func(ctx context.Context) error { return r.SetFaults(ctx, faults, peers...) },
+		heal:   func(ctx context.Context) error { return r.SetFaults(ctx, behavior.Faults{}, peers...) },
+	}
+}
+
+// newLinkFault applies link at each of peers, and checks that it dropped or delayed a message.
+// A link without peers leads to every other node.
+func (r *Run) newLinkFault(link behavior.LinkFault, peers ...wire.Peer) fault {
+	if link.Peers == nil {
+		link.Peers = excludePeers(r.listAllNodes(), peers...)
+	}
+	countMessages := func(ctx context.Context) (uint64, error) {
+		report, err := r.CollectReports(ctx, peers...)
+		return report.Counts[behavior.CountDroppedMessages] + report.Counts[behavior.CountDelayedMessages], err
+	}
+	var earlierCount uint64
+	f := r.newInjectedFault(behavior.Faults{Links: []behavior.LinkFault{link}}, peers...)
+	f.inject = chainSteps(func(ctx context.Context) (err error) {
+		earlierCount, err = countMessages(ctx)
+		return err
+	}, f.inject)
+	f.check = func(ctx context.Context) error {
+		count, err := countMessages(ctx)
+		if err == nil && count == earlierCount {
+			return fmt.Errorf("the link fault %+v at peers %v affected no message", link, peers)
+		}
+		return err
+	}
+	return f
+}
+
+// newFatalFault gives faults to the nodes and waits until each has exited with cause in its new log lines.
+func (r *Run) newFatalFault(faults behavior.Faults, cause string, peers ...wire.Peer) fault {
+	injectAt := func(ctx context.Context, peer wire.Peer) error {
+		node := r.getNode(int(peer))
+		earlierLog, err := os.ReadFile(node.LogFile)
+		if err = errors.Join(err, r.SetFaults(ctx, faults, peer)); err != nil {
+			return err
+		}
+		if err := WaitUntil(ctx, node.Name+" to exit", func() bool { return !r.Network.IsRunning(int(peer)) }); err != nil {
+			return err
+		}
+		log, err := os.ReadFile(node.LogFile)
+		if err == nil && !bytes.Contains(log[len(earlierLog):], []byte(cause)) {
+			return fmt.Errorf("%s exited without %q in %s", node.Name, cause, node.LogFile)
+		}
+		return err
+	}
+	return fault{
+		inject: func(ctx context.Context) error {
+			return runForEach(peers, func(peer wire.Peer) error { return injectAt(ctx, peer) })
+		},
+		heal: chainSteps(r.newInjectedFault(faults, peers...).heal, applyToNodes(r.Network.StartNode, peers)),
+	}
+}
+
+// newStorageFault expects that each node exits with the storage error.
+func (r *Run) newStorageFault(storage behavior.StorageFault, peers ...wire.Peer) fault {
+	cause := map[behavior.StorageFault]error{behavior.DiskFull: syscall.ENOSPC, behavior.SyncFails: syscall.EIO}[storage]
+	return r.newFatalFault(behavior.Faults{Storage: storage}, cause.Error(), peers...)
+}
+
+func excludePeers(peers []wire.Peer, excluded ...wire.Peer) []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool { return slices.Contains(excluded, peer) })
+}
+
+func (r *Run) listAllNodes() []wire.Peer { return r.ListNodes(func(wire.Peer) bool { return true }) }
+
+// splitNodes returns the most nodes, from the start of candidates, without which their role keeps a quorum, and
+// those with one more, without which it has none. The candidates have one role.
+func (r *Run) splitNodes(candidates []wire.Peer) (tolerated, blocking []wire.Peer) {
+	spare := int(r.Chain.CheckerCount) - r.Chain.PoolQuorum()
+	getWeight := func(peer wire.Peer) int { return int(r.Chain.Hosts[peer.HostIndex(r.Chain)].CheckerCount) }
+	if candidates[0].IsProducer(r.Chain) {
+		spare, getWeight = len(r.Chain.Producers)-r.Chain.ProducerQuorum(), func(wire.Peer) int { return 1 }
+	}
+	count := 0
+	for ; getWeight(candidates[count]) <= spare; count++ {
+		spare -= getWeight(candidates[count])
+	}
+	return slices.Clip(candidates[:count]), slices.Clip(candidates[:count+1])
+}
+
+// victims are the groups of splitNodes for both roles. With the default sizes they have 2 and 3 of 8 producers,
+// and 3 and 4 of 10 hosts.
+type victims struct{ toleratedProducers, blockingProducers, toleratedHosts, blockingHosts []wire.Peer }
+
+// selectVictims draws the hosts at random. The producers are the next leaders, which is the worst case.
+func (r *Run) selectVictims(ctx context.Context) (v victims, err error) {
+	producers, hosts := r.ListProducers(), r.ListHonestHosts()
+	status, err := r.GetEndpoint(producers[0]).GetStatus(ctx)
+	if err != nil {
+		return v, err
+	}
+	if status.Leader == nil {
+		return v, fmt.Errorf("%s names no leader: %s", status.Name, status.Detail)
+	}
+	r.Random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	v.toleratedProducers, v.blockingProducers = r.splitNodes(slices.Concat(producers[*status.Leader+1:], producers[:*status.Leader+1]))
+	v.toleratedHosts, v.blockingHosts = r.splitNodes(hosts)
+	return v, nil
+}
+
+func (v *victims) listTolerated() []wire.Peer {
+	return slices.Concat(v.toleratedProducers, v.toleratedHosts)
+}
+
+// lacksSigners returns a test for a certificate without a first-draw vote from any of hosts.
+func (r *Run) lacksSigners(hosts []wire.Peer) func(*FinalBlock) bool {
+	return func(block *FinalBlock) bool {
+		return !slices.ContainsFunc(block.Signers.Indexes(), func(checker uint32) bool {
+			return slices.Contains(hosts, wire.GetHostPeer(r.Chain, r.Chain.FindHost(checker)))
+		})
+	}
+}
+
+// awaitBlock returns an episode.whileFaulty that waits for a matching block.
+func (r *Run) awaitBlock(description string, isMatch func(*FinalBlock) bool) func(context.Context, checkpoint) error {
+	return func(ctx context.Context, start checkpoint) error {
+		_, err := r.waitForBlockBuiltAfter(ctx, start, description, isMatch)
+		return err
+	}
+}
+
+// executeWithVictims returns a Scenario.Execute that runs the episodes of listEpisodes.
+func executeWithVictims(listEpisodes func(*Run, *victims) []episode) func(context.Context, *Run) error {
+	return func(ctx context.Context, r *Run) error {
+		v, err := r.selectVictims(ctx)
+		if err != nil {
+			return err
+		}
+		return r.runEpisodes(ctx, listEpisodes(r, &v)...)
+	}
+}

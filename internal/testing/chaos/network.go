@@ -1,0 +1,155 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/tools/devnet"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+)
+
+// countCores gives a process the cores of a machine of its role. Without a limit, the idle threads of
+// many processes spin (journal/byzantine-scenarios.md).
+func (r *Run) countCores(role api.Role) int {
+	const producerCoreCount, checkersPerCore = 8, 250
+	count := producerCoreCount
+	if role == api.RoleChecker {
+		count = min(count, max(1, int(r.Size.CheckerCount)/r.Size.HostCount/checkersPerCore))
+	}
+	return min(count, runtime.GOMAXPROCS(0))
+}
+
+// startNetwork starts a new devnet whose nodes are this executable's node command.
+func (r *Run) startNetwork(ctx context.Context) error {
+	if err := r.Size.Validate(); err != nil {
+		return err
+	}
+	ports, err := devnet.ReservePorts(r.Size.ProducerCount+r.Size.HostCount, nil)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, ports.Release)
+	startContext, cancel := context.WithTimeout(ctx, r.Load.ReadyTimeout)
+	defer cancel()
+	r.Network, err = devnet.Start(startContext, devnet.Options{
+		Directory: r.Directory, Size: r.Size, ReportProgress: r.PrintProgress,
+		BuildCommand: func(index int, node devnet.Node) []string {
+			address := devnet.FormatLoopbackAddress(ports.Ports[index])
+			r.controlURLs = append(r.controlURLs, "http://"+address)
+			return []string{
+				node.Command[0], "node", "--config", filepath.Join(r.Directory, node.Name, config.FileName),
+				"--control-address", address, "--faults", r.getFaultsPath(node.Name), "--claim-dir", r.Directory,
+				"--cores", fmt.Sprint(r.countCores(node.Role)),
+			}
+		},
+		EditConfig: func(index int, configuration *config.Config) error {
+			if r.scenario.EditConfig != nil {
+				r.scenario.EditConfig(wire.Peer(index), configuration)
+			}
+			return configuration.Set(r.ConfigAssignments...)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	manifest := r.Network.GetManifest()
+	r.Chain, r.GenesisPath = r.Network.Chain, manifest.Genesis
+	for _, node := range manifest.Nodes {
+		r.Endpoints, r.endpoints = append(r.Endpoints, node.APIURL), append(r.endpoints, client.NewEndpoint(node.APIURL, nil))
+	}
+	return nil
+}
+
+// connectToRemoteNetwork learns which node each endpoint is. Every endpoint must answer.
+func (r *Run) connectToRemoteNetwork(ctx context.Context) (err error) {
+	if _, r.Chain, err = genesis.Load(r.GenesisPath); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Load.ReadyTimeout)
+	defer cancel()
+	names := config.ListNodeNames(r.Chain)
+	r.endpoints = make([]*client.Endpoint, len(names))
+	var mutex sync.Mutex
+	err = runForEach(r.Endpoints, func(url string) error {
+		if err := client.CheckEndpointURL(url); err != nil {
+			return err
+		}
+		endpoint := client.NewEndpoint(url, nil)
+		status, err := endpoint.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.Index(names, status.Name)
+		if index < 0 || status.ChainID != r.Chain.ID {
+			return fmt.Errorf("%s is node %q of chain %s, expected a node of chain %s", url, status.Name, status.ChainID, r.Chain.ID)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		r.endpoints[index] = endpoint
+		return nil
+	})
+	if err == nil && (len(r.ListHonestHosts()) == 0 || len(r.ListProducers()) == 0) {
+		return fmt.Errorf("--endpoints has %d producers and %d honest hosts, expected at least one of each", len(r.ListProducers()), len(r.ListHonestHosts()))
+	}
+	return err
+}
+
+// GetEndpoint returns the API of a peer that one of the List methods returned.
+func (r *Run) GetEndpoint(peer wire.Peer) *client.Endpoint { return r.endpoints[peer] }
+
+// GetName returns the node's name.
+func (r *Run) GetName(peer wire.Peer) string { return config.ListNodeNames(r.Chain)[peer] }
+
+// IsHonest reports whether Scenario.AssignBehaviors gives the node no behavior.
+func (r *Run) IsHonest(peer wire.Peer) bool {
+	return len(r.scenario.listBehaviors(r.Chain, peer, 0)) == 0
+}
+
+// ListNodes returns the nodes with a known endpoint for which isIncluded returns true.
+func (r *Run) ListNodes(isIncluded func(wire.Peer) bool) (peers []wire.Peer) {
+	for index, endpoint := range r.endpoints {
+		if endpoint != nil && isIncluded(wire.Peer(index)) {
+			peers = append(peers, wire.Peer(index))
+		}
+	}
+	return peers
+}
+
+// ListProducers is ListNodes for the producers.
+func (r *Run) ListProducers() []wire.Peer {
+	return r.ListNodes(func(peer wire.Peer) bool { return peer.IsProducer(r.Chain) })
+}
+
+// ListHonestHosts is ListNodes for the honest hosts.
+func (r *Run) ListHonestHosts() []wire.Peer {
+	return r.ListNodes(func(peer wire.Peer) bool { return !peer.IsProducer(r.Chain) && r.IsHonest(peer) })
+}
+
+// ListDishonestNodes is ListNodes for the nodes that have a behavior.
+func (r *Run) ListDishonestNodes() []wire.Peer {
+	return r.ListNodes(func(peer wire.Peer) bool { return !r.IsHonest(peer) })
+}
+
+// AllowExit lets the nodes be down at the end of the scenario. Any other node that is down then fails the run.
+func (r *Run) AllowExit(peers ...wire.Peer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, peer := range peers {
+		r.mayExit[peer] = true
+	}
+}
+
+func (r *Run) expectNoExits() {
+	if r.Network != nil {
+		exited := r.ListNodes(func(peer wire.Peer) bool { return !r.Network.IsRunning(int(peer)) && !r.mayExit[peer] })
+		r.ExpectCount("unexpected_exit_count", len(exited), 0)
+	}
+}

@@ -1,0 +1,61 @@
+package chaos
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// faultyCheckerBlockCount is the length of the scenario.
+const faultyCheckerBlockCount = 20
+
+// hostFaults holds groups of behaviors. A faulty host has one of each group.
+var hostFaults = [][]string{
+	{behavior.WithholdVotes, behavior.BadSignatures},
+	{behavior.DropShards, behavior.DropShards, behavior.CorruptShards, behavior.CorruptShards},
+	{behavior.SplitLists, behavior.LateLists, behavior.ConflictingLists},
+	{behavior.FalseAccusations},
+}
+
+func init() {
+	registerScenario(&Scenario{
+		Name: "faulty-checkers", Summary: "30% of the stake sends no valid vote or shard, accuses falsely, and authors split, late and conflicting lists",
+		SupportsRemote: true,
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) (instructions []behavior.Instruction) {
+			if !isDishonestHost(chain, peer) {
+				return nil
+			}
+			for _, group := range hostFaults {
+				instructions = append(instructions, behavior.Instruction{Name: group[peer.HostIndex(chain)%len(group)], FromNumber: fromNumber})
+			}
+			return instructions
+		},
+		Execute: executeFaultyCheckers,
+		Evaluate: func(r *Run, result *Result) {
+			r.ExpectAtMost("receipt_ms.p99", result.Bench.ReceiptMS.P99, convertToMS(3*time.Second))
+			r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
+			r.ExpectCount("voided_height_count", len(result.Audit.VoidedHeights), 0)
+		},
+	})
+}
+
+func executeFaultyCheckers(ctx context.Context, r *Run) error {
+	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+faultyCheckerBlockCount); err != nil {
+		return err
+	}
+	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber-1), maxBlockGap)
+	var dishonestSignerCount, backupCount, listCount int
+	for _, block := range r.Observer.ListBlocks(r.FromNumber) {
+		dishonestSignerCount += countMatches(block.Signers.Indexes(), r.isDishonestChecker)
+		backupCount, listCount = backupCount+len(block.Backups), listCount+len(block.ListSet)
+	}
+	r.ExpectCount("dishonest_signers_in_certificates", dishonestSignerCount, 0)
+	r.ExpectAtLeast("backup_committees_in_certificates", float64(backupCount), 1)
+	r.ExpectAtLeast("dishonest_lists_in_certificates", float64(listCount), 1)
+	r.ExpectAtLeast("served_double_list_count", float64(len(r.Observer.ListEvidence(protocol.EvidenceDoubleList))), 1)
+	return r.ExpectActs(ctx, slices.Compact(slices.Concat(hostFaults...))...)
+}

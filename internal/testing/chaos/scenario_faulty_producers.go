@@ -1,0 +1,70 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// maxBlockGap bounds the time between final blocks while finality must continue.
+const maxBlockGap = 3 * time.Second
+
+// leaderFaults follow each other. Each lasts until every producer has led a height.
+var leaderFaults = []string{behavior.InvalidProposals, behavior.ConflictingProposals, behavior.Stall}
+
+func init() {
+	registerScenario(&Scenario{
+		Name: "faulty-producers", Summary: "two consecutive leaders propose invalid blocks, equivocate, stall and spam vote requests", SupportsRemote: true,
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
+			if int(peer) >= len(chain.Producers)-chain.ProducerQuorum() {
+				return nil
+			}
+			// The spam comes first, so that it sees the sealed headers that Stall drops.
+			instructions := []behavior.Instruction{{Name: behavior.SpamVoteRequests, FromNumber: fromNumber}}
+			for _, name := range leaderFaults {
+				untilNumber := fromNumber + uint64(len(chain.Producers))
+				instructions = append(instructions, behavior.Instruction{Name: name, FromNumber: fromNumber, UntilNumber: untilNumber})
+				fromNumber = untilNumber
+			}
+			return instructions
+		},
+		Execute: executeFaultyProducers,
+		Evaluate: func(r *Run, result *Result) {
+			r.ExpectCount("voided_height_count", len(result.Audit.VoidedHeights), 0)
+			r.ExpectCount("double_seal_height_count", len(result.Audit.DoubleSealHeights), 0)
+			r.ExpectCount("load_without_receipt_count", int(result.Bench.Refused+result.Bench.TimedOut), 0)
+		},
+	})
+}
+
+func executeFaultyProducers(ctx context.Context, r *Run) error {
+	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+uint64(len(leaderFaults)*len(r.Chain.Producers))); err != nil {
+		return err
+	}
+	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber-1), maxBlockGap)
+	var err error
+	var framedCount int
+	provenHeights, accused := map[uint64]bool{}, map[wire.Peer]bool{}
+	for _, proof := range r.Observer.ListFraudProofs() {
+		if proposer := wire.Peer(proof.Proposer.Producer); proof.IsSealed || r.IsHonest(proposer) {
+			framedCount++
+		} else {
+			accused[proposer], provenHeights[proof.Header.Height] = true, true
+			err = errors.Join(err, r.verifyProofOffline(ctx, proof.FraudProof))
+		}
+	}
+	r.ExpectCount("producers_with_served_fraud_proof", len(accused), len(r.Chain.Producers)-r.Chain.ProducerQuorum())
+	r.ExpectCount("proofs_against_honest_producers", framedCount, 0)
+	if r.Network != nil {
+		report, reportErr := r.CollectReports(ctx, r.ListDishonestNodes()...)
+		r.ExpectCount("invalid_proposals_without_proof", countMatches(report.Events, func(event behavior.Event) bool {
+			return event.Name == behavior.InvalidProposals && !provenHeights[event.Height]
+		}), 0)
+		err = errors.Join(err, reportErr)
+	}
+	return errors.Join(err, r.ExpectActs(ctx, append([]string{behavior.SpamVoteRequests}, leaderFaults...)...))
+}

@@ -1,0 +1,140 @@
+package chaos
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// junkRate is twice what the lists hold. It goes to floodedHostCount hosts, the only ones that the wallets know,
+	// so that their tables of pending transfers overflow within floodPeriod.
+	junkRate         = 2000
+	floodedHostCount = 4
+	junkWorkerCount  = 512
+	floodPeriod      = 14 * time.Second
+	floodWalletCount = 5
+	// The memory limits suit the default size, whose hosts are small (journal/byzantine-scenarios.md).
+	maxHostMemoryMB     = 200
+	maxProducerMemoryMB = 1000
+
+	pendingMetric = "bucketchain_checker_list_backlog"
+)
+
+func init() {
+	registerScenario(&Scenario{
+		Name: "list-flood", Summary: "junk from unfunded keys fills every list while blocks are full and producers censor",
+		SupportsRemote: true, Prepare: fundCensoredKeys(floodWalletCount),
+		// The load that exceeds the blocks can only be refused.
+		EditDefaults: func(settings *Settings) {
+			settings.Size.MaxBlockTransactions, settings.Load.Timeout = 300, 5*time.Second
+		},
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
+			switch {
+			case peer.IsProducer(chain):
+				return []behavior.Instruction{{Name: behavior.Censor, FromNumber: fromNumber}}
+			case isDishonestHost(chain, peer):
+				return []behavior.Instruction{{Name: behavior.JunkLists, FromNumber: fromNumber}}
+			}
+			return nil
+		},
+		Execute: executeListFlood,
+	})
+}
+
+func executeListFlood(ctx context.Context, r *Run) error {
+	hosts := sampleEvenly(r.ListHonestHosts(), floodedHostCount)
+	wallets, err := r.openCensoredWallets(ctx, floodWalletCount, hosts...)
+	if err != nil {
+		return err
+	}
+	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber); err != nil {
+		return err
+	}
+	stopFlood := r.startFlood(ctx, hosts)
+	defer stopFlood()
+	halfDuration := max(floodPeriod, r.Load.Duration/2)
+	endTime := time.Now().Add(2 * halfDuration)
+	if err := Sleep(ctx, halfDuration); err != nil {
+		return err
+	}
+	firstNumber := r.Observer.GetLatestNumber()
+	earlierMemory, earlierErr := r.fetchMaxMetric(ctx, residentMemoryMetric, hosts)
+	traces, err := r.sendFromEach(ctx, wallets)
+	r.Measure("funded.send_to_list_ms", convertToMS(r.expectListedPayments("funded", traces...)))
+	if err := errors.Join(earlierErr, err, Sleep(ctx, time.Until(endTime))); err != nil {
+		return err
+	}
+	hostMemory, hostErr := r.fetchMaxMetric(ctx, residentMemoryMetric, r.ListHonestHosts())
+	floodedMemory, floodedErr := r.fetchMaxMetric(ctx, residentMemoryMetric, hosts)
+	producerMemory, producerErr := r.fetchMaxMetric(ctx, residentMemoryMetric, r.ListProducers())
+	pendingCount, pendingErr := r.fetchMaxMetric(ctx, pendingMetric, hosts)
+	limit := float64(checker.NewDefaultSettings().MaxPendingTransfers)
+	r.ExpectAtLeast("junk_per_flooded_host", float64(stopFlood())/float64(len(hosts)), 2*limit)
+	r.ExpectAtMost("pending_transfers_on_flooded_host", pendingCount, limit)
+	r.ExpectAtMost("host_memory_mb", hostMemory/1e6, maxHostMemoryMB)
+	r.Measure("flooded_host_memory_growth_in_second_half_mb", (floodedMemory-earlierMemory)/1e6)
+	r.ExpectAtMost("producer_memory_mb", producerMemory/1e6, maxProducerMemoryMB)
+	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber), maxBlockGap)
+	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, r.expectFullBlocks(ctx, firstNumber), r.ExpectActs(ctx, behavior.Censor, behavior.JunkLists))
+}
+
+// expectFullBlocks expects that the flood took effect: in the mean, lists and blocks are nearly full.
+func (r *Run) expectFullBlocks(ctx context.Context, firstNumber uint64) error {
+	blocks := r.Observer.ListBlocks(firstNumber)
+	var listCount, skippedCount, otherCount float64
+	for _, final := range blocks[:len(blocks)-1] {
+		block, err := r.GetEndpoint(r.ListProducers()[0]).GetBlock(ctx, final.Header.Number)
+		if err != nil {
+			return err
+		}
+		count := countMatches(block.Results, func(result protocol.Result) bool { return result == protocol.ResultSkipped })
+		listCount, skippedCount, otherCount = listCount+float64(len(final.ListSet)), skippedCount+float64(count), otherCount+float64(len(block.Results)-count)
+	}
+	blockCount := float64(max(1, len(blocks)-1))
+	r.ExpectAtLeast("lists_per_block", listCount/blockCount, 0.9*float64(r.Chain.ListAuthorCount))
+	// Lists overlap, because a transfer goes to several authors.
+	r.ExpectAtLeast("distinct_junk_per_block", skippedCount/blockCount, 0.4*float64(r.Chain.ListAuthorCount*r.Chain.MaxListTransactions))
+	r.ExpectAtLeast("load_per_block", otherCount/blockCount, 0.9*float64(r.Chain.MaxBlockTransactions))
+	return nil
+}
+
+// startFlood submits junk at junkRate. stop returns the count of submissions that a host answered.
+func (r *Run) startFlood(ctx context.Context, hosts []wire.Peer) (stop func() int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	var nextIndex, answeredCount atomic.Int64
+	startTime := time.Now()
+	for range junkWorkerCount {
+		workers.Go(func() {
+			for {
+				index := nextIndex.Add(1)
+				if Sleep(ctx, time.Until(startTime.Add(time.Duration(index)*time.Second/junkRate))) != nil || ctx.Err() != nil {
+					return
+				}
+				var seed [32]byte
+				binary.BigEndian.PutUint64(seed[:], uint64(index))
+				transfer := behavior.NewJunkTransfer(r.Chain, seed)
+				request := &api.InclusionRequest{Transaction: protocol.Encode(&transfer)}
+				_, err := r.GetEndpoint(hosts[int(index)%len(hosts)]).SubmitForInclusion(ctx, request, time.Millisecond)
+				if _, isRefusal := errors.AsType[*api.Error](err); err == nil || isRefusal {
+					answeredCount.Add(1)
+				}
+			}
+		})
+	}
+	return func() int64 {
+		cancel()
+		workers.Wait()
+		return answeredCount.Load()
+	}
+}

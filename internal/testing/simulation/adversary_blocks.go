@@ -1,0 +1,203 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// maxSealsPerPosition bounds the cost of a seed.
+const maxSealsPerPosition = 4
+
+// position is a parent with the height at which a child may follow it.
+type position struct {
+	parent *block
+	// void is the void certificate of the previous height, or nil if that height is the parent's.
+	void      *protocol.VoidCertificate
+	sealCount int
+}
+
+func (p *position) getHeight() uint64 {
+	if p.void != nil {
+		return p.void.Height + 1
+	}
+	return p.parent.getHeader().Height + 1
+}
+
+func (a *adversary) getLatestPosition() *position { return a.positions[len(a.positions)-1] }
+
+// addPosition follows a new certificate or void certificate, which a dishonest quorum may hide or exploit at once.
+func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
+	next := &position{parent: parent, void: void}
+	a.positions = append(a.positions, next)
+	receivers := slices.DeleteFunc(wire.ListHosts(a.chain), a.isRewound)
+	delay := a.chain.BlockInterval()
+	if a.isAttacking() {
+		receivers = filterPeers(receivers, a.drawPeerSet(choose(a.random, 0, 0.5, 1, 1, 1)))
+		if a.rushes {
+			delay = a.scheduler.DrawDuration(0, choose(a.random, 0, delay))
+		}
+	}
+	a.scheduler.After(0, func() {
+		if void != nil {
+			a.choosePort().Send(&wire.Void{Certificate: *void}, receivers...)
+		} else if parent.getHeader().Number > 0 {
+			a.choosePort().Send(&wire.Final{Certificate: *parent.certificates[0]}, receivers...)
+		}
+	})
+	a.scheduler.After(delay, func() { a.sealAt(next) })
+}
+
+// sealAt seals the first headers of a position.
+func (a *adversary) sealAt(target *position) {
+	if !a.isAttacking() {
+		a.seal(target, a.chooseParentCertificate(target), 0, fraudNone)
+		return
+	}
+	if a.attackRate > 0 && a.drawChance(0.7) && a.sealWithForgedParent(target) {
+		return
+	}
+	if a.HidesSeals && !a.isHealed && a.drawChance(a.attackRate/2) {
+		a.attackRestart(target)
+		return
+	}
+	first := a.seal(target, a.chooseParentCertificate(target), 0, a.drawFraudKind(a.fraudRate))
+	if first != nil && a.drawChance(0.15) {
+		first.withholdsData = a.drawChance(0.5)
+		a.restrictAudience(first, a.drawPeerSet(0.6))
+	}
+	if first == nil || !a.drawChance(a.attackRate) {
+		return
+	}
+	switch a.random.IntN(5) {
+	case 0:
+		a.count(counterSkippedHeight)
+		a.seal(target, a.chooseParentCertificate(target), 1, a.drawFraudKind(0.3))
+	case 1:
+		// A sibling of an earlier block, at this height, which a void certificate of another parent must not justify.
+		earlier := a.positions[max(0, len(a.positions)-2-a.random.IntN(2))]
+		a.seal(&position{parent: earlier.parent, void: target.void}, a.chooseParentCertificate(earlier), 0, fraudNone)
+	case 2:
+		a.scheduler.After(a.scheduler.DrawDuration(0, time.Second), func() { a.sealSibling(target) })
+	default:
+		a.restrictAudience(first, a.drawPeerSet(choose(a.random, 0.25, 0.5, 0.75)))
+		if second := a.sealSibling(target); second != nil {
+			audience := slices.Clone(first.audience)
+			for peer := range audience {
+				audience[peer] = !audience[peer]
+			}
+			a.restrictAudience(second, audience)
+		}
+	}
+}
+
+// attackRestart shows a header to one host, cuts its power as its vote leaves, and shows it a second header. No other
+// host knows either one until the host has had time to trust its record, so only that record prevents a second vote.
+func (a *adversary) attackRestart(target *position) {
+	victim := choose(a.random, a.nodes...)
+	offerToVictim := func() {
+		if o := a.seal(target, a.chooseParentCertificate(target), 0, fraudNone); o != nil {
+			o.audience[victim.peer], o.revealTime = true, a.scheduler.Elapsed()+time.Second+2*a.chain.BlockInterval()
+		}
+	}
+	offerToVictim()
+	p := victim.process
+	if p == nil {
+		return
+	}
+	p.loop.stallRate = 0.25
+	a.crashTrigger = func(sender *node, message any) {
+		if _, isVote := message.(*wire.Vote); !isVote || sender != victim {
+			return
+		}
+		a.crashTrigger = nil
+		a.scheduler.After(0, func() {
+			a.count(counterRestartAttack)
+			victim.crash(true)
+			victim.start()
+			offerToVictim()
+		})
+	}
+}
+
+func (a *adversary) restrictAudience(o *offer, audience []bool) {
+	o.audience, o.revealTime = audience, a.scheduler.Elapsed()+a.scheduler.DrawDuration(0, choose(a.random, 300*time.Millisecond, 3*time.Second))
+}
+
+func (a *adversary) sealSibling(target *position) *offer {
+	return a.seal(target, a.chooseParentCertificate(target), 0, a.drawFraudKind(0.4))
+}
+
+// chooseParentCertificate returns the valid certificate with the fewest lists.
+func (a *adversary) chooseParentCertificate(target *position) *protocol.Certificate {
+	return slices.MinFunc(target.parent.certificates, func(x, y *protocol.Certificate) int { return len(x.ListSet) - len(y.ListSet) })
+}
+
+// sealWithForgedParent seals a child that names the parent's header with an empty list set, if that drops a list.
+// An honest child follows later, so that the run goes on if no host signs the first.
+func (a *adversary) sealWithForgedParent(target *position) bool {
+	forged := *a.chooseParentCertificate(target)
+	if len(forged.ListSet) == 0 {
+		return false
+	}
+	forged.ListSet = nil
+	a.count(counterForgedParent)
+	a.seal(target, &forged, 0, fraudNone)
+	a.scheduler.After(4*offerGap, func() { a.seal(target, a.chooseParentCertificate(target), 0, fraudNone) })
+	return true
+}
+
+// seal builds, seals and offers a block skipCount heights above target. It returns nil if target has enough seals.
+func (a *adversary) seal(target *position, parent *protocol.Certificate, skipCount uint64, kind fraudKind) *offer {
+	if target.sealCount++; target.sealCount > maxSealsPerPosition {
+		return nil
+	}
+	o, height, number := a.observer, target.getHeight()+skipCount, parent.Header.Number+1
+	listed := o.getListedTransfers(parent)
+	if len(listed) > 0 && a.isAttacking() && a.censors && a.drawChance(0.3) {
+		kind = fraudOmission
+	}
+	a.countIf(kind == fraudOmission && len(listed) > 0, counterOmittedList)
+	transfers := kind.selectTransfers(listed, a.selectPending(target.parent, listed))
+	accounts, err := state.Build(number-1, target.parent.accounts.ListLeaves())
+	assertSuccess(err)
+	execution, err := accounts.Execute(state.Block{
+		Number: number, Transfers: transfers, IDs: protocol.ComputeTransferIDs(a.chain.ID, transfers), EndIndexes: state.CutBuckets(len(transfers), int(a.chain.BucketCount)),
+	})
+	assertSuccess(err)
+	kind.corruptExecution(height, execution)
+	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.Header.TimestampMS) + uint64(target.sealCount)
+	header := a.chain.NewHeader(parent, height, timestampMS, execution.Descriptors)
+	o.addBody(transfers, execution)
+	o.certificates[parent.Hash()] = parent
+	sealed := &offer{
+		block: o.addHeader(&header), parent: parent, void: target.void, buckets: protocol.NewBucketData(execution.Descriptors, execution.Payloads),
+		audience: make([]bool, a.getPeerCount()),
+	}
+	if a.censors {
+		sealed.complyTime = a.scheduler.Elapsed() + a.scheduler.DrawDuration(0, time.Second)
+	}
+	a.writeTrace("adversary seals %.6s: height %d, number %d, fault %v", sealed.hash, height, number, o.findFault(sealed.block))
+	o.markSealed(sealed.block)
+	a.offers = append(a.offers, sealed)
+	a.scheduler.After(0, func() { a.sendOffer(sealed) })
+	return sealed
+}
+
+// selectPending returns some of the wallets' transfers that can follow listed. A censor includes none.
+func (a *adversary) selectPending(parent *block, listed []protocol.Transfer) (pending []protocol.Transfer) {
+	accounts, number := maps.Clone(parent.accounts), parent.getHeader().Number+1
+	for index := range listed {
+		applyTransfer(accounts, &listed[index], number)
+	}
+	for _, transfer := range a.workload.transfers {
+		if !a.censors && !a.isHealed && len(pending) < 3 && a.drawChance(0.5) && applyTransfer(accounts, &transfer, number) != protocol.ResultSkipped {
+			pending = append(pending, transfer)
+		}
+	}
+	return pending
+}

@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// Account indexes. The workload uses those below workloadAccountCount, of which unfundedAccount is not in the genesis.
+// The two probe accounts send nothing before healing.
+const (
+	unfundedAccount      = 0
+	workloadAccountCount = 6
+	directProbeAccount   = 6
+	listProbeAccount     = 7
+	accountCount         = 8
+	genesisBalance       = 1000
+	maxNodeCount         = 32
+)
+
+// Ed25519 keys are the same for every seed, because expanding them would dominate a short run.
+var (
+	getAccountKeys = sync.OnceValue(func() []protocol.PrivateKey { return deriveKeys("account", accountCount) })
+	getNodeKeys    = sync.OnceValue(func() []protocol.PrivateKey { return deriveKeys("node", maxNodeCount) })
+)
+
+func deriveKeys(purpose string, count int) []protocol.PrivateKey {
+	keys := make([]protocol.PrivateKey, count)
+	for index := range keys {
+		keys[index] = protocol.NewPrivateKey(sha256.Sum256(fmt.Appendf(nil, "simulation/%s/%d", purpose, index)))
+	}
+	return keys
+}
+
+func getAddress(account int) protocol.Address { return getAccountKeys()[account].PublicKey().Address() }
+
+func newGenesisAccounts() testchain.Accounts {
+	accounts := testchain.Accounts{}
+	for account := unfundedAccount + 1; account < accountCount; account++ {
+		accounts[getAddress(account).TrieKey()] = trie.Account{Balance: genesisBalance}
+	}
+	return accounts
+}
+
+// newChain returns a chain whose ID, and therefore whose list authors, depend on seed.
+func newChain(seed uint64, s *scenario, scheme protocol.Scheme) *protocol.Chain {
+	accounts := newGenesisAccounts()
+	spec := protocol.Spec{
+		Name: fmt.Sprint("seed-", seed), IsTestNetwork: true, Parameters: s.Parameters, TimestampMS: uint64(looptest.Epoch.UnixMilli()),
+		StateRoot: accounts.ComputeRoot(), AccountCount: uint64(len(accounts)), TotalSupply: uint64(len(accounts)) * genesisBalance,
+	}
+	for index := range s.ProducerCount {
+		spec.Producers = append(spec.Producers, protocol.Producer{Name: fmt.Sprint("producer-", index), NodeKey: getNodeKeys()[index].PublicKey()})
+	}
+	var hosts []protocol.Host
+	for index, count := range s.CheckerCounts {
+		hosts = append(hosts, protocol.Host{Name: fmt.Sprint("host-", index), NodeKey: getNodeKeys()[s.ProducerCount+index].PublicKey(), CheckerCount: count})
+	}
+	spec.HostsHash = protocol.HashHosts(hosts)
+	assertSuccess(spec.Validate())
+	return protocol.NewChain(spec, hosts, scheme)
+}
+
+// assertSuccess panics on an error that only a fault of the simulator can cause.
+func assertSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
+)
+
+// linkRule impairs the messages from senders to receivers without closing a connection.
+type linkRule struct {
+	// senders and receivers are indexed by peer.
+	senders, receivers []bool
+	// messageType, if not nil, limits the rule to one type.
+	messageType               reflect.Type
+	lossRate, duplicationRate float64
+	maxDelay                  time.Duration
+}
+
+func (r *linkRule) matches(sender, receiver wire.Peer, message wire.Message) bool {
+	return r.senders[sender] && r.receivers[receiver] && (r.messageType == nil || r.messageType == reflect.TypeOf(message))
+}
+
+func (s *simulation) getPeerCount() int { return s.ProducerCount + len(s.CheckerCounts) }
+
+func (s *simulation) startNetwork() {
+	s.network = wiretest.NewNetwork(s.scheduler, s.getPeerCount())
+	s.network.MinDelay, s.network.MaxDelay, s.network.UseCodec = s.MaxNetworkDelay/4, s.MaxNetworkDelay, s.UsesCodec
+	s.network.Filter = s.isDelivered
+	s.network.ExtraDelay = func(sender, receiver wire.Peer, message wire.Message) (delay time.Duration) {
+		for _, rule := range s.linkRules {
+			if rule.maxDelay > 0 && rule.matches(sender, receiver, message) {
+				delay += s.scheduler.DrawDuration(0, rule.maxDelay)
+			}
+		}
+		return delay
+	}
+}
+
+func (s *simulation) isDelivered(sender, receiver wire.Peer, message wire.Message) bool {
+	if _, isSeal := message.(*wire.SealedBlock); isSeal && s.HidesSeals && !s.isHealed && !sender.IsProducer(s.chain) {
+		return false
+	}
+	return !slices.ContainsFunc(s.linkRules, func(rule *linkRule) bool {
+		return rule.lossRate > 0 && rule.matches(sender, receiver, message) && s.drawChance(rule.lossRate)
+	})
+}
+
+// port is the wire.Network of one process. It shows each message to the observer, and duplicates messages.
+type port struct {
+	simulation *simulation
+	self       wire.Peer
+	endpoint   *wiretest.Endpoint
+	// node is nil for a dishonest sender.
+	node *node
+}
+
+// attachPort connects a dishonest node, which never crashes.
+func (s *simulation) attachPort(peer wire.Peer, handler wire.Handler) *port {
+	endpoint := s.network.NewEndpoint(peer)
+	endpoint.Attach(s.scheduler.NewLoop(), handler)
+	return &port{simulation: s, self: peer, endpoint: endpoint}
+}
+
+func (p *port) IsConnected(peer wire.Peer) bool { return p.endpoint.IsConnected(peer) }
+
+func (p *port) Send(message wire.Message, peers ...wire.Peer) {
+	s := p.simulation
+	if _, isHeartbeat := message.(*wire.Heartbeat); s.trace != nil && !isHeartbeat {
+		digest := sha256.Sum256(wire.Encode(message))
+		s.writeTrace("%s -> %v %s #%x", s.getPeerName(p.self), peers, describeMessage(message), digest[:3])
+	}
+	s.observer.observeMessage(p.node, message)
+	p.endpoint.Send(message, peers...)
+	for _, rule := range s.linkRules {
+		for _, peer := range peers {
+			if rule.duplicationRate > 0 && rule.matches(p.self, peer, message) && s.drawChance(rule.duplicationRate) {
+				s.scheduler.After(s.scheduler.DrawDuration(0, 2*time.Second), func() { p.endpoint.Send(message, peer) })
+			}
+		}
+	}
+	if s.crashTrigger != nil && p.node != nil {
+		s.crashTrigger(p.node, message)
+	}
+}
+
+// messageHandler is a wire.Handler that ignores connection events.
+type messageHandler func(sender wire.Peer, message wire.Message)
+
+func (h messageHandler) HandleMessage(sender wire.Peer, message wire.Message) { h(sender, message) }
+func (messageHandler) HandleConnect(wire.Peer)                                {}
+func (messageHandler) HandleDisconnect(wire.Peer)                             {}
+
+// drawPeerSet returns a set, indexed by peer, that holds each peer with the given probability.
+func (s *simulation) drawPeerSet(probability float64) []bool {
+	set := make([]bool, s.getPeerCount())
+	for peer := range set {
+		set[peer] = s.drawChance(probability)
+	}
+	return set
+}
+
+// filterPeers returns the peers that are in set.
+func filterPeers(peers []wire.Peer, set []bool) []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool { return !set[peer] })
+}
+
+// describeMessage returns the type of message with the fields that identify it in a trace.
+func describeMessage(message wire.Message) string {
+	var fields string
+	switch m := message.(type) {
+	case *wire.SealedBlock:
+		header := &m.Sealed.Header
+		fields = fmt.Sprintf("height=%d number=%d hash=%.6s lists=%.6s parent=%t void=%t", header.Height, header.Number, header.Hash(), m.ListSet, m.Parent != nil, m.Void != nil)
+	case *wire.Vote:
+		fields = fmt.Sprintf("height=%d hash=%.6s set=%.6s draw=%d checkers=%d", m.Height, m.Vote.HeaderHash, m.Vote.ListSetHash, m.Vote.Draw, len(m.Vote.Checkers))
+	case *wire.BackupRequest:
+		fields = fmt.Sprintf("height=%d lists=%.6s %v", m.Height, m.ListSet, m.Committees)
+	case *wire.VoidVote:
+		fields = fmt.Sprintf("height=%d hash=%.6s", m.Height, m.HeaderHash)
+	case *wire.Void:
+		fields = fmt.Sprintf("height=%d", m.Certificate.Height)
+	case *wire.Final:
+		fields = fmt.Sprintf("number=%d lists=%.6s", m.Certificate.Header.Number, m.Certificate.ListSet)
+	case *wire.ListProposal:
+		fields = fmt.Sprintf("anchor=%d author=%d hash=%.6s", m.Proposal.Anchor, m.Proposal.Author, m.Proposal.Hash())
+	case *wire.CertifiedList:
+		fields = fmt.Sprintf("anchor=%d author=%d hash=%.6s", m.List.Proposal.Anchor, m.List.Proposal.Author, m.List.Proposal.Hash())
+	case *wire.RecoveryAnswer:
+		fields = fmt.Sprintf("recovering=%t signed=%d decided=%d headers=%d lists=%d", m.IsRecovering, m.SignedHeight, m.DecidedHeight, len(m.Headers), len(m.Confirmed))
+	case *wire.ProposalBody:
+		fields = fmt.Sprintf("height=%d hash=%.6s transactions=%d", m.Header.Height, m.Header.Hash(), m.Header.TransactionCount)
+	case *wire.Ordering:
+		fields = fmt.Sprint("height=", m.Height)
+		for _, vote := range m.Messages {
+			fields += fmt.Sprintf(" (round=%d step=%d signer=%d %.6s)", vote.Round, vote.Step, vote.Signer, vote.HeaderHash)
+		}
+	}
+	return reflect.TypeOf(message).Elem().Name() + " " + fields
+}

@@ -1,0 +1,246 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// disk is a node's durable state.
+type disk struct {
+	files    *storage.MemoryFileSystem
+	database *storage.MemoryDatabase
+}
+
+func newEmptyDisk() disk { return disk{storage.NewMemoryFileSystem(), storage.NewMemoryDatabase()} }
+
+func (d disk) clone() disk { return disk{d.files.Clone(), d.database.Clone()} }
+
+// stateMachine is a production producer or host.
+type stateMachine interface {
+	wire.Handler
+	service.Node
+	Start()
+}
+
+// stallingLoop delays a share of its work far beyond the rest, as a disk with a slow sync does.
+type stallingLoop struct {
+	*looptest.Loop
+	simulation *simulation
+	stallRate  float64
+}
+
+func (l *stallingLoop) Go(work func() func()) {
+	if l.stallRate > 0 && l.simulation.drawChance(l.stallRate) {
+		l.MinWorkDelay = 200 * time.Millisecond
+	}
+	l.Loop.Go(work)
+	l.MinWorkDelay = 0
+}
+
+// process is one start of a node.
+type process struct {
+	stateMachine
+	loop    *stallingLoop
+	records *records.Store
+	// finalNumber is the highest that the process has reported.
+	finalNumber uint64
+	hasVoted    bool
+	// retentionBlocks is a producer's setting.
+	retentionBlocks uint64
+	// snapshotNumber is the highest number whose snapshot chunks a producer has requested.
+	snapshotNumber uint64
+}
+
+// node is a producer or a host across restarts.
+type node struct {
+	simulation *simulation
+	peer       wire.Peer
+	name       string
+	disk       disk
+	policy     producer.Policy
+	// process is nil while the node is down.
+	process     *process
+	clockOffset time.Duration
+	startCount  int
+	// isDiskFailing reports an injected failure, which only a power loss clears.
+	isDiskFailing bool
+	// hasLostDisk and hasOldDisk report an earlier restart with an empty or an old disk.
+	hasLostDisk, hasOldDisk bool
+	// forgottenLists holds the proposal hashes of the confirmations that a restored signing record lacked.
+	forgottenLists []protocol.Hash
+}
+
+func (s *simulation) startNodes() {
+	var policy producer.Policy = producer.HonestPolicy{}
+	if s.Mode == modeColluding {
+		policy = newDishonestPolicy(s, true)
+	}
+	for index, isDishonest := range s.IsProducerDishonest {
+		if !isDishonest {
+			s.nodes = append(s.nodes, s.newNode(wire.Peer(index), policy))
+		} else if !s.hasAdversary() {
+			s.startTwins(wire.Peer(index))
+		}
+	}
+	for index, isDishonest := range s.IsHostDishonest {
+		if !isDishonest {
+			s.nodes = append(s.nodes, s.newNode(wire.GetHostPeer(s.chain, index), nil))
+		}
+	}
+	for _, n := range s.nodes {
+		s.scheduler.After(s.scheduler.DrawDuration(0, 50*time.Millisecond), n.start)
+	}
+}
+
+// newNode returns a stopped node with the disk that key generation leaves.
+func (s *simulation) newNode(peer wire.Peer, policy producer.Policy) *node {
+	n := &node{simulation: s, peer: peer, name: s.getPeerName(peer), disk: newEmptyDisk(), policy: policy}
+	if n.isProducer() {
+		assertSuccess(producer.CreateLog(n.disk.files))
+	} else {
+		assertSuccess(signer.CreateRecord(n.disk.files, s.chain.ID, getNodeKeys()[peer].PublicKey()))
+	}
+	return n
+}
+
+func (s *simulation) getPeerName(peer wire.Peer) string {
+	if peer.IsProducer(s.chain) {
+		return s.chain.Producers[peer].Name
+	}
+	return s.chain.Hosts[peer.HostIndex(s.chain)].Name
+}
+
+func (n *node) isProducer() bool { return n.peer.IsProducer(n.simulation.chain) }
+
+// isResponsive reports whether the node's service would answer a client.
+func (n *node) isResponsive() bool { return n.process != nil && !n.process.loop.IsPaused() }
+
+// start starts a process unless one is running.
+func (n *node) start() {
+	if n.process != nil {
+		return
+	}
+	s := n.simulation
+	endpoint := s.network.NewEndpoint(n.peer)
+	if n.process = n.newProcess(&port{simulation: s, self: n.peer, endpoint: endpoint, node: n}); n.process != nil {
+		endpoint.Attach(n.process.loop, n.process)
+	}
+}
+
+// newProcess returns a process whose first event is Start, or nil after a violation.
+func (n *node) newProcess(network wire.Network) *process {
+	s := n.simulation
+	s.writeTrace("%s starts", n.name)
+	n.startCount++
+	p := &process{loop: &stallingLoop{Loop: s.scheduler.NewLoop(), simulation: s}}
+	p.loop.ClockOffset, p.loop.MaxWorkDelay = n.clockOffset, s.MaxWorkDelay
+	var err error
+	if p.records, err = records.Open(n.disk.database, s.chain, records.NewDefaultRetention()); err == nil {
+		p.stateMachine, err = n.newStateMachine(p, network)
+	}
+	if err != nil {
+		s.reportViolation(PromiseNoProcessFault, "%s does not start: %v", n.name, err)
+		return nil
+	}
+	p.loop.Post(p.Start)
+	return p
+}
+
+func (n *node) newStateMachine(p *process, network wire.Network) (stateMachine, error) {
+	s := n.simulation
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	onFatal := func(err error) { n.handleFatalError(p, err) }
+	if !n.isProducer() {
+		host := n.peer.HostIndex(s.chain)
+		return checker.New(checker.Options{
+			Chain: s.chain, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, FileSystem: n.disk.files,
+			Database: n.disk.database, Records: p.records, Logger: n.newLogger(), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),
+		})
+	}
+	settings := producer.NewDefaultSettings()
+	// Small limits make pruning, snapshots and state sync happen within a few blocks.
+	settings.RetentionBlocks = choose(s.random, 3, settings.RetentionBlocks)
+	p.retentionBlocks = settings.RetentionBlocks
+	settings.SnapshotSyncDistance = choose(s.random, 2, settings.SnapshotSyncDistance)
+	settings.FullProposalBodies = s.drawChance(0.2)
+	return producer.New(producer.Options{
+		Chain: s.chain, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network,
+		FileSystem: n.disk.files, Database: n.disk.database, Records: p.records, Logger: n.newLogger(), Random: random, OnFatal: onFatal,
+		Settings: settings, Policy: observedPolicy{n.policy, s.observer},
+		LoadGenesisState: func() (*state.State, error) { return state.Build(0, newGenesisAccounts().ListLeaves()) },
+	})
+}
+
+// handleFatalError lets the process run on briefly, as a real one does while it shuts down, and then restarts it.
+func (n *node) handleFatalError(p *process, err error) {
+	s := n.simulation
+	if !errors.Is(err, storage.ErrInjected) {
+		s.reportViolation(PromiseNoProcessFault, "%s stopped: %v", n.name, err)
+	}
+	s.count(counterWriteFailure)
+	s.scheduler.After(s.scheduler.DrawDuration(0, 200*time.Millisecond), func() {
+		if n.process == p {
+			n.crash(true)
+			s.scheduleRestart(n)
+		}
+	})
+}
+
+// failDiskAfter makes both stores fail after a seeded count of up to maxCount operations.
+func (n *node) failDiskAfter(maxCount int) {
+	if random := n.simulation.random; !n.isDiskFailing {
+		n.isDiskFailing = true
+		n.disk.files.FailAfter(random.IntN(maxCount + 1))
+		n.disk.database.FailAfter(random.IntN(maxCount + 1))
+	}
+}
+
+// crash ends the process. A power loss interrupts its writes at a seeded operation and loses unsynced data.
+func (n *node) crash(isPowerLoss bool) {
+	s, p := n.simulation, n.process
+	if p == nil {
+		return
+	}
+	s.writeTrace("%s crashes, power loss %t", n.name, isPowerLoss)
+	s.network.Detach(n.peer)
+	n.process = nil
+	if !isPowerLoss && !n.isDiskFailing {
+		p.loop.Stop()
+		return
+	}
+	s.count(counterPowerLoss)
+	n.failDiskAfter(3)
+	p.loop.StopDuringWork()
+	n.disk.files.Crash(s.random)
+	n.disk.database.Crash(s.random.IntN(n.disk.database.CountUnsyncedWrites() + 1))
+	n.isDiskFailing = false
+}
+
+func (n *node) newLogger() *slog.Logger {
+	if n.simulation.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(n.simulation.trace, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.String(n.name, fmt.Sprintf("%.4f", n.simulation.scheduler.Elapsed().Seconds()))
+			}
+			return attribute
+		},
+	}))
+}

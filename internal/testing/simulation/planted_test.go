@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// plantedSeedCount is the seed budget of every planted bug. The unpatched code passes all of these seeds.
+const plantedSeedCount = 3000
+
+var plantedFlag = flag.Bool("planted", false, "run TestPlantedBugsAreCaught, which compiles the simulation once per bug")
+
+// patch replaces the only occurrence of original in a production file, whose path is relative to the module root.
+type patch struct{ path, original, replacement string }
+
+// plantedBug is a set of patches, with the promises of which it must break one.
+type plantedBug struct {
+	name     string
+	promises []Promise
+	patches  []patch
+}
+
+var plantedBugs = []plantedBug{
+	{"signing_record_not_synced", []Promise{PromiseSingleVote, PromiseInclusion}, []patch{{
+		"internal/checker/signer/signer.go",
+		"done func(protocol.Signature)) {\n\ts.AfterSync(func() {",
+		"done func(protocol.Signature)) {\n\tfunc(callback func()) { callback() }(func() {",
+	}}},
+	// Several unsynced frames can also leave a log corrupt, and too many lost records halt finality.
+	{"log_append_without_fsync", []Promise{PromiseSingleVote, PromiseSingleSeal, PromiseInclusion, PromiseProgress}, []patch{{
+		"internal/platform/storage/log.go",
+		"if err := writeAndSync(l.file, appendFrame(nil, l.marker, records));",
+		"if _, err := l.file.Write(appendFrame(nil, l.marker, records));",
+	}}},
+	{"no_pool_quorum", []Promise{PromiseQuorums, PromiseSingleChain}, []patch{{
+		"protocol/certificate.go",
+		"poolSigners, err := certificate.Signers.checkQuorum(int(c.CheckerCount))",
+		"poolSigners, err := certificate.Signers.Indexes(), error(nil)",
+	}}},
+	{"seal_share_with_precommit", []Promise{PromiseSingleSeal}, []patch{{
+		"internal/producer/ordering.go",
+		"\t\t\tp.signAndSend(action)\n",
+		`p.signAndSend(action)
+		if hash := protocol.Hash(action.Message.Value); action.Message.Step == ordering.Precommit && hash != (protocol.Hash{}) {
+			p.network.Send(&wire.SealShare{Height: h.index, HeaderHash: hash, Signature: p.options.SealKey.Sign(p.chain.BuildSealMessage(hash))}, p.others...)
+		}
+		`,
+	}}},
+	{"list_released_when_author_equivocates", []Promise{PromiseInclusion}, []patch{{
+		"internal/checker/inclusion/member.go", "\tm.OnProposal(proposal)\n",
+		"m.OnProposal(proposal)\nif len(state.hashes) > 0 { m.Signer.ReleaseList(state.hashes[0]) }\n",
+	}, {
+		"internal/checker/signer/lists.go", "// CheckAnchor returns",
+		`func (s *Signer) ReleaseList(hash protocol.Hash) {
+			var kept []confirmedList
+			for _, entry := range s.record.Confirmed {
+				if entry.Hash != hash { kept = append(kept, entry) }
+			}
+			s.record.Confirmed = kept
+		}
+		// CheckAnchor returns`,
+	}}},
+	{"first_list_set_is_binding", []Promise{PromiseProgress}, []patch{{
+		"internal/checker/votes.go", "\t\topened = &ballot{set: set,",
+		"for _, ballots := range block.requests { if len(ballots) > 0 { return nil } }\nopened = &ballot{set: set,",
+	}}},
+	{"void_votes_outside_signing_record", []Promise{PromiseSingleVote, PromiseSingleChain}, []patch{{
+		"internal/checker/signer/votes.go", "s.recordBlock(block, false)", "s.checkEnabled()",
+	}}},
+	{"recovery_counts_recovering_peers", []Promise{PromiseSingleVote, PromiseSingleChain}, []patch{{
+		"internal/checker/recovery.go", "bool { return !answer.IsRecovering }", "bool { return true }",
+	}}},
+	{"recovery_waits_for_withheld_answers", []Promise{PromiseProgress}, []patch{{
+		"internal/checker/recovery.go", "r.queryRoundCount > maxQueryRoundCount", "false",
+	}}},
+	{"any_parent_certificate_accepted", []Promise{PromiseInclusion}, []patch{{
+		"internal/checker/inputs.go", "\t\tif verified, exists := h.certificates.Get(",
+		"if block.parent != nil && block.parent.Header == h.final.Header { h.rememberCertificate(block.parent) }\nif verified, exists := h.certificates.Get(",
+	}}},
+}
+
+// applyPatches returns the patched content of each file, by absolute path.
+func applyPatches(t *testing.T, patches []patch) map[string]string {
+	contents := map[string]string{}
+	for _, change := range patches {
+		path, err := filepath.Abs(filepath.Join("..", "..", "..", change.path))
+		requireSuccess(t, err)
+		if contents[path] == "" {
+			source, err := os.ReadFile(path)
+			requireSuccess(t, err)
+			contents[path] = string(source)
+		}
+		if count := strings.Count(contents[path], change.original); count != 1 {
+			t.Fatalf("%s has %d occurrences of %q, expected 1: update the patch", change.path, count, change.original)
+		}
+		contents[path] = strings.Replace(contents[path], change.original, change.replacement, 1)
+	}
+	return contents
+}
+
+// writeOverlay returns the path of a file for go test -overlay. The source tree is not modified.
+func writeOverlay(t *testing.T, patches []patch) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for path, content := range applyPatches(t, patches) {
+		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
+		requireSuccess(t, os.WriteFile(replacements[path], []byte(content), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	requireSuccess(t, err)
+	path := filepath.Join(directory, "overlay.json")
+	requireSuccess(t, os.WriteFile(path, overlay, 0o600))
+	return path
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPlantedBugsApplyToCurrentSource(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) { applyPatches(t, bug.patches) })
+	}
+}
+
+var violationPattern = regexp.MustCompile(`seed \d+: (\w+) violated.*`)
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plantedFlag {
+		t.Skip("pass -planted to run")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.patches), "-run", "^TestSeeds$", ".",
+				"-seeds", fmt.Sprint(plantedSeedCount), "-max-failures", "1")
+			output, err := command.CombinedOutput()
+			match := violationPattern.FindStringSubmatch(string(output))
+			if err == nil || match == nil || !slices.Contains(bug.promises, Promise(match[1])) {
+				t.Fatalf("expected a violation of one of %v within %d seeds; go test gave error %v and:\n%s", bug.promises, plantedSeedCount, err, output)
+			}
+			t.Logf("%.150s", match[0])
+		})
+	}
+}

@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// checkInclusion: the final block with a binding list's deadline holds each of its transfers.
+// It runs when the list becomes binding and when that block becomes final, in either order.
+func (o *observer) checkInclusion(l *list) {
+	anchor, deadline := l.proposal.Anchor, l.proposal.Anchor+4
+	if !l.isBinding || deadline > o.getFinalNumber() {
+		return
+	}
+	final := o.finalBlocks[deadline]
+	for _, transfer := range l.proposal.Transfers {
+		switch id := transfer.ComputeID(o.chain.ID); {
+		case len(o.listResults(final, id)) > 0:
+		case o.isForgottenBeyondAssumption(l):
+			o.count(counterForgottenList)
+		default:
+			o.reportViolation(PromiseInclusion, "number %d is final without transfer %s of the inclusion list %s of anchor %d", deadline, id, l.hash, anchor)
+		}
+	}
+	o.count(counterListDeadline)
+	o.countIf(final.getHeader().Height-o.finalBlocks[anchor].getHeader().Height > deadline-anchor, counterListWithVoid)
+	o.countIf(slices.ContainsFunc(o.finalBlocks[anchor+1:deadline+1], func(b *block) bool { return b.isFromLaterRound }), counterListWithLaterRound)
+	o.countIf(slices.ContainsFunc(o.certifiedLists, func(other *list) bool {
+		return other.isBinding && other.proposal.Anchor > anchor && other.proposal.Anchor < deadline
+	}), counterOverlappingAnchors)
+}
+
+// isForgottenBeyondAssumption reports whether the dishonest stake and the confirmers that restarted with a signing
+// record without l can be the whole intersection of two pool quorums. No rule can then protect l and also let the
+// whole network restart.
+func (o *observer) isForgottenBeyondAssumption(l *list) bool {
+	stake := len(o.dishonestCheckers.Indexes())
+	for _, n := range o.nodes {
+		if slices.Contains(n.forgottenLists, l.hash) {
+			stake += int(o.chain.Hosts[n.peer.HostIndex(o.chain)].CheckerCount)
+		}
+	}
+	return stake >= 2*o.chain.PoolQuorum()-int(o.chain.CheckerCount)
+}
+
+// recordForgottenLists notes the lists that the host n has confirmed and that the signing record on restored lacks.
+func (o *observer) recordForgottenLists(n *node, restored disk) {
+	exported, err := signer.ExportRecord(restored.files.Clone())
+	if err != nil {
+		return // A host without a record recovers without trusting one, so no omission is excused.
+	}
+	first, _ := o.chain.CheckerRange(n.peer.HostIndex(o.chain))
+	for _, l := range o.certifiedLists {
+		if o.getSigners(o.chain.BuildConfirmationMessage(l.hash)).Has(first) && !bytes.Contains(exported, []byte(`"hash": "`+l.hash.String())) {
+			n.forgottenLists = append(n.forgottenLists, l.hash)
+		}
+	}
+}
+
+// listResults returns the results of id in the valid block b. A listed transfer can be skipped and then execute.
+func (o *observer) listResults(b *block, id protocol.Hash) (results []protocol.Result) {
+	if content := o.bodies[b.getHeader().DescriptorRoot]; content != nil {
+		for index := range content.transfers {
+			if content.transfers[index].ComputeID(o.chain.ID) == id {
+				results = append(results, content.Results[index])
+			}
+		}
+	}
+	return results
+}
+
+// checkSingleList: an author has one certified list per anchor, which is what bounds a list set.
+func (o *observer) checkSingleList(l *list) {
+	if index := slices.IndexFunc(o.certifiedLists, l.hasSameSlot); index >= 0 {
+		o.reportViolation(PromiseInclusion, "lists %s and %s of author %d are both certified for anchor %d", o.certifiedLists[index].hash, l.hash, l.proposal.Author, l.proposal.Anchor)
+	}
+}

@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+var receiptCounters = map[protocol.Result]Counter{
+	protocol.ResultExecuted: counterExecutedReceipt, protocol.ResultFailed: counterFailedReceipt, protocol.ResultSkipped: counterSkippedReceipt,
+}
+
+// findFinalBlock returns the block of the final chain that n names, or nil after a violation.
+func (o *observer) findFinalBlock(n *node, number uint64, hash protocol.Hash) *block {
+	if number > o.getFinalNumber() || o.finalBlocks[number].hash != hash {
+		o.reportViolation(PromiseSingleChain, "%s reports block %s as number %d, which is not in the final chain", n.name, hash, number)
+		return nil
+	}
+	return o.finalBlocks[number]
+}
+
+func (o *observer) findCertifiedBlock(n *node, certificate *protocol.Certificate) *block {
+	o.checkAnnouncedCertificate(n, certificate)
+	return o.findFinalBlock(n, certificate.Header.Number, certificate.Header.Hash())
+}
+
+// checkStatus: a node's head is in the final chain, a process never lowers it, and no alarm is raised.
+func (o *observer) checkStatus(n *node) api.Status {
+	status := n.process.GetStatus()
+	if status.FinalNumber > o.getFinalNumber() {
+		o.checkAnnouncedCertificate(n, n.process.records.GetLatestCertificate())
+	}
+	o.findFinalBlock(n, status.FinalNumber, status.FinalHash)
+	if status.FinalNumber < n.process.finalNumber {
+		o.reportViolation(PromiseSingleChain, "%s reverts from number %d to %d", n.name, n.process.finalNumber, status.FinalNumber)
+	}
+	if strings.Contains(status.Detail, "alarm") {
+		o.reportViolation(PromiseNoProcessFault, "%s raises an alarm within the stake assumption: %s", n.name, status.Detail)
+	}
+	n.process.finalNumber = status.FinalNumber
+	return status
+}
+
+// checkReceipt: a result comes with a proof that verifies and matches the final chain. It returns that result, or 0.
+func (o *observer) checkReceipt(n *node, id protocol.Hash) protocol.Result {
+	answer, err := n.process.GetTransaction(id)
+	isResult := answer.Status == api.StatusExecuted || answer.Status == api.StatusFailed || answer.Status == api.StatusSkipped
+	if err != nil || !isResult {
+		return 0
+	}
+	final := o.findCertifiedBlock(n, answer.Certificate)
+	if final == nil {
+		return 0
+	}
+	provenID, err := o.chain.VerifyReceipt(&protocol.Receipt{Certificate: *answer.Certificate, Proof: *answer.Proof})
+	result, results := answer.Proof.Result, o.listResults(final, id)
+	if err != nil || provenID != id || !slices.Contains(results, result) || result.String() != string(answer.Status) {
+		o.reportViolation(PromiseReceipts, "%s reports %s for transfer %s in number %d, which holds %v; verification gives ID %s and error %v",
+			n.name, answer.Status, id, final.getHeader().Number, results, provenID, err)
+		return 0
+	}
+	o.count(receiptCounters[result])
+	o.countIf(!n.isProducer(), counterHostReceipt)
+	return result
+}
+
+// checkAccount: an account proof verifies and matches the naive ledger. It returns the answer, or nil if n gives none.
+func (o *observer) checkAccount(n *node, address protocol.Address) *service.Account {
+	answer, err := n.process.GetAccount(address)
+	if err != nil {
+		return nil
+	}
+	final := o.findCertifiedBlock(n, answer.Certificate)
+	if final == nil {
+		return nil
+	}
+	slot, err := o.chain.VerifyAccountProof(final.getHeader(), &answer.Proof)
+	expected, exists := final.accounts[address.TrieKey()]
+	if err != nil || answer.Proof.Address != address || !answer.Proof.IsAfterBucket && (slot.Account != expected || slot.Exists != exists) {
+		o.reportViolation(PromiseReceipts, "%s proves %+v for %s at number %d, expected %+v; error %v", n.name, slot, address, final.getHeader().Number, expected, err)
+	}
+	o.count(counterAccountProof)
+	return &answer
+}
+
+// checkServedList: the list that a host gives a wallet verifies and holds the wallet's transfer.
+func (o *observer) checkServedList(n *node, id protocol.Hash) {
+	served := n.process.stateMachine.(service.Checker).GetInclusionList(id)
+	if served == nil {
+		return
+	}
+	isListed := false
+	for _, transfer := range served.Proposal.Transfers {
+		isListed = isListed || transfer.ComputeID(o.chain.ID) == id
+	}
+	if err := o.chain.VerifyInclusionList(served); err != nil || !isListed {
+		o.reportViolation(PromiseReceipts, "%s serves an inclusion list for transfer %s that holds it: %t; error %v", n.name, id, isListed, err)
+	}
+}

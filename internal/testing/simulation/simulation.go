@@ -1,0 +1,170 @@
+// Package simulation runs the production producer and host state machines on simulated time, network and disks,
+// under seeded faults and dishonest nodes, and checks every promise. A seed determines the whole run.
+//
+//	scenario.go, genesis.go, scheme.go     what a seed fixes, and the stand-in for BLS
+//	node.go, network.go, faults.go         processes, disks, links and their faults
+//	workload.go                            clients
+//	dishonest_*.go, adversary*.go          dishonest hosts and producers
+//	observer.go, assemble.go, ledger.go    every honest signature, what can be built from them, and a naive ledger
+//	promise_*.go                           one checker per promise
+//
+// docs/simulation.md describes the commands.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Promise names an invariant.
+type Promise string
+
+// The invariants.
+const (
+	PromiseQuorums        Promise = "quorums"
+	PromiseValidBlocks    Promise = "valid_blocks"
+	PromiseSingleChain    Promise = "single_chain"
+	PromiseSingleVote     Promise = "single_vote"
+	PromiseInclusion      Promise = "inclusion"
+	PromiseReceipts       Promise = "receipts"
+	PromiseFraudProofs    Promise = "fraud_proofs"
+	PromiseSingleSeal     Promise = "single_seal"
+	PromiseProgress       Promise = "progress"
+	PromiseNoProcessFault Promise = "no_process_fault"
+)
+
+// Violation is the first broken promise of a run.
+type Violation struct {
+	Promise Promise
+	Elapsed time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s violated at %v: %s", v.Promise, v.Elapsed, v.Detail)
+}
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Violation is nil if every promise held.
+	Violation *Violation
+	Coverage  Coverage
+	// Elapsed is the simulated duration.
+	Elapsed time.Duration
+	// ResumeDelay is the time from healing to the next final block. It is 0 if progress is not required.
+	ResumeDelay time.Duration
+}
+
+// simulation is one run. All of it belongs to one goroutine.
+type simulation struct {
+	*scenario
+	scheduler *looptest.Scheduler
+	random    *rand.Rand
+	scheme    *linearScheme
+	chain     *protocol.Chain
+	network   *wiretest.Network
+	trace     io.Writer
+	result    Result
+	isHealed  bool
+
+	// nodes holds the nodes that run production code and are honest about their keys and disks.
+	nodes     []*node
+	linkRules []*linkRule
+	// crashTrigger, if not nil, sees each message that one of nodes sends.
+	crashTrigger func(sender *node, message any)
+
+	observer       *observer
+	workload       *workload
+	dishonestHosts *dishonestHosts
+	adversary      *adversary
+}
+
+// Run simulates seed. If trace is not nil, it receives every message, fault and log record.
+func Run(seed uint64, trace io.Writer) Result { return runWithSetup(seed, trace, func(*simulation) {}) }
+
+// runWithSetup is Run with a call of setUp before the first event.
+func runWithSetup(seed uint64, trace io.Writer, setUp func(*simulation)) (result Result) {
+	s := &simulation{scheduler: looptest.NewScheduler(seed), trace: trace, result: Result{Coverage: Coverage{}}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.reportViolation(PromiseNoProcessFault, "panic: %v\n%s", cause, debug.Stack())
+		}
+		result, result.Elapsed = s.result, s.scheduler.Elapsed()
+	}()
+	s.start(seed)
+	setUp(s)
+	s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= maxFaultPhaseBlocks })
+	if s.result.Violation == nil {
+		s.heal()
+		s.checkProgress()
+		s.checkFraudProofsPublished()
+	}
+	return result
+}
+
+// maxFaultPhaseBlocks bounds the cost of a seed whose producers rush.
+const maxFaultPhaseBlocks = 16
+
+func (s *simulation) start(seed uint64) {
+	s.random = s.scheduler.Random()
+	s.scenario = drawScenario(s.random)
+	s.writeTrace("scenario %+v", *s.scenario)
+	s.scheme = newLinearScheme(s.random, int(s.Parameters.CheckerCount), s.ProducerCount)
+	s.chain = newChain(seed, s.scenario, s.scheme)
+	s.observer = newObserver(s)
+	s.startNetwork()
+	s.startNodes()
+	s.dishonestHosts = startDishonestHosts(s)
+	if s.hasAdversary() {
+		s.adversary = startAdversary(s)
+	}
+	s.workload = startWorkload(s)
+	s.scheduleFault()
+	s.result.Coverage["mode_"+Counter(s.Mode)]++
+	if s.ProducerCount == 8 && !s.hasAdversary() {
+		s.count(counterEightProducers)
+	}
+}
+
+// runUntil runs until condition holds, timeout elapses or a promise is broken, and reports whether condition holds.
+func (s *simulation) runUntil(timeout time.Duration, condition func() bool) bool {
+	const pollInterval = 20 * time.Millisecond
+	for deadline := s.scheduler.Elapsed() + timeout; !condition(); {
+		if s.result.Violation != nil || s.scheduler.Elapsed() >= deadline {
+			return false
+		}
+		s.scheduler.RunUntil(pollInterval, func() bool { return s.result.Violation != nil })
+	}
+	return true
+}
+
+// repeat runs step at seeded times, meanGap apart on average, until the run ends.
+func (s *simulation) repeat(meanGap time.Duration, step func()) {
+	s.scheduler.After(s.scheduler.DrawDuration(meanGap/4, 7*meanGap/4), func() {
+		step()
+		s.repeat(meanGap, step)
+	})
+}
+
+// drawChance returns true with the given probability.
+func (s *simulation) drawChance(probability float64) bool { return s.random.Float64() < probability }
+
+func (s *simulation) reportViolation(promise Promise, format string, arguments ...any) {
+	if s.result.Violation == nil {
+		s.result.Violation = &Violation{Promise: promise, Elapsed: s.scheduler.Elapsed(), Detail: fmt.Sprintf(format, arguments...)}
+		s.writeTrace("%v", s.result.Violation)
+	}
+}
+
+func (s *simulation) writeTrace(format string, arguments ...any) {
+	if s.trace != nil {
+		_, _ = fmt.Fprintf(s.trace, "%9.4f %s\n", s.scheduler.Elapsed().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}

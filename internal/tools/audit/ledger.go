@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// ledger is a second implementation of the execution rules of docs/protocol.md, on a plain map.
+// It must share no execution code with the nodes, or their bugs would pass the audit.
+type ledger struct {
+	accounts map[trie.Key]trie.Account
+	burned   uint64
+	roots    *rootCache
+}
+
+type accountKeys struct{ sender, recipient trie.Key }
+
+// loadLedger returns the genesis state from the accounts file at path, or from derived accounts if path is empty.
+func loadLedger(ctx context.Context, chain *protocol.Chain, path string) (*ledger, error) {
+	input, err := openAccounts(ctx, chain, path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: genesis accounts: %w", ErrUnavailable, err)
+	}
+	defer input.Close()
+	l := newLedger(chain.AccountCount)
+	if _, err := state.ScanSnapshot(bufio.NewReader(input), func(leaf trie.Leaf) error { l.setAccount(leaf.Key, leaf.Account); return ctx.Err() }); err != nil {
+		return nil, fmt.Errorf("%w: genesis accounts: %w", ErrUnavailable, err)
+	}
+	if root := l.computeRoot(); root != chain.StateRoot {
+		return nil, fmt.Errorf("%w: accounts file %q gives state root %s, the genesis has %s", ErrUnavailable, path, root, chain.StateRoot)
+	}
+	return l, nil
+}
+
+func openAccounts(ctx context.Context, chain *protocol.Chain, path string) (io.ReadCloser, error) {
+	if path != "" {
+		return os.Open(path)
+	}
+	derived, err := genesis.LoadState(ctx, chain, "")
+	if err != nil {
+		return nil, err
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		snapshot := derived.OpenSnapshot()
+		defer snapshot.Close()
+		_, err := snapshot.WriteTo(writer)
+		writer.CloseWithError(err)
+	}()
+	return reader, nil
+}
+
+func newLedger(accountCount uint64) *ledger {
+	return &ledger{accounts: make(map[trie.Key]trie.Account, accountCount), roots: newRootCache(accountCount)}
+}
+
+func (l *ledger) setAccount(key trie.Key, account trie.Account) {
+	previousCount := len(l.accounts)
+	l.accounts[key] = account
+	l.roots.markChanged(key, len(l.accounts) > previousCount)
+}
+
+func (l *ledger) computeRoot() protocol.Hash { return l.roots.computeRoot(l.accounts) }
+
+// execute applies a transfer in the block with the given number.
+func (l *ledger) execute(transfer *protocol.Transfer, keys accountKeys, number uint64) protocol.Result {
+	sender, exists := l.accounts[keys.sender]
+	if !exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64 {
+		return protocol.ResultSkipped
+	}
+	hasFunds := sender.Balance >= transfer.Amount && sender.Balance-transfer.Amount >= transfer.Fee
+	hasRoom := keys.recipient == keys.sender || math.MaxUint64-l.accounts[keys.recipient].Balance >= transfer.Amount
+	fee := min(transfer.Fee, sender.Balance)
+	l.burned += fee
+	sender = trie.Account{Balance: sender.Balance - fee, Nonce: sender.Nonce + 1}
+	if !hasFunds || !hasRoom {
+		l.setAccount(keys.sender, sender)
+		return protocol.ResultFailed
+	}
+	sender.Balance -= transfer.Amount
+	l.setAccount(keys.sender, sender)
+	recipient := l.accounts[keys.recipient]
+	recipient.Balance += transfer.Amount
+	l.setAccount(keys.recipient, recipient)
+	return protocol.ResultExecuted
+}

@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// collectLists sets lists to one verified inclusion list for each proposal that a history or a sampled node has.
+func (a *auditor) collectLists(ctx context.Context) error {
+	var verified verifiedSet[protocol.InclusionList, *protocol.InclusionList]
+	parallel.Run(maxRequestCount, len(a.history.lists), func(index int) {
+		received := a.history.lists[index]
+		list, err := verified.add(received.List, a.Chain.VerifyInclusionList)
+		isListed := err == nil && slices.Contains(protocol.ComputeTransferIDs(a.Chain.ID, list.Proposal.Transfers), received.ID)
+		a.report.check(PromiseInclusion, isListed, "a client accepted a list that is invalid or lacks its transfer %s", received.ID)
+	})
+	sample, _ := a.splitSample()
+	completeCount := visitPages(ctx, a, sample, (*client.Endpoint).ListInclusionLists, func(node *node, page *api.InclusionListPage) string {
+		for _, served := range page.InclusionLists {
+			_, err := verified.add(served.List, a.Chain.VerifyInclusionList)
+			a.checkServedData(node, "inclusion list", err)
+		}
+		return page.NextCursor
+	})
+	if completeCount == 0 {
+		return fmt.Errorf("%w: no node lists its inclusion lists", ErrUnavailable)
+	}
+	a.lists = map[protocol.Hash]*protocol.ListProposal{}
+	for _, list := range verified.values {
+		a.lists[list.Proposal.Hash()] = &list.Proposal
+		for _, id := range protocol.ComputeTransferIDs(a.Chain.ID, list.Proposal.Transfers) {
+			a.trackTransfer(id)
+		}
+	}
+	a.report.InclusionListCount = len(a.lists)
+	return nil
+}
+
+// checkListedTransfers checks that a listed transfer has its last result by the deadline, or is skipped in the deadline's block.
+func (a *auditor) checkListedTransfers() {
+	for _, list := range a.lists {
+		deadline := list.Deadline()
+		if deadline > a.getFinalNumber() {
+			a.report.PendingListCount++
+			continue
+		}
+		for _, id := range protocol.ComputeTransferIDs(a.Chain.ID, list.Transfers) {
+			found := a.occurrences[id]
+			a.report.check(PromiseInclusion, found.result != 0 && found.number <= deadline || slices.Contains(found.skippedNumbers, deadline),
+				"transfer %s was listed at anchor %d, but number %d is final without it", id, list.Anchor, deadline)
+		}
+	}
+}

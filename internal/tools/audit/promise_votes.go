@@ -1,0 +1,193 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// A checker never signs two roots for one bucket and height. A header fixes every bucket's root, so it suffices
+// that no checker signs two headers at one height, in a vote, a certificate or a void certificate.
+
+// maxUndecidedHeights bounds how far above the final height a node's claim can extend the search for votes.
+const maxUndecidedHeights = 64
+
+// statement is the claim that checkers signed a header.
+type statement struct {
+	checkers []uint32
+	// verify is nil for a statement that has been verified.
+	verify func() error
+}
+
+// heightStatements holds the distinct statements at one height. It is safe for concurrent use.
+type heightStatements struct {
+	mutex    sync.Mutex
+	byHeader map[protocol.Hash][]statement
+	// isKnown has the served encodings as keys.
+	isKnown map[string]bool
+}
+
+func (h *heightStatements) add(headerHash protocol.Hash, encoding string, added statement) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if encoding == "" || !h.isKnown[encoding] {
+		h.isKnown[encoding], h.byHeader[headerHash] = true, append(h.byHeader[headerHash], added)
+	}
+}
+
+func (a *auditor) checkVotes(ctx context.Context) error {
+	finalHeight := a.final[a.getFinalNumber()].Header.Height
+	lastHeight := finalHeight + 1
+	for _, node := range a.nodes {
+		lastHeight = max(lastHeight, min(node.status.Height, finalHeight+maxUndecidedHeights))
+	}
+	certificates, evidence := map[uint64][]*protocol.Certificate{}, a.collectEvidence(ctx)
+	for _, certificate := range a.certificates.values {
+		certificates[certificate.Header.Height] = append(certificates[certificate.Header.Height], certificate)
+	}
+	heights := slices.Collect(maps.Keys(evidence))
+	for height := uint64(1); height <= min(lastHeight, a.getFinalNumber()+uint64(len(a.report.VoidedHeights))+maxUndecidedHeights); height++ {
+		heights = append(heights, height)
+	}
+	slices.Sort(heights)
+	heights = slices.Compact(heights)
+	parallel.Run(runtime.GOMAXPROCS(0), len(heights), func(index int) {
+		height := heights[index]
+		statements := &heightStatements{byHeader: map[protocol.Hash][]statement{}, isKnown: map[string]bool{}}
+		for _, certificate := range certificates[height] {
+			statements.add(certificate.Header.Hash(), "", statement{checkers: a.listSigners(certificate)})
+		}
+		for _, item := range evidence[height] {
+			for side := range item.Headers {
+				statements.add(item.Headers[side].Header.Hash(), "", statement{checkers: item.Votes[side].Checkers})
+			}
+		}
+		sample, others := a.splitByBudget(index, len(heights))
+		isServed := a.fetchVotes(ctx, sample, height, statements)
+		if len(statements.byHeader) > 1 || len(certificates[height]) == 0 {
+			isServed = a.fetchVotes(ctx, others, height, statements) || isServed
+		}
+		a.compareStatements(height, statements.byHeader)
+		if isServed {
+			a.report.update(func() { a.report.VoteHeightCount++ })
+		}
+	})
+	slices.Sort(a.report.DoubleSealHeights)
+	if a.report.VoteHeightCount == 0 {
+		return fmt.Errorf("%w: no node serves a vote for any of %d heights", ErrUnavailable, len(heights))
+	}
+	return nil
+}
+
+// listSigners returns the checkers of a verified certificate, possibly with repeats.
+func (a *auditor) listSigners(certificate *protocol.Certificate) []uint32 {
+	signers, committees := certificate.Signers.Indexes(), a.Chain.NewCommittees(certificate.SealedHeader().Seed())
+	for _, backup := range certificate.Backups {
+		committee := committees.Draw(backup.Draw).Committee(backup.Bucket)
+		for _, position := range backup.Signers.Indexes() {
+			signers = append(signers, committee[position])
+		}
+	}
+	return signers
+}
+
+// collectEvidence returns the verified double seals and double votes by height.
+func (a *auditor) collectEvidence(ctx context.Context) map[uint64][]*protocol.Evidence {
+	var verified verifiedSet[protocol.Evidence, *protocol.Evidence]
+	sample, _ := a.splitSample()
+	visitPages(ctx, a, sample, (*client.Endpoint).ListEvidence, func(node *node, page *api.EvidencePage) string {
+		for _, served := range page.Evidence {
+			_, err := verified.add(served.Evidence, a.Chain.VerifyEvidence)
+			a.checkServedData(node, "evidence", err)
+		}
+		return page.NextCursor
+	})
+	byHeight := map[uint64][]*protocol.Evidence{}
+	for _, evidence := range verified.values {
+		if height := evidence.Headers[0].Header.Height; evidence.Kind != protocol.EvidenceDoubleList {
+			byHeight[height] = append(byHeight[height], evidence)
+		}
+	}
+	return byHeight
+}
+
+// fetchVotes adds what nodes serve for height to statements, and reports whether that includes a vote.
+func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, statements *heightStatements) bool {
+	var isServed atomic.Bool
+	parallel.Run(maxRequestCount/4, len(nodes), func(index int) {
+		served, err := request(ctx, a, nodes[index], func(ctx context.Context) (*api.Votes, error) { return nodes[index].GetVotes(ctx, height) })
+		if err != nil {
+			return
+		}
+		for _, block := range served.Blocks {
+			var void protocol.VoidCertificate
+			if protocol.Decode(block.VoidCertificate, &void) == nil && void.Height == height {
+				statements.add(void.HeaderHash, string(block.VoidCertificate),
+					statement{void.Quorum.Signers.Indexes(), func() error { return a.Chain.VerifyVoidCertificate(&void) }})
+			}
+			var sealed protocol.SealedHeader
+			if protocol.Decode(block.SealedHeader, &sealed) != nil || sealed.Header.Height != height {
+				continue
+			}
+			headerHash := sealed.Header.Hash()
+			for _, encoded := range block.Votes {
+				var vote protocol.Vote
+				if protocol.Decode(encoded.Vote, &vote) == nil {
+					isServed.Store(true)
+					// The key includes the header and seal, so that a node cannot hide a vote by serving it under wrong ones first.
+					statements.add(headerHash, string(block.SealedHeader)+string(encoded.Vote),
+						statement{vote.Checkers, func() error { return a.Chain.VerifyVote(&sealed, &vote) }})
+				}
+			}
+		}
+	})
+	return isServed.Load()
+}
+
+// compareStatements counts each checker that signed at height. Signatures matter only if there are two headers,
+// and are verified only then. Producers serve votes as received, so an invalid one is no violation.
+func (a *auditor) compareStatements(height uint64, byHeader map[protocol.Hash][]statement) {
+	// signedIndexes holds 1 plus the index of a header that the checker signed, or 0.
+	signedIndexes, isDouble := make([]int, a.Chain.CheckerCount), protocol.NewBitmap(int(a.Chain.CheckerCount))
+	signerCount, signedHeaderCount := 0, 0
+	for headerIndex, statements := range slices.Collect(maps.Values(byHeader)) {
+		isValid := make([]bool, len(statements))
+		parallel.Run(runtime.GOMAXPROCS(0), len(statements), func(index int) {
+			isValid[index] = len(byHeader) == 1 || statements[index].verify == nil || statements[index].verify() == nil
+		})
+		if slices.Contains(isValid, true) {
+			signedHeaderCount++
+		}
+		for index, statement := range statements {
+			for _, checker := range statement.checkers {
+				switch {
+				case !isValid[index] || checker >= a.Chain.CheckerCount:
+				case signedIndexes[checker] == 0:
+					signedIndexes[checker], signerCount = headerIndex+1, signerCount+1
+				case signedIndexes[checker] != headerIndex+1:
+					isDouble.Set(checker)
+				}
+			}
+		}
+	}
+	a.report.addChecks(PromiseNoDoubleVote, signerCount)
+	if signedHeaderCount > 1 {
+		a.report.update(func() { a.report.DoubleSealHeights = append(a.report.DoubleSealHeights, height) })
+	}
+	for _, checker := range isDouble.Indexes() {
+		if host := a.Chain.FindHost(checker); slices.Contains(a.DishonestHosts, host) {
+			a.report.update(func() { a.report.DishonestDoubleVoteCount++ })
+		} else {
+			a.report.addViolation(PromiseNoDoubleVote, "checker %d of host %q signed two headers at height %d", checker, a.Chain.Hosts[host].Name, height)
+		}
+	}
+}

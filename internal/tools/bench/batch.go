@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/internal/tools/history"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// maxRequestCount bounds the open requests, and so the connections.
+	maxRequestCount = 16_000
+	// maxLateCount bounds the transfers that are still resent after their timeout.
+	maxLateCount = 1 << 20
+	// refusalLimit is the count of permanent refusals that ends a transfer, so that one producer cannot.
+	refusalLimit = 3
+	// defaultRetryDelay applies to a temporary refusal without a Retry-After header.
+	defaultRetryDelay = time.Second
+	// maxBackoffFactor bounds the growth of retry delays and of waits.
+	maxBackoffFactor = 4
+	// responseMargin is how long a response may take beyond the server's wait.
+	responseMargin = 3 * time.Second
+)
+
+// openTransfer is a transfer without a receipt.
+type openTransfer struct {
+	signedTransfer
+	// refusal is the code of the latest answer if that was a refusal.
+	refusal      api.ErrorCode
+	refusalCount int
+}
+
+// batch resends the same signed bytes until each transfer has a receipt. It belongs to one goroutine.
+type batch struct {
+	*runner
+	transfers []openTransfer
+	// isLate is set once the transfers are counted as refused or timed out. They are still resent, because
+	// every later transfer of their senders waits for their nonces.
+	isLate bool
+	// isProbe makes the next request measure admission, by not waiting for the receipts.
+	isProbe      bool
+	producer     *node
+	waitCount    int
+	backoffCount int
+}
+
+// runBatch calls onCounted once every transfer is counted, and returns when none needs a resend or ctx ends.
+func (b *batch) runBatch(ctx context.Context, onCounted func()) {
+	b.recorder.recordSubmissions(b.transfers)
+	timedContext, cancel := context.WithDeadline(ctx, b.recorder.startTime.Add(b.transfers[len(b.transfers)-1].offset+b.Timeout))
+	b.resendUntilDone(timedContext)
+	cancel()
+	b.recorder.recordFailures(b.transfers)
+	onCounted()
+	b.isLate = true
+	lateCount := int64(len(b.transfers))
+	if b.lateCount.Add(lateCount) <= maxLateCount {
+		b.resendUntilDone(ctx)
+	}
+	b.lateCount.Add(-lateCount)
+}
+
+func (b *batch) resendUntilDone(ctx context.Context) {
+	for len(b.transfers) > 0 && ctx.Err() == nil {
+		if err := b.requestSlots.Acquire(ctx, 1); err != nil {
+			return
+		}
+		delay := statusInterval
+		if producer := b.nodes.selectProducer(b.producer); producer != nil {
+			b.producer = producer
+			delay = b.submitTransfers(ctx)
+		}
+		b.requestSlots.Release(1)
+		if len(b.transfers) > 0 {
+			timing.Sleep(ctx, delay)
+		}
+	}
+}
+
+// getWaitTimeout returns the server's wait. The first covers two blocks; after it the transfers go to another producer.
+func (b *batch) getWaitTimeout() time.Duration {
+	if b.isProbe || b.isLate || b.backoffCount > 0 && b.transfers[0].refusal != "" {
+		return 0
+	}
+	b.waitCount++
+	return min((2*b.Chain.BlockInterval()+failureTimeout)*time.Duration(min(b.waitCount, maxBackoffFactor)), 30*time.Second)
+}
+
+// submitTransfers makes one request, and returns the delay before the next.
+func (b *batch) submitTransfers(ctx context.Context) time.Duration {
+	ids, encodings := make([]protocol.Hash, len(b.transfers)), make([][]byte, len(b.transfers))
+	for index := range b.transfers {
+		ids[index], encodings[index] = b.transfers[index].id, b.transfers[index].encoded
+	}
+	waitTimeout, sendTime, isProbe := b.getWaitTimeout(), time.Now(), b.isProbe
+	b.isProbe = false
+	ctx, cancel := b.producer.deriveContext(ctx, waitTimeout+responseMargin)
+	defer cancel()
+	list, err := b.producer.endpoint.SubmitTransactions(ctx, encodings, waitTimeout)
+	b.requestCount.Add(1)
+	var receipts []*client.Receipt
+	if err == nil {
+		receipts, err = b.verifier.VerifySubmission(ids, list)
+	}
+	if err != nil {
+		return b.handleFailure(err)
+	}
+	if isProbe {
+		b.recorder.recordAdmission(time.Since(sendTime))
+	}
+	isRefused := b.applyResults(list.Results, receipts)
+	switch {
+	case isRefused:
+		return b.computeBackoff(defaultRetryDelay) - time.Since(sendTime)
+	case b.isLate:
+		return maxBackoffFactor * defaultRetryDelay
+	case waitTimeout == 0:
+		return 0
+	}
+	// A server that does not wait, as for a skipped result, must not cause a busy loop.
+	return min(b.Chain.BlockInterval(), failureTimeout) - time.Since(sendTime)
+}
+
+// applyResults records and removes the finished transfers, and reports whether a remaining one was refused.
+func (b *batch) applyResults(results []api.TransactionResult, receipts []*client.Receipt) (isRefused bool) {
+	b.recorder.recordReceipts(b.transfers, receipts, b.isLate)
+	var remaining, refused []openTransfer
+	for index, transfer := range b.transfers {
+		if receipt := receipts[index]; receipt != nil && receipt.Proof.Result != protocol.ResultSkipped {
+			continue
+		}
+		transfer.refusal = ""
+		if refusal := results[index].Error; refusal != nil {
+			transfer.refusal = refusal.Code
+			// A conflicting transfer may be evicted, an unknown sender may yet be funded, and another producer may have a pruned receipt.
+			if !refusal.IsRetryable() && refusal.Code != api.CodeNonceConflict && refusal.Code != api.CodeUnknownSender && refusal.Code != api.CodePruned {
+				transfer.refusalCount++
+			}
+		}
+		if transfer.refusalCount >= refusalLimit {
+			refused = append(refused, transfer)
+		} else {
+			remaining, isRefused = append(remaining, transfer), isRefused || transfer.refusal != ""
+		}
+	}
+	if !b.isLate {
+		b.recorder.recordFailures(refused)
+	}
+	b.transfers = remaining
+	return isRefused
+}
+
+// handleFailure returns the delay after a failed request. Overload delays the transfers, because producers
+// share their pending transfers. Any other failure delays the producer, and the transfers fail over at once.
+func (b *batch) handleFailure(err error) time.Duration {
+	b.recorder.recordWrongAnswer(err)
+	failure, isResponse := errors.AsType[*client.ResponseError](err)
+	if !isResponse || failure.Body.Code == "" {
+		if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+			b.producer.deferRequests(statusInterval)
+		}
+		return 0
+	}
+	retryDelay := max(failure.RetryAfter, defaultRetryDelay)
+	if failure.StatusCode >= http.StatusInternalServerError {
+		b.producer.deferRequests(retryDelay)
+		for index := range b.transfers {
+			b.transfers[index].refusal = failure.Body.Code
+		}
+		return 0
+	}
+	// Every transfer was refused, and the body holds the first one's reason.
+	results := make([]api.TransactionResult, len(b.transfers))
+	for index := range results {
+		results[index].Error = &failure.Body
+	}
+	b.applyResults(results, make([]*client.Receipt, len(results)))
+	return b.computeBackoff(retryDelay)
+}
+
+// computeBackoff returns at least delay, and more with each refusal, so that resends do not multiply an overload.
+func (b *batch) computeBackoff(delay time.Duration) time.Duration {
+	b.backoffCount++
+	return delay*time.Duration(min(b.backoffCount, maxBackoffFactor)) + rand.N(delay/2)
+}
+
+func (t *openTransfer) getFailureStatus() history.Status {
+	if t.refusal != "" {
+		return history.StatusRefused
+	}
+	return history.StatusTimedOut
+}

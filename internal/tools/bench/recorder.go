@@ -1,0 +1,182 @@
+package bench
+
+import (
+	"sync"
+	"time"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/history"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// windowSize is the span of scheduled times in one window of worst_window_p99_ms.
+	windowSize = 10 * time.Second
+	// maxWrongAnswerDetails bounds the descriptions that a result keeps.
+	maxWrongAnswerDetails = 10
+	// observationWindowSize is the count of recent numbers whose first observation time is kept.
+	observationWindowSize = 1024
+)
+
+// recorder turns the events of a run into its samples, history and hook calls. It is safe for concurrent use.
+type recorder struct {
+	options *Options
+	// startTime is set before the first submission.
+	startTime time.Time
+
+	mutex   sync.Mutex
+	samples Samples
+	// latestNumber and latestTime describe the last rise of the verified number.
+	latestNumber     uint64
+	latestTime       time.Time
+	isMeasuringGaps  bool
+	observationTimes [observationWindowSize]time.Time
+}
+
+// startRun starts the measurement of block gaps, and returns the latest verified number.
+func (r *recorder) startRun() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.latestTime, r.isMeasuringGaps = time.Now(), true
+	return r.latestNumber
+}
+
+// finishRun counts the time since the last block as a gap, and returns the latest verified number.
+func (r *recorder) finishRun() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recordGap(time.Now())
+	r.isMeasuringGaps = false
+	return r.latestNumber
+}
+
+func (r *recorder) recordGap(now time.Time) {
+	if r.isMeasuringGaps {
+		r.samples.MaxBlockGapMS = max(r.samples.MaxBlockGapMS, convertToMS(now.Sub(r.latestTime)))
+	}
+}
+
+func (r *recorder) recordCertificate(certificate *protocol.Certificate) {
+	now, number := time.Now(), certificate.Header.Number
+	r.options.History.RecordCertificate(certificate)
+	r.mutex.Lock()
+	r.observationTimes[number%observationWindowSize] = now
+	isLatest := number > r.latestNumber
+	if isLatest {
+		r.recordGap(now)
+		r.latestNumber, r.latestTime = number, now
+	}
+	r.mutex.Unlock()
+	if isLatest && r.options.OnBlock != nil {
+		r.options.OnBlock(BlockObservation{Header: certificate.Header, Time: now})
+	}
+}
+
+// recordWrongAnswer counts err if it is a wrong answer, and ignores any other error.
+func (r *recorder) recordWrongAnswer(err error) {
+	if !client.IsWrongAnswer(err) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.samples.WrongAnswers++; len(r.samples.WrongAnswerDetails) < maxWrongAnswerDetails {
+		r.samples.WrongAnswerDetails = append(r.samples.WrongAnswerDetails, err.Error())
+	}
+}
+
+func (r *recorder) recordAdmission(duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.samples.Admission.Add(duration)
+}
+
+func (r *recorder) recordSubmissions(transfers []openTransfer) {
+	now := time.Now()
+	if r.options.History != nil {
+		records := make([]history.Record, len(transfers))
+		for index, transfer := range transfers {
+			records[index].Submission = &history.Submission{Transfer: transfer.encoded, ScheduledUS: r.startTime.Add(transfer.offset).UnixMicro(), TimeUS: now.UnixMicro()}
+		}
+		r.options.History.Write(records...)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.samples.Submitted += uint64(len(transfers))
+	for index := range transfers {
+		r.samples.SendLag.Add(now.Sub(r.startTime) - transfers[index].offset)
+	}
+}
+
+// recordReceipts records the transfers whose element of receipts is not nil. Late ones reach only the history.
+func (r *recorder) recordReceipts(transfers []openTransfer, receipts []*client.Receipt, isLate bool) {
+	now := time.Now()
+	var records []history.Record
+	var outcomes []TransferOutcome
+	var header *protocol.Header
+	var headerHash protocol.Hash
+	for index, receipt := range receipts {
+		if receipt == nil {
+			continue
+		}
+		if header != &receipt.Certificate.Header {
+			header, headerHash = &receipt.Certificate.Header, receipt.Certificate.Header.Hash()
+		}
+		status := history.ConvertResult(receipt.Proof.Result)
+		if r.options.History != nil {
+			records = append(records, history.Record{Outcome: &history.Outcome{ID: receipt.ID, Status: status, TimeUS: now.UnixMicro(), Number: header.Number, HeaderHash: headerHash}})
+		}
+		if !isLate && status != history.StatusSkipped {
+			outcomes = append(outcomes, TransferOutcome{receipt.ID, status, r.startTime.Add(transfers[index].offset), now, header.Number})
+		}
+	}
+	r.countOutcomes(outcomes)
+	r.options.History.Write(records...)
+}
+
+// recordFailures counts transfers as refused if their latest answer was a refusal, and otherwise as timed out.
+func (r *recorder) recordFailures(transfers []openTransfer) {
+	now := time.Now()
+	records, outcomes := make([]history.Record, len(transfers)), make([]TransferOutcome, len(transfers))
+	for index, transfer := range transfers {
+		records[index].Outcome = &history.Outcome{ID: transfer.id, Status: transfer.getFailureStatus(), TimeUS: now.UnixMicro(), Code: transfer.refusal}
+		outcomes[index] = TransferOutcome{ID: transfer.id, Status: transfer.getFailureStatus(), ScheduledTime: r.startTime.Add(transfer.offset), EndTime: now}
+	}
+	r.countOutcomes(outcomes)
+	r.options.History.Write(records...)
+}
+
+func (r *recorder) countOutcomes(outcomes []TransferOutcome) {
+	r.mutex.Lock()
+	samples := &r.samples
+	for _, outcome := range outcomes {
+		latency := r.options.Timeout
+		switch outcome.Status {
+		case history.StatusRefused:
+			samples.Refused++
+		case history.StatusTimedOut:
+			samples.TimedOut++
+		case history.StatusExecuted:
+			samples.Executed++
+		default:
+			samples.Failed++
+		}
+		if outcome.Number > 0 {
+			latency = outcome.EndTime.Sub(outcome.ScheduledTime)
+			samples.includeReceiptTimes(outcome.EndTime.UnixMicro(), outcome.EndTime.UnixMicro())
+			samples.Delivery.Add(outcome.EndTime.Sub(r.observationTimes[outcome.Number%observationWindowSize]))
+		}
+		samples.getWindow(int(outcome.ScheduledTime.Sub(r.startTime) / windowSize)).Add(latency)
+	}
+	r.mutex.Unlock()
+	if r.options.OnTransfer != nil {
+		for _, outcome := range outcomes {
+			r.options.OnTransfer(outcome)
+		}
+	}
+}
+
+func (r *recorder) getCounts() (Counts, uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.samples.Counts, r.latestNumber
+}

@@ -1,0 +1,184 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
+)
+
+const (
+	// maxBatchCount bounds the batches without an outcome. Beyond it sends fall behind their schedule,
+	// which receipt_ms and send_lag_ms show.
+	maxBatchCount = 100_000
+	// probeInterval is the time between the batches that measure admission.
+	probeInterval    = 200 * time.Millisecond
+	progressInterval = 5 * time.Second
+)
+
+// runner is the state that the goroutines of one run share.
+type runner struct {
+	Options
+	verifier                *client.Verifier
+	recorder                *recorder
+	nodes                   nodeSet
+	requestSlots            *semaphore.Weighted
+	lateCount, requestCount atomic.Int64
+}
+
+// Run waits for the network, offers the load and returns once every transfer has an outcome. Wrong answers are
+// in the result, not in the error: call Result.CheckAnswers. If ctx ends during the load, Run counts the
+// open transfers as timed out and returns the partial result with ctx's error.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	traffic, err := planRun(&options)
+	if err != nil {
+		return nil, err
+	}
+	r := &runner{Options: options, nodes: nodeSet{byRole: map[api.Role][]*node{}}, requestSlots: semaphore.NewWeighted(maxRequestCount)}
+	r.recorder = &recorder{options: &r.Options}
+	r.verifier = client.NewVerifier(r.Chain, r.recorder.recordCertificate)
+
+	// No goroutine writes to the history or calls a hook after stopBackground.
+	var background sync.WaitGroup
+	backgroundContext, cancel := context.WithCancel(ctx)
+	httpClient := client.NewHTTPClient()
+	stopBackground := func() { cancel(); background.Wait(); httpClient.CloseIdleConnections() }
+	defer stopBackground()
+	for _, url := range r.Endpoints {
+		background.Go(func() { r.watchEndpoint(backgroundContext, client.NewEndpoint(url, httpClient)) })
+	}
+	chunks, err := r.prepareRun(backgroundContext, traffic)
+	if err != nil {
+		return nil, err
+	}
+	firstNumber := r.recorder.startRun() + 1
+	collector := startCollector(backgroundContext, &r.nodes, firstNumber)
+	background.Go(func() { r.reportProgress(backgroundContext, traffic.transferCount) })
+	if stopOffset := r.dispatchTransfers(backgroundContext, chunks, &background); stopOffset > 0 {
+		traffic.duration = stopOffset
+	}
+	lastNumber := r.recorder.finishRun()
+	measurements := collector.finishCollection(ctx, lastNumber)
+	r.recordBalances(ctx, traffic.senders)
+	stopBackground()
+
+	samples := &r.recorder.samples
+	samples.Version, samples.ChainID, samples.Seed, samples.NodeMeasurements = samplesVersion, r.Chain.ID, r.Seed, measurements
+	samples.StartUS, samples.DurationUS = r.recorder.startTime.UnixMicro(), traffic.duration.Microseconds()
+	samples.PartitionIndex, samples.RequestCount = r.PartitionIndex, uint64(r.requestCount.Load())
+	return samples.Summarize(), ctx.Err()
+}
+
+// planRun checks the options, fixes the seed and reads or generates the traffic, without any request.
+func planRun(options *Options) (*plan, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if !options.Chain.IsTestNetwork {
+		return nil, fmt.Errorf("chain %q is not a test network, so it does not fund the derived accounts that bench pays from", options.Chain.Name)
+	}
+	if len(options.Endpoints) == 0 {
+		return nil, errors.New("no endpoint is given")
+	}
+	for _, url := range options.Endpoints {
+		if err := client.CheckEndpointURL(url); err != nil {
+			return nil, err
+		}
+	}
+	options.Endpoints = slices.Compact(slices.Sorted(slices.Values(options.Endpoints)))
+	if options.Seed == 0 && options.TracePath == "" {
+		options.Seed = 1 + rand.Uint64N(1<<53-1) // exact in any JSON reader
+	}
+	return newPlan(&options.Load, options.Chain.AccountCount)
+}
+
+// prepareRun does everything that is kept off the timed path, and returns at the start time.
+func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan *signingChunk, error) {
+	if err := r.waitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	r.waitForPendingTransfers(ctx)
+	nonces, err := r.readNonces(ctx, traffic.senders)
+	if err != nil {
+		return nil, err
+	}
+	bufferedCount := traffic.transferCount
+	if bufferedCount > r.PresignLimit {
+		bufferedCount = min(bufferedCount, lookaheadCount)
+	}
+	r.printProgress("signing %d of %d transfers from %d senders", bufferedCount, traffic.transferCount, len(traffic.senders))
+	chunks := startSigning(ctx, r.Chain, traffic, nonces, bufferedCount)
+	runtime.GC()
+	var delay time.Duration
+	if !r.StartTime.IsZero() {
+		if delay = time.Until(r.StartTime); delay < 0 {
+			return nil, fmt.Errorf("--start-at %s passed %v before the generator was prepared; choose a later time", r.StartTime.Format(time.RFC3339), -delay.Round(time.Millisecond))
+		}
+		r.printProgress("starting in %v", delay.Round(time.Millisecond))
+	}
+	r.recorder.startTime = time.Now().Add(delay)
+	if r.OnStart != nil {
+		r.OnStart(r.recorder.startTime)
+	}
+	timing.Sleep(ctx, time.Until(r.recorder.startTime))
+	return chunks, ctx.Err()
+}
+
+// dispatchTransfers starts each batch at its time, whatever became of earlier ones, and returns when all are counted.
+// stopOffset is 0 unless Stop ended the load.
+func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingChunk, background *sync.WaitGroup) (stopOffset time.Duration) {
+	slots := semaphore.NewWeighted(maxBatchCount)
+	var uncounted sync.WaitGroup
+	var probeOffset time.Duration
+	for due := range groupTransfers(chunks, r.BatchSize, r.BatchWindow) {
+		offset := due[len(due)-1].offset
+		timing.Sleep(ctx, time.Until(r.recorder.startTime.Add(offset)))
+		select {
+		case <-r.Stop:
+			uncounted.Wait()
+			return offset
+		default:
+		}
+		for _, transfers := range splitBySenderAge(due) {
+			if slots.Acquire(ctx, 1) != nil {
+				break
+			}
+			next := &batch{runner: r, transfers: transfers, isProbe: offset >= probeOffset}
+			if next.isProbe {
+				probeOffset = offset + probeInterval
+			}
+			uncounted.Add(1)
+			background.Go(func() { next.runBatch(ctx, func() { slots.Release(1); uncounted.Done() }) })
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	uncounted.Wait()
+	return 0
+}
+
+func (r *runner) reportProgress(ctx context.Context, transferCount int) {
+	for timing.Sleep(ctx, progressInterval); ctx.Err() == nil; timing.Sleep(ctx, progressInterval) {
+		counts, number := r.recorder.getCounts()
+		r.printProgress("%4.0fs  block %d  submitted %d of %d  final %d  refused %d  timed out %d", time.Since(r.recorder.startTime).Seconds(),
+			number, counts.Submitted, transferCount, counts.Executed+counts.Failed, counts.Refused, counts.TimedOut)
+	}
+}
+
+func (r *runner) printProgress(format string, arguments ...any) {
+	if r.PrintProgress != nil {
+		r.PrintProgress(format, arguments...)
+	}
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// genesisBuilder holds the flags and steps that "genesis create" and "genesis successor" share.
+type genesisBuilder struct {
+	output                           *Output
+	inputs                           genesis.Inputs
+	publicDirectory, outputDirectory string
+}
+
+func newGenesisBuilder(command *cobra.Command) *genesisBuilder {
+	builder := &genesisBuilder{output: NewOutput(command), inputs: genesis.Inputs{Parameters: protocol.NewDefaultParameters()}}
+	flags := command.Flags()
+	flags.StringVar(&builder.inputs.Name, "name", "", "the network's name")
+	flags.StringVar(&builder.publicDirectory, "public", "", "`directory` with every node's identity file and every producer's confirmation")
+	flags.StringVar(&builder.outputDirectory, "dir", "", "output `directory` for genesis.json, accounts.bin and peers.toml")
+	flags.BoolVar(&builder.inputs.IsTestNetwork, "test-network", false, "mark the network as a test network, which may have small committees")
+	genesis.AddParameterFlags(flags, &builder.inputs.Parameters)
+	requireFlags(command, "name", "public", "dir")
+	return builder
+}
+
+// writeGenesis loads the members and the accounts, verifies the result, and only then writes its files.
+func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, error)) (err error) {
+	if err := genesis.CheckAbsent(b.outputDirectory); err != nil {
+		return err
+	}
+	if b.inputs.Members, err = genesis.LoadMembers(b.publicDirectory); err != nil {
+		return err
+	}
+	for name, address := range b.inputs.Members.MeshAddresses {
+		if err := config.CheckMeshAddress(address); err != nil {
+			return fmt.Errorf("identity of %q: %w", name, err)
+		}
+	}
+	b.output.PrintProgress("loading the accounts")
+	if b.inputs.Accounts, err = loadAccounts(); err != nil {
+		return err
+	}
+	b.inputs.Timestamp = time.Now()
+	file, err := genesis.Assemble(b.inputs)
+	if err != nil {
+		return err
+	}
+	b.output.PrintProgress("verifying %d proofs of possession", file.Spec.CheckerCount)
+	if err := genesis.Verify(file); err != nil {
+		return err
+	}
+	b.output.PrintProgress("writing %d accounts to %s", file.Spec.AccountCount, b.outputDirectory)
+	if err := durablefile.CreateDirectory(b.outputDirectory, 0o755); err != nil {
+		return err
+	}
+	if err := b.inputs.Accounts.Create(filepath.Join(b.outputDirectory, genesis.AccountsFileName)); err != nil {
+		return err
+	}
+	if err := config.SavePeers(filepath.Join(b.outputDirectory, config.PeersFileName), b.inputs.Members.MeshAddresses); err != nil {
+		return err
+	}
+	if err := genesis.Create(filepath.Join(b.outputDirectory, genesis.FileName), file); err != nil {
+		return err
+	}
+	return printGenesisSummary(b.output, file)
+}
+
+func newGenesisCreateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "create", Short: "Assemble a genesis from the operators' public files and a table of accounts", Args: cobra.NoArgs}
+	builder := newGenesisBuilder(command)
+	accountsPath := command.Flags().String("accounts", "", "CSV `file` with the columns address and balance")
+	derivedCount := command.Flags().Uint64("derived-accounts", 0, "fund this many accounts whose keys anyone can compute; needs --test-network")
+	command.MarkFlagsOneRequired("accounts", "derived-accounts")
+	command.MarkFlagsMutuallyExclusive("accounts", "derived-accounts")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return builder.writeGenesis(func() (*genesis.Accounts, error) {
+			if command.Flags().Changed("accounts") {
+				return readAccountsFile(*accountsPath)
+			}
+			return builder.deriveAccounts(command.Context(), *derivedCount)
+		})
+	}
+	return command
+}
+
+func (b *genesisBuilder) deriveAccounts(ctx context.Context, count uint64) (*genesis.Accounts, error) {
+	if !b.inputs.IsTestNetwork {
+		return nil, errors.New("anyone can spend from --derived-accounts, so they need --test-network")
+	}
+	return genesis.DeriveAccounts(ctx, count)
+}
+
+func readAccountsFile(path string) (*genesis.Accounts, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	accounts, err := genesis.ReadAccountsCSV(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return accounts, nil
+}

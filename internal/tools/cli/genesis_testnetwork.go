@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/tools/devnet"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+)
+
+type genesisTestOptions struct {
+	directory, apiHost             string
+	size                           genesis.Size
+	producerPatterns, hostPatterns []string
+	meshPort, apiPort              int
+	writeAccounts                  bool
+	assignments                    []string
+}
+
+// testNetworkNode describes one node that "genesis test" wrote.
+type testNetworkNode struct {
+	Name        string   `json:"name"`
+	Role        api.Role `json:"role"`
+	ConfigFile  string   `json:"config_file"`
+	MeshAddress string   `json:"mesh_address"`
+	APIURL      string   `json:"api_url"`
+}
+
+func newGenesisTestCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "test",
+		Short: "Write a test network for separate machines, without starting it",
+		Long: `Write genesis.json, peers.toml and one directory per node with its keys and configuration.
+
+Copy the two files and a node's directory to its machine, run 'bucketchain init' there once, and start the node.
+One process makes every key, and anyone can compute the keys of the accounts.`,
+		Example: "  bucketchain genesis test --dir network --producer-addresses 'producer{0..7}' --host-addresses 'host{0..989}' \\\n" +
+			"    --checkers 20000 --buckets 100 --accounts 3000000 --api-host 0.0.0.0",
+		Args: cobra.NoArgs,
+	}
+	output, flags := NewOutput(command), command.Flags()
+	options := genesisTestOptions{size: devnet.NewDefaultSize()}
+	flags.StringVar(&options.directory, "dir", "", "output `directory`")
+	flags.StringSliceVar(&options.producerPatterns, "producer-addresses", nil, "one HOST[:PORT] per producer; {FIRST..LAST} expands to a range")
+	flags.StringSliceVar(&options.hostPatterns, "host-addresses", nil, "one HOST[:PORT] per host; {FIRST..LAST} expands to a range")
+	flags.IntVar(&options.meshPort, "mesh-port", config.DefaultMeshPort, "mesh port of an address that has none")
+	flags.IntVar(&options.apiPort, "api-port", config.DefaultAPIPort, "API port of a node on --mesh-port; other nodes keep the same distance between their two ports")
+	flags.StringVar(&options.apiHost, "api-host", "127.0.0.1", "interface of the APIs; 0.0.0.0 serves other machines")
+	flags.BoolVar(&options.writeAccounts, "write-accounts", false, "write accounts.bin; without it, each producer derives the accounts")
+	devnet.AddSizeFlags(flags, &options.size)
+	flags.Lookup("producers").Hidden, flags.Lookup("hosts").Hidden = true, true // the address lists set them
+	addSetFlag(command, &options.assignments)
+	requireFlags(command, "dir", "producer-addresses", "host-addresses")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		addresses, err := options.expandAddresses(flags)
+		if err != nil {
+			return err
+		}
+		return options.writeNetwork(command.Context(), output, addresses)
+	}
+	return command
+}
+
+// expandAddresses returns the mesh address of each producer, then each host, and sets the node counts.
+func (o *genesisTestOptions) expandAddresses(flags *pflag.FlagSet) ([]string, error) {
+	producers, err := devnet.ExpandAddresses(o.producerPatterns, o.meshPort)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := devnet.ExpandAddresses(slices.Concat(o.producerPatterns, o.hostPatterns), o.meshPort)
+	if err != nil {
+		return nil, err
+	}
+	producerCount, hostCount := len(producers), len(addresses)-len(producers)
+	if flags.Changed("producers") && o.size.ProducerCount != producerCount || flags.Changed("hosts") && o.size.HostCount != hostCount {
+		return nil, fmt.Errorf("--producers or --hosts differs from the %d producer addresses and %d host addresses; omit both flags", producerCount, hostCount)
+	}
+	o.size.ProducerCount, o.size.HostCount = producerCount, hostCount
+	return addresses, nil
+}
+
+// configureNode sets the listening addresses of the node at meshAddress, and returns its API URL.
+func (o *genesisTestOptions) configureNode(configuration *config.Config, meshAddress string) (string, error) {
+	host, portText, _ := net.SplitHostPort(meshAddress)
+	meshPort, _ := strconv.Atoi(portText)
+	apiPort := strconv.Itoa(meshPort - o.meshPort + o.apiPort)
+	configuration.ListenForPeersAt(meshAddress)
+	configuration.HTTP.Address = net.JoinHostPort(o.apiHost, apiPort)
+	return "http://" + net.JoinHostPort(host, apiPort), configuration.Set(o.assignments...)
+}
+
+func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, addresses []string) error {
+	if err := genesis.CheckAbsent(o.directory); err != nil {
+		return err
+	}
+	output.PrintProgress("generating %d checker keys and %d accounts", o.size.CheckerCount, o.size.AccountCount)
+	network, err := genesis.GenerateTestNetwork(ctx, o.size)
+	if err != nil {
+		return err
+	}
+	output.PrintProgress("writing %d nodes to %s", len(addresses), o.directory)
+	nodes := make([]testNetworkNode, len(addresses))
+	layout := devnet.Layout{MeshAddresses: addresses, WriteAccounts: o.writeAccounts}
+	layout.EditConfig = func(index int, configuration *config.Config) error {
+		private := network.Keys[index]
+		apiURL, err := o.configureNode(configuration, addresses[index])
+		nodes[index] = testNetworkNode{private.Name, private.Role, filepath.Join(o.directory, private.Name, config.FileName), addresses[index], apiURL}
+		return err
+	}
+	if err := devnet.WriteNetwork(o.directory, network, layout); err != nil {
+		return err
+	}
+	summary, err := summarizeGenesis(network.Genesis)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		*genesisSummary
+		Nodes []testNetworkNode `json:"nodes"`
+	}{summary, nodes}
+	return output.PrintResult(result, func(writer io.Writer) {
+		summary.writeText(writer)
+		fmt.Fprintf(writer, "On each machine: bucketchain init --config NODE/%s, then bucketchain producer|checker --config NODE/%[1]s\n", config.FileName)
+	})
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// genesisVerification holds the flags of "genesis verify". Each path but the first is optional and adds a check.
+type genesisVerification struct {
+	genesisPath, accountsPath, csvPath, publicDirectory, keysPath, predecessorPath string
+}
+
+func newGenesisVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Check a genesis before pinning its hash",
+		Long: `Check every proof of possession, that names and keys are distinct, that the seal shares belong to the seal key,
+and the capture time. Each further flag adds a check.`,
+		Args:    cobra.NoArgs,
+		PreRunE: rejectEmptyFlags,
+	}
+	output, flags := NewOutput(command), command.Flags()
+	var verification genesisVerification
+	flags.StringVar(&verification.genesisPath, "genesis", genesis.FileName, "the genesis `file`")
+	flags.StringVar(&verification.accountsPath, "accounts-file", "", "check this accounts.bin `file` against the state root, account count and supply")
+	flags.StringVar(&verification.csvPath, "accounts", "", "check that the genesis funds exactly the accounts of this CSV `file`")
+	flags.StringVar(&verification.publicDirectory, "public", "", "check that the nodes and the seal key are those of the public files in this `directory`")
+	flags.StringVar(&verification.keysPath, "keys", "", "check that the genesis lists the keys of this private key `file`")
+	flags.StringVar(&verification.predecessorPath, "predecessor", "", "check that the genesis starts from a final block of the chain of this genesis `file`; required for a successor")
+	command.RunE = func(*cobra.Command, []string) error {
+		file, err := verification.verifyGenesis(output)
+		if err != nil {
+			return err
+		}
+		return printGenesisSummary(output, file)
+	}
+	return command
+}
+
+func (v *genesisVerification) verifyGenesis(output *Output) (*protocol.Genesis, error) {
+	file, chain, err := genesis.Load(v.genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	if chain.Predecessor != (protocol.Predecessor{}) && v.predecessorPath == "" {
+		return nil, fmt.Errorf("%s succeeds chain %s; pass that chain's genesis file as --predecessor", v.genesisPath, chain.Predecessor.ChainID)
+	}
+	for _, check := range []struct {
+		subject, path string
+		verify        func(path string) error
+	}{
+		{"succession", v.predecessorPath, func(path string) error {
+			_, predecessor, err := genesis.Load(path)
+			if err != nil {
+				return err
+			}
+			return errors.Join(file.Light().VerifySuccession(predecessor, nil), checkTestNetworkSuccession(predecessor, chain.IsTestNetwork))
+		}},
+		{"keys, proofs of possession and capture time", v.genesisPath, func(string) error { return genesis.Verify(file) }},
+		{"accounts file", v.accountsPath, func(path string) error { return genesis.VerifyAccounts(&file.Spec, path) }},
+		{"account table", v.csvPath, func(path string) error { return verifyAccountsCSV(chain, path) }},
+		{"members", v.publicDirectory, func(path string) error {
+			members, err := genesis.LoadMembers(path)
+			if err != nil {
+				return err
+			}
+			return genesis.VerifyMembers(&file.Spec, members)
+		}},
+		{"private keys", v.keysPath, func(path string) error {
+			private, err := keys.LoadPrivate(path)
+			if err == nil {
+				_, err = private.FindIndex(file, chain)
+			}
+			return err
+		}},
+	} {
+		if check.path != "" {
+			output.PrintProgress("verifying the %s (%s)", check.subject, check.path)
+			if err := check.verify(check.path); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return file, nil
+}
+
+func verifyAccountsCSV(chain *protocol.Chain, path string) error {
+	accounts, err := readAccountsFile(path)
+	if err != nil {
+		return err
+	}
+	if _, root := accounts.State.GetHead(); root != chain.StateRoot ||
+		uint64(accounts.State.GetAccountCount()) != chain.AccountCount || accounts.TotalSupply != chain.TotalSupply {
+		return fmt.Errorf("%s has state root %x, %d accounts and supply %d, but the genesis has %s, %d and %d",
+			path, root, accounts.State.GetAccountCount(), accounts.TotalSupply, chain.StateRoot, chain.AccountCount, chain.TotalSupply)
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// The assembler is not trusted, so verify must refuse what create and successor refuse.
+func TestGenesisVerifySkipsNoRequestedCheck(t *testing.T) {
+	t.Parallel()
+	f := &fixture{t: t, directory: t.TempDir()}
+	options := testchain.NewOptions()
+	options.CheckerCount, options.BucketCount, options.AccountCount = 8, 1, 1
+	first := testchain.New(options)
+	successor := testchain.NewSuccessor(options, first.BuildBlock(first.GenesisBlock))
+	writeGenesis := func(name string, network *testchain.Network, edit func(*protocol.Spec)) []string {
+		network.ProvePossession()
+		edited := *network.Genesis
+		edit(&edited.Spec)
+		f.requireSuccess(genesis.Create(f.getPath(name), &edited))
+		return []string{"genesis", "verify", "--genesis", f.getPath(name)}
+	}
+	table := f.writeFile("accounts.csv", fmt.Appendf(nil, "address,balance\n%s,%d\n", testchain.GetAddress(0), protocol.TestAccountBalance))
+	honest := writeGenesis("honest", first, func(*protocol.Spec) {})
+	f.requireOutput(append(honest, "--accounts", table))
+	if stdout := f.requireOutput(writeGenesis("fee", first, func(spec *protocol.Spec) { spec.MinFee = 987 })); !strings.Contains(stdout, "min_fee 987") {
+		t.Errorf("the summary hides min_fee:\n%s", stdout)
+	}
+	for name := range strings.FieldsSeq("--accounts --accounts-file --public --keys --predecessor") {
+		f.requireFailure(name+" is empty", append(honest, name, ""))
+	}
+	f.requireFailure("but the genesis has", append(writeGenesis("supply", first, func(spec *protocol.Spec) { spec.TotalSupply++ }), "--accounts", table))
+	f.requireFailure("but the genesis has", append(writeGenesis("count", first, func(spec *protocol.Spec) { spec.AccountCount++ }), "--accounts", table))
+	unmarked := writeGenesis("unmarked", successor, func(spec *protocol.Spec) { spec.IsTestNetwork = false })
+	f.requireFailure("predecessor is a test network", append(unmarked, "--predecessor", f.getPath("honest")))
+}

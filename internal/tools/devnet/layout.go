@@ -1,0 +1,92 @@
+package devnet
+
+import (
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sitarapay/bucketchain/internal/node"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
+)
+
+// writerCount bounds the node directories that are written at once. Each write waits for several disk syncs.
+const writerCount = 32
+
+// Layout describes how WriteNetwork stores a test network.
+type Layout struct {
+	// MeshAddresses holds the address of each producer, then each host. With nil, no address book is written.
+	MeshAddresses []string
+	// WriteAccounts writes the accounts file. Without it, each producer derives the accounts at its first start.
+	WriteAccounts bool
+	// InitializeData creates each node's data directory with its write-ahead log or signing record.
+	InitializeData bool
+	// EditConfig, if not nil, changes the configuration of the node with the given index. Calls are concurrent.
+	EditConfig func(index int, configuration *config.Config) error
+}
+
+// WriteNetwork stores network in directory: the shared files at the top, and one subdirectory per node with its
+// keys and a configuration whose paths are relative. The genesis is written last and marks a complete network.
+func WriteNetwork(directory string, network *genesis.TestNetwork, layout Layout) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(writerCount)
+	if layout.WriteAccounts {
+		group.Go(func() error { return network.Accounts.Create(filepath.Join(directory, genesis.AccountsFileName)) })
+	}
+	addressByName := map[string]string{}
+	for index, private := range network.Keys {
+		if layout.MeshAddresses != nil {
+			addressByName[private.Name] = layout.MeshAddresses[index]
+		}
+		group.Go(func() error { return writeNode(filepath.Join(directory, private.Name), network, index, layout) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if layout.MeshAddresses != nil {
+		if err := config.SavePeers(filepath.Join(directory, config.PeersFileName), addressByName); err != nil {
+			return err
+		}
+	}
+	return genesis.Create(filepath.Join(directory, genesis.FileName), network.Genesis)
+}
+
+func writeNode(directory string, network *genesis.TestNetwork, index int, layout Layout) error {
+	private := network.Keys[index]
+	configuration := newNodeConfig(private, layout.WriteAccounts)
+	if layout.EditConfig != nil {
+		if err := layout.EditConfig(index, configuration); err != nil {
+			return err
+		}
+	}
+	if err := configuration.Validate(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	if err := private.Create(filepath.Join(directory, config.KeysFileName)); err != nil {
+		return err
+	}
+	if err := configuration.Save(filepath.Join(directory, config.FileName), private.Role); err != nil || !layout.InitializeData {
+		return err
+	}
+	return node.InitializeData(filepath.Join(directory, config.DataDirectoryName), private, network.Genesis.Spec.Hash())
+}
+
+func newNodeConfig(private *keys.Private, hasAccountsFile bool) *config.Config {
+	configuration := config.NewDefault(private.Role)
+	configuration.GenesisFile = filepath.Join("..", genesis.FileName)
+	configuration.PeersFile = filepath.Join("..", config.PeersFileName)
+	configuration.AccountsFile = ""
+	if hasAccountsFile {
+		configuration.AccountsFile = filepath.Join("..", genesis.AccountsFileName)
+	}
+	configuration.EnableArchive()
+	return configuration
+}

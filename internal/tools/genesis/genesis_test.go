@@ -1,0 +1,132 @@
+package genesis
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/bls"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("got %v, expected an error with %q", err, expected)
+	}
+}
+
+func generateSmallNetwork(t *testing.T) *TestNetwork {
+	size := Size{ProducerCount: 4, HostCount: 3, AccountCount: 5000, Parameters: protocol.NewDefaultParameters()}
+	size.CheckerCount, size.BucketCount = 20, 4
+	network, err := GenerateTestNetwork(t.Context(), size)
+	requireSuccess(t, err)
+	return network
+}
+
+func TestGeneratedNetworkVerifiesAndListsEveryKey(t *testing.T) {
+	network, path := generateSmallNetwork(t), filepath.Join(t.TempDir(), FileName)
+	requireSuccess(t, Create(path, network.Genesis))
+	requireError(t, CheckAbsent(filepath.Dir(path)), "exists")
+	file, chain, err := Load(path)
+	requireSuccess(t, err)
+	requireSuccess(t, Verify(file))
+	for position, private := range network.Keys {
+		if index, err := private.FindIndex(file, chain); err != nil || index != position%4 {
+			t.Errorf("%s: got index %d, %v, expected %d", private.Name, index, err, position%4)
+		}
+	}
+	network.Keys[0].SealShare = network.Keys[1].SealShare
+	network.Keys[4].CheckerKeys[0] = network.Keys[5].CheckerKeys[0]
+	for _, private := range []*keys.Private{network.Keys[0], network.Keys[4], keys.GenerateProducer("producer-1")} {
+		_, err := private.FindIndex(file, chain)
+		requireError(t, err, private.Name)
+	}
+	copy(file.PossessionProofs, file.PossessionProofs[bls.SignatureSize:2*bls.SignatureSize])
+	requireError(t, Verify(file), "checker 0 of host \"host-0\" has no valid proof of possession")
+}
+
+func TestStoredAndDerivedAccountsMatchTheGenesis(t *testing.T) {
+	network, path := generateSmallNetwork(t), filepath.Join(t.TempDir(), AccountsFileName)
+	chain, err := network.Genesis.Open()
+	requireSuccess(t, err)
+	requireSuccess(t, network.Accounts.Create(path))
+	requireSuccess(t, VerifyAccounts(&chain.Spec, path))
+	for _, source := range []string{path, ""} {
+		loaded, err := LoadState(t.Context(), chain, source)
+		requireSuccess(t, err)
+		last, next := loaded.GetAccount(testchain.GetAddress(4999).TrieKey()), loaded.GetAccount(testchain.GetAddress(5000).TrieKey())
+		if last.Balance != protocol.TestAccountBalance || next.Exists {
+			t.Errorf("source %q: accounts 4999 and 5000 are %+v and %+v", source, last, next)
+		}
+	}
+	chain.TotalSupply++
+	requireError(t, VerifyAccounts(&chain.Spec, path), "supply 5000000000000")
+	chain.StateRoot[0]++
+	_, err = LoadState(t.Context(), chain, path)
+	requireError(t, err, "expected the genesis state root")
+	chain.IsTestNetwork = false
+	_, err = LoadState(t.Context(), chain, "")
+	requireError(t, err, "only a test network")
+}
+
+func TestShortCaptureTimeIsRefusedOutsideTestNetworks(t *testing.T) {
+	spec := protocol.Spec{Parameters: protocol.NewDefaultParameters()}
+	requireSuccess(t, checkCaptureTime(&spec))
+	spec.BucketCount, spec.MaxDraws = 200, 1
+	requireError(t, checkCaptureTime(&spec), "committee of 100")
+	spec.IsTestNetwork = true
+	requireSuccess(t, checkCaptureTime(&spec))
+}
+
+func TestAccountsTableIsReadExactlyOrRefused(t *testing.T) {
+	first, second := testchain.GetAddress(0), testchain.GetAddress(1)
+	accounts, err := ReadAccountsCSV(strings.NewReader(fmt.Sprintf("\ufeffBalance;Address\r\n1.000.000;'%s\r\n0;%X\r\n", first, second[:])))
+	requireSuccess(t, err)
+	if accounts.TotalSupply != 1e6 || accounts.State.GetAccount(first.TrieKey()).Balance != 1e6 || !accounts.State.GetAccount(second.TrieKey()).Exists {
+		t.Errorf("supply is %d, or an account differs", accounts.TotalSupply)
+	}
+	for rows, expected := range map[string]string{
+		fmt.Sprintf("%s,1\n%[1]s,2", first):                         "repeats line 2",
+		fmt.Sprintf("%s,18446744073709551615\n%s,1", first, second): "line 3: balance \"1\" takes the total supply above",
+		"1.2E+63,5": "line 2: address \"1.2E+63\" is not 64 hex digits",
+		"":          "no account",
+	} {
+		_, err := ReadAccountsCSV(bytes.NewReader([]byte("address,balance\n" + rows)))
+		requireError(t, err, expected)
+	}
+}
+
+func TestFinalStateMustMatchAValidCertificate(t *testing.T) {
+	network := testchain.New(testchain.NewOptions())
+	block := network.BuildBlock(network.GenesisBlock, network.NewTransfer(0, 1, 7, 0))
+	readBack := func(leaves []trie.Leaf, certificate *protocol.Certificate) (*Accounts, error) {
+		accounts, err := BuildAccounts(leaves)
+		requireSuccess(t, err)
+		directory := t.TempDir()
+		requireSuccess(t, WriteFinalState(directory, accounts.State, certificate))
+		accounts, _, err = ReadFinalState(directory, network.Chain)
+		return accounts, err
+	}
+	accounts, err := readBack(block.Accounts.ListLeaves(), block.Certificate)
+	requireSuccess(t, err)
+	if sender := accounts.State.GetAccount(testchain.GetAddress(0).TrieKey()); sender.Nonce != 1 || sender.Balance != protocol.TestAccountBalance-7 {
+		t.Errorf("sender is %+v after a transfer of 7", sender)
+	}
+	_, err = readBack(network.GenesisBlock.Accounts.ListLeaves(), block.Certificate)
+	requireError(t, err, "has state root")
+	_, err = readBack(block.Accounts.ListLeaves(), network.Certify(block.Sealed, nil, network.ListCheckers()[:1]))
+	requireError(t, err, "is not a certificate of chain")
+}

@@ -1,0 +1,80 @@
+package genesis
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/bls"
+)
+
+// Size describes a test network.
+type Size struct {
+	ProducerCount, HostCount int
+	AccountCount             uint64
+	protocol.Parameters
+}
+
+// Validate checks the node counts and the parameters.
+func (s *Size) Validate() error {
+	if s.ProducerCount < 1 || s.ProducerCount > protocol.MaxProducerCount {
+		return fmt.Errorf("producer count is %d, expected 1 to %d", s.ProducerCount, protocol.MaxProducerCount)
+	}
+	if s.HostCount < 1 || s.HostCount > int(s.CheckerCount) {
+		return fmt.Errorf("host count is %d, expected 1 to the checker count %d", s.HostCount, s.CheckerCount)
+	}
+	return s.Parameters.Validate()
+}
+
+// TestNetwork is a network whose keys one process has generated.
+type TestNetwork struct {
+	Genesis  *protocol.Genesis
+	Accounts *Accounts
+	// Keys holds the producers, then the hosts.
+	Keys []*keys.Private
+}
+
+// GenerateTestNetwork returns a network with new keys, dealt seal shares and derived accounts.
+// The hosts' checker counts differ by at most one. It uses every core.
+func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
+	if err := size.Validate(); err != nil {
+		return nil, err
+	}
+	accounts, err := DeriveAccounts(ctx, size.AccountCount)
+	if err != nil {
+		return nil, err
+	}
+	network := &TestNetwork{Accounts: accounts, Keys: make([]*keys.Private, size.ProducerCount+size.HostCount)}
+	sealKey, shares := bls.DealShares(keys.GenerateEntropy(), protocol.Quorum(size.ProducerCount), size.ProducerCount)
+	members := &Members{SealKey: sealKey.Bytes(), Hosts: make([]*keys.Identity, size.HostCount)}
+	for index, share := range shares {
+		private := keys.GenerateProducer(fmt.Sprintf("producer-%d", index))
+		private.SealShare, network.Keys[index] = share, private
+		members.Producers = append(members.Producers, protocol.Producer{Name: private.Name, NodeKey: private.NodeKey.PublicKey(), SealShareKey: share.PublicKey().Bytes()})
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range size.HostCount {
+		group.Go(func() error {
+			if ctx.Err() == nil {
+				poolSize := int(size.CheckerCount)
+				private := keys.GenerateHost(fmt.Sprintf("host-%d", index), (index+1)*poolSize/size.HostCount-index*poolSize/size.HostCount)
+				network.Keys[size.ProducerCount+index], members.Hosts[index] = private, private.DeriveIdentity("")
+			}
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	inputs := Inputs{Name: "test", IsTestNetwork: true, Parameters: size.Parameters, Timestamp: time.Now(), Members: members, Accounts: accounts}
+	if network.Genesis, err = Assemble(inputs); err != nil {
+		return nil, err
+	}
+	return network, nil
+}

@@ -1,0 +1,123 @@
+// Package wallet holds the parts of the wallet commands that need no command line: key files, the state directory
+// and the printed forms of verified data.
+package wallet
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"filippo.io/age"
+	"filippo.io/age/armor"
+
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const keyFileFormat = "bucketchain-wallet-key/1"
+
+// DefaultWorkFactor is the base 2 logarithm of scrypt's cost, and age's default: about 1 s and 256 MB.
+const DefaultWorkFactor = 18
+
+// ErrWrongPassphrase reports a passphrase that does not decrypt a key file.
+var ErrWrongPassphrase = errors.New("the passphrase is wrong")
+
+// KeyFile is an account key, encrypted under a passphrase. The address is readable without it.
+type KeyFile struct {
+	Format  string           `json:"format"`
+	Address protocol.Address `json:"address"`
+	// EncryptedSeed is an armored age file that holds the 32-byte Ed25519 seed.
+	EncryptedSeed string `json:"encrypted_seed"`
+}
+
+// CheckKeyFileAbsent returns an error that wraps fs.ErrExist if path exists.
+func CheckKeyFileAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w, and a key is never overwritten; pass another --key", path, fs.ErrExist)
+	}
+	return nil
+}
+
+// CreateKeyFile generates a key and writes it to a new private file. The error wraps fs.ErrExist if path exists.
+func CreateKeyFile(path, passphrase string, workFactor int) (*KeyFile, error) {
+	recipient, err := age.NewScryptRecipient(passphrase)
+	if err != nil {
+		return nil, err
+	}
+	recipient.SetWorkFactor(workFactor)
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // crypto/rand never fails
+	var encrypted strings.Builder
+	armored := armor.NewWriter(&encrypted)
+	plaintext, err := age.Encrypt(armored, recipient)
+	if err != nil {
+		return nil, err
+	}
+	_, err = plaintext.Write(seed[:])
+	if err := errors.Join(err, plaintext.Close(), armored.Close(), durablefile.CreateDirectory(filepath.Dir(path), 0o700)); err != nil {
+		return nil, err
+	}
+	file := &KeyFile{Format: keyFileFormat, Address: protocol.NewPrivateKey(seed).PublicKey().Address(), EncryptedSeed: encrypted.String()}
+	if err := durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: file}); err != nil {
+		return nil, err
+	}
+	// Without the marker a first censored payment is only slower, so a failed write does not fail the key's creation.
+	_ = durablefile.Replace(formatMarkerPath(path, file.Address), durablefile.Private, &bytes.Buffer{})
+	return file, nil
+}
+
+// formatMarkerPath names the empty file whose existence states that the key has signed nothing. It is outside the
+// key file, so that a backup of that file does not make the statement again.
+func formatMarkerPath(keyPath string, address protocol.Address) string {
+	return fmt.Sprintf("%s.unused-%.8s", keyPath, address)
+}
+
+// ClaimUnusedKey reports whether CreateKeyFile made the key at path and no earlier call has claimed it, which is the
+// condition of client.SenderOptions.IsKeyUnused. Call it before each use of the key for signing.
+func ClaimUnusedKey(path string, address protocol.Address) bool {
+	return os.Remove(formatMarkerPath(path, address)) == nil
+}
+
+// LoadKeyFile reads a key file, which only its owner may be able to access.
+func LoadKeyFile(path string) (*KeyFile, error) {
+	var file KeyFile
+	err := durablefile.ReadJSON(path, keyFileFormat, &file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; create a key with 'wallet new', or pass --key or --test-account", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &file, durablefile.CheckPrivate(path)
+}
+
+// Decrypt returns the key, after checking that it controls the file's address.
+func (f *KeyFile) Decrypt(passphrase string) (protocol.PrivateKey, error) {
+	identity, err := age.NewScryptIdentity(passphrase)
+	if err != nil {
+		return protocol.PrivateKey{}, err
+	}
+	plaintext, err := age.Decrypt(armor.NewReader(strings.NewReader(f.EncryptedSeed)), identity)
+	if errors.Is(err, age.ErrIncorrectIdentity) {
+		return protocol.PrivateKey{}, ErrWrongPassphrase
+	}
+	var seed bytes.Buffer
+	if err == nil {
+		_, err = io.Copy(&seed, plaintext)
+	}
+	if err != nil {
+		return protocol.PrivateKey{}, fmt.Errorf("the key file is damaged: %w", err)
+	}
+	if seed.Len() == len(protocol.Hash{}) {
+		if key := protocol.NewPrivateKey([32]byte(seed.Bytes())); key.PublicKey().Address() == f.Address {
+			return key, nil
+		}
+	}
+	return protocol.PrivateKey{}, fmt.Errorf("the key file is damaged: its key does not control its address %s", f.Address)
+}
