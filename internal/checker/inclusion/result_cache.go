@@ -3,7 +3,7 @@ package inclusion
 import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/sitarapay/bucketchain/internal/checker/verification"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 )
 
 const (
