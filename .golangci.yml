@@ -27,8 +27,10 @@ linters:
             - pkg: github.com/sitarapay/bucketchain/internal
               desc: client must not link node code
         product:
-          files: ["$all", "!$test", "!**/chaos/**", "!**/bucketchain-chaos/**", "!**/simulation/**"]
+          files: ["$all", "!$test", "!**/byzantine/**", "!**/chaos/**", "!**/bucketchain-chaos/**", "!**/simulation/**"]
           deny:
+            - pkg: github.com/sitarapay/bucketchain/internal/testing/byzantine
+              desc: misbehaving nodes must not be linked into bucketchain
             - pkg: github.com/sitarapay/bucketchain/internal/testing/chaos
               desc: misbehaving nodes must not be linked into bucketchain
             - pkg: github.com/sitarapay/bucketchain/internal/testing/simulation

@@ -18,7 +18,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -29,7 +29,7 @@ type nodeFlags struct {
 	scenario, faultsPath, controlAddress, claimDirectory string
 	behaviors                                            []string
 	// template holds the arguments of each of behaviors.
-	template behavior.Instruction
+	template byzantine.Instruction
 }
 
 func newNodeCommand() *cobra.Command {
@@ -47,7 +47,7 @@ func newNodeCommand() *cobra.Command {
 	flags.Uint64Var(&selected.template.FromNumber, "from-number", 1, "first block number of --scenario and --behavior")
 	flags.Uint64Var(&selected.template.UntilNumber, "until-number", 0, "block number at which --behavior ends (default: never)")
 	flags.DurationVar(&selected.template.Duration, "halt-duration", 5*time.Second, "time for which a --behavior that halts finality persists")
-	flags.StringVar((*string)(&selected.template.Phase), "phase", "", fmt.Sprint("phase of the exit behaviors, one of ", behavior.Phases))
+	flags.StringVar((*string)(&selected.template.Phase), "phase", "", fmt.Sprint("phase of the exit behaviors, one of ", byzantine.Phases))
 	flags.StringVar(&selected.faultsPath, "faults", "", "JSON `file` with further faults, read at the start if it exists")
 	flags.StringVar(&selected.controlAddress, "control-address", "", "loopback `address` on which to take new faults and report on them")
 	flags.StringVar(&selected.claimDirectory, "claim-dir", "", "`directory` that all nodes share, for exit-as-first-finder")
@@ -97,7 +97,7 @@ func (f *nodeFlags) runNode(ctx context.Context, role api.Role, configuration *c
 	if err != nil {
 		return err
 	}
-	injector := behavior.NewInjector(behavior.Options{
+	injector := byzantine.NewInjector(byzantine.Options{
 		Faults: faults, Exit: func() { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL) }, // a process may always signal itself
 		Claim: func(key string) bool { return f.claimKey(key, member.Keys.Name) },
 	})
@@ -123,7 +123,7 @@ func (f *nodeFlags) runNode(ctx context.Context, role api.Role, configuration *c
 	return node.Run(ctx, role, configuration, hooks)
 }
 
-func (f *nodeFlags) collectFaults(chain *protocol.Chain, self wire.Peer) (faults behavior.Faults, err error) {
+func (f *nodeFlags) collectFaults(chain *protocol.Chain, self wire.Peer) (faults byzantine.Faults, err error) {
 	if file, err := os.Open(f.faultsPath); err == nil {
 		defer file.Close()
 		if faults, err = decodeFaults(file); err != nil {

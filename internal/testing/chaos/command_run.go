@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 )
@@ -25,12 +25,12 @@ func newListCommand() *cobra.Command {
 	output := cli.NewOutput(command)
 	listsBehaviors := command.Flags().Bool("behaviors", false, "name the behaviors of 'node --behavior' instead")
 	command.RunE = func(*cobra.Command, []string) error {
-		result := map[string]any{"scenarios": listScenarios(), "behaviors": behavior.ListDefinitions()}
+		result := map[string]any{"scenarios": listScenarios(), "behaviors": byzantine.ListDefinitions()}
 		return output.PrintResult(result, func(writer io.Writer) {
 			table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 			defer table.Flush()
 			if *listsBehaviors {
-				for _, definition := range behavior.ListDefinitions() {
+				for _, definition := range byzantine.ListDefinitions() {
 					fmt.Fprintf(table, "%s\t%s\t%s\n", definition.Name, definition.Role, definition.Summary)
 				}
 				return

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -45,7 +45,7 @@ func (r *Run) verifyProofOffline(ctx context.Context, proof *protocol.FraudProof
 func (r *Run) payWithCommand(ctx context.Context, keyIndex int) error {
 	startTime := time.Now()
 	output, err := RunCommand(ctx, "wallet", "send", "--json", "--genesis", r.GenesisPath, "--endpoints", strings.Join(r.Endpoints, ","),
-		"--state-dir", filepath.Join(r.Directory, "wallet-state"), "--test-account", fmt.Sprint(behavior.FirstCensoredAccount+keyIndex),
+		"--state-dir", filepath.Join(r.Directory, "wallet-state"), "--test-account", fmt.Sprint(byzantine.FirstCensoredAccount+keyIndex),
 		"--to", getMerchant().String(), "--amount", "1")
 	if err != nil {
 		return err

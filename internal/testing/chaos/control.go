@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
-// A node's control interface has PUT /faults, which takes behavior.Faults, and GET /report, which returns
-// behavior.Report. It has no authentication, so it listens on loopback only.
+// A node's control interface has PUT /faults, which takes byzantine.Faults, and GET /report, which returns
+// byzantine.Report. It has no authentication, so it listens on loopback only.
 
 const (
 	faultsFileName     = "faults.json"
@@ -36,7 +36,7 @@ func checkControlAddress(address string) error {
 }
 
 // serveControl returns when listener is closed. The injector must be attached.
-func serveControl(listener net.Listener, injector *behavior.Injector) {
+func serveControl(listener net.Listener, injector *byzantine.Injector) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("PUT /faults", func(writer http.ResponseWriter, request *http.Request) {
 		faults, err := decodeFaults(http.MaxBytesReader(writer, request.Body, maxControlBodySize))
@@ -55,7 +55,7 @@ func serveControl(listener net.Listener, injector *behavior.Injector) {
 	_ = (&http.Server{Handler: routes, ReadTimeout: controlTimeout}).Serve(listener) // always returns an error
 }
 
-func decodeFaults(input io.Reader) (faults behavior.Faults, err error) {
+func decodeFaults(input io.Reader) (faults byzantine.Faults, err error) {
 	decoder := json.NewDecoder(input)
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(&faults)
@@ -67,7 +67,7 @@ func (r *Run) getFaultsPath(name string) string {
 }
 
 // SetFaults replaces the faults of each peer, also for its later starts. A running peer must not be paused.
-func (r *Run) SetFaults(ctx context.Context, faults behavior.Faults, peers ...wire.Peer) error {
+func (r *Run) SetFaults(ctx context.Context, faults byzantine.Faults, peers ...wire.Peer) error {
 	body, err := json.Marshal(faults)
 	if err != nil {
 		return err
@@ -82,12 +82,12 @@ func (r *Run) SetFaults(ctx context.Context, faults behavior.Faults, peers ...wi
 }
 
 // CollectReports returns the sum of the reports of those peers that are running. A report starts empty at each start.
-func (r *Run) CollectReports(ctx context.Context, peers ...wire.Peer) (behavior.Report, error) {
+func (r *Run) CollectReports(ctx context.Context, peers ...wire.Peer) (byzantine.Report, error) {
 	var mutex sync.Mutex
-	total := behavior.Report{Counts: map[string]uint64{}}
+	total := byzantine.Report{Counts: map[string]uint64{}}
 	err := runForEach(peers, func(peer wire.Peer) error {
 		body, err := r.callControl(ctx, peer, http.MethodGet, "/report", nil)
-		var report behavior.Report
+		var report byzantine.Report
 		if err == nil && body != nil {
 			err = json.Unmarshal(body, &report)
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 )
 
@@ -66,25 +66,25 @@ func (r *Run) newPauseFault(peers ...wire.Peer) fault {
 }
 
 // newInjectedFault gives faults to the nodes, and removes them again.
-func (r *Run) newInjectedFault(faults behavior.Faults, peers ...wire.Peer) fault {
+func (r *Run) newInjectedFault(faults byzantine.Faults, peers ...wire.Peer) fault {
 	return fault{
 		inject: func(ctx context.Context) error { return r.SetFaults(ctx, faults, peers...) },
-		heal:   func(ctx context.Context) error { return r.SetFaults(ctx, behavior.Faults{}, peers...) },
+		heal:   func(ctx context.Context) error { return r.SetFaults(ctx, byzantine.Faults{}, peers...) },
 	}
 }
 
 // newLinkFault applies link at each of peers, and checks that it dropped or delayed a message.
 // A link without peers leads to every other node.
-func (r *Run) newLinkFault(link behavior.LinkFault, peers ...wire.Peer) fault {
+func (r *Run) newLinkFault(link byzantine.LinkFault, peers ...wire.Peer) fault {
 	if link.Peers == nil {
 		link.Peers = excludePeers(r.listAllNodes(), peers...)
 	}
 	countMessages := func(ctx context.Context) (uint64, error) {
 		report, err := r.CollectReports(ctx, peers...)
-		return report.Counts[behavior.CountDroppedMessages] + report.Counts[behavior.CountDelayedMessages], err
+		return report.Counts[byzantine.CountDroppedMessages] + report.Counts[byzantine.CountDelayedMessages], err
 	}
 	var earlierCount uint64
-	f := r.newInjectedFault(behavior.Faults{Links: []behavior.LinkFault{link}}, peers...)
+	f := r.newInjectedFault(byzantine.Faults{Links: []byzantine.LinkFault{link}}, peers...)
 	f.inject = chainSteps(func(ctx context.Context) (err error) {
 		earlierCount, err = countMessages(ctx)
 		return err
@@ -100,7 +100,7 @@ func (r *Run) newLinkFault(link behavior.LinkFault, peers ...wire.Peer) fault {
 }
 
 // newFatalFault gives faults to the nodes and waits until each has exited with cause in its new log lines.
-func (r *Run) newFatalFault(faults behavior.Faults, cause string, peers ...wire.Peer) fault {
+func (r *Run) newFatalFault(faults byzantine.Faults, cause string, peers ...wire.Peer) fault {
 	injectAt := func(ctx context.Context, peer wire.Peer) error {
 		node := r.getNode(int(peer))
 		earlierLog, err := os.ReadFile(node.LogFile)
@@ -125,9 +125,9 @@ func (r *Run) newFatalFault(faults behavior.Faults, cause string, peers ...wire.
 }
 
 // newStorageFault expects that each node exits with the storage error.
-func (r *Run) newStorageFault(storage behavior.StorageFault, peers ...wire.Peer) fault {
-	cause := map[behavior.StorageFault]error{behavior.DiskFull: syscall.ENOSPC, behavior.SyncFails: syscall.EIO}[storage]
-	return r.newFatalFault(behavior.Faults{Storage: storage}, cause.Error(), peers...)
+func (r *Run) newStorageFault(storage byzantine.StorageFault, peers ...wire.Peer) fault {
+	cause := map[byzantine.StorageFault]error{byzantine.DiskFull: syscall.ENOSPC, byzantine.SyncFails: syscall.EIO}[storage]
+	return r.newFatalFault(byzantine.Faults{Storage: storage}, cause.Error(), peers...)
 }
 
 func excludePeers(peers []wire.Peer, excluded ...wire.Peer) []wire.Peer {

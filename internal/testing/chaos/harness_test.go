@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -40,8 +40,8 @@ func TestFailedExpectationAndUnexpectedExitFailTheRunWhichKeepsItsLogs(t *testin
 	const silentHost, killedHost = 4, 10
 	registerScenario(&Scenario{
 		Name: "test-failure",
-		AssignBehaviors: func(_ *protocol.Chain, peer wire.Peer, _ uint64) []behavior.Instruction {
-			return map[wire.Peer][]behavior.Instruction{silentHost: {{Name: behavior.WithholdVotes}}}[peer]
+		AssignBehaviors: func(_ *protocol.Chain, peer wire.Peer, _ uint64) []byzantine.Instruction {
+			return map[wire.Peer][]byzantine.Instruction{silentHost: {{Name: byzantine.WithholdVotes}}}[peer]
 		},
 		Execute: func(ctx context.Context, r *Run) error {
 			r.ExpectAtMost("too_large_count", 2, 1)
@@ -51,7 +51,7 @@ func TestFailedExpectationAndUnexpectedExitFailTheRunWhichKeepsItsLogs(t *testin
 			if _, err := r.Observer.WaitForBlocks(ctx, 4); err != nil {
 				return err
 			}
-			return r.ExpectActs(ctx, behavior.WithholdVotes)
+			return r.ExpectActs(ctx, byzantine.WithholdVotes)
 		},
 	})
 	defer delete(scenarios, "test-failure")
@@ -95,7 +95,7 @@ func TestDishonestScenariosHaveValidBehaviorsAndTheStatedSizes(t *testing.T) {
 		chain := testchain.New(testchain.Options{Name: name, ProducerCount: size.ProducerCount, HostCount: size.HostCount, Parameters: size.Parameters}).Chain
 		var producerCount, checkerCount int
 		for peer := range wire.Peer(size.ProducerCount + size.HostCount) {
-			faults := behavior.Faults{Behaviors: scenarios[name].listBehaviors(chain, peer, 5)}
+			faults := byzantine.Faults{Behaviors: scenarios[name].listBehaviors(chain, peer, 5)}
 			if err := faults.Validate(chain, peer); err != nil {
 				t.Errorf("%s: %v", name, err)
 			}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/audit"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
@@ -204,7 +204,7 @@ func executeScenario(ctx context.Context, r *Run) error {
 	} else {
 		r.FromNumber = latest.Header.Number + leadBlockCount
 		err := runForEach(r.ListDishonestNodes(), func(peer wire.Peer) error {
-			return r.SetFaults(ctx, behavior.Faults{Behaviors: r.scenario.listBehaviors(r.Chain, peer, r.FromNumber)}, peer)
+			return r.SetFaults(ctx, byzantine.Faults{Behaviors: r.scenario.listBehaviors(r.Chain, peer, r.FromNumber)}, peer)
 		})
 		if err != nil {
 			return err

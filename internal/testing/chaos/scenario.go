@@ -1,6 +1,6 @@
 // Package chaos runs fault scenarios on networks of real processes, under load, and audits them.
 //
-// Each scenario_*.go file registers one Scenario. Package behavior holds the misbehaving nodes.
+// Each scenario_*.go file registers one Scenario. Package byzantine holds the misbehaving nodes.
 // docs/fault-testing.md is the manual.
 package chaos
 
@@ -13,7 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -36,7 +36,7 @@ type Scenario struct {
 	Prepare func(context.Context, *Run) error `json:"-"`
 	// AssignBehaviors returns a node's behaviors, which start at fromNumber or later. A node that has one
 	// counts as dishonest. It depends on its arguments alone, so that each machine can compute its own.
-	AssignBehaviors func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction `json:"-"`
+	AssignBehaviors func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction `json:"-"`
 	// Execute runs under load, and the load continues until it returns.
 	Execute func(context.Context, *Run) error `json:"-"`
 	// Evaluate adds the expectations that need the results of the load and the audit. Neither is nil.
@@ -78,7 +78,7 @@ func (s *Scenario) newSettings() Settings {
 	return settings
 }
 
-func (s *Scenario) listBehaviors(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
+func (s *Scenario) listBehaviors(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 	if s.AssignBehaviors == nil {
 		return nil
 	}
@@ -103,17 +103,17 @@ func listScenarios() (list []*Scenario) {
 
 // isDishonestHost reports whether peer is one of the hosts that hold 30% of the stake.
 func isDishonestHost(chain *protocol.Chain, peer wire.Peer) bool {
-	return !peer.IsProducer(chain) && peer.HostIndex(chain) < behavior.CountDishonestHosts(chain)
+	return !peer.IsProducer(chain) && peer.HostIndex(chain) < byzantine.CountDishonestHosts(chain)
 }
 
 // assignCollusion gives producerBehaviors to every producer, and makes 30% of the stake sign anything.
-func assignCollusion(chain *protocol.Chain, peer wire.Peer, fromNumber uint64, producerBehaviors ...behavior.Instruction) []behavior.Instruction {
-	hideFraud := behavior.Instruction{Name: behavior.HideFraud, FromNumber: fromNumber}
+func assignCollusion(chain *protocol.Chain, peer wire.Peer, fromNumber uint64, producerBehaviors ...byzantine.Instruction) []byzantine.Instruction {
+	hideFraud := byzantine.Instruction{Name: byzantine.HideFraud, FromNumber: fromNumber}
 	switch {
 	case peer.IsProducer(chain):
 		return append(producerBehaviors, hideFraud)
 	case isDishonestHost(chain, peer):
-		return []behavior.Instruction{{Name: behavior.SignAnything, FromNumber: fromNumber}, hideFraud}
+		return []byzantine.Instruction{{Name: byzantine.SignAnything, FromNumber: fromNumber}, hideFraud}
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -34,10 +34,10 @@ func init() {
 	registerScenario(&Scenario{
 		Name: "censor", Summary: "all producers drop chosen senders, refuse their reads, rush blocks, and ignore the first lists for 6 s",
 		SupportsRemote: true, Prepare: fundCensoredKeys(unfundedKeyIndex),
-		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
-			instructions := []behavior.Instruction{{Name: behavior.IgnoreLists, FromNumber: fromNumber, Duration: haltDuration}}
-			for _, name := range []string{behavior.Censor, behavior.RefuseReads, behavior.Rush} {
-				instructions = append(instructions, behavior.Instruction{Name: name, FromNumber: fromNumber})
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
+			instructions := []byzantine.Instruction{{Name: byzantine.IgnoreLists, FromNumber: fromNumber, Duration: haltDuration}}
+			for _, name := range []string{byzantine.Censor, byzantine.RefuseReads, byzantine.Rush} {
+				instructions = append(instructions, byzantine.Instruction{Name: name, FromNumber: fromNumber})
 			}
 			return assignCollusion(chain, peer, fromNumber, instructions...)
 		},
@@ -73,7 +73,7 @@ func executeCensor(ctx context.Context, r *Run) error {
 		func() error { return r.payBeforeFunding(ctx, wallets[unfundedKeyIndex]) },
 		func() error { return r.payWithCommand(ctx, commandKeyIndex) },
 	}, func(step func() error) error { return step() })
-	return errors.Join(err, r.ExpectActs(ctx, behavior.Censor, behavior.RefuseReads, behavior.Rush, behavior.IgnoreLists, behavior.SignAnything))
+	return errors.Join(err, r.ExpectActs(ctx, byzantine.Censor, byzantine.RefuseReads, byzantine.Rush, byzantine.IgnoreLists, byzantine.SignAnything))
 }
 
 // payWhileListsAreIgnored makes the first lists. Finality must halt before their deadline until producers comply.
@@ -118,7 +118,7 @@ func (r *Run) payOverdraft(ctx context.Context, w *wallet) error {
 // listNonceGap lists a transfer that no wallet would sign.
 func (r *Run) listNonceGap(ctx context.Context) error {
 	host := r.ListHonestHosts()[0]
-	listed, err := r.listTransfer(ctx, host, behavior.DeriveCensoredKey(nonceGapKeyIndex), 1000)
+	listed, err := r.listTransfer(ctx, host, byzantine.DeriveCensoredKey(nonceGapKeyIndex), 1000)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
 func init() {
@@ -17,7 +17,7 @@ func init() {
 }
 
 func (r *Run) newClockFault(offset time.Duration, peers ...wire.Peer) fault {
-	return r.newInjectedFault(behavior.Faults{ClockOffset: offset}, peers...)
+	return r.newInjectedFault(byzantine.Faults{ClockOffset: offset}, peers...)
 }
 
 // getTimestampLead returns how far the block's timestamp was ahead of the true time when the block became final.

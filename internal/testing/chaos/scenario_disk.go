@@ -8,7 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
 const (
@@ -43,9 +43,9 @@ func init() {
 		Name: "full-disk", Summary: "writes fail with ENOSPC or syncs with EIO, on a minority and then on too many nodes of each role",
 		Execute: executeWithVictims(func(r *Run, v *victims) []episode {
 			return []episode{
-				{name: "failed_sync", faults: []fault{r.newStorageFault(behavior.SyncFails, v.listTolerated()...)}},
-				{name: "full_producers", faults: []fault{r.newStorageFault(behavior.DiskFull, v.blockingProducers...)}, haltsFinality: true},
-				{name: "full_hosts", faults: []fault{r.newStorageFault(behavior.DiskFull, v.blockingHosts...)}, haltsFinality: true},
+				{name: "failed_sync", faults: []fault{r.newStorageFault(byzantine.SyncFails, v.listTolerated()...)}},
+				{name: "full_producers", faults: []fault{r.newStorageFault(byzantine.DiskFull, v.blockingProducers...)}, haltsFinality: true},
+				{name: "full_hosts", faults: []fault{r.newStorageFault(byzantine.DiskFull, v.blockingHosts...)}, haltsFinality: true},
 			}
 		}),
 	})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -16,7 +16,7 @@ import (
 var equivocations = []struct {
 	offset uint64
 	name   string
-}{{0, behavior.EquivocateUnevenly}, {2, behavior.EquivocateUnevenly}, {4, behavior.EquivocateEvenly}}
+}{{0, byzantine.EquivocateUnevenly}, {2, byzantine.EquivocateUnevenly}, {4, byzantine.EquivocateEvenly}}
 
 const (
 	// restartedHostCount honest hosts restart during the halt, and are then asked for both votes again.
@@ -30,11 +30,11 @@ func init() {
 		Name: "equivocate", Summary: "all producers seal two blocks at one height and show them to different hosts", SupportsRemote: true,
 		// The load that is sent during the final halt can only time out.
 		EditDefaults: func(settings *Settings) { settings.Load.Timeout = 5 * time.Second },
-		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
-			var instructions []behavior.Instruction
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
+			var instructions []byzantine.Instruction
 			for _, attack := range equivocations {
 				number := fromNumber + attack.offset
-				instructions = append(instructions, behavior.Instruction{Name: attack.name, FromNumber: number, UntilNumber: number + 1})
+				instructions = append(instructions, byzantine.Instruction{Name: attack.name, FromNumber: number, UntilNumber: number + 1})
 			}
 			return assignCollusion(chain, peer, fromNumber, instructions...)
 		},

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -15,22 +15,22 @@ const faultyCheckerBlockCount = 20
 
 // hostFaults holds groups of behaviors. A faulty host has one of each group.
 var hostFaults = [][]string{
-	{behavior.WithholdVotes, behavior.BadSignatures},
-	{behavior.DropShards, behavior.DropShards, behavior.CorruptShards, behavior.CorruptShards},
-	{behavior.SplitLists, behavior.LateLists, behavior.ConflictingLists},
-	{behavior.FalseAccusations},
+	{byzantine.WithholdVotes, byzantine.BadSignatures},
+	{byzantine.DropShards, byzantine.DropShards, byzantine.CorruptShards, byzantine.CorruptShards},
+	{byzantine.SplitLists, byzantine.LateLists, byzantine.ConflictingLists},
+	{byzantine.FalseAccusations},
 }
 
 func init() {
 	registerScenario(&Scenario{
 		Name: "faulty-checkers", Summary: "30% of the stake sends no valid vote or shard, accuses falsely, and authors split, late and conflicting lists",
 		SupportsRemote: true,
-		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) (instructions []behavior.Instruction) {
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) (instructions []byzantine.Instruction) {
 			if !isDishonestHost(chain, peer) {
 				return nil
 			}
 			for _, group := range hostFaults {
-				instructions = append(instructions, behavior.Instruction{Name: group[peer.HostIndex(chain)%len(group)], FromNumber: fromNumber})
+				instructions = append(instructions, byzantine.Instruction{Name: group[peer.HostIndex(chain)%len(group)], FromNumber: fromNumber})
 			}
 			return instructions
 		},

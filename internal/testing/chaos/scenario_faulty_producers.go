@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -14,20 +14,20 @@ import (
 const maxBlockGap = 3 * time.Second
 
 // leaderFaults follow each other. Each lasts until every producer has led a height.
-var leaderFaults = []string{behavior.InvalidProposals, behavior.ConflictingProposals, behavior.Stall}
+var leaderFaults = []string{byzantine.InvalidProposals, byzantine.ConflictingProposals, byzantine.Stall}
 
 func init() {
 	registerScenario(&Scenario{
 		Name: "faulty-producers", Summary: "two consecutive leaders propose invalid blocks, equivocate, stall and spam vote requests", SupportsRemote: true,
-		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 			if int(peer) >= len(chain.Producers)-chain.ProducerQuorum() {
 				return nil
 			}
 			// The spam comes first, so that it sees the sealed headers that Stall drops.
-			instructions := []behavior.Instruction{{Name: behavior.SpamVoteRequests, FromNumber: fromNumber}}
+			instructions := []byzantine.Instruction{{Name: byzantine.SpamVoteRequests, FromNumber: fromNumber}}
 			for _, name := range leaderFaults {
 				untilNumber := fromNumber + uint64(len(chain.Producers))
-				instructions = append(instructions, behavior.Instruction{Name: name, FromNumber: fromNumber, UntilNumber: untilNumber})
+				instructions = append(instructions, byzantine.Instruction{Name: name, FromNumber: fromNumber, UntilNumber: untilNumber})
 				fromNumber = untilNumber
 			}
 			return instructions
@@ -61,10 +61,10 @@ func executeFaultyProducers(ctx context.Context, r *Run) error {
 	r.ExpectCount("proofs_against_honest_producers", framedCount, 0)
 	if r.Network != nil {
 		report, reportErr := r.CollectReports(ctx, r.ListDishonestNodes()...)
-		r.ExpectCount("invalid_proposals_without_proof", countMatches(report.Events, func(event behavior.Event) bool {
-			return event.Name == behavior.InvalidProposals && !provenHeights[event.Height]
+		r.ExpectCount("invalid_proposals_without_proof", countMatches(report.Events, func(event byzantine.Event) bool {
+			return event.Name == byzantine.InvalidProposals && !provenHeights[event.Height]
 		}), 0)
 		err = errors.Join(err, reportErr)
 	}
-	return errors.Join(err, r.ExpectActs(ctx, append([]string{behavior.SpamVoteRequests}, leaderFaults...)...))
+	return errors.Join(err, r.ExpectActs(ctx, append([]string{byzantine.SpamVoteRequests}, leaderFaults...)...))
 }

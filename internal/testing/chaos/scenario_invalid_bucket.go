@@ -12,7 +12,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -20,13 +20,13 @@ func init() {
 	registerScenario(&Scenario{
 		Name: "invalid-bucket", Summary: "all producers seal each kind of invalid bucket in turn, and its first finder is killed",
 		SupportsRemote: true, Prepare: fundCensoredKeys(1),
-		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 			return assignCollusion(chain, peer, fromNumber,
-				behavior.Instruction{Name: behavior.InvalidBucket, FromNumber: fromNumber}, behavior.Instruction{Name: behavior.Censor, FromNumber: fromNumber})
+				byzantine.Instruction{Name: byzantine.InvalidBucket, FromNumber: fromNumber}, byzantine.Instruction{Name: byzantine.Censor, FromNumber: fromNumber})
 		},
 		Execute: executeInvalidBucket,
 		Evaluate: func(r *Run, result *Result) {
-			r.ExpectAtLeast("voided_height_count", float64(len(result.Audit.VoidedHeights)), float64(len(behavior.Forgeries)))
+			r.ExpectAtLeast("voided_height_count", float64(len(result.Audit.VoidedHeights)), float64(len(byzantine.Forgeries)))
 			r.ExpectCount("load_without_receipt_count", int(result.Bench.Refused+result.Bench.TimedOut), 0)
 		},
 	})
@@ -34,14 +34,14 @@ func init() {
 
 func executeInvalidBucket(ctx context.Context, r *Run) error {
 	if r.Network != nil {
-		faults := behavior.Faults{Behaviors: []behavior.Instruction{{Name: behavior.ExitAsFirstFinder}}}
+		faults := byzantine.Faults{Behaviors: []byzantine.Instruction{{Name: byzantine.ExitAsFirstFinder}}}
 		if err := r.SetFaults(ctx, faults, r.ListHonestHosts()...); err != nil {
 			return err
 		}
 	}
-	numbers, finders := make([]uint64, len(behavior.Forgeries)), map[uint64]wire.Peer{}
-	for index, forgery := range behavior.Forgeries {
-		numbers[index] = behavior.GetForgeryNumber(r.FromNumber, index)
+	numbers, finders := make([]uint64, len(byzantine.Forgeries)), map[uint64]wire.Peer{}
+	for index, forgery := range byzantine.Forgeries {
+		numbers[index] = byzantine.GetForgeryNumber(r.FromNumber, index)
 		if forgery.Kind == protocol.FraudListed {
 			trace, err := r.sendOmittedTransfer(ctx, numbers[index])
 			if err != nil {
@@ -59,7 +59,7 @@ func executeInvalidBucket(ctx context.Context, r *Run) error {
 	}
 	// A transfer can be on lists of two anchors, so later blocks may be forged too.
 	if r.Network != nil {
-		if err := r.SetFaults(ctx, behavior.Faults{}, r.ListHonestHosts()...); err != nil {
+		if err := r.SetFaults(ctx, byzantine.Faults{}, r.ListHonestHosts()...); err != nil {
 			return err
 		}
 	}
@@ -94,7 +94,7 @@ func (r *Run) sendOmittedTransfer(ctx context.Context, number uint64) (paymentTr
 
 // restartFirstFinder adds the host that crashed on finding fraud at height, if any, to finders, and starts it again.
 func (r *Run) restartFirstFinder(height uint64, finders map[uint64]wire.Peer) error {
-	name, err := os.Readlink(filepath.Join(r.Directory, behavior.FormatFinderClaim(height)))
+	name, err := os.Readlink(filepath.Join(r.Directory, byzantine.FormatFinderClaim(height)))
 	if _, isKnown := finders[height]; err != nil || isKnown {
 		return nil
 	}
@@ -103,7 +103,7 @@ func (r *Run) restartFirstFinder(height uint64, finders map[uint64]wire.Peer) er
 	return r.Network.StartNode(index)
 }
 
-// expectForgeriesVoided takes the number that each of behavior.Forgeries attacked.
+// expectForgeriesVoided takes the number that each of byzantine.Forgeries attacked.
 func (r *Run) expectForgeriesVoided(ctx context.Context, numbers []uint64, finders map[uint64]wire.Peer) error {
 	sealTimes, err := r.collectSealTimes(ctx)
 	if err != nil {
@@ -112,7 +112,7 @@ func (r *Run) expectForgeriesVoided(ctx context.Context, numbers []uint64, finde
 	var firstDelay, medianDelay, resumeDelay time.Duration
 	var provenCount, voidedCount, killedCount, blindVoteCount, honestVoteCount, offlineCount int
 	proofs := r.Observer.ListFraudProofs()
-	for index, forgery := range behavior.Forgeries {
+	for index, forgery := range byzantine.Forgeries {
 		found := slices.IndexFunc(proofs, func(proof ServedFraudProof) bool {
 			return proof.IsSealed && proof.Header.Number == numbers[index] && proof.Kind == forgery.Kind
 		})
@@ -150,11 +150,11 @@ func (r *Run) expectForgeriesVoided(ctx context.Context, numbers []uint64, finde
 			offlineCount++
 		}
 	}
-	r.ExpectCount("proven_forgery_count", provenCount, len(behavior.Forgeries))
-	r.ExpectCount("voided_forgery_count", voidedCount, len(behavior.Forgeries))
-	r.ExpectCount("offline_verified_proof_count", offlineCount, len(behavior.Forgeries))
+	r.ExpectCount("proven_forgery_count", provenCount, len(byzantine.Forgeries))
+	r.ExpectCount("voided_forgery_count", voidedCount, len(byzantine.Forgeries))
+	r.ExpectCount("offline_verified_proof_count", offlineCount, len(byzantine.Forgeries))
 	if r.Network != nil {
-		r.ExpectCount("killed_first_finder_count", killedCount, len(behavior.Forgeries))
+		r.ExpectCount("killed_first_finder_count", killedCount, len(byzantine.Forgeries))
 	}
 	r.ExpectAtLeast("dishonest_votes_for_invalid_buckets", float64(blindVoteCount), 1)
 	r.ExpectCount("honest_votes_for_invalid_buckets", honestVoteCount, 0)
@@ -172,7 +172,7 @@ func (r *Run) collectSealTimes(ctx context.Context) (map[uint64]time.Time, error
 	}
 	report, err := r.CollectReports(ctx, r.ListProducers()...)
 	for _, event := range report.Events {
-		if earlier, exists := times[event.Height]; event.Name == behavior.EventSealed && (!exists || event.Time.Before(earlier)) {
+		if earlier, exists := times[event.Height]; event.Name == byzantine.EventSealed && (!exists || event.Time.Before(earlier)) {
 			times[event.Height] = event.Time
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -38,12 +38,12 @@ func init() {
 		EditDefaults: func(settings *Settings) {
 			settings.Size.MaxBlockTransactions, settings.Load.Timeout = 300, 5*time.Second
 		},
-		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 			switch {
 			case peer.IsProducer(chain):
-				return []behavior.Instruction{{Name: behavior.Censor, FromNumber: fromNumber}}
+				return []byzantine.Instruction{{Name: byzantine.Censor, FromNumber: fromNumber}}
 			case isDishonestHost(chain, peer):
-				return []behavior.Instruction{{Name: behavior.JunkLists, FromNumber: fromNumber}}
+				return []byzantine.Instruction{{Name: byzantine.JunkLists, FromNumber: fromNumber}}
 			}
 			return nil
 		},
@@ -85,7 +85,7 @@ func executeListFlood(ctx context.Context, r *Run) error {
 	r.Measure("flooded_host_memory_growth_in_second_half_mb", (floodedMemory-earlierMemory)/1e6)
 	r.ExpectAtMost("producer_memory_mb", producerMemory/1e6, maxProducerMemoryMB)
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber), maxBlockGap)
-	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, r.expectFullBlocks(ctx, firstNumber), r.ExpectActs(ctx, behavior.Censor, behavior.JunkLists))
+	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, r.expectFullBlocks(ctx, firstNumber), r.ExpectActs(ctx, byzantine.Censor, byzantine.JunkLists))
 }
 
 // expectFullBlocks expects that the flood took effect: in the mean, lists and blocks are nearly full.
@@ -123,7 +123,7 @@ func (r *Run) startFlood(ctx context.Context, hosts []wire.Peer) (stop func() in
 				}
 				var seed [32]byte
 				binary.BigEndian.PutUint64(seed[:], uint64(index))
-				transfer := behavior.NewJunkTransfer(r.Chain, seed)
+				transfer := byzantine.NewJunkTransfer(r.Chain, seed)
 				request := &api.InclusionRequest{Transaction: protocol.Encode(&transfer)}
 				_, err := r.GetEndpoint(hosts[int(index)%len(hosts)]).SubmitForInclusion(ctx, request, time.Millisecond)
 				if _, isRefusal := errors.AsType[*api.Error](err); err == nil || isRefusal {

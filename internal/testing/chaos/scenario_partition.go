@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -27,11 +27,11 @@ func init() {
 		Execute: executeWithVictims(func(r *Run, v *victims) []episode {
 			return []episode{
 				{
-					name: "minority", faults: []fault{r.newLinkFault(behavior.LinkFault{Delay: 2 * time.Second}, v.toleratedHosts...)},
+					name: "minority", faults: []fault{r.newLinkFault(byzantine.LinkFault{Delay: 2 * time.Second}, v.toleratedHosts...)},
 					maxGap: maxBlockGap, whileFaulty: r.awaitBlock("a certificate without the slow hosts", r.lacksSigners(v.toleratedHosts)),
 				},
-				{name: "blocking", faults: []fault{r.newLinkFault(behavior.LinkFault{Delay: 500 * time.Millisecond}, v.blockingHosts...)}},
-				{name: "all", faults: []fault{r.newLinkFault(behavior.LinkFault{Peers: r.listAllNodes(), Delay: 200 * time.Millisecond, LossRate: 0.02}, r.ListHonestHosts()...)}},
+				{name: "blocking", faults: []fault{r.newLinkFault(byzantine.LinkFault{Delay: 500 * time.Millisecond}, v.blockingHosts...)}},
+				{name: "all", faults: []fault{r.newLinkFault(byzantine.LinkFault{Peers: r.listAllNodes(), Delay: 200 * time.Millisecond, LossRate: 0.02}, r.ListHonestHosts()...)}},
 			}
 		}),
 	})
@@ -40,15 +40,15 @@ func init() {
 func listPartitions(r *Run, v *victims) []episode {
 	producers, hosts := r.ListProducers(), r.ListHonestHosts()
 	half := slices.Concat(producers[:len(producers)/2], hosts[:len(hosts)/2])
-	disconnect := behavior.LinkFault{Disconnect: true}
-	dropInbound, dropOutbound := behavior.LinkFault{Direction: behavior.Inbound, LossRate: 1}, behavior.LinkFault{Direction: behavior.Outbound, LossRate: 1}
+	disconnect := byzantine.LinkFault{Disconnect: true}
+	dropInbound, dropOutbound := byzantine.LinkFault{Direction: byzantine.Inbound, LossRate: 1}, byzantine.LinkFault{Direction: byzantine.Outbound, LossRate: 1}
 	return []episode{
 		{name: "minority_inbound", faults: []fault{r.newLinkFault(dropInbound, v.listTolerated()...)}},
 		{name: "producers_outbound", faults: []fault{r.newLinkFault(dropOutbound, v.blockingProducers...)}, haltsFinality: true},
 		{name: "even", haltsFinality: true, faults: []fault{
 			r.newLinkFault(disconnect, half...), r.newLinkFault(disconnect, excludePeers(r.listAllNodes(), half...)...),
 		}},
-		{name: "producers_from_hosts", faults: []fault{r.newLinkFault(behavior.LinkFault{LossRate: 1}, producers...)}, haltsFinality: true},
+		{name: "producers_from_hosts", faults: []fault{r.newLinkFault(byzantine.LinkFault{LossRate: 1}, producers...)}, haltsFinality: true},
 	}
 }
 
@@ -61,7 +61,7 @@ func (r *Run) isolateListAuthor(ctx context.Context) error {
 	}
 	author := wire.GetHostPeer(r.Chain, r.Chain.FindHost(first.list.Proposal.Author))
 	return r.runEpisodes(ctx, episode{
-		name: "list_author", faults: []fault{r.newLinkFault(behavior.LinkFault{LossRate: 1}, author)},
+		name: "list_author", faults: []fault{r.newLinkFault(byzantine.LinkFault{LossRate: 1}, author)},
 		whileFaulty: func(ctx context.Context, _ checkpoint) error {
 			second, err := r.listPayment(ctx, excludePeers(r.ListHonestHosts(), author)[0], 2)
 			if err != nil {

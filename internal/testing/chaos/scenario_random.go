@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
 // minRandomEpisodeCount episodes run, and more until --duration has passed.
@@ -45,7 +45,7 @@ func (r *Run) drawEpisode(name string) episode {
 	hosts, otherHosts, lacksHosts := r.drawNodes(r.ListHonestHosts())
 	e := episode{name: name, haltsFinality: lacksProducers || lacksHosts, faults: []fault{
 		r.newClockFault(-time.Duration(r.Random.Int64N(int64(r.Chain.MaxClockDrift()/6))), otherProducers[0]),
-		r.newLinkFault(behavior.LinkFault{Delay: time.Duration(1+r.Random.IntN(100)) * time.Millisecond, LossRate: 0.02}, otherHosts[0]),
+		r.newLinkFault(byzantine.LinkFault{Delay: time.Duration(1+r.Random.IntN(100)) * time.Millisecond, LossRate: 0.02}, otherHosts[0]),
 	}}
 	// A host may exchange no message during a halt.
 	if e.haltsFinality {
@@ -58,8 +58,8 @@ func (r *Run) drawEpisode(name string) episode {
 		}
 		choices := []choice{{"kill", r.newKillFault(peer)}, {"pause", r.newPauseFault(peer)}}
 		if !e.haltsFinality || peer.IsProducer(r.Chain) {
-			choices = append(choices, choice{"disconnect", r.newLinkFault(behavior.LinkFault{Disconnect: true}, peer)},
-				choice{"drop outbound", r.newLinkFault(behavior.LinkFault{Direction: behavior.Outbound, LossRate: 1}, peer)})
+			choices = append(choices, choice{"disconnect", r.newLinkFault(byzantine.LinkFault{Disconnect: true}, peer)},
+				choice{"drop outbound", r.newLinkFault(byzantine.LinkFault{Direction: byzantine.Outbound, LossRate: 1}, peer)})
 		}
 		// Hosts without records need a pool quorum of others to recover.
 		if !lacksHosts || peer.IsProducer(r.Chain) {
@@ -67,7 +67,7 @@ func (r *Run) drawEpisode(name string) episode {
 		}
 		// A node may write nothing during a halt.
 		if !e.haltsFinality {
-			choices = append(choices, choice{"full disk", r.newStorageFault(behavior.DiskFull, peer)})
+			choices = append(choices, choice{"full disk", r.newStorageFault(byzantine.DiskFull, peer)})
 		}
 		chosen := choices[r.Random.IntN(len(choices))]
 		r.PrintProgress("%s: %s at %s", name, chosen.name, r.GetName(peer))

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -19,9 +19,9 @@ const (
 func init() {
 	registerScenario(&Scenario{
 		Name: "withhold-data", Summary: "all producers keep one bucket's payload from every host for 6 s", SupportsRemote: true,
-		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []behavior.Instruction {
+		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 			return assignCollusion(chain, peer, fromNumber,
-				behavior.Instruction{Name: behavior.WithholdData, FromNumber: fromNumber, UntilNumber: fromNumber + 1, Duration: haltDuration})
+				byzantine.Instruction{Name: byzantine.WithholdData, FromNumber: fromNumber, UntilNumber: fromNumber + 1, Duration: haltDuration})
 		},
 		Execute: executeWithholdData,
 		Evaluate: func(r *Run, result *Result) {
@@ -48,7 +48,7 @@ func executeWithholdData(ctx context.Context, r *Run) error {
 	}
 	countVotes := func(isWithheld, isHonest bool) int {
 		return countMatches(signed, func(vote signedBucket) bool {
-			return (vote.bucket == behavior.GetTargetBucket(r.Chain)) == isWithheld && vote.isHonest == isHonest
+			return (vote.bucket == byzantine.GetTargetBucket(r.Chain)) == isWithheld && vote.isHonest == isHonest
 		})
 	}
 	r.ExpectCount("honest_votes_for_withheld_bucket", countVotes(true, true), 0)
@@ -64,5 +64,5 @@ func executeWithholdData(ctx context.Context, r *Run) error {
 	if _, err := r.Observer.WaitForBlocks(ctx, 2); err != nil {
 		return err
 	}
-	return r.ExpectActs(ctx, behavior.WithholdData, behavior.SignAnything)
+	return r.ExpectActs(ctx, byzantine.WithholdData, byzantine.SignAnything)
 }

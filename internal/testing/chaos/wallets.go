@@ -10,7 +10,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/chaos/behavior"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -130,7 +130,7 @@ func fundCensoredKeys(count int) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
 		addresses := make([]protocol.Address, count)
 		for index := range addresses {
-			addresses[index] = behavior.DeriveCensoredKey(index).PublicKey().Address()
+			addresses[index] = byzantine.DeriveCensoredKey(index).PublicKey().Address()
 		}
 		return r.fundAddresses(ctx, addresses...)
 	}
@@ -140,7 +140,7 @@ func fundCensoredKeys(count int) func(context.Context, *Run) error {
 func (r *Run) openCensoredWallets(ctx context.Context, count int, hosts ...wire.Peer) (wallets []*wallet, err error) {
 	wallets = make([]*wallet, count)
 	for index := 0; index < count && err == nil; index++ {
-		wallets[index], err = r.openWallet(ctx, behavior.DeriveCensoredKey(index), true, hosts...)
+		wallets[index], err = r.openWallet(ctx, byzantine.DeriveCensoredKey(index), true, hosts...)
 	}
 	return wallets, err
 }

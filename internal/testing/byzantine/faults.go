@@ -1,8 +1,8 @@
-// Package behavior makes a node misbehave by wrapping its network, handler, loop, storage, service and policy.
+// Package byzantine makes a node misbehave by wrapping its network, handler, loop, storage, service and policy.
 //
 // It uses no socket, goroutine or real clock, so it works in a process and in the simulator. An Injector
 // applies the Faults of one node. Each named behavior registers itself and is a set of hooks.
-package behavior
+package byzantine
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-package behavior
+package byzantine
 
 import (
 	"github.com/sitarapay/bucketchain/api"
