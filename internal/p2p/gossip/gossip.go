@@ -40,6 +40,7 @@ type Options struct {
 // Gossip is one node's state machine. Its methods must be called on the loop, unless stated.
 type Gossip struct {
 	options Options
+	members []wire.Peer
 	peers   []peerState
 	pulls   map[wire.RecordKey]*pull
 	// urgentQueue holds proofs against sealed headers, which finality waits for. backgroundQueue holds the rest.
@@ -73,6 +74,7 @@ func New(options Options) *Gossip {
 	}
 	g := &Gossip{
 		options:         options,
+		members:         append(wire.ListProducers(options.Chain), wire.ListHosts(options.Chain)...),
 		peers:           make([]peerState, len(options.Chain.Producers)+len(options.Chain.Hosts)),
 		pulls:           map[wire.RecordKey]*pull{},
 		backgroundQueue: verificationQueue{pause: backgroundPause},

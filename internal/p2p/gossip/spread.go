@@ -33,8 +33,8 @@ func (g *Gossip) sendOffers(offer wire.GossipOffer, peers []wire.Peer) {
 // samplePeers returns up to count random peers that are connected and not muted.
 func (g *Gossip) samplePeers(count int) []wire.Peer {
 	var peers []wire.Peer
-	for _, index := range g.options.Random.Perm(len(g.peers)) {
-		if peer := wire.Peer(index); peer != g.options.Self && !g.isMuted(peer) && g.options.Network.IsConnected(peer) {
+	for peer := range wire.ShufflePeers(g.options.Network, g.options.Random, g.members) {
+		if !g.isMuted(peer) {
 			if peers = append(peers, peer); len(peers) == count {
 				break
 			}

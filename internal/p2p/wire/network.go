@@ -39,7 +39,7 @@ type Network interface {
 	// Send encodes message once and queues it for each peer but the sender itself. It never blocks.
 	// A message may be lost, so every exchange needs a retry. Messages of one priority to one peer stay in order.
 	Send(message Message, peers ...Peer)
-	// IsConnected reports whether a connection to peer is open.
+	// IsConnected reports whether a connection to peer is open. A node is never connected to itself.
 	IsConnected(peer Peer) bool
 }
 
