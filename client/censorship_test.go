@@ -146,7 +146,7 @@ func TestHiddenReceiptNeverMakesAPaymentDead(t *testing.T) {
 	f := newFixture(t)
 	f.config.Endpoints, f.config.HaltTimeout = f.ListURLs()[:len(f.Producers)], 200*time.Millisecond
 	f.SetHalted(true)
-	hiddenPaths := []string{"/v1/transactions", "/v1/accounts/" + protocol.DeriveTestAccountKey(0).PublicKey().Address().String() + "/transactions"}
+	hiddenPaths := []string{"/v1/transactions", "/v1/accounts/" + protocol.DeriveTestAccountKey(0).PublicKey().Address().Hex() + "/transactions"}
 	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeExpired), hiddenPaths...), f.Producers...)
 	sender := f.openSender(client.SenderOptions{})
 	request := newRequest("order", 5)

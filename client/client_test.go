@@ -103,7 +103,7 @@ func TestDamagedRecordIsAnErrorAndNotAnEmptyWallet(t *testing.T) {
 	f := newFixture(t)
 	key := protocol.DeriveTestAccountKey(0)
 	for _, content := range []string{"", "{", `{"version":2,"record":{}}`, `{"version":1,"record":{"open":[null]}}`, `{"version":1,"record":{"open":[{}]}}`} {
-		f.requireSuccess(f.config.Store.Save("sender-"+key.PublicKey().Address().String(), []byte(content)))
+		f.requireSuccess(f.config.Store.Save("sender-"+key.PublicKey().Address().Hex(), []byte(content)))
 		if _, err := f.openClient().OpenSender(f.ctx, key, client.SenderOptions{}); err == nil {
 			t.Fatalf("the record %q was accepted", content)
 		}

@@ -39,7 +39,7 @@ type accountRecord struct {
 	Proof       []byte `json:"proof"`
 }
 
-func formatSenderKey(address protocol.Address) string { return "sender-" + address.String() }
+func formatSenderKey(address protocol.Address) string { return "sender-" + address.Hex() }
 
 // formatPaymentKey names the record of a payment that is no longer open. It does not depend on the chain,
 // so that an idempotency key holds across a successor genesis.

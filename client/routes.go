@@ -71,12 +71,12 @@ func (e *Endpoint) GetTransaction(ctx context.Context, id protocol.Hash, waitTim
 
 // GetAccount calls GET /v1/accounts/{address}.
 func (e *Endpoint) GetAccount(ctx context.Context, address protocol.Address) (*api.Account, error) {
-	return requestJSON[api.Account](ctx, e, "/v1/accounts/"+address.String(), nil, maxItemSize)
+	return requestJSON[api.Account](ctx, e, "/v1/accounts/"+address.Hex(), nil, maxItemSize)
 }
 
 // ListAccountTransactions calls GET /v1/accounts/{address}/transactions. A limit of 0 selects the server's default.
 func (e *Endpoint) ListAccountTransactions(ctx context.Context, address protocol.Address, cursor string, limit int) (*api.TransactionList, error) {
-	return requestJSON[api.TransactionList](ctx, e, "/v1/accounts/"+address.String()+"/transactions"+formatPageQuery(cursor, limit), nil, maxPageSize)
+	return requestJSON[api.TransactionList](ctx, e, "/v1/accounts/"+address.Hex()+"/transactions"+formatPageQuery(cursor, limit), nil, maxPageSize)
 }
 
 // GetBlock calls GET /v1/blocks/{number}?format=binary.

@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"math"
-
-	"github.com/sitarapay/bucketchain/protocol/trie"
-)
+import "math"
 
 // Transfer sizes in bytes.
 const (
@@ -12,30 +8,6 @@ const (
 	MinTransferSize = 32 + 32 + 4*8 + 4 + 64
 	MaxTransferSize = MinTransferSize + MaxMemoSize
 )
-
-// Address identifies an account. Its text form is hex.
-type Address [32]byte
-
-// Address returns the account that the key controls.
-func (k PublicKey) Address() Address { return Address(hashTagged(tagAddress, k[:])) }
-
-// ParseAddress decodes 64 hex digits.
-func ParseAddress(text string) (Address, error) {
-	hash, err := ParseHash(text)
-	return Address(hash), err
-}
-
-// TrieKey returns the account's path in the state trie. A sender chooses recipient addresses freely,
-// so they are hashed again to keep the trie balanced.
-func (a Address) TrieKey() trie.Key { return trie.Key(hashTagged(tagAccountKey, a[:])) }
-
-func (a Address) String() string { return Hash(a).String() }
-
-// MarshalText implements encoding.TextMarshaler.
-func (a Address) MarshalText() ([]byte, error) { return Hash(a).MarshalText() }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (a *Address) UnmarshalText(text []byte) error { return decodeHex(a[:], text) }
 
 // Transfer moves Amount from the sender's account to Recipient and burns Fee. Values are comparable with ==.
 // The chain ID is part of its ID and its signed message, and is not encoded.

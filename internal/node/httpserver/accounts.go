@@ -7,12 +7,20 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+func parsePathAddress(request *http.Request) (protocol.Address, error) {
+	address, err := protocol.ParseAddress(request.PathValue("address"))
+	if err != nil {
+		return address, api.NewError(api.CodeBadRequest, "address: %v", err)
+	}
+	return address, nil
+}
+
 func (s *Server) getAccount(_ http.ResponseWriter, request *http.Request) (response, error) {
-	address, err := parsePathHash(request, "address")
+	address, err := parsePathAddress(request)
 	if err != nil {
 		return response{}, err
 	}
-	account, err := s.options.Node.GetAccount(protocol.Address(address))
+	account, err := s.options.Node.GetAccount(address)
 	if err != nil {
 		return response{}, err
 	}
@@ -28,7 +36,7 @@ func (s *Server) getAccount(_ http.ResponseWriter, request *http.Request) (respo
 }
 
 func (s *Server) listAccountTransactions(_ http.ResponseWriter, request *http.Request) (response, error) {
-	address, err := parsePathHash(request, "address")
+	address, err := parsePathAddress(request)
 	if err != nil {
 		return response{}, err
 	}
@@ -36,7 +44,7 @@ func (s *Server) listAccountTransactions(_ http.ResponseWriter, request *http.Re
 	if err != nil {
 		return response{}, err
 	}
-	page, nextCursor, err := s.producer.ListAccountTransactions(protocol.Address(address), request.URL.Query().Get("cursor"), limit)
+	page, nextCursor, err := s.producer.ListAccountTransactions(address, request.URL.Query().Get("cursor"), limit)
 	if err != nil {
 		return response{}, err
 	}

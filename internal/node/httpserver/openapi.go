@@ -19,7 +19,7 @@ var parameterDescriptions = map[string]string{
 	"number":  "A block number.",
 	"height":  "A height.",
 	"id":      "A transaction ID in hex.",
-	"address": "An address in hex.",
+	"address": "An address in bech32m or hex.",
 	"wait":    "\"final\" delays the response until every result is final or the timeout elapses.",
 	"timeout": "The longest wait, such as 500ms. The default is 10s and the maximum 30s.",
 	"cursor":  "The next_cursor of the previous page.",

@@ -75,7 +75,7 @@ func CreateKeyFile(path, passphrase string, workFactor int) (*KeyFile, error) {
 // formatMarkerPath names the empty file whose existence states that the key has signed nothing. It is outside the
 // key file, so that a backup of that file does not make the statement again.
 func formatMarkerPath(keyPath string, address protocol.Address) string {
-	return fmt.Sprintf("%s.unused-%.8s", keyPath, address)
+	return fmt.Sprintf("%s.unused-%.8s", keyPath, address.Hex())
 }
 
 // ClaimUnusedKey reports whether CreateKeyFile made the key at path and no earlier call has claimed it, which is the
