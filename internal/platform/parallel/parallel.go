@@ -2,6 +2,8 @@
 package parallel
 
 import (
+	"cmp"
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -33,4 +35,27 @@ func RunWorkers(workerCount, count int, run func(worker, index int)) {
 	}
 	work(0)
 	done.Wait()
+}
+
+// RunChunks calls process for consecutive ranges of at most chunkSize of count items, on all cores if there are
+// several ranges. It returns the error of the lowest range, so the result does not depend on scheduling.
+func RunChunks(count, chunkSize int, process func(start, end int) error) error {
+	if count <= chunkSize {
+		return process(0, count)
+	}
+	errs := make([]error, (count+chunkSize-1)/chunkSize)
+	Run(runtime.GOMAXPROCS(0), len(errs), func(chunk int) {
+		errs[chunk] = process(chunk*chunkSize, min(count, (chunk+1)*chunkSize))
+	})
+	return cmp.Or(errs...)
+}
+
+// RunEach is RunChunks for a function that handles one index and cannot fail.
+func RunEach(count, chunkSize int, run func(index int)) {
+	_ = RunChunks(count, chunkSize, func(start, end int) error {
+		for index := start; index < end; index++ {
+			run(index)
+		}
+		return nil
+	})
 }

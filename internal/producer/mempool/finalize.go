@@ -25,13 +25,13 @@ const chunkSize = 1024
 // The next block waits for it, and its map accesses miss the CPU cache, so they run in parallel (journal/overload.md).
 func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	senders := make([]protocol.Address, len(transfers))
-	forEachIndex(len(transfers), func(i int) { senders[i] = transfers[i].Sender.Address() })
+	parallel.RunEach(len(transfers), chunkSize, func(i int) { senders[i] = transfers[i].Sender.Address() })
 	accounts := p.accounts.GetAccounts(senders)
 	senderQueues, unfundedQueues := make([]*senderQueue, len(transfers)), make([]*senderQueue, len(transfers))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.head = head
-	forEachIndex(len(transfers), func(i int) {
+	parallel.RunEach(len(transfers), chunkSize, func(i int) {
 		senderQueues[i] = p.senders[senders[i]]
 		// Every transfer of a queue without an account is charged to unfundedCost.
 		if p.unfundedCost == 0 {
@@ -55,15 +55,6 @@ func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 
 func getWorkerCount(transferCount int) int {
 	return min(1+transferCount/chunkSize, runtime.GOMAXPROCS(0))
-}
-
-// forEachIndex calls visit for each index below count, concurrently if count is large.
-func forEachIndex(count int, visit func(index int)) {
-	parallel.Run(getWorkerCount(count), (count+chunkSize-1)/chunkSize, func(chunk int) {
-		for index := chunk * chunkSize; index < min((chunk+1)*chunkSize, count); index++ {
-			visit(index)
-		}
-	})
 }
 
 // Reload replaces Finalize when Accounts has advanced to the final block head without the blocks in
