@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/node/explorer"
@@ -134,10 +135,14 @@ func (p *process) openListeners() error {
 			return err
 		}
 	}
+	members, err := membership.NewDirectory(membership.ListGenesisMembers(p.Chain))
+	if err != nil {
+		return err
+	}
 	p.loop = eventloop.NewRunner()
-	p.network, err = transport.NewNetwork(transport.Options{
-		Chain: p.Chain, NodeKey: p.Keys.NodeKey, Addresses: addresses, Listener: meshListener, Loop: p.loop, Logger: p.logger,
-	})
+	p.network, err = transport.NewNetwork(transport.Config{
+		ChainID: p.Chain.ID, Key: p.Keys.NodeKey, Directory: members, Addresses: addresses, Listener: meshListener, Logger: p.logger,
+	}, p.loop)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -26,8 +27,8 @@ func CheckMeshAddress(address string) error {
 	return nil
 }
 
-// LoadPeers returns the mesh addresses in the address book at path, which must name exactly the nodes of chain.
-func LoadPeers(path string, chain *protocol.Chain) (map[string]string, error) {
+// LoadPeers returns the mesh address of each node key. The address book at path must name exactly the nodes of chain.
+func LoadPeers(path string, chain *protocol.Chain) (map[protocol.PublicKey]string, error) {
 	file := peersFile{Version: version}
 	if err := decodeFile(path, &file); err != nil {
 		return nil, err
@@ -35,8 +36,9 @@ func LoadPeers(path string, chain *protocol.Chain) (map[string]string, error) {
 	if file.Version != version {
 		return nil, fmt.Errorf("%s: version is %d, expected %d", path, file.Version, version)
 	}
-	unmatched := maps.Clone(file.Peers)
-	for _, name := range ListNodeNames(chain) {
+	unmatched, addresses := maps.Clone(file.Peers), map[protocol.PublicKey]string{}
+	for _, member := range membership.ListGenesisMembers(chain) {
+		name := member.Name
 		address, isListed := file.Peers[name]
 		if !isListed {
 			return nil, fmt.Errorf("%s: node %q of the genesis has no entry", path, name)
@@ -44,12 +46,13 @@ func LoadPeers(path string, chain *protocol.Chain) (map[string]string, error) {
 		if err := CheckMeshAddress(address); address != "" && err != nil {
 			return nil, fmt.Errorf("%s: node %q: %w", path, name, err)
 		}
+		addresses[member.Key] = address
 		delete(unmatched, name)
 	}
 	if len(unmatched) > 0 {
 		return nil, fmt.Errorf("%s: the genesis has no nodes named %q", path, slices.Sorted(maps.Keys(unmatched)))
 	}
-	return file.Peers, nil
+	return addresses, nil
 }
 
 // SavePeers atomically writes an address book.
@@ -60,11 +63,8 @@ func SavePeers(path string, addressByName map[string]string) error {
 // ListNodeNames returns the names of the producers, then the hosts.
 func ListNodeNames(chain *protocol.Chain) []string {
 	var names []string
-	for _, producer := range chain.Producers {
-		names = append(names, producer.Name)
-	}
-	for _, host := range chain.Hosts {
-		names = append(names, host.Name)
+	for _, member := range membership.ListGenesisMembers(chain) {
+		names = append(names, member.Name)
 	}
 	return names
 }

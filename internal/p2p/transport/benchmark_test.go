@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 	"unsafe"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 func getMemorySize() uint64 {
@@ -46,8 +48,8 @@ func BenchmarkMesh(b *testing.B) {
 			cpuStart = getCPUTime()
 			for b.Loop() {
 				for _, node := range nodes {
-					for offset := 1; offset < nodeCount; offset++ {
-						node.Send((node.self+offset)%nodeCount, Bulk, frame)
+					for offset := wire.Peer(1); offset < nodeCount; offset++ {
+						node.Send((node.self+offset)%nodeCount, wire.Bulk, frame)
 					}
 				}
 				receiveFromEachPeer()

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // A connection carries chunks: kind (1 byte), body size (2 bytes, big-endian), body. A frame is any number of
@@ -49,7 +51,7 @@ func (q *sendQueue) pushControl(kind chunkKind, body []byte) {
 	}
 }
 
-func (q *sendQueue) pushFrame(priority Priority, frame []byte) bool {
+func (q *sendQueue) pushFrame(priority wire.Priority, frame []byte) bool {
 	if q.sizes[priority] >= maxQueueSize {
 		return false
 	}
@@ -101,9 +103,9 @@ func (r *chunkReader) readChunk() (kind chunkKind, body []byte, err error) {
 	}
 	switch kind {
 	case chunkUrgentPart, chunkBulkPart:
-		return kind, nil, r.addPart(Priority(kind-chunkUrgentPart), body)
+		return kind, nil, r.addPart(wire.Priority(kind-chunkUrgentPart), body)
 	case chunkUrgentEnd, chunkBulkEnd:
-		if parts := r.takeParts(Priority(kind)); parts != nil {
+		if parts := r.takeParts(wire.Priority(kind)); parts != nil {
 			body = slices.Concat(append(parts, body)...)
 		}
 	}
@@ -126,7 +128,7 @@ func isChunkSizeValid(kind chunkKind, size int) bool {
 	return false
 }
 
-func (r *chunkReader) addPart(priority Priority, part []byte) error {
+func (r *chunkReader) addPart(priority wire.Priority, part []byte) error {
 	r.parts[priority] = append(r.parts[priority], part)
 	size := len(r.parts[priority]) * maxChunkSize
 	if r.sharedSize != nil && r.sharedSize.Add(maxChunkSize) > maxReassemblySize && size > reservedReassemblySize {
@@ -138,7 +140,7 @@ func (r *chunkReader) addPart(priority Priority, part []byte) error {
 	return nil
 }
 
-func (r *chunkReader) takeParts(priority Priority) (parts [][]byte) {
+func (r *chunkReader) takeParts(priority wire.Priority) (parts [][]byte) {
 	parts, r.parts[priority] = r.parts[priority], nil
 	if r.sharedSize != nil && parts != nil {
 		r.sharedSize.Add(-int64(len(parts)) * maxChunkSize)

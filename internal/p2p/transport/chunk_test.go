@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 func TestInterleavedFramesReassembleInOrderPerPriority(t *testing.T) {
@@ -15,7 +17,7 @@ func TestInterleavedFramesReassembleInOrderPerPriority(t *testing.T) {
 		var stream []byte
 		var sent, received [priorityCount][][]byte
 		for index := range rapid.IntRange(0, 20).Draw(t, "frameCount") {
-			priority := Priority(rapid.IntRange(0, 1).Draw(t, "priority"))
+			priority := wire.Priority(rapid.IntRange(0, 1).Draw(t, "priority"))
 			frame := bytes.Repeat([]byte{byte(index)}, rapid.IntRange(0, 6).Draw(t, "chunks")*maxChunkSize+rapid.IntRange(0, 2).Draw(t, "rest"))
 			queue.pushFrame(priority, frame)
 			sent[priority] = append(sent[priority], frame)
@@ -42,9 +44,9 @@ func TestInterleavedFramesReassembleInOrderPerPriority(t *testing.T) {
 
 func TestUrgentFrameOvertakesStartedBulkFrame(t *testing.T) {
 	var queue sendQueue
-	queue.pushFrame(Bulk, make([]byte, 4<<20))
+	queue.pushFrame(wire.Bulk, make([]byte, 4<<20))
 	queue.popBatch(nil)
-	queue.pushFrame(Urgent, []byte("vote"))
+	queue.pushFrame(wire.Urgent, []byte("vote"))
 	if !bytes.HasPrefix(queue.popBatch(nil), appendChunk(nil, chunkUrgentEnd, []byte("vote"))) {
 		t.Fatal("the next batch does not start with the urgent frame")
 	}
@@ -53,7 +55,7 @@ func TestUrgentFrameOvertakesStartedBulkFrame(t *testing.T) {
 func TestIncompleteFramesAreBounded(t *testing.T) {
 	part := make([]byte, maxChunkSize)
 	addUntilError := func(reader *chunkReader) (size int) {
-		for size <= MaxFrameSize && reader.addPart(Bulk, part) == nil {
+		for size <= MaxFrameSize && reader.addPart(wire.Bulk, part) == nil {
 			size += maxChunkSize
 		}
 		return size

@@ -1,51 +1,38 @@
-// Package transport connects the nodes of a genesis in a full mesh of long-lived TCP connections with mutual TLS 1.3.
+// Package transport connects the nodes of a membership.Directory in a full mesh of long-lived TCP connections with mutual TLS 1.3.
 //
 // Mesh carries byte frames. Network carries wire messages over a Mesh and delivers them on an event loop.
 package transport
 
 import (
-	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"time"
-)
 
-// Peer is one entry of the address book.
-type Peer struct {
-	// Key is the peer's transport key in the genesis.
-	Key ed25519.PublicKey
-	// Address is the host:port to dial. If it is empty, the peer must dial this node.
-	Address string
-	// IsProducer gives the peer's links short timeouts and immediate dials.
-	IsProducer bool
-}
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // Config describes one node of a mesh.
 type Config struct {
-	// ChainID is bound into the handshake, so that nodes of different chains never connect. At most 64 bytes.
-	ChainID []byte
-	// Key is this node's transport key. Its public key must be in Peers.
-	Key ed25519.PrivateKey
-	// Peers lists every node, this one included. A peer's index in it is its identity.
-	Peers []Peer
+	// ChainID is bound into the handshake, so that nodes of different chains never connect.
+	ChainID protocol.Hash
+	// Key is this node's key, which Directory must have.
+	Key protocol.PrivateKey
+	// Directory holds the nodes that may connect. Its handles never leave the process.
+	Directory *membership.Directory
+	// Addresses maps node keys to the host:port to dial. A node without an address must dial this one.
+	Addresses map[protocol.PublicKey]string
 	// Listener accepts the peers' connections. Run closes it.
 	Listener net.Listener
 	// Logger receives connection events.
 	Logger *slog.Logger
 }
 
-// Priority selects one of a connection's two ordered frame streams.
-type Priority uint8
-
-const (
-	// Urgent frames overtake Bulk frames. A full Urgent queue closes the connection, so an Urgent frame is lost
-	// only together with a disconnection.
-	Urgent Priority = iota
-	// Bulk frames are dropped while their queue is full.
-	Bulk
-	priorityCount
-)
+// A connection has one ordered stream of frames for each wire.Priority. A full urgent queue closes the connection,
+// so an urgent frame is lost only together with a disconnection. Bulk frames are dropped while their queue is full.
+const priorityCount = wire.Bulk + 1
 
 const (
 	// MaxFrameSize is the size limit of one frame.
@@ -80,8 +67,8 @@ type linkTiming struct {
 	readTimeout       time.Duration // The time without a read after which the peer is considered dead.
 }
 
-func (c *Config) getLinkTiming(first, second int) linkTiming {
-	if len(c.Peers) <= smallMeshSize || c.Peers[first].IsProducer || c.Peers[second].IsProducer {
+func (c *Config) getLinkTiming(first, second wire.Peer) linkTiming {
+	if c.Directory.CountMembers() <= smallMeshSize || c.Directory.IsProducer(first) || c.Directory.IsProducer(second) {
 		return linkTiming{keepaliveInterval: 500 * time.Millisecond, readTimeout: 3 * time.Second}
 	}
 	return linkTiming{keepaliveInterval: 10 * time.Second, readTimeout: 30 * time.Second}
@@ -89,16 +76,16 @@ func (c *Config) getLinkTiming(first, second int) linkTiming {
 
 // drawDialDelay returns the delay before self dials peer after failureCount consecutive failures.
 // In a large mesh, dials to hosts are spread over time; producer links still form at once because hosts dial them.
-func (c *Config) drawDialDelay(self, peer, failureCount int) time.Duration {
-	peerCount := len(c.Peers)
+func (c *Config) drawDialDelay(self, peer wire.Peer, failureCount int) time.Duration {
+	peerCount := c.Directory.CountMembers()
 	window := min(fastDialWindow, 20*time.Millisecond<<min(failureCount, 8))
 	if peerCount > smallMeshSize {
 		window = fastDialWindow
-		if !c.Peers[peer].IsProducer {
+		if !c.Directory.IsProducer(peer) {
 			// After every node restarts, no host signs before it has links to two thirds of the stake. In ring order,
 			// each interval adds one outbound and one inbound link, so that takes peerCount/3 intervals.
 			if failureCount == 0 {
-				return time.Duration((peer-self+peerCount)%peerCount) * firstDialInterval
+				return time.Duration((int(peer-self)+peerCount)%peerCount) * firstDialInterval
 			}
 			window = min(maxDialWindow, time.Duration(peerCount)*dialWindowPerPeer)
 		}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 var (
@@ -34,7 +36,7 @@ type batchBuffer struct {
 // queued data.
 type connection struct {
 	mesh   *Mesh
-	peer   int
+	peer   wire.Peer
 	timing linkTiming
 	socket *batchingSocket
 	stream *tls.Conn
@@ -57,7 +59,7 @@ type connection struct {
 	closeCause     error
 }
 
-func newConnection(mesh *Mesh, peer int, socket *batchingSocket, stream *tls.Conn) *connection {
+func newConnection(mesh *Mesh, peer wire.Peer, socket *batchingSocket, stream *tls.Conn) *connection {
 	return &connection{
 		mesh: mesh, peer: peer, timing: mesh.config.getLinkTiming(mesh.self, peer), socket: socket, stream: stream,
 		done: make(chan struct{}), probeReplies: make(chan [ed25519.SignatureSize]byte, 1), isWriting: true,
@@ -88,12 +90,12 @@ func (c *connection) sendKeepalive() {
 	c.keepaliveTimer.Reset(delay)
 }
 
-func (c *connection) enqueue(priority Priority, frame []byte) bool {
+func (c *connection) enqueue(priority wire.Priority, frame []byte) bool {
 	c.mutex.Lock()
 	isQueued := c.closeCause == nil && c.queue.pushFrame(priority, frame)
 	c.wakeWriter()
 	c.mutex.Unlock()
-	if !isQueued && priority == Urgent {
+	if !isQueued && priority == wire.Urgent {
 		c.close(errQueueFull)
 	}
 	return isQueued
@@ -169,7 +171,7 @@ func (c *connection) getCloseCause() error {
 // readFrames delivers frames to the handler until an error occurs.
 func (c *connection) readFrames() error {
 	reader := chunkReader{stream: c.stream}
-	if !c.mesh.config.Peers[c.peer].IsProducer {
+	if !c.mesh.config.Directory.IsProducer(c.peer) {
 		reader.sharedSize = &c.mesh.reassemblySize
 	}
 	defer reader.release()

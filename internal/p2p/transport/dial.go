@@ -4,14 +4,16 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // scheduleDial dials peer after a delay, unless it is connected or a dial is already pending.
-func (m *Mesh) scheduleDial(peer int) {
+func (m *Mesh) scheduleDial(peer wire.Peer) {
 	link := &m.links[peer]
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	if peer == m.self || m.config.Peers[peer].Address == "" || link.isDialing || link.current.Load() != nil {
+	if peer == m.self || m.getAddress(peer) == "" || link.isDialing || link.current.Load() != nil {
 		return
 	}
 	link.isDialing = true
@@ -20,8 +22,12 @@ func (m *Mesh) scheduleDial(peer int) {
 	})
 }
 
-func (m *Mesh) dial(peer int) {
-	link, address := &m.links[peer], m.config.Peers[peer].Address
+func (m *Mesh) getAddress(peer wire.Peer) string {
+	return m.config.Addresses[m.config.Directory.GetMember(peer).Key]
+}
+
+func (m *Mesh) dial(peer wire.Peer) {
+	link, address := &m.links[peer], m.getAddress(peer)
 	var err error
 	if link.current.Load() == nil {
 		dialer := net.Dialer{Timeout: connectTimeout, Control: allowPortReuse}
@@ -36,7 +42,7 @@ func (m *Mesh) dial(peer int) {
 	failureCount := link.failureCount
 	link.mutex.Unlock()
 	if err != nil && failureCount == reportedFailureCount && m.ctx.Err() == nil {
-		m.config.Logger.Warn("cannot connect to peer", "peer", peer, "address", address, "error", err)
+		m.config.Logger.Warn("cannot connect to peer", "peer", m.getName(peer), "address", address, "error", err)
 	}
 	m.scheduleDial(peer)
 }

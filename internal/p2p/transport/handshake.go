@@ -11,13 +11,19 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// After TLS, both ends send their instanceID. The end with the higher index then sends a verdict, and if that
+// protocolVersion covers the handshake, the chunks and the encoding of wire messages.
+const protocolVersion = 2
+
+// After TLS, both ends send their instanceID. The end with the higher key then sends a verdict, and if that
 // accepts, the other end answers with its own.
 type verdict struct {
 	Kind     uint8
-	Sequence uint64        // With verdictAccept, from the end with the lower index.
+	Sequence uint64        // With verdictAccept, from the end with the lower key.
 	Proof    instanceProof // With verdictDuplicate.
 }
 
@@ -33,17 +39,18 @@ const anyPeer = -1
 var errRedundant = errors.New("the peer is already connected")
 
 func (m *Mesh) createTLSConfig() (*tls.Config, error) {
-	// Only the certificate's key matters: TLS proves possession of it, and identifyPeer looks it up in the genesis.
-	template := &x509.Certificate{}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, m.config.Key.Public(), m.config.Key)
+	// Only the certificate's key matters: TLS proves possession of it, and identifyPeer looks it up in the directory.
+	template, seed := &x509.Certificate{}, m.config.Key.Seed()
+	key := ed25519.NewKeyFromSeed(seed[:])
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
 	return &tls.Config{
-		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: m.config.Key}},
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		MinVersion:         tls.VersionTLS13,
 		CurvePreferences:   []tls.CurveID{tls.X25519},
-		NextProtos:         []string{fmt.Sprintf("bucketchain/1/%x", m.config.ChainID)},
+		NextProtos:         []string{fmt.Sprintf("bucketchain/%d/%s", protocolVersion, m.config.ChainID)},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // VerifyConnection replaces chain verification.
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -55,20 +62,23 @@ func (m *Mesh) createTLSConfig() (*tls.Config, error) {
 	}, nil
 }
 
-func (m *Mesh) identifyPeer(state tls.ConnectionState) (int, error) {
+func (m *Mesh) identifyPeer(state tls.ConnectionState) (wire.Peer, error) {
 	if expected := m.tlsConfig.NextProtos[0]; state.NegotiatedProtocol != expected {
 		return 0, fmt.Errorf("negotiated protocol is %q, expected %q", state.NegotiatedProtocol, expected)
 	}
-	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	peer, exists := m.peerIndexes[string(key)]
+	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return 0, fmt.Errorf("certificate key is %s, expected Ed25519", state.PeerCertificates[0].PublicKeyAlgorithm)
+	}
+	peer, exists := m.config.Directory.FindPeer(protocol.PublicKey(key))
 	if !exists || peer == m.self {
-		return 0, fmt.Errorf("transport key %x is not another node's key in the genesis", []byte(key))
+		return 0, fmt.Errorf("node key %x is not that of another member", []byte(key))
 	}
 	return peer, nil
 }
 
 // establish performs the handshake on socket, which it owns, and starts serving the connection.
-func (m *Mesh) establish(socket net.Conn, expectedPeer int) error {
+func (m *Mesh) establish(socket net.Conn, expectedPeer wire.Peer) error {
 	defer context.AfterFunc(m.ctx, func() { _ = socket.Close() })()
 	candidate, err := m.authenticate(socket, expectedPeer)
 	if err == nil {
@@ -83,7 +93,7 @@ func (m *Mesh) establish(socket net.Conn, expectedPeer int) error {
 	return nil
 }
 
-func (m *Mesh) authenticate(socket net.Conn, expectedPeer int) (*connection, error) {
+func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connection, error) {
 	tuneSocket(socket)
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
@@ -102,7 +112,7 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer int) (*connection, err
 		return nil, err
 	}
 	if expectedPeer != anyPeer && peer != expectedPeer {
-		return nil, fmt.Errorf("the address belongs to peer %d, expected peer %d", peer, expectedPeer)
+		return nil, fmt.Errorf("the address belongs to %s, expected %s", m.getName(peer), m.getName(expectedPeer))
 	}
 	candidate := newConnection(m, peer, batching, stream)
 	if _, err := stream.Write(m.instance[:]); err != nil {
@@ -114,14 +124,14 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer int) (*connection, err
 // exchangeVerdicts returns nil if and only if it installed candidate.
 func (m *Mesh) exchangeVerdicts(candidate *connection) error {
 	if proof, isDuplicate := m.probeOtherInstance(candidate); isDuplicate {
-		m.config.Logger.Warn("two running processes have one peer's key", "peer", candidate.peer,
+		m.config.Logger.Warn("two running processes have one peer's key", "peer", m.getName(candidate.peer),
 			"refused_address", candidate.socket.RemoteAddr())
 		err := candidate.writeVerdict(verdict{Kind: verdictDuplicate, Proof: proof})
 		// Closing with the peer's verdict unread would reset the connection and could discard the proof.
 		_, _ = m.readVerdict(candidate)
 		return errors.Join(errRedundant, err)
 	}
-	if m.self > candidate.peer {
+	if !m.hasLowerKey(candidate.peer) {
 		if err := candidate.writeVerdict(verdict{Kind: verdictAccept}); err != nil {
 			return err
 		}
@@ -131,7 +141,7 @@ func (m *Mesh) exchangeVerdicts(candidate *connection) error {
 		return err
 	}
 	isInstalled := m.install(candidate)
-	if m.self < candidate.peer {
+	if m.hasLowerKey(candidate.peer) {
 		answer := verdict{Kind: verdictRedundant}
 		if isInstalled {
 			answer = verdict{Kind: verdictAccept, Sequence: candidate.sequence}
@@ -157,7 +167,7 @@ func (m *Mesh) readVerdict(candidate *connection) (sequence uint64, err error) {
 		return 0, err
 	}
 	if received.Kind == verdictDuplicate && m.verifyProof(received.Proof, m.self, m.instance) {
-		m.stop(fmt.Errorf("%w: peer %d is connected to it", ErrDuplicateInstance, candidate.peer))
+		m.stop(fmt.Errorf("%w: %s is connected to it", ErrDuplicateInstance, m.getName(candidate.peer)))
 	}
 	if received.Kind != verdictAccept {
 		return 0, fmt.Errorf("the peer refused the connection with verdict %d", received.Kind)

@@ -2,14 +2,18 @@ package transport
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // testTimeout only turns a hang into a failure.
@@ -25,9 +29,30 @@ func receive[T any](t testing.TB, channel <-chan T) (value T) {
 	return value
 }
 
-func deriveKey(index int) ed25519.PrivateKey {
-	seed := sha256.Sum256(fmt.Append(nil, index))
-	return ed25519.NewKeyFromSeed(seed[:])
+func deriveKey(index int) protocol.PrivateKey {
+	return protocol.NewPrivateKey(sha256.Sum256(fmt.Append(nil, index)))
+}
+
+func createMember(index int) membership.Member {
+	return membership.Member{Key: deriveKey(index).PublicKey(), Role: membership.RoleHost, Name: fmt.Sprint("node-", index)}
+}
+
+// createDirectory returns a directory of nodeCount nodes, of which the first producerCount are producers.
+func createDirectory(nodeCount, producerCount int) *membership.Directory {
+	members := make([]membership.Member, nodeCount)
+	for index := range members {
+		if members[index] = createMember(index); index < producerCount {
+			members[index].Role = membership.RoleProducer
+		}
+	}
+	directory, _ := membership.NewDirectory(members) // The keys are distinct.
+	return directory
+}
+
+// removeAddress keeps the node of c from dialing the node with the given index.
+func (c *Config) removeAddress(index int) {
+	c.Addresses = maps.Clone(c.Addresses)
+	delete(c.Addresses, deriveKey(index).PublicKey())
 }
 
 func listen(t testing.TB, address string) net.Listener {
@@ -39,23 +64,20 @@ func listen(t testing.TB, address string) net.Listener {
 	return listener
 }
 
-// createConfigs returns the configurations of nodeCount nodes on loopback, each with its own address book.
+// createConfigs returns the configurations of nodeCount hosts on loopback.
 func createConfigs(t testing.TB, nodeCount int) []Config {
-	configs, peers := make([]Config, nodeCount), make([]Peer, nodeCount)
+	configs, directory, addresses := make([]Config, nodeCount), createDirectory(nodeCount, 0), map[protocol.PublicKey]string{}
 	for index := range configs {
 		key, listener := deriveKey(index), listen(t, "127.0.0.1:0")
-		peers[index] = Peer{Key: key.Public().(ed25519.PublicKey), Address: listener.Addr().String()}
-		configs[index] = Config{ChainID: []byte("test"), Key: key, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
-	}
-	for index := range configs {
-		configs[index].Peers = append([]Peer(nil), peers...)
+		addresses[key.PublicKey()] = listener.Addr().String()
+		configs[index] = Config{Key: key, Directory: directory, Addresses: addresses, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
 	}
 	return configs
 }
 
 type testEvent struct {
 	kind  string
-	peer  int
+	peer  wire.Peer
 	frame []byte
 }
 
@@ -66,9 +88,11 @@ type testNode struct {
 	stop   func()
 }
 
-func (n *testNode) HandleConnect(peer int)    { n.events <- testEvent{kind: "connect", peer: peer} }
-func (n *testNode) HandleDisconnect(peer int) { n.events <- testEvent{kind: "disconnect", peer: peer} }
-func (n *testNode) HandleFrame(peer int, frame []byte) error {
+func (n *testNode) HandleConnect(peer wire.Peer) { n.events <- testEvent{kind: "connect", peer: peer} }
+func (n *testNode) HandleDisconnect(peer wire.Peer) {
+	n.events <- testEvent{kind: "disconnect", peer: peer}
+}
+func (n *testNode) HandleFrame(peer wire.Peer, frame []byte) error {
 	n.events <- testEvent{kind: "frame", peer: peer, frame: frame}
 	return nil
 }
@@ -91,7 +115,7 @@ func startNode(t testing.TB, config Config) *testNode {
 	return node
 }
 
-func (n *testNode) expectEvent(t testing.TB, kind string, peer int) []byte {
+func (n *testNode) expectEvent(t testing.TB, kind string, peer wire.Peer) []byte {
 	t.Helper()
 	event := receive(t, n.events)
 	if event.kind != kind || event.peer != peer {
@@ -110,7 +134,7 @@ func expectConnection(t testing.TB, first, second *testNode) {
 
 func expectDelivery(t testing.TB, sender, receiver *testNode) {
 	t.Helper()
-	sender.Send(receiver.self, Urgent, []byte("frame"))
+	sender.Send(receiver.self, wire.Urgent, []byte("frame"))
 	if frame := receiver.expectEvent(t, "frame", sender.self); string(frame) != "frame" {
 		t.Fatalf("frame = %q", frame)
 	}

@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // instanceID is random per process.
@@ -17,16 +19,17 @@ type instanceProof struct {
 }
 
 func (m *Mesh) encodeProofMessage(signer, challenger instanceID) []byte {
-	return slices.Concat([]byte("bucketchain/instance\x00"), signer[:], challenger[:], m.config.ChainID)
+	return slices.Concat([]byte("bucketchain/instance\x00"), signer[:], challenger[:], m.config.ChainID[:])
 }
 
 func (m *Mesh) signChallenge(challenger instanceID) []byte {
-	return ed25519.Sign(m.config.Key, m.encodeProofMessage(m.instance, challenger))
+	signature := m.config.Key.Sign(m.encodeProofMessage(m.instance, challenger))
+	return signature[:]
 }
 
-func (m *Mesh) verifyProof(proof instanceProof, peer int, challenger instanceID) bool {
+func (m *Mesh) verifyProof(proof instanceProof, peer wire.Peer, challenger instanceID) bool {
 	return proof.Signer != challenger &&
-		ed25519.Verify(m.config.Peers[peer].Key, m.encodeProofMessage(proof.Signer, challenger), proof.Signature[:])
+		m.config.Directory.GetMember(peer).Key.Verify(m.encodeProofMessage(proof.Signer, challenger), proof.Signature)
 }
 
 // probeOtherInstance reports whether the peer's current connection leads to a live process other than candidate's.

@@ -1,8 +1,8 @@
 package transport
 
 import (
+	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // ErrDuplicateInstance means that another live process has this node's key.
@@ -18,10 +20,10 @@ var ErrDuplicateInstance = errors.New("another running process has this node's t
 // Handler receives a mesh's events. The calls for one peer are serial: HandleConnect, any number of HandleFrame,
 // HandleDisconnect, and so on. Calls for different peers are concurrent.
 type Handler interface {
-	HandleConnect(peer int)
+	HandleConnect(peer wire.Peer)
 	// HandleFrame owns frame. Blocking applies backpressure to the peer, and an error closes its connection.
-	HandleFrame(peer int, frame []byte) error
-	HandleDisconnect(peer int)
+	HandleFrame(peer wire.Peer, frame []byte) error
+	HandleDisconnect(peer wire.Peer)
 }
 
 // Statistics are a mesh's cumulative counters. Byte counts are TCP payload, with TLS overhead.
@@ -31,12 +33,11 @@ type Statistics struct {
 
 // Mesh keeps one connection to each reachable peer. It is safe for concurrent use.
 type Mesh struct {
-	config      Config
-	self        int
-	instance    instanceID
-	peerIndexes map[string]int
-	tlsConfig   *tls.Config
-	links       []link
+	config    Config
+	self      wire.Peer
+	instance  instanceID
+	tlsConfig *tls.Config
+	links     []link
 
 	// Set by Run before it starts any goroutine.
 	handler Handler
@@ -62,19 +63,12 @@ type link struct {
 
 // NewMesh validates config and returns a mesh that connects once Run is called.
 func NewMesh(config Config) (*Mesh, error) {
-	mesh := &Mesh{config: config, peerIndexes: map[string]int{}, links: make([]link, len(config.Peers))}
-	for index, peer := range config.Peers {
-		if other, exists := mesh.peerIndexes[string(peer.Key)]; exists {
-			return nil, fmt.Errorf("peers %d and %d have the same transport key", other, index)
-		}
-		mesh.peerIndexes[string(peer.Key)] = index
-	}
-	publicKey := config.Key.Public().(ed25519.PublicKey)
-	self, exists := mesh.peerIndexes[string(publicKey)]
+	key := config.Key.PublicKey()
+	self, exists := config.Directory.FindPeer(key)
 	if !exists {
-		return nil, fmt.Errorf("transport key %x is not in the genesis", []byte(publicKey))
+		return nil, fmt.Errorf("node key %x is not that of a member", key[:])
 	}
-	mesh.self = self
+	mesh := &Mesh{config: config, self: self, links: make([]link, config.Directory.CountMembers())}
 	_, _ = rand.Read(mesh.instance[:]) // Read never fails.
 	var err error
 	mesh.tlsConfig, err = mesh.createTLSConfig()
@@ -89,7 +83,7 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	defer m.stop(nil)
 	m.startTask(m.acceptConnections)
 	for peer := range m.links {
-		m.scheduleDial(peer)
+		m.scheduleDial(wire.Peer(peer))
 	}
 	<-m.ctx.Done()
 	_ = m.config.Listener.Close() // Closing only ends Accept.
@@ -116,9 +110,9 @@ func (m *Mesh) startTask(task func()) bool {
 
 // Send queues frame for peer without blocking and reports whether it did. It drops the frame if the peer is not
 // connected, the queue is full or the frame exceeds MaxFrameSize. frame is not copied and must not change afterwards.
-func (m *Mesh) Send(peer int, priority Priority, frame []byte) bool {
+func (m *Mesh) Send(peer wire.Peer, priority wire.Priority, frame []byte) bool {
 	if len(frame) > MaxFrameSize {
-		m.config.Logger.Error("dropping an oversized frame", "peer", peer, "size", len(frame), "limit", MaxFrameSize)
+		m.config.Logger.Error("dropping an oversized frame", "peer", m.getName(peer), "size", len(frame), "limit", MaxFrameSize)
 	} else if current := m.links[peer].current.Load(); current != nil && current.enqueue(priority, frame) {
 		return true
 	}
@@ -134,15 +128,23 @@ func (m *Mesh) GetStatistics() Statistics {
 	}
 }
 
+func (m *Mesh) getName(peer wire.Peer) string { return m.config.Directory.GetMember(peer).Name }
+
+// hasLowerKey reports whether this node's key sorts before peer's.
+func (m *Mesh) hasLowerKey(peer wire.Peer) bool {
+	ownKey, peerKey := m.config.Key.PublicKey(), m.config.Directory.GetMember(peer).Key
+	return bytes.Compare(ownKey[:], peerKey[:]) < 0
+}
+
 // install makes candidate the peer's connection and reports whether it did. Both ends may dial, so the end with the
-// lower index assigns each connection a sequence number, and the other end keeps the connection with the highest.
+// lower key assigns each connection a sequence number, and the other end keeps the connection with the highest.
 func (m *Mesh) install(candidate *connection) bool {
 	link := &m.links[candidate.peer]
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	previous := link.latest
 	isSameInstance := previous != nil && previous.instance == candidate.instance
-	if m.self < candidate.peer {
+	if m.hasLowerKey(candidate.peer) {
 		// A recent connection means simultaneous dials. An older one means that the peer considers it dead.
 		if isSameInstance && link.current.Load() != nil && time.Since(previous.installedAt) < connectTimeout {
 			return false
@@ -180,7 +182,7 @@ func (m *Mesh) serve(served *connection) {
 		link.failureCount = 0
 	}
 	link.mutex.Unlock()
-	m.config.Logger.Debug("peer disconnected", "peer", served.peer, "cause", served.getCloseCause())
+	m.config.Logger.Debug("peer disconnected", "peer", m.getName(served.peer), "cause", served.getCloseCause())
 	m.handler.HandleDisconnect(served.peer)
 	close(served.done)
 	m.scheduleDial(served.peer)

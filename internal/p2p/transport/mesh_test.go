@@ -9,6 +9,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func TestSimultaneousDialsGiveOneConnectionPerPair(t *testing.T) {
@@ -29,6 +33,22 @@ func TestSimultaneousDialsGiveOneConnectionPerPair(t *testing.T) {
 				expectDelivery(t, sender, receiver)
 			}
 		}
+	}
+}
+
+func TestNodesConnectAlthoughTheirHandlesDiffer(t *testing.T) {
+	for ownHandle := range 2 { // Both nodes give themselves the same handle.
+		var nodes []*testNode
+		for index, config := range createConfigs(t, 2) {
+			members := []membership.Member{createMember(index ^ ownHandle), createMember(index ^ ownHandle ^ 1)}
+			config.Directory, _ = membership.NewDirectory(members)
+			nodes = append(nodes, startNode(t, config))
+		}
+		peer := wire.Peer(1 - ownHandle)
+		nodes[0].expectEvent(t, "connect", peer)
+		nodes[1].expectEvent(t, "connect", peer)
+		nodes[0].Send(peer, wire.Urgent, nil)
+		nodes[1].expectEvent(t, "frame", peer)
 	}
 }
 
@@ -57,14 +77,14 @@ func TestFramesOfAnySizeArriveInOrder(t *testing.T) {
 func TestRestartedNodeReconnectsWithoutBeingDialed(t *testing.T) {
 	for restarted := range 2 {
 		configs := createConfigs(t, 2)
-		configs[1-restarted].Peers[restarted].Address = ""
+		configs[1-restarted].removeAddress(restarted)
 		survivor := startNode(t, configs[1-restarted])
 		for range 3 {
 			configs[restarted].Listener = listen(t, "127.0.0.1:0")
 			node := startNode(t, configs[restarted])
 			expectConnection(t, survivor, node)
 			node.stop()
-			survivor.expectEvent(t, "disconnect", restarted)
+			survivor.expectEvent(t, "disconnect", node.self)
 			if err := receive(t, node.result); err != nil {
 				t.Fatal(err)
 			}
@@ -77,7 +97,8 @@ func startGatedPair(t *testing.T) (configs []Config, first, second *testNode, ga
 	configs = createConfigs(t, 2)
 	gate = &gatedListener{Listener: configs[1].Listener}
 	gatedConfig := configs[1]
-	gatedConfig.Listener, gatedConfig.Peers = gate, []Peer{{Key: configs[1].Peers[0].Key}, configs[1].Peers[1]}
+	gatedConfig.Listener = gate
+	gatedConfig.removeAddress(0)
 	first, second = startNode(t, configs[0]), startNode(t, gatedConfig)
 	expectConnection(t, first, second)
 	return configs, first, second, gate
@@ -140,11 +161,11 @@ func TestPeerCannotForgeDuplicateProof(t *testing.T) {
 func TestHandshakeRefusesOutsiders(t *testing.T) {
 	configs := createConfigs(t, 3)
 	otherChain, outsider, member := configs[1], configs[2], configs[1]
-	otherChain.ChainID, configs[0].Peers = []byte("other"), configs[0].Peers[:2]
-	configs[0].Peers[1].Address = ""
+	otherChain.ChainID, configs[0].Directory = protocol.Hash{1}, createDirectory(2, 0)
+	configs[0].removeAddress(1)
 	node := startNode(t, configs[0])
 	dial := func() net.Conn {
-		socket, err := net.Dial("tcp", configs[0].Peers[0].Address)
+		socket, err := net.Dial("tcp", node.getAddress(0))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -171,11 +192,12 @@ type blockedHandler struct {
 	release <-chan struct{}
 }
 
-func (h blockedHandler) HandleFrame(int, []byte) error { <-h.release; return nil }
+func (h blockedHandler) HandleFrame(wire.Peer, []byte) error { <-h.release; return nil }
 
 func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 	configs := createConfigs(t, 3)
-	configs[1].Peers[2].Address, configs[2].Peers[1].Address = "", ""
+	configs[1].removeAddress(2)
+	configs[2].removeAddress(1)
 	sender, healthy := startNode(t, configs[0]), startNode(t, configs[1])
 	expectConnection(t, sender, healthy)
 	handler := blockedHandler{&testNode{events: make(chan testEvent, 100)}, t.Context().Done()}
@@ -184,7 +206,7 @@ func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 	sender.expectEvent(t, "connect", 2)
 	frame := make([]byte, 1<<20)
 	for priority := range priorityCount {
-		for count := 0; sender.Send(2, Bulk-priority, frame); count++ {
+		for count := 0; sender.Send(2, wire.Bulk-priority, frame); count++ {
 			if count > 2*maxQueueSize>>20 {
 				t.Fatalf("queued %d MiB for a peer that does not read", count)
 			}
@@ -195,17 +217,16 @@ func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 }
 
 func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {
-	config := Config{Peers: make([]Peer, 1000)}
-	config.Peers[0].IsProducer = true
-	for peer := 1; peer < len(config.Peers); peer++ {
+	config := Config{Directory: createDirectory(1000, 1)}
+	for peer := 1; peer < 1000; peer++ {
 		if delay := config.drawDialDelay(1, 0, peer); delay > fastDialWindow {
 			t.Fatalf("the delay before dialing a producer is %v after %d failures", delay, peer)
 		}
 	}
-	for _, self := range []int{0, 500, 999} {
+	for _, self := range []wire.Peer{0, 500, 999} {
 		for failureCount := range 2 {
 			var dialCounts [maxDialWindow / time.Second]int
-			for peer := 1; peer < len(config.Peers); peer++ {
+			for peer := wire.Peer(1); peer < 1000; peer++ {
 				dialCounts[max(0, config.drawDialDelay(self, peer, failureCount))/time.Second]++
 			}
 			if busiest := slices.Max(dialCounts[:]); busiest > 150 {
@@ -220,10 +241,10 @@ func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {
 
 func TestRestartedLargeMeshLinksEveryHostToTwoThirdsOfTheNodesWithinThreeSeconds(t *testing.T) {
 	for _, nodeCount := range []int{smallMeshSize + 1, 136, 1000} {
-		config := Config{Peers: make([]Peer, nodeCount)}
-		for self := range nodeCount {
+		config := Config{Directory: createDirectory(nodeCount, 0)}
+		for self := range wire.Peer(nodeCount) {
 			linkCount := 0
-			for peer := range nodeCount {
+			for peer := range wire.Peer(nodeCount) {
 				if peer != self && min(config.drawDialDelay(self, peer, 0), config.drawDialDelay(peer, self, 0)) <= 3*time.Second {
 					linkCount++
 				}

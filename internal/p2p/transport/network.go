@@ -2,14 +2,10 @@ package transport
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
-	"log/slog"
-	"net"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Each peer has deliverySlotCount slots for events that wait for the loop. A message takes one slot, plus one
@@ -19,19 +15,6 @@ const (
 	deliverySlotSize  = 32 << 10
 )
 
-// Options configures a Network.
-type Options struct {
-	Chain *protocol.Chain
-	// NodeKey is this node's key in the genesis.
-	NodeKey protocol.PrivateKey
-	// Addresses maps node names to mesh addresses. A node without an entry must dial this one.
-	Addresses map[string]string
-	// Listener accepts the peers' connections. Run closes it.
-	Listener net.Listener
-	Loop     eventloop.Loop
-	Logger   *slog.Logger
-}
-
 // Network implements wire.Network on a Mesh.
 type Network struct {
 	mesh *Mesh
@@ -39,23 +22,12 @@ type Network struct {
 }
 
 // NewNetwork returns a network that connects once Run is called.
-func NewNetwork(options Options) (*Network, error) {
-	chain, seed := options.Chain, options.NodeKey.Seed()
-	var peers []Peer
-	for _, producer := range chain.Producers {
-		peers = append(peers, Peer{Key: producer.NodeKey[:], Address: options.Addresses[producer.Name], IsProducer: true})
-	}
-	for _, host := range chain.Hosts {
-		peers = append(peers, Peer{Key: host.NodeKey[:], Address: options.Addresses[host.Name]})
-	}
-	mesh, err := NewMesh(Config{
-		ChainID: chain.ID[:], Key: ed25519.NewKeyFromSeed(seed[:]), Peers: peers,
-		Listener: options.Listener, Logger: options.Logger,
-	})
+func NewNetwork(config Config, loop eventloop.Loop) (*Network, error) {
+	mesh, err := NewMesh(config)
 	if err != nil {
 		return nil, fmt.Errorf("create mesh: %w", err)
 	}
-	return &Network{mesh: mesh, loop: options.Loop}, nil
+	return &Network{mesh: mesh, loop: loop}, nil
 }
 
 // Run calls handler on the loop until ctx is cancelled, and then returns nil. It returns ErrDuplicateInstance
@@ -70,10 +42,7 @@ func (n *Network) Run(ctx context.Context, handler wire.Handler) error {
 
 // Send implements wire.Network.
 func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
-	priority := Urgent
-	if wire.GetPriority(message) == wire.Bulk {
-		priority = Bulk
-	}
+	priority := wire.GetPriority(message)
 	var frame []byte
 	for _, peer := range peers {
 		if !n.IsConnected(peer) {
@@ -82,7 +51,7 @@ func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 		if frame == nil {
 			frame = wire.Encode(message)
 		}
-		n.mesh.Send(int(peer), priority, frame)
+		n.mesh.Send(peer, priority, frame)
 	}
 }
 
@@ -99,27 +68,27 @@ type dispatcher struct {
 	slots   []chan struct{}
 }
 
-func (d *dispatcher) HandleConnect(peer int) {
-	d.post(peer, 1, func() { d.handler.HandleConnect(wire.Peer(peer)) })
+func (d *dispatcher) HandleConnect(peer wire.Peer) {
+	d.post(peer, 1, func() { d.handler.HandleConnect(peer) })
 }
 
-func (d *dispatcher) HandleDisconnect(peer int) {
-	d.post(peer, 1, func() { d.handler.HandleDisconnect(wire.Peer(peer)) })
+func (d *dispatcher) HandleDisconnect(peer wire.Peer) {
+	d.post(peer, 1, func() { d.handler.HandleDisconnect(peer) })
 }
 
-func (d *dispatcher) HandleFrame(peer int, frame []byte) error {
+func (d *dispatcher) HandleFrame(peer wire.Peer, frame []byte) error {
 	message, err := wire.Decode(frame)
 	if err != nil {
-		d.mesh.config.Logger.Warn("closing the connection of a peer that sent a malformed message", "peer", peer, "error", err)
+		d.mesh.config.Logger.Warn("closing the connection of a peer that sent a malformed message", "peer", d.mesh.getName(peer), "error", err)
 		return err
 	}
 	slotCount := min(deliverySlotCount, 1+len(frame)/deliverySlotSize)
-	d.post(peer, slotCount, func() { d.handler.HandleMessage(wire.Peer(peer), message) })
+	d.post(peer, slotCount, func() { d.handler.HandleMessage(peer, message) })
 	return nil
 }
 
 // post takes slots one at a time, which cannot deadlock because the calls for one peer are serial.
-func (d *dispatcher) post(peer, slotCount int, event func()) {
+func (d *dispatcher) post(peer wire.Peer, slotCount int, event func()) {
 	slots := d.slots[peer]
 	for range slotCount {
 		select {

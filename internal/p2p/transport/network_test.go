@@ -8,9 +8,11 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // recordingHandler sends "connect", "disconnect" and each message to its channel.
@@ -25,17 +27,18 @@ func TestNetworkDeliversMessagesAndDisconnectsOnMalformedBytes(t *testing.T) {
 	chain := fixture.Chain
 	peers := []wire.Peer{1, wire.GetHostPeer(chain, 2)}
 	listeners := []net.Listener{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}
-	addresses := map[string]string{chain.Producers[1].Name: listeners[0].Addr().String(), chain.Hosts[2].Name: listeners[1].Addr().String()}
+	addresses := map[protocol.PublicKey]string{chain.Producers[1].NodeKey: listeners[0].Addr().String(), chain.Hosts[2].NodeKey: listeners[1].Addr().String()}
+	directory, _ := membership.NewDirectory(membership.ListGenesisMembers(chain))
 	var networks []*Network
 	var handlers []recordingHandler
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for index, peer := range peers {
 		loop, handler := eventloop.NewRunner(), make(recordingHandler, 1000)
-		network, err := NewNetwork(Options{
-			Chain: chain, NodeKey: fixture.NodeKeys[peer], Addresses: addresses, Listener: listeners[index], Loop: loop,
+		network, err := NewNetwork(Config{
+			ChainID: chain.ID, Directory: directory, Key: fixture.NodeKeys[peer], Addresses: addresses, Listener: listeners[index],
 			Logger: slog.New(slog.DiscardHandler),
-		})
+		}, loop)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -63,7 +66,7 @@ func TestNetworkDeliversMessagesAndDisconnectsOnMalformedBytes(t *testing.T) {
 			t.Fatalf("message %d is %+v", number, request)
 		}
 	}
-	networks[0].mesh.Send(int(peers[1]), Urgent, []byte{0xff})
+	networks[0].mesh.Send(peers[1], wire.Urgent, []byte{0xff})
 	expectEvent("disconnect")
 }
 

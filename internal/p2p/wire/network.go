@@ -6,7 +6,8 @@ package wire
 
 import "github.com/sitarapay/bucketchain/protocol"
 
-// Peer is a node's index: the producers in genesis order, then the hosts in genesis order.
+// Peer is a node's dense handle in this process, which membership.Directory maps to its key and role. The producers
+// come first and then the hosts, both in genesis order. Nodes without a genesis position follow.
 type Peer int
 
 // GetHostPeer returns the peer of the host with the given index.
