@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"time"
+	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/relay/erasure"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -51,6 +51,8 @@ const (
 	hostServeRate     = 64 << 20
 	// minAnswerCost is the size charged for a smaller answer.
 	minAnswerCost = 4 << 10
+	// maxAnswerCost exceeds the size of the largest bucket with its parity.
+	maxAnswerCost = 1 << 30
 )
 
 // server holds what both sides of the relay share, and answers pulls.
@@ -58,27 +60,27 @@ type server struct {
 	*Options
 	hostTable
 	statistics *Statistics
-	// debtEnds holds the time at which each host's share has paid for its answers. A host may be one second ahead.
-	debtEnds map[wire.Peer]time.Time
+	// budgets holds one second of each host's share, plus maxAnswerCost, since an answer's size is known only later.
+	budgets map[wire.Peer]*rate.Limiter
 }
 
 func newServer(options *Options, statistics *Statistics) server {
-	return server{Options: options, hostTable: newHostTable(options.Chain), statistics: statistics, debtEnds: map[wire.Peer]time.Time{}}
+	return server{Options: options, hostTable: newHostTable(options.Chain), statistics: statistics, budgets: map[wire.Peer]*rate.Limiter{}}
 }
 
 func (s *server) servePull(requester wire.Peer, pull *wire.ShardPull, bucket *source) {
-	now, debtEnd := s.Loop.Now(), s.debtEnds[requester]
-	if debtEnd.Sub(now) > time.Second {
-		return
+	if s.budgets[requester] == nil {
+		share := hostServeRate / len(s.Chain.Hosts)
+		if s.Self.IsProducer(s.Chain) {
+			share = producerServeRate / len(s.Chain.Hosts)
+		}
+		s.budgets[requester] = rate.NewLimiter(rate.Limit(share), share+maxAnswerCost)
 	}
-	size := sendShards(s.Network, pull.HeaderHash, s.selectShards(pull, bucket), requester)
-	s.statistics.ServedBytes += size
-	rate := float64(hostServeRate)
-	if s.Self.IsProducer(s.Chain) {
-		rate = producerServeRate
+	if now, budget := s.Loop.Now(), s.budgets[requester]; budget.TokensAt(now) >= maxAnswerCost {
+		size := sendShards(s.Network, pull.HeaderHash, s.selectShards(pull, bucket), requester)
+		s.statistics.ServedBytes += size
+		budget.ReserveN(now, int(min(max(size, minAnswerCost), maxAnswerCost)))
 	}
-	cost := time.Duration(float64(max(size, minAnswerCost)) * float64(len(s.Chain.Hosts)) / rate * float64(time.Second))
-	s.debtEnds[requester] = now.Add(max(debtEnd.Sub(now), 0) + cost)
 }
 
 func (s *server) selectShards(pull *wire.ShardPull, bucket *source) (shards []wire.Shard) {
