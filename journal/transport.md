@@ -40,10 +40,22 @@ A full bulk queue drops frames, which pulls repair. A full urgent queue closes t
 Linux resets the congestion window of an idle connection and has no socket option against it. Operators should set
 `net.ipv4.tcp_slow_start_after_idle=0`. It matters once a message exceeds 14 KB, so not for 5 KB shards.
 
+## Unfinished frames
+
+Hosts share 256 MiB for frames in reassembly. **Wrong guess:** that the sender whose chunk exceeds the budget is the one to disconnect.
+One host filled it with two unfinished 128 MiB frames, and every later sender of more than 256 KB was disconnected.
+
+| Rule at a full budget | Weakness |
+|---|---|
+| Disconnect the latest sender | The fault above |
+| Disconnect the largest holder | 300 hosts hold 0.9 MB each, and an honest 4 MB fraud proof is the largest |
+| Stop reading until there is room | Blocks the honest sender's votes too, and needs a minimum rate |
+| **Disconnect the oldest unfinished frame** (chosen) | 22 or more hosts must deliver 256 MiB during one honest frame, which is a flood of the link |
+
 ## Dialing
 
 If only the lower index dialed, a restarted node would wait for half of its peers' backoff. So both ends dial. The end with
-the lower index numbers the connections and rejects a second one within 2 s; the other end keeps the highest number. This
+the lower key numbers the connections and rejects a second one within 2 s; the other end keeps the highest number. This
 also means that unauthenticated clients that fill the 256 inbound handshake slots cannot isolate a node.
 
 | Link | Keepalive | Dead after | Dial delay |

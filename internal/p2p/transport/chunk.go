@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
@@ -82,10 +80,9 @@ func (q *sendQueue) popBatch(batch []byte) []byte {
 
 // chunkReader reassembles frames. It allocates at most one chunk ahead of the bytes received.
 type chunkReader struct {
-	stream     io.Reader
-	sharedSize *atomic.Int64 // If not nil, the size of the incomplete frames that maxReassemblySize bounds.
-	header     [chunkHeaderSize]byte
-	parts      [priorityCount][][]byte
+	stream io.Reader
+	header [chunkHeaderSize]byte
+	frames [priorityCount]partialFrame
 }
 
 // readChunk reads one chunk. For an end chunk, body is the whole frame.
@@ -103,11 +100,9 @@ func (r *chunkReader) readChunk() (kind chunkKind, body []byte, err error) {
 	}
 	switch kind {
 	case chunkUrgentPart, chunkBulkPart:
-		return kind, nil, r.addPart(wire.Priority(kind-chunkUrgentPart), body)
+		return kind, nil, r.frames[kind-chunkUrgentPart].addPart(body)
 	case chunkUrgentEnd, chunkBulkEnd:
-		if parts := r.takeParts(wire.Priority(kind)); parts != nil {
-			body = slices.Concat(append(parts, body)...)
-		}
+		body = r.frames[kind].complete(body)
 	}
 	return kind, body, nil
 }
@@ -128,29 +123,9 @@ func isChunkSizeValid(kind chunkKind, size int) bool {
 	return false
 }
 
-func (r *chunkReader) addPart(priority wire.Priority, part []byte) error {
-	r.parts[priority] = append(r.parts[priority], part)
-	size := len(r.parts[priority]) * maxChunkSize
-	if r.sharedSize != nil && r.sharedSize.Add(maxChunkSize) > maxReassemblySize && size > reservedReassemblySize {
-		return fmt.Errorf("incomplete frames from hosts exceed %d bytes", maxReassemblySize)
-	}
-	if size >= MaxFrameSize {
-		return fmt.Errorf("%w: frame exceeds %d bytes", errMalformedChunk, MaxFrameSize)
-	}
-	return nil
-}
-
-func (r *chunkReader) takeParts(priority wire.Priority) (parts [][]byte) {
-	parts, r.parts[priority] = r.parts[priority], nil
-	if r.sharedSize != nil && parts != nil {
-		r.sharedSize.Add(-int64(len(parts)) * maxChunkSize)
-	}
-	return parts
-}
-
 // release returns the size of the incomplete frames to the shared budget.
 func (r *chunkReader) release() {
-	for priority := range priorityCount {
-		r.takeParts(priority)
+	for priority := range r.frames {
+		r.frames[priority].discard()
 	}
 }

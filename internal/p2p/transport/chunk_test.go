@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -28,7 +27,7 @@ func TestInterleavedFramesReassembleInOrderPerPriority(t *testing.T) {
 		for queue.sizes != [priorityCount]int{} {
 			stream = append(stream, queue.popBatch(nil)...)
 		}
-		reader := chunkReader{stream: bytes.NewReader(stream)}
+		reader := createChunkReader(stream)
 		for kind, body, err := reader.readChunk(); err == nil; kind, body, err = reader.readChunk() {
 			if kind <= chunkBulkEnd {
 				received[kind] = append(received[kind], body)
@@ -52,31 +51,48 @@ func TestUrgentFrameOvertakesStartedBulkFrame(t *testing.T) {
 	}
 }
 
-func TestIncompleteFramesAreBounded(t *testing.T) {
-	part := make([]byte, maxChunkSize)
-	addUntilError := func(reader *chunkReader) (size int) {
-		for size <= MaxFrameSize && reader.addPart(wire.Bulk, part) == nil {
-			size += maxChunkSize
-		}
-		return size
+func TestFrameAboveTheSizeLimitIsRefusedBeforeItsEnd(t *testing.T) {
+	frame, part, size := partialFrame{maxSize: MaxFrameSize}, make([]byte, maxChunkSize), 0
+	for size <= MaxFrameSize && frame.addPart(part) == nil {
+		size += maxChunkSize
 	}
-	if size := addUntilError(&chunkReader{}); size != MaxFrameSize-maxChunkSize {
+	if size != MaxFrameSize-maxChunkSize {
 		t.Fatalf("accepted %d bytes of one frame before its end chunk", size)
 	}
-	var sharedSize atomic.Int64
-	sharedSize.Store(maxReassemblySize)
-	reader := &chunkReader{sharedSize: &sharedSize}
-	size := addUntilError(reader)
-	reader.release()
-	if size != reservedReassemblySize || sharedSize.Load() != maxReassemblySize {
-		t.Fatalf("accepted %d bytes over the budget, and sharedSize is %d after release", size, sharedSize.Load())
+}
+
+func TestUnfinishedFramesAreBoundedAndDoNotDisplaceLaterOnes(t *testing.T) {
+	for _, unfinishedSize := range []int{1 << 20, wire.MaxHostMessageSize - maxChunkSize} {
+		var budget reassemblyBudget
+		part, heldSize := make([]byte, maxChunkSize), 0
+		startFrame := func(size int, evict func(error)) *partialFrame {
+			frame := &partialFrame{maxSize: wire.MaxHostMessageSize, budget: &budget, evict: evict}
+			for range size / maxChunkSize {
+				if err := frame.addPart(part); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return frame
+		}
+		for range 600 {
+			heldSize += unfinishedSize
+			startFrame(unfinishedSize, func(error) { heldSize -= unfinishedSize })
+			startFrame(4<<20, func(error) { t.Fatal("the honest sender was disconnected") }).discard()
+			if heldSize > maxReassemblySize || budget.size != heldSize {
+				t.Fatalf("unfinished frames hold %d bytes, and budget.size is %d", heldSize, budget.size)
+			}
+		}
 	}
+}
+
+func createChunkReader(stream []byte) *chunkReader {
+	return &chunkReader{stream: bytes.NewReader(stream), frames: [priorityCount]partialFrame{{maxSize: MaxFrameSize}, {maxSize: MaxFrameSize}}}
 }
 
 func FuzzReadChunk(f *testing.F) {
 	f.Add(appendChunk(appendChunk(nil, chunkKeepalive, nil), chunkBulkEnd, []byte("frame")))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		reader, total := chunkReader{stream: bytes.NewReader(stream)}, 0
+		reader, total := createChunkReader(stream), 0
 		for _, body, err := reader.readChunk(); err == nil; _, body, err = reader.readChunk() {
 			total += len(body)
 		}

@@ -35,22 +35,20 @@ type Config struct {
 const priorityCount = wire.Bulk + 1
 
 const (
-	// MaxFrameSize is the size limit of one frame.
+	// MaxFrameSize is the size limit of a producer's frames. That of other peers is wire.MaxHostMessageSize.
 	MaxFrameSize = 128 << 20
 	// maxQueueSize is the size, per peer and priority, at which a send queue refuses further frames.
 	maxQueueSize = 32 << 20
 	// queueEntrySize is the size charged for each queued frame in addition to its bytes.
 	queueEntrySize = 64
-	// maxReassemblySize bounds the sum of incomplete frames from hosts. Above it, a host's connection is closed
-	// when its incomplete frame exceeds reservedReassemblySize.
-	maxReassemblySize      = 256 << 20
-	reservedReassemblySize = 256 << 10
 
 	maxInboundHandshakes = 256
 	connectTimeout       = 2 * time.Second
 	handshakeTimeout     = 5 * time.Second
 	probeTimeout         = time.Second
 	writeTimeout         = 30 * time.Second
+	// flushTimeout bounds the time in which a stopping mesh delivers its queued frames.
+	flushTimeout = time.Second
 
 	// smallMeshSize is the largest peer count at which every link is timed like a producer link.
 	smallMeshSize = 64

@@ -54,6 +54,7 @@ type connection struct {
 	mutex          sync.Mutex
 	queue          sendQueue
 	isWriting      bool // True during the handshake too, which holds back queued frames.
+	isFlushing     bool // The writer ends the stream once the queue is empty.
 	lastWriteAt    time.Time
 	keepaliveTimer *time.Timer
 	closeCause     error
@@ -123,8 +124,12 @@ func (c *connection) writeQueue() {
 		c.mutex.Lock()
 		batch := c.queue.popBatch(buffer.plaintext[:0])
 		if len(batch) == 0 {
-			c.isWriting = false
+			isFlushed := c.isFlushing
+			c.isWriting = isFlushed // No writer may start after the end of the stream.
 			c.mutex.Unlock()
+			if isFlushed {
+				_ = c.stream.CloseWrite() // If it fails, so does the reader.
+			}
 			return
 		}
 		now := time.Now()
@@ -152,6 +157,20 @@ func (c *connection) writeRecords(batch []byte) error {
 	return nil
 }
 
+// flushAndClose sends the queued frames and the end of the stream, upon which the peer closes the connection.
+// Closing the socket earlier, with input unread, would reset the connection and discard frames in flight.
+func (c *connection) flushAndClose(cause error) {
+	c.mutex.Lock()
+	c.isFlushing = true
+	c.wakeWriter()
+	c.mutex.Unlock()
+	select {
+	case <-c.done:
+	case <-time.After(flushTimeout):
+		c.close(cause)
+	}
+}
+
 // close keeps the first cause and releases the queued frames.
 func (c *connection) close(cause error) {
 	c.mutex.Lock()
@@ -170,10 +189,11 @@ func (c *connection) getCloseCause() error {
 
 // readFrames delivers frames to the handler until an error occurs.
 func (c *connection) readFrames() error {
-	reader := chunkReader{stream: c.stream}
+	empty := partialFrame{maxSize: MaxFrameSize}
 	if !c.mesh.config.Directory.IsProducer(c.peer) {
-		reader.sharedSize = &c.mesh.reassemblySize
+		empty = partialFrame{maxSize: wire.MaxHostMessageSize, budget: &c.mesh.reassembly, evict: c.close}
 	}
+	reader := chunkReader{stream: c.stream, frames: [priorityCount]partialFrame{empty, empty}}
 	defer reader.release()
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(c.timing.readTimeout)); err != nil {

@@ -47,7 +47,8 @@ type Mesh struct {
 	taskMutex sync.RWMutex // Orders tasks.Go before tasks.Wait.
 	tasks     sync.WaitGroup
 
-	reassemblySize                                       atomic.Int64
+	reassembly reassemblyBudget
+
 	sentBytes, receivedBytes, droppedFrames, connections atomic.Uint64
 }
 
@@ -75,7 +76,8 @@ func NewMesh(config Config) (*Mesh, error) {
 	return mesh, err
 }
 
-// Run maintains the connections until ctx is cancelled, and returns nil after the last call to handler.
+// Run maintains the connections until ctx is cancelled. It then delivers the frames that were queued by that time,
+// for at most flushTimeout, and returns nil after the last call to handler.
 // It stops early and returns ErrDuplicateInstance if a peer proves that another process has this node's key.
 func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	m.handler = handler
@@ -167,7 +169,7 @@ func (m *Mesh) install(candidate *connection) bool {
 
 // serve runs an installed connection until it closes, then schedules a dial.
 func (m *Mesh) serve(served *connection) {
-	defer context.AfterFunc(m.ctx, func() { served.close(context.Cause(m.ctx)) })()
+	defer context.AfterFunc(m.ctx, func() { served.flushAndClose(context.Cause(m.ctx)) })()
 	if served.predecessorDone != nil {
 		<-served.predecessorDone
 	}

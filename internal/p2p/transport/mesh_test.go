@@ -92,6 +92,33 @@ func TestRestartedNodeReconnectsWithoutBeingDialed(t *testing.T) {
 	}
 }
 
+func TestHostFrameAboveTheLargestHostMessageClosesTheConnection(t *testing.T) {
+	configs := createConfigs(t, 2)
+	sender, receiver := startNode(t, configs[0]), startNode(t, configs[1])
+	expectConnection(t, sender, receiver)
+	sender.Send(1, wire.Bulk, make([]byte, wire.MaxHostMessageSize))
+	receiver.expectEvent(t, "frame", 0)
+	sender.Send(1, wire.Bulk, make([]byte, wire.MaxHostMessageSize+1))
+	receiver.expectEvent(t, "disconnect", 0)
+}
+
+func TestStoppingNodeDeliversItsQueuedFrames(t *testing.T) {
+	configs := createConfigs(t, 2)
+	sender, receiver := startNode(t, configs[0]), startNode(t, configs[1])
+	expectConnection(t, sender, receiver)
+	const frameCount = 100
+	frame := make([]byte, 10_000)
+	for range frameCount {
+		sender.Send(1, wire.Bulk, frame)
+		receiver.Send(0, wire.Bulk, frame) // Closing with unread input would reset the connection.
+	}
+	sender.stop()
+	for range frameCount {
+		receiver.expectEvent(t, "frame", 0)
+	}
+	receiver.expectEvent(t, "disconnect", 0)
+}
+
 // startGatedPair connects node 0 to node 1 through the returned gate.
 func startGatedPair(t *testing.T) (configs []Config, first, second *testNode, gate *gatedListener) {
 	configs = createConfigs(t, 2)
@@ -214,6 +241,21 @@ func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 		expectDelivery(t, sender, healthy)
 	}
 	sender.expectEvent(t, "disconnect", 2)
+}
+
+func TestPeerThatDoesNotReadCannotPreventAStop(t *testing.T) {
+	t.Parallel()
+	configs := createConfigs(t, 2)
+	sender, slow := startNode(t, configs[0]), createMesh(t, configs[1])
+	go func() {
+		_ = slow.Run(t.Context(), blockedHandler{&testNode{events: make(chan testEvent, 100)}, t.Context().Done()})
+	}()
+	sender.expectEvent(t, "connect", 1)
+	sender.Send(1, wire.Urgent, nil) // The peer blocks on it, and still sends keepalives.
+	go sender.stop()
+	if err := receive(t, sender.result); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {

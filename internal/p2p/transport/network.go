@@ -30,8 +30,8 @@ func NewNetwork(config Config, loop eventloop.Loop) (*Network, error) {
 	return &Network{mesh: mesh, loop: loop}, nil
 }
 
-// Run calls handler on the loop until ctx is cancelled, and then returns nil. It returns ErrDuplicateInstance
-// if another process has this node's key, in which case the caller must stop the node.
+// Run calls handler on the loop until ctx is cancelled, flushes the messages sent until then, and returns nil.
+// It returns ErrDuplicateInstance if another process has this node's key, in which case the caller must stop the node.
 func (n *Network) Run(ctx context.Context, handler wire.Handler) error {
 	slots := make([]chan struct{}, len(n.mesh.links))
 	for peer := range slots {

@@ -10,6 +10,8 @@ const (
 	mediumMessageSize = 1 << 20
 	// bucketMessageSize fits the largest payload with its lists and certificate.
 	bucketMessageSize = protocol.MaxPayloadSizeLimit + 2*mediumMessageSize
+	// MaxHostMessageSize is the size limit of any message that a host sends.
+	MaxHostMessageSize = bucketMessageSize
 )
 
 // The codes 1 to 19 belong to this file.
