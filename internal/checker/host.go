@@ -97,7 +97,7 @@ func New(options Options) (*Host, error) {
 	}
 	h.signer, err = signer.Open(signer.Options{
 		Chain: chain, Host: options.Index, Keys: options.Keys, Loop: options.Loop, FileSystem: options.FileSystem,
-		SignPerChecker: settings.SignPerChecker, OnFatal: h.reportFatal,
+		Logger: options.Logger, SignPerChecker: settings.SignPerChecker, OnFatal: h.reportFatal,
 	})
 	if err != nil {
 		return nil, err

@@ -6,8 +6,10 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -29,6 +31,8 @@ type Options struct {
 	Keys       protocol.CheckerKeys
 	Loop       eventloop.Loop
 	FileSystem storage.FileSystem
+	// Logger may be nil.
+	Logger *slog.Logger
 	// SignPerChecker signs once per checker and aggregates, in place of one signature for all.
 	SignPerChecker bool
 	// OnFatal runs once, after a failed write. The signer has then stopped.
@@ -64,7 +68,7 @@ type batch struct {
 
 // Open reads the signing record, which may be lost. The signer refuses every request until Enable.
 func Open(options Options) (*Signer, error) {
-	log, stored, err := openRecord(options.FileSystem, options.Chain, options.Host)
+	log, stored, err := openRecord(options.FileSystem, options.Chain, options.Host, cmp.Or(options.Logger, slog.Default()))
 	if err != nil {
 		return nil, err
 	}

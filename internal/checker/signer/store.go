@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -37,7 +38,7 @@ func CreateRecord(fileSystem storage.FileSystem, chainID protocol.Hash, nodeKey 
 // follows the loss of a third of stake's records. The host then trusts the empty record as it would an old one,
 // so it may count toward the dishonest stake at the undecided height. The error wraps fs.ErrExist if a record exists.
 func ForceCreateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) error {
-	log, _, err := openRecord(fileSystem, chain, host)
+	log, _, err := openRecord(fileSystem, chain, host, slog.Default())
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int
 	if err := imported.checkOwner(chain, host); err != nil {
 		return err
 	}
-	log, stored, err := openRecord(fileSystem, chain, host)
+	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
 	if err != nil {
 		return err
 	}
@@ -115,13 +116,14 @@ func readRecord(fileSystem storage.FileSystem) (*storage.FileLog, *record, error
 
 // openRecord returns the host's record, bound to chain and compacted. If the record is lost, it returns a nil log
 // and an empty record. A corrupt record counts as lost and is renamed.
-func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) (*storage.FileLog, *record, error) {
+func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, logger *slog.Logger) (*storage.FileLog, *record, error) {
 	owner := &record{ChainID: chain.ID, NodeKey: chain.Hosts[host].NodeKey}
 	log, stored, err := readRecord(fileSystem)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, owner, nil
 	case errors.Is(err, storage.ErrCorrupt):
+		logger.Error("signing record is corrupt and counts as lost", "error", err, "renamed_to", FileName+".corrupt")
 		return nil, owner, fileSystem.Rename(FileName, FileName+".corrupt")
 	case err != nil:
 		return nil, nil, err

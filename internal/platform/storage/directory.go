@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -81,11 +82,12 @@ func (d *Directory) ReadFile(name string) ([]byte, error) { return os.ReadFile(d
 
 // OpenFile implements FileSystem.
 func (d *Directory) OpenFile(name string, size int64) (File, error) {
-	file, err := os.OpenFile(d.GetPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(d.GetPath(name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := file.Truncate(size); err != nil {
+	_, err = file.Seek(size, io.SeekStart)
+	if err := errors.Join(err, file.Truncate(size)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -15,6 +15,8 @@ type FileSystem interface {
 // File is a file that is open for appending.
 type File interface {
 	Write(data []byte) (int, error)
+	// WriteAt overwrites synced bytes within one sector. A crash before the next Sync keeps all of data or none.
+	WriteAt(data []byte, offset int64) (int, error)
 	// Sync makes the file's content and size durable.
 	Sync() error
 	Close() error

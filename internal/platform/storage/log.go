@@ -18,6 +18,7 @@ type FileLog struct {
 	mutex   sync.Mutex // Held across write and sync, so that only the last frame can be torn.
 	file    File
 	marker  frameMarker
+	size    int
 	failure error
 }
 
@@ -48,15 +49,30 @@ func OpenLog(fileSystem FileSystem, name string) (*FileLog, [][]byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("open log %s: %w", name, err)
 	}
-	file, err := fileSystem.OpenFile(name, int64(validSize))
-	if err != nil {
+	log := &FileLog{fileSystem: fileSystem, name: name, marker: marker, size: validSize}
+	if isLogVersion1(content) {
+		if err := log.Replace(records...); err != nil {
+			return nil, nil, err
+		}
+		return log, records, nil
+	}
+	if log.file, err = fileSystem.OpenFile(name, int64(validSize)); err != nil {
 		return nil, nil, fmt.Errorf("open log %s: %w", name, err)
 	}
 	// A process that was killed before its sync leaves readable records that a power loss would still remove.
-	if err := errors.Join(file.Sync(), fileSystem.SyncDirectory()); err != nil {
-		return nil, nil, fmt.Errorf("sync log %s: %w", name, errors.Join(err, file.Close()))
+	if err := errors.Join(log.appendAndSync(nil), fileSystem.SyncDirectory()); err != nil {
+		return nil, nil, fmt.Errorf("sync log %s: %w", name, errors.Join(err, log.file.Close()))
 	}
-	return &FileLog{fileSystem: fileSystem, name: name, file: file, marker: marker}, records, nil
+	return log, records, nil
+}
+
+func (l *FileLog) appendAndSync(frame []byte) error {
+	if err := writeAndSync(l.file, frame); err != nil {
+		return err
+	}
+	l.size += len(frame)
+	_, err := l.file.WriteAt(encodeSyncedSize(l.size), int64(syncedSizeOffset))
+	return err
 }
 
 // Append implements Log. A crash keeps all the records of one call or none.
@@ -66,7 +82,7 @@ func (l *FileLog) Append(records ...[]byte) error {
 	if l.failure != nil {
 		return l.failure
 	}
-	if err := writeAndSync(l.file, appendFrame(nil, l.marker, records)); err != nil {
+	if err := l.appendAndSync(appendFrame(nil, l.marker, records)); err != nil {
 		l.failure = fmt.Errorf("append to log %s: %w", l.name, err)
 	}
 	return l.failure
@@ -88,7 +104,7 @@ func (l *FileLog) Replace(records ...[]byte) error {
 	if l.file != nil {
 		_ = l.file.Close() // The file is unlinked, so its content no longer matters.
 	}
-	l.file, l.marker = file, marker
+	l.file, l.marker, l.size = file, marker, len(content)
 	return nil
 }
 

@@ -80,6 +80,66 @@ func TestTornTailIsRemovedAndEarlierDamageIsAnError(t *testing.T) {
 	}
 }
 
+// listDamagedTails returns content with its bytes from offset on zeroed, and with them removed.
+func listDamagedTails(content []byte, offset int) [][]byte {
+	return [][]byte{append(bytes.Clone(content[:offset]), make([]byte, len(content)-offset)...), content[:offset]}
+}
+
+func TestDamageToAnyAcknowledgedFrameIsCorruption(t *testing.T) {
+	directory, err := OpenDirectory(t.TempDir(), "checker")
+	requireNoError(t, err)
+	defer directory.Close()
+	log, err := CreateLog(directory, "log")
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(log.Append([]byte("first")), log.Append([]byte("second")), log.Close()))
+	content, err := directory.ReadFile("log")
+	requireNoError(t, err)
+	for offset := range content {
+		flipped := bytes.Clone(content)
+		flipped[offset] ^= 3 // also turns version 2 into 1
+		for _, damaged := range append(listDamagedTails(content, offset), flipped) {
+			if _, records, _, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("damage at offset %d: records = %q, error = %v", offset, records, err)
+			}
+		}
+	}
+}
+
+func TestVersion1LogIsMigratedUnlessDamageExceedsItsLastFrame(t *testing.T) {
+	marker, expected := frameMarker([]byte("12345678")), [][]byte{[]byte("first"), []byte("second")}
+	content := appendFrame(appendFrame([]byte(logMagic+"\x01"), marker, expected[:1]), marker, expected[1:])
+	syncedSize := len(content)
+	content = appendFrame(content, marker, [][]byte{[]byte("torn")})
+	for offset := range syncedSize {
+		if _, _, _, err := decodeLog(listDamagedTails(content, offset)[0]); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("zeros from offset %d: error = %v", offset, err)
+		}
+	}
+	for size := syncedSize; size < len(content); size++ {
+		fileSystem := NewMemoryFileSystem()
+		_, err := replaceFile(fileSystem, "log", content[:size])
+		requireNoError(t, err)
+		for range 2 {
+			_, records, err := OpenLog(fileSystem, "log")
+			if migrated, _ := fileSystem.ReadFile("log"); err != nil || !areRecordsEqual(records, expected) || isLogVersion1(migrated) {
+				t.Fatalf("size %d: records = %q, error = %v, file = %q", size, records, err, migrated)
+			}
+		}
+	}
+}
+
+func BenchmarkLogAppend(b *testing.B) {
+	directory, err := OpenDirectory(b.TempDir(), "checker")
+	requireNoError(b, err)
+	defer directory.Close()
+	log, err := CreateLog(directory, "log")
+	requireNoError(b, err)
+	defer log.Close()
+	for record := make([]byte, 500); b.Loop(); {
+		requireNoError(b, log.Append(record))
+	}
+}
+
 func TestMissingLogDiffersFromEmptyLog(t *testing.T) {
 	directory, err := OpenDirectory(t.TempDir()+"/a/b", "checker")
 	requireNoError(t, err)

@@ -9,20 +9,26 @@ import (
 	"slices"
 )
 
-// A log file is logMagic, a version byte, one frame written by Replace, and one frame per Append:
+// A log file is a header, one frame written by Replace, and one frame per Append:
 //
-//	frame = marker (8) | CRC-32C of the other fields (4) | body size (8) | body
-//	body  = { record size (8) | record }
+//	header = logMagic | version (1) | synced size (8) | CRC-32C of the synced size (4)
+//	frame  = marker (8) | CRC-32C of the other fields (4) | body size (8) | body
+//	body   = { record size (8) | record }
 //
-// Integers are big-endian. A frame is written only after the previous one is synced, so a damaged frame is torn
-// if it is the last, and corrupt if another marker follows. The marker is random per file, so that record
-// content cannot imitate it. Damage confined to the last appended frame is indistinguishable from a torn write.
+// Integers are big-endian. The synced size is overwritten after each sync, within one sector, and the next sync
+// makes it durable. So it covers every acknowledged frame, or after a power loss at least all but the last.
+// A missing or invalid frame is corrupt if it starts below the synced size or another marker follows, and is
+// otherwise torn. The marker is random per file, so that record content cannot imitate it.
+//
+// The header of version 1 ends after the version.
 const (
-	logMagic        = "bucketchain log\n"
-	logVersion      = 1
-	markerSize      = 8
-	checksumEnd     = markerSize + 4
-	frameHeaderSize = checksumEnd + 8
+	logMagic         = "bucketchain log\n"
+	logVersion       = 2
+	syncedSizeOffset = len(logMagic) + 1
+	logHeaderSize    = syncedSizeOffset + 8 + 4
+	markerSize       = 8
+	checksumEnd      = markerSize + 4
+	frameHeaderSize  = checksumEnd + 8
 )
 
 type frameMarker [markerSize]byte
@@ -35,8 +41,35 @@ func computeChecksum(frame []byte) uint32 {
 
 func encodeLog(records [][]byte) (marker frameMarker, content []byte) {
 	_, _ = rand.Read(marker[:]) // Read never fails.
-	return marker, appendFrame(append([]byte(logMagic), logVersion), marker, records)
+	content = appendFrame(make([]byte, logHeaderSize), marker, records)
+	copy(content, slices.Concat([]byte(logMagic), []byte{logVersion}, encodeSyncedSize(len(content))))
+	return marker, content
 }
+
+func encodeSyncedSize(size int) []byte {
+	field := binary.BigEndian.AppendUint64(nil, uint64(size))
+	return binary.BigEndian.AppendUint32(field, crc32.Checksum(field, checksumTable))
+}
+
+// decodeLogHeader returns the offset of the first frame and a size up to which frames cannot be torn.
+func decodeLogHeader(content []byte) (firstOffset, syncedSize int, err error) {
+	if len(content) < logHeaderSize+markerSize || !bytes.HasPrefix(content, []byte(logMagic)) {
+		return 0, 0, fmt.Errorf("%w: invalid file header", ErrCorrupt)
+	}
+	if isLogVersion1(content) {
+		return syncedSizeOffset, syncedSizeOffset + frameHeaderSize, nil // The first frame is synced before the file gets its name.
+	}
+	if version := content[len(logMagic)]; version > logVersion {
+		return 0, 0, fmt.Errorf("%w: log version %d, expected at most %d", ErrFormat, version, logVersion)
+	}
+	syncedSize = int(binary.BigEndian.Uint64(content[syncedSizeOffset:]))
+	if !bytes.HasPrefix(content[syncedSizeOffset:], encodeSyncedSize(syncedSize)) {
+		return 0, 0, fmt.Errorf("%w: invalid checksum of the synced size", ErrCorrupt)
+	}
+	return logHeaderSize, syncedSize, nil
+}
+
+func isLogVersion1(content []byte) bool { return content[len(logMagic)] == 1 }
 
 func appendFrame(buffer []byte, marker frameMarker, records [][]byte) []byte {
 	bodySize := 0
@@ -55,28 +88,27 @@ func appendFrame(buffer []byte, marker frameMarker, records [][]byte) []byte {
 
 // decodeLog returns the records, which alias content, and the size of content without a torn last frame.
 func decodeLog(content []byte) (marker frameMarker, records [][]byte, validSize int, err error) {
-	const firstOffset = len(logMagic) + 1
-	if len(content) < firstOffset+frameHeaderSize || !bytes.HasPrefix(content, []byte(logMagic)) {
-		return marker, nil, 0, fmt.Errorf("%w: invalid file header", ErrCorrupt)
+	offset, syncedSize, err := decodeLogHeader(content)
+	if err != nil {
+		return marker, nil, 0, err
 	}
-	if version := content[len(logMagic)]; version != logVersion {
-		return marker, nil, 0, fmt.Errorf("%w: log version %d, expected %d", ErrFormat, version, logVersion)
-	}
-	marker = frameMarker(content[firstOffset:])
-	offset := firstOffset
-	for offset < len(content) {
+	marker = frameMarker(content[offset:])
+	for {
 		frameRecords, frameSize := decodeFrame(content[offset:], marker)
 		if frameSize == 0 {
-			// The first frame is synced before the file gets its name, so it cannot be torn.
-			if offset == firstOffset || bytes.Contains(content[offset+1:], marker[:]) {
-				return marker, nil, 0, fmt.Errorf("%w: invalid frame at offset %d of %d", ErrCorrupt, offset, len(content))
-			}
 			break
 		}
-		records = append(records, frameRecords...)
-		offset += frameSize
+		records, offset = append(records, frameRecords...), offset+frameSize
+	}
+	if tail := content[offset:]; offset < syncedSize || bytes.LastIndex(tail, marker[:]) > 0 || isLogVersion1(content) && !isWithinOneFrame(tail, marker) {
+		return marker, nil, 0, fmt.Errorf("%w: missing or invalid frame at offset %d of %d", ErrCorrupt, offset, max(syncedSize, len(content)))
 	}
 	return marker, records, offset, nil
+}
+
+// isWithinOneFrame reports whether tail is too short for a frame, or starts with a frame header that covers all of it.
+func isWithinOneFrame(tail []byte, marker frameMarker) bool {
+	return len(tail) < frameHeaderSize || frameMarker(tail) == marker && binary.BigEndian.Uint64(tail[checksumEnd:]) >= uint64(len(tail)-frameHeaderSize)
 }
 
 // decodeFrame returns a frameSize of 0 if content does not start with a valid frame.

@@ -26,6 +26,8 @@ type memoryFile struct {
 	owner      *MemoryFileSystem
 	content    []byte
 	syncedSize int
+	// syncedPrefix holds the start of the file as of the last sync, as far as WriteAt has changed it since.
+	syncedPrefix []byte
 }
 
 // faultInjector fails every operation after a set number have succeeded.
@@ -54,13 +56,13 @@ func (m *MemoryFileSystem) FailAfter(operationCount int) {
 	m.faults = faultInjector{isEnabled: true, remainingCount: operationCount}
 }
 
-// Crash simulates a power loss. Unsynced directory changes may be lost, and each file keeps a random prefix of its
+// Crash simulates a power loss. Unsynced directory changes and overwrites may be lost, and each file keeps a random prefix of its
 // unsynced bytes, possibly with one of them damaged. Files that were open no longer affect the file system.
 func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	survivors := m.syncedFiles
-	if random.IntN(2) == 0 {
+	survivors, keepsChanges := m.syncedFiles, random.IntN(2) == 0
+	if keepsChanges {
 		survivors = m.files
 	}
 	m.files = map[string]*memoryFile{}
@@ -68,6 +70,9 @@ func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 		file := survivors[name]
 		keptSize := random.IntN(len(file.content) - file.syncedSize + 1)
 		content := bytes.Clone(file.content[:file.syncedSize+keptSize])
+		if !keepsChanges {
+			copy(content[:file.syncedSize], file.syncedPrefix)
+		}
 		if keptSize > 0 && random.IntN(2) == 0 {
 			content[file.syncedSize+random.IntN(keptSize)] ^= 0xff
 		}
@@ -143,6 +148,18 @@ func (f *memoryFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (f *memoryFile) Sync() error { return f.owner.apply(func() { f.syncedSize = len(f.content) }) }
+func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	err = f.owner.apply(func() {
+		if end := int(offset) + len(data); end > len(f.syncedPrefix) {
+			f.syncedPrefix = append(f.syncedPrefix, f.content[len(f.syncedPrefix):end]...)
+		}
+		count = copy(f.content[offset:], data)
+	})
+	return count, err
+}
+
+func (f *memoryFile) Sync() error {
+	return f.owner.apply(func() { f.syncedSize, f.syncedPrefix = len(f.content), nil })
+}
 
 func (f *memoryFile) Close() error { return nil }
