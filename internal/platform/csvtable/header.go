@@ -91,7 +91,7 @@ func (h *header) fillRow(row *Row, fields []string) error {
 			return &Error{Line: row.Line, Message: fmt.Sprintf("row %.200q has no %s; fill it in or remove the row",
 				strings.Join(fields, string(h.delimiter)), row.columns[position])}
 		}
-		row.values[position] = fields[index]
 	}
+	row.fields = fields
 	return nil
 }

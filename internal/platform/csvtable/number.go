@@ -2,14 +2,15 @@ package csvtable
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 var (
-	// wholeNumberPatterns capture the digits, with their separators, of the spellings that have only one reading.
-	// One period or comma before three digits is absent: 1.234 and 1,234 may each be a fraction or 1234.
+	// wholeNumberPatterns capture the integer part with its separators.
 	wholeNumberPatterns = []*regexp.Regexp{
 		regexp.MustCompile(`^(\d+)(?:[.,](?:0{1,2}|0{4,}))?$`),
 		regexp.MustCompile(`^([1-9]\d{0,2}(?:[ \x{a0}\x{202f}'’_]\d{3})+)(?:[.,]0+)?$`),
@@ -17,20 +18,36 @@ var (
 		regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d{2,3})*,\d{3})\.0+$`),
 		regexp.MustCompile(`^([1-9]\d{0,2}(?:\.\d{3}){2,})$`),
 		regexp.MustCompile(`^([1-9]\d{0,2}(?:\.\d{3})+),0+$`),
+		ambiguousPattern,
 	}
-	ambiguousPattern  = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
-	scientificPattern = regexp.MustCompile(`^\d+([.,]\d+)?[eE][+-]?\d+$`)
-	nonDigitPattern   = regexp.MustCompile(`\D`)
+	// ambiguousPattern matches 1.234 and 1,234, which may each be a fraction or 1234.
+	ambiguousPattern   = regexp.MustCompile(`^([1-9]\d{0,2}[.,]\d{3})$`)
+	splitNumberPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2}(,\d{2,3})*,\d{3}(\.\d+)?(,|$)`)
+	scientificPattern  = regexp.MustCompile(`^\d+([.,]\d+)?[eE][+-]?\d+$`)
+	nonDigitPattern    = regexp.MustCompile(`\D`)
 )
 
-// ParseUint returns the value of column as a non-negative integer.
-// It accepts digit grouping and a zero fraction where they have only one reading.
+// separatorUse tracks the meaning of a comma or a period in one column.
+type separatorUse struct {
+	// isGrouping is set by a value with only one reading, such as 1,000,000. isDecimal is set by one such as 5,00.
+	isGrouping, isDecimal bool
+	// ambiguity reports the first value, such as 2,500, that was read as if the separator grouped digits.
+	ambiguity error
+}
+
+// ParseUint returns the value of column as a non-negative integer. It accepts digit grouping and a zero fraction.
+// It reads 2,500 and 2.500 as 2500, and Read then fails unless other values of the column confirm that reading.
 func (r *Row) ParseUint(column string) (uint64, error) {
+	position := slices.Index(r.columns, column)
 	text := strings.TrimPrefix(r.GetText(column), "+")
+	if joined := r.findSplitNumber(position); joined != "" {
+		return 0, r.NewError(column, fmt.Sprintf("may be the start of %s; write the number without separators, or delete the column after %s", joined, column))
+	}
 	value, err := strconv.ParseUint(text, 10, 64)
 	for index := 0; errors.Is(err, strconv.ErrSyntax) && index < len(wholeNumberPatterns); index++ {
 		if match := wholeNumberPatterns[index].FindStringSubmatch(text); match != nil {
 			value, err = strconv.ParseUint(nonDigitPattern.ReplaceAllString(match[1], ""), 10, 64)
+			r.recordSeparators(position, match[1], text[len(match[1]):])
 		}
 	}
 	switch {
@@ -38,11 +55,44 @@ func (r *Row) ParseUint(column string) (uint64, error) {
 		return value, nil
 	case errors.Is(err, strconv.ErrRange):
 		return 0, r.NewError(column, "exceeds 18446744073709551615; use a smaller value")
-	case ambiguousPattern.MatchString(text):
-		return 0, r.NewError(column, "is ambiguous: the separator may group thousands or start a fraction; write an integer with digits only")
 	case scientificPattern.MatchString(text):
 		return 0, r.NewError(column, "is in scientific notation, which may have lost digits; format the column as text or as a number without decimals, and save it again")
 	default:
 		return 0, r.NewError(column, "is not a non-negative integer; write it with digits only, without a sign, unit or fraction")
 	}
+}
+
+// findSplitNumber returns the number, such as 12,500 without quotes, that a column may form with an ignored column after it.
+func (r *Row) findSplitNumber(position int) string {
+	index := r.header.fieldIndexes[position]
+	if r.header.delimiter != ',' || index+1 == len(r.fields) || len(r.fields[index]) > len("+999") || slices.Contains(r.header.fieldIndexes, index+1) {
+		return ""
+	}
+	return strings.TrimSuffix(splitNumberPattern.FindString(strings.Join(r.fields[index:], ",")), ",")
+}
+
+func (r *Row) recordSeparators(position int, integer, fraction string) {
+	for index, separator := range ",." {
+		use := &r.separatorUses[position][index]
+		switch {
+		case !strings.ContainsRune(integer, separator):
+			use.isDecimal = use.isDecimal || strings.ContainsRune(fraction, separator)
+		case !ambiguousPattern.MatchString(integer + fraction):
+			use.isGrouping = true
+		case use.ambiguity == nil:
+			use.ambiguity = r.NewError(r.columns[position], "is ambiguous: the separator may group thousands or start a fraction; write an integer with digits only")
+		}
+	}
+}
+
+// checkSeparators runs after the last row.
+func (r *Row) checkSeparators() error {
+	for _, uses := range r.separatorUses {
+		for _, use := range uses {
+			if use.ambiguity != nil && (use.isDecimal || !use.isGrouping) {
+				return use.ambiguity
+			}
+		}
+	}
+	return nil
 }

@@ -39,11 +39,16 @@ type Row struct {
 	// Line is the row's 1-based line number.
 	Line    int
 	columns []string
-	values  []string
+	header  *header
+	fields  []string
+	// separatorUses holds the use of the comma and the period in each column, over all rows so far.
+	separatorUses [][2]separatorUse
 }
 
 // GetText returns the trimmed, non-empty value of column, which must be one of the columns given to Read.
-func (r *Row) GetText(column string) string { return r.values[slices.Index(r.columns, column)] }
+func (r *Row) GetText(column string) string {
+	return r.fields[r.header.fieldIndexes[slices.Index(r.columns, column)]]
+}
 
 // NewError returns an *Error about the value of column. problem completes the sentence and names the fix.
 func (r *Row) NewError(column, problem string) error {
@@ -52,6 +57,7 @@ func (r *Row) NewError(column, problem string) error {
 
 // Read calls visit for each data row of the table whose header names all columns, in any order and case.
 // columns are in lower case with underscores. It stops at the first error.
+// An error may concern an earlier row, so the caller acts on no row until Read has returned nil.
 func Read(input io.Reader, columns []string, visit func(*Row) error) error {
 	text := transform.NewReader(input, transform.Chain(unicode.BOMOverride(transform.Nop), &newlineNormalizer{}))
 	buffered := bufio.NewReaderSize(text, maxPreambleSize)
@@ -67,13 +73,13 @@ func Read(input io.Reader, columns []string, visit func(*Row) error) error {
 		return err
 	}
 	reader := newCSVReader(buffered, header.delimiter)
-	row := Row{columns: columns, values: make([]string, len(columns))}
+	row := Row{columns: columns, header: header, separatorUses: make([][2]separatorUse, len(columns))}
 	for {
 		fields, err := reader.Read()
 		if parseError := (*csv.ParseError)(nil); errors.As(err, &parseError) {
 			return &Error{Line: header.line + parseError.StartLine, Message: fmt.Sprintf("%v; enclose the whole value in quotes and double each quote in it", parseError.Err)}
 		} else if errors.Is(err, io.EOF) {
-			return nil
+			return row.checkSeparators()
 		} else if err != nil {
 			return err
 		}

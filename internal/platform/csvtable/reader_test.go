@@ -74,6 +74,34 @@ func TestErrorsNameTheLineTheValueAndTheCause(t *testing.T) {
 	}
 }
 
+func TestOtherValuesOfTheColumnDecideWhetherASeparatorGroupsDigits(t *testing.T) {
+	for rows, isAccepted := range map[string]bool{
+		"0;2,500\n0;1,000,000":         true,
+		"0;2.500\n0;1.000,00":          true,
+		"0;2.500\n0;1,000,000":         false,
+		"0;2,500\n1,000,000;5":         false,
+		"0;2,500\n0;1,000,000\n0;5,00": false,
+	} {
+		pairs, err := readPairs("offset_ms;amount\n" + rows)
+		if isAccepted && (err != nil || pairs[0][1] != 2500) || !isAccepted && !strings.Contains(fmt.Sprint(err), "is ambiguous") {
+			t.Errorf("%q: got %v, %v, expected isAccepted %t", rows, pairs, err, isAccepted)
+		}
+	}
+}
+
+func TestNumberThatSpillsIntoAnIgnoredColumnIsRefused(t *testing.T) {
+	const start = "offset_ms,amount,name,note\n"
+	for _, row := range []string{"0,12,500", "0,12,500,Ann", "0,1,00,000", "0,12,500.00,"} {
+		if _, err := readPairs(start + row); !strings.Contains(fmt.Sprint(err), "may be the start of") {
+			t.Errorf("%q: got %v", row, err)
+		}
+	}
+	pairs, err := readPairs(start + "12,500,Ann\n1,1200,500\n2,12,50\n3,12,5000\n4,12,500 Main St")
+	if expected := [][2]uint64{{12, 500}, {1, 1200}, {2, 12}, {3, 12}, {4, 12}}; err != nil || !slices.Equal(pairs, expected) {
+		t.Errorf("got %v, %v, expected %v", pairs, err, expected)
+	}
+}
+
 func TestFormattedNumbersAreReadExactlyOrRefusedAsAmbiguous(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		value := rapid.Uint64().Draw(t, "value")
