@@ -88,3 +88,18 @@ func TestAddressBookMustNameExactlyTheNodesOfTheGenesis(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedFileHasOnlyTheKeysThatDifferFromTheDefaults(t *testing.T) {
+	path, saved := writeFile(t, ""), NewDefault(api.RoleProducer)
+	saved.AccountsFile, saved.Producer.Archive = "", true
+	if err := saved.Save(path, api.RoleProducer); err != nil {
+		t.Fatal(err)
+	}
+	content, _ := os.ReadFile(path)
+	if _, keys, _ := strings.Cut(string(content), "\n"); keys != "accounts_file = ''\nversion = 1\n\n[producer]\narchive = true\n" {
+		t.Errorf("the saved file is:\n%s", content)
+	}
+	if loaded, err := Read(path, api.RoleProducer); err != nil || !bytes.Equal(loaded.Encode(api.RoleProducer), saved.Encode(api.RoleProducer)) {
+		t.Errorf("the configuration does not survive a round trip, error %v", err)
+	}
+}

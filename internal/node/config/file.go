@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strconv"
 	"strings"
 
@@ -77,9 +78,27 @@ func (c *Config) Encode(role api.Role) []byte {
 	return encode(file)
 }
 
-// Save atomically writes the result of Encode to path.
+// Save atomically writes the version and the keys that differ from the defaults, so that the others follow the
+// defaults of later releases.
 func (c *Config) Save(path string, role api.Role) error {
-	return durablefile.Replace(path, durablefile.Public, bytes.NewReader(c.Encode(role)))
+	var values, defaults map[string]any
+	if err := errors.Join(toml.Unmarshal(c.Encode(role), &values), toml.Unmarshal(NewDefault(role).Encode(role), &defaults)); err != nil {
+		return err
+	}
+	delete(defaults, "version")
+	deleteDefaults(values, defaults)
+	content := fmt.Sprintf("# An omitted key has its default. 'bucketchain config %s' prints and explains every key.\n%s", role, encode(values))
+	return durablefile.Replace(path, durablefile.Public, strings.NewReader(content))
+}
+
+func deleteDefaults(values, defaults map[string]any) {
+	for key, value := range values {
+		if reflect.DeepEqual(value, defaults[key]) {
+			delete(values, key)
+		} else if table, isTable := defaults[key].(map[string]any); isTable {
+			deleteDefaults(value.(map[string]any), table)
+		}
+	}
 }
 
 func encode(value any) []byte {
