@@ -41,6 +41,10 @@ func TestDevnetStopsCleanlyAndResumesOnOtherPorts(t *testing.T) {
 	directory := t.TempDir()
 	first, manifest := startDevnet(t, directory, smallSizeFlags...)
 	requireRefusal(t, "another devnet is running", "devnet", "--dir", directory)
+	for _, node := range manifest.Nodes {
+		requireSuccess(t, syscall.Kill(node.PID, syscall.SIGHUP))
+		waitUntil(t, node.Name+" logs the signal", func() bool { return strings.Contains(readFile(t, node.LogFile), "ignoring SIGHUP") })
+	}
 	number := waitForNumber(t, manifest.Nodes[0].APIURL, 2)
 	requireSuccess(t, syscall.Kill(manifest.Nodes[1].PID, syscall.SIGSTOP))
 	first.terminate(t)

@@ -53,6 +53,10 @@ type process struct {
 // Run runs a node until ctx is cancelled, and then shuts it down and returns nil. It returns an error if the node
 // cannot start, if storage fails, or if another process runs with the same keys. It sets the process's GC percent.
 func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks Hooks) error {
+	runContext, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	logger := newLogger(configuration, os.Stderr)
+	ignoreHangups(runContext, logger)
 	member, err := LoadMember(configuration, role)
 	if err != nil {
 		return err
@@ -60,9 +64,7 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	if isGCConfigured() {
 		debug.SetGCPercent(configuration.GCPercent)
 	}
-	runContext, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	logger := newLogger(configuration, os.Stderr).With("node", member.Keys.Name)
+	logger = logger.With("node", member.Keys.Name)
 	p := &process{Member: member, config: configuration, hooks: hooks, logger: logger, stop: stop}
 	if err = p.openStorage(role); err == nil {
 		if err = p.openListeners(); err == nil {
