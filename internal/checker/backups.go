@@ -10,7 +10,7 @@ import (
 const maxRequestedDrawCount = 4
 
 func (h *Host) handleBackupRequest(producer wire.Peer, request *wire.BackupRequest) {
-	if !producer.IsProducer(h.chain) || h.isDecided(request.Height) || len(request.Committees) > maxRequestedDrawCount*int(h.chain.BucketCount) {
+	if !producer.IsProducer(h.chain) || h.finality.IsDecided(request.Height) || len(request.Committees) > maxRequestedDrawCount*int(h.chain.BucketCount) {
 		return
 	}
 	block := h.findBlock(request.HeaderHash)

@@ -59,19 +59,19 @@ func (h *Host) findBlock(hash protocol.Hash) *block {
 
 func (h *Host) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 	sealed, isProducer := &message.Sealed, sender.IsProducer(h.chain)
-	if h.isDecided(sealed.Header.Height) && isProducer {
+	if h.finality.IsDecided(sealed.Header.Height) && isProducer {
 		h.sendDecision(sender, &sealed.Header)
 	}
-	if h.getDecidedHeight() >= observedHeightCount && sealed.Header.Height <= h.getDecidedHeight()-observedHeightCount {
+	if h.finality.GetDecidedHeight() >= observedHeightCount && sealed.Header.Height <= h.finality.GetDecidedHeight()-observedHeightCount {
 		return
 	}
 	// The certificates are verified beside the seal. They are worth having even if the seal is invalid.
 	parent := message.Parent
-	if parent != nil && parent.Header.Number > h.final.Header.Number {
-		h.verifyCertificate(sender, parent)
+	if parent != nil && parent.Header.Number > h.finality.GetHead().Header.Number {
+		h.finality.VerifyCertificate(sender, parent)
 	}
 	if message.Void != nil {
-		h.handleVoid(sender, message.Void)
+		h.finality.HandleVoid(sender, message.Void)
 	}
 	h.queue.Verify(sender, verification.ComputeKey(sealed), func() error { return h.chain.VerifySeal(sealed) }, func() {
 		block := h.openBlock(sealed, sender)
@@ -95,7 +95,7 @@ func (h *Host) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 // sendDecision tells a producer that still works on a decided height how it ended.
 func (h *Host) sendDecision(producer wire.Peer, header *protocol.Header) {
 	// An announcement that merely crossed the certificate needs no answer.
-	isRecent := header.Height == h.final.Header.Height && h.options.Loop.Now().Sub(h.finalTime).Abs() < pollInterval
+	isRecent := header.Height == h.finality.GetHead().Header.Height && h.health.GetTimeSinceHead() < pollInterval
 	if isRecent || !h.allowReply(producer) {
 		return
 	}
@@ -110,7 +110,7 @@ func (h *Host) sendDecision(producer wire.Peer, header *protocol.Header) {
 // openBlock returns the block of a header with a verified seal, or nil if its height is decided.
 func (h *Host) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *block {
 	h.gossip.ObserveSealedHeader(sealed)
-	if h.isDecided(sealed.Header.Height) {
+	if h.finality.IsDecided(sealed.Header.Height) {
 		return nil
 	}
 	hash := sealed.Header.Hash()
@@ -136,13 +136,13 @@ func (h *Host) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *block
 
 // closeDecidedBlocks keeps the latest final block, so that a slow host finishes its vote and serves its buckets.
 func (h *Host) closeDecidedBlocks() {
-	if block := h.findBlock(h.final.Header.Hash()); block != nil {
+	if block := h.findBlock(h.finality.GetHead().Header.Hash()); block != nil {
 		h.recordStage(block, api.StageCertificate)
 	}
 	h.closeBlocks(func(block *block) bool {
-		return h.isDecided(block.getHeight()) && block.sealed.Header != h.final.Header
+		return h.finality.IsDecided(block.getHeight()) && block.sealed.Header != h.finality.GetHead().Header
 	})
-	h.relay.Release(h.getDecidedHeight())
+	h.relay.Release(h.finality.GetDecidedHeight())
 }
 
 // closeBlocks replaces Host.blocks, so a caller that is iterating over it is undisturbed.
@@ -178,7 +178,7 @@ func (h *Host) recordStage(block *block, stage string) {
 		return
 	}
 	block.stages[stage] = float64(h.options.Loop.Now().UnixMicro())/1000 - float64(header.TimestampMS)
-	if *header == h.final.Header {
+	if *header == h.finality.GetHead().Header {
 		h.options.Records.PutTimings(api.BlockTimings{
 			Number: header.Number, Height: header.Height, TimestampMS: header.TimestampMS, TransactionCount: header.TransactionCount, StagesMS: block.stages,
 		})

@@ -49,10 +49,7 @@ func (h *Host) loadFraudProof(block *block) {
 
 // handleFraudProof handles a verified, stored proof against a sealed header.
 func (h *Host) handleFraudProof(proof *protocol.FraudProof) {
-	certificate, err := h.options.Records.GetCertificate(proof.Header.Number)
-	if h.reportFatal(err); certificate != nil && certificate.Header == proof.Header {
-		h.raiseFraudAlarm(certificate)
-	}
+	h.finality.HandleFraud(proof.Header)
 	sealed := &protocol.SealedHeader{Header: proof.Header, Seal: proof.Seal}
 	h.queue.MarkValid(verification.ComputeKey(sealed))
 	producer := h.producers[h.options.Random.IntN(len(h.producers))]

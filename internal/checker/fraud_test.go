@@ -107,7 +107,7 @@ func TestBrokenStakeAssumptionStopsSigningForGood(t *testing.T) {
 		"certificate of a proven fraud": func(n *scriptedNetwork) {
 			invalid := n.buildInvalidBlock()
 			n.announce(invalid)
-			n.finalize(invalid)
+			n.send(0, &wire.Final{Certificate: *invalid.Certificate})
 		},
 		"two final headers of one number": func(n *scriptedNetwork) {
 			twin := n.buildBlock(2, testchain.Edits{})

@@ -12,13 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/checker/inclusion"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
-	"github.com/sitarapay/bucketchain/internal/node/freshness"
+	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -45,17 +44,11 @@ type Host struct {
 	budgets budgets
 	metrics metrics
 
-	final *protocol.Certificate
-	// finalTime is when the host learned final, or when it started.
-	finalTime time.Time
-	// durableFinal is the latest synced certificate. The status reports it, so a power loss never lowers final_number.
-	durableFinal   *protocol.Certificate
-	isSyncingFinal bool
-	freshness      freshness.Monitor
-	// void is the highest known void certificate, or nil.
-	void *protocol.VoidCertificate
-	// certificates holds recent verified certificates by their hash.
-	certificates *lru.Cache[protocol.Hash, *protocol.Certificate]
+	finality *finality.Tracker
+	health   *health.Monitor
+	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
+	syncedHead     *protocol.Certificate
+	previousNumber uint64
 	// announced holds each producer's latest unverified certificate, which the next header may name.
 	announced    []*protocol.Certificate
 	nextPollTime time.Time
@@ -85,8 +78,6 @@ func New(options Options) (*Host, error) {
 		options: options, chain: chain, self: wire.GetHostPeer(chain, options.Index),
 		producers: wire.ListProducers(chain), hosts: wire.ListHosts(chain),
 		queue: verification.NewQueue(chain, options.Loop, options.Logger), budgets: newBudgets(chain, options.Index),
-		final: options.Records.GetLatestCertificate(), finalTime: options.Loop.Now(),
-		certificates: verification.NewCache[protocol.Hash, *protocol.Certificate](certificateCacheSize),
 		announced:    make([]*protocol.Certificate, len(chain.Producers)),
 		earlyBackups: make([]*wire.BackupRequest, len(chain.Producers)),
 		recovery:     newRecovery(options.Random.Uint64(), len(chain.Hosts)),
@@ -102,7 +93,7 @@ func New(options Options) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := h.loadFinality(); err != nil {
+	if err := h.openFinality(); err != nil {
 		return nil, errors.Join(err, h.signer.Close())
 	}
 	h.createComponents()
@@ -122,7 +113,7 @@ func (h *Host) createComponents() {
 	})
 	h.lists = inclusion.New(inclusion.Options{
 		Chain: h.chain, Host: options.Index, Loop: options.Loop, Network: options.Network, Records: options.Records,
-		Signer: h.signer, Queue: h.queue, Random: options.Random, Logger: options.Logger,
+		Signer: h.signer, Finality: h.finality, Queue: h.queue, Random: options.Random, Logger: options.Logger,
 		MaxPendingTransfers: options.Settings.MaxPendingTransfers, AlwaysHold: options.Settings.AlwaysHold,
 		AllowReply:      h.allowReply,
 		QueryOwnBuckets: func(query *wire.ReceiptQuery) { h.handleReceiptQuery(h.self, query) },
@@ -133,11 +124,12 @@ func (h *Host) createComponents() {
 // Start starts recovery and the host's timers. It runs on the loop.
 func (h *Host) Start() {
 	if alarm := h.signer.GetAlarm(); alarm != "" {
-		h.options.Logger.Error("the signing record holds an alarm, so this host does not sign", "alarm", alarm)
+		h.finality.RaiseAlarm(alarm)
+	} else if alarm := h.finality.GetAlarm(); alarm != "" {
+		h.signer.RaiseAlarm(alarm)
 	}
-	h.options.Logger.Info("recovering", "has_signing_record", h.signer.HasRecord(), "final_number", h.final.Header.Number)
-	h.finalTime = h.options.Loop.Now()
-	h.freshness = freshness.NewMonitor(h.chain.BlockInterval(), &h.final.Header, h.finalTime)
+	h.options.Logger.Info("recovering", "has_signing_record", h.signer.HasRecord(), "final_number", h.finality.GetHead().Header.Number)
+	h.health.Start()
 	h.tick()
 }
 
@@ -186,7 +178,7 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 	case *wire.Final:
 		h.handleFinal(sender, &message.Certificate)
 	case *wire.Void:
-		h.handleVoid(sender, &message.Certificate)
+		h.finality.HandleVoid(sender, &message.Certificate)
 	case *wire.RecoveryAnswer:
 		h.handleRecoveryAnswer(sender, message)
 	case *wire.StoredBucketRequest:
@@ -201,12 +193,13 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 // HandleConnect implements wire.Handler.
 func (h *Host) HandleConnect(peer wire.Peer) {
 	h.gossip.HandleConnect(peer)
+	h.finality.SendEvidence(peer)
 	if !peer.IsProducer(h.chain) {
 		h.queryHosts(peer)
 		return
 	}
 	for _, block := range h.blocks {
-		if !h.isDecided(block.getHeight()) {
+		if !h.finality.IsDecided(block.getHeight()) {
 			h.resendSignatures(block, peer)
 		}
 	}

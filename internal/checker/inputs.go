@@ -15,10 +15,10 @@ const maxParentAttempts = 3
 func (h *Host) resolveInputs(block *block) {
 	header := &block.sealed.Header
 	if block.justification == nil {
-		if verified, exists := h.certificates.Get(header.ParentCertificateHash); exists {
+		if verified := h.finality.FindCertificate(header.ParentCertificateHash); verified != nil {
 			block.parent = verified
-			if protocol.CheckSuccession(header, verified, h.void) == nil {
-				block.justification = &signer.Block{Sealed: block.sealed, Parent: verified, Void: h.void}
+			if protocol.CheckSuccession(header, verified, h.finality.GetVoid()) == nil {
+				block.justification = &signer.Block{Sealed: block.sealed, Parent: verified, Void: h.finality.GetVoid()}
 			}
 		}
 	}
@@ -44,14 +44,14 @@ func (h *Host) resolveInputs(block *block) {
 
 // verifyParent verifies the named parent. An invalid one counts against producer, since a quorum of them sealed it.
 func (h *Host) verifyParent(block *block, producer wire.Peer) {
-	if block.justification == nil && block.parent != nil && !h.certificates.Contains(block.sealed.Header.ParentCertificateHash) {
-		h.verifyCertificate(producer, block.parent)
+	if block.justification == nil && block.parent != nil && h.finality.FindCertificate(block.sealed.Header.ParentCertificateHash) == nil {
+		h.finality.VerifyCertificate(producer, block.parent)
 	}
 }
 
 // pullInputs asks peers for the parent, the void certificate and the lists that the block lacks.
 func (h *Host) pullInputs(block *block, peers ...wire.Peer) {
-	if block.parent == nil || block.justification == nil && block.getHeight() > h.getDecidedHeight()+1 && block.getHeight() > block.parent.Header.Height+1 {
+	if block.parent == nil || block.justification == nil && block.getHeight() > h.finality.GetDecidedHeight()+1 && block.getHeight() > block.parent.Header.Height+1 {
 		h.options.Network.Send(&wire.SealedBlockRequest{HeaderHash: block.hash}, h.filterPullTargets(block, peers)...)
 	} else if unknown := h.lists.FindUnknownLists(block.parent.ListSet); block.context == nil && len(unknown) > 0 {
 		h.options.Network.Send(&wire.ListRequest{Hashes: unknown}, h.filterPullTargets(block, peers)...)
@@ -73,7 +73,7 @@ func (h *Host) filterPullTargets(block *block, peers []wire.Peer) []wire.Peer {
 func (h *Host) retryBlocks() {
 	for _, block := range h.blocks {
 		h.saveVotes(block)
-		if h.isDecided(block.getHeight()) {
+		if h.finality.IsDecided(block.getHeight()) {
 			continue
 		}
 		h.repeatVoidVote(block)
@@ -88,7 +88,7 @@ func (h *Host) retryBlocks() {
 		}
 	}
 	for producer, request := range h.earlyBackups {
-		if request != nil && !h.isDecided(request.Height) {
+		if request != nil && !h.finality.IsDecided(request.Height) {
 			h.options.Network.Send(&wire.SealedBlockRequest{HeaderHash: request.HeaderHash}, wire.Peer(producer))
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const metricPrefix = "bucketchain_checker_"
@@ -53,7 +52,7 @@ func (h *Host) registerMetrics() {
 		})
 	}
 	addGauge("finality_age_seconds", "Time since this host learned a new final block, or started.", func() float64 {
-		return h.options.Loop.Now().Sub(h.snapshot.Load().finalTime).Seconds()
+		return h.health.GetTimeSinceHead().Seconds()
 	})
 	addGauge("list_backlog", "Submitted transfers that await an inclusion list.", func() float64 { return float64(h.lists.CountUnlisted()) })
 	addFlag("recovering", "1 while the host may not sign after a start.", func() bool { return h.snapshot.Load().isRecovering })
@@ -61,12 +60,13 @@ func (h *Host) registerMetrics() {
 }
 
 // countMissedVotes counts the numbers from previous up to the latest final one, for which a vote may still follow.
-func (h *Host) countMissedVotes(previous *protocol.Certificate) {
-	missedCount := h.final.Header.Number - max(previous.Header.Number, 1)
+func (h *Host) countMissedVotes() {
+	missedCount := h.finality.GetHead().Header.Number - max(h.previousNumber, 1)
 	for _, block := range h.blocks {
-		if number := block.sealed.Header.Number; block.hasCompleteVote && number >= previous.Header.Number && number < h.final.Header.Number && missedCount > 0 {
+		if number := block.sealed.Header.Number; block.hasCompleteVote && number >= h.previousNumber && number < h.finality.GetHead().Header.Number && missedCount > 0 {
 			missedCount--
 		}
 	}
+	h.previousNumber = h.finality.GetHead().Header.Number
 	h.metrics.missedVotes.Add(float64(missedCount))
 }

@@ -77,22 +77,22 @@ func (h *Host) queryHosts(peers ...wire.Peer) {
 		answer := r.answers[peer.HostIndex(h.chain)]
 		return h.isProven(answer) && h.hasConfirmedLists(answer) && (r.phase != phaseQuerying || !answer.IsRecovering)
 	})
-	h.options.Network.Send(&wire.RecoveryQuery{Nonce: r.nonce, DecidedHeight: h.getDecidedHeight()}, peers...)
+	h.options.Network.Send(&wire.RecoveryQuery{Nonce: r.nonce, DecidedHeight: h.finality.GetDecidedHeight()}, peers...)
 }
 
 // buildRecoveryAnswer describes what this host has signed, and what it may have signed and forgotten.
 func (h *Host) buildRecoveryAnswer(query *wire.RecoveryQuery) *wire.RecoveryAnswer {
-	decidedHeight := h.getDecidedHeight()
+	decidedHeight := h.finality.GetDecidedHeight()
 	answer := &wire.RecoveryAnswer{
 		Nonce: query.Nonce, IsRecovering: h.recovery.isRecovering(), DecidedHeight: decidedHeight,
-		IsResuming:   h.recovery.phase == phaseTrusting && h.final.Header.Number == h.recovery.number,
+		IsResuming:   h.recovery.phase == phaseTrusting && h.finality.GetHead().Header.Number == h.recovery.number,
 		SignedHeight: min(h.recovery.uncertainHeight, decidedHeight+1),
 	}
-	if h.final.Header.Height > query.DecidedHeight {
-		answer.Final = h.final
+	if h.finality.GetHead().Header.Height > query.DecidedHeight {
+		answer.Final = h.finality.GetHead()
 	}
-	if h.void != nil && h.void.Height > max(query.DecidedHeight, h.final.Header.Height) {
-		answer.Void = h.void
+	if h.finality.GetVoid() != nil && h.finality.GetVoid().Height > max(query.DecidedHeight, h.finality.GetHead().Header.Height) {
+		answer.Void = h.finality.GetVoid()
 	}
 	if signed := h.signer.GetSignedHeader(); signed != nil {
 		answer.SignedHeight = max(answer.SignedHeight, signed.Header.Height)
@@ -103,7 +103,7 @@ func (h *Host) buildRecoveryAnswer(query *wire.RecoveryQuery) *wire.RecoveryAnsw
 		}
 	}
 	for _, list := range h.signer.ListConfirmed() {
-		if anchor := list.Proposal.Anchor; anchor+protocol.ListVoteOffset > h.final.Header.Number {
+		if anchor := list.Proposal.Anchor; anchor+protocol.ListVoteOffset > h.finality.GetHead().Header.Number {
 			answer.Confirmed = append(answer.Confirmed, wire.ListReference{Anchor: anchor, Hash: list.Proposal.Hash()})
 		}
 	}
@@ -122,7 +122,7 @@ func (h *Host) handleRecoveryAnswer(sender wire.Peer, answer *wire.RecoveryAnswe
 		h.handleFinal(sender, answer.Final)
 	}
 	if answer.Void != nil {
-		h.handleVoid(sender, answer.Void)
+		h.finality.HandleVoid(sender, answer.Void)
 	}
 	for _, sealed := range answer.Headers {
 		h.handleSealedBlock(sender, &wire.SealedBlock{Sealed: sealed})
@@ -135,14 +135,14 @@ func (h *Host) handleRecoveryAnswer(sender wire.Peer, answer *wire.RecoveryAnswe
 
 // isProven reports whether verified certificates support the answer's heights, so that a liar cannot inflate them.
 func (h *Host) isProven(answer *wire.RecoveryAnswer) bool {
-	return answer != nil && h.isDecided(answer.DecidedHeight) && answer.SignedHeight <= h.getDecidedHeight()+1
+	return answer != nil && h.finality.IsDecided(answer.DecidedHeight) && answer.SignedHeight <= h.finality.GetDecidedHeight()+1
 }
 
 // listOpenHashes returns the answer's confirmed lists whose list set is not final yet.
 func (h *Host) listOpenHashes(answer *wire.RecoveryAnswer) protocol.ListSet {
 	var hashes protocol.ListSet
 	for _, reference := range answer.Confirmed {
-		if reference.Anchor+protocol.ListVoteOffset > h.final.Header.Number {
+		if reference.Anchor+protocol.ListVoteOffset > h.finality.GetHead().Header.Number {
 			hashes = append(hashes, reference.Hash)
 		}
 	}
@@ -165,7 +165,7 @@ func (h *Host) tallyAnswers(isMatch func(*wire.RecoveryAnswer) bool) (stake int,
 }
 
 func (h *Host) advanceRecovery() {
-	r, final := &h.recovery, &h.final.Header
+	r, final := &h.recovery, &h.finality.GetHead().Header
 	if r.phase == phaseQuerying {
 		// A signature at height k needed a pool quorum's at k-1, and one honest host of that quorum is in this one.
 		if stake, height := h.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return !answer.IsRecovering }); stake >= h.chain.PoolQuorum() {
@@ -184,7 +184,7 @@ func (h *Host) advanceRecovery() {
 	if r.isRecovering() && h.signer.HasRecord() && h.isStalledForRecovery() {
 		h.trustRecord()
 	}
-	if r.phase == phaseTrusting && h.isDecided(r.uncertainHeight) {
+	if r.phase == phaseTrusting && h.finality.IsDecided(r.uncertainHeight) {
 		r.phase, r.answers = phaseRecovered, nil
 	}
 }
@@ -197,11 +197,11 @@ func (h *Host) isStalledForRecovery() bool {
 	if r := &h.recovery; r.phase == phaseQuerying && r.queryRoundCount > maxQueryRoundCount {
 		return true
 	}
-	if h.options.Loop.Now().Sub(h.finalTime) >= max(2*h.chain.BlockInterval(), minTrustDelay) {
+	if h.health.GetTimeSinceHead() >= max(2*h.chain.BlockInterval(), minTrustDelay) {
 		return true
 	}
 	stake, _ := h.tallyAnswers(func(answer *wire.RecoveryAnswer) bool {
-		return (answer.IsRecovering || answer.IsResuming) && answer.DecidedHeight == h.getDecidedHeight()
+		return (answer.IsRecovering || answer.IsResuming) && answer.DecidedHeight == h.finality.GetDecidedHeight()
 	})
 	return int(h.chain.CheckerCount)-stake-len(h.signer.ListCheckers()) < h.chain.PoolQuorum()
 }
@@ -227,9 +227,9 @@ func (h *Host) trustRecord() {
 	if signed := h.signer.GetSignedHeader(); signed != nil {
 		height = max(height, signed.Header.Height)
 	}
-	r.phase, r.number, r.uncertainHeight = phaseTrusting, h.final.Header.Number, max(height, h.getDecidedHeight())+1
-	h.signer.Enable(signer.Floors{MinHeight: h.getDecidedHeight() + 1, MinAnchor: h.final.Header.Number + 1}, lists)
-	h.options.Logger.Info("finality is stalled and a pool quorum has answered, so the signing record is trusted", "final_number", h.final.Header.Number)
+	r.phase, r.number, r.uncertainHeight = phaseTrusting, h.finality.GetHead().Header.Number, max(height, h.finality.GetDecidedHeight())+1
+	h.signer.Enable(signer.Floors{MinHeight: h.finality.GetDecidedHeight() + 1, MinAnchor: h.finality.GetHead().Header.Number + 1}, lists)
+	h.options.Logger.Info("finality is stalled and a pool quorum has answered, so the signing record is trusted", "final_number", h.finality.GetHead().Header.Number)
 }
 
 // isClearOfForgottenVotes reports whether a signature on the block cannot contradict one that the record lacks:

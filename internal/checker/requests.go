@@ -48,8 +48,8 @@ func (h *Host) listSealedHeaders() []*protocol.SealedHeader {
 			headers = append(headers, sealed)
 		}
 	}
-	if h.final.Header.Number > 0 {
-		add(h.final.SealedHeader())
+	if h.finality.GetHead().Header.Number > 0 {
+		add(h.finality.GetHead().SealedHeader())
 	}
 	add(h.signer.GetSignedHeader())
 	for _, block := range h.blocks {
@@ -60,7 +60,7 @@ func (h *Host) listSealedHeaders() []*protocol.SealedHeader {
 
 // sendCertificate sends the certificate of number, or the latest if number is 0, and reports whether there is one.
 func (h *Host) sendCertificate(peer wire.Peer, number uint64) bool {
-	certificate, err := h.options.Records.GetCertificate(cmp.Or(number, h.final.Header.Number))
+	certificate, err := h.finality.ReadCertificate(cmp.Or(number, h.finality.GetHead().Header.Number))
 	if h.reportFatal(err); certificate == nil {
 		return false
 	}
@@ -115,7 +115,7 @@ func (h *Host) answerReceiptQuery() {
 	job := queue.waiting[0]
 	queue.isBusy, queue.waiting = true, slices.Delete(queue.waiting, 0, 1)
 	h.options.Loop.Go(func() func() {
-		answers, err := h.buckets.ProveTransactions(job.query.IDs, h.options.Records.GetCertificate)
+		answers, err := h.buckets.ProveTransactions(job.query.IDs, h.finality.ReadCertificate)
 		return func() {
 			h.reportFatal(err)
 			// The oldest goes first: it holds the execution, if a later block skipped the same transfer.

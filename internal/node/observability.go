@@ -59,9 +59,6 @@ func (p *process) registerStatusMetrics(nodeService service.Node) {
 	addGauge("final_number", "The highest number that the node knows to be final.", nil, func() float64 {
 		return float64(p.records.GetLatestCertificate().Header.Number)
 	})
-	addGauge("finality_age_seconds", "Time since the timestamp of the latest final block.", nil, func() float64 {
-		return time.Since(time.UnixMilli(int64(p.records.GetLatestCertificate().Header.TimestampMS))).Seconds()
-	})
 	for role, peers := range map[api.Role][]wire.Peer{api.RoleProducer: wire.ListProducers(p.Chain), api.RoleChecker: wire.ListHosts(p.Chain)} {
 		addGauge("connected_peers", "Other nodes with an open connection.", prometheus.Labels{"peer_role": string(role)}, func() (count float64) {
 			for _, peer := range peers {

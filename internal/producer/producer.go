@@ -13,7 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/node/freshness"
+	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -41,6 +41,7 @@ type Producer struct {
 	store    *blockstore.Store
 	pool     *mempool.Pool
 	metrics  *metrics
+	monitor  *health.Monitor
 	// others holds every other producer, and hosts every host.
 	others, hosts []wire.Peer
 	// headMutex is held for writing while the head of store and accounts differ.
@@ -78,7 +79,7 @@ type Producer struct {
 	recovery     recovery
 	catchUp      catchUp
 	rebuild      *rebuild
-	health       health
+	health       condition
 }
 
 // New loads the producer's blocks, state and log from disk.
@@ -149,6 +150,10 @@ func (p *Producer) load() (err error) {
 		return err
 	}
 	head := p.store.GetHead()
+	p.monitor = health.NewMonitor(health.Options{
+		Chain: p.chain, Self: wire.Peer(p.options.Index), Loop: p.options.Loop, Logger: p.logger, Metrics: p.options.Metrics,
+		IsReachable: p.isResponsive, MaxClockLag: p.chain.MaxClockDrift() / 2,
+	}, head.Header.Number)
 	poolConfig := mempool.NewConfig(min(int(p.chain.MaxBlockTransactions), sustainedBlockSize))
 	if p.settings.MempoolTransfers > 0 {
 		poolConfig = mempool.NewConfig((p.settings.MempoolTransfers + 2) / 3)
@@ -184,14 +189,14 @@ func (p *Producer) Close() error {
 
 // Start begins the producer's work. It must be called once, on the loop, before any message is delivered.
 func (p *Producer) Start() {
+	p.monitor.Start()
 	if p.loop.isClosed {
 		return
 	}
 	for host, peer := range p.hosts {
 		p.responsiveness.SetConnected(host, p.network.IsConnected(peer))
 	}
-	p.health.lastTickTime, p.health.lastFinalTime = p.loop.Now(), p.loop.Now()
-	p.health.freshness = freshness.NewMonitor(p.chain.BlockInterval(), &p.height.parent.Header, p.loop.Now())
+	p.health.lastFinalTime = p.loop.Now()
 	p.startHeight(p.height)
 	p.acceptCertificate(p.records.GetLatestCertificate(), false)
 	p.loop.After(tickInterval, p.tick)
@@ -200,7 +205,6 @@ func (p *Producer) Start() {
 func (p *Producer) tick() {
 	p.loop.After(tickInterval, p.tick)
 	p.uptime += tickInterval
-	p.detectPause()
 	p.sendHeartbeatIfDue()
 	p.advanceRecovery()
 	if h := p.height; h.isOpen() {

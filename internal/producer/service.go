@@ -78,7 +78,7 @@ func (r nonceReader) GetAccounts(addresses []protocol.Address) []trie.Slot {
 
 // checkCurrent fails if the head may not be the latest final block.
 func (p *Producer) checkCurrent() error {
-	if reason := p.status.Load().getStaleReason(p.loop.Now()); reason != "" {
+	if reason := p.getStaleReason(p.status.Load()); reason != "" {
 		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
 	return nil
@@ -88,10 +88,10 @@ func (p *Producer) checkCurrent() error {
 // ahead. A producer that is briefly behind still admits: the mempool holds a transfer until its nonce is next.
 func (p *Producer) checkAdmission(verifyingCount int64) error {
 	snapshot, now := p.status.Load(), p.loop.Now()
-	if reason := snapshot.getStaleReason(now); reason != "" && (snapshot.hasHalted || now.Sub(snapshot.lastCurrentTime) > maxAdmissionLag) {
+	if reason := p.getStaleReason(snapshot); reason != "" && (snapshot.hasHalted || now.Sub(snapshot.lastCurrentTime) > maxAdmissionLag) {
 		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
-	if p.isStalled(snapshot, now) {
+	if p.monitor.IsStalled() {
 		return errStalled
 	}
 	if verifyingCount > maxVerifyingTransfers || p.admission.hasBacklog.Load() {

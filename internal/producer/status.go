@@ -1,11 +1,12 @@
 package producer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/node/freshness"
+	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -13,53 +14,32 @@ import (
 const (
 	// behindDelay is how long the block after the head may be final elsewhere before this producer counts as behind.
 	behindDelay = 500 * time.Millisecond
-	// pauseThreshold is the time without a tick after which the loop's knowledge is out of date.
-	// Reads then fail for pauseRecoveryDelay, in which the queued messages arrive.
-	pauseThreshold     = time.Second
-	pauseRecoveryDelay = 300 * time.Millisecond
-	// Finality is stalled after stallIntervalCount block intervals plus stallSlack without a final block.
-	stallIntervalCount = 3
-	stallSlack         = 2 * time.Second
 	// maxAdmissionLag is how long after its head was last current a producer admits transfers.
 	maxAdmissionLag = time.Second
 )
 
-// health is the loop's input to the status.
-type health struct {
-	lastTickTime, lastFinalTime time.Time
-	pausedUntil, nextHeartbeat  time.Duration
-	haltReason                  string
-	hasFailed                   bool
-	freshness                   freshness.Monitor
-	// isResuming is set from a pause until the head is no longer suspect. Queued heartbeats are old too.
-	isResuming bool
+// condition is the loop's input to the status.
+type condition struct {
+	lastFinalTime time.Time
+	nextHeartbeat time.Duration
+	haltReason    string
+	hasFailed     bool
 }
 
 // statusSnapshot is what the service knows of the loop. It is immutable.
 type statusSnapshot struct {
-	time, lastFinalTime, lastCurrentTime time.Time
-	height                               uint64
-	leader                               *int
+	lastFinalTime, lastCurrentTime time.Time
+	leader                         *int
 	// staleReason tells why the head may not be the latest final block, or is empty.
-	staleReason         string
-	isVoting, hasHalted bool
-	freshness           freshness.Monitor
-	resentShardCount    uint64
-}
-
-func (p *Producer) detectPause() {
-	now := p.loop.Now()
-	if now.Sub(p.health.lastTickTime) > pauseThreshold {
-		p.health.pausedUntil, p.health.isResuming = p.uptime+pauseRecoveryDelay, true
-		p.health.freshness.ObserveHead(&p.height.parent.Header, now)
-	}
-	p.health.lastTickTime, p.health.isResuming = now, p.health.isResuming && p.health.freshness.IsSuspect(now)
+	staleReason      string
+	hasHalted        bool
+	resentShardCount uint64
 }
 
 // recordNewHead notes that head has become the latest final block.
 func (p *Producer) recordNewHead(head *protocol.Header) {
 	p.health.lastFinalTime = p.loop.Now()
-	p.health.freshness.ObserveHead(head, p.health.lastFinalTime)
+	p.monitor.ObserveHead(head)
 }
 
 // isBehind reports a verified certificate that this producer is not about to commit.
@@ -78,8 +58,6 @@ func (p *Producer) findStaleReason() string {
 		return p.health.haltReason
 	case p.isBehind():
 		return fmt.Sprintf("catching up from number %d to %d", finalNumber, p.finality.highest.Header.Number)
-	case p.uptime < p.health.pausedUntil || p.health.isResuming && p.health.freshness.IsSuspect(p.loop.Now()):
-		return "resuming after a pause"
 	case isRecent && p.recovery.isSynchronized:
 		return ""
 	case p.countLivePeers(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= finalNumber }) < p.getFaultLimit():
@@ -94,52 +72,38 @@ func (p *Producer) findStaleReason() string {
 func (p *Producer) publishStatus() {
 	h := p.height
 	snapshot := &statusSnapshot{
-		time: p.health.lastTickTime, lastFinalTime: p.health.lastFinalTime, height: h.index, staleReason: "starting",
-		hasHalted: p.health.haltReason != "", freshness: p.health.freshness, resentShardCount: p.distributor.GetStatistics().ResentShards,
+		lastFinalTime: p.health.lastFinalTime, staleReason: "starting",
+		hasHalted: p.health.haltReason != "", resentShardCount: p.distributor.GetStatistics().ResentShards,
 	}
 	if h.machine != nil || snapshot.hasHalted {
 		snapshot.staleReason = p.findStaleReason()
 	} else {
-		snapshot.time, snapshot.lastFinalTime = p.loop.Now(), p.loop.Now()
+		snapshot.lastFinalTime = p.loop.Now()
 	}
 	if h.machine != nil {
 		leader := h.machine.Leader()
-		snapshot.leader, snapshot.isVoting = &leader, p.recovery.isFinished
+		snapshot.leader = &leader
 	}
-	if snapshot.staleReason == "" {
-		snapshot.lastCurrentTime = snapshot.time
+	if p.getStaleReason(snapshot) == "" {
+		snapshot.lastCurrentTime = p.loop.Now()
 	} else if previous := p.status.Load(); previous != nil {
 		snapshot.lastCurrentTime = previous.lastCurrentTime
 	}
-	p.status.Store(snapshot)
-}
-
-// getStaleReason adds the case in which the loop is not running.
-func (s *statusSnapshot) getStaleReason(now time.Time) string {
-	if s.staleReason == "" && now.Sub(s.time) > pauseThreshold {
-		return "the event loop is not responding"
+	state := health.RoleState{Height: h.index, IsSealed: h.sealed != nil, NotReadyReason: snapshot.staleReason}
+	if state.NotReadyReason == "" && !p.recovery.isFinished {
+		state.NotReadyReason = fmt.Sprintf("not voting at height %d, at which it may have voted before it restarted", h.index)
 	}
-	return s.staleReason
+	p.status.Store(snapshot)
+	p.monitor.SetRoleState(state)
 }
 
-func (p *Producer) isStalled(snapshot *statusSnapshot, now time.Time) bool {
-	return now.Sub(snapshot.lastFinalTime) > stallIntervalCount*p.chain.BlockInterval()+stallSlack
+func (p *Producer) getStaleReason(snapshot *statusSnapshot) string {
+	return cmp.Or(snapshot.staleReason, p.monitor.GetPauseReason())
 }
 
 // GetStatus implements service.Node.
 func (p *Producer) GetStatus() api.Status {
-	snapshot, header, now := p.status.Load(), &p.store.GetHead().Header, p.loop.Now()
-	status := api.Status{
-		ChainID: p.chain.ID, Name: p.chain.Producers[p.options.Index].Name, Role: api.RoleProducer,
-		FinalNumber: header.Number, FinalHeight: header.Height, FinalHash: header.Hash(),
-		Stalled: p.isStalled(snapshot, now), Detail: snapshot.getStaleReason(now), Height: snapshot.height, Leader: snapshot.leader,
-	}
-	if status.Detail == "" && !snapshot.isVoting {
-		status.Detail = fmt.Sprintf("sitting out height %d, at which it may have voted before it restarted", snapshot.height)
-	}
-	if status.Detail == "" {
-		status.Detail = snapshot.freshness.DescribeDoubt(header, now)
-	}
-	status.Ready = status.Detail == ""
+	status := p.monitor.GetStatus(&p.store.GetHead().Header)
+	status.Name, status.Role, status.Leader = p.chain.Producers[p.options.Index].Name, api.RoleProducer, p.status.Load().leader
 	return status
 }

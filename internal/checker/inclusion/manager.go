@@ -20,6 +20,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -40,14 +41,15 @@ const (
 type Options struct {
 	Chain *protocol.Chain
 	// Host is the host's index in Chain.Hosts.
-	Host    int
-	Loop    eventloop.Loop
-	Network wire.Network
-	Records *records.Store
-	Signer  *signer.Signer
-	Queue   *verification.Queue
-	Random  *rand.Rand
-	Logger  *slog.Logger
+	Host     int
+	Loop     eventloop.Loop
+	Network  wire.Network
+	Records  *records.Store
+	Finality *finality.Tracker
+	Signer   *signer.Signer
+	Queue    *verification.Queue
+	Random   *rand.Rand
+	Logger   *slog.Logger
 	// MaxPendingTransfers bounds the submitted transfers that await a list or a receipt.
 	MaxPendingTransfers int
 	// AlwaysHold applies the vote hold even while no list is in use.
@@ -108,7 +110,7 @@ type deferredMessage struct {
 func New(options Options) *Manager {
 	m := &Manager{
 		Options: options, self: wire.GetHostPeer(options.Chain, options.Host), hosts: wire.ListHosts(options.Chain),
-		finalNumber:       options.Records.GetLatestCertificate().Header.Number,
+		finalNumber:       options.Finality.GetHead().Header.Number,
 		authorCache:       verification.NewCache[uint64, []uint32](8),
 		finalCertificates: verification.NewCache[protocol.Hash, *protocol.Certificate](finalCertificateCount),
 		proposals:         map[slot]*proposalState{}, lists: map[protocol.Hash]*listState{},
@@ -213,7 +215,7 @@ func (m *Manager) compareFinalNumber(peer wire.Peer, number uint64) {
 	case number > m.finalNumber:
 		m.Network.Send(&wire.FinalRequest{}, peer)
 	default:
-		m.Network.Send(&wire.Final{Certificate: *m.Records.GetLatestCertificate()}, peer)
+		m.Network.Send(&wire.Final{Certificate: *m.Finality.GetHead()}, peer)
 	}
 }
 
@@ -258,7 +260,7 @@ func (m *Manager) resolveCertificate(certificate *protocol.Certificate) (*protoc
 		return known, nil
 	}
 	// A failed read only costs the verification.
-	if stored, _ := m.Records.GetCertificate(certificate.Header.Number); stored != nil && stored.Header == certificate.Header {
+	if stored, _ := m.Finality.ReadCertificate(certificate.Header.Number); stored != nil && stored.Header == certificate.Header {
 		certificate = stored
 	} else if err := m.Chain.VerifyCertificate(certificate); err != nil {
 		return nil, err

@@ -10,6 +10,8 @@ import "time"
 type Loop interface {
 	// Now returns the node's current time. It is safe for concurrent use.
 	Now() time.Time
+	// Elapsed returns the monotonic time, which no clock step affects. It is safe for concurrent use.
+	Elapsed() time.Duration
 	// After runs callback on the loop once delay has elapsed. It must be called on the loop.
 	// After cancel returns on the loop, callback does not run.
 	After(delay time.Duration, callback func()) (cancel func())

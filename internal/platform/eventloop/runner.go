@@ -8,6 +8,8 @@ import (
 
 // Runner is the Loop of a running node: it uses the system clock and one goroutine per outstanding Go call.
 type Runner struct {
+	startTime time.Time
+
 	mutex     sync.Mutex
 	queue     []func()
 	isStopped bool
@@ -19,7 +21,7 @@ type Runner struct {
 // NewRunner returns a loop that queues callbacks until Run is called.
 // Before Run, the goroutine that will call Run counts as being on the loop.
 func NewRunner() *Runner {
-	return &Runner{wake: make(chan struct{}, 1)}
+	return &Runner{startTime: time.Now(), wake: make(chan struct{}, 1)}
 }
 
 // Run runs callbacks on the calling goroutine until ctx is cancelled. It then discards the queued callbacks and
@@ -47,6 +49,9 @@ func (r *Runner) Run(ctx context.Context) {
 
 // Now implements Loop.
 func (r *Runner) Now() time.Time { return time.Now() }
+
+// Elapsed implements Loop.
+func (r *Runner) Elapsed() time.Duration { return time.Since(r.startTime) }
 
 // After implements Loop.
 func (r *Runner) After(delay time.Duration, callback func()) (cancel func()) {

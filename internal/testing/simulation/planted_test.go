@@ -82,8 +82,11 @@ var plantedBugs = []plantedBug{
 		"internal/checker/recovery.go", "r.queryRoundCount > maxQueryRoundCount", "false",
 	}}},
 	{"any_parent_certificate_accepted", []Promise{PromiseInclusion}, []patch{{
-		"internal/checker/inputs.go", "\t\tif verified, exists := h.certificates.Get(",
-		"if block.parent != nil && block.parent.Header == h.final.Header { h.rememberCertificate(block.parent) }\nif verified, exists := h.certificates.Get(",
+		"internal/checker/inputs.go", "verified := h.finality.FindCertificate(header.ParentCertificateHash);",
+		`verified := func() *protocol.Certificate {
+			if block.parent != nil && block.parent.Header == h.finality.GetHead().Header { return block.parent }
+			return h.finality.FindCertificate(header.ParentCertificateHash)
+		}();`,
 	}}},
 }
 

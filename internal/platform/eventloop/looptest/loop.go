@@ -7,7 +7,7 @@ import (
 
 // Loop is the eventloop.Loop of one simulated process. A restarted node gets a new Loop.
 type Loop struct {
-	// ClockOffset is added to Now. It does not affect timers.
+	// ClockOffset is added to Now. It does not affect Elapsed or timers.
 	ClockOffset time.Duration
 	// MinWorkDelay and MaxWorkDelay bound the seeded delay between a Go call and the execution of its work.
 	// The completion is posted immediately after the work.
@@ -27,6 +27,9 @@ func (s *Scheduler) NewLoop() *Loop {
 
 // Now implements eventloop.Loop.
 func (l *Loop) Now() time.Time { return l.scheduler.Now().Add(l.ClockOffset) }
+
+// Elapsed implements eventloop.Loop.
+func (l *Loop) Elapsed() time.Duration { return l.scheduler.Elapsed() }
 
 // After implements eventloop.Loop.
 func (l *Loop) After(delay time.Duration, callback func()) (cancel func()) {

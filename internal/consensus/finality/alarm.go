@@ -1,0 +1,100 @@
+package finality
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+)
+
+const (
+	// alarmKey is the database key of the alarm, which is stored as CBOR.
+	alarmKey     = "alarm"
+	alarmVersion = 1
+)
+
+// alarm describes a failure of the stake assumption. Reason is empty if there is none.
+type alarm struct {
+	Version  int
+	Reason   string
+	Evidence decisions
+}
+
+// GetAlarm returns the reason of the alarm, also of one before a restart, or "".
+func (t *Tracker) GetAlarm() string { return t.alarm.Reason }
+
+// RaiseAlarm raises an alarm that the node has recorded elsewhere.
+func (t *Tracker) RaiseAlarm(reason string) { t.checkConflict(&alarm{Reason: reason}) }
+
+// checkConflict raises conflict, which may be nil, and reports whether the tracker still has no alarm.
+func (t *Tracker) checkConflict(conflict *alarm) bool {
+	if conflict == nil || t.alarm.Reason != "" {
+		return t.alarm.Reason == ""
+	}
+	conflict.Version = alarmVersion
+	t.alarm = *conflict
+	t.options.Loop.Go(func() func() {
+		value, err := cbor.Marshal(conflict)
+		if err == nil {
+			err = errors.Join(t.options.Database.Write(storage.Entry{Key: []byte(alarmKey), Value: value}), t.options.Database.Sync())
+		}
+		if err != nil {
+			return func() { t.options.OnFatal(fmt.Errorf("storing the alarm: %w", err)) }
+		}
+		return nil
+	})
+	t.logAlarm()
+	t.SendEvidence(slices.Concat(wire.ListProducers(t.options.Chain), wire.ListHosts(t.options.Chain))...)
+	t.options.OnAlarm(conflict.Reason)
+	return false
+}
+
+func (t *Tracker) logAlarm() {
+	t.options.Logger.Error("the stake assumption has failed, so this node has stopped signing and following the chain", "alarm", t.alarm.Reason)
+}
+
+// SendEvidence sends the certificates that justify the alarm, if there is one. A role calls it for each new connection.
+func (t *Tracker) SendEvidence(peers ...wire.Peer) {
+	for _, void := range t.alarm.Evidence.Voids {
+		t.options.Network.Send(&wire.Void{Certificate: *void}, peers...)
+	}
+	for _, certificate := range t.alarm.Evidence.Certificates {
+		t.options.Network.Send(&wire.Final{Certificate: *certificate}, peers...)
+	}
+}
+
+// loadAlarm also compares the stored fraud proofs with the certificates, because a proof is durable before its alarm.
+func (t *Tracker) loadAlarm() error {
+	value, err := t.options.Database.Get([]byte(alarmKey))
+	if err != nil {
+		return err
+	}
+	if value != nil {
+		if cbor.Unmarshal(value, &t.alarm) != nil || t.alarm.Version != alarmVersion {
+			return fmt.Errorf("%w: the stored alarm is not a record of version %d", storage.ErrFormat, alarmVersion)
+		}
+		t.logAlarm()
+		return nil
+	}
+	for _, record := range t.options.Records.ListRecords(0, math.MaxInt, wire.KindSealedFraud) {
+		proof, err := t.options.Records.GetSealedFraudProof(record.Key.Hash)
+		if err != nil {
+			return err
+		}
+		conflict, err := t.readFraudConflict(proof.Header.Number)
+		if err != nil {
+			return err
+		}
+		if conflict != nil {
+			t.alarm = *conflict
+			t.logAlarm()
+			break
+		}
+	}
+	return nil
+}

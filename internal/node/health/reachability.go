@@ -1,0 +1,48 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// maxNameCount bounds the names of missing nodes in one description.
+const maxNameCount = 8
+
+// reachability holds the nodes that this node reaches. A producer weighs 1, and a host its count of checkers.
+type reachability struct{ producers, hosts tally }
+
+type tally struct {
+	weight, totalWeight int
+	missingNames        []string
+}
+
+func surveyPeers(options *Options) (r reachability) {
+	add := func(t *tally, peer wire.Peer, name string, weight int) {
+		if t.totalWeight += weight; peer == options.Self || options.IsReachable(peer) {
+			t.weight += weight
+		} else {
+			t.missingNames = append(t.missingNames, name)
+		}
+	}
+	for index, peer := range wire.ListProducers(options.Chain) {
+		add(&r.producers, peer, options.Chain.Producers[index].Name, 1)
+	}
+	for index, peer := range wire.ListHosts(options.Chain) {
+		add(&r.hosts, peer, options.Chain.Hosts[index].Name, int(options.Chain.Hosts[index].CheckerCount))
+	}
+	return r
+}
+
+// describe returns "" if no node is missing.
+func (t *tally) describe(unit string, quorum int) string {
+	if len(t.missingNames) == 0 {
+		return ""
+	}
+	names := strings.Join(t.missingNames[:min(len(t.missingNames), maxNameCount)], ", ")
+	if len(t.missingNames) > maxNameCount {
+		names += fmt.Sprintf(" and %d more", len(t.missingNames)-maxNameCount)
+	}
+	return fmt.Sprintf("%d of %d %s are reachable and %d are needed (missing: %s)", t.weight, t.totalWeight, unit, quorum, names)
+}
