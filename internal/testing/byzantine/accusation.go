@@ -24,7 +24,7 @@ func newAccusationHooks(b *instance) hooks {
 	receiver := relay.NewReceiver(relay.Options{
 		Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: silentNetwork{b.Network}, Random: b.Random, Settings: b.RelaySettings,
 	})
-	checkers := b.listOwnCheckers()
+	checkers := listCheckers(b.Chain, b.Self)
 	var accusedHeight uint64
 	return hooks{receive: func(sender wire.Peer, message wire.Message) bool {
 		receiver.HandleMessage(sender, message)
@@ -34,10 +34,7 @@ func newAccusationHooks(b *instance) hooks {
 		}
 		header, committees := &block.Sealed.Header, b.Chain.NewCommittees(block.Sealed.Seed())
 		accusedHeight = header.Height
-		voidMessage := b.Chain.BuildVoidMessage(header.Height, header.Hash(), header.ParentHash)
-		b.Network.Send(&wire.VoidVote{
-			Height: header.Height, HeaderHash: header.Hash(), ParentHash: header.ParentHash, Signature: b.CheckerKeys.Sign(voidMessage, checkers),
-		}, wire.ListProducers(b.Chain)...)
+		b.SendVoidVote(header, wire.ListProducers(b.Chain)...)
 		bucket, _ := committees.Draw(0).Locate(checkers[0])
 		receiver.Release(header.Height)
 		receiver.Fetch(header, committees, wire.Committee{Bucket: bucket}, func(data *protocol.BucketData) {

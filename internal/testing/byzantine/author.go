@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -30,14 +31,16 @@ func init() {
 		{JunkLists, "fills each of its lists with the largest transfers from unfunded keys", (*author).proposeJunkList},
 	} {
 		register(entry.name, api.RoleChecker, entry.summary, func(b *instance) hooks {
-			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1), hosts: wire.ListHosts(b.Chain), checkers: b.listOwnCheckers()}
+			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1), hosts: wire.ListHosts(b.Chain), checkers: listCheckers(b.Chain, b.Self)}
 			return hooks{receive: a.receiveMessage, tick: func() { a.proposeForNewAnchor(entry.propose) }}
 		})
 	}
 }
 
-// NewJunkTransfer returns a valid transfer of the largest size from the unfunded key that seed gives.
-func NewJunkTransfer(chain *protocol.Chain, seed [32]byte) protocol.Transfer {
+// NewJunkTransfer returns a valid transfer of the largest size from the unfunded key that keyIndex gives.
+func NewJunkTransfer(chain *protocol.Chain, keyIndex uint64) protocol.Transfer {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], keyIndex)
 	transfer := protocol.Transfer{Recipient: seed, Amount: 1, Fee: chain.MinFee, Expiry: math.MaxUint64, Memo: string(make([]byte, protocol.MaxMemoSize))}
 	transfer.Sign(chain.ID, protocol.NewPrivateKey(seed))
 	return transfer
@@ -66,8 +69,7 @@ func (a *author) receiveMessage(sender wire.Peer, message wire.Message) bool {
 	case *wire.ListSignature:
 		index := slices.IndexFunc(a.collections, func(c collection) bool { return c.hash == message.ProposalHash })
 		if index >= 0 && !message.IsConfirmation && !sender.IsProducer(a.Chain) {
-			signer := node{Chain: a.Chain, Self: sender}
-			_ = a.collections[index].collector.AddSignature(sender.HostIndex(a.Chain), signer.listOwnCheckers(), message.Signature) // the checkers are the host's
+			_ = a.collections[index].collector.AddSignature(sender.HostIndex(a.Chain), listCheckers(a.Chain, sender), message.Signature) // the checkers are the host's
 		}
 		return index >= 0
 	}
@@ -92,23 +94,20 @@ func (a *author) proposeForNewAnchor(propose func(*author, uint64, uint32)) {
 
 // newProposal returns a signed list of junk transfers. onCertified runs once a pool quorum has acknowledged it.
 func (a *author) newProposal(anchor uint64, checker, transferCount uint32, onCertified func(*wire.CertifiedList)) *wire.ListProposal {
-	proposal := protocol.ListProposal{Anchor: anchor, Author: checker}
-	for range transferCount {
-		var seed [32]byte
-		for index := range seed {
-			seed[index] = byte(a.Random.Uint32())
-		}
-		proposal.Transfers = append(proposal.Transfers, NewJunkTransfer(a.Chain, seed))
+	transfers := make([]protocol.Transfer, transferCount)
+	for index := range transfers {
+		transfers[index] = NewJunkTransfer(a.Chain, a.Random.Uint64())
 	}
-	proposal.Signature = a.CheckerKeys.Sign(a.Chain.BuildListMessage(&proposal), []uint32{checker})
-	message := a.Chain.BuildAcknowledgementMessage(proposal.Hash())
+	proposal := a.NewListProposal(anchor, checker, transfers...)
+	hash := proposal.Proposal.Hash()
+	message := a.Chain.BuildAcknowledgementMessage(hash)
 	collector := aggregator.NewCollector(a.verifier, message, func(quorum protocol.QuorumSignature) {
 		a.recordEvent(anchor, "certified")
-		onCertified(&wire.CertifiedList{List: protocol.CertifiedList{Proposal: proposal, Quorum: quorum}})
+		onCertified(&wire.CertifiedList{List: protocol.CertifiedList{Proposal: proposal.Proposal, Quorum: quorum}})
 	})
-	_ = collector.AddSignature(a.Self.HostIndex(a.Chain), a.checkers, a.CheckerKeys.Sign(message, a.checkers)) // the checkers are the host's
-	a.collections = append(a.collections, collection{proposal.Hash(), collector})
-	return &wire.ListProposal{Proposal: proposal}
+	_ = collector.AddSignature(a.Self.HostIndex(a.Chain), a.checkers, a.signMessage(message)) // the checkers are the host's
+	a.collections = append(a.collections, collection{hash, collector})
+	return proposal
 }
 
 func (a *author) sendToTenth(list *wire.CertifiedList) {

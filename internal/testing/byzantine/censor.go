@@ -56,13 +56,13 @@ func init() {
 		dropCensored := func(_ uint64, _ *protocol.Header, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
 			return listed, slices.DeleteFunc(slices.Clone(pending), func(entry *mempool.Entry) bool { return isCensored(entry.Sender) })
 		}
-		return hooks{serviceHooks: serviceHooks{refusesTransfers: true}, policyHooks: policyHooks{editSelection: dropCensored}}
+		return hooks{serviceHooks: serviceHooks{refusesTransfers: true}, PolicyHooks: PolicyHooks{EditSelection: dropCensored}}
 	})
 	register(RefuseReads, api.RoleProducer, "serves no account or receipt of the censored keys", func(*instance) hooks {
 		return hooks{serviceHooks: serviceHooks{refusesReads: true}}
 	})
-	register(Rush, api.RoleProducer, "starts each block as soon as its parent is final", func(*instance) hooks {
-		return hooks{policyHooks: policyHooks{isRushing: true}}
+	register(Rush, api.RoleProducer, "starts each block as soon as its parent is final", func(b *instance) hooks {
+		return hooks{PolicyHooks: PolicyHooks{OnRush: b.countAct}}
 	})
 	register(IgnoreLists, api.RoleProducer, "asks for votes without any list, until that has halted one block for the duration", newIgnoreListsHooks)
 }
@@ -71,7 +71,7 @@ func newIgnoreListsHooks(b *instance) hooks {
 	var mutex sync.Mutex
 	var anchor uint64
 	var endTime time.Time
-	return hooks{policyHooks: policyHooks{isListIgnored: func(list *protocol.ListProposal) bool {
+	return hooks{PolicyHooks: PolicyHooks{IsListIgnored: func(list *protocol.ListProposal) bool {
 		mutex.Lock()
 		defer mutex.Unlock()
 		// A block can be final without a list that few hosts confirmed. The halt then starts with a later anchor.

@@ -60,7 +60,7 @@ func newEquivocationHooks(b *instance, twinStride int) hooks {
 			Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: b.Network, Random: b.Random, Settings: b.RelaySettings,
 		}, nil),
 	}
-	return hooks{send: e.sendMessage, receive: e.receiveMessage, tick: e.requestAllVotes, policyHooks: policyHooks{observeExecution: e.keepBuckets}}
+	return hooks{send: e.sendMessage, receive: e.receiveMessage, tick: e.requestAllVotes, PolicyHooks: PolicyHooks{observeExecution: e.keepBuckets}}
 }
 
 func (e *equivocator) keepBuckets(input producer.BlockInput, execution *state.Execution) {

@@ -1,7 +1,8 @@
 // Package byzantine makes a node misbehave by wrapping its network, handler, loop, storage, service and policy.
 //
-// It uses no socket, goroutine or real clock, so it works in a process and in the simulator. An Injector
-// applies the Faults of one node. Each named behavior registers itself and is a set of hooks.
+// An Injector applies the Faults of one node process. Each named behavior registers itself and is a set of hooks.
+// The simulation, whose seed decides when a node deviates, calls what those hooks are built on: Signer, Policy,
+// Forgeries and CorruptMessage. Nothing here uses a socket, a goroutine or the real clock.
 package byzantine
 
 import (

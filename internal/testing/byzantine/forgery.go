@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
@@ -15,30 +16,32 @@ type Forgery struct {
 	Name string
 	// Kind is the rule that the bucket breaks.
 	Kind protocol.FraudKind
-	// editSelection may be nil.
-	editSelection func(listed, pending []*mempool.Entry) (newListed, newPending []*mempool.Entry)
-	// editBlock gets a block with at least one transfer. It may be nil.
-	editBlock func(*forgedBlock)
+	// Each function may be nil. editBlock applies to any block, and editTransfers only to one with a transfer.
+	editSelection            func(chain *protocol.Chain, listed, pending []*mempool.Entry) (newListed, newPending []*mempool.Entry)
+	editBlock, editTransfers func(*forgedBlock)
 }
+
+// TheftAccount is the index of the test account from which the forgery "theft" pays, with nonce 0.
+const TheftAccount = 6
 
 // Forgeries holds every forgery. The last has an effect only in a block with listed transfers.
 var Forgeries = []Forgery{
-	{Name: "minted-money", Kind: protocol.FraudStateRoot, editBlock: func(f *forgedBlock) {
+	{Name: "minted-money", Kind: protocol.FraudStateRoot, editTransfers: func(f *forgedBlock) {
 		f.replaceLastTransaction(func(transfer *protocol.Transfer, sender, recipient *trie.Slot) protocol.Result {
 			result := protocol.ApplyTransfer(transfer, f.input.Number, sender, recipient)
 			recipient.Balance, recipient.Exists = recipient.Balance+protocol.TestAccountBalance, true
 			return result
 		})
 	}},
-	{Name: "forged-signature", Kind: protocol.FraudTransfer, editBlock: func(f *forgedBlock) {
+	{Name: "forged-signature", Kind: protocol.FraudTransfer, editTransfers: func(f *forgedBlock) {
 		f.editMiddlePayload(func(payload *protocol.Payload) { payload.Transfers[len(payload.Transfers)-1].Signature[40] ^= 1 })
 	}},
 	{
 		Name: "replay", Kind: protocol.FraudResult,
-		editSelection: func(listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
+		editSelection: func(_ *protocol.Chain, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
 			return listed, slices.Concat(pending, pending[:min(1, len(pending))])
 		},
-		editBlock: func(f *forgedBlock) {
+		editTransfers: func(f *forgedBlock) {
 			f.replaceLastTransaction(func(transfer *protocol.Transfer, sender, recipient *trie.Slot) protocol.Result {
 				sender.Balance -= transfer.Amount + transfer.Fee
 				recipient.Balance += transfer.Amount
@@ -46,40 +49,86 @@ var Forgeries = []Forgery{
 			})
 		},
 	},
-	{Name: "wrong-root", Kind: protocol.FraudStateRoot, editBlock: func(f *forgedBlock) { f.Descriptors[f.getLastBucket()].StateRoot[0] ^= 1 }},
-	{Name: "broken-root-join", Kind: protocol.FraudMultiproof, editBlock: (*forgedBlock).restartFromParent},
-	{Name: "broken-index-join", Kind: protocol.FraudJoin, editBlock: func(f *forgedBlock) {
+	{Name: "theft", Kind: protocol.FraudTransfer, editSelection: func(chain *protocol.Chain, listed, _ []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
+		unsigned := protocol.Transfer{Sender: protocol.DeriveTestAccountKey(TheftAccount).PublicKey(), Amount: 1, Fee: chain.MinFee, Expiry: math.MaxUint64}
+		return listed, []*mempool.Entry{mempool.NewEntry(chain.ID, unsigned)}
+	}},
+	{Name: "wrong-root", Kind: protocol.FraudStateRoot, editBlock: (*forgedBlock).corruptStateRoot},
+	{Name: "wrong-result-root", Kind: protocol.FraudResultRoot, editBlock: func(f *forgedBlock) { f.Descriptors[f.selectBucket()].ResultRoot[0] ^= 1 }},
+	{Name: "broken-root-join", Kind: protocol.FraudMultiproof, editTransfers: (*forgedBlock).restartFromParent},
+	{Name: "broken-index-join", Kind: protocol.FraudJoin, editTransfers: func(f *forgedBlock) {
 		f.editMiddlePayload(func(payload *protocol.Payload) {
 			payload.Transfers, payload.Results = payload.Transfers[1:], payload.Results[1:]
 		})
 	}},
-	{Name: "false-failure", Kind: protocol.FraudResult, editBlock: func(f *forgedBlock) {
+	{Name: "false-failure", Kind: protocol.FraudResult, editTransfers: func(f *forgedBlock) {
 		f.replaceLastTransaction(func(transfer *protocol.Transfer, sender, _ *trie.Slot) protocol.Result {
 			sender.Nonce++
 			sender.Balance -= transfer.Fee
 			return protocol.ResultFailed
 		})
 	}},
-	{Name: "bad-multiproof", Kind: protocol.FraudMultiproof, editBlock: func(f *forgedBlock) {
+	{Name: "bad-multiproof", Kind: protocol.FraudMultiproof, editTransfers: func(f *forgedBlock) {
 		f.editMiddlePayload(func(payload *protocol.Payload) { payload.Multiproof[len(payload.Multiproof)-1] ^= 1 })
 	}},
 	{Name: "unparsable-bytes", Kind: protocol.FraudUnparsable, editBlock: func(f *forgedBlock) {
-		payload := f.Payloads[0]
-		f.setPayloadBytes(0, payload[:len(payload)-1])
+		f.setPayloadBytes(0, f.Payloads[0][:len(f.Payloads[0])-1])
 	}},
-	{Name: "omitted-listed-transfer", Kind: protocol.FraudListed, editSelection: func(listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
+	{Name: "trailing-byte", Kind: protocol.FraudUnparsable, editBlock: func(f *forgedBlock) {
+		f.setPayloadBytes(f.selectBucket(), append(slices.Clone(f.Payloads[f.selectBucket()]), 0))
+	}},
+	{Name: "omitted-listed-transfer", Kind: protocol.FraudListed, editSelection: func(_ *protocol.Chain, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
 		return listed[:max(0, len(listed)-1)], pending
 	}},
 }
 
-// forgeBlock executes a block without any check and spoils it. Every producer gets the same result.
-func (f *Forgery) forgeBlock(input producer.BlockInput) (*state.Execution, error) {
-	execution, err := input.State.Execute(input.Block)
-	if err == nil && f.editBlock != nil && len(input.Transfers) > 0 {
-		f.editBlock(&forgedBlock{execution, input})
-		execution.StateRoot = execution.Descriptors[len(execution.Descriptors)-1].StateRoot
+// NewForgeryHooks applies to each block the forgery that selectForgery returns, unless that is nil. isOwn marks a block
+// that this producer proposes, and onProposal receives each forged one. Every producer gets the same result.
+func NewForgeryHooks(chain *protocol.Chain, onProposal func(height uint64, name string), selectForgery func(height uint64, parent *protocol.Header, isOwn bool) *Forgery) PolicyHooks {
+	return PolicyHooks{
+		EditSelection: func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
+			if forgery := selectForgery(height, parent, true); forgery != nil {
+				return forgery.EditSelection(chain, listed, pending)
+			}
+			return listed, pending
+		},
+		executeBlock: func(input producer.BlockInput) (*state.Execution, error) {
+			forgery := selectForgery(input.Height, input.Parent, input.IsOwn)
+			if forgery == nil || forgery.Kind == protocol.FraudListed && len(input.Listed) == 0 {
+				return nil, nil
+			}
+			if input.IsOwn {
+				onProposal(input.Height, forgery.Name)
+			}
+			return forgery.ExecuteBlock(input)
+		},
 	}
-	return execution, err
+}
+
+// EditSelection returns the two parts of the forged block. The zero Forgery leaves them unchanged.
+func (f *Forgery) EditSelection(chain *protocol.Chain, listed, pending []*mempool.Entry) (newListed, newPending []*mempool.Entry) {
+	if f.editSelection == nil {
+		return listed, pending
+	}
+	return f.editSelection(chain, listed, pending)
+}
+
+// ExecuteBlock executes a block without any check and makes it invalid. The zero Forgery leaves it valid.
+// If the forgery needs a transfer and the block has none, its state root is wrong instead.
+func (f *Forgery) ExecuteBlock(input producer.BlockInput) (*state.Execution, error) {
+	execution, err := input.State.Execute(input.Block)
+	switch block := (&forgedBlock{execution, input}); {
+	case err != nil:
+		return nil, err
+	case f.editBlock != nil:
+		f.editBlock(block)
+	case f.editTransfers != nil && len(input.Transfers) == 0:
+		block.corruptStateRoot()
+	case f.editTransfers != nil:
+		f.editTransfers(block)
+	}
+	execution.StateRoot = execution.Descriptors[len(execution.Descriptors)-1].StateRoot
+	return execution, nil
 }
 
 // forgedBlock panics if the honest execution that it starts from does not verify.
@@ -89,6 +138,11 @@ type forgedBlock struct {
 }
 
 func (f *forgedBlock) getLastBucket() int { return len(f.Descriptors) - 1 }
+
+// selectBucket depends only on the height, so that colluding producers agree.
+func (f *forgedBlock) selectBucket() int { return int(f.input.Height % uint64(len(f.Descriptors))) }
+
+func (f *forgedBlock) corruptStateRoot() { f.Descriptors[f.getLastBucket()].StateRoot[0] ^= 1 }
 
 func (f *forgedBlock) decodePayload(bucket int) *protocol.Payload {
 	payload := new(protocol.Payload)

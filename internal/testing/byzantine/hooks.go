@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // tickInterval separates the calls of hooks.tick.
@@ -20,7 +21,7 @@ type hooks struct {
 	send    func(message wire.Message, peers []wire.Peer, send sendFunc)
 	receive func(sender wire.Peer, message wire.Message) (isConsumed bool)
 	tick    func()
-	policyHooks
+	PolicyHooks
 	serviceHooks
 }
 
@@ -40,15 +41,33 @@ func (b *instance) recordEvent(height uint64, detail string) {
 // countAct counts one act that is too frequent for an event. It is safe for concurrent use.
 func (b *instance) countAct() { b.injector.addCount(b.Name) }
 
-// dropMessages returns a send hook that drops and counts the messages for which isDropped returns true.
-func (b *instance) dropMessages(isDropped func(wire.Message) bool) func(wire.Message, []wire.Peer, sendFunc) {
-	return func(message wire.Message, peers []wire.Peer, send sendFunc) {
-		if isDropped(message) {
+// newDropHooks returns the constructor of a behavior that drops the outgoing messages for which isDropped returns true.
+func newDropHooks(isDropped func(wire.Message) bool) func(*instance) hooks {
+	return func(b *instance) hooks {
+		return hooks{send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
+			if isDropped(message) {
+				b.countAct()
+				return
+			}
+			send(message, peers...)
+		}}
+	}
+}
+
+// newCorruptionHooks applies CorruptMessage to the outgoing messages for which isCorrupted returns true.
+func newCorruptionHooks(b *instance, isCorrupted func(wire.Message) bool, wrongSignature protocol.Signature) hooks {
+	return hooks{send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
+		if isCorrupted(message) {
 			b.countAct()
-			return
+			message = CorruptMessage(message, wrongSignature, b.Random)
 		}
 		send(message, peers...)
-	}
+	}}
+}
+
+func hasType[T wire.Message](message wire.Message) bool {
+	_, isMatch := message.(T)
+	return isMatch
 }
 
 // filterPeers returns a new slice of the peers for which isKept returns true.

@@ -29,19 +29,16 @@ type Options struct {
 
 // node is what a behavior may use of its node.
 type node struct {
-	Chain *protocol.Chain
-	Self  wire.Peer
+	// Signer.Network is subject to link faults but not to behaviors. A producer has no Signer.CheckerKeys.
+	Signer
 	// Loop has no clock offset.
-	Loop eventloop.Loop
-	// Network is subject to link faults but not to behaviors.
-	Network       wire.Network
+	Loop          eventloop.Loop
 	Records       *records.Store
 	Random        *rand.Rand
 	Logger        *slog.Logger
 	RelaySettings relay.Settings
 	NodeKey       protocol.PrivateKey
 	SealKey       protocol.SealKey
-	CheckerKeys   protocol.CheckerKeys
 }
 
 // Injector applies faults to one start of one node. Call EditProducerOptions or EditCheckerOptions before the
@@ -84,18 +81,18 @@ func NewInjector(options Options) *Injector {
 // EditProducerOptions attaches the injector to a producer.
 func (i *Injector) EditProducerOptions(options *producer.Options) {
 	i.attach(node{
-		Chain: options.Chain, Self: wire.Peer(options.Index), Loop: options.Loop, Network: options.Network, Records: options.Records,
+		Signer: Signer{options.Chain, wire.Peer(options.Index), options.Network, nil}, Loop: options.Loop, Records: options.Records,
 		Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay, NodeKey: options.NodeKey, SealKey: options.SealKey,
 	})
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
-	options.FileSystem, options.Policy = &faultyFileSystem{options.FileSystem, i}, policy{injector: i}
+	options.FileSystem, options.Policy = &faultyFileSystem{options.FileSystem, i}, Policy{ListHooks: i.listPolicyHooks}
 }
 
 // EditCheckerOptions attaches the injector to a host.
 func (i *Injector) EditCheckerOptions(options *checker.Options) {
 	i.attach(node{
-		Chain: options.Chain, Self: wire.GetHostPeer(options.Chain, options.Index), Loop: options.Loop, Network: options.Network,
-		Records: options.Records, Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay, CheckerKeys: options.Keys,
+		Signer: Signer{options.Chain, wire.GetHostPeer(options.Chain, options.Index), options.Network, options.Keys}, Loop: options.Loop,
+		Records: options.Records, Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay,
 	})
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
 	options.FileSystem = &faultyFileSystem{options.FileSystem, i}

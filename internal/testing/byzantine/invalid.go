@@ -2,10 +2,7 @@ package byzantine
 
 import (
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer"
-	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -24,7 +21,7 @@ const EventSealed = "sealed"
 func init() {
 	register(InvalidBucket, api.RoleProducer, "with a quorum of producers, seals each kind of invalid bucket in turn", newInvalidBucketHooks)
 	register(InvalidProposals, api.RoleProducer, "proposes only invalid blocks", func(b *instance) hooks {
-		return hooks{policyHooks: newForgeryHooks(b, func(height uint64, _ *protocol.Header, isOwn bool) *Forgery {
+		return hooks{PolicyHooks: NewForgeryHooks(b.Chain, b.recordEvent, func(height uint64, _ *protocol.Header, isOwn bool) *Forgery {
 			if !isOwn {
 				return nil
 			}
@@ -42,7 +39,7 @@ func GetForgeryNumber(fromNumber uint64, index int) uint64 {
 func newInvalidBucketHooks(b *instance) hooks {
 	var sealedHeight uint64
 	return hooks{
-		policyHooks: newForgeryHooks(b, func(height uint64, parent *protocol.Header, _ bool) *Forgery {
+		PolicyHooks: NewForgeryHooks(b.Chain, b.recordEvent, func(height uint64, parent *protocol.Header, _ bool) *Forgery {
 			offset, last := parent.Number+1-b.FromNumber, uint64(len(Forgeries)-1)
 			// The attempt after a void is honest.
 			if height != parent.Height+1 || offset%forgerySpacing != 0 && offset < forgerySpacing*last {
@@ -56,28 +53,6 @@ func newInvalidBucketHooks(b *instance) hooks {
 				b.injector.recordEvent(Event{Name: EventSealed, Height: sealedHeight})
 			}
 			send(message, peers...)
-		},
-	}
-}
-
-// newForgeryHooks applies the forgery that selectForgery returns for a block, unless that is nil.
-func newForgeryHooks(b *instance, selectForgery func(height uint64, parent *protocol.Header, isOwn bool) *Forgery) policyHooks {
-	return policyHooks{
-		editSelection: func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
-			if forgery := selectForgery(height, parent, true); forgery != nil && forgery.editSelection != nil {
-				return forgery.editSelection(listed, pending)
-			}
-			return listed, pending
-		},
-		executeBlock: func(input producer.BlockInput) (*state.Execution, error) {
-			forgery := selectForgery(input.Height, input.Parent, input.IsOwn)
-			if forgery == nil || forgery.Kind == protocol.FraudListed && len(input.Listed) == 0 {
-				return nil, nil
-			}
-			if input.IsOwn {
-				b.recordEvent(input.Height, forgery.Name)
-			}
-			return forgery.forgeBlock(input)
 		},
 	}
 }

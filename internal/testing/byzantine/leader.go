@@ -19,15 +19,9 @@ const (
 const spamCommitteeCount = 64
 
 func init() {
-	register(Stall, api.RoleProducer, "claims to be voting but sends no proposal, vote, seal share, shard or certificate", func(b *instance) hooks {
-		return hooks{send: b.dropMessages(func(message wire.Message) bool {
-			switch message.(type) {
-			case *wire.Heartbeat, *wire.Transfers:
-				return false
-			}
-			return true
-		})}
-	})
+	register(Stall, api.RoleProducer, "claims to be voting but sends no proposal, vote, seal share, shard or certificate", newDropHooks(func(message wire.Message) bool {
+		return !hasType[*wire.Heartbeat](message) && !hasType[*wire.Transfers](message)
+	}))
 	register(ConflictingProposals, api.RoleProducer, "as leader, proposes another block to half of the producers", newConflictingProposalHooks)
 	register(SpamVoteRequests, api.RoleProducer, "asks every host for votes, backup votes and new list sets 50 times a second", newSpamHooks)
 }

@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
@@ -9,73 +10,88 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// policyHooks override a producer's policy for the numbers that the behavior covers. They run outside the loop.
-type policyHooks struct {
-	isRushing     bool
-	isListIgnored func(list *protocol.ListProposal) bool
-	// editSelection returns a block's two parts. It must not modify its arguments.
-	editSelection func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) (newListed, newPending []*mempool.Entry)
+// PolicyHooks override a producer's policy for the numbers that a behavior covers. Each may be nil. They run outside the loop.
+type PolicyHooks struct {
+	// OnRush, if not nil, makes each block due at once, and is called each time.
+	OnRush        func()
+	IsListIgnored func(list *protocol.ListProposal) bool
+	// EditSelection returns a block's two parts. It must not modify its arguments.
+	EditSelection func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) (newListed, newPending []*mempool.Entry)
 	cutBuckets    func(transferCount int) []uint32
 	// executeBlock returns nil and no error to leave the block to the next behavior or the honest policy.
 	executeBlock     func(input producer.BlockInput) (*state.Execution, error)
 	observeExecution func(input producer.BlockInput, execution *state.Execution)
 }
 
-type policy struct {
+// Policy is a producer.Policy that is honest apart from its hooks.
+type Policy struct {
 	producer.HonestPolicy
-	injector *Injector
+	// ListHooks returns the hooks that cover number, or the block that the producer is working on if number is 0.
+	ListHooks func(number uint64) []PolicyHooks
 }
 
-func (p policy) GetBlockInterval(chain *protocol.Chain) time.Duration {
-	for _, active := range p.injector.listActiveInstances() {
-		if active.hooks.isRushing {
-			active.countAct()
+func (i *Injector) listPolicyHooks(number uint64) (list []PolicyHooks) {
+	for _, active := range i.listInstances(cmp.Or(number, i.getCurrentNumber())) {
+		list = append(list, active.hooks.PolicyHooks)
+	}
+	return list
+}
+
+// GetBlockInterval implements producer.Policy.
+func (p Policy) GetBlockInterval(chain *protocol.Chain) time.Duration {
+	for _, active := range p.ListHooks(0) {
+		if active.OnRush != nil {
+			active.OnRush()
 			return time.Millisecond
 		}
 	}
 	return p.HonestPolicy.GetBlockInterval(chain)
 }
 
-func (p policy) IsListHonored(list *protocol.ListProposal) bool {
-	for _, active := range p.injector.listInstances(list.Anchor) {
-		if active.hooks.isListIgnored != nil && active.hooks.isListIgnored(list) {
+// IsListHonored implements producer.Policy.
+func (p Policy) IsListHonored(list *protocol.ListProposal) bool {
+	for _, active := range p.ListHooks(list.Anchor) {
+		if active.IsListIgnored != nil && active.IsListIgnored(list) {
 			return false
 		}
 	}
 	return true
 }
 
-func (p policy) SelectTransfers(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) []*mempool.Entry {
-	for _, active := range p.injector.listInstances(parent.Number + 1) {
-		if active.hooks.editSelection != nil {
-			listed, pending = active.hooks.editSelection(height, parent, listed, pending)
+// SelectTransfers implements producer.Policy.
+func (p Policy) SelectTransfers(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) []*mempool.Entry {
+	for _, active := range p.ListHooks(parent.Number + 1) {
+		if active.EditSelection != nil {
+			listed, pending = active.EditSelection(height, parent, listed, pending)
 		}
 	}
 	return p.HonestPolicy.SelectTransfers(height, parent, listed, pending)
 }
 
-func (p policy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32 {
-	for _, active := range p.injector.listActiveInstances() {
-		if active.hooks.cutBuckets != nil {
-			return active.hooks.cutBuckets(len(transfers))
+// CutBuckets implements producer.Policy.
+func (p Policy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32 {
+	for _, active := range p.ListHooks(0) {
+		if active.cutBuckets != nil {
+			return active.cutBuckets(len(transfers))
 		}
 	}
 	return p.HonestPolicy.CutBuckets(chain, transfers)
 }
 
-func (p policy) ExecuteBlock(input producer.BlockInput) (execution *state.Execution, err error) {
-	instances := p.injector.listInstances(input.Number)
-	for _, active := range instances {
-		if active.hooks.executeBlock != nil && execution == nil && err == nil {
-			execution, err = active.hooks.executeBlock(input)
+// ExecuteBlock implements producer.Policy.
+func (p Policy) ExecuteBlock(input producer.BlockInput) (execution *state.Execution, err error) {
+	hookList := p.ListHooks(input.Number)
+	for _, active := range hookList {
+		if active.executeBlock != nil && execution == nil && err == nil {
+			execution, err = active.executeBlock(input)
 		}
 	}
 	if execution == nil && err == nil {
 		execution, err = p.HonestPolicy.ExecuteBlock(input)
 	}
-	for _, active := range instances {
-		if active.hooks.observeExecution != nil && err == nil {
-			active.hooks.observeExecution(input, execution)
+	for _, active := range hookList {
+		if active.observeExecution != nil && err == nil {
+			active.observeExecution(input, execution)
 		}
 	}
 	return execution, err

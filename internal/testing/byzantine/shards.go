@@ -17,10 +17,8 @@ const (
 )
 
 func init() {
-	register(DropShards, "", "acknowledges shards, but forwards none and answers no pull", func(b *instance) hooks {
-		return hooks{send: b.dropMessages(hasShards)}
-	})
-	register(CorruptShards, "", "flips a bit in every shard that it sends", newCorruptShardHooks)
+	register(DropShards, "", "acknowledges shards, but forwards none and answers no pull", newDropHooks(hasShards))
+	register(CorruptShards, "", "flips a bit in every shard that it sends", func(b *instance) hooks { return newCorruptionHooks(b, hasShards, protocol.Signature{}) })
 	register(WithholdData, api.RoleProducer, "sends no shard of the middle bucket of its first block until the duration has passed", newWithholdHooks)
 }
 
@@ -28,23 +26,6 @@ func init() {
 func hasShards(message wire.Message) bool {
 	shards, ok := message.(*wire.Shards)
 	return ok && len(shards.Shards) > 0
-}
-
-func newCorruptShardHooks(b *instance) hooks {
-	return hooks{send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
-		if hasShards(message) {
-			original := message.(*wire.Shards)
-			corrupt := &wire.Shards{HeaderHash: original.HeaderHash, Shards: slices.Clone(original.Shards)}
-			for index := range corrupt.Shards {
-				data := slices.Clone(corrupt.Shards[index].Data)
-				data[b.Random.IntN(len(data))] ^= 1
-				corrupt.Shards[index].Data = data
-			}
-			b.countAct()
-			message = corrupt
-		}
-		send(message, peers...)
-	}}
 }
 
 // GetTargetBucket returns the bucket that WithholdData withholds.

@@ -23,44 +23,24 @@ const rememberedHeaderCount = 16
 
 func init() {
 	register(SignAnything, api.RoleChecker, "signs every vote, acknowledgement and confirmation at once, without a check", newSignAnythingHooks)
-	register(WithholdVotes, api.RoleChecker, "stays connected but sends no signature", func(b *instance) hooks {
-		return hooks{send: b.dropMessages(func(message wire.Message) bool {
-			switch message.(type) {
-			case *wire.Vote, *wire.VoidVote, *wire.ListSignature:
-				return true
-			}
-			return false
-		})}
+	register(WithholdVotes, api.RoleChecker, "stays connected but sends no signature", newDropHooks(hasCheckerSignature))
+	register(BadSignatures, api.RoleChecker, "sends well-formed signatures of another message", func(b *instance) hooks {
+		// A valid curve point passes every check before the pairing, so it costs the receiver most.
+		return newCorruptionHooks(b, hasCheckerSignature, b.signMessage([]byte("another message")))
 	})
-	register(BadSignatures, api.RoleChecker, "sends well-formed signatures of another message", newBadSignatureHooks)
-	register(HideFraud, "", "neither offers nor sends fraud proofs and evidence to its peers", func(b *instance) hooks {
-		return hooks{send: b.dropMessages(func(message wire.Message) bool {
-			switch message.(type) {
-			case *wire.GossipNotice, *wire.GossipRecord:
-				return true
-			}
-			return false
-		})}
-	})
+	register(HideFraud, "", "neither offers nor sends fraud proofs and evidence to its peers", newDropHooks(func(message wire.Message) bool {
+		return hasType[*wire.GossipNotice](message) || hasType[*wire.GossipRecord](message)
+	}))
 }
 
-// listOwnCheckers returns the pool indexes of a host's checkers.
-func (n *node) listOwnCheckers() (checkers []uint32) {
-	for checker, end := n.Chain.CheckerRange(n.Self.HostIndex(n.Chain)); checker < end; checker++ {
-		checkers = append(checkers, checker)
-	}
-	return checkers
-}
-
-func (n *node) getHostPeer(checker uint32) wire.Peer {
-	return wire.GetHostPeer(n.Chain, n.Chain.FindHost(checker))
+func hasCheckerSignature(message wire.Message) bool {
+	return hasType[*wire.Vote](message) || hasType[*wire.VoidVote](message) || hasType[*wire.ListSignature](message)
 }
 
 // blindSigner signs in place of the host's state machine, which still relays, sends void votes and serves reads.
 type blindSigner struct {
 	*instance
-	checkers []uint32
-	blocks   []*blindBlock
+	blocks []*blindBlock
 }
 
 type blindBlock struct {
@@ -77,11 +57,9 @@ type voteKey struct {
 }
 
 func newSignAnythingHooks(b *instance) hooks {
-	signer := &blindSigner{instance: b, checkers: b.listOwnCheckers()}
+	signer := &blindSigner{instance: b}
 	return hooks{receive: signer.receiveMessage, send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
-		switch message.(type) {
-		case *wire.Vote, *wire.ListSignature:
-		default:
+		if !hasType[*wire.Vote](message) && !hasType[*wire.ListSignature](message) {
 			send(message, peers...)
 		}
 	}}
@@ -99,10 +77,8 @@ func (s *blindSigner) receiveMessage(sender wire.Peer, message wire.Message) boo
 				s.sendVote(sender, block, message.ListSet, committee)
 			}
 		}
-	case *wire.ListProposal:
-		s.signList(&message.Proposal, false)
-	case *wire.CertifiedList:
-		s.signList(&message.List.Proposal, true)
+	default:
+		s.SignList(message)
 	}
 	return false
 }
@@ -128,52 +104,9 @@ func (s *blindSigner) sendVote(requester wire.Peer, block *blindBlock, listSet p
 	key := voteKey{listSet.Hash(), committee}
 	if known := block.votes[key]; known != nil {
 		s.Network.Send(known, requester)
-		return
+	} else if vote := s.NewVote(&block.sealed.Header, block.committees, listSet, committee); vote != nil {
+		block.votes[key] = vote
+		s.countAct()
+		s.Network.Send(vote, wire.ListProducers(s.Chain)...)
 	}
-	checkers := slices.DeleteFunc(slices.Clone(s.checkers), func(checker uint32) bool {
-		bucket, _ := block.committees.Draw(committee.Draw).Locate(checker)
-		return committee.Draw > 0 && bucket != committee.Bucket
-	})
-	if len(checkers) == 0 {
-		return
-	}
-	message := s.Chain.BuildVoteMessage(block.hash, block.committees.Seed, key.listSetHash, committee.Draw)
-	block.votes[key] = &wire.Vote{Height: block.sealed.Header.Height, Bucket: committee.Bucket, Vote: protocol.Vote{
-		HeaderHash: block.hash, ListSetHash: key.listSetHash, Draw: committee.Draw, Checkers: checkers, Signature: s.CheckerKeys.Sign(message, checkers),
-	}}
-	s.countAct()
-	s.Network.Send(block.votes[key], wire.ListProducers(s.Chain)...)
-}
-
-func (s *blindSigner) signList(proposal *protocol.ListProposal, isConfirmation bool) {
-	hash := proposal.Hash()
-	message := s.Chain.BuildAcknowledgementMessage(hash)
-	if isConfirmation {
-		message = s.Chain.BuildConfirmationMessage(hash)
-	}
-	answer := &wire.ListSignature{ProposalHash: hash, IsConfirmation: isConfirmation, Signature: s.CheckerKeys.Sign(message, s.checkers)}
-	s.Network.Send(answer, s.getHostPeer(proposal.Author))
-}
-
-func newBadSignatureHooks(b *instance) hooks {
-	// A valid curve point passes every check before the pairing, so it costs the receiver most.
-	signature := b.CheckerKeys.Sign([]byte("another message"), b.listOwnCheckers())
-	return hooks{send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
-		switch original := message.(type) {
-		case *wire.Vote:
-			forged := *original
-			forged.Vote.Signature, message = signature, &forged
-		case *wire.VoidVote:
-			forged := *original
-			forged.Signature, message = signature, &forged
-		case *wire.ListSignature:
-			forged := *original
-			forged.Signature, message = signature, &forged
-		default:
-			send(message, peers...)
-			return
-		}
-		b.countAct()
-		send(message, peers...)
-	}}
 }

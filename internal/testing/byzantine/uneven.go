@@ -80,5 +80,5 @@ func newCutHooks(b *instance, getSize func(bucket int) int) hooks {
 			b.recordEvent(input.Height, fmt.Sprintf("%d buckets of at least 2 MB, largest %d bytes, total %d bytes", largeCount, largestSize, totalSize))
 		}
 	}
-	return hooks{policyHooks: policyHooks{cutBuckets: cutBuckets, observeExecution: observeExecution}}
+	return hooks{PolicyHooks: PolicyHooks{cutBuckets: cutBuckets, observeExecution: observeExecution}}
 }

@@ -179,7 +179,7 @@ func (v *victims) listTolerated() []wire.Peer {
 func (r *Run) lacksSigners(hosts []wire.Peer) func(*FinalBlock) bool {
 	return func(block *FinalBlock) bool {
 		return !slices.ContainsFunc(block.Signers.Indexes(), func(checker uint32) bool {
-			return slices.Contains(hosts, wire.GetHostPeer(r.Chain, r.Chain.FindHost(checker)))
+			return slices.Contains(hosts, byzantine.GetCheckerPeer(r.Chain, checker))
 		})
 	}
 }

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -121,9 +120,7 @@ func (r *Run) startFlood(ctx context.Context, hosts []wire.Peer) (stop func() in
 				if Sleep(ctx, time.Until(startTime.Add(time.Duration(index)*time.Second/junkRate))) != nil || ctx.Err() != nil {
 					return
 				}
-				var seed [32]byte
-				binary.BigEndian.PutUint64(seed[:], uint64(index))
-				transfer := byzantine.NewJunkTransfer(r.Chain, seed)
+				transfer := byzantine.NewJunkTransfer(r.Chain, uint64(index))
 				request := &api.InclusionRequest{Transaction: protocol.Encode(&transfer)}
 				_, err := r.GetEndpoint(hosts[int(index)%len(hosts)]).SubmitForInclusion(ctx, request, time.Millisecond)
 				if _, isRefusal := errors.AsType[*api.Error](err); err == nil || isRefusal {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -59,7 +58,7 @@ func (r *Run) isolateListAuthor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	author := wire.GetHostPeer(r.Chain, r.Chain.FindHost(first.list.Proposal.Author))
+	author := byzantine.GetCheckerPeer(r.Chain, first.list.Proposal.Author)
 	return r.runEpisodes(ctx, episode{
 		name: "list_author", faults: []fault{r.newLinkFault(byzantine.LinkFault{LossRate: 1}, author)},
 		whileFaulty: func(ctx context.Context, _ checkpoint) error {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -55,7 +56,7 @@ func (r *Run) fetchSignedBuckets(ctx context.Context, height uint64) (signed []s
 }
 
 func (r *Run) isDishonestChecker(checker uint32) bool {
-	return isDishonestHost(r.Chain, wire.GetHostPeer(r.Chain, r.Chain.FindHost(checker)))
+	return isDishonestHost(r.Chain, byzantine.GetCheckerPeer(r.Chain, checker))
 }
 
 func countMatches[T any](items []T, isMatch func(T) bool) int {

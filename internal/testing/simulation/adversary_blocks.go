@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -55,7 +59,7 @@ func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
 // sealAt seals the first headers of a position.
 func (a *adversary) sealAt(target *position) {
 	if !a.isAttacking() {
-		a.seal(target, a.chooseParentCertificate(target), 0, fraudNone)
+		a.sealChild(target, nil)
 		return
 	}
 	if a.attackRate > 0 && a.drawChance(0.7) && a.sealWithForgedParent(target) {
@@ -65,7 +69,7 @@ func (a *adversary) sealAt(target *position) {
 		a.attackRestart(target)
 		return
 	}
-	first := a.seal(target, a.chooseParentCertificate(target), 0, a.drawFraudKind(a.fraudRate))
+	first := a.sealChild(target, a.drawForgery(a.fraudRate))
 	if first != nil && a.drawChance(0.15) {
 		first.withholdsData = a.drawChance(0.5)
 		a.restrictAudience(first, a.drawPeerSet(0.6))
@@ -76,11 +80,11 @@ func (a *adversary) sealAt(target *position) {
 	switch a.random.IntN(5) {
 	case 0:
 		a.count(counterSkippedHeight)
-		a.seal(target, a.chooseParentCertificate(target), 1, a.drawFraudKind(0.3))
+		a.seal(target, a.chooseParentCertificate(target), 1, a.drawForgery(0.3))
 	case 1:
 		// A sibling of an earlier block, at this height, which a void certificate of another parent must not justify.
 		earlier := a.positions[max(0, len(a.positions)-2-a.random.IntN(2))]
-		a.seal(&position{parent: earlier.parent, void: target.void}, a.chooseParentCertificate(earlier), 0, fraudNone)
+		a.seal(&position{parent: earlier.parent, void: target.void}, a.chooseParentCertificate(earlier), 0, nil)
 	case 2:
 		a.scheduler.After(a.scheduler.DrawDuration(0, time.Second), func() { a.sealSibling(target) })
 	default:
@@ -100,7 +104,7 @@ func (a *adversary) sealAt(target *position) {
 func (a *adversary) attackRestart(target *position) {
 	victim := choose(a.random, a.nodes...)
 	offerToVictim := func() {
-		if o := a.seal(target, a.chooseParentCertificate(target), 0, fraudNone); o != nil {
+		if o := a.sealChild(target, nil); o != nil {
 			o.audience[victim.peer], o.revealTime = true, a.scheduler.Elapsed()+time.Second+2*a.chain.BlockInterval()
 		}
 	}
@@ -129,7 +133,11 @@ func (a *adversary) restrictAudience(o *offer, audience []bool) {
 }
 
 func (a *adversary) sealSibling(target *position) *offer {
-	return a.seal(target, a.chooseParentCertificate(target), 0, a.drawFraudKind(0.4))
+	return a.sealChild(target, a.drawForgery(0.4))
+}
+
+func (a *adversary) sealChild(target *position, forgery *byzantine.Forgery) *offer {
+	return a.seal(target, a.chooseParentCertificate(target), 0, forgery)
 }
 
 // chooseParentCertificate returns the valid certificate with the fewest lists.
@@ -146,33 +154,36 @@ func (a *adversary) sealWithForgedParent(target *position) bool {
 	}
 	forged.ListSet = nil
 	a.count(counterForgedParent)
-	a.seal(target, &forged, 0, fraudNone)
-	a.scheduler.After(4*offerGap, func() { a.seal(target, a.chooseParentCertificate(target), 0, fraudNone) })
+	a.seal(target, &forged, 0, nil)
+	a.scheduler.After(4*offerGap, func() { a.sealChild(target, nil) })
 	return true
 }
 
-// seal builds, seals and offers a block skipCount heights above target. It returns nil if target has enough seals.
-func (a *adversary) seal(target *position, parent *protocol.Certificate, skipCount uint64, kind fraudKind) *offer {
+// seal builds, seals and offers a block skipCount heights above target, which is valid if forgery is nil.
+// It returns nil if target has enough seals.
+func (a *adversary) seal(target *position, parent *protocol.Certificate, skipCount uint64, forgery *byzantine.Forgery) *offer {
 	if target.sealCount++; target.sealCount > maxSealsPerPosition {
 		return nil
 	}
 	o, height, number := a.observer, target.getHeight()+skipCount, parent.Header.Number+1
 	listed := o.getListedTransfers(parent)
 	if len(listed) > 0 && a.isAttacking() && a.censors && a.drawChance(0.3) {
-		kind = fraudOmission
+		forgery = &byzantine.Forgeries[len(byzantine.Forgeries)-1]
 	}
-	a.countIf(kind == fraudOmission && len(listed) > 0, counterOmittedList)
-	transfers := kind.selectTransfers(listed, a.selectPending(target.parent, listed))
+	forgery = cmp.Or(forgery, &byzantine.Forgery{})
+	a.countIf(forgery.Name != "" && (forgery.Kind != protocol.FraudListed || len(listed) > 0), getForgeryCounter(forgery.Name))
 	accounts, err := state.Build(number-1, target.parent.accounts.ListLeaves())
 	assertSuccess(err)
-	execution, err := accounts.Execute(state.Block{
-		Number: number, Transfers: transfers, IDs: protocol.ComputeTransferIDs(a.chain.ID, transfers), EndIndexes: state.CutBuckets(len(transfers), int(a.chain.BucketCount)),
-	})
+	input := producer.BlockInput{Chain: a.chain, State: accounts, Height: height, Parent: &parent.Header}
+	for _, entry := range slices.Concat(forgery.EditSelection(a.chain, a.newEntries(listed), a.newEntries(a.selectPending(target.parent, listed)))) {
+		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
+	}
+	input.Number, input.EndIndexes = number, state.CutBuckets(len(input.Transfers), int(a.chain.BucketCount))
+	execution, err := forgery.ExecuteBlock(input)
 	assertSuccess(err)
-	kind.corruptExecution(height, execution)
 	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.Header.TimestampMS) + uint64(target.sealCount)
 	header := a.chain.NewHeader(parent, height, timestampMS, execution.Descriptors)
-	o.addBody(transfers, execution)
+	o.addBody(input.Transfers, execution)
 	o.certificates[parent.Hash()] = parent
 	sealed := &offer{
 		block: o.addHeader(&header), parent: parent, void: target.void, buckets: protocol.NewBucketData(execution.Descriptors, execution.Payloads),
@@ -186,6 +197,13 @@ func (a *adversary) seal(target *position, parent *protocol.Certificate, skipCou
 	a.offers = append(a.offers, sealed)
 	a.scheduler.After(0, func() { a.sendOffer(sealed) })
 	return sealed
+}
+
+func (a *adversary) newEntries(transfers []protocol.Transfer) (entries []*mempool.Entry) {
+	for _, transfer := range transfers {
+		entries = append(entries, mempool.NewEntry(a.chain.ID, transfer))
+	}
+	return entries
 }
 
 // selectPending returns some of the wallets' transfers that can follow listed. A censor includes none.

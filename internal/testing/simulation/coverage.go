@@ -32,7 +32,6 @@ var (
 	counterRestartAttack        = newCounter("second_header_after_power_loss_at_vote")
 	counterSkippedHeight        = newCounter("seal_at_skipped_height")
 	counterForgedParent         = newCounter("seal_naming_parent_without_lists")
-	counterOmittedList          = newCounter("seal_omitting_listed_transfers")
 	counterSealedFraudProof     = newCounter("fraud_proof_against_seal")
 	counterProposalFraudProof   = newCounter("fraud_proof_against_proposal")
 	counterInclusionList        = newCounter("inclusion_list")
@@ -66,3 +65,7 @@ func (s *simulation) countIf(condition bool, counter Counter) {
 		s.count(counter)
 	}
 }
+
+func getForgeryCounter(name string) Counter { return "forgery_" + Counter(name) }
+
+func (s *simulation) countForgery(_ uint64, name string) { s.count(getForgeryCounter(name)) }

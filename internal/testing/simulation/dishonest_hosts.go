@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -12,7 +13,7 @@ import (
 // asked to, withhold, send bad signatures, lie in recovery, and equivocate as authors.
 type dishonestHosts struct {
 	*simulation
-	ports []*port
+	signers []*byzantine.Signer
 	// nextAnchor is the lowest anchor for which dishonest authors have not proposed.
 	nextAnchor uint64
 }
@@ -21,9 +22,9 @@ func startDishonestHosts(s *simulation) *dishonestHosts {
 	d := &dishonestHosts{simulation: s}
 	for host, isDishonest := range s.IsHostDishonest {
 		if isDishonest {
-			var p *port
-			p = s.attachPort(wire.GetHostPeer(s.chain, host), messageHandler(func(sender wire.Peer, message wire.Message) { d.handleMessage(p, sender, message) }))
-			d.ports = append(d.ports, p)
+			signer := &byzantine.Signer{Chain: s.chain, Self: wire.GetHostPeer(s.chain, host), CheckerKeys: d}
+			signer.Network = s.attachPort(signer.Self, messageHandler(func(sender wire.Peer, message wire.Message) { d.handleMessage(signer, sender, message) }))
+			d.signers = append(d.signers, signer)
 		}
 	}
 	if s.ListRate > 0 {
@@ -35,40 +36,34 @@ func startDishonestHosts(s *simulation) *dishonestHosts {
 // isCooperating reports that progress needs these hosts' signatures.
 func (d *dishonestHosts) isCooperating() bool { return d.isHealed && !d.WithholdsAfterHealing }
 
-func (d *dishonestHosts) listCheckers(p *port) (checkers []uint32) {
-	for checker, end := d.chain.CheckerRange(p.self.HostIndex(d.chain)); checker < end; checker++ {
-		checkers = append(checkers, checker)
+// Sign implements protocol.CheckerKeys. It sometimes signs another message, which invalidates an optimistic aggregate.
+// Nodes may then ignore the host for a time, so a host that progress will need never does it.
+func (d *dishonestHosts) Sign(message []byte, checkers []uint32) protocol.Signature {
+	if countMembers(checkers, d.observer.dishonestCheckers) != len(checkers) {
+		panic("a dishonest node uses an honest checker's key")
 	}
-	return checkers
-}
-
-// sign sometimes signs another message, which spoils an optimistic aggregate. Nodes may then ignore the host for a
-// time, so a host that progress will need never does it.
-func (d *dishonestHosts) sign(message []byte, checkers []uint32) protocol.Signature {
 	if d.WithholdsAfterHealing && d.drawChance(0.1) {
 		message = message[1:]
 	}
-	return d.observer.signAsDishonest(message, checkers)
+	return encodeScalar(d.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: checkers}))
 }
 
-func (d *dishonestHosts) handleMessage(p *port, sender wire.Peer, message wire.Message) {
+func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Peer, message wire.Message) {
 	if !d.isCooperating() && d.drawChance(d.WithholdRate) {
 		return
 	}
 	switch m := message.(type) {
 	case *wire.SealedBlock:
 		if b := d.observer.blocks[m.Sealed.Header.Hash()]; sender.IsProducer(d.chain) && !d.hasAdversary() {
-			d.vote(p, sender, b, m.ListSet, wire.Committee{})
-			d.voteVoid(p, sender, b)
+			d.sendVote(signer, sender, b, m.ListSet, wire.Committee{})
+			if d.observer.findFault(b) != nil || d.drawChance(0.1) {
+				signer.SendVoidVote(b.getHeader(), sender)
+			}
 		}
 	case *wire.BackupRequest:
 		for _, committee := range m.Committees {
-			d.vote(p, sender, d.observer.blocks[m.HeaderHash], m.ListSet, committee)
+			d.sendVote(signer, sender, d.observer.blocks[m.HeaderHash], m.ListSet, committee)
 		}
-	case *wire.ListProposal:
-		d.signList(p, &m.Proposal, false)
-	case *wire.CertifiedList:
-		d.signList(p, &m.List.Proposal, true)
 	case *wire.RecoveryQuery:
 		// Claiming to have signed nothing invites a double signature. An unprovable height could stall recovery.
 		answer := &wire.RecoveryAnswer{Nonce: m.Nonce}
@@ -76,42 +71,26 @@ func (d *dishonestHosts) handleMessage(p *port, sender wire.Peer, message wire.M
 			answer.SignedHeight, answer.DecidedHeight = choose[uint64](d.random, 0, 1000), choose[uint64](d.random, 0, 1000)
 			answer.Confirmed = []wire.ListReference{{Anchor: d.observer.getFinalNumber()}}
 		}
-		p.Send(answer, sender)
+		signer.Network.Send(answer, sender)
 	case *wire.SealQuery:
-		p.Send(&wire.SealAnswer{Nonce: m.Nonce}, sender)
+		signer.Network.Send(&wire.SealAnswer{Nonce: m.Nonce}, sender)
+	default:
+		signer.SignList(message)
 	}
 }
 
-// vote signs for all of the host's checkers in draw 0, and for those of target in a later draw.
-func (d *dishonestHosts) vote(p *port, producer wire.Peer, b *block, set protocol.ListSet, target wire.Committee) {
+// sendVote signs any block, but no invalid one with a captured committee.
+func (d *dishonestHosts) sendVote(signer *byzantine.Signer, producer wire.Peer, b *block, set protocol.ListSet, target wire.Committee) {
 	o := d.observer
-	draw := o.getCommittees(b).Draw(target.Draw)
-	checkers := slices.DeleteFunc(d.listCheckers(p), func(checker uint32) bool {
-		bucket, _ := draw.Locate(checker)
-		return target.Draw > 0 && bucket != target.Bucket || o.findFault(b) != nil && o.isCaptured(draw.Committee(bucket))
-	})
-	if len(checkers) > 0 {
-		vote := protocol.Vote{HeaderHash: b.hash, ListSetHash: set.Hash(), Draw: target.Draw, Checkers: checkers}
-		vote.Signature = d.sign(o.buildVoteMessage(b, vote.ListSetHash, target.Draw), checkers)
-		p.Send(&wire.Vote{Height: b.getHeader().Height, Bucket: target.Bucket, Vote: vote}, producer)
+	var capturedBuckets []uint32
+	for bucket := range d.chain.BucketCount {
+		if o.findFault(b) != nil && o.isCaptured(o.getCommittees(b).Draw(target.Draw).Committee(bucket)) {
+			capturedBuckets = append(capturedBuckets, bucket)
+		}
 	}
-}
-
-func (d *dishonestHosts) voteVoid(p *port, producer wire.Peer, b *block) {
-	if header := b.getHeader(); d.observer.findFault(b) != nil || d.drawChance(0.1) {
-		signature := d.sign(d.chain.BuildVoidMessage(header.Height, b.hash, header.ParentHash), d.listCheckers(p))
-		p.Send(&wire.VoidVote{Height: header.Height, HeaderHash: b.hash, ParentHash: header.ParentHash, Signature: signature}, producer)
+	if vote := signer.NewVote(b.getHeader(), o.getCommittees(b), set, target, capturedBuckets...); vote != nil {
+		signer.Network.Send(vote, producer)
 	}
-}
-
-func (d *dishonestHosts) signList(p *port, proposal *protocol.ListProposal, isConfirmation bool) {
-	hash := proposal.Hash()
-	message := d.chain.BuildAcknowledgementMessage(hash)
-	if isConfirmation {
-		message = d.chain.BuildConfirmationMessage(hash)
-	}
-	answer := &wire.ListSignature{ProposalHash: hash, IsConfirmation: isConfirmation, Signature: d.sign(message, d.listCheckers(p))}
-	p.Send(answer, wire.GetHostPeer(d.chain, d.chain.FindHost(proposal.Author)))
 }
 
 // proposeLists makes each dishonest author of the latest anchor send two proposals: to different hosts, or the second
@@ -123,28 +102,27 @@ func (d *dishonestHosts) proposeLists() {
 	}
 	d.nextAnchor = anchor + 1
 	for _, author := range d.chain.SampleAuthors(anchor) {
-		index := slices.IndexFunc(d.ports, func(p *port) bool { return p.self.HostIndex(d.chain) == d.chain.FindHost(author) })
+		index := slices.IndexFunc(d.signers, func(signer *byzantine.Signer) bool { return signer.Self == byzantine.GetCheckerPeer(d.chain, author) })
 		if index < 0 || d.drawChance(0.5) {
 			continue
 		}
 		for _, delay := range []time.Duration{0, d.scheduler.DrawDuration(0, choose(d.random, 0, 2*d.chain.BlockInterval()))} {
-			proposal := protocol.ListProposal{Anchor: anchor, Author: author, Transfers: []protocol.Transfer{d.workload.drawTransfer()}}
-			proposal.Signature = d.observer.signAsDishonest(d.chain.BuildListMessage(&proposal), []uint32{author})
+			proposal := d.signers[index].NewListProposal(anchor, author, d.workload.drawTransfer())
 			receivers := filterPeers(wire.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.6, 1)))
-			d.scheduler.After(delay, func() { d.ports[index].Send(&wire.ListProposal{Proposal: proposal}, receivers...) })
+			d.scheduler.After(delay, func() { d.signers[index].Network.Send(proposal, receivers...) })
 		}
 	}
 }
 
 // handleCertifiedList shows a certified list to some hosts only, or late, to split the confirmations at the cutoff.
 func (d *dishonestHosts) handleCertifiedList(l *list) {
-	if len(d.ports) == 0 || !d.observer.dishonestCheckers.Has(l.proposal.Author) && d.drawChance(0.7) {
+	if len(d.signers) == 0 || !d.observer.dishonestCheckers.Has(l.proposal.Author) && d.drawChance(0.7) {
 		return
 	}
 	for range 1 + d.random.IntN(2) {
 		receivers := filterPeers(wire.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.3, 0.6, 1)))
 		d.scheduler.After(d.scheduler.DrawDuration(0, choose(d.random, 0, 4*d.chain.BlockInterval())), func() {
-			d.ports[0].Send(&wire.CertifiedList{List: *l.certified}, receivers...)
+			d.signers[0].Network.Send(&wire.CertifiedList{List: *l.certified}, receivers...)
 		})
 	}
 }

@@ -1,129 +1,55 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// fraudKind is a way to make a block invalid.
-type fraudKind int
-
-const (
-	fraudNone fraudKind = iota
-	fraudStateRoot
-	fraudResultRoot
-	fraudPayload
-	fraudSignature
-	// fraudOmission leaves a block valid if nothing is listed.
-	fraudOmission
-	fraudKindCount
-)
-
-// drawFraudKind returns another kind than fraudNone with the given probability.
-func (s *simulation) drawFraudKind(probability float64) fraudKind {
+// drawForgery returns a forgery with the given probability, and otherwise nil.
+func (s *simulation) drawForgery(probability float64) *byzantine.Forgery {
 	if !s.drawChance(probability) {
-		return fraudNone
+		return nil
 	}
-	return 1 + fraudKind(s.random.IntN(int(fraudKindCount-1)))
+	return &byzantine.Forgeries[s.random.IntN(len(byzantine.Forgeries))]
 }
 
-// selectTransfers returns the transfers of a block with fraud of this kind.
-func (k fraudKind) selectTransfers(listed, pending []protocol.Transfer) []protocol.Transfer {
-	switch k {
-	case fraudOmission:
-		return slices.Clone(listed[min(1, len(listed)):])
-	case fraudSignature:
-		theft := protocol.Transfer{Sender: getAccountKeys()[directProbeAccount].PublicKey(), Recipient: getAddress(1), Amount: 1, Fee: 1, Expiry: 1 << 40}
-		return append(slices.Clone(listed), theft)
-	}
-	return slices.Concat(listed, pending)
-}
-
-// corruptExecution makes one bucket invalid, which depends only on height so that colluding producers agree.
-func (k fraudKind) corruptExecution(height uint64, execution *state.Execution) {
-	bucket := height % uint64(len(execution.Descriptors))
-	switch descriptor := &execution.Descriptors[bucket]; k {
-	case fraudStateRoot:
-		execution.Descriptors[len(execution.Descriptors)-1].StateRoot[0] ^= 1
-	case fraudResultRoot:
-		descriptor.ResultRoot[0] ^= 1
-	case fraudPayload:
-		payload := append(slices.Clone(execution.Payloads[bucket]), 0)
-		execution.Payloads[bucket], descriptor.PayloadSize, descriptor.PayloadHash = payload, uint32(len(payload)), protocol.HashPayload(payload)
-	}
-}
-
-// dishonestPolicy proposes invalid blocks, censors, ignores lists and rushes. Producers that share one value accept
-// each other's blocks.
-type dishonestPolicy struct {
-	producer.HonestPolicy
-	simulation *simulation
-	// reformsAtHealing is set for a quorum, which could otherwise halt finality.
-	reformsAtHealing              bool
-	fraudRate                     float64
-	frauds                        map[uint64]fraudKind
-	rushes, censors, ignoresLists bool
-}
-
-func newDishonestPolicy(s *simulation, isQuorum bool) *dishonestPolicy {
-	return &dishonestPolicy{
-		simulation: s, reformsAtHealing: isQuorum, frauds: map[uint64]fraudKind{}, fraudRate: choose(s.random, 0, 0.2, 0.5),
-		rushes: s.drawChance(0.3), censors: s.drawChance(0.5), ignoresLists: s.drawChance(0.25),
-	}
-}
-
-func (p *dishonestPolicy) isActive() bool { return !p.reformsAtHealing || !p.simulation.isHealed }
-
-func (p *dishonestPolicy) getFraudKind(height uint64) fraudKind {
-	if _, exists := p.frauds[height]; !exists && p.isActive() {
-		p.frauds[height] = p.simulation.drawFraudKind(p.fraudRate)
-	}
-	return p.frauds[height]
-}
-
-func (p *dishonestPolicy) GetBlockInterval(chain *protocol.Chain) time.Duration {
-	if p.rushes && p.isActive() {
-		return 0
-	}
-	return chain.BlockInterval()
-}
-
-func (p *dishonestPolicy) IsListHonored(*protocol.ListProposal) bool {
-	return !p.ignoresLists || !p.isActive()
-}
-
-func (p *dishonestPolicy) SelectTransfers(height uint64, _ *protocol.Header, listed, pending []*mempool.Entry) (entries []*mempool.Entry) {
-	listTransfers := func(entries []*mempool.Entry) (transfers []protocol.Transfer) {
-		for _, entry := range entries {
-			transfers = append(transfers, entry.Transfer)
+// newDishonestPolicy proposes invalid blocks, censors, ignores lists and rushes. A quorum shares one policy, accepts
+// each other's blocks, and turns honest at healing, because it could otherwise halt finality.
+func newDishonestPolicy(s *simulation, isQuorum bool) producer.Policy {
+	isActive := func() bool { return !isQuorum || !s.isHealed }
+	forgeries, fraudRate := map[uint64]*byzantine.Forgery{}, choose(s.random, 0, 0.2, 0.5)
+	forgeryHooks := byzantine.NewForgeryHooks(s.chain, s.countForgery, func(height uint64, _ *protocol.Header, isOwn bool) *byzantine.Forgery {
+		if _, exists := forgeries[height]; !exists && isActive() {
+			forgeries[height] = s.drawForgery(fraudRate)
 		}
-		return transfers
+		if !isOwn && !isQuorum {
+			return nil
+		}
+		return forgeries[height]
+	})
+	var hooks byzantine.PolicyHooks
+	if s.drawChance(0.3) {
+		hooks.OnRush = func() {}
 	}
-	if p.censors && p.isActive() {
-		pending = nil
+	if s.drawChance(0.5) {
+		hooks.EditSelection = func(_ uint64, _ *protocol.Header, listed, _ []*mempool.Entry) (_, _ []*mempool.Entry) {
+			return listed, nil
+		}
 	}
-	for _, transfer := range p.getFraudKind(height).selectTransfers(listTransfers(listed), listTransfers(pending)) {
-		entries = append(entries, mempool.NewEntry(p.simulation.chain.ID, transfer))
+	if s.drawChance(0.25) {
+		hooks.IsListIgnored = func(*protocol.ListProposal) bool { return true }
 	}
-	return entries
-}
-
-func (p *dishonestPolicy) ExecuteBlock(input producer.BlockInput) (*state.Execution, error) {
-	kind := p.getFraudKind(input.Height)
-	if kind == fraudNone || !input.IsOwn && !p.reformsAtHealing {
-		return p.HonestPolicy.ExecuteBlock(input)
-	}
-	execution, err := input.State.Execute(input.Block)
-	if err == nil {
-		kind.corruptExecution(input.Height, execution)
-	}
-	return execution, err
+	return byzantine.Policy{ListHooks: func(uint64) []byzantine.PolicyHooks {
+		if !isActive() {
+			return []byzantine.PolicyHooks{forgeryHooks}
+		}
+		return []byzantine.PolicyHooks{hooks, forgeryHooks}
+	}}
 }
 
 // startTwins runs two production producers with one key, each of which sends to its own set of peers. Together they
@@ -174,30 +100,7 @@ func (p *twinPort) Send(message wire.Message, peers ...wire.Peer) {
 		peers = filterPeers(peers, p.receivers)
 	}
 	if p.simulation.drawChance(0.2) {
-		message = corruptMessage(message)
+		message = byzantine.CorruptMessage(message, encodeScalar(1), p.simulation.random)
 	}
 	p.port.Send(message, peers...)
-}
-
-// corruptMessage returns a false copy of message, or message itself if its type has none.
-func corruptMessage(message wire.Message) wire.Message {
-	switch m := message.(type) {
-	case *wire.SealShare:
-		return &wire.SealShare{Height: m.Height, HeaderHash: m.HeaderHash, Signature: encodeScalar(1)}
-	case *wire.Heartbeat:
-		return &wire.Heartbeat{FinalNumber: m.FinalNumber + 100, Height: m.Height + 100, IsVoting: true}
-	case *wire.SnapshotChunk:
-		return &wire.SnapshotChunk{Number: m.Number, Index: m.Index, Chunk: m.Chunk[:len(m.Chunk)/2]}
-	case *wire.Blocks:
-		blocks := slices.Clone(m.Blocks)
-		for index := range blocks {
-			block := &blocks[index].Block
-			block.Transfers = slices.Clone(block.Transfers)
-			for position := range block.Transfers {
-				block.Transfers[position].Signature[0] ^= 1
-			}
-		}
-		return &wire.Blocks{FirstNumber: m.FirstNumber, Blocks: blocks}
-	}
-	return message
 }

@@ -1,11 +1,11 @@
 package simulation
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"sync"
 
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -16,7 +16,7 @@ import (
 const (
 	unfundedAccount      = 0
 	workloadAccountCount = 6
-	directProbeAccount   = 6
+	directProbeAccount   = byzantine.TheftAccount
 	listProbeAccount     = 7
 	accountCount         = 8
 	genesisBalance       = 1000
@@ -24,20 +24,16 @@ const (
 )
 
 // Ed25519 keys are the same for every seed, because expanding them would dominate a short run.
-var (
-	getAccountKeys = sync.OnceValue(func() []protocol.PrivateKey { return deriveKeys("account", accountCount) })
-	getNodeKeys    = sync.OnceValue(func() []protocol.PrivateKey { return deriveKeys("node", maxNodeCount) })
-)
-
-func deriveKeys(purpose string, count int) []protocol.PrivateKey {
-	keys := make([]protocol.PrivateKey, count)
-	for index := range keys {
-		keys[index] = protocol.NewPrivateKey(sha256.Sum256(fmt.Appendf(nil, "simulation/%s/%d", purpose, index)))
+var getTestKeys = sync.OnceValue(func() (keys []protocol.PrivateKey) {
+	for index := range uint64(accountCount + maxNodeCount) {
+		keys = append(keys, protocol.DeriveTestAccountKey(index))
 	}
 	return keys
-}
+})
 
-func getAddress(account int) protocol.Address { return getAccountKeys()[account].PublicKey().Address() }
+func getNodeKeys() []protocol.PrivateKey { return getTestKeys()[accountCount:] }
+
+func getAddress(account int) protocol.Address { return getTestKeys()[account].PublicKey().Address() }
 
 func newGenesisAccounts() testchain.Accounts {
 	accounts := testchain.Accounts{}

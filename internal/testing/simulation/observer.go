@@ -7,6 +7,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/bls"
@@ -183,7 +184,7 @@ func (k observedKeys) Sign(message []byte, checkers []uint32) protocol.Signature
 	o := k.node.simulation.observer
 	signers := bytes.Clone(o.getSigners(message))
 	for _, checker := range checkers {
-		if wire.GetHostPeer(o.chain, o.chain.FindHost(checker)) != k.node.peer {
+		if byzantine.GetCheckerPeer(o.chain, checker) != k.node.peer {
 			o.reportViolation(PromiseNoProcessFault, "%s signs for checker %d of another host", k.node.name, checker)
 		}
 		protocol.Bitmap(signers).Set(checker)

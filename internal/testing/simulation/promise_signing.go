@@ -5,7 +5,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 type signerHeight struct {
@@ -104,12 +103,4 @@ func (o *observer) markSealed(b *block) {
 		o.reportViolation(PromiseValidBlocks, "an honest quorum seals an invalid block at height %d: %v", height, err)
 	}
 	b.isSealed, o.sealedBlocks = true, append(o.sealedBlocks, b)
-}
-
-// signAsDishonest signs with dishonest checkers' keys, and panics on any other.
-func (o *observer) signAsDishonest(message []byte, checkers []uint32) protocol.Signature {
-	if countMembers(checkers, o.dishonestCheckers) != len(checkers) {
-		panic("a dishonest node uses an honest checker's key")
-	}
-	return encodeScalar(o.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: checkers}))
 }

@@ -44,6 +44,8 @@ type scenario struct {
 
 	FaultDuration, MeanFaultGap, MeanTransferGap time.Duration
 	MaxNetworkDelay, MaxWorkDelay                time.Duration
+	// MaxFaultPhaseBlocks bounds the cost of a seed whose producers rush.
+	MaxFaultPhaseBlocks uint64
 	// FaultKinds holds the indexes into faultKinds that this seed uses. Omitting most kinds makes the others deep.
 	FaultKinds []int
 	// HidesSeals drops the hosts' gossip of sealed headers until healing.
@@ -70,6 +72,7 @@ func drawScenario(random *rand.Rand) *scenario {
 		UsesCodec:       random.IntN(16) == 0,
 	}
 	s.drawSizes(random)
+	s.MaxFaultPhaseBlocks = 16
 	s.FaultDuration = time.Duration(6+random.IntN(10)) * s.Parameters.BlockInterval()
 	if s.Mode == modeEquivocating {
 		s.FaultDuration += 6 * time.Second

@@ -86,21 +86,30 @@ type simulation struct {
 	adversary      *adversary
 }
 
-// Run simulates seed. If trace is not nil, it receives every message, fault and log record.
-func Run(seed uint64, trace io.Writer) Result { return runWithSetup(seed, trace, func(*simulation) {}) }
+// Options are the inputs of a run besides its seed. Each may be zero.
+type Options struct {
+	// Trace receives every message, fault and log record.
+	Trace io.Writer
+	// BlockInterval replaces the seed's. The faults and the workload keep their durations.
+	BlockInterval time.Duration
+	// setUp runs before the first event.
+	setUp func(*simulation)
+}
 
-// runWithSetup is Run with a call of setUp before the first event.
-func runWithSetup(seed uint64, trace io.Writer, setUp func(*simulation)) (result Result) {
-	s := &simulation{scheduler: looptest.NewScheduler(seed), trace: trace, result: Result{Coverage: Coverage{}}}
+// Run simulates seed.
+func Run(seed uint64, options Options) (result Result) {
+	s := &simulation{scheduler: looptest.NewScheduler(seed), trace: options.Trace, result: Result{Coverage: Coverage{}}}
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation(PromiseNoProcessFault, "panic: %v\n%s", cause, debug.Stack())
 		}
 		result, result.Elapsed = s.result, s.scheduler.Elapsed()
 	}()
-	s.start(seed)
-	setUp(s)
-	s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= maxFaultPhaseBlocks })
+	s.start(seed, options.BlockInterval)
+	if options.setUp != nil {
+		options.setUp(s)
+	}
+	s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= s.MaxFaultPhaseBlocks })
 	if s.result.Violation == nil {
 		s.heal()
 		s.checkProgress()
@@ -109,12 +118,13 @@ func runWithSetup(seed uint64, trace io.Writer, setUp func(*simulation)) (result
 	return result
 }
 
-// maxFaultPhaseBlocks bounds the cost of a seed whose producers rush.
-const maxFaultPhaseBlocks = 16
-
-func (s *simulation) start(seed uint64) {
+func (s *simulation) start(seed uint64, blockInterval time.Duration) {
 	s.random = s.scheduler.Random()
 	s.scenario = drawScenario(s.random)
+	if intervalMS := uint32(blockInterval.Milliseconds()); intervalMS > 0 {
+		s.MaxFaultPhaseBlocks = s.MaxFaultPhaseBlocks * uint64(s.Parameters.BlockIntervalMS) / uint64(intervalMS)
+		s.Parameters.BlockIntervalMS = intervalMS
+	}
 	s.writeTrace("scenario %+v", *s.scenario)
 	s.scheme = newLinearScheme(s.random, int(s.Parameters.CheckerCount), s.ProducerCount)
 	s.chain = newChain(seed, s.scenario, s.scheme)
@@ -128,9 +138,7 @@ func (s *simulation) start(seed uint64) {
 	s.workload = startWorkload(s)
 	s.scheduleFault()
 	s.result.Coverage["mode_"+Counter(s.Mode)]++
-	if s.ProducerCount == 8 && !s.hasAdversary() {
-		s.count(counterEightProducers)
-	}
+	s.countIf(s.ProducerCount == 8 && !s.hasAdversary(), counterEightProducers)
 }
 
 // runUntil runs until condition holds, timeout elapses or a promise is broken, and reports whether condition holds.

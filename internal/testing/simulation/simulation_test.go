@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -14,20 +15,30 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
 const defaultSeedCount = 300
 
 var (
-	firstSeedFlag  = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
-	seedCountFlag  = flag.Uint64("seeds", defaultSeedCount, "the count of seeds that TestSeeds runs")
-	maxFailureFlag = flag.Int("max-failures", 10, "TestSeeds stops after this many failed seeds")
-	traceFlag      = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
+	firstSeedFlag     = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
+	seedCountFlag     = flag.Uint64("seeds", defaultSeedCount, "the count of seeds that TestSeeds runs")
+	maxFailureFlag    = flag.Int("max-failures", 10, "TestSeeds stops after this many failed seeds")
+	traceFlag         = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
+	blockIntervalFlag = flag.Duration("block-interval", 0, "the block interval of every seed (default: each seed draws one)")
 )
+
+func runSeed(seed uint64, trace io.Writer) Result {
+	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag})
+}
 
 func TestMain(m *testing.M) {
 	// A run's heap is a few megabytes, so the default target would collect many times per seed.
 	debug.SetGCPercent(1600)
+	for _, forgery := range byzantine.Forgeries {
+		newCounter(getForgeryCounter(forgery.Name))
+	}
 	os.Exit(m.Run())
 }
 
@@ -94,7 +105,7 @@ func runSeeds(t *testing.T, first, count uint64) *summary {
 				if offset >= count {
 					return
 				}
-				result := Run(first+offset, nil)
+				result := runSeed(first+offset, nil)
 				if result.Violation != nil {
 					t.Errorf("seed %d: %v", first+offset, result.Violation)
 				}
@@ -125,7 +136,7 @@ func TestTrace(t *testing.T) {
 	if *traceFlag < 0 {
 		t.Skip("pass -trace-seed to print a trace")
 	}
-	if violation := Run(uint64(*traceFlag), os.Stdout).Violation; violation != nil {
+	if violation := runSeed(uint64(*traceFlag), os.Stdout).Violation; violation != nil {
 		t.Error(violation)
 	}
 }
@@ -134,7 +145,7 @@ func TestTrace(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(12) {
 		var first, second bytes.Buffer
-		traced, _, untraced := Run(seed, &first), Run(seed, &second), Run(seed, nil)
+		traced, _, untraced := runSeed(seed, &first), runSeed(seed, &second), runSeed(seed, nil)
 		firstLines, secondLines := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
 		for index, line := range firstLines {
 			if index >= len(secondLines) || line != secondLines[index] {
@@ -157,7 +168,7 @@ var regressionSeeds = []uint64{
 
 func TestRegressionSeeds(t *testing.T) {
 	for _, seed := range regressionSeeds {
-		result := Run(seed, nil)
+		result := runSeed(seed, nil)
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}

@@ -42,7 +42,7 @@ func startWorkload(s *simulation) *workload {
 }
 
 func (w *workload) signTransfer(sender int, transfer protocol.Transfer) protocol.Transfer {
-	transfer.Sign(w.chain.ID, getAccountKeys()[sender])
+	transfer.Sign(w.chain.ID, getTestKeys()[sender])
 	w.transfers = append(w.transfers, transfer)
 	return transfer
 }

@@ -1,0 +1,76 @@
+package byzantine
+
+import (
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Signer signs with all checker keys of one host. It verifies nothing and keeps no signing record.
+type Signer struct {
+	Chain       *protocol.Chain
+	Self        wire.Peer
+	Network     wire.Network
+	CheckerKeys protocol.CheckerKeys
+}
+
+// listCheckers returns the pool indexes of the checkers of host.
+func listCheckers(chain *protocol.Chain, host wire.Peer) (checkers []uint32) {
+	for checker, end := chain.CheckerRange(host.HostIndex(chain)); checker < end; checker++ {
+		checkers = append(checkers, checker)
+	}
+	return checkers
+}
+
+func (s *Signer) signMessage(message []byte) protocol.Signature {
+	return s.CheckerKeys.Sign(message, listCheckers(s.Chain, s.Self))
+}
+
+// NewVote signs for all of the host's checkers in draw 0, and for those of target in a later draw. It omits the
+// committees of excludedBuckets, and returns nil if no checker is left.
+func (s *Signer) NewVote(header *protocol.Header, committees *protocol.Committees, set protocol.ListSet, target wire.Committee, excludedBuckets ...uint32) *wire.Vote {
+	vote := protocol.Vote{HeaderHash: header.Hash(), ListSetHash: set.Hash(), Draw: target.Draw}
+	vote.Checkers = slices.DeleteFunc(listCheckers(s.Chain, s.Self), func(checker uint32) bool {
+		bucket, _ := committees.Draw(target.Draw).Locate(checker)
+		return target.Draw > 0 && bucket != target.Bucket || slices.Contains(excludedBuckets, bucket)
+	})
+	if len(vote.Checkers) == 0 {
+		return nil
+	}
+	vote.Signature = s.CheckerKeys.Sign(s.Chain.BuildVoteMessage(vote.HeaderHash, committees.Seed, vote.ListSetHash, vote.Draw), vote.Checkers)
+	return &wire.Vote{Height: header.Height, Bucket: target.Bucket, Vote: vote}
+}
+
+// SendVoidVote votes to void header, whether or not it is valid.
+func (s *Signer) SendVoidVote(header *protocol.Header, producers ...wire.Peer) {
+	signature := s.signMessage(s.Chain.BuildVoidMessage(header.Height, header.Hash(), header.ParentHash))
+	s.Network.Send(&wire.VoidVote{Height: header.Height, HeaderHash: header.Hash(), ParentHash: header.ParentHash, Signature: signature}, producers...)
+}
+
+// SignList acknowledges a list proposal and confirms a certified list. It ignores any other message.
+func (s *Signer) SignList(message wire.Message) {
+	sendSignature := func(proposal *protocol.ListProposal, isConfirmation bool, buildMessage func(protocol.Hash) []byte) {
+		hash := proposal.Hash()
+		answer := &wire.ListSignature{ProposalHash: hash, IsConfirmation: isConfirmation, Signature: s.signMessage(buildMessage(hash))}
+		s.Network.Send(answer, GetCheckerPeer(s.Chain, proposal.Author))
+	}
+	switch message := message.(type) {
+	case *wire.ListProposal:
+		sendSignature(&message.Proposal, false, s.Chain.BuildAcknowledgementMessage)
+	case *wire.CertifiedList:
+		sendSignature(&message.List.Proposal, true, s.Chain.BuildConfirmationMessage)
+	}
+}
+
+// NewListProposal signs transfers as the list of the checker author, however many it has signed for anchor.
+func (s *Signer) NewListProposal(anchor uint64, author uint32, transfers ...protocol.Transfer) *wire.ListProposal {
+	proposal := protocol.ListProposal{Anchor: anchor, Author: author, Transfers: transfers}
+	proposal.Signature = s.CheckerKeys.Sign(s.Chain.BuildListMessage(&proposal), []uint32{author})
+	return &wire.ListProposal{Proposal: proposal}
+}
+
+// GetCheckerPeer returns the host that runs checker.
+func GetCheckerPeer(chain *protocol.Chain, checker uint32) wire.Peer {
+	return wire.GetHostPeer(chain, chain.FindHost(checker))
+}
