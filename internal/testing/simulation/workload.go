@@ -121,7 +121,8 @@ func (w *workload) startProbe(account int, isProducer bool, isFinal *bool) {
 	}
 	transfer, target := signProbe(0), w.chooseNode(isProducer)
 	mayRepeat := isProducer
-	w.repeat(probeRetryGap, func() {
+	// The reads must be closer than the shortest retention, which is 3 blocks.
+	w.repeat(min(probeRetryGap, w.chain.BlockInterval()*2/5), func() {
 		id := transfer.ComputeID(w.chain.ID)
 		if !slices.Contains(w.submissions, submission{target, id}) {
 			w.submit(target, transfer)
