@@ -63,14 +63,3 @@ func foldCut[T, R any](c *cut[T], getSubtree func(index int) R, join func(node *
 	}
 	return results
 }
-
-// cutTree cuts t below every branch for which shouldSplit returns true.
-func cutTree(t *tree, shouldSplit func(node *branch, depth int) bool) *cut[nodeID] {
-	return newCut(t.root, func(id nodeID, depth int) ([2]nodeID, bool) {
-		if !id.isBranch() {
-			return [2]nodeID{}, false
-		}
-		node := t.getBranch(id)
-		return node.children, shouldSplit(node, depth)
-	})
-}

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // ErrInvalidBlock reports a block whose parts do not fit together, or whose replay gives another state root.
@@ -13,7 +15,7 @@ var ErrInvalidBlock = errors.New("invalid block")
 
 // Block is the input of Execute.
 type Block struct {
-	// Number must be the state's number plus one.
+	// Number must be the view's number plus one.
 	Number uint64
 	// Transfers must have passed the stateless checks.
 	Transfers []protocol.Transfer
@@ -31,7 +33,7 @@ type Execution struct {
 	Descriptors []protocol.Descriptor
 	Payloads    [][]byte
 	StateRoot   protocol.Hash
-	// Changes is the argument of Commit.
+	// Changes is the argument of Commit and NewView.
 	Changes *ChangeSet
 }
 
@@ -46,20 +48,23 @@ func CutBuckets(transferCount, bucketCount int) []uint32 {
 	return endIndexes
 }
 
+// Execute is View.Execute on the committed state.
+func (s *State) Execute(block Block) (*Execution, error) { return s.NewView(nil).Execute(block) }
+
 // Execute executes block without changing the state; several calls may run at once, and a result may be dropped.
 // Its errors wrap ErrInvalidBlock or ErrStale. Before proposing or voting for the block, the caller must check that
 // only listed transfers are skipped and that no Descriptor.PayloadSize exceeds max_payload_size.
-func (s *State) Execute(block Block) (*Execution, error) {
+func (v View) Execute(block Block) (*Execution, error) {
 	if err := block.validate(); err != nil {
 		return nil, err
 	}
-	u := s.spareUpdate.Swap(nil)
+	u := v.state.spareUpdate.Swap(nil)
 	if u == nil {
 		u = new(update)
 	}
-	defer s.spareUpdate.Store(u)
+	defer v.state.spareUpdate.Store(u)
 	bucketCount := len(block.EndIndexes)
-	err := u.loadTransfers(s, block.Number-1, bucketCount, len(block.Transfers), func(index int) []protocol.Transfer {
+	err := u.loadTransfers(v, block.Number-1, bucketCount, len(block.Transfers), func(index int) []protocol.Transfer {
 		start, end := block.getRange(index)
 		return block.Transfers[start:end]
 	})
@@ -81,17 +86,23 @@ func (s *State) Execute(block Block) (*Execution, error) {
 		execution.encodeBucket(&block, u, &u.workers[worker], index)
 	})
 	execution.StateRoot = execution.Descriptors[bucketCount-1].StateRoot
+	history := sha256.New()
+	history.Write(u.base.history[:])
+	for index := range execution.Descriptors {
+		history.Write(execution.Descriptors[index].PayloadHash[:])
+	}
+	execution.Changes.parent, execution.Changes.result.history = v.changes, trie.Hash(history.Sum(nil))
 	return execution, nil
 }
 
-// loadTransfers makes one bucket of u for each list of transfers, and loads their accounts from s.
-func (u *update) loadTransfers(s *State, baseNumber uint64, bucketCount, transferCount int, get func(index int) []protocol.Transfer) error {
+// loadTransfers makes one bucket of u for each list of transfers, and loads their accounts from v.
+func (u *update) loadTransfers(v View, baseNumber uint64, bucketCount, transferCount int, get func(index int) []protocol.Transfer) error {
 	u.buckets = resize(u.buckets, bucketCount)
 	parallel.Run(getWorkerCount(2*transferCount), bucketCount, func(index int) {
 		b, touched := &u.buckets[index], protocol.GetTouchedKeys(get(index))
 		b.keys, b.senders, b.recipients = touched.Keys, touched.SenderIndexes, touched.RecipientIndexes
 	})
-	return u.load(s, baseNumber)
+	return u.load(v, baseNumber)
 }
 
 // applyTransfers executes the bucket's transfers in the block with the given number, and appends their results.

@@ -100,10 +100,21 @@ func (m model) applyTransfer(transfer protocol.Transfer, number uint64) protocol
 // checkBlock executes and commits block on s and on accounts, and compares every payload and root.
 func checkBlock(t rapid.TB, s *State, accounts model, block Block) {
 	before := encodeState(s)
-	execution := must(s.Execute(block))
+	execution := checkExecution(t, s.NewView(nil), accounts, block)
 	if !bytes.Equal(encodeState(s), before) {
 		t.Fatal("Execute changed the state")
 	}
+	if err := s.Commit(execution.Changes); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(encodeState(s), encodeState(must(Build(block.Number, accounts.getLeaves())))) || s.root != execution.StateRoot {
+		t.Fatalf("block %d: the committed state differs from the model", block.Number)
+	}
+}
+
+// checkExecution executes block on parent and on accounts, and compares every payload and root.
+func checkExecution(t rapid.TB, parent View, accounts model, block Block) *Execution {
+	execution := must(parent.Execute(block))
 	for index, descriptor := range execution.Descriptors {
 		start, end := block.getRange(index)
 		payload := protocol.Payload{Transfers: block.Transfers[start:end]}
@@ -116,22 +127,18 @@ func checkBlock(t rapid.TB, s *State, accounts model, block Block) {
 			t.Fatalf("block %d, bucket %d: the payload, results or root differ from the model's", block.Number, index)
 		}
 	}
-	if err := s.Commit(execution.Changes); err != nil {
-		t.Fatal(err)
-	}
-	if !bytes.Equal(encodeState(s), encodeState(must(Build(block.Number, accounts.getLeaves())))) || s.root != execution.StateRoot {
-		t.Fatalf("block %d: the committed state differs from the model", block.Number)
-	}
+	return execution
 }
 
+var transferGenerator = rapid.Custom(func(t *rapid.T) protocol.Transfer {
+	account, small := rapid.IntRange(0, 7), rapid.Uint64Range(0, 3)
+	return protocol.Transfer{
+		Sender: makePublicKey(account.Draw(t, "sender")), Recipient: makePublicKey(account.Draw(t, "recipient")).Address(),
+		Amount: 1 + 3*small.Draw(t, "amount"), Fee: small.Draw(t, "fee"), Nonce: small.Draw(t, "nonce"), Expiry: 1 + small.Draw(t, "expiry"),
+	}
+})
+
 func TestSmallBlocksMatchTheModel(t *testing.T) {
-	transferGenerator := rapid.Custom(func(t *rapid.T) protocol.Transfer {
-		account, small := rapid.IntRange(0, 7), rapid.Uint64Range(0, 3)
-		return protocol.Transfer{
-			Sender: makePublicKey(account.Draw(t, "sender")), Recipient: makePublicKey(account.Draw(t, "recipient")).Address(),
-			Amount: 1 + 3*small.Draw(t, "amount"), Fee: small.Draw(t, "fee"), Nonce: small.Draw(t, "nonce"), Expiry: 1 + small.Draw(t, "expiry"),
-		}
-	})
 	rapid.Check(t, func(t *rapid.T) {
 		leaves := makeAccounts(rapid.IntRange(0, 6).Draw(t, "accountCount"), 10)
 		accounts, s := makeModel(leaves), must(Build(0, leaves))

@@ -63,11 +63,11 @@ func (o *overlay) updateTerminal(index int32, keys []trie.Key, slots []trie.Slot
 	for i, slot := range slots {
 		if oldLeaf != noLeaf && o.leaves[oldLeaf].Key == keys[i] {
 			if leaf := &o.leaves[oldLeaf]; leaf.Account != slot.Account {
-				leaf.Account, leaf.changed, changed = slot.Account, true, true
+				leaf.Account, changed = slot.Account, true
 			}
 		} else if slot.Exists {
 			members, changed = append(members, int32(len(o.leaves))), true
-			o.leaves = append(o.leaves, pathLeaf{Leaf: trie.Leaf{Key: keys[i], Account: slot.Account}, changed: true})
+			o.leaves = append(o.leaves, pathLeaf{Leaf: trie.Leaf{Key: keys[i], Account: slot.Account}})
 		}
 	}
 	if changed {

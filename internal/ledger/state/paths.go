@@ -19,7 +19,7 @@ type paths struct {
 const noLeaf = -1
 
 type pathNode struct {
-	id           nodeID // in the tree; emptyID if the node is empty or a new branch
+	nodeRef      // when loaded; zero if the node is empty or a new branch
 	hash         trie.HashIndex
 	accountCount uint32 // when loaded
 	firstChild   int32  // the right child follows it; zero unless the node is a branch that covers a key
@@ -29,8 +29,7 @@ type pathNode struct {
 
 type pathLeaf struct {
 	trie.Leaf
-	id      nodeID // in the tree; emptyID for a new account
-	changed bool
+	id nodeID // in the tree; emptyID for a new account
 }
 
 // keyRange is the part of paths.keys that a node covers.
@@ -39,38 +38,38 @@ type keyRange struct{ start, end int32 }
 // pathLoader is one worker's scratch memory for loading paths.
 type pathLoader struct {
 	ranges, nextRanges []keyRange // per node of the current and the next level
-	ids, nextIDs       []nodeID
+	refs, nextRefs     []nodeRef
 }
 
-// load copies the paths from the subtree root at depth. The tree must be read-locked.
+// load copies the paths from the subtree root at depth.
 // It goes level by level, so that the cache misses of one level overlap.
-func (p *paths) load(t *tree, root nodeID, depth int, l *pathLoader) {
+func (p *paths) load(r *reader, root nodeRef, depth int, l *pathLoader) {
 	p.nodes, p.leaves, p.hashes = p.nodes[:0], p.leaves[:0], p.hashes[:0]
 	clear(p.slots)
-	l.ids, l.ranges = append(l.ids[:0], root), append(l.ranges[:0], keyRange{end: int32(len(p.keys))})
-	for ; len(l.ids) > 0; depth++ {
-		t.prefetch(l.ids)
-		nextLevel := len(p.nodes) + len(l.ids)
-		l.nextIDs, l.nextRanges = l.nextIDs[:0], l.nextRanges[:0]
-		for i, id := range l.ids {
-			node, covered := pathNode{id: id, leaf: noLeaf}, l.ranges[i]
-			if id.isBranch() {
-				source := t.getBranch(id)
+	l.refs, l.ranges = append(l.refs[:0], root), append(l.ranges[:0], keyRange{end: int32(len(p.keys))})
+	for ; len(l.refs) > 0; depth++ {
+		r.prefetch(l.refs)
+		nextLevel := len(p.nodes) + len(l.refs)
+		l.nextRefs, l.nextRanges = l.nextRefs[:0], l.nextRanges[:0]
+		for i, ref := range l.refs {
+			node, covered := pathNode{nodeRef: ref, leaf: noLeaf}, l.ranges[i]
+			if ref.id.isBranch() {
+				source := r.getBranch(ref)
 				p.hashes = append(p.hashes, source.hash)
 				node.hash, node.accountCount = trie.HashIndex(len(p.hashes)), source.accountCount
 				if covered.start < covered.end {
 					split := covered.start + int32(trie.SplitKeys(p.keys[covered.start:covered.end], depth))
-					node.firstChild = int32(nextLevel + len(l.nextIDs))
-					l.nextIDs = append(l.nextIDs, source.children[0], source.children[1])
+					node.firstChild = int32(nextLevel + len(l.nextRefs))
+					l.nextRefs = append(l.nextRefs, r.getChild(ref, 0), r.getChild(ref, 1))
 					l.nextRanges = append(l.nextRanges, keyRange{covered.start, split}, keyRange{split, covered.end})
 				}
-			} else if id.isLeaf() {
-				p.addLeaf(pathLeaf{Leaf: *t.getLeaf(id), id: id}, covered)
+			} else if ref.id.isLeaf() {
+				p.addLeaf(pathLeaf{Leaf: *r.getLeaf(ref), id: ref.id}, covered)
 				node.hash, node.accountCount, node.leaf = trie.HashIndex(len(p.hashes)), 1, int32(len(p.leaves)-1)
 			}
 			p.nodes = append(p.nodes, node)
 		}
-		l.ids, l.nextIDs, l.ranges, l.nextRanges = l.nextIDs, l.ids, l.nextRanges, l.ranges
+		l.refs, l.nextRefs, l.ranges, l.nextRanges = l.nextRefs, l.refs, l.nextRanges, l.ranges
 	}
 }
 

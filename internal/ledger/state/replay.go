@@ -51,7 +51,7 @@ func (r *Replay) Flush() error {
 	}
 	count, number := r.count, r.baseNumber
 	r.blocks, r.count = nil, 0
-	if err := u.loadTransfers(r.state, number, len(blocks), count, func(index int) []protocol.Transfer { return blocks[index] }); err != nil {
+	if err := u.loadTransfers(r.state.NewView(nil), number, len(blocks), count, func(index int) []protocol.Transfer { return blocks[index] }); err != nil {
 		return err
 	}
 	var results []protocol.Result
@@ -59,8 +59,8 @@ func (r *Replay) Flush() error {
 		number++
 		results = u.buckets[index].applyTransfers(results[:0], number, transfers)
 	}
-	changes, root := u.hashFinalSlots(number)
-	if root != r.root {
+	changes := u.hashFinalSlots(number)
+	if root := changes.result.root; root != r.root {
 		return fmt.Errorf("%w: blocks %d to %d give state root %x, expected %s", ErrInvalidBlock, r.baseNumber+1, number, root, r.root)
 	}
 	if err := r.state.Commit(changes); err != nil {

@@ -28,7 +28,12 @@ type snapshotChunk struct {
 func (s *State) OpenSnapshot() *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	c := cutTree(s.tree, func(node *branch, _ int) bool { return node.accountCount > maxChunkAccounts })
+	c := newCut(s.tree.root, func(id nodeID, _ int) ([2]nodeID, bool) {
+		if s.tree.getAccountCount(id) <= maxChunkAccounts {
+			return [2]nodeID{}, false
+		}
+		return s.tree.getBranch(id).children, true
+	})
 	snapshot := &Snapshot{
 		Number: s.number, Root: s.root, state: s, manifest: encodeManifest(s.number, s.root, s.tree, c),
 		leafCount: uint32(s.tree.leaves.length), overwritten: map[nodeID]trie.Account{},

@@ -18,10 +18,8 @@ var ErrStale = errors.New("input does not follow the current state")
 
 // State is the set of all accounts after a final block. Create one with Build, a Builder or ReadSnapshot.
 type State struct {
-	mutex     sync.RWMutex // guards the next four fields, and the open snapshots' overwritten maps
-	tree      *tree
-	number    uint64
-	root      trie.Hash
+	mutex sync.RWMutex // guards the next two fields, and the open snapshots' overwritten maps
+	version
 	snapshots []*Snapshot
 
 	// spareUpdate keeps the scratch memory of the last Execute, which a sync.Pool would often drop.
@@ -50,22 +48,19 @@ func (s *State) GetAccountCount() int {
 	return s.tree.leaves.length
 }
 
-// GetAccount returns the state of key.
+// GetAccount returns the state of key. On a large state, View.GetAccounts is several times faster per key.
 func (s *State) GetAccount(key trie.Key) trie.Slot {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	var slots [1]trie.Slot
-	s.tree.findSlots([]trie.Key{key}, slots[:])
+	slots, _ := s.GetAccounts([]trie.Key{key})
 	return slots[0]
 }
 
 // GetAccounts returns the states of keys, given in any order, all as of the returned block number.
-// On a large state it is several times faster per key than GetAccount.
 func (s *State) GetAccounts(keys []trie.Key) (slots []trie.Slot, number uint64) {
 	slots = make([]trie.Slot, len(keys))
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	s.tree.findSlots(keys, slots)
+	r, _ := s.NewView(nil).newReader()
+	r.findSlots(keys, slots)
 	return slots, s.number
 }
 
@@ -77,6 +72,7 @@ func (s *State) Prove(key trie.Key) AccountProof {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	s.tree.writeProof(&writer, s.tree.root, keys, 0)
-	s.tree.findSlots(keys, slots[:])
+	r, _ := s.NewView(nil).newReader()
+	r.findSlots(keys, slots[:])
 	return AccountProof{Number: s.number, Root: s.root, Slot: slots[0], Proof: writer.AppendProof(nil)}
 }

@@ -66,53 +66,6 @@ func (t *tree) setChildren(id, left, right nodeID) {
 	}
 }
 
-// prefetch reads both ends of each node in a loop short enough for the cache misses to overlap. A dependent miss costs
-// 20 times as much (see journal/state-trie.md). The result and the directive keep the compiler from removing the reads.
-//
-//go:noinline
-func (t *tree) prefetch(ids []nodeID) (sum uint64) {
-	for _, id := range ids {
-		if id.isBranch() {
-			node := t.getBranch(id)
-			sum += uint64(node.hash[0]) + uint64(node.accountCount)
-		} else if id.isLeaf() {
-			leaf := t.getLeaf(id)
-			sum += uint64(leaf.Key[0]) + leaf.Nonce
-		}
-	}
-	return sum
-}
-
-// lookupWidth is the number of keys that findSlots advances together, so that their cache misses overlap.
-const lookupWidth = 128
-
-// findSlots sets slots[i] to the state of keys[i].
-func (t *tree) findSlots(keys []trie.Key, slots []trie.Slot) {
-	for len(keys) > 0 {
-		var buffer [lookupWidth]nodeID
-		ids := buffer[:min(len(keys), lookupWidth)]
-		for i := range ids {
-			ids[i] = t.root
-		}
-		for depth, active := 0, true; active; depth++ {
-			active = false
-			for i, id := range ids {
-				if id.isBranch() {
-					ids[i], active = t.getBranch(id).children[keys[i].GetBit(depth)], true
-				}
-			}
-		}
-		t.prefetch(ids)
-		for i, id := range ids {
-			slots[i] = trie.Slot{}
-			if id.isLeaf() && t.getLeaf(id).Key == keys[i] {
-				slots[i] = trie.Slot{Account: t.getLeaf(id).Account, Exists: true}
-			}
-		}
-		keys, slots = keys[len(ids):], slots[len(ids):]
-	}
-}
-
 // writeProof writes the multiproof nodes of the subtree id at depth for the sorted keys that it covers.
 func (t *tree) writeProof(writer *trie.ProofWriter, id nodeID, keys []trie.Key, depth int) {
 	switch {

@@ -27,8 +27,8 @@ const (
 type update struct {
 	buckets    []bucket
 	partitions []partition // per subtree of the cut
-	cut        *cut[nodeID]
-	base       baseVersion
+	cut        *cut[nodeRef]
+	base       version
 	workers    []worker
 }
 
@@ -65,8 +65,8 @@ type keyUse struct {
 	bucket, index int32
 }
 
-// load copies all that the update needs from s, which must be at baseNumber. Later steps do not access s.
-func (u *update) load(s *State, baseNumber uint64) error {
+// load copies all that the update needs from v, which must be at baseNumber. Later steps do not access v.
+func (u *update) load(v View, baseNumber uint64) error {
 	keyCount := 0
 	for i := range u.buckets {
 		keyCount += len(u.buckets[i].keys)
@@ -76,24 +76,33 @@ func (u *update) load(s *State, baseNumber uint64) error {
 	partitionCount := min(keyCount/keysPerPartition, keyCount/max(len(u.buckets), 1))
 	partitionDepth := min(bits.Len(uint(partitionCount)), maxPartitionDepth)
 
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.number != baseNumber {
-		return fmt.Errorf("%w: it follows number %d, but the state is at number %d", ErrStale, baseNumber, s.number)
+	v.state.mutex.RLock()
+	defer v.state.mutex.RUnlock()
+	r, err := v.newReader()
+	if err != nil {
+		return err
 	}
-	u.base = s.getVersion()
-	u.cut = cutTree(s.tree, func(_ *branch, depth int) bool { return depth < partitionDepth })
+	if r.number != baseNumber {
+		return fmt.Errorf("%w: it follows number %d, but the state is at number %d", ErrStale, baseNumber, r.number)
+	}
+	u.base = r.version
+	u.cut = newCut(r.root, func(ref nodeRef, depth int) ([2]nodeRef, bool) {
+		if !ref.id.isBranch() || depth == partitionDepth {
+			return [2]nodeRef{}, false
+		}
+		return [2]nodeRef{r.getChild(ref, 0), r.getChild(ref, 1)}, true
+	})
 	u.partitions = resize(u.partitions, len(u.cut.subtrees))
 	parallel.Run(len(u.workers), len(u.buckets), func(index int) { u.buckets[index].splitKeys(u.cut) })
 	parallel.RunWorkers(len(u.workers), len(u.partitions), func(worker, index int) {
 		w, root := &u.workers[worker], u.cut.getSubtree(index)
 		u.mergeKeys(w, index)
-		u.partitions[index].load(s.tree, root.value, root.depth, &w.loader)
+		u.partitions[index].load(r, root.value, root.depth, &w.loader)
 	})
 	return nil
 }
 
-func (b *bucket) splitKeys(c *cut[nodeID]) {
+func (b *bucket) splitKeys(c *cut[nodeRef]) {
 	b.slots, b.sources = resize(b.slots, len(b.keys)), resize(b.sources, len(b.keys))
 	b.offsets, b.outputs = b.offsets[:0], resize(b.outputs, len(c.subtrees))
 	offset := 0

@@ -46,33 +46,31 @@ func (b *bucket) getPartition(index int) ([]trie.Key, []trie.Slot) {
 }
 
 // hashFinalSlots replaces hashPartitions and proveBucket when only the root after the last bucket is needed.
-func (u *update) hashFinalSlots(number uint64) (*ChangeSet, trie.Hash) {
-	outputs := make([]partitionOutput, len(u.partitions))
-	changes := u.makeChangeSet(number, func(w *worker, index int) {
+func (u *update) hashFinalSlots(number uint64) *ChangeSet {
+	return u.makeChangeSet(number, func(w *worker, index int) {
 		o, p := &w.overlay, &u.partitions[index]
 		o.update(p.keys, p.slots)
 		o.plan.Evaluate()
-		outputs[index].root = *o.plan.GetHash(o.nodes[0].hash)
 	})
-	return changes, u.hashCut(outputs)[0]
 }
 
 // makeChangeSet calls run for each partition, to update and evaluate the worker's overlay of it.
 func (u *update) makeChangeSet(number uint64, run func(w *worker, index int)) *ChangeSet {
-	changes := &ChangeSet{base: u.base, number: number, cut: u.cut, patches: make([]patch, len(u.partitions))}
+	changes := &ChangeSet{base: u.base, patches: make([]patch, len(u.partitions), len(u.partitions)+1)}
 	parallel.RunWorkers(len(u.workers), len(u.partitions), func(worker, index int) {
 		w, p := &u.workers[worker], &u.partitions[index]
 		w.overlay.reset(&p.paths, u.cut.getSubtree(index).depth)
 		run(w, index)
-		changes.patches[index] = w.overlay.makePatch(&u.base, len(p.keys))
+		changes.setPatch(index, &w.overlay, len(p.keys))
 	})
+	changes.joinPatches(u.cut, number)
 	return changes
 }
 
 // hashCut returns the hash of each node of the cut.
 func (u *update) hashCut(outputs []partitionOutput) []trie.Hash {
 	return foldCut(u.cut, func(index int) trie.Hash { return outputs[index].root },
-		func(_ *cutNode[nodeID], left, right trie.Hash) trie.Hash { return trie.HashBranch(left, right) })
+		func(_ *cutNode[nodeRef], left, right trie.Hash) trie.Hash { return trie.HashBranch(left, right) })
 }
 
 // proveBucket returns the multiproof of a bucket's keys before it, valid until w's next use, and the root after it.

@@ -39,25 +39,43 @@ func TestUpdatesMatchTheModelForAnyTrieShape(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		accounts := model(rapid.MapOfN(keyGenerator, accountGenerator, 0, 20).Draw(t, "accounts"))
 		s, u := must(Build(0, accounts.getLeaves())), new(update)
-		for number := range uint64(3) {
-			snapshot, before := s.OpenSnapshot(), encodeState(s)
-			checkUpdate(t, s, u, number, accounts)
-			if !bytes.Equal(encodeFile(snapshot), before) {
-				t.Fatal("a commit changed an open snapshot")
-			}
-			if !bytes.Equal(encodeState(s), encodeState(must(Build(number+1, accounts.getLeaves())))) {
-				t.Fatal("the committed state differs from the model")
-			}
-			key := keyGenerator.Draw(t, "proven")
-			if proof := s.Prove(key); proof.Slot != accounts.getSlot(key) || must(trie.VerifyProof(proof.Root, key, proof.Proof)) != proof.Slot {
-				t.Fatalf("proven slot is %+v, expected %+v", proof.Slot, accounts.getSlot(key))
+		var pending []*ChangeSet
+		var models []model
+		var parent *ChangeSet
+		for number := range uint64(4) {
+			parent = checkUpdate(t, s.NewView(parent), u, number, accounts)
+			pending, models = append(pending, parent), append(models, maps.Clone(accounts))
+			for len(pending) > 0 && (number == 3 || rapid.Bool().Draw(t, "commit")) {
+				checkCommit(t, s, pending[0], models[0])
+				pending, models = pending[1:], models[1:]
 			}
 		}
 	})
 }
 
-// checkUpdate commits random writes to s and accounts, and compares each bucket's proof and root with the model's.
-func checkUpdate(t *rapid.T, s *State, u *update, number uint64, accounts model) {
+// checkCommit commits changes and compares s with accounts.
+func checkCommit(t *rapid.T, s *State, changes *ChangeSet, accounts model) {
+	snapshot, before := s.OpenSnapshot(), encodeState(s)
+	if err := s.Commit(changes); err != nil {
+		t.Fatal(err)
+	}
+	if count := s.tree.getAccountCount(s.tree.root); int(count) != len(accounts) || s.GetAccountCount() != len(accounts) {
+		t.Fatalf("account counts are %d and %d, expected %d", count, s.GetAccountCount(), len(accounts))
+	}
+	if !bytes.Equal(encodeFile(snapshot), before) {
+		t.Fatal("a commit changed an open snapshot")
+	}
+	if !bytes.Equal(encodeState(s), encodeState(must(Build(snapshot.Number+1, accounts.getLeaves())))) {
+		t.Fatal("the committed state differs from the model")
+	}
+	key := keyGenerator.Draw(t, "proven")
+	if proof := s.Prove(key); proof.Slot != accounts.getSlot(key) || must(trie.VerifyProof(proof.Root, key, proof.Proof)) != proof.Slot {
+		t.Fatalf("proven slot is %+v, expected %+v", proof.Slot, accounts.getSlot(key))
+	}
+}
+
+// checkUpdate applies random writes to parent and accounts, and compares each bucket's proof and root with the model's.
+func checkUpdate(t *rapid.T, parent View, u *update, number uint64, accounts model) *ChangeSet {
 	u.buckets = resize(u.buckets, rapid.IntRange(1, 4).Draw(t, "bucketCount"))
 	for i := range u.buckets {
 		keys := rapid.SliceOfN(keyGenerator, 0, 12).Draw(t, "keys")
@@ -68,7 +86,7 @@ func checkUpdate(t *rapid.T, s *State, u *update, number uint64, accounts model)
 		slices.SortFunc(keys, trie.CompareKeys)
 		u.buckets[i].keys = slices.Compact(keys)
 	}
-	if err := u.load(s, number); err != nil {
+	if err := u.load(parent, number); err != nil {
 		t.Fatal(err)
 	}
 	var proofs [][]byte
@@ -95,10 +113,6 @@ func checkUpdate(t *rapid.T, s *State, u *update, number uint64, accounts model)
 			t.Fatalf("bucket %d: the root or the proof differs from the model's", i)
 		}
 	}
-	if err := s.Commit(changes); err != nil {
-		t.Fatal(err)
-	}
-	if count := s.tree.getAccountCount(s.tree.root); int(count) != len(accounts) || s.GetAccountCount() != len(accounts) {
-		t.Fatalf("account counts are %d and %d, expected %d", count, s.GetAccountCount(), len(accounts))
-	}
+	changes.parent = parent.changes
+	return changes
 }
