@@ -61,7 +61,8 @@ func (p *Producer) buildBlock(input *draft) (block *executedBlock, shortIDs []by
 	listedEntries := newEntries(p.chain, listed)
 	capacity := int(p.chain.BucketCount)*p.chain.BucketCapacity() - len(listed)
 	for _, limit := range []int{typicalCapacityFactor * capacity, capacity, 0} {
-		entries := p.policy.SelectTransfers(input.height, &input.parent.Header, listedEntries, p.pool.Select(min(limit, input.limit), listed))
+		pending := p.pool.Select(p.getAccounts().NewView(nil), input.parent.Header.Number+1, min(limit, input.limit), listed)
+		entries := p.policy.SelectTransfers(input.height, &input.parent.Header, listedEntries, pending)
 		transfers, ids := splitEntries(entries)
 		var execution *state.Execution
 		execution, err = p.policy.ExecuteBlock(BlockInput{

@@ -32,6 +32,8 @@ var (
 	ErrSenderLimit = errors.New("the sender has reached its share of the mempool")
 	// ErrUnknownSender is temporary if a transfer to the sender is on its way.
 	ErrUnknownSender = errors.New("the sender has no account, and no pending transfer creates it")
+	// ErrUnfunded is a case of ErrFull.
+	ErrUnfunded = fmt.Errorf("the sender's balance does not cover the fee, and for such transfers %w", ErrFull)
 	// ErrNonceUsed also results from resubmitting a transfer that is final, so look for its receipt.
 	ErrNonceUsed = errors.New("the nonce is already used")
 	// ErrNonceConflict means that a different transfer with the same sender and nonce is pending.
@@ -46,35 +48,34 @@ var (
 func (p *Pool) Check(entries []*Entry, origin Origin) []error {
 	errs, accounts := make([]error, len(entries)), p.lockWithSenders(p.mutex.RLocker(), entries)
 	defer p.mutex.RUnlock()
-	// usage and projected hold what the pool and each sender would use after the earlier entries.
-	usage, projected, currentBacklog := p.usage, map[protocol.Address]senderUsage{}, p.getBacklog()
+	// used and projected hold what the pool and each sender would use after the earlier entries.
+	used, projected, currentBacklog := p.usage, map[protocol.Address]senderUsage{}, p.getBacklog()
 	for i, entry := range entries {
-		queue := p.senders[entry.Sender]
-		if queue == nil {
-			queue = &senderQueue{nonce: accounts[i].Nonce, hasAccount: accounts[i].Exists}
-		}
+		queue, transfer, applied := p.senders[entry.Sender], &entry.Transfer, currentBacklog
 		sender, isProjected := projected[entry.Sender]
 		if !isProjected {
-			sender = queue.getUsage()
+			sender = queue.getUsage(accounts[i])
 		}
-		nonce, applied := entry.Transfer.Nonce, currentBacklog
 		// A transfer that closes a gap is exempt, because the transfers behind it are already verified.
-		if origin == Forwarded || sender.wouldExecute(nonce) && queue.waiting[nonce+1] != nil {
-			applied = backlog{limit: p.config.MaxBytes}
+		if _, next := queue.findNonce(transfer.Nonce + 1); origin == Forwarded || next != nil && sender.canAppend(transfer) {
+			applied = backlog{limit: p.config.MaxTransferCount}
 		}
-		if errs[i] = p.checkNonce(entry, queue); errs[i] == nil {
-			errs[i] = p.checkCapacity(entry, origin, sender, usage, applied)
+		if errs[i] = p.checkNonce(entry, queue, accounts[i]); errs[i] == nil {
+			errs[i] = p.checkCapacity(entry, origin, &sender, &used, applied)
 		}
-		switch cost := p.getCost(entry); {
-		case errs[i] == nil && sender.wouldExecute(nonce):
-			usage.charge(origin, cost)
-			sender.executableCost, sender.nextNonce = sender.executableCost+cost, max(sender.nextNonce, nonce+1)
+		switch {
+		case errs[i] == nil && sender.canAppend(transfer):
+			used.countByOrigin[origin]++
+			used.checkedCount++
+			sender.appendTransfer(transfer)
 		case errs[i] == nil:
-			usage.charge(origin, cost)
-			usage.chargeWaiting(!sender.hasAccount, cost)
-			sender.waitingCost += cost
-		case isProjected && nonce == sender.nextNonce && errors.Is(errs[i], ErrAlreadyPending):
-			sender.nextNonce++
+			used.countByOrigin[origin]++
+			used.waitingCount++
+			if sender.waitingCount++; !sender.canPay(transfer) {
+				used.unfundedCount++
+			}
+		case errors.Is(errs[i], ErrAlreadyPending) && sender.canAppend(transfer):
+			sender.appendTransfer(transfer)
 		default:
 			continue
 		}
@@ -108,34 +109,40 @@ func (p *Pool) Add(entries []*Entry, origin Origin) []error {
 	errs, accounts := make([]error, len(entries)), p.lockWithSenders(&p.mutex, entries)
 	defer p.mutex.Unlock()
 	for i, entry := range entries {
-		queue, isPooled := p.senders[entry.Sender]
-		if !isPooled {
-			queue = &senderQueue{nonce: accounts[i].Nonce, hasAccount: accounts[i].Exists}
+		queue := p.senders[entry.Sender]
+		if p.updateAccount(queue, accounts[i]); queue != nil && len(queue.entries) == 0 {
+			queue = nil
 		}
-		if errs[i] = p.checkNonce(entry, queue); errs[i] != nil {
+		if errs[i] = p.checkNonce(entry, queue, accounts[i]); errs[i] != nil {
 			continue
 		}
-		if errs[i] = p.checkCapacity(entry, origin, queue.getUsage(), p.usage, backlog{limit: p.config.MaxBytes}); errs[i] != nil {
+		sender := queue.getUsage(accounts[i])
+		if errs[i] = p.checkCapacity(entry, origin, &sender, &p.usage, backlog{limit: p.config.MaxTransferCount}); errs[i] != nil {
 			continue
 		}
-		if !isPooled {
-			p.senders[entry.Sender] = queue
+		if queue == nil {
+			queue = p.addQueue(entry.Sender, accounts[i])
 		}
-		p.insert(&pooledEntry{Entry: entry, queue: queue, cost: p.getCost(entry), origin: origin})
+		if p.insertEntry(queue, entry, origin); len(p.byID) > p.config.getMaxCount() {
+			p.evictCheapest()
+		}
 	}
 	return errs
 }
 
-// checkNonce returns the refusals that do not depend on the free space.
-func (p *Pool) checkNonce(entry *Entry, queue *senderQueue) error {
+// checkNonce returns the refusals that do not depend on the free space. queue may be nil.
+func (p *Pool) checkNonce(entry *Entry, queue *senderQueue, account trie.Slot) error {
 	transfer := &entry.Transfer
-	if transfer.Nonce < queue.nonce {
-		return fmt.Errorf("%w: nonce %d, next nonce of the account %d", ErrNonceUsed, transfer.Nonce, queue.nonce)
+	if queue != nil && !queue.isOlderThan(account) {
+		account = queue.account
+	}
+	if transfer.Nonce < account.Nonce {
+		return fmt.Errorf("%w: nonce %d, next nonce of the account %d", ErrNonceUsed, transfer.Nonce, account.Nonce)
 	}
 	if p.isExpired(transfer) {
 		return fmt.Errorf("%w: expiry %d, next block %d", ErrExpired, transfer.Expiry, p.head.Number+1)
 	}
-	if pending := queue.find(transfer.Nonce); pending != nil {
+	if _, pending := queue.findNonce(transfer.Nonce); pending != nil {
 		if pending.ID == entry.ID {
 			return ErrAlreadyPending
 		}

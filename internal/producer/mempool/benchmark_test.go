@@ -36,7 +36,7 @@ func BenchmarkSelect(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("pending=%d/prefix=%d", pendingCount, prefixLength), func(b *testing.B) {
 				for b.Loop() {
-					c.pool.Select(benchmarkBlockSize-prefixLength, prefix)
+					c.pool.Select(c, 1, benchmarkBlockSize-prefixLength, prefix)
 				}
 			})
 		}
@@ -77,5 +77,23 @@ func BenchmarkRefusal(b *testing.B) {
 		if c.pool.Check([]*Entry{makeEntry(refused[i%len(refused)].Transfer)}, Local)[0] == nil {
 			b.Fatal("the full pool accepts a transfer")
 		}
+	}
+}
+
+// BenchmarkFinalizeSmallBlock finalizes 100 transfers while 140,000 other senders stay pending.
+func BenchmarkFinalizeSmallBlock(b *testing.B) {
+	c := newChain(NewConfig(benchmarkBlockSize), benchmarkAccountCount)
+	c.admitSenders(Forwarded, 100, 140_000)
+	transfers := make([]protocol.Transfer, 100)
+	for b.Loop() {
+		b.StopTimer()
+		for sender := range transfers {
+			transfers[sender] = makeTransfer(sender, 0, c.number)
+			c.pool.Add([]*Entry{makeEntry(transfers[sender])}, Forwarded)
+		}
+		c.apply(transfers)
+		c.number++
+		b.StartTimer()
+		c.pool.Finalize(c.getHead(), transfers)
 	}
 }

@@ -1,106 +1,117 @@
 package mempool
 
+import "github.com/sitarapay/bucketchain/protocol/trie"
+
 // reserveDivisor relates each reserve to the backlog limit.
 const reserveDivisor = 16
 
-// usage holds the costs that are charged against the pool's limits.
+// usage holds the counts that are charged against the pool's limits.
 type usage struct {
-	// unfundedCost is the part of waitingCost whose senders had no account on arrival.
-	totalCost, waitingCost, unfundedCost int
-	costByOrigin                         [originCount]int
-}
-
-// charge adds cost, which is negative for a release, to totalCost and costByOrigin.
-func (u *usage) charge(origin Origin, cost int) {
-	u.totalCost += cost
-	u.costByOrigin[origin] += cost
-}
-
-// chargeWaiting is charge for waitingCost and unfundedCost.
-func (u *usage) chargeWaiting(isUnfunded bool, cost int) {
-	u.waitingCost += cost
-	if isUnfunded {
-		u.unfundedCost += cost
-	}
+	// unfundedCount is the part of waitingCount whose senders cannot pay.
+	waitingCount, unfundedCount int
+	countByOrigin               [originCount]int
+	// checkedCount is the count of executable transfers that the current call of Check has passed.
+	checkedCount int
 }
 
 // senderUsage is the part of a senderQueue that the limits depend on.
 type senderUsage struct {
-	hasAccount                  bool
-	nextNonce                   uint64
-	executableCost, waitingCost int
+	run
+	waitingCount int
 }
 
-// wouldExecute is also true for a lower nonce, which only Check can encounter, after a duplicate in its batch.
-func (s senderUsage) wouldExecute(nonce uint64) bool {
-	return s.hasAccount && nonce <= s.nextNonce
+// getUsage returns the usage of a sender whose latest account is given. q may be nil or older than account.
+func (q *senderQueue) getUsage(account trie.Slot) senderUsage {
+	if q == nil {
+		return senderUsage{run: newRun(account)}
+	}
+	r := q.executable
+	if q.isOlderThan(account) {
+		index, _ := q.findNonce(account.Nonce)
+		for r = newRun(account); index < len(q.entries) && r.canAppend(&q.entries[index].Transfer); index++ {
+			r.appendTransfer(&q.entries[index].Transfer)
+		}
+	}
+	index, _ := q.findNonce(r.Nonce)
+	return senderUsage{r, len(q.entries) - index}
 }
 
-// backlog bounds the cost of executable and incoming transfers by limit, which is at most Config.MaxBytes.
+// backlog bounds the executable and incoming transfers by limit, which is at most Config.MaxTransferCount.
 type backlog struct {
-	limit, incomingCost int
+	limit, incomingCount int
 }
 
-// SetBacklog makes Check refuse local transfers once limitCount transfers are executable or incoming. incomingCount
-// transfers were admitted by other producers and are not verified yet. It does not wait for the pool's lock.
-func (p *Pool) SetBacklog(limitCount, incomingCount int) {
-	p.backlogLimitCount.Store(int64(limitCount))
+// SetBacklog makes Check refuse a local transfer that has limit transfers ahead of it: the executable ones that pay at
+// least as much, and incomingCount that other producers admitted and that are not verified yet.
+// It does not wait for the pool's lock.
+func (p *Pool) SetBacklog(limit, incomingCount int) {
+	p.backlogLimit.Store(int64(min(limit, p.config.MaxTransferCount)))
 	p.incomingCount.Store(int64(incomingCount))
 }
 
 func (p *Pool) getBacklog() backlog {
-	return backlog{
-		limit:        min(int(p.backlogLimitCount.Load())*p.minCost, p.config.MaxBytes),
-		incomingCost: int(p.incomingCount.Load()) * p.minCost,
-	}
+	return backlog{limit: int(p.backlogLimit.Load()), incomingCount: int(p.incomingCount.Load())}
 }
 
-// checkCapacity returns the refusal of an entry that does not fit, or nil.
-func (p *Pool) checkCapacity(entry *Entry, origin Origin, sender senderUsage, used usage, applied backlog) error {
-	cost := p.getCost(entry)
-	freeCost, waitingCapacity := p.computeSpace(origin, used, applied)
-	if sender.wouldExecute(entry.Transfer.Nonce) {
-		// The sender's waiting transfers do not count, so they never prevent it from filling their gap.
-		return checkShare(cost, sender.executableCost, freeCost)
+// checkCapacity returns the refusal of an entry that does not fit, or nil. Cheaper executable transfers do not count.
+func (p *Pool) checkCapacity(entry *Entry, origin Origin, sender *senderUsage, used *usage, applied backlog) error {
+	transfer := &entry.Transfer
+	var fee uint64
+	if sender.canPay(transfer) {
+		fee = min(transfer.Fee, sender.fee)
 	}
-	if err := checkShare(cost, sender.executableCost+sender.waitingCost, freeCost); err != nil {
+	freeCount, waitingCapacity := p.computeSpace(origin, p.executableCounts.countAhead(fee)+used.checkedCount, used, applied)
+	if sender.canAppend(transfer) {
+		// The sender's waiting transfers do not count, so they never prevent it from filling their gap.
+		return checkShare(sender.length, freeCount)
+	}
+	if err := checkShare(sender.length+sender.waitingCount, freeCount); err != nil {
 		return err
 	}
-	// The transfer that creates the account may still be on its way from another producer, so a sender
-	// without one can wait too, but such senders get only half of the waiting area.
-	if !sender.hasAccount && used.unfundedCost+cost > waitingCapacity/2 && p.recipientCounts[entry.Sender] == 0 {
+	// The sender may have a receipt that this producer has not seen yet, so one that cannot pay can wait too. Such
+	// senders get only half of the waiting area, unless a pending transfer funds them. So do those below the going fee.
+	switch {
+	case sender.canPay(transfer):
+		if fee < p.lastGoingFee {
+			waitingCapacity /= 2
+		}
+	case used.unfundedCount < waitingCapacity/2 || p.recipientCounts[getAddressPrefix(&entry.Sender)] > 0:
+	case sender.Exists:
+		return ErrUnfunded
+	default:
 		return ErrUnknownSender
 	}
-	return checkShare(cost, sender.waitingCost, waitingCapacity-used.waitingCost)
+	return checkShare(sender.waitingCount, waitingCapacity-used.waitingCount)
 }
 
-// computeSpace returns the cost that transfers of origin may still add, and the size of their waiting area.
+// getMaxCount returns the most transfers that the pool ever holds.
+func (c Config) getMaxCount() int {
+	return c.MaxTransferCount + c.MaxTransferCount/4 + c.MaxTransferCount/reserveDivisor
+}
+
+// computeSpace returns the count of transfers of origin that still fit behind aheadCount executable ones, and the size
+// of their waiting area.
 // Forwarded transfers get a quarter more, because producers admit concurrently and should all end up with each transfer.
 // Each local origin keeps a reserve beyond that, so that a faulty producer cannot block admission by forwarding.
-func (p *Pool) computeSpace(origin Origin, used usage, applied backlog) (freeCost, waitingCapacity int) {
-	capacity := p.config.MaxBytes
-	forwardedCapacity := capacity + capacity/4
+func (p *Pool) computeSpace(origin Origin, aheadCount int, used *usage, applied backlog) (freeCount, waitingCapacity int) {
+	capacity, usedCount := p.config.MaxTransferCount, aheadCount+used.waitingCount
 	if origin == Forwarded {
-		return forwardedCapacity - used.totalCost, forwardedCapacity / 3
+		capacity += capacity / 4
+		return capacity - usedCount, capacity / 3
 	}
-	executableCost := used.totalCost - used.waitingCost
-	sharedCost := min(capacity-used.totalCost, applied.limit-executableCost-applied.incomingCost)
-	reservedCost := min(applied.limit/reserveDivisor-used.costByOrigin[origin], forwardedCapacity+capacity/reserveDivisor-used.totalCost)
-	return max(sharedCost, reservedCost), capacity / 3
+	sharedCount := min(capacity-usedCount, applied.limit-aheadCount-applied.incomingCount)
+	reservedCount := min(applied.limit/reserveDivisor-used.countByOrigin[origin], p.config.getMaxCount()-usedCount)
+	return max(sharedCount, reservedCount), capacity / 3
 }
 
 // checkShare applies a dynamic threshold (Choudhury and Hahne, 1998): a sender may hold twice the free
 // space. One sender can take two thirds of an empty pool, and k senders leave 1/(2k+1) of it to the rest.
-func checkShare(cost, senderCost, freeCost int) error {
-	if cost > freeCost {
+func checkShare(senderCount, freeCount int) error {
+	if freeCount < 1 {
 		return ErrFull
 	}
-	if senderCost+cost > 2*(freeCost-cost) && senderCost > 0 {
+	if senderCount > 0 && senderCount+1 > 2*(freeCount-1) {
 		return ErrSenderLimit
 	}
 	return nil
-}
-
-func (p *Pool) getCost(entry *Entry) int {
-	return max(entry.Transfer.Size(), p.minCost)
 }

@@ -28,76 +28,73 @@ type failureReporter interface {
 	Fatalf(format string, args ...any)
 }
 
-// chain is a ledger of nonces that drives a pool.
+// chain is a ledger that drives a pool.
 type chain struct {
 	pool               *Pool
 	number, intervalMS uint64
 	mutex              sync.RWMutex
-	nonces             map[protocol.Address]uint64
+	accounts           map[protocol.Address]trie.Slot
 }
 
 func newChain(config Config, accountCount int) *chain {
-	c := &chain{intervalMS: 1000, nonces: map[protocol.Address]uint64{}}
+	c := &chain{intervalMS: 1000, accounts: map[protocol.Address]trie.Slot{}}
 	for account := range accountCount {
-		c.nonces[getAddress(account)] = 0
+		c.setAccount(account, 1<<40, 0)
 	}
 	c.pool = New(config, c, Head{})
 	return c
 }
 
-func (c *chain) GetNonce(address protocol.Address) (uint64, bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	nonce, exists := c.nonces[address]
-	return nonce, exists
+func (c *chain) setAccount(account int, balance, nonce uint64) {
+	c.accounts[getAddress(account)] = trie.Slot{Exists: true, Account: trie.Account{Balance: balance, Nonce: nonce}}
 }
+
+func (c *chain) selectNext(limit int) []*Entry { return c.pool.Select(c, c.number+1, limit, nil) }
 
 func (c *chain) getHead() Head {
 	return Head{Number: c.number, TimestampMS: c.number * c.intervalMS}
 }
 
 func (c *chain) clone() *chain {
-	return &chain{number: c.number, nonces: maps.Clone(c.nonces)}
+	return &chain{number: c.number, accounts: maps.Clone(c.accounts)}
 }
 
 func (c *chain) submit(transfer protocol.Transfer) error {
 	return c.pool.Add([]*Entry{makeEntry(transfer)}, Local)[0]
 }
 
-// apply executes transfers as part of the next block and returns how many are skipped.
-func (c *chain) apply(transfers []protocol.Transfer) (skippedCount int) {
+// apply executes transfers as part of the next block and returns how many are skipped or do not pay their fee.
+func (c *chain) apply(transfers []protocol.Transfer) (unpaidCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for i := range transfers {
-		transfer, sender := &transfers[i], transfers[i].Sender.Address()
-		if nonce, exists := c.nonces[sender]; !exists || nonce != transfer.Nonce || transfer.Expiry <= c.number {
-			skippedCount++
-			continue
+		transfer, address := &transfers[i], transfers[i].Sender.Address()
+		slots := map[protocol.Address]*trie.Slot{transfer.Recipient: new(c.accounts[transfer.Recipient])}
+		slots[address] = new(c.accounts[address])
+		if canPay := slots[address].Balance >= transfer.Fee; protocol.ApplyTransfer(transfer, c.number+1, slots[address], slots[transfer.Recipient]) == protocol.ResultSkipped || !canPay {
+			unpaidCount++
 		}
-		c.nonces[sender]++
-		if _, exists := c.nonces[transfer.Recipient]; !exists {
-			c.nonces[transfer.Recipient] = 0
-		}
+		c.accounts[address], c.accounts[transfer.Recipient] = *slots[address], *slots[transfer.Recipient]
 	}
-	return skippedCount
+	return unpaidCount
 }
 
-// execute finalizes a block of prefix and selected. No selected transfer may be skipped.
+// execute finalizes a block of prefix and selected. Every selected transfer must use its nonce and pay its fee.
 func (c *chain) execute(t failureReporter, prefix []protocol.Transfer, selected []*Entry) {
 	c.apply(prefix)
 	transfers := slices.Clone(prefix)
 	for _, entry := range selected {
 		transfers = append(transfers, entry.Transfer)
 	}
-	if skippedCount := c.apply(transfers[len(prefix):]); skippedCount > 0 {
-		t.Fatalf("%d selected transfers are skipped", skippedCount)
+	if unpaidCount := c.apply(transfers[len(prefix):]); unpaidCount > 0 {
+		t.Fatalf("%d selected transfers are skipped or do not pay their fee", unpaidCount)
 	}
 	c.number++
 	c.pool.Finalize(c.getHead(), transfers)
 }
 
 func (c *chain) finalize(t failureReporter, limit int) []*Entry {
-	selected := c.pool.Select(limit, nil)
+	selected := c.selectNext(limit)
 	c.execute(t, nil, selected)
 	return selected
 }
@@ -107,8 +104,10 @@ func makeEntry(transfer protocol.Transfer) *Entry { return NewEntry(protocol.Has
 // GetAccounts implements Accounts.
 func (c *chain) GetAccounts(addresses []protocol.Address) []trie.Slot {
 	accounts := make([]trie.Slot, len(addresses))
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	for i, address := range addresses {
-		accounts[i].Nonce, accounts[i].Exists = c.GetNonce(address)
+		accounts[i] = c.accounts[address]
 	}
 	return accounts
 }

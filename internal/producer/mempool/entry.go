@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -34,4 +35,11 @@ func ComputeShortID(id protocol.Hash, transfer *protocol.Transfer) uint64 {
 // isExpired reports whether the block after the last final one is past the transfer's expiry.
 func (p *Pool) isExpired(transfer *protocol.Transfer) bool {
 	return transfer.Expiry <= p.head.Number
+}
+
+// NewEntries is NewEntry for each transfer, on all cores if there are many.
+func NewEntries(chainID protocol.Hash, transfers []protocol.Transfer) []*Entry {
+	entries := make([]*Entry, len(transfers))
+	parallel.RunEach(len(transfers), 4096, func(index int) { entries[index] = NewEntry(chainID, transfers[index]) })
+	return entries
 }

@@ -2,126 +2,206 @@ package mempool
 
 import (
 	"errors"
+	"flag"
+	"math"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/sitarapay/bucketchain/protocol"
 	"pgregory.net/rapid"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// countExecutable is the naive model: the length of each sender's run of unexpired nonces.
-func countExecutable(c *chain, pending []*Entry) map[protocol.Address]int {
-	counts := map[protocol.Address]int{}
-	for address, nonce := range c.nonces {
-		for slices.ContainsFunc(pending, func(entry *Entry) bool {
-			return entry.Sender == address && entry.Transfer.Nonce == nonce+uint64(counts[address])
-		}) {
-			counts[address]++
-		}
+func init() {
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
 	}
-	return counts
 }
 
-func checkAgainstModel(t *rapid.T, c *chain, pending []*Entry) {
-	executableCount, chargedBytes := 0, 0
-	for _, count := range countExecutable(c, pending) {
-		executableCount += count
+// listExecutable is the naive model: each sender's pending transfers that the next block can execute after listed.
+func listExecutable(c *chain, pending []*Entry, listed []protocol.Transfer) map[protocol.Address][]*Entry {
+	runs := map[protocol.Address][]*Entry{}
+	for address, account := range c.accounts {
+		nonce, balance := account.Nonce, int(account.Balance)
+		for _, transfer := range listed {
+			if transfer.Sender.Address() == address && transfer.Nonce == nonce && transfer.Expiry > c.number {
+				nonce, balance = nonce+1, balance-int(transfer.Amount+transfer.Fee)
+			}
+		}
+		for ; account.Exists; nonce++ {
+			index := slices.IndexFunc(pending, func(entry *Entry) bool {
+				transfer := &entry.Transfer
+				return entry.Sender == address && transfer.Nonce == nonce && transfer.Expiry > c.number && int(transfer.Fee) <= max(balance, 0)
+			})
+			if index < 0 {
+				break
+			}
+			runs[address] = append(runs[address], pending[index])
+			balance -= int(pending[index].Transfer.Amount + pending[index].Transfer.Fee)
+		}
+	}
+	return runs
+}
+
+func getLowestFee(entries []*Entry) uint64 {
+	fee := uint64(math.MaxUint64)
+	for _, entry := range entries {
+		fee = min(fee, entry.Transfer.Fee)
+	}
+	return fee
+}
+
+// poolModel holds what the pool should hold, in order of arrival.
+type poolModel struct {
+	*chain
+	pending []*Entry
+}
+
+func (m *poolModel) checkInvariants(t *rapid.T) {
+	var histogram feeHistogram
+	for _, entries := range listExecutable(m.chain, m.pending, nil) {
+		for i := range entries {
+			histogram.addCount(getFeeLevel(getLowestFee(entries[:i+1])), 1)
+		}
 	}
 	senders := map[protocol.Address]bool{}
-	for _, entry := range pending {
-		if entry.Transfer.Nonce < c.nonces[entry.Sender] || entry.Transfer.Expiry <= c.number {
-			t.Fatalf("transfer %+v is still pending after block %d", entry.Transfer, c.number)
+	for _, entry := range m.pending {
+		if entry.Transfer.Nonce < m.accounts[entry.Sender].Nonce || entry.Transfer.Expiry <= m.number {
+			t.Fatalf("transfer %+v is still pending after block %d", entry.Transfer, m.number)
 		}
-		chargedBytes += c.pool.getCost(entry)
 		senders[entry.Sender] = true
 	}
-	actual := c.pool.GetStats()
-	expected := Stats{executableCount, len(pending) - executableCount, len(senders), chargedBytes, actual.EvictedCount, actual.ExpiredCount}
-	if actual != expected || len(c.pool.byShortID) != len(pending) || len(c.pool.recipientCounts) > executableCount {
-		t.Fatalf("stats %+v, expected %+v", actual, expected)
+	actual, executableCount := m.pool.GetStats(), histogram.countAhead(0)
+	expected := Stats{executableCount, len(m.pending) - executableCount, len(senders), actual.EvictedCount, actual.ExpiredCount}
+	if actual != expected || len(m.pool.byShortID) != len(m.pending) || len(m.pool.recipientCounts) > executableCount || !slices.Equal(histogram, m.pool.executableCounts) {
+		t.Fatalf("stats %+v and fees %v, expected %+v and %v", actual, m.pool.executableCounts, expected, histogram)
 	}
-	if config := c.pool.config; 16*len(pending) > 21*config.MaxTransferCount || 16*chargedBytes > 21*config.MaxBytes {
-		t.Fatalf("%d transfers of %d bytes exceed %+v", len(pending), chargedBytes, config)
+	if 16*len(m.pending) > 21*m.pool.config.MaxTransferCount {
+		t.Fatalf("%d transfers exceed %+v", len(m.pending), m.pool.config)
 	}
 }
 
-// checkFairness requires that, beyond the oldest quarter, no sender gets two more slots than one with transfers left.
-func checkFairness(t *rapid.T, available map[protocol.Address]int, selected []*Entry, limit int) {
-	counts, oldestCounts, availableCount := map[protocol.Address]int{}, map[protocol.Address]int{}, 0
-	for i, entry := range selected {
-		if counts[entry.Sender]++; i < (limit+3)/4 {
-			oldestCounts[entry.Sender]++
-		}
+func (m *poolModel) drawTransfer(t *rapid.T) protocol.Transfer {
+	sender := rapid.IntRange(0, 7).Draw(t, "sender")
+	nonce := int(m.accounts[getAddress(sender)].Nonce) + rapid.SampledFrom([]int{0, 0, 0, 0, 1, 2, -1}).Draw(t, "nonceOffset")
+	if rapid.IntRange(0, 4).Draw(t, "nonceBase") < 4 {
+		nonce += len(listExecutable(m.chain, m.pending, nil)[getAddress(sender)])
 	}
-	for unsatisfied, count := range available {
-		availableCount += count
-		for other := range counts {
-			if counts[unsatisfied] < count && counts[other] > max(counts[unsatisfied]+1, oldestCounts[other]) {
-				t.Fatalf("one sender got %d slots and another %d of its %d", counts[other], counts[unsatisfied], count)
+	transfer := makeTransfer(sender, rapid.IntRange(0, 7).Draw(t, "recipient"), uint64(max(0, nonce)))
+	transfer.Expiry = m.number + rapid.SampledFrom([]uint64{100, 100, 100, 3, 2, 1, 0}).Draw(t, "lifetime")
+	transfer.Amount, transfer.Fee = rapid.SampledFrom([]uint64{1, 1, 1, 150, 1000}).Draw(t, "amount"), rapid.Uint64Range(0, 20).Draw(t, "fee")
+	return transfer
+}
+
+// dropRemoved updates pending, and calls checkEviction for each removed transfer that was executable in the final state.
+func (m *poolModel) dropRemoved(checkEviction func(fee uint64)) {
+	for _, entries := range listExecutable(m.chain, m.pending, nil) {
+		for i, entry := range entries {
+			if m.pool.Get(entry.ID) != entry {
+				checkEviction(getLowestFee(entries[:i+1]))
 			}
 		}
 	}
-	if len(selected) != min(limit, availableCount) {
-		t.Fatalf("selected %d of %d with limit %d", len(selected), availableCount, limit)
+	m.pending = slices.DeleteFunc(m.pending, func(entry *Entry) bool { return m.pool.Get(entry.ID) != entry })
+}
+
+func (m *poolModel) addTransfers(t *rapid.T) {
+	origin := rapid.SampledFrom([]Origin{Local, Forwarded, Priority}).Draw(t, "origin")
+	for range rapid.IntRange(5, 40).Draw(t, "count") {
+		entry := makeEntry(m.drawTransfer(t))
+		predicted, err := m.pool.Check([]*Entry{entry}, origin)[0], m.pool.Add([]*Entry{entry}, origin)[0]
+		if !errors.Is(err, predicted) && (err == nil || !errors.Is(err, errors.Unwrap(predicted))) {
+			t.Fatalf("Check returned %v and Add %v", predicted, err)
+		}
+		if err == nil {
+			m.pending = append(m.pending, entry)
+		}
+		m.dropRemoved(func(fee uint64) {
+			if fee >= entry.Transfer.Fee || len(m.pending) <= m.pool.config.getMaxCount() {
+				t.Fatalf("fee %d evicted fee %d from %d transfers", entry.Transfer.Fee, fee, len(m.pending))
+			}
+		})
+	}
+}
+
+// checkSelection compares selected with a greedy choice from available, one transfer at a time.
+func (m *poolModel) checkSelection(t *rapid.T, available map[protocol.Address][]*Entry, selected []*Entry, limit int) {
+	counts := map[protocol.Address]int{}
+	for index := 0; ; index++ {
+		var best *Entry
+		var bestKey []int
+		for sender, entries := range available {
+			if rank := counts[sender]; rank < len(entries) {
+				age := 0
+				for _, entry := range entries[:rank+1] {
+					age = max(age, slices.Index(m.pending, entry))
+				}
+				key := []int{-int(getLowestFee(entries[:rank+1])), rank, age}
+				if index < limit/4 {
+					key = key[2:]
+				}
+				if best == nil || slices.Compare(key, bestKey) < 0 {
+					best, bestKey = entries[rank], key
+				}
+			}
+		}
+		if best == nil || index == limit {
+			if len(selected) != index {
+				t.Fatalf("selected %d transfers, expected %d", len(selected), index)
+			}
+			return
+		}
+		if counts[best.Sender]++; !slices.Contains(selected, best) {
+			t.Fatalf("transfer %+v is not selected, expected it as choice %d of %d", best.Transfer, index, limit)
+		}
+	}
+}
+
+// buildBlocks selects a chain of blocks that are not final, finalizes some of them and discards the others.
+func (m *poolModel) buildBlocks(t *rapid.T) {
+	parent, finalRuns := m.clone(), listExecutable(m.chain, m.pending, nil)
+	blocks := make([][]protocol.Transfer, rapid.IntRange(1, 3).Draw(t, "depth"))
+	for index := range blocks {
+		listed, limit := rapid.SliceOfN(rapid.Custom(m.drawTransfer), 0, 3).Draw(t, "listed"), rapid.IntRange(0, 12).Draw(t, "limit")
+		available := listExecutable(parent, m.pending, listed)
+		for sender := range available {
+			if finalRuns[sender] == nil {
+				delete(available, sender)
+			}
+		}
+		selected := m.pool.Select(parent, parent.number+1, limit, listed)
+		m.checkSelection(t, available, selected, limit)
+		parent.apply(listed)
+		blocks[index] = listed
+		for _, entry := range selected {
+			blocks[index] = append(blocks[index], entry.Transfer)
+		}
+		if count := parent.apply(blocks[index][len(listed):]); count > 0 {
+			t.Fatalf("%d selected transfers are skipped or do not pay their fee", count)
+		}
+		parent.number++
+	}
+	for _, block := range blocks[:rapid.IntRange(0, len(blocks)).Draw(t, "finalCount")] {
+		m.execute(t, block, nil)
+		m.dropRemoved(func(uint64) { t.Fatal("Finalize evicted an executable transfer") })
 	}
 }
 
 func TestPoolMatchesTheNaiveModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := newChain(Config{MaxTransferCount: 24, MaxBytes: 24 * 300, MaxWaitingBlocks: 5}, 3)
-		var pending []*Entry
-		drawTransfer := rapid.Custom(func(t *rapid.T) protocol.Transfer {
-			sender := rapid.IntRange(0, 5).Draw(t, "sender")
-			nonce := max(0, int(c.nonces[getAddress(sender)])+rapid.IntRange(-1, 6).Draw(t, "nonceOffset"))
-			transfer := makeTransfer(sender, rapid.IntRange(0, 5).Draw(t, "recipient"), uint64(nonce))
-			transfer.Expiry = c.number + rapid.SampledFrom([]uint64{100, 100, 3, 1, 0}).Draw(t, "lifetime")
-			transfer.Memo = strings.Repeat("m", rapid.SampledFrom([]int{0, 0, 256}).Draw(t, "memoLength"))
-			return transfer
-		})
+		m := &poolModel{chain: newChain(Config{MaxTransferCount: 16}, 0)}
+		m.intervalMS = 10_000
+		for account := range 6 {
+			m.setAccount(account, 200, 0)
+		}
 		t.Repeat(map[string]func(*rapid.T){
-			"add": func(t *rapid.T) {
-				origin := rapid.SampledFrom([]Origin{Local, Forwarded, Priority}).Draw(t, "origin")
-				for _, transfer := range rapid.SliceOfN(drawTransfer, 5, 30).Draw(t, "transfers") {
-					entry := makeEntry(transfer)
-					predicted, err := c.pool.Check([]*Entry{entry}, origin)[0], c.pool.Add([]*Entry{entry}, origin)[0]
-					if !errors.Is(err, predicted) && !errors.Is(err, errors.Unwrap(predicted)) {
-						t.Fatalf("Check returned %v and Add %v", predicted, err)
-					}
-					if err == nil {
-						pending = append(pending, entry)
-					}
-				}
+			"add": m.addTransfers, "build": m.buildBlocks, "": m.checkInvariants,
+			"reload": func(t *rapid.T) {
+				m.apply(rapid.SliceOfN(rapid.Custom(m.drawTransfer), 0, 3).Draw(t, "block"))
+				m.number++
+				m.pool.Reload(m.getHead())
+				m.dropRemoved(func(uint64) { t.Fatal("Reload evicted an executable transfer") })
 			},
-			"finalize": func(t *rapid.T) {
-				prefix := rapid.SliceOfN(drawTransfer, 0, 6).Draw(t, "prefix")
-				limit := rapid.IntRange(0, 12).Draw(t, "limit")
-				available, before := countExecutable(c, pending), c.clone()
-				afterPrefix := c.clone()
-				afterPrefix.apply(prefix)
-				for address := range available {
-					available[address] = max(0, available[address]-int(afterPrefix.nonces[address]-c.nonces[address]))
-				}
-				selected := c.pool.Select(limit, prefix)
-				checkFairness(t, available, selected, limit)
-				c.execute(t, prefix, selected)
-				executableCounts := countExecutable(before, pending)
-				pending = slices.DeleteFunc(pending, func(entry *Entry) bool {
-					nonce := entry.Transfer.Nonce
-					isRemoved := c.pool.Get(entry.ID) != entry
-					if isRemoved && nonce >= c.nonces[entry.Sender] && entry.Transfer.Expiry > c.number &&
-						nonce < before.nonces[entry.Sender]+uint64(executableCounts[entry.Sender]) {
-						t.Fatalf("executable transfer %+v was evicted", entry.Transfer)
-					}
-					return isRemoved
-				})
-			},
-			"reload": func(*rapid.T) { c.pool.Reload(c.getHead()); pending = dropRemoved(c, pending) },
-			"":       func(t *rapid.T) { checkAgainstModel(t, c, pending) },
 		})
 	})
-}
-
-func dropRemoved(c *chain, pending []*Entry) []*Entry {
-	return slices.DeleteFunc(pending, func(entry *Entry) bool { return c.pool.Get(entry.ID) != entry })
 }

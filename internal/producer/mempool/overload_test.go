@@ -152,7 +152,7 @@ func TestLargeBlockLeavesOnlyTheOtherTransfersInEveryMap(t *testing.T) {
 	requireCount(t, "transfers in the block", len(c.finalize(t, blockSize)), blockSize)
 	pool, expected := c.pool, senderCount-blockSize+1
 	for name, count := range map[string]int{
-		"executable": len(pool.executable), "byID": len(pool.byID), "byShortID": len(pool.byShortID),
+		"executable": pool.GetStats().ExecutableCount, "byID": len(pool.byID), "byShortID": len(pool.byShortID),
 		"senders": len(pool.senders), "recipientCounts": len(pool.recipientCounts),
 	} {
 		requireCount(t, name, count, expected)

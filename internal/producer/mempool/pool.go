@@ -1,12 +1,13 @@
 // Package mempool holds verified transfers until they are final, and selects them for blocks.
 //
-// A transfer is executable if its sender has an account and the pool holds every nonce between the
-// account's and its own. Any other transfer is waiting. An executable transfer leaves the pool only when
-// it expires or its nonce is used; a waiting one can also be evicted. Overload is refused at admission.
+// A transfer is executable if the pool holds every nonce between its account's and its own, and the balance covers
+// its fee after the amounts and fees of those transfers. Any other transfer is waiting, and is evicted after a timeout.
+// An executable transfer is evicted only from a full pool, for one with a higher fee.
 package mempool
 
 import (
-	"fmt"
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,21 +15,23 @@ import (
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
-// Accounts reads the latest final state.
+// Accounts reads a state.
 type Accounts interface {
 	// GetAccounts returns the account at each address. It is called concurrently, with or without the pool's lock.
-	// It may run ahead of Pool.Finalize, but must not advance during that call.
 	GetAccounts(addresses []protocol.Address) []trie.Slot
 }
 
-// Config bounds a pool. Waiting transfers use at most a third of it.
+// Config bounds a pool.
 type Config struct {
-	// MaxTransferCount and MaxBytes bound the admission of submitted transfers. Forwarded transfers and the
-	// reserve for local ones (see computeSpace) can add up to 5/16 more.
+	// MaxTransferCount bounds the admission of submitted transfers, of which a third may be waiting. Forwarded
+	// transfers and the reserve for local ones (see computeSpace) can add up to 5/16 more.
 	MaxTransferCount int
-	MaxBytes         int
-	// MaxWaitingBlocks is the number of final blocks, and of seconds, after which a waiting transfer is evicted.
-	MaxWaitingBlocks uint64
+}
+
+// NewConfig returns the default limits: three blocks of maxBlockTransactions transfers.
+func NewConfig(maxBlockTransactions int) Config {
+	// The minimum leaves tiny test networks room for waiting transfers.
+	return Config{MaxTransferCount: max(3*maxBlockTransactions, 96)}
 }
 
 // Head identifies the last final block.
@@ -41,55 +44,42 @@ func NewHead(header *protocol.Header) Head {
 	return Head{Number: header.Number, TimestampMS: header.TimestampMS}
 }
 
-// NewConfig returns the default limits: a backlog of three blocks of maxBlockTransactions transfers.
-func NewConfig(maxBlockTransactions int) Config {
-	// The minimum leaves tiny test networks room for waiting transfers.
-	count := max(3*maxBlockTransactions, 96)
-	return Config{MaxTransferCount: count, MaxBytes: 320 * count, MaxWaitingBlocks: 60}
-}
-
 // Pool is safe for concurrent use. Its behavior depends only on the order of the calls.
 type Pool struct {
 	config   Config
 	accounts Accounts
-	// minCost is the least that a transfer is charged against MaxBytes, so that one budget enforces both limits.
-	minCost int
-	// backlogLimitCount and incomingCount are the arguments of SetBacklog.
-	backlogLimitCount, incomingCount atomic.Int64
+	// backlogLimit and incomingCount are the arguments of SetBacklog.
+	backlogLimit, incomingCount atomic.Int64
 
 	mutex     sync.RWMutex
 	head      Head
 	senders   map[protocol.Address]*senderQueue
-	byID      map[protocol.Hash]*pooledEntry
-	byShortID map[uint64]*pooledEntry
-	// recipientCounts holds the number of executable transfers to each address.
-	recipientCounts map[protocol.Address]int32
-	// executable is in the order in which transfers became executable, which is nonce order for each sender.
-	executable []executableSlot
-	// waiting is in order of arrival. Until the next Finalize it also holds entries that no longer wait.
-	waiting []*pooledEntry
-	// used holds the entries that updateAccount has removed, until sweep deletes them from the maps.
-	used []*pooledEntry
+	summaries []queueSummary // one for each element of senders
+	byID      map[protocol.Hash]*Entry
+	byShortID map[uint64]*Entry
+	// recipientCounts holds the number of executable transfers by the getAddressPrefix of their recipient.
+	recipientCounts map[uint64]int32
+	nextSequence    uint64
+	// evictionIndex is the index in summaries at which evictCheapest resumes its search.
+	evictionIndex int
+	// lastGoingFee is the going fee just before the last Finalize, when the pool was fullest.
+	lastGoingFee uint64
 
 	usage
-	waitingCount               int
+	executableCounts           feeHistogram
 	evictedCount, expiredCount uint64
 }
 
-// New returns an empty pool on top of head. It panics if a limit is not positive.
+// New returns an empty pool on top of head. accounts reads the latest final state, and may run ahead of Finalize.
 func New(config Config, accounts Accounts, head Head) *Pool {
-	if config.MaxTransferCount <= 0 || config.MaxBytes <= 0 || config.MaxWaitingBlocks == 0 {
-		panic(fmt.Sprintf("mempool: every limit must be positive in %+v", config))
-	}
 	p := &Pool{
 		config:          config,
 		accounts:        accounts,
-		minCost:         (config.MaxBytes + config.MaxTransferCount - 1) / config.MaxTransferCount,
 		head:            head,
 		senders:         map[protocol.Address]*senderQueue{},
-		byID:            map[protocol.Hash]*pooledEntry{},
-		byShortID:       map[uint64]*pooledEntry{},
-		recipientCounts: map[protocol.Address]int32{},
+		byID:            map[protocol.Hash]*Entry{},
+		byShortID:       map[uint64]*Entry{},
+		recipientCounts: map[uint64]int32{},
 	}
 	p.SetBacklog(config.MaxTransferCount, 0)
 	return p
@@ -99,7 +89,7 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 func (p *Pool) Get(id protocol.Hash) *Entry {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return p.byID[id].getEntry()
+	return p.byID[id]
 }
 
 // GetByShortIDs returns one entry per short ID, nil where there is none. Short IDs can collide, so the
@@ -109,36 +99,50 @@ func (p *Pool) GetByShortIDs(shortIDs []uint64) []*Entry {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	for i, shortID := range shortIDs {
-		entries[i] = p.byShortID[shortID].getEntry()
+		entries[i] = p.byShortID[shortID]
 	}
 	return entries
 }
 
 // ListLocal returns up to limit pending transfers that clients submitted to this producer: the executable ones,
-// and then the waiting ones, each oldest first.
+// and then the waiting ones, each oldest first and in nonce order for each sender.
 func (p *Pool) ListLocal(limit int) []protocol.Transfer {
+	var executable, waiting []candidate
 	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	var transfers []protocol.Transfer
-	collect := func(entry *pooledEntry, state entryState) {
-		if entry.state == state && entry.origin != Forwarded && len(transfers) < limit {
-			transfers = append(transfers, entry.Transfer)
+	for _, summary := range p.summaries {
+		var sequence uint64
+		for _, entry := range summary.queue.entries {
+			switch sequence = max(sequence, entry.sequence); {
+			case entry.origin == Forwarded:
+			case entry.isExecutable:
+				executable = append(executable, candidate{entry: entry.Entry, sequence: sequence})
+			default:
+				waiting = append(waiting, candidate{entry: entry.Entry, sequence: sequence})
+			}
 		}
 	}
-	for _, slot := range p.executable {
-		collect(slot.pooled, stateExecutable)
-	}
-	for _, entry := range p.waiting {
-		collect(entry, stateWaiting)
+	p.mutex.RUnlock()
+	sorted := append(sortByAge(executable), sortByAge(waiting)...)
+	transfers := make([]protocol.Transfer, min(limit, len(sorted)))
+	for i := range transfers {
+		transfers[i] = sorted[i].entry.Transfer
 	}
 	return transfers
+}
+
+func sortByAge(candidates []candidate) []candidate {
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		if a.sequence != b.sequence {
+			return cmp.Compare(a.sequence, b.sequence)
+		}
+		return cmp.Compare(a.entry.Transfer.Nonce, b.entry.Transfer.Nonce)
+	})
+	return candidates
 }
 
 // Stats describes a pool for metrics.
 type Stats struct {
 	ExecutableCount, WaitingCount, SenderCount int
-	// ChargedBytes is the part of Config.MaxBytes in use.
-	ChargedBytes int
 	// EvictedCount and ExpiredCount are totals since New.
 	EvictedCount, ExpiredCount uint64
 }
@@ -148,7 +152,7 @@ func (p *Pool) GetStats() Stats {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return Stats{
-		ExecutableCount: len(p.executable), WaitingCount: p.waitingCount, SenderCount: len(p.senders),
-		ChargedBytes: p.totalCost, EvictedCount: p.evictedCount, ExpiredCount: p.expiredCount,
+		ExecutableCount: len(p.byID) - p.waitingCount, WaitingCount: p.waitingCount, SenderCount: len(p.senders),
+		EvictedCount: p.evictedCount, ExpiredCount: p.expiredCount,
 	}
 }

@@ -76,7 +76,7 @@ func TestHotSenderFillsABlockAndStarvesNobody(t *testing.T) {
 		err = c.submit(makeTransfer(0, 1, nonce))
 	}
 	requireError(t, err, ErrSenderLimit)
-	if count := len(c.pool.Select(blockSize, nil)); count != blockSize {
+	if count := len(c.selectNext(blockSize)); count != blockSize {
 		t.Fatalf("the hot sender fills %d of %d", count, blockSize)
 	}
 	for sender := 1; sender < 500; sender++ {
@@ -101,7 +101,7 @@ func TestAdmittedRunIsFinalPromptlyUnderOverloadByManySenders(t *testing.T) {
 		requireError(t, c.submit(makeTransfer(sender, 0, 0)), ErrFull)
 		c.finalize(t, blockSize)
 	}
-	if nonce, _ := c.GetNonce(getAddress(0)); nonce != blockSize {
+	if nonce := c.accounts[getAddress(0)].Nonce; nonce != blockSize {
 		t.Fatalf("%d of %d transfers are final after 4 blocks", nonce, blockSize)
 	}
 }
@@ -111,7 +111,8 @@ func TestEveryKindOfNonceGapCloses(t *testing.T) {
 		"late submission":          func(c *chain) { requireError(t, c.submit(makeTransfer(0, 1, 0)), nil) },
 		"another producer's block": func(c *chain) { c.execute(t, []protocol.Transfer{makeTransfer(0, 1, 0)}, nil) },
 		"snapshot": func(c *chain) {
-			c.nonces[getAddress(0)], c.number = 1, 10
+			c.setAccount(0, 1000, 1)
+			c.number = 10
 			c.pool.Reload(c.getHead())
 		},
 		"replacement of an expired transfer": func(c *chain) {
@@ -130,7 +131,7 @@ func TestEveryKindOfNonceGapCloses(t *testing.T) {
 		}
 		closeGap(c)
 		c.finalize(t, 100)
-		if actual, _ := c.GetNonce(getAddress(0)); actual != nonce || nonce < 50 {
+		if actual := c.accounts[getAddress(0)].Nonce; actual != nonce || nonce < 50 {
 			t.Errorf("%s: account nonce %d, expected %d", name, actual, nonce)
 		}
 	}
@@ -168,10 +169,10 @@ func TestJunkLeavesRoomForOthersAndIsEvicted(t *testing.T) {
 		c.finalize(t, 100)
 	}
 	requireError(t, c.submit(makeTransfer(6000, 0, 0)), nil)
-	for range c.pool.config.MaxWaitingBlocks {
+	for range maxWaitingBlocks {
 		c.finalize(t, 100)
 	}
-	if stats := c.pool.GetStats(); stats.ChargedBytes != 0 || stats.SenderCount != 0 || stats.EvictedCount != 100 {
+	if stats := c.pool.GetStats(); stats != (Stats{EvictedCount: 100}) {
 		t.Fatalf("stats %+v, expected an empty pool after 100 evictions", stats)
 	}
 }

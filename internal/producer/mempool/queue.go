@@ -1,114 +1,178 @@
 package mempool
 
-type entryState uint8
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
 
-const (
-	stateWaiting entryState = iota
-	stateExecutable
-	stateRemoved
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
-// pooledEntry is the mutable part of a pooled transfer. The pool's lock guards it.
+// run is the state of an account after a sequence of its own transfers.
+type run struct {
+	// Slot.Balance is a lower bound whatever the account receives meanwhile. An overdraft leaves 0, because an earlier
+	// credit in its block could let it take everything.
+	trie.Slot
+	// fee is the lowest fee in the sequence. It ranks the last transfer, which cannot execute before the others.
+	fee    uint64
+	length int
+}
+
+func newRun(account trie.Slot) run { return run{Slot: account, fee: math.MaxUint64} }
+
+func (r *run) canPay(transfer *protocol.Transfer) bool { return r.Exists && transfer.Fee <= r.Balance }
+
+func (r *run) canAppend(transfer *protocol.Transfer) bool {
+	return transfer.Nonce == r.Nonce && r.canPay(transfer)
+}
+
+// appendTransfer reports whether the balance covers both the amount and the fee.
+func (r *run) appendTransfer(transfer *protocol.Transfer) (isCovered bool) {
+	cost := transfer.Amount + transfer.Fee
+	isCovered = cost <= r.Balance
+	r.Nonce, r.Balance, r.fee, r.length = r.Nonce+1, r.Balance-min(cost, r.Balance), min(r.fee, transfer.Fee), r.length+1
+	return isCovered
+}
+
+// pooledEntry is the mutable part of a pooled transfer.
 type pooledEntry struct {
 	*Entry
-	queue *senderQueue
+	// sequence numbers the entries in order of arrival.
+	sequence uint64
+	// feeLevel is the level at which an executable entry counts in Pool.executableCounts.
+	feeLevel uint64
 	// waitingSince is the last final block when the entry started to wait.
 	waitingSince Head
-	cost         int
-	state        entryState
 	origin       Origin
-	// isUnfunded reports that the sender had no account when the entry started to wait.
-	isUnfunded bool
+	isExecutable bool
 }
 
-func (e *pooledEntry) getEntry() *Entry {
-	if e == nil {
-		return nil
-	}
-	return e.Entry
-}
-
-// executableSlot repeats the fields that selection reads, so that it does not load each entry.
-type executableSlot struct {
-	pooled *pooledEntry
-	entry  *Entry
-	queue  *senderQueue
-	// rank is the transfer's nonce minus its account's nonce.
-	rank int
-}
-
-// senderQueue holds one sender's transfers. It exists only while it is not empty.
+// senderQueue holds one sender's transfers. It is in the pool only while it is not empty.
 type senderQueue struct {
-	// nonce is the account's next nonce in the final state, and 0 if hasAccount is false.
-	nonce      uint64
-	hasAccount bool
-	// executable holds consecutive nonces, starting at nonce. It is empty if hasAccount is false.
-	executable []*pooledEntry
-	// waiting holds the other transfers by nonce. It is allocated on first use.
-	waiting                     map[uint64]*pooledEntry
-	executableCost, waitingCost int
+	address protocol.Address
+	// account is from a final state. It lacks later credits, unless unfundedCount is positive.
+	account trie.Slot
+	// entries is sorted by nonce. The first executable.length of them are executable.
+	entries    []pooledEntry
+	executable run
+	// unfundedCount is the count of waiting entries if the sender cannot pay for the first of them, and otherwise 0.
+	unfundedCount int
+	summaryIndex  int
 }
 
-// find returns the entry with the given nonce, which must not be below q.nonce, or nil.
-func (q *senderQueue) find(nonce uint64) *pooledEntry {
-	if rank := nonce - q.nonce; rank < uint64(len(q.executable)) {
-		return q.executable[rank]
+// queueSummary repeats what scans over all queues read, so that they do not load each queue.
+type queueSummary struct {
+	queue *senderQueue
+	// expiry and waitingSince are lower bounds for the queue's entries, and for its waiting entries.
+	expiry       uint64
+	waitingSince Head
+	// feeLevel is that of the last executable entry, which is the lowest, or noFeeLevel.
+	feeLevel uint64
+}
+
+// noFeeLevel is no result of getFeeLevel.
+const noFeeLevel = math.MaxUint64
+
+func newQueueSummary(queue *senderQueue) queueSummary {
+	return queueSummary{queue: queue, expiry: math.MaxUint64, waitingSince: Head{math.MaxUint64, math.MaxUint64}, feeLevel: noFeeLevel}
+}
+
+// includeEntry lowers the summary's bounds to those of entry.
+func (s *queueSummary) includeEntry(entry *pooledEntry) {
+	s.expiry = min(s.expiry, entry.Transfer.Expiry)
+	if !entry.isExecutable && entry.waitingSince.Number < s.waitingSince.Number {
+		s.waitingSince = entry.waitingSince
 	}
-	return q.waiting[nonce]
 }
 
-// getNextNonce returns the nonce that extends the executable run.
-func (q *senderQueue) getNextNonce() uint64 {
-	return q.nonce + uint64(len(q.executable))
+// findNonce returns the index at which nonce is or belongs, and its entry or nil.
+func (q *senderQueue) findNonce(nonce uint64) (int, *Entry) {
+	if q == nil {
+		return 0, nil
+	}
+	index := q.executable.length
+	if nonce < q.executable.Nonce && nonce >= q.account.Nonce {
+		index = int(nonce - q.account.Nonce)
+	} else {
+		waiting := q.entries[index:]
+		index += sort.Search(len(waiting), func(i int) bool { return waiting[i].Transfer.Nonce >= nonce })
+	}
+	if index == len(q.entries) || q.entries[index].Transfer.Nonce != nonce {
+		return index, nil
+	}
+	return index, q.entries[index].Entry
 }
 
-func (q *senderQueue) getUsage() senderUsage {
-	return senderUsage{hasAccount: q.hasAccount, nextNonce: q.getNextNonce(), executableCost: q.executableCost, waitingCost: q.waitingCost}
+// isOlderThan compares two final states of one account. While the nonce is unchanged, the balance can only rise.
+func (q *senderQueue) isOlderThan(account trie.Slot) bool {
+	return account.Nonce > q.account.Nonce || account.Nonce == q.account.Nonce && account.Balance > q.account.Balance
 }
 
-func (p *Pool) insert(entry *pooledEntry) {
+func getAddressPrefix(address *protocol.Address) uint64 { return binary.BigEndian.Uint64(address[:]) }
+
+func (p *Pool) addQueue(address protocol.Address, account trie.Slot) *senderQueue {
+	queue := &senderQueue{address: address, account: account, executable: newRun(account), summaryIndex: len(p.summaries)}
+	p.senders[address], p.summaries = queue, append(p.summaries, newQueueSummary(queue))
+	return queue
+}
+
+func (p *Pool) deleteQueue(queue *senderQueue) {
+	last := len(p.summaries) - 1
+	p.summaries[last].queue.summaryIndex = queue.summaryIndex
+	p.summaries[queue.summaryIndex] = p.summaries[last]
+	p.summaries = slices.Delete(p.summaries, last, last+1)
+	delete(p.senders, queue.address)
+}
+
+func (p *Pool) insertEntry(queue *senderQueue, entry *Entry, origin Origin) {
 	p.byID[entry.ID] = entry
 	if p.byShortID[entry.ShortID] == nil {
 		p.byShortID[entry.ShortID] = entry
 	}
-	p.charge(entry.origin, entry.cost)
-	if entry.queue.getUsage().wouldExecute(entry.Transfer.Nonce) {
-		p.appendExecutable(entry)
-		p.promoteWaiting(entry.queue)
-	} else {
-		p.addWaiting(entry)
-	}
+	p.countByOrigin[origin]++
+	p.waitingCount++
+	p.nextSequence++
+	index, _ := queue.findNonce(entry.Transfer.Nonce)
+	queue.entries = slices.Insert(queue.entries, index, pooledEntry{Entry: entry, sequence: p.nextSequence, waitingSince: p.head, origin: origin})
+	p.extendRun(queue)
+	p.summaries[queue.summaryIndex].includeEntry(&queue.entries[index])
 }
 
-// release undoes insert for an entry that has been taken out of its queue.
-func (p *Pool) release(entry *pooledEntry) {
-	p.markRemoved(entry)
-	p.deleteID(entry)
-	p.deleteShortID(entry)
-	p.deleteEmptyQueue(entry)
-}
-
-func (p *Pool) markRemoved(entry *pooledEntry) {
-	entry.state = stateRemoved
-	p.charge(entry.origin, -entry.cost)
-}
-
-func (p *Pool) deleteID(entry *pooledEntry) { delete(p.byID, entry.ID) }
-
-func (p *Pool) deleteShortID(entry *pooledEntry) {
-	if p.byShortID[entry.ShortID] == entry {
+// releaseEntry undoes insertEntry. The caller must take the entry out of its queue, and then call rebuildRun.
+func (p *Pool) releaseEntry(entry *pooledEntry) {
+	p.markWaiting(entry)
+	p.waitingCount--
+	p.countByOrigin[entry.origin]--
+	delete(p.byID, entry.ID)
+	if p.byShortID[entry.ShortID] == entry.Entry {
 		delete(p.byShortID, entry.ShortID)
 	}
 }
 
-func (p *Pool) deleteEmptyQueue(entry *pooledEntry) {
-	if entry.queue.executableCost+entry.queue.waitingCost == 0 {
-		delete(p.senders, entry.Sender)
+func (p *Pool) markExecutable(entry *pooledEntry, feeLevel uint64) {
+	switch {
+	case !entry.isExecutable:
+		p.waitingCount--
+		p.recipientCounts[getAddressPrefix(&entry.Transfer.Recipient)]++
+	case entry.feeLevel == feeLevel:
+		return
+	default:
+		p.executableCounts.addCount(entry.feeLevel, -1)
 	}
+	p.executableCounts.addCount(feeLevel, 1)
+	entry.isExecutable, entry.feeLevel = true, feeLevel
 }
 
-func (p *Pool) decrementRecipientCount(entry *pooledEntry) {
-	recipient := entry.Transfer.Recipient
+func (p *Pool) markWaiting(entry *pooledEntry) {
+	if !entry.isExecutable {
+		return
+	}
+	entry.isExecutable, entry.waitingSince = false, p.head
+	p.executableCounts.addCount(entry.feeLevel, -1)
+	p.waitingCount++
+	recipient := getAddressPrefix(&entry.Transfer.Recipient)
 	if count := p.recipientCounts[recipient]; count > 1 {
 		p.recipientCounts[recipient] = count - 1
 	} else {
@@ -116,48 +180,49 @@ func (p *Pool) decrementRecipientCount(entry *pooledEntry) {
 	}
 }
 
-func (p *Pool) appendExecutable(entry *pooledEntry) {
-	queue := entry.queue
-	entry.state = stateExecutable
-	p.executable = append(p.executable, executableSlot{entry, entry.Entry, queue, len(queue.executable)})
-	queue.executable = append(queue.executable, entry)
-	queue.executableCost += entry.cost
-	p.recipientCounts[entry.Transfer.Recipient]++
-}
-
-// promoteWaiting makes executable every waiting transfer that continues the queue's run.
-func (p *Pool) promoteWaiting(queue *senderQueue) {
-	for queue.hasAccount {
-		entry := queue.waiting[queue.getNextNonce()]
-		if entry == nil {
-			return
-		}
-		p.takeWaiting(entry)
-		p.appendExecutable(entry)
+// extendRun classifies the entries after the queue's executable run, and restores the pool's invariants for the queue.
+func (p *Pool) extendRun(queue *senderQueue) {
+	r, summary := &queue.executable, &p.summaries[queue.summaryIndex]
+	for r.length < len(queue.entries) && r.canAppend(&queue.entries[r.length].Transfer) {
+		entry := &queue.entries[r.length]
+		r.appendTransfer(&entry.Transfer)
+		summary.feeLevel = getFeeLevel(r.fee)
+		p.markExecutable(entry, summary.feeLevel)
+	}
+	waiting := queue.entries[r.length:]
+	for i := 0; i < len(waiting) && waiting[i].isExecutable; i++ {
+		p.markWaiting(&waiting[i])
+		summary.includeEntry(&waiting[i])
+	}
+	p.unfundedCount -= queue.unfundedCount
+	if queue.unfundedCount = 0; len(waiting) > 0 && !r.canPay(&waiting[0].Transfer) {
+		queue.unfundedCount = len(waiting)
+	}
+	p.unfundedCount += queue.unfundedCount
+	if len(queue.entries) == 0 {
+		p.deleteQueue(queue)
 	}
 }
 
-func (p *Pool) addWaiting(entry *pooledEntry) {
-	queue := entry.queue
-	if queue.waiting == nil {
-		queue.waiting = map[uint64]*pooledEntry{}
+// rebuildRun is extendRun after the account has changed or entries have been removed.
+func (p *Pool) rebuildRun(queue *senderQueue) {
+	queue.executable, p.summaries[queue.summaryIndex].feeLevel = newRun(queue.account), noFeeLevel
+	// A queue that was long must not keep its array.
+	if cap(queue.entries) > 4*len(queue.entries) {
+		queue.entries = append([]pooledEntry(nil), queue.entries...)
 	}
-	entry.state, entry.waitingSince, entry.isUnfunded = stateWaiting, p.head, !queue.hasAccount
-	queue.waiting[entry.Transfer.Nonce] = entry
-	queue.waitingCost += entry.cost
-	p.waiting = append(p.waiting, entry)
-	p.chargeWaiting(entry.isUnfunded, entry.cost)
-	p.waitingCount++
+	p.extendRun(queue)
 }
 
-func (p *Pool) takeWaiting(entry *pooledEntry) {
-	queue := entry.queue
-	delete(queue.waiting, entry.Transfer.Nonce)
-	if len(queue.waiting) == 0 {
-		// A Go map never shrinks.
-		queue.waiting = nil
+// updateAccount removes the transfers whose nonces account has used. It ignores a queue that is not in the pool.
+func (p *Pool) updateAccount(queue *senderQueue, account trie.Slot) {
+	if queue == nil || len(queue.entries) == 0 || !queue.isOlderThan(account) {
+		return
 	}
-	queue.waitingCost -= entry.cost
-	p.chargeWaiting(entry.isUnfunded, -entry.cost)
-	p.waitingCount--
+	usedCount, _ := queue.findNonce(account.Nonce)
+	for i := range usedCount {
+		p.releaseEntry(&queue.entries[i])
+	}
+	queue.account, queue.entries = account, slices.Delete(queue.entries, 0, usedCount)
+	p.rebuildRun(queue)
 }

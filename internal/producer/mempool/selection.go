@@ -1,79 +1,181 @@
 package mempool
 
-import "github.com/sitarapay/bucketchain/protocol"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
 
-// Select returns up to limit transfers for the block after the last finalized one, in which they follow
-// prefix, the block's listed transfers. None of them is skipped when they execute in the returned order.
-// The pool is unchanged, so a round that fails or a height that is voided needs no rollback.
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// candidate is a transfer that a block can execute. Its ranking fields never improve along its sender's nonces,
+// so the best candidates by any of them have no nonce gap.
+type candidate struct {
+	entry *Entry
+	// sequence is the highest and fee the lowest of this transfer and the sender's earlier ones. rank counts those.
+	sequence, fee uint64
+	rank          uint32
+	// isCovered reports that the transfer succeeds without a credit from its own block.
+	isCovered  bool
+	isSelected bool
+}
+
+// Select returns up to limit transfers for the block with the given number, in which they follow listed. parent is
+// the state before that block, which need not be final. In the returned order, no transfer is skipped and each pays
+// its whole fee. The pool is unchanged, so a discarded block needs no rollback. Senders that have no executable
+// transfer in the final state are left out.
 //
-// If not everything fits, a quarter of limit goes to the oldest transfers, which bounds every admitted
-// transfer's delay. The rest is shared among the senders by max-min fairness, with ties broken by age.
-func (p *Pool) Select(limit int, prefix []protocol.Transfer) []*Entry {
+// If not everything fits, a quarter of limit goes to the oldest transfers, which bounds every admitted transfer's
+// delay. The rest goes to the highest fees. Equal fees share it by max-min fairness among the senders, then by age.
+func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protocol.Transfer) []*Entry {
 	if limit <= 0 {
 		return nil
 	}
+	listedBySender := map[protocol.Address][]*protocol.Transfer{}
+	for i := range listed {
+		sender := listed[i].Sender.Address()
+		listedBySender[sender] = append(listedBySender[sender], &listed[i])
+	}
+	senders, queues := p.copyQueues()
+	accounts, count := parent.GetAccounts(senders), 0
+	parallel.RunEach(len(queues), hashChunkSize, func(i int) {
+		queues[i] = rankCandidates(queues[i], accounts[i], number, listedBySender[senders[i]])
+	})
+	for _, queue := range queues {
+		count += len(queue)
+	}
+	if count > limit {
+		limitSelection(queues, count, limit)
+	}
+	return orderSelection(senders, queues, min(count, limit))
+}
+
+// copyQueues returns the senders that have an executable transfer, and for each all of its transfers.
+func (p *Pool) copyQueues() (senders []protocol.Address, queues [][]candidate) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	candidates := p.getCandidates(prefix)
-	selected := make([]*Entry, 0, min(limit, len(candidates)))
-	oldestCount := len(candidates)
-	if oldestCount > limit {
-		oldestCount = (limit + 3) / 4
-	}
-	for i := range candidates[:oldestCount] {
-		selected = append(selected, candidates[i].entry)
-	}
-	if len(selected) == cap(selected) {
-		return selected
-	}
-	candidates = candidates[oldestCount:]
-	cutoffRank, cutoffCount := findCutoff(candidates, limit-oldestCount, limit)
-	for i := 0; len(selected) < limit; i++ {
-		if slot := &candidates[i]; slot.rank < cutoffRank {
-			selected = append(selected, slot.entry)
-		} else if slot.rank == cutoffRank && cutoffCount > 0 {
-			selected = append(selected, slot.entry)
-			cutoffCount--
+	count := len(p.byID) - p.waitingCount
+	senderCount, candidates := min(count, len(p.summaries)), make([]candidate, 0, count)
+	senders, queues = make([]protocol.Address, 0, senderCount), make([][]candidate, 0, senderCount)
+	for i := range p.summaries {
+		if p.summaries[i].feeLevel == noFeeLevel {
+			continue
 		}
+		queue, start := p.summaries[i].queue, len(candidates)
+		for j := range queue.entries {
+			candidates = append(candidates, candidate{entry: queue.entries[j].Entry, sequence: queue.entries[j].sequence, isSelected: true})
+		}
+		senders, queues = append(senders, queue.address), append(queues, candidates[start:])
 	}
-	return selected
+	return senders, queues
 }
 
-// findCutoff returns the rank such that all slots of a lower rank, and cutoffCount slots of that rank,
-// are count slots in total. That rank is below rankLimit, since each sender's ranks have no gaps.
-func findCutoff(slots []executableSlot, count, rankLimit int) (cutoffRank, cutoffCount int) {
-	histogram := make([]int32, rankLimit)
-	for i := range slots {
-		if rank := slots[i].rank; rank < rankLimit {
-			histogram[rank]++
+// rankCandidates returns the part of one sender's queue that block number can execute after that sender's listed transfers.
+func rankCandidates(queue []candidate, account trie.Slot, number uint64, listed []*protocol.Transfer) []candidate {
+	r := newRun(account)
+	for _, transfer := range listed {
+		if transfer.Nonce == r.Nonce && transfer.Expiry >= number {
+			r.appendTransfer(transfer)
 		}
 	}
-	for count > int(histogram[cutoffRank]) {
-		count -= int(histogram[cutoffRank])
-		cutoffRank++
+	for len(queue) > 0 && queue[0].entry.Transfer.Nonce < r.Nonce {
+		queue = queue[1:]
 	}
-	return cutoffRank, count
+	var sequence uint64
+	for r = newRun(r.Slot); r.length < len(queue); {
+		c := &queue[r.length]
+		if !r.canAppend(&c.entry.Transfer) || c.entry.Transfer.Expiry < number {
+			break
+		}
+		c.isCovered = r.appendTransfer(&c.entry.Transfer)
+		sequence = max(sequence, c.sequence)
+		c.sequence, c.fee, c.rank = sequence, r.fee, uint32(r.length)
+	}
+	return queue[:r.length]
 }
 
-// getCandidates returns the executable slots whose nonces prefix does not use, ranked from the nonce
-// after prefix. The result must not be modified.
-func (p *Pool) getCandidates(prefix []protocol.Transfer) []executableSlot {
-	usedCounts := map[*senderQueue]int{}
-	for i := range prefix {
-		transfer := &prefix[i]
-		queue := p.senders[transfer.Sender.Address()]
-		if queue != nil && transfer.Nonce == queue.nonce+uint64(usedCounts[queue]) && !p.isExpired(transfer) {
-			usedCounts[queue]++
+// limitSelection leaves limit of the count candidates selected.
+func limitSelection(queues [][]candidate, count, limit int) {
+	tied, keys := make([]*candidate, 0, count), make([]uint64, count)
+	getSequence := func(c *candidate) uint64 { return c.sequence }
+	// selectBest selects the quota lowest of tied by the first key, with ties broken by the later keys and then by index.
+	selectBest := func(tied []*candidate, quota int, getKeys ...func(*candidate) uint64) {
+		for _, getKey := range getKeys {
+			for i, c := range tied {
+				keys[i] = getKey(c)
+			}
+			cutoff, remaining := findCutoff(keys[:len(tied)], quota), tied[:0]
+			for i, c := range tied {
+				if keys[i] < cutoff {
+					c.isSelected, quota = true, quota-1
+				} else if keys[i] == cutoff {
+					remaining = append(remaining, c)
+				}
+			}
+			tied = remaining
+		}
+		for _, c := range tied[:quota] {
+			c.isSelected = true
 		}
 	}
-	if len(usedCounts) == 0 {
-		return p.executable
-	}
-	candidates := make([]executableSlot, 0, len(p.executable))
-	for _, slot := range p.executable {
-		if slot.rank -= usedCounts[slot.queue]; slot.rank >= 0 {
-			candidates = append(candidates, slot)
+	for _, queue := range queues {
+		for i := range queue {
+			queue[i].isSelected, tied = false, append(tied, &queue[i])
 		}
 	}
-	return candidates
+	oldestCount := limit / 4
+	selectBest(slices.Clone(tied), oldestCount, getSequence)
+	selectBest(slices.DeleteFunc(tied, func(c *candidate) bool { return c.isSelected }), limit-oldestCount,
+		func(c *candidate) uint64 { return math.MaxUint64 - c.fee }, func(c *candidate) uint64 { return uint64(c.rank) }, getSequence)
+}
+
+// findCutoff returns the lowest key that at least count keys do not exceed. Bisection is several times faster than a sort.
+func findCutoff(keys []uint64, count int) uint64 {
+	low, high := slices.Min(keys), slices.Max(keys)
+	for low < high {
+		middle, lowerCount := low+(high-low)/2, 0
+		for _, key := range keys {
+			if key <= middle {
+				lowerCount++
+			}
+		}
+		if lowerCount >= count {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return low
+}
+
+// orderSelection returns the count selected entries. The covered ones are sorted by their sender's trie key, so that
+// the senders of a bucket share most of their proofs (journal/mempool.md). The others follow, oldest first, which
+// gives them every credit that the order of arrival would.
+func orderSelection(senders []protocol.Address, queues [][]candidate, count int) []*Entry {
+	order := make([]uint64, len(queues)) // a key prefix, then an index in queues
+	parallel.RunEach(len(queues), hashChunkSize, func(i int) {
+		key := senders[i].TrieKey()
+		order[i] = uint64(binary.BigEndian.Uint32(key[:]))<<32 | uint64(i)
+	})
+	order = slices.DeleteFunc(order, func(value uint64) bool {
+		return len(queues[uint32(value)]) == 0 || !queues[uint32(value)][0].isSelected
+	})
+	slices.Sort(order)
+	entries := make([]*Entry, 0, count)
+	var uncovered []candidate
+	for _, value := range order {
+		for _, c := range queues[uint32(value)] {
+			if c.isSelected && c.isCovered {
+				entries = append(entries, c.entry)
+			} else if c.isSelected {
+				uncovered = append(uncovered, c)
+			}
+		}
+	}
+	for _, c := range sortByAge(uncovered) {
+		entries = append(entries, c.entry)
+	}
+	return entries
 }

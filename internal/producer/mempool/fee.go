@@ -1,0 +1,76 @@
+package mempool
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+// feeLevelBits is the precision with which admission compares fees. Outbidding costs 6 to 12% more, so a flood cannot
+// have itself verified again and again by raising its fee by 1.
+const feeLevelBits = 4
+
+// getFeeStep returns the distance from the level of fee to the next level.
+func getFeeStep(fee uint64) uint64 { return 1 << max(0, bits.Len64(fee)-feeLevelBits) }
+
+// getFeeLevel rounds fee down to one of 496 levels.
+func getFeeLevel(fee uint64) uint64 { return fee &^ (getFeeStep(fee) - 1) }
+
+// feeHistogram counts transfers by fee level, highest first. It has no empty bin.
+type feeHistogram []feeBin
+
+type feeBin struct {
+	level uint64
+	count int
+}
+
+func (h *feeHistogram) addCount(level uint64, count int) {
+	bins := *h
+	index := sort.Search(len(bins), func(i int) bool { return bins[i].level <= level })
+	if index == len(bins) || bins[index].level != level {
+		*h = slices.Insert(bins, index, feeBin{level, count})
+	} else if bins[index].count += count; bins[index].count == 0 {
+		*h = slices.Delete(bins, index, index+1)
+	}
+}
+
+// countAhead returns the count of transfers whose level is at least that of fee.
+func (h *feeHistogram) countAhead(fee uint64) (count int) {
+	for i, level := 0, getFeeLevel(fee); i < len(*h) && (*h)[i].level >= level; i++ {
+		count += (*h)[i].count
+	}
+	return count
+}
+
+// GetGoingFee returns the lowest fee that is ahead of the congestion, or 0 if there is none.
+func (p *Pool) GetGoingFee() uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return max(p.computeGoingFee(), p.lastGoingFee)
+}
+
+// computeGoingFee returns the lowest fee that leaves a quarter of the backlog limit free.
+func (p *Pool) computeGoingFee() uint64 {
+	remainingCount := p.getBacklog().limit * 3 / 4
+	for _, bin := range p.executableCounts {
+		if remainingCount -= bin.count; remainingCount < 0 {
+			return bin.level + min(getFeeStep(bin.level), math.MaxUint64-bin.level)
+		}
+	}
+	return 0
+}
+
+// evictCheapest removes an executable transfer of the lowest level on which no other executable one depends.
+func (p *Pool) evictCheapest() {
+	level := p.executableCounts[len(p.executableCounts)-1].level
+	for p.evictionIndex %= len(p.summaries); p.summaries[p.evictionIndex].feeLevel != level; {
+		p.evictionIndex = (p.evictionIndex + 1) % len(p.summaries)
+	}
+	queue := p.summaries[p.evictionIndex].queue
+	last := queue.executable.length - 1
+	p.releaseEntry(&queue.entries[last])
+	queue.entries = slices.Delete(queue.entries, last, last+1)
+	p.evictedCount++
+	p.rebuildRun(queue)
+}

@@ -1,0 +1,103 @@
+package mempool
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func makePayment(sender, recipient int, nonce, amount, fee uint64) protocol.Transfer {
+	transfer := makeTransfer(sender, recipient, nonce)
+	transfer.Amount, transfer.Fee = amount, fee
+	return transfer
+}
+
+// admitWithFee submits the next nonce of count senders, one request each, and returns how many are admitted.
+func (c *chain) admitWithFee(firstSender, count int, fee uint64) (admittedCount int) {
+	for sender := firstSender; sender < firstSender+count; sender++ {
+		_, verifiedCount := c.admit(Priority, makeEntry(makePayment(sender, 0, c.accounts[getAddress(sender)].Nonce, 1, fee)))
+		admittedCount += verifiedCount
+	}
+	return admittedCount
+}
+
+func TestEmptiedAccountGetsNoTransferIntoABlockAndRaisesNoFee(t *testing.T) {
+	c := newChain(NewConfig(1000), 2)
+	c.pool.SetBacklog(100, 0)
+	c.setAccount(0, 1000, 0)
+	requireError(t, c.submit(makePayment(0, 1, 0, 990, 10)), nil)
+	var err error
+	for nonce := range uint64(5000) {
+		err = c.submit(makePayment(0, 1, nonce+1, 1, 1e18))
+	}
+	requireError(t, err, ErrUnfunded)
+	requireCount(t, "fee units", int(c.pool.GetGoingFee()), 0)
+	requireCount(t, "transfers in the first block", len(c.finalize(t, 1000)), 1)
+	requireCount(t, "transfers in the second block", len(c.finalize(t, 1000)), 0)
+}
+
+func TestOverdraftThatACreditCoversLeavesNoFeeUnpaid(t *testing.T) {
+	c := newChain(NewConfig(1000), 3)
+	c.setAccount(0, 1000, 0)
+	requireError(t, c.submit(makePayment(1, 0, 0, 11, 10)), nil)
+	requireError(t, c.submit(makePayment(0, 2, 0, 1001, 10)), nil)
+	requireError(t, c.submit(makePayment(0, 2, 1, 1, 10)), nil)
+	requireCount(t, "transfers in the block", len(c.finalize(t, 1000)), 2)
+	requireCount(t, "units left", int(c.accounts[getAddress(0)].Balance), 0)
+}
+
+func TestRecipientSpendsInTheBlockAfterItsReceipt(t *testing.T) {
+	// The spending transfer arrives before this producer has seen the credit's block, during its commit, or after it.
+	for arrival := range 3 {
+		for _, hasAccount := range []bool{false, true} {
+			c, credit := newChain(NewConfig(100), 1), []protocol.Transfer{makePayment(0, 1, 0, 100, 10)}
+			if hasAccount {
+				c.setAccount(1, 0, 0)
+			}
+			steps := []func(){func() { c.apply(credit); c.number++ }, func() { c.pool.Finalize(c.getHead(), credit) }}
+			for _, step := range slices.Insert(steps, arrival, func() { requireError(t, c.submit(makePayment(1, 0, 0, 90, 10)), nil) }) {
+				step()
+			}
+			requireCount(t, "transfers in the next block", len(c.finalize(t, 100)), 1)
+		}
+	}
+}
+
+func TestGoingFeeIsFinalInTheNextBlockWhileAFloodRaisesItsFee(t *testing.T) {
+	const blockSize, walletCount, floodCount = 100, 20, 400
+	c := newChain(NewConfig(blockSize), 20*floodCount)
+	c.pool.SetBacklog(blockSize*5/2, 0)
+	requireCount(t, "fee units without congestion", int(c.pool.GetGoingFee()), 0)
+	for index, floodFee := range []uint64{0, 0, 1, 2, 100, 100, 101, 200, 300, 1e6} {
+		c.admitWithFee((index+1)*floodCount, floodCount, floodFee)
+		goingFee := c.pool.GetGoingFee()
+		if goingFee <= floodFee || goingFee > floodFee+floodFee/8+1 {
+			t.Fatalf("going fee is %d under a flood that pays %d", goingFee, floodFee)
+		}
+		requireCount(t, "wallets admitted at the flood's fee", c.admitWithFee(0, walletCount, floodFee), 0)
+		requireCount(t, "wallets admitted at the going fee", c.admitWithFee(0, walletCount, goingFee), walletCount)
+		c.finalize(t, blockSize)
+		for wallet := range walletCount {
+			requireCount(t, "final transfers of a wallet", int(c.accounts[getAddress(wallet)].Nonce), index+1)
+		}
+	}
+	if stats := c.pool.GetStats(); stats.EvictedCount == 0 || stats.ExecutableCount+blockSize != c.pool.config.getMaxCount() {
+		t.Fatalf("stats are %+v, expected evictions from a full pool", stats)
+	}
+	for range 3 {
+		c.finalize(t, blockSize)
+	}
+	requireCount(t, "fee units after the flood", int(c.pool.GetGoingFee()), 0)
+}
+
+func TestGoingFeeDoesNotOverflow(t *testing.T) {
+	c := newChain(NewConfig(100), 0)
+	c.pool.SetBacklog(1, 0)
+	c.setAccount(0, math.MaxUint64, 0)
+	requireError(t, c.submit(makePayment(0, 1, 0, 1, math.MaxUint64-1)), nil)
+	if fee := c.pool.GetGoingFee(); fee != math.MaxUint64 {
+		t.Errorf("going fee is %d, expected 2^64-1", fee)
+	}
+}
