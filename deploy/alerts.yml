@@ -14,7 +14,7 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "The latest final block on {{ $labels.instance }} is {{ $value | humanizeDuration }} old."
+          summary: "{{ $labels.instance }} has seen no new final block for {{ $value | humanizeDuration }}."
           description: "If every node reports this, see 'After a halt' in docs/operations.md."
       - alert: BucketchainAlarm
         expr: bucketchain_checker_alarm == 1 or bucketchain_producer_halted == 1
@@ -42,6 +42,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} skips the rounds of {{ $value }} producers."
           description: "Finality halts once a third of the producers fail."
+      - alert: BucketchainStakeShrinking
+        expr: max by (chain_id, role) (bucketchain_node_reachable_stake_ratio * on (instance) group_left (chain_id, role) bucketchain_node_info) < 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "No {{ $labels.role }} reaches more than {{ $value | humanizePercentage }} of the stake."
+          description: "Finality halts at two thirds."
+      - alert: BucketchainDiskSpace
+        expr: >-
+          bucketchain_node_disk_available_bytes <= 0.1 * bucketchain_node_disk_size_bytes
+          or bucketchain_node_disk_available_bytes and predict_linear(bucketchain_node_disk_available_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk space."
+          description: "That is below 10%, or lasts under 6 hours. The node exits when its disk is full. Add space or lower its retention."
       - alert: BucketchainSlowestBucket
         expr: avg_over_time(bucketchain_producer_slowest_bucket_seconds[2m]) > 0.7
         for: 2m

@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -59,6 +60,12 @@ func (p *process) registerStatusMetrics(nodeService service.Node) {
 	addGauge("final_number", "The highest number that the node knows to be final.", nil, func() float64 {
 		return float64(p.records.GetLatestCertificate().Header.Number)
 	})
+	getDiskUsage := func() vfs.DiskUsage {
+		usage, _ := vfs.Default.GetDiskUsage(p.config.DataDirectory) // a failed disk reports 0 bytes
+		return usage
+	}
+	addGauge("disk_available_bytes", "Free space on the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().AvailBytes) })
+	addGauge("disk_size_bytes", "Size of the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().TotalBytes) })
 	for role, peers := range map[api.Role][]wire.Peer{api.RoleProducer: wire.ListProducers(p.Chain), api.RoleChecker: wire.ListHosts(p.Chain)} {
 		addGauge("connected_peers", "Other nodes with an open connection.", prometheus.Labels{"peer_role": string(role)}, func() (count float64) {
 			for _, peer := range peers {
