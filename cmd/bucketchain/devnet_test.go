@@ -113,6 +113,8 @@ func TestRecordCommandsMoveAndRecreateASigningRecord(t *testing.T) {
 	requireSuccess(t, os.WriteFile(exportPath, []byte(exported), 0o600))
 	requireRefusal(t, "exist", record("create", "--accept-double-signing-risk")...)
 
+	requireRefusal(t, "no node has run in", record("create", "--accept-double-signing-risk", "--set", "data_directory="+t.TempDir())...)
+
 	requireSuccess(t, os.Remove(filepath.Join(host.DataDirectory, signer.FileName)))
 	requireRefusal(t, "--accept-double-signing-risk", record("create")...)
 	runBinary(t, record("create", "--accept-double-signing-risk")...)

@@ -50,7 +50,7 @@ func TestGenesisCreateRefusesUnsafeNetworks(t *testing.T) {
 		requireSuccess(t, os.Link(filepath.Join(name, name+".identity.json"), filepath.Join("public", name+".identity.json")))
 	}
 	createNode("p", "--role", "producer")
-	createNode("h", "--role", "checker", "--checkers", "40")
+	createNode("h", "--role", "checker", "--checkers", "10")
 	requireRefusal(t, "new keys need a new directory", "keys", "new", "--name", "p", "--dir", "p", "--address", "127.0.0.1:7400", "--role", "producer")
 	requireSuccess(t, os.WriteFile("accounts.csv", []byte("address,balance\n"+strings.Repeat("ab", 32)+",5\n"), 0o600))
 	create := func(flags ...string) []string {
@@ -59,6 +59,10 @@ func TestGenesisCreateRefusesUnsafeNetworks(t *testing.T) {
 	requireRefusal(t, `confirmation of producer "p"`, create("--accounts", "accounts.csv")...)
 	runBinary(t, "dkg", "deal", "--keys", "p/keys.json", "--public", "public")
 	runBinary(t, "dkg", "finish", "--keys", "p/keys.json", "--public", "public")
+	requireRefusal(t, `host "h" with 100% of the stake`, create("--accounts", "accounts.csv", "--buckets", "2")...)
+	for _, name := range []string{"i", "j", "k"} {
+		createNode(name, "--role", "checker", "--checkers", "10")
+	}
 	requireRefusal(t, "captures a committee of 4", create("--accounts", "accounts.csv", "--buckets", "10")...)
 	requireRefusal(t, "need --test-network", create("--derived-accounts", "5", "--buckets", "2")...)
 
@@ -68,7 +72,9 @@ func TestGenesisCreateRefusesUnsafeNetworks(t *testing.T) {
 	requireRefusal(t, "repeats another", create("--accounts", "accounts.csv", "--buckets", "2")...)
 	requireSuccess(t, os.Remove("public/copy.identity.json"))
 
-	runBinary(t, create("--accounts", "accounts.csv", "--buckets", "2")...)
+	if summary := runBinary(t, create("--accounts", "accounts.csv", "--buckets", "2")...); !strings.Contains(summary, "min_fee 1\n") {
+		t.Errorf("the default min_fee is not 1:\n%s", summary)
+	}
 	requireRefusal(t, "not that of a test network", "init", "--config", "h/config.toml", "--set", "genesis_file=network/genesis.json")
 	createNode("late", "--role", "checker", "--checkers", "1")
 	requireRefusal(t, "differ from those of the public files", "genesis", "verify", "--genesis", "network/genesis.json", "--public", "public")

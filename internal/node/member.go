@@ -43,6 +43,12 @@ func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
 	return &Member{Genesis: file.Light(), Chain: chain, Keys: private, Index: index}, nil
 }
 
+// GetCheckerKeys returns the signing keys of a host.
+func (m *Member) GetCheckerKeys() *protocol.BLSCheckerKeys {
+	firstChecker, _ := m.Chain.CheckerRange(m.Index)
+	return &protocol.BLSCheckerKeys{FirstChecker: firstChecker, Keys: m.Keys.CheckerKeys}
+}
+
 // InitializeData creates the data directory at path with an empty write-ahead log or signing record, which
 // asserts that the keys have never signed on the chain. A zero chainID binds the record at the first start.
 func InitializeData(path string, private *keys.Private, chainID protocol.Hash) error {

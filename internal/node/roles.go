@@ -14,7 +14,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Hooks let a fault injector wrap a node's parts. Each may be nil, and all are nil in bucketchain.
@@ -76,9 +75,8 @@ func (p *process) loadGenesisState(ctx context.Context) (*state.State, error) {
 }
 
 func (p *process) newHost(random *rand.Rand) (stateMachine, service.Node, error) {
-	firstChecker, _ := p.Chain.CheckerRange(p.Index)
 	options := checker.Options{
-		Chain: p.Chain, Index: p.Index, Keys: &protocol.BLSCheckerKeys{FirstChecker: firstChecker, Keys: p.Keys.CheckerKeys},
+		Chain: p.Chain, Index: p.Index, Keys: p.GetCheckerKeys(),
 		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Checker,
 		WorkerCount: runtime.GOMAXPROCS(0),

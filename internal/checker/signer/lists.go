@@ -1,6 +1,10 @@
 package signer
 
-import "github.com/sitarapay/bucketchain/protocol"
+import (
+	"cmp"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // ListConfirmed returns the certified lists that votes must still cover.
 func (s *Signer) ListConfirmed() []*protocol.CertifiedList {
@@ -13,7 +17,7 @@ func (s *Signer) ListConfirmed() []*protocol.CertifiedList {
 
 // CheckAnchor returns an error unless proposals of anchor may be authored, acknowledged and confirmed.
 func (s *Signer) CheckAnchor(anchor uint64) error {
-	if err := s.checkEnabled(); err != nil {
+	if err := cmp.Or(s.checkEnabled(), s.record.checkLastNumber(anchor+1)); err != nil {
 		return err
 	}
 	if !s.record.isAnchorOpen(anchor) {

@@ -33,6 +33,8 @@ type record struct {
 	Floors
 	Acknowledgements []acknowledgement `json:"acknowledgements,omitempty"`
 	Confirmed        []confirmedList   `json:"confirmed_lists,omitempty"`
+	// LastNumber, if not nil, is the highest number that the host's stop statement allows.
+	LastNumber *uint64 `json:"last_number,omitempty"`
 	// Alarm, if not empty, is the reason for which the host never signs again on this chain.
 	Alarm string `json:"alarm,omitempty"`
 }
@@ -144,6 +146,9 @@ func (r *record) merge(other *record) {
 	}
 	if r.Alarm == "" {
 		r.Alarm = other.Alarm
+	}
+	if other.LastNumber != nil && r.checkLastNumber(*other.LastNumber) == nil {
+		r.LastNumber = other.LastNumber
 	}
 	r.VotedNumber = max(r.VotedNumber, other.VotedNumber)
 	r.Floors = Floors{max(r.MinHeight, other.MinHeight), max(r.MinNumber, other.MinNumber), max(r.MinAnchor, other.MinAnchor)}

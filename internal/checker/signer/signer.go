@@ -68,9 +68,13 @@ type batch struct {
 
 // Open reads the signing record, which may be lost. The signer refuses every request until Enable.
 func Open(options Options) (*Signer, error) {
-	log, stored, err := openRecord(options.FileSystem, options.Chain, options.Host, cmp.Or(options.Logger, slog.Default()))
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	log, stored, err := openRecord(options.FileSystem, options.Chain, options.Host, options.Logger)
 	if err != nil {
 		return nil, err
+	}
+	if stored.LastNumber != nil {
+		options.Logger.Warn("a stop statement ends signing on this chain", "last_number", *stored.LastNumber)
 	}
 	s := &Signer{options: options, record: stored, log: log, hasRecord: log != nil}
 	for checker, end := options.Chain.CheckerRange(options.Host); checker < end; checker++ {

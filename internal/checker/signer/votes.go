@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,7 +30,7 @@ func (s *Signer) GetSignedHeader() *protocol.SealedHeader {
 
 // recordBlock applies the signing rule: one header per height, in increasing heights.
 func (s *Signer) recordBlock(block Block, isVote bool) error {
-	if err := s.checkEnabled(); err != nil {
+	if err := cmp.Or(s.checkEnabled(), s.record.checkLastNumber(block.getNumber())); err != nil {
 		return err
 	}
 	header, number := &block.Sealed.Header, block.getNumber()

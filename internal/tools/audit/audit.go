@@ -29,6 +29,8 @@ type Options struct {
 	HistoryPaths []string
 	// DishonestHosts holds host indexes whose double votes count in Report.DishonestDoubleVoteCount, not as violations.
 	DishonestHosts []int
+	// SuccessionError is the result of checking a successor genesis against the end of its predecessor.
+	SuccessionError error
 	// RetryTimeout bounds the wait for a node that is overloaded or slightly behind. 0 selects 10 s.
 	RetryTimeout time.Duration
 	// PrintProgress may be nil.
@@ -77,6 +79,7 @@ func (a *auditor) run(ctx context.Context) error {
 		name string
 		run  func(context.Context) error
 	}{
+		{"checking the succession", a.checkSuccession},
 		{"reading the genesis accounts and histories", a.loadInputs},
 		{"contacting the nodes", a.discoverNodes},
 		{"verifying certificates", a.collectCertificates},

@@ -2,7 +2,9 @@ package audit
 
 import (
 	"context"
+	"errors"
 
+	"github.com/sitarapay/bucketchain/internal/tools/succession"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -32,6 +34,17 @@ func (a *auditor) checkSingleChain(context.Context) error {
 			a.report.check(PromiseSingleChain, a.isFinal(status.FinalNumber, status.FinalHash),
 				"%s reports header %s for number %d, which is not the final one", node.URL, status.FinalHash, status.FinalNumber)
 		}
+	}
+	return nil
+}
+
+// checkSuccession checks that a successor genesis reverts no final block of its predecessor.
+func (a *auditor) checkSuccession(context.Context) error {
+	if a.SuccessionError != nil && !errors.Is(a.SuccessionError, succession.ErrReverts) {
+		return a.SuccessionError
+	}
+	if a.Chain.Predecessor != (protocol.Predecessor{}) {
+		a.report.check(PromiseSingleChain, a.SuccessionError == nil, "%v", a.SuccessionError)
 	}
 	return nil
 }

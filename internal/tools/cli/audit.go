@@ -25,6 +25,7 @@ func newAuditCommand() *cobra.Command {
 	}
 	network, output := addNetworkFlags(command), NewOutput(command)
 	options := audit.Options{PrintProgress: output.PrintProgress}
+	succession := addSuccessionFlags(command, output)
 	var dishonestNames []string
 	command.Flags().StringArrayVar(&options.HistoryPaths, "history", nil, "client history `file` from bench; may be repeated")
 	command.Flags().StringVar(&options.AccountsPath, "accounts", "", "genesis accounts `file` (default: accounts.bin beside the genesis file, or derived test accounts)")
@@ -34,9 +35,11 @@ func newAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if _, options.Chain, err = genesis.Load(genesisPath); err != nil {
+		file, chain, err := genesis.Load(genesisPath)
+		if err != nil {
 			return err
 		}
+		options.Chain, options.SuccessionError = chain, succession.verifySuccession(file)
 		if options.DishonestHosts, err = findHostIndexes(options.Chain, dishonestNames); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,35 +19,46 @@ func newGenesisCommand() *cobra.Command {
 
 // genesisSummary is the result of the genesis commands.
 type genesisSummary struct {
-	ChainID        protocol.Hash        `json:"chain_id"`
-	Name           string               `json:"name"`
-	IsTestNetwork  bool                 `json:"test_network"`
-	ProducerCount  int                  `json:"producer_count"`
-	HostCount      int                  `json:"host_count"`
-	Parameters     protocol.Parameters  `json:"parameters"`
-	AccountCount   uint64               `json:"account_count"`
-	TotalSupply    uint64               `json:"total_supply,string"`
-	StateRoot      protocol.Hash        `json:"state_root"`
-	SealKey        protocol.BLSKey      `json:"seal_key"`
-	YearsToCapture *float64             `json:"years_to_capture"`
-	Predecessor    protocol.Predecessor `json:"predecessor,omitzero"`
+	ChainID        protocol.Hash       `json:"chain_id"`
+	Name           string              `json:"name"`
+	IsTestNetwork  bool                `json:"test_network"`
+	ProducerCount  int                 `json:"producer_count"`
+	HostCount      int                 `json:"host_count"`
+	Parameters     protocol.Parameters `json:"parameters"`
+	AccountCount   uint64              `json:"account_count"`
+	TotalSupply    uint64              `json:"total_supply,string"`
+	StateRoot      protocol.Hash       `json:"state_root"`
+	SealKey        protocol.BLSKey     `json:"seal_key"`
+	YearsToCapture *float64            `json:"years_to_capture"`
+	// DishonestFraction is the share of the stake for which YearsToCapture holds.
+	DishonestFraction       float64              `json:"dishonest_fraction"`
+	LargestHostCheckerCount uint32               `json:"largest_host_checker_count"`
+	TimestampMS             uint64               `json:"timestamp_ms"`
+	Predecessor             protocol.Predecessor `json:"predecessor,omitzero"`
+	Warnings                []string             `json:"warnings,omitempty"`
 }
 
-func summarizeGenesis(file *protocol.Genesis) (*genesisSummary, error) {
+// summarizeGenesis also prints the warnings to standard error.
+func summarizeGenesis(output *Output, file *protocol.Genesis) (*genesisSummary, error) {
 	spec := &file.Spec
-	odds, err := genesis.ComputeOdds(&spec.Parameters)
+	risk, err := genesis.ComputeCaptureRisk(file)
 	if err != nil {
 		return nil, err
+	}
+	warnings := genesis.ListWarnings(spec, risk)
+	for _, warning := range warnings {
+		output.PrintProgress("warning: %s", warning)
 	}
 	return &genesisSummary{
 		ChainID: spec.Hash(), Name: spec.Name, IsTestNetwork: spec.IsTestNetwork, ProducerCount: len(spec.Producers), HostCount: len(file.Hosts),
 		Parameters: spec.Parameters, AccountCount: spec.AccountCount, TotalSupply: spec.TotalSupply, StateRoot: spec.StateRoot,
-		SealKey: spec.SealKey, YearsToCapture: odds.YearsToCapture, Predecessor: spec.Predecessor,
+		SealKey: spec.SealKey, YearsToCapture: risk.YearsToCapture, DishonestFraction: risk.StakeFraction,
+		LargestHostCheckerCount: risk.LargestHost.CheckerCount, TimestampMS: spec.TimestampMS, Predecessor: spec.Predecessor, Warnings: warnings,
 	}, nil
 }
 
 func printGenesisSummary(output *Output, file *protocol.Genesis) error {
-	summary, err := summarizeGenesis(file)
+	summary, err := summarizeGenesis(output, file)
 	if err != nil {
 		return err
 	}
@@ -56,14 +68,15 @@ func printGenesisSummary(output *Output, file *protocol.Genesis) error {
 func (s *genesisSummary) writeText(writer io.Writer) {
 	fmt.Fprintf(writer, "Chain ID      %s\n", s.ChainID)
 	fmt.Fprintf(writer, "Name          %q (test network: %t)\n", s.Name, s.IsTestNetwork)
-	fmt.Fprintf(writer, "Nodes         %d producers, %d hosts with %d checkers\n", s.ProducerCount, s.HostCount, s.Parameters.CheckerCount)
+	fmt.Fprintf(writer, "Nodes         %d producers, %d hosts with %d checkers, at most %d on one host\n", s.ProducerCount, s.HostCount, s.Parameters.CheckerCount, s.LargestHostCheckerCount)
+	fmt.Fprintf(writer, "Timestamp     %s\n", time.UnixMilli(int64(s.TimestampMS)).UTC().Format(time.RFC3339))
 	fmt.Fprintf(writer, "Blocks        every %s; buckets: %d, draws: %d\n", s.Parameters.BlockInterval(), s.Parameters.BucketCount, s.Parameters.MaxDraws)
 	// Operators approve the genesis from this text, so it has every parameter.
 	fmt.Fprintf(writer, "Limits        %d transactions a block, %d bytes a bucket, clock drift %s; min_fee %d\n",
 		s.Parameters.MaxBlockTransactions, s.Parameters.MaxPayloadSize, s.Parameters.MaxClockDrift(), s.Parameters.MinFee)
 	fmt.Fprintf(writer, "Lists         %d authors, %d transactions each\n", s.Parameters.ListAuthorCount, s.Parameters.MaxListTransactions)
 	fmt.Fprintf(writer, "Accounts      %d, total supply %d\n", s.AccountCount, s.TotalSupply)
-	fmt.Fprintf(writer, "Capture time  %s, with %.0f%% dishonest stake\n", formatYears(s.YearsToCapture), 100*genesis.DishonestFraction)
+	fmt.Fprintf(writer, "Capture time  %s, with %.0f%% dishonest stake\n", formatYears(s.YearsToCapture), 100*s.DishonestFraction)
 	if s.Predecessor != (protocol.Predecessor{}) {
 		fmt.Fprintf(writer, "Succeeds      number %d of chain %s\n", s.Predecessor.Number, s.Predecessor.ChainID)
 	}

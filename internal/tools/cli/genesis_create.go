@@ -21,16 +21,19 @@ type genesisBuilder struct {
 	output                           *Output
 	inputs                           genesis.Inputs
 	publicDirectory, outputDirectory string
+	// verify checks the assembled genesis.
+	verify func(*protocol.Genesis) error
 }
 
 func newGenesisBuilder(command *cobra.Command) *genesisBuilder {
-	builder := &genesisBuilder{output: NewOutput(command), inputs: genesis.Inputs{Parameters: protocol.NewDefaultParameters()}}
+	builder := &genesisBuilder{output: NewOutput(command), verify: genesis.Verify, inputs: genesis.Inputs{Parameters: protocol.NewDefaultParameters()}}
 	flags := command.Flags()
 	flags.StringVar(&builder.inputs.Name, "name", "", "the network's name")
 	flags.StringVar(&builder.publicDirectory, "public", "", "`directory` with every node's identity file and every producer's confirmation")
 	flags.StringVar(&builder.outputDirectory, "dir", "", "output `directory` for genesis.json, accounts.bin and peers.toml")
 	flags.BoolVar(&builder.inputs.IsTestNetwork, "test-network", false, "mark the network as a test network, which may have small committees")
 	genesis.AddParameterFlags(flags, &builder.inputs.Parameters)
+	flags.Lookup("min-fee").Usage += fmt.Sprintf(" (default %d, or 0 with --test-network)", genesis.DefaultMinFee)
 	requireFlags(command, "name", "public", "dir")
 	return builder
 }
@@ -52,13 +55,16 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 	if b.inputs.Accounts, err = loadAccounts(); err != nil {
 		return err
 	}
+	if parameters := &b.inputs.Parameters; !b.inputs.IsTestNetwork && !b.output.command.Flags().Changed("min-fee") {
+		parameters.MinFee = max(parameters.MinFee, genesis.DefaultMinFee)
+	}
 	b.inputs.Timestamp = time.Now()
 	file, err := genesis.Assemble(b.inputs)
 	if err != nil {
 		return err
 	}
 	b.output.PrintProgress("verifying %d proofs of possession", file.Spec.CheckerCount)
-	if err := genesis.Verify(file); err != nil {
+	if err := b.verify(file); err != nil {
 		return err
 	}
 	b.output.PrintProgress("writing %d accounts to %s", file.Spec.AccountCount, b.outputDirectory)

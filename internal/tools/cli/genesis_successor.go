@@ -16,19 +16,20 @@ func newGenesisSuccessorCommand() *cobra.Command {
 		Short: "Assemble a genesis with new keys that starts from another chain's last final state",
 		Long: `Assemble a genesis with a new chain ID and registry from the output of 'producer export'.
 
-Each parameter without a flag keeps the predecessor's value, whatever default is shown below.`,
+Each parameter without a flag keeps the predecessor's value, whatever default is shown below.
+Only a min_fee of 0 becomes the default.`,
 		Args: cobra.NoArgs,
 	}
 	builder := newGenesisBuilder(command)
-	predecessorPath := command.Flags().String("predecessor", "", "the earlier chain's genesis `file`")
+	flags := addSuccessionFlags(command, builder.output)
+	builder.verify = func(file *protocol.Genesis) error {
+		return errors.Join(genesis.Verify(file), flags.verifySuccession(file))
+	}
 	stateDirectory := command.Flags().String("state", "", "`directory` that 'producer export' wrote")
 	requireFlags(command, "predecessor", "state")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		_, predecessor, err := genesis.Load(*predecessorPath)
+		_, predecessor, err := genesis.Load(flags.predecessorPath)
 		if err != nil {
-			return err
-		}
-		if err := checkTestNetworkSuccession(predecessor, builder.inputs.IsTestNetwork); err != nil {
 			return err
 		}
 		if builder.inputs.Parameters, err = overrideParameters(predecessor.Parameters, command.Flags()); err != nil {
@@ -40,13 +41,6 @@ Each parameter without a flag keeps the predecessor's value, whatever default is
 		})
 	}
 	return command
-}
-
-func checkTestNetworkSuccession(predecessor *protocol.Chain, isTestNetwork bool) error {
-	if predecessor.IsTestNetwork && !isTestNetwork {
-		return errors.New("the predecessor is a test network, whose account keys may be public, so its successor needs --test-network")
-	}
-	return nil
 }
 
 // overrideParameters returns parameters with the value of each parameter flag that was given.

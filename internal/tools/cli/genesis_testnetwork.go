@@ -120,7 +120,7 @@ func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, a
 	if err := devnet.WriteNetwork(o.directory, network, layout); err != nil {
 		return err
 	}
-	summary, err := summarizeGenesis(network.Genesis)
+	summary, err := summarizeGenesis(output, network.Genesis)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"errors"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -13,7 +13,9 @@ import (
 
 // genesisVerification holds the flags of "genesis verify". Each path but the first is optional and adds a check.
 type genesisVerification struct {
-	genesisPath, accountsPath, csvPath, publicDirectory, keysPath, predecessorPath string
+	genesisPath, accountsPath, csvPath, publicDirectory, keysPath string
+	succession                                                    *successionFlags
+	acceptsTestNetwork                                            bool
 }
 
 func newGenesisVerifyCommand() *cobra.Command {
@@ -21,7 +23,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Check a genesis before pinning its hash",
 		Long: `Check every proof of possession, that names and keys are distinct, that the seal shares belong to the seal key,
-and the capture time. Each further flag adds a check.`,
+the timestamp and the capture time. Each further flag adds a check.`,
 		Args:    cobra.NoArgs,
 		PreRunE: rejectEmptyFlags,
 	}
@@ -32,9 +34,10 @@ and the capture time. Each further flag adds a check.`,
 	flags.StringVar(&verification.csvPath, "accounts", "", "check that the genesis funds exactly the accounts of this CSV `file`")
 	flags.StringVar(&verification.publicDirectory, "public", "", "check that the nodes and the seal key are those of the public files in this `directory`")
 	flags.StringVar(&verification.keysPath, "keys", "", "check that the genesis lists the keys of this private key `file`")
-	flags.StringVar(&verification.predecessorPath, "predecessor", "", "check that the genesis starts from a final block of the chain of this genesis `file`; required for a successor")
-	command.RunE = func(*cobra.Command, []string) error {
-		file, err := verification.verifyGenesis(output)
+	flags.BoolVar(&verification.acceptsTestNetwork, "test-network", false, "with --public or --keys, accept a test network")
+	verification.succession = addSuccessionFlags(command, output)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		file, err := verification.verifyGenesis(command.Context(), output)
 		if err != nil {
 			return err
 		}
@@ -43,27 +46,26 @@ and the capture time. Each further flag adds a check.`,
 	return command
 }
 
-func (v *genesisVerification) verifyGenesis(output *Output) (*protocol.Genesis, error) {
+func (v *genesisVerification) verifyGenesis(ctx context.Context, output *Output) (*protocol.Genesis, error) {
 	file, chain, err := genesis.Load(v.genesisPath)
 	if err != nil {
 		return nil, err
 	}
-	if chain.Predecessor != (protocol.Predecessor{}) && v.predecessorPath == "" {
-		return nil, fmt.Errorf("%s succeeds chain %s; pass that chain's genesis file as --predecessor", v.genesisPath, chain.Predecessor.ChainID)
+	if chain.IsTestNetwork && !v.acceptsTestNetwork && v.publicDirectory+v.keysPath != "" {
+		return nil, fmt.Errorf("%s is a test network, which may have tiny committees and public account keys; pass --test-network if you expect one", v.genesisPath)
+	}
+	if err := v.succession.verifySuccession(file); err != nil {
+		return nil, err
+	}
+	if v.accountsPath+v.csvPath == "" {
+		output.PrintProgress("warning: the accounts are not checked without --accounts-file or --accounts")
 	}
 	for _, check := range []struct {
 		subject, path string
 		verify        func(path string) error
 	}{
-		{"succession", v.predecessorPath, func(path string) error {
-			_, predecessor, err := genesis.Load(path)
-			if err != nil {
-				return err
-			}
-			return errors.Join(file.Light().VerifySuccession(predecessor, nil), checkTestNetworkSuccession(predecessor, chain.IsTestNetwork))
-		}},
 		{"keys, proofs of possession and capture time", v.genesisPath, func(string) error { return genesis.Verify(file) }},
-		{"accounts file", v.accountsPath, func(path string) error { return genesis.VerifyAccounts(&file.Spec, path) }},
+		{"accounts file", v.accountsPath, func(path string) error { return verifyAccountsFile(ctx, chain, path) }},
 		{"account table", v.csvPath, func(path string) error { return verifyAccountsCSV(chain, path) }},
 		{"members", v.publicDirectory, func(path string) error {
 			members, err := genesis.LoadMembers(path)
@@ -90,6 +92,17 @@ func (v *genesisVerification) verifyGenesis(output *Output) (*protocol.Genesis, 
 	return file, nil
 }
 
+func verifyAccountsFile(ctx context.Context, chain *protocol.Chain, path string) error {
+	if err := genesis.VerifyAccounts(&chain.Spec, path); err != nil {
+		return err
+	}
+	accounts, err := genesis.LoadState(ctx, chain, path)
+	if err != nil {
+		return err
+	}
+	return genesis.CheckNoTestAccounts(&chain.Spec, accounts)
+}
+
 func verifyAccountsCSV(chain *protocol.Chain, path string) error {
 	accounts, err := readAccountsFile(path)
 	if err != nil {
@@ -100,5 +113,5 @@ func verifyAccountsCSV(chain *protocol.Chain, path string) error {
 		return fmt.Errorf("%s has state root %x, %d accounts and supply %d, but the genesis has %s, %d and %d",
 			path, root, accounts.State.GetAccountCount(), accounts.TotalSupply, chain.StateRoot, chain.AccountCount, chain.TotalSupply)
 	}
-	return nil
+	return genesis.CheckNoTestAccounts(&chain.Spec, accounts.State)
 }

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
@@ -38,4 +41,32 @@ func TestGenesisVerifySkipsNoRequestedCheck(t *testing.T) {
 	f.requireFailure("but the genesis has", append(writeGenesis("count", first, func(spec *protocol.Spec) { spec.AccountCount++ }), "--accounts", table))
 	unmarked := writeGenesis("unmarked", successor, func(spec *protocol.Spec) { spec.IsTestNetwork = false })
 	f.requireFailure("predecessor is a test network", append(unmarked, "--predecessor", f.getPath("honest")))
+}
+
+func TestGenesisVerifyRefusesOrWarnsAboutEachUnsafeChoice(t *testing.T) {
+	t.Parallel()
+	f := &fixture{t: t, directory: t.TempDir()}
+	size := genesis.Size{ProducerCount: 1, HostCount: 3, AccountCount: 1, Parameters: protocol.NewDefaultParameters()}
+	size.CheckerCount, size.BucketCount = 9, 1
+	network, err := genesis.GenerateTestNetwork(t.Context(), size)
+	f.requireSuccess(err)
+	f.requireSuccess(errors.Join(network.Accounts.Create(f.getPath("accounts.bin")), network.Keys[1].Create(f.getPath("keys.json"))))
+	buildCommand := func(isTestNetwork bool, lead time.Duration, flags ...string) []string {
+		edited, path := *network.Genesis, filepath.Join(t.TempDir(), genesis.FileName)
+		edited.Spec.IsTestNetwork, edited.Spec.TimestampMS = isTestNetwork, uint64(time.Now().Add(lead).UnixMilli())
+		f.requireSuccess(genesis.Create(path, &edited))
+		return append([]string{"genesis", "verify", "--genesis", path}, flags...)
+	}
+	f.requireFailure("ahead of this machine's clock", buildCommand(false, time.Hour))
+	f.requireFailure("pass --test-network", buildCommand(true, 0, "--keys", f.getPath("keys.json")))
+	f.requireOutput(buildCommand(true, 0, "--keys", f.getPath("keys.json"), "--test-network"))
+	table := f.writeFile("accounts.csv", fmt.Appendf(nil, "address,balance\n%s,%d\n", testchain.GetAddress(0), protocol.TestAccountBalance))
+	f.requireFailure("is test account 0", buildCommand(false, 0, "--accounts", table))
+	f.requireFailure("is test account 0", buildCommand(false, 0, "--accounts-file", f.getPath("accounts.bin")))
+	_, _, stderr := runCommand(buildCommand(false, 0))
+	for _, expected := range []string{`host "host-0" has 33.3%`, "min_fee is 0", "the accounts are not checked"} {
+		if !strings.Contains(stderr, "warning: "+expected) {
+			t.Errorf("no warning has %q:\n%s", expected, stderr)
+		}
+	}
 }

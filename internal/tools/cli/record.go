@@ -14,8 +14,8 @@ import (
 )
 
 func newRecordCommand() *cobra.Command {
-	return newGroupCommand("record", "Export, import or create the signing record of a stopped host",
-		newRecordExportCommand(), newRecordImportCommand(), newRecordCreateCommand())
+	return newGroupCommand("record", "Export, import, create or end the signing record of a stopped host",
+		newRecordExportCommand(), newRecordImportCommand(), newRecordCreateCommand(), newRecordStopCommand())
 }
 
 // addRecordAction makes command run action on the locked data directory of the configured host.
@@ -29,6 +29,9 @@ func addRecordAction(command *cobra.Command, action func(*node.Member, *storage.
 		member, err := node.LoadMember(configuration, api.RoleChecker)
 		if err != nil {
 			return err
+		}
+		if err := node.CheckDataDirectory(configuration.DataDirectory); err != nil && !command.Flags().Changed("data-dir") {
+			return fmt.Errorf("%w; pass the host's directory as --data-dir, which under systemd is /var/lib/bucketchain/checker", err)
 		}
 		directory, err := storage.OpenDirectory(configuration.DataDirectory, string(api.RoleChecker))
 		if err != nil {
@@ -65,7 +68,7 @@ func newRecordImportCommand() *cobra.Command {
 		if err := signer.ImportRecord(directory, member.Chain, member.Index, exported); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.ErrOrStderr(), "imported the signing record of %s\n", member.Keys.Name)
+		fmt.Fprintf(command.ErrOrStderr(), "imported the signing record of %s into %s\n", member.Keys.Name, directory.GetPath(signer.FileName))
 		return nil
 	})
 }
@@ -89,7 +92,7 @@ toward the 30% of dishonest stake until the next block is final.`,
 		if err := signer.ForceCreateRecord(directory, member.Chain, member.Index); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.ErrOrStderr(), "created an empty signing record for %s\n", member.Keys.Name)
+		fmt.Fprintf(command.ErrOrStderr(), "created an empty signing record for %s at %s\n", member.Keys.Name, directory.GetPath(signer.FileName))
 		return nil
 	})
 }

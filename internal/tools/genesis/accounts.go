@@ -8,20 +8,20 @@ import (
 	"io"
 	"math/bits"
 	"os"
-	"runtime"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/platform/csvtable"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // MaxDerivedAccounts bounds DeriveAccounts, which needs about 250 bytes of memory per account.
 const MaxDerivedAccounts = 200_000_000
+
+const derivationChunkSize = 1024
 
 // Accounts is a genesis state.
 type Accounts struct {
@@ -44,26 +44,24 @@ func BuildAccounts(leaves []trie.Leaf) (*Accounts, error) {
 
 // DeriveAccounts returns the first count test accounts, whose keys anyone can compute. It uses every core.
 func DeriveAccounts(ctx context.Context, count uint64) (*Accounts, error) {
-	const batchSize = 4096
 	if count < 1 || count > MaxDerivedAccounts {
 		return nil, fmt.Errorf("derived account count is %d, expected 1 to %d", count, MaxDerivedAccounts)
 	}
 	leaves := make([]trie.Leaf, count)
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for start := uint64(0); start < count; start += batchSize {
-		group.Go(func() error {
-			for index := start; index < min(start+batchSize, count) && ctx.Err() == nil; index++ {
-				address := protocol.DeriveTestAccountKey(index).PublicKey().Address()
-				leaves[index] = trie.Leaf{Key: address.TrieKey(), Account: trie.Account{Balance: protocol.TestAccountBalance}}
-			}
-			return ctx.Err()
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err := parallel.RunChunks(len(leaves), derivationChunkSize, func(start, end int) error {
+		for index := start; index < end && ctx.Err() == nil; index++ {
+			leaves[index] = trie.Leaf{Key: deriveTestAddress(index).TrieKey(), Account: trie.Account{Balance: protocol.TestAccountBalance}}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
 		return nil, err
 	}
 	return BuildAccounts(leaves)
+}
+
+func deriveTestAddress(index int) protocol.Address {
+	return protocol.DeriveTestAccountKey(uint64(index)).PublicKey().Address()
 }
 
 // ReadAccountsCSV returns the accounts of a table with the columns address and balance.
@@ -74,7 +72,7 @@ func ReadAccountsCSV(input io.Reader) (*Accounts, error) {
 	err := csvtable.Read(input, []string{"address", "balance"}, func(row *csvtable.Row) error {
 		address, err := protocol.ParseAddress(strings.TrimPrefix(row.GetText("address"), "'")) // an apostrophe marks a text cell
 		if err != nil {
-			return row.NewError("address", "is not 64 hex digits; format the column as text, and remove rows that are not accounts")
+			return row.NewError("address", fmt.Sprintf("is not 64 hex digits or a valid bech32m address (%v); format the column as text, and remove rows that are not accounts", err))
 		}
 		if line, isRepeated := lineByAddress[address]; isRepeated {
 			return row.NewError("address", fmt.Sprintf("repeats line %d; merge the two rows", line))

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
-	"github.com/sitarapay/bucketchain/internal/tools/odds"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -18,12 +17,6 @@ import (
 const (
 	FileName         = "genesis.json"
 	AccountsFileName = "accounts.bin"
-)
-
-// A network that is not a test network must resist this much dishonest stake for this long.
-const (
-	DishonestFraction = 0.3
-	MinYearsToCapture = 1e6
 )
 
 // Inputs are the parts of a genesis.
@@ -56,39 +49,15 @@ func Assemble(inputs Inputs) (*protocol.Genesis, error) {
 	if _, err := genesis.Open(); err != nil {
 		return nil, err
 	}
-	return genesis, checkCaptureTime(&genesis.Spec)
+	return genesis, errors.Join(checkRisks(genesis), CheckNoTestAccounts(&genesis.Spec, inputs.Accounts.State))
 }
 
-// Verify makes the checks of protocol.Genesis.Verify, and refuses small committees outside a test network.
+// Verify makes the checks of protocol.Genesis.Verify, and refuses a future timestamp and a short capture time.
 func Verify(genesis *protocol.Genesis) error {
 	if err := genesis.Verify(); err != nil {
 		return err
 	}
-	return checkCaptureTime(&genesis.Spec)
-}
-
-// ComputeOdds returns the odds of valid parameters with DishonestFraction of the stake dishonest or silent.
-func ComputeOdds(parameters *protocol.Parameters) (*odds.Result, error) {
-	return odds.Compute(odds.Inputs{
-		CheckerCount: int(parameters.CheckerCount), BucketCount: int(parameters.BucketCount), MaxDraws: int(parameters.MaxDraws),
-		BlockInterval: parameters.BlockInterval(), DishonestFraction: DishonestFraction, SilentFraction: DishonestFraction,
-	})
-}
-
-func checkCaptureTime(spec *protocol.Spec) error {
-	if spec.IsTestNetwork {
-		return nil
-	}
-	result, err := ComputeOdds(&spec.Parameters)
-	if err != nil {
-		return err
-	}
-	if years := result.YearsToCapture; years != nil && *years < MinYearsToCapture {
-		return fmt.Errorf("%.0f%% dishonest stake captures a committee of %d (%d checkers, %d buckets, %d draws) in %.3g years, expected at least %.0f; "+
-			"add checkers, use fewer buckets, or pass --test-network",
-			100*DishonestFraction, result.CommitteeSize, spec.CheckerCount, spec.BucketCount, spec.MaxDraws, *years, MinYearsToCapture)
-	}
-	return nil
+	return checkRisks(genesis)
 }
 
 // CheckAbsent returns an error if directory already holds a genesis.

@@ -83,12 +83,14 @@ func TestStoredAndDerivedAccountsMatchTheGenesis(t *testing.T) {
 }
 
 func TestShortCaptureTimeIsRefusedOutsideTestNetworks(t *testing.T) {
-	spec := protocol.Spec{Parameters: protocol.NewDefaultParameters()}
-	requireSuccess(t, checkCaptureTime(&spec))
-	spec.BucketCount, spec.MaxDraws = 200, 1
-	requireError(t, checkCaptureTime(&spec), "committee of 100")
-	spec.IsTestNetwork = true
-	requireSuccess(t, checkCaptureTime(&spec))
+	file := &protocol.Genesis{Spec: protocol.Spec{Parameters: protocol.NewDefaultParameters()}, Hosts: []protocol.Host{{CheckerCount: 20}, {Name: "large", CheckerCount: 16600}}}
+	requireError(t, checkRisks(file), `host "large" with 83% of the stake captures`)
+	file.Hosts[1].CheckerCount = 6000
+	requireSuccess(t, checkRisks(file))
+	file.Spec.BucketCount, file.Spec.MaxDraws = 200, 1
+	requireError(t, checkRisks(file), "committee of 100")
+	file.Spec.IsTestNetwork = true
+	requireSuccess(t, checkRisks(file))
 }
 
 func TestAccountsTableIsReadExactlyOrRefused(t *testing.T) {
@@ -101,6 +103,8 @@ func TestAccountsTableIsReadExactlyOrRefused(t *testing.T) {
 	for rows, expected := range map[string]string{
 		fmt.Sprintf("%s,1\n%[1]s,2", first):                         "repeats line 2",
 		fmt.Sprintf("%s,18446744073709551615\n%s,1", first, second): "line 3: balance \"1\" takes the total supply above",
+		fmt.Sprintf("%s,1\n%s,2", first, first.Hex()):               "repeats line 2",
+		"bkt1" + second.String()[4:9] + first.String()[9:] + ",5":   "checksum does not match",
 		"1.2E+63,5": "line 2: address \"1.2E+63\" is not 64 hex digits",
 		"":          "no account",
 	} {

@@ -3,11 +3,9 @@ package genesis
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/bls"
@@ -57,19 +55,14 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 		private.SealShare, network.Keys[index] = share, private
 		members.Producers = append(members.Producers, protocol.Producer{Name: private.Name, NodeKey: private.NodeKey.PublicKey(), SealShareKey: share.PublicKey().Bytes()})
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range size.HostCount {
-		group.Go(func() error {
-			if ctx.Err() == nil {
-				poolSize := int(size.CheckerCount)
-				private := keys.GenerateHost(fmt.Sprintf("host-%d", index), (index+1)*poolSize/size.HostCount-index*poolSize/size.HostCount)
-				network.Keys[size.ProducerCount+index], members.Hosts[index] = private, private.DeriveIdentity("")
-			}
-			return ctx.Err()
-		})
-	}
-	if err := group.Wait(); err != nil {
+	parallel.RunEach(size.HostCount, 1, func(index int) {
+		if ctx.Err() == nil {
+			poolSize := int(size.CheckerCount)
+			private := keys.GenerateHost(fmt.Sprintf("host-%d", index), (index+1)*poolSize/size.HostCount-index*poolSize/size.HostCount)
+			network.Keys[size.ProducerCount+index], members.Hosts[index] = private, private.DeriveIdentity("")
+		}
+	})
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	inputs := Inputs{Name: "test", IsTestNetwork: true, Parameters: size.Parameters, Timestamp: time.Now(), Members: members, Accounts: accounts}

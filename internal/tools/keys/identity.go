@@ -6,13 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -51,15 +49,10 @@ func (p *Private) DeriveIdentity(meshAddress string) *Identity {
 	if p.Role == api.RoleProducer {
 		identity.CeremonyKey = p.DeriveCeremonyKey().PublicKey().Bytes()
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, key := range p.CheckerKeys {
-		group.Go(func() error {
-			identity.Checkers[index] = Checker{Key: key.PublicKey().Bytes(), PossessionProof: key.ProvePossession()}
-			return nil
-		})
-	}
-	_ = group.Wait() // no task fails
+	parallel.RunEach(len(p.CheckerKeys), 1, func(index int) {
+		key := p.CheckerKeys[index]
+		identity.Checkers[index] = Checker{Key: key.PublicKey().Bytes(), PossessionProof: key.ProvePossession()}
+	})
 	return identity
 }
 

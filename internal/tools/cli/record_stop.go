@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/node"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/tools/succession"
+)
+
+func newRecordStopCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "stop",
+		Short: "End this host's signing on its chain, and write the statement that a successor genesis needs",
+		Long: `Store a last number in the signing record, and write the signed statement NAME.stop.json.
+
+The host may run again, and then signs nothing for a higher number. Once a third of the stake has done this, the chain
+ends for good. Repeating the command can lower the number, but never raises it.`,
+		Args: cobra.NoArgs,
+	}
+	output, flags := NewOutput(command), command.Flags()
+	outputDirectory := flags.String("dir", "", "output `directory`")
+	number := flags.Uint64("number", 0, "the last number (default: the highest that the host has voted on or seen final)")
+	isConfirmed := flags.Bool("permanently", false, "confirm that the operators have agreed on a successor")
+	requireFlags(command, "dir")
+	return addRecordAction(command, func(member *node.Member, directory *storage.Directory) error {
+		if !*isConfirmed {
+			return errors.New("a stop statement cannot be withdrawn; read --help, then pass --permanently")
+		}
+		if !flags.Changed("number") {
+			number = nil
+		}
+		latest, err := node.ReadLatestCertificate(directory.GetPath(""), member.Chain)
+		if err != nil {
+			return err
+		}
+		lastNumber, err := signer.RecordLastNumber(directory, member.Chain, member.Index, latest.Header.Number, number)
+		if err != nil {
+			return err
+		}
+		path, err := succession.SignStatement(member.Chain, member.Index, member.GetCheckerKeys(), lastNumber, latest).Save(*outputDirectory)
+		if err != nil {
+			return err
+		}
+		result := map[string]any{"last_number": lastNumber, "final_number": latest.Header.Number, "statement_file": path}
+		return output.PrintResult(result, func(writer io.Writer) {
+			fmt.Fprintf(writer, "%s signs for no number above %d, and has seen %d final\nHand over %s\n", member.Keys.Name, lastNumber, latest.Header.Number, path)
+		})
+	})
+}

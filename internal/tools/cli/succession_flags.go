@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sitarapay/bucketchain/internal/node"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/succession"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// successionFlags name a successor's predecessor and the evidence of where it ended.
+type successionFlags struct {
+	output                                             *Output
+	predecessorPath, statementDirectory, dataDirectory string
+	acceptsRisk                                        bool
+}
+
+func addSuccessionFlags(command *cobra.Command, output *Output) *successionFlags {
+	f, flags := &successionFlags{output: output}, command.Flags()
+	flags.StringVar(&f.predecessorPath, "predecessor", "", "the earlier chain's genesis `file`; required for a successor")
+	flags.StringVar(&f.statementDirectory, "stop-statements", "", "`directory` with the files that 'checker record stop' wrote on the predecessor's hosts")
+	flags.StringVar(&f.dataDirectory, "predecessor-data", "", "data `directory` of your own stopped node of the predecessor")
+	flags.BoolVar(&f.acceptsRisk, "accept-revert-risk", false, "continue although neither stop statements nor your own data confirm the predecessor's last block")
+	return f
+}
+
+// verifySuccession checks that a successor starts from the last final block of its predecessor.
+func (f *successionFlags) verifySuccession(file *protocol.Genesis) error {
+	start := file.Spec.Predecessor
+	if f.predecessorPath == "" {
+		if start == (protocol.Predecessor{}) {
+			return nil
+		}
+		return fmt.Errorf("the genesis succeeds chain %s; pass that chain's genesis file as --predecessor", start.ChainID)
+	}
+	evidence, err := f.loadEvidence()
+	if err != nil {
+		return err
+	}
+	if err := file.Light().VerifySuccession(evidence.Chain, nil); err != nil {
+		return err
+	}
+	if evidence.Chain.IsTestNetwork && !file.Spec.IsTestNetwork {
+		return errors.New("the predecessor is a test network, whose account keys may be public, so its successor needs --test-network")
+	}
+	switch err := evidence.CheckLastBlock(start); {
+	case !errors.Is(err, succession.ErrUnproven):
+		return err
+	case f.acceptsRisk || evidence.OwnFinal != nil && evidence.OwnFinal.Number == start.Number:
+		f.output.PrintProgress("warning: %v; every operator of the predecessor must check this genesis with --predecessor-data", err)
+		return nil
+	default:
+		return fmt.Errorf("%w; pass --stop-statements, or --predecessor-data of a node that reached number %d, or else --accept-revert-risk", err, start.Number)
+	}
+}
+
+func (f *successionFlags) loadEvidence() (evidence succession.Evidence, err error) {
+	if _, evidence.Chain, err = genesis.Load(f.predecessorPath); err != nil {
+		return evidence, err
+	}
+	if f.dataDirectory != "" {
+		latest, err := node.ReadLatestCertificate(f.dataDirectory, evidence.Chain)
+		if err != nil {
+			return evidence, err
+		}
+		evidence.OwnFinal = &latest.Header
+	}
+	if f.statementDirectory != "" {
+		evidence.Statements, err = succession.LoadStatements(f.statementDirectory, evidence.Chain)
+	}
+	return evidence, err
+}

@@ -1,0 +1,96 @@
+package genesis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/internal/tools/odds"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// DishonestFraction is the share of the stake that a network must resist for MinYearsToCapture, unless it is a test network.
+	DishonestFraction = 0.3
+	// MinYearsToCapture is the lowest accepted mean time to a captured committee.
+	MinYearsToCapture = 1e6
+	// DefaultMinFee is the min_fee of a new network that is not a test network.
+	DefaultMinFee = 1
+
+	// maxTimestampLead is fixed, because the assembler chooses the chain's own clock drift.
+	maxTimestampLead = time.Minute
+	// minTestAccountCount is the count of accounts that a default devnet funds.
+	minTestAccountCount = 10_000
+)
+
+// CaptureRisk describes an attacker with DishonestFraction of the stake, or the largest host if that has more.
+type CaptureRisk struct {
+	*odds.Result
+	StakeFraction float64
+	LargestHost   protocol.Host
+}
+
+// ComputeCaptureRisk returns the risk of a genesis that opens.
+func ComputeCaptureRisk(genesis *protocol.Genesis) (risk CaptureRisk, err error) {
+	spec := &genesis.Spec
+	risk.LargestHost = slices.MaxFunc(genesis.Hosts, func(a, b protocol.Host) int { return cmp.Compare(a.CheckerCount, b.CheckerCount) })
+	risk.StakeFraction = max(DishonestFraction, float64(risk.LargestHost.CheckerCount)/float64(spec.CheckerCount))
+	risk.Result, err = odds.Compute(odds.Inputs{
+		CheckerCount: int(spec.CheckerCount), BucketCount: int(spec.BucketCount), MaxDraws: int(spec.MaxDraws),
+		BlockInterval: spec.BlockInterval(), DishonestFraction: risk.StakeFraction,
+	})
+	return risk, err
+}
+
+// checkRisks refuses a future timestamp, and outside a test network a short capture time.
+func checkRisks(genesis *protocol.Genesis) error {
+	spec := &genesis.Spec
+	if spec.TimestampMS > uint64(time.Now().Add(maxTimestampLead).UnixMilli()) {
+		return fmt.Errorf("timestamp_ms is %d, more than %s ahead of this machine's clock; the chain would be halted until then", spec.TimestampMS, maxTimestampLead)
+	}
+	risk, err := ComputeCaptureRisk(genesis)
+	if err != nil || spec.IsTestNetwork || risk.YearsToCapture == nil || *risk.YearsToCapture >= MinYearsToCapture {
+		return err
+	}
+	attacker, fix := "an attacker", "add checkers, use fewer buckets"
+	if risk.StakeFraction > DishonestFraction {
+		attacker, fix = fmt.Sprintf("host %q", risk.LargestHost.Name), "spread the stake over more operators"
+	}
+	return fmt.Errorf("%s with %.0f%% of the stake captures a committee of %d (%d checkers, %d buckets, %d draws) in %.3g years, expected at least %.0f; %s, or create it with --test-network",
+		attacker, 100*risk.StakeFraction, risk.CommitteeSize, spec.CheckerCount, spec.BucketCount, spec.MaxDraws, *risk.YearsToCapture, MinYearsToCapture, fix)
+}
+
+// ListWarnings returns the weaknesses that Verify accepts.
+func ListWarnings(spec *protocol.Spec, risk CaptureRisk) (warnings []string) {
+	if spec.IsTestNetwork {
+		return []string{fmt.Sprintf("this is a test network, which must hold nothing of value: its committees of %d and its account keys are not checked", risk.CommitteeSize)}
+	}
+	if risk.StakeFraction > DishonestFraction {
+		warnings = append(warnings, fmt.Sprintf("host %q has %.1f%% of the stake, and the guarantees tolerate the failure of %.0f%%",
+			risk.LargestHost.Name, 100*risk.StakeFraction, 100*DishonestFraction))
+	}
+	if spec.MinFee == 0 {
+		warnings = append(warnings, "min_fee is 0, so filling blocks costs nothing")
+	}
+	return warnings
+}
+
+// CheckNoTestAccounts refuses a first genesis that funds a test account without being a test network. Test accounts
+// cannot be recognized, only enumerated, so it tries as many as the genesis has accounts, and at least minTestAccountCount.
+// A successor is exempt, because anyone can pay a test account on a running chain.
+func CheckNoTestAccounts(spec *protocol.Spec, accounts *state.State) error {
+	if spec.IsTestNetwork || spec.Predecessor != (protocol.Predecessor{}) {
+		return nil
+	}
+	return parallel.RunChunks(max(minTestAccountCount, accounts.GetAccountCount()), derivationChunkSize, func(start, end int) error {
+		for index := start; index < end; index++ {
+			if address := deriveTestAddress(index); accounts.GetAccount(address.TrieKey()).Balance > 0 {
+				return fmt.Errorf("the genesis funds %s, which is test account %d: anyone can compute its key; remove it, or use --test-network", address, index)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,58 @@
+package succession
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+var (
+	// ErrReverts is wrapped by the error about a final block that the successor lacks.
+	ErrReverts = errors.New("the successor reverts a final block")
+	// ErrUnproven is wrapped by the error about evidence that leaves a later final block possible.
+	ErrUnproven = errors.New("a later block may be final")
+)
+
+// Evidence is what an operator knows about the end of a chain.
+type Evidence struct {
+	Chain      *protocol.Chain
+	Statements []*VerifiedStatement
+	// OwnFinal is the latest final header of the operator's own node, or nil.
+	OwnFinal *protocol.Header
+}
+
+// CheckLastBlock returns nil if no block after the final block start has a certificate, or can ever get one.
+// That needs a pool quorum of statements that end at start or earlier, since any two quorums share an honest host.
+func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
+	if err := checkNotReverted(start, e.OwnFinal, "this operator's node"); err != nil {
+		return err
+	}
+	hasStopped := map[*protocol.Host]bool{}
+	stoppedCount, highestNumber := 0, start.Number
+	for _, statement := range e.Statements {
+		if err := checkNotReverted(start, statement.Final, statement.Host.Name); err != nil {
+			return err
+		}
+		highestNumber = max(highestNumber, statement.LastNumber)
+		if statement.LastNumber <= start.Number && !hasStopped[statement.Host] {
+			hasStopped[statement.Host] = true
+			stoppedCount += int(statement.Host.CheckerCount)
+		}
+	}
+	if stoppedCount >= e.Chain.PoolQuorum() {
+		return nil
+	}
+	err := fmt.Errorf("%w: stop statements of %d checkers end at number %d or earlier, and %d are needed", ErrUnproven, stoppedCount, start.Number, e.Chain.PoolQuorum())
+	if highestNumber > start.Number {
+		err = fmt.Errorf("%w; others allow votes up to number %d, so let the old chain finish those blocks if it can", err, highestNumber)
+	}
+	return err
+}
+
+func checkNotReverted(start protocol.Predecessor, final *protocol.Header, source string) error {
+	if final == nil || final.Number < start.Number || final.Hash() == start.HeaderHash {
+		return nil
+	}
+	return fmt.Errorf("%w: it starts from number %d, but %s has the certificate of number %d, block %s", ErrReverts, start.Number, source, final.Number, final.Hash())
+}

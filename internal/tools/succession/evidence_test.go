@@ -1,0 +1,58 @@
+package succession
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
+	chain := &protocol.Chain{Hosts: []protocol.Host{{CheckerCount: 60}, {CheckerCount: 6}, {CheckerCount: 1}, {CheckerCount: 33}}}
+	chain.CheckerCount = 100
+	earlier, start, fork, later := &protocol.Header{Number: 4}, &protocol.Header{Number: 5}, &protocol.Header{Number: 5, Height: 6}, &protocol.Header{Number: 6}
+	type statements = []*VerifiedStatement
+	a, b, c, d := &chain.Hosts[0], &chain.Hosts[1], &chain.Hosts[2], &chain.Hosts[3]
+	quorum := statements{{a, 5, start}, {b, 5, earlier}, {c, 4, earlier}}
+	for name, test := range map[string]struct {
+		statements statements
+		ownFinal   *protocol.Header
+		expected   error
+	}{
+		"exact quorum":                     {quorum, earlier, nil},
+		"minority voted two numbers ahead": {append(statements{{d, 7, start}}, quorum...), nil, nil},
+		"one checker short":                {quorum[:2], start, ErrUnproven},
+		"repeated host":                    {statements{quorum[0], quorum[0]}, nil, ErrUnproven},
+		"vote with an unseen certificate":  {statements{{a, 6, start}, {b, 5, start}, {c, 5, start}, {d, 5, start}}, nil, ErrUnproven},
+		"later certificate on one host":    {append(statements{{d, 6, later}}, quorum...), nil, ErrReverts},
+		"later certificate in own data":    {nil, later, ErrReverts},
+		"fork":                             {quorum, fork, ErrReverts},
+	} {
+		evidence := Evidence{chain, test.statements, test.ownFinal}
+		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, test.expected) {
+			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestEditedStatementIsRefused(t *testing.T) {
+	network := testchain.New(testchain.NewOptions())
+	chain, latest := network.Chain, network.BuildBlock(network.GenesisBlock).Certificate
+	for name, edit := range map[string]func(*Statement){
+		"unchanged":   func(*Statement) {},
+		"last number": func(s *Statement) { s.LastNumber-- },
+		"certificate": func(s *Statement) { s.Certificate = protocol.Encode(chain.GenesisCertificate()) },
+		"host":        func(s *Statement) { s.HostName = chain.Hosts[1].Name },
+		"chain":       func(s *Statement) { s.ChainID[0]++ },
+	} {
+		statement, directory := SignStatement(chain, 0, network.PoolKeys, 2, latest), t.TempDir()
+		edit(statement)
+		if _, err := statement.Save(directory); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadStatements(directory, chain); (err == nil) != (name == "unchanged") {
+			t.Errorf("%s: error is %v", name, err)
+		}
+	}
+}

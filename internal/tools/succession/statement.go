@@ -1,0 +1,98 @@
+// Package succession decides whether a successor genesis starts from the last final block of its predecessor.
+package succession
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	statementFormat = "bucketchain/stop-statement/v1"
+	statementSuffix = ".stop.json"
+)
+
+// Statement is a host's signed promise that it has voted on no number above LastNumber, and never will.
+type Statement struct {
+	Format     string        `json:"format"`
+	ChainID    protocol.Hash `json:"chain_id"`
+	HostName   string        `json:"host"`
+	LastNumber uint64        `json:"last_number"`
+	// Certificate is the host's latest, encoded. The signature covers it, so that nobody can substitute an older one.
+	Certificate []byte             `json:"certificate"`
+	Signature   protocol.Signature `json:"signature"`
+}
+
+// VerifiedStatement is the content of a valid Statement.
+type VerifiedStatement struct {
+	Host       *protocol.Host
+	LastNumber uint64
+	Final      *protocol.Header
+}
+
+// SignStatement signs with all checkers of host. The caller has made lastNumber durable in the signing record.
+func SignStatement(chain *protocol.Chain, host int, keys protocol.CheckerKeys, lastNumber uint64, latest *protocol.Certificate) *Statement {
+	group := buildSignerGroup(chain, host, lastNumber, &latest.Header)
+	return &Statement{statementFormat, chain.ID, chain.Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers)}
+}
+
+func buildSignerGroup(chain *protocol.Chain, host int, lastNumber uint64, final *protocol.Header) protocol.SignerGroup {
+	finalHash := final.Hash()
+	group := protocol.SignerGroup{Message: protocol.BuildMessage("stop", chain.ID, binary.BigEndian.AppendUint64(nil, lastNumber), finalHash[:])}
+	for checker, end := chain.CheckerRange(host); checker < end; checker++ {
+		group.Checkers = append(group.Checkers, checker)
+	}
+	return group
+}
+
+// Save writes NAME.stop.json in directory, and returns its path.
+func (s *Statement) Save(directory string) (string, error) {
+	path := filepath.Join(directory, s.HostName+statementSuffix)
+	if err := durablefile.CreateDirectory(directory, 0o755); err != nil {
+		return "", err
+	}
+	return path, durablefile.Replace(path, durablefile.Public, durablefile.JSON{Value: s})
+}
+
+// LoadStatements reads and verifies every NAME.stop.json in directory.
+func LoadStatements(directory string, chain *protocol.Chain) ([]*VerifiedStatement, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return !strings.HasSuffix(entry.Name(), statementSuffix) })
+	statements := make([]*VerifiedStatement, len(entries))
+	errs := make([]error, len(entries))
+	parallel.RunEach(len(entries), 1, func(index int) {
+		statements[index], errs[index] = loadStatement(filepath.Join(directory, entries[index].Name()), chain)
+	})
+	return statements, cmp.Or(errs...)
+}
+
+func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, error) {
+	var statement Statement
+	if err := durablefile.ReadJSON(path, statementFormat, &statement); err != nil {
+		return nil, err
+	}
+	host := slices.IndexFunc(chain.Hosts, func(host protocol.Host) bool { return host.Name == statement.HostName })
+	if statement.ChainID != chain.ID || host < 0 {
+		return nil, fmt.Errorf("%s is from host %.64q of chain %s, expected a host of chain %s", path, statement.HostName, statement.ChainID, chain.ID)
+	}
+	var latest protocol.Certificate
+	err := protocol.Decode(statement.Certificate, &latest)
+	if err == nil {
+		err = cmp.Or(chain.VerifyCertificate(&latest), chain.VerifyCheckerSignature(statement.Signature, buildSignerGroup(chain, host, statement.LastNumber, &latest.Header)))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &VerifiedStatement{&chain.Hosts[host], statement.LastNumber, &latest.Header}, nil
+}
