@@ -393,3 +393,83 @@ The review's tests ran at the lowest priority for 24 s beside seed 4101, and the
 | `all/kill` | 4,414 | 5,083 | 2,827 | 3,532 |
 | `all/wipe` | 4,456 | 4,247 | 2,844 | 2,565 |
 | `all/kill_in_turn` | 1,181 | 1,660 | | |
+
+## Results as published with 0.1.1
+
+### One machine, commit 9cc2898
+
+The script passed with seeds 2701, 2702, 3811 and 3812, each on 8 cores of a 32-core machine, with 90,000 to 105,000 requests over 79 to 83 blocks.
+
+Two runs with `--dir`, seeds 4101 and 4102, used all 32 cores for 8 producers, 128 hosts, 1,024 checkers, 4 buckets and 10,000 accounts.
+All 20 promises passed in both, with 297,760 and 307,818 requests.
+
+| Fault | Start of the last process to the next final block | `recovery_ms`, which waits for two blocks |
+|---|---|---|
+| SIGKILL of every node at once, with or without a minority's data directories deleted | 2.6 to 3.5 s | 4.2 to 5.1 s |
+| SIGKILL of 2 producers and 38 hosts (30%) for 12 intervals | No halt; the longest block gap was 1.3 s | 1.3 to 1.6 s |
+| Every other fault | At most 0.8 s | At most 2.7 s |
+
+A separate devnet with 8 producers and 10 hosts made a producer and a host miss the last block before a halt. They restarted after 14 s of the halt,
+fetched the block, and failed `/readyz` for all of the 9 s in which they were polled.
+
+No run above had consistently slow blocks. In the producer tests' simulated network, with 1 s intervals and one-way delays of 200 to 400 ms (42 to 22 blocks in 60 s),
+the four polled nodes were ready at every poll. At 500 ms, blocks were 5 s apart and the hosts reported a stall at a fifth of the polls.
+
+### 29 machines, commit b4d7ed9
+
+One run used AMD EPYC virtual machines: 8 one-core producers, 20 one-core machines with 3 hosts each, and a two-core client, with 1,200 checkers, 6 buckets and
+10,000 accounts. The network is tunnelled on the machines' own cores, and processors differ by up to a factor of 2. The median machine used 70% of its core.
+
+```text
+releasecheck --genesis genesis.json --endpoints URL,... --duration 150s --rate 200 --seed 4201 --record record.gob
+```
+
+All 20 promises passed, with 217,116 requests. `audit`, without a client history, found no violation in the chain's 166 blocks.
+
+| Second | Fault | Repair to the next final block |
+|---|---|---|
+| 5 to 21 | Power loss on 18 hosts (30%) and on one producer | No halt; the longest block gap was 1.7 s |
+| 29 to 41 | A partition with 4 producers and 30 hosts on each side | 1.9 s |
+| 51 to 64 | Power loss on every producer | 1.5 s |
+| 76 to 80 | Power loss on every node | 3.5 s |
+| 91 to 101 | 2% loss of the packets that nodes send | No halt |
+
+A repair counts from the command that ends the partition or starts the processes, which itself takes up to 0.6 s. The next block is timed by polling each
+producer's status every 50 ms. The network differs from the one below, so the two tables do not compare the commits.
+
+### 74 machines, commit d73de90
+
+One run used 74 machines of the same kind: 8 two-core producers, 64 one-core hosts and 2 four-core clients, with 20,000 checkers,
+100 buckets and 200,000 accounts.
+
+```text
+releasecheck --genesis genesis.json --endpoints URL,... --duration 220s --rate 200 --record record.gob
+bucketchain bench --genesis genesis.json --endpoints URL,... --duration 220s --rate 2000 --reserved-accounts 2000 --history history.jsonl --json
+```
+
+All 20 promises passed, with 326,633 requests. Each of `bench`'s 440,000 transfers got its receipt within the 30 s timeout, the slowest
+after 23.6 s. `audit` found no violation in the chain's 599 blocks.
+
+| Second | Fault | Repair to the next final block | Receipt p99 of the 10 s windows |
+|---|---|---|---|
+| 6 to 22 | Power loss on 19 hosts (30%) and on one producer | No halt | 1.4 s in all three |
+| 31 to 44 | A partition with 4 producers and 32 hosts on each side | 3.1 s | 16.9, 11.9 and 2.2 s |
+| 51 to 90 | One host destroyed and replaced by an empty machine | No halt | From second 60: at most 1.3 s |
+| 93 to 115 | 2% packet loss everywhere, and one producer's disk capped at 20 operations/s | No halt | 1.9, 2.0 and 1.8 s |
+| 116 to 153 | One producer destroyed and replaced by an empty machine, which first answered at second 155 and was ready at 157 | No halt | From second 120: 1.3 s |
+| 162 to 176 | Power loss on every producer | 1.9 s | 22.9 and 14.6 s |
+| 188 to 193 | Power loss on every node | 4.6 s | 13.1, 10.2 and 1.3 s |
+
+The 4.6 s preceded the faster first dials between hosts of commit 83f2b0f.
+The windows are `bench`'s `window_p99_ms`. Each holds the transfers that were scheduled in it, so it includes the wait for a later repair.
+
+**After the partition, receipts stay slow for about 9 s.** In `bench`'s history, the last of the 25,219 waiting transfers had its receipt 8.6 s after
+the repair, and transfers scheduled from 8 s after it had a p99 of at most 1.4 s.
+After the two power losses that halted finality, it took 9.2 and 7.5 s.
+
+The replacement of silent relays was active.
+
+At the same commit on one 32-core machine, with 16 hosts and the same load for 50 s, every producer ran `bucketchain-chaos node --behavior invalid-bucket`. 48 heights
+were voided, each with a fraud proof, and neither tool found a violation. The longest block gap was 1.1 s. The three promises that need an outage were unchecked.
+
+For 3 million accounts, building the replay's genesis state takes about 90 core-seconds and 0.8 GB.
