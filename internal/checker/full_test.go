@@ -7,7 +7,9 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -21,21 +23,21 @@ type producerMachine struct {
 type fullNetwork struct {
 	*network
 	producers []*producerMachine
-	policy    producer.Policy
+	policy    proposal.Policy
 }
 
 // newFullNetwork returns a started network in which number 1 is final. policy and edit may be nil.
-func newFullNetwork(t *testing.T, policy producer.Policy, edit func(*testchain.Options)) *fullNetwork {
+func newFullNetwork(t *testing.T, policy proposal.Policy, edit func(*testchain.Options)) *fullNetwork {
 	t.Parallel()
 	return startFullNetwork(t, policy, edit)
 }
 
-func startFullNetwork(t *testing.T, policy producer.Policy, edit func(*testchain.Options)) *fullNetwork {
+func startFullNetwork(t *testing.T, policy proposal.Policy, edit func(*testchain.Options)) *fullNetwork {
 	n := &fullNetwork{network: newNetwork(t, edit), policy: policy}
 	for range n.Chain.Producers {
 		node := &producerMachine{}
 		node.replaceDisk()
-		n.check(producer.CreateLog(node.fileSystem))
+		n.check(agreement.CreateLog(node.fileSystem))
 		n.producers = append(n.producers, node)
 	}
 	n.startHosts(n.hosts...)
@@ -78,7 +80,7 @@ func (n *fullNetwork) waitForBlocks(count uint64, timeout time.Duration) {
 
 // censorPolicy includes a transfer only when a list forces it to.
 type censorPolicy struct {
-	producer.HonestPolicy
+	proposal.HonestPolicy
 	isRushing, ignoresLists bool
 }
 

@@ -61,14 +61,14 @@ func LoadFinalState(ctx context.Context, configuration *config.Config) (_ *state
 	if err := p.openStorage(api.RoleProducer); err != nil {
 		return nil, nil, err
 	}
-	final, err := producer.LoadFinalState(producer.Options{
+	stored, err := producer.OpenLedger(producer.Options{
 		Chain: chain, FileSystem: p.directory, Database: p.database, Settings: configuration.Producer,
 		LoadGenesisState: func() (*state.State, error) { return p.loadGenesisState(ctx) },
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	certificate := p.records.GetLatestCertificate()
+	final, certificate := stored.GetState(), p.records.GetLatestCertificate()
 	if number, root := final.GetHead(); certificate.Header.Number < number || certificate.Header.StateRoot != root {
 		return nil, nil, fmt.Errorf("the stored state has number %d, but the latest stored certificate has number %d; let this producer catch up, or export from another",
 			number, certificate.Header.Number)

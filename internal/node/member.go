@@ -7,7 +7,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
-	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -58,7 +58,7 @@ func InitializeData(path string, private *keys.Private, chainID protocol.Hash) e
 	}
 	defer directory.Close()
 	if private.Role == api.RoleProducer {
-		return producer.CreateLog(directory)
+		return agreement.CreateLog(directory)
 	}
 	return signer.CreateRecord(directory, chainID, private.NodeKey.PublicKey())
 }

@@ -3,6 +3,7 @@ package producer_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,12 +24,17 @@ func TestRetryOfATransferWhoseBlockIsNotStoredIsNeverNonceUsed(t *testing.T) {
 			n.crash(3)
 			n.start(3)
 			n.runWithLoad(0, 12)
+			n.waitUntilReady(3, 5*time.Second)
 		},
 		"skipped by a snapshot": func(n *network) {
 			n.runWithLoad(0, 7)
 			n.wipe(3)
 			dropMessages(n, func(_, _ wire.Peer, blocks *wire.Blocks) bool { return blocks.FirstNumber < 8 })
 			n.start(3)
+			n.waitUntil(5*time.Second, "producer 3 to lack only old blocks", func() bool {
+				status := n.nodes[3].producer.GetStatus()
+				return !status.Ready && strings.HasPrefix(status.Detail, "restoring blocks") && status.FinalNumber == n.getFinalNumber()
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,7 +51,6 @@ func TestRetryOfATransferWhoseBlockIsNotStoredIsNeverNonceUsed(t *testing.T) {
 			}
 			old := pay(0)
 			loseBlock(n)
-			n.waitUntilReady(3, 5*time.Second)
 			recent := pay(3)
 			_, err := n.submitOne(3, old)
 			n.checkErrorCode(err, api.CodePruned)

@@ -8,15 +8,16 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // faultyPolicy makes the block of one height invalid, and accepts that block from others.
 type faultyPolicy struct {
-	producer.HonestPolicy
+	proposal.HonestPolicy
 	height uint64
 	extra  *mempool.Entry
 	edit   func(*state.Execution)
@@ -29,7 +30,7 @@ func (p *faultyPolicy) SelectTransfers(height uint64, _ *protocol.Header, listed
 	return slices.Concat(listed, pending)
 }
 
-func (p *faultyPolicy) ExecuteBlock(input producer.BlockInput) (*state.Execution, error) {
+func (p *faultyPolicy) ExecuteBlock(input proposal.BlockInput) (*state.Execution, error) {
 	if input.Height != p.height {
 		return p.HonestPolicy.ExecuteBlock(input)
 	}
@@ -112,7 +113,7 @@ func (n *network) equivocate(leader wire.Peer) {
 		if proposal := ordering.Messages[0]; proposal.Step == 1 {
 			if receiver%2 == 1 {
 				proposal.HeaderHash = second.Hash()
-				proposal.Signature = n.NodeKeys[leader].Sign(producer.BuildOrderingMessage(n.Chain, ordering.Height, &proposal))
+				proposal.Signature = n.NodeKeys[leader].Sign(agreement.BuildOrderingMessage(n.Chain, ordering.Height, &proposal))
 			}
 			sendForged(&wire.Ordering{Height: ordering.Height, Messages: []wire.OrderingMessage{proposal}}, receiver)
 		}
@@ -214,7 +215,7 @@ func TestFraudInFinalBlockHaltsProducerAcrossRestarts(t *testing.T) {
 
 // censorPolicy proposes no transfer from the mempool, and can ignore lists.
 type censorPolicy struct {
-	producer.HonestPolicy
+	proposal.HonestPolicy
 	isIgnoringLists bool
 }
 

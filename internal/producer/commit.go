@@ -1,134 +1,144 @@
 package producer
 
 import (
-	"errors"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
+	"github.com/sitarapay/bucketchain/internal/producer/instance"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maintenance tracks the background work of the block store. At most one job of each kind runs.
-type maintenance struct {
-	progress                      blockstore.Progress
-	isMaintaining, isSnapshotting bool
-}
+// This file moves the producer from one instance to the next.
 
-// commitIfReady commits the next block once it is both certified and executed.
-func (p *Producer) commitIfReady() {
-	certificate := p.finality.next
-	if certificate == nil || !p.height.isOpen() {
-		return
-	}
-	if c := p.findCandidate(certificate.Header.Hash()); c != nil && c.phase == phaseValid {
-		p.commit(certificate, c.block, c)
-	}
-}
-
-// commit closes the open height, serves the block's receipts, makes it durable and starts the next height.
-// c is the block's candidate, whose body is stored, or nil for a block that was obtained after it became final.
-func (p *Producer) commit(certificate *protocol.Certificate, block *executedBlock, c *candidate) {
-	h, header := p.height, &certificate.Header
-	if p.records.FindSealedFraudProof(header.Hash()) != nil {
-		// The stored certificate keeps the alarm raised after a restart.
-		p.closeHeight()
-		p.write(func() error { return p.records.PutCertificate(certificate) }, func() { p.halt(describeFinalFraud(header)) })
-		return
-	}
-	p.closeHeight()
-	p.markStage(api.StageCertificate) // The certificate may have arrived before the height started.
-	// A client that has a receipt of this block must not be told that finality is stalled.
-	p.recordNewHead(header)
+// startSession opens the instance of session. The outcome of every earlier height must be durable.
+func (p *Producer) startSession(session *agreement.Session) {
+	p.session = session
+	p.certifier.Advance(session.Height)
+	p.lists.Advance(session.Parent.Header.Number)
+	session.Start(p.pacer.getDueDelay(session.Instance, p.options.Policy.GetBlockInterval(p.Chain)), p.guard.IsVotingAllowed(session.Height))
+	p.early.Replay(p.HandleMessage)
 	p.publishStatus()
-	if sealed := p.findSealedBlock(header.Hash()); sealed != nil {
-		p.writeVotes(sealed)
+	p.finishInstanceIfReady()
+}
+
+// closeSession ends all work on the open instance.
+func (p *Producer) closeSession() {
+	p.session.Loop.Close()
+	p.session.Blocks.Release()
+	p.certifier.Stop(p.session.Instance)
+	p.syncer.Rebuilder.Release(p.session.Height)
+	p.metrics.rounds.Add(float64(p.session.GetRound() + 1))
+}
+
+// finishInstanceIfReady commits the next block once it is both certified and executed, or skips a void height.
+func (p *Producer) finishInstanceIfReady() {
+	session := p.session
+	if !session.IsOpen() || p.node.Loop.IsClosed() {
+		return
 	}
-	var servedTime time.Time
-	final := blockstore.Final{Certificate: certificate, Block: block.receipts}
-	p.write(func() (err error) {
-		servedTime, err = p.applyFinal(final, block.changes, c != nil)
-		return err
-	}, func() {
-		p.pacing.startTime = time.Time{}
-		if c != nil {
-			p.pacing.startTime, h.stageTimes[api.StageCommit] = c.startTime, servedTime
-			p.recordTimings(h, header, c.isOwn)
+	if certificate := p.backlog.GetNext(); certificate != nil {
+		if block := session.Blocks.GetValid(certificate.Header.Hash()); block != nil {
+			p.commit(certificate, block, true)
+			return
 		}
-		p.adaptBlockLimit(len(block.body.Transfers))
-		p.maintenance.progress.BlockCount++
-		p.maintenance.progress.TransferCount += uint64(len(block.body.Transfers))
-		p.maintainStore(certificate)
-		p.observeFinal(certificate)
-		p.logger.Debug("block is final", "number", header.Number, "height", header.Height, "transactions", header.TransactionCount)
-		p.finishCommit(certificate, c != nil)
+	}
+	if void := p.tracker.GetVoid(); void != nil && void.Height >= session.Height && void.ParentHash == session.ParentHash {
+		p.skipVoidHeight(void)
+	}
+}
+
+// skipVoidHeight drops the instance's candidates. That is the whole rollback, because executing a block changes
+// neither the state nor the mempool.
+func (p *Producer) skipVoidHeight(void *protocol.VoidCertificate) {
+	p.metrics.voidedHeights.Inc()
+	message, parent := &wire.Void{Certificate: *void}, p.session.Parent
+	p.node.Network.Send(message, p.node.Producers...)
+	if p.liveness.PredictLeader(void.Height+1) == p.node.Self {
+		p.node.Network.Send(message, p.node.Hosts...)
+	}
+	p.closeSession()
+	p.node.Write(func() error { return p.Ledger.Store.PutVoid(void) }, func() { p.startInstance(parent, void) })
+}
+
+func (p *Producer) startInstance(parent *protocol.Certificate, void *protocol.VoidCertificate) {
+	p.startSession(agreement.NewSession(instance.New(p.node, parent, void), p.agreement))
+	p.syncer.Advance()
+}
+
+// beginCommit closes the open instance. wasFollowed reports that this producer took part in the new head's instance.
+func (p *Producer) beginCommit(head *protocol.Certificate, wasFollowed bool) {
+	p.closeSession()
+	p.backlog.Advance(head)
+	if !wasFollowed {
+		p.guard.HandleCatchUp()
+	}
+	p.publishStatus()
+}
+
+// commit serves the block's receipts, makes it durable and starts the next instance.
+func (p *Producer) commit(certificate *protocol.Certificate, block *proposal.Valid, wasFollowed bool) {
+	session, header := p.session, &certificate.Header
+	session.MarkStage(api.StageCertificate) // The certificate may have arrived before the instance started.
+	p.beginCommit(certificate, wasFollowed)
+	var servedTime time.Time
+	p.node.Write(func() error {
+		err := p.Ledger.Commit(certificate, block.Block, wasFollowed, func() {
+			p.NotifyChange()
+			servedTime = p.node.Loop.Now()
+		})
+		if err != nil {
+			return err
+		}
+		p.admission.Pool.Finalize(mempool.NewHead(header), block.Body.Transfers)
+		return p.options.Database.Sync()
+	}, func() {
+		if wasFollowed {
+			session.MarkStageAt(api.StageCommit, servedTime)
+			p.options.Records.PutTimings(session.GetTimings(header, block.IsOwn))
+		}
+		p.pacer.startTime = block.StartTime
+		p.admission.HandleCommit(len(block.Body.Transfers), block.StartTime)
+		p.maintainer.HandleCommit(certificate)
+		p.metrics.observeFinal(certificate, block.StartTime, session.GetStageTime(api.StageCertificate))
+		p.node.Logger.Debug("block is final", "number", header.Number, "height", header.Height, "transactions", header.TransactionCount)
+		p.startInstance(certificate, nil)
 	})
 }
 
-// applyFinal runs outside the loop and returns when receipts became available. They need no write: the block's body
-// is durable on a quorum of producers, and the hosts that signed it keep its transactions.
-func (p *Producer) applyFinal(final blockstore.Final, changes *state.ChangeSet, hasBody bool) (servedTime time.Time, err error) {
-	p.headMutex.Lock()
-	p.store.Publish(final)
-	p.changes.notify()
-	servedTime = p.loop.Now()
-	err = p.accounts.Commit(changes)
-	p.headMutex.Unlock()
-	if err != nil {
-		return servedTime, err
-	}
-	err = errors.Join(p.records.PutCertificate(final.Certificate), p.store.WriteFinal(final, hasBody))
-	p.pool.Finalize(mempool.NewHead(&final.Block.Header), final.Block.Transfers)
-	return servedTime, errors.Join(err, p.options.Database.Sync())
+// follower implements blocksync.Follower.
+type follower struct{ *Producer }
+
+func (f follower) IsCommitting() bool { return !f.session.IsOpen() }
+
+func (f follower) IsExecuting(hash protocol.Hash) bool { return f.session.Blocks.HasBody(hash) }
+
+func (f follower) AcceptCertificate(certificate *protocol.Certificate, onAccepted func()) {
+	f.tracker.AcceptCertificate(certificate, f.node.Loop.Guard(onAccepted))
 }
 
-// finishCommit starts the height after the new head. wasFollowed reports that this producer took part in its block.
-func (p *Producer) finishCommit(head *protocol.Certificate, wasFollowed bool) {
-	if head.Header.Number > p.finality.highest.Header.Number {
-		p.finality.highest = head
-	}
-	if !wasFollowed {
-		p.recovery.restart()
-	}
-	// Timers of the closed height keep it reachable for a while.
-	p.height.candidates = nil
-	p.startHeight(p.newHeight(head, nil))
-	p.advanceCatchUp()
+func (f follower) CommitFetchedBlock(certificate *protocol.Certificate, block *ledger.Block) {
+	f.commit(certificate, &proposal.Valid{Block: block}, false)
 }
 
-// maintainStore runs between a commit and the next height, when the state is that of head.
-func (p *Producer) maintainStore(head *protocol.Certificate) {
-	m := &p.maintenance
-	if !m.isMaintaining {
-		m.isMaintaining = true
-		p.write(p.store.Maintain, func() { m.isMaintaining = false })
-	}
-	// Producers have different thresholds, so that they do not all write a snapshot at once.
-	accounts := p.getAccounts()
-	accountCount := accounts.GetAccountCount()
-	if m.isSnapshotting || !p.store.IsSnapshotDue(m.progress, accountCount+accountCount*p.options.Index/(2*len(p.peers))) {
-		return
-	}
-	m.isSnapshotting, m.progress = true, blockstore.Progress{}
-	snapshot := accounts.OpenSnapshot()
-	p.write(func() error {
-		defer snapshot.Close()
-		return p.store.WriteSnapshot(head, snapshot)
-	}, func() { m.isSnapshotting = false })
-}
-
-func (p *Producer) recordTimings(h *height, header *protocol.Header, isLeader bool) {
-	timings := api.BlockTimings{
-		Number: header.Number, Height: header.Height, IsLeader: isLeader, TimestampMS: header.TimestampMS,
-		TransactionCount: header.TransactionCount, StagesMS: map[string]float64{},
-	}
-	for stage, stageTime := range h.stageTimes {
-		timings.StagesMS[stage] = float64(stageTime.Sub(getTimestamp(header))) / float64(time.Millisecond)
-	}
-	p.records.PutTimings(timings)
-	if !p.pacing.startTime.IsZero() {
-		p.metrics.finalityTime.Observe(h.stageTimes[api.StageCertificate].Sub(p.pacing.startTime).Seconds())
-	}
+func (f follower) InstallSnapshot(certificate *protocol.Certificate, accounts *state.State) {
+	f.beginCommit(certificate, false)
+	f.node.Write(func() error {
+		if err := f.Ledger.InstallSnapshot(certificate, accounts); err != nil {
+			return err
+		}
+		f.admission.Pool.Reload(mempool.NewHead(&certificate.Header))
+		f.NotifyChange()
+		return nil
+	}, func() {
+		f.node.Logger.Info("installed a snapshot", "number", certificate.Header.Number, "accounts", accounts.GetAccountCount())
+		f.maintainer.HandleSnapshot()
+		f.pacer = pacer{}
+		f.startInstance(certificate, nil)
+	})
 }

@@ -1,158 +1,146 @@
 package producer
 
 import (
-	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
-// maxEarlyMessages is the count of one producer's buffered messages: those of several rounds.
-const maxEarlyMessages = 32
-
-// earlyMessage arrived before its height started, or before the seal that it refers to.
-type earlyMessage struct {
-	height  uint64
-	message wire.Message
-}
+// repairDelay is how long a producer may lag before it is sent what it lacks, and the time between such sends.
+const repairDelay = 150 * time.Millisecond
 
 // HandleMessage implements wire.Handler.
 func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
-	if p.gossip.HandleMessage(sender, message) || p.loop.isClosed || p.distributor.HandleMessage(sender, message) {
+	if p.gossip.HandleMessage(sender, message) || p.node.Loop.IsClosed() || p.certifier.HandleMessage(sender, message) || p.lists.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {
 	case *wire.Final:
-		p.handleCertificate(sender, &message.Certificate)
+		p.handleFinal(sender, &message.Certificate)
 	case *wire.FinalRequest:
-		p.serveFinal(sender, message)
+		p.server.HandleFinalRequest(sender, message)
 	case *wire.Void:
-		p.handleVoid(sender, &message.Certificate)
+		p.tracker.HandleVoid(sender, &message.Certificate)
 	case *wire.SealedBlock:
 		p.handleSealedBlock(sender, message)
-	case *wire.SealedBlockRequest:
-		p.serveSealedBlock(sender, message)
-	case *wire.CertifiedList:
-		p.handleList(sender, &message.List)
-	case *wire.ListRequest:
-		p.serveLists(sender, message)
 	default:
-		if sender.IsProducer(p.chain) {
-			p.handleProducerMessage(sender, message)
-		} else {
+		if !sender.IsProducer(p.Chain) {
 			p.handleHostMessage(sender, message)
+		} else if !p.syncer.HandleMessage(sender, message) && !p.server.HandleMessage(sender, message) {
+			p.handleProducerMessage(sender, message)
 		}
 	}
 }
 
 func (p *Producer) handleHostMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {
-	case *wire.Vote:
-		p.handleVote(sender, message)
-	case *wire.VoidVote:
-		p.handleVoidVote(sender, message)
-	case *wire.ListConfirmed:
-		p.handleListConfirmed(sender, message)
-	case *wire.SealAnswer:
-		p.handleSealAnswer(sender, message)
 	case *wire.StoredBucket:
-		p.handleStoredBucket(sender, message)
+		p.syncer.Rebuilder.HandleStoredBucket(sender, message)
+	case *wire.SealAnswer:
+		if sealed := p.guard.HandleSealAnswer(sender, message); sealed != nil {
+			// The host also has the parent and void certificates behind the seal.
+			p.handleSealedBlock(sender, &wire.SealedBlock{Sealed: *sealed})
+			p.node.Network.Send(&wire.SealedBlockRequest{HeaderHash: sealed.Header.Hash()}, sender)
+		}
 	}
 }
 
 func (p *Producer) handleProducerMessage(sender wire.Peer, message wire.Message) {
+	height := p.session.Height
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		p.handleHeartbeat(sender, message)
+		return
 	case *wire.Transfers:
-		p.handleForwardedTransfers(sender, message.Transfers)
+		p.admission.HandleForwardedTransfers(sender, message.Transfers)
+		return
+	case *wire.ProposalBodyRequest:
+		block := p.session.Blocks.GetExecuted(message.HeaderHash)
+		p.node.Serve(sender, func() (wire.Message, error) { return p.agreement.Proposals.ReadBody(message, block) })
+		return
 	case *wire.Ordering:
-		if p.isForOpenHeight(sender, message.Height, message) {
-			p.handleOrdering(sender, message)
-		}
+		height = message.Height
 	case *wire.SealShare:
-		if p.isForOpenHeight(sender, message.Height, message) {
-			p.addSealShare(int(sender), message)
-		}
+		height = message.Height
 	case *wire.ProposalBody:
-		if p.isForOpenHeight(sender, message.Header.Height, message) {
-			p.handleBody(sender, message)
-		}
-	case *wire.MissingTransfers:
-		p.handleMissingTransfers(sender, message)
-	case *wire.ProposalPayload:
-		p.handleProposalPayload(sender, message)
-	case *wire.Blocks:
-		p.handleBlocks(sender, message)
-	case *wire.SnapshotManifest:
-		p.handleSnapshotManifest(sender, message)
-	case *wire.SnapshotChunk:
-		p.handleSnapshotChunk(sender, message)
-	default:
-		p.serveProducer(sender, message)
+		height = message.Header.Height
+	}
+	if height > p.session.Height {
+		p.early.Add(sender, height, message)
+	} else if height == p.session.Height && p.session.IsOpen() {
+		p.session.HandleMessage(sender, message)
 	}
 }
 
 // HandleConnect implements wire.Handler. It sends the peer what it may have missed.
 func (p *Producer) HandleConnect(peer wire.Peer) {
 	p.gossip.HandleConnect(peer)
-	if p.loop.isClosed {
-		return
-	}
-	if peer.IsProducer(p.chain) {
-		p.peers[peer].isDisconnected, p.peers[peer].mayLackTransfers = false, true
-		p.network.Send(p.newHeartbeat(), peer)
-		p.resendOrdering(peer)
-		return
-	}
-	p.responsiveness.SetConnected(peer.HostIndex(p.chain), true)
-	p.queryFinalityAtStart(peer)
-	if h := p.height; h.isOpen() && h.sealed != nil {
-		p.network.Send(p.newSealedBlockMessage(h.sealed, true), peer)
+	p.tracker.SendEvidence(peer)
+	switch {
+	case p.node.Loop.IsClosed():
+	case peer.IsProducer(p.Chain):
+		p.liveness.SetConnected(peer, true)
+		p.admission.HandleConnect(peer)
+		p.node.Network.Send(p.newHeartbeat(), peer)
+		if p.session.IsOpen() {
+			p.session.Resend(peer)
+		}
+	default:
+		p.certifier.SetConnected(peer, true)
+		p.announcer.handleConnect(peer)
+		if message := p.certifier.GetSealedBlock(p.session.Instance, 0); message != nil {
+			p.node.Network.Send(message, peer)
+		}
 	}
 }
 
 // HandleDisconnect implements wire.Handler.
 func (p *Producer) HandleDisconnect(peer wire.Peer) {
-	if !peer.IsProducer(p.chain) {
-		p.responsiveness.SetConnected(peer.HostIndex(p.chain), false)
+	if !peer.IsProducer(p.Chain) {
+		p.certifier.SetConnected(peer, false)
 		return
 	}
-	p.peers[peer].isDisconnected = true
-	if !p.loop.isClosed && p.height.isOpen() {
-		p.suspectLeader()
+	p.liveness.SetConnected(peer, false)
+	if !p.node.Loop.IsClosed() && p.session.IsOpen() {
+		p.session.SuspectLeader()
 	}
 }
 
-// isForOpenHeight reports whether height is the open one. It buffers the message of a later height.
-func (p *Producer) isForOpenHeight(sender wire.Peer, height uint64, message wire.Message) bool {
-	if height > p.height.index {
-		p.bufferEarly(sender, height, message)
+func (p *Producer) newHeartbeat() *wire.Heartbeat {
+	return &wire.Heartbeat{
+		FinalNumber: p.Ledger.Store.GetHead().Header.Number, Height: p.session.Height, HasSeal: p.session.IsSealed(),
+		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.session.Height), Missing: p.server.ListMissingBlocks(),
 	}
-	return height == p.height.index && p.height.isOpen()
 }
 
-// bufferEarly keeps the sender's latest messages, with at most one proposal body.
-func (p *Producer) bufferEarly(sender wire.Peer, height uint64, message wire.Message) {
-	buffered, limit := p.early[sender], maxEarlyMessages
-	if _, isBody := message.(*wire.ProposalBody); isBody {
-		buffered = slices.DeleteFunc(buffered, func(old earlyMessage) bool {
-			_, isOldBody := old.message.(*wire.ProposalBody)
-			return isOldBody
-		})
+func (p *Producer) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) {
+	p.liveness.HandleHeartbeat(sender, heartbeat)
+	if p.session.IsOpen() && !p.guard.IsFinished() {
+		p.guard.Advance(p.session)
+		p.publishStatus()
 	}
-	if !sender.IsProducer(p.chain) {
-		limit += int(min(p.chain.BucketCount, p.chain.Hosts[sender.HostIndex(p.chain)].CheckerCount))
+	if message := p.findRepair(heartbeat); message != nil && p.node.IsTimerDue(&p.nextRepairs[sender], repairDelay) {
+		p.node.Network.Send(message, sender)
 	}
-	p.early[sender] = append(slices.Delete(buffered, 0, max(0, len(buffered)+1-limit)), earlyMessage{height, message})
+	p.admission.ResendTransfersIfDue(sender, heartbeat)
 }
 
-// replayEarly delivers the buffered messages again. Those that are still early return to the buffer.
-func (p *Producer) replayEarly(senders []wire.Peer) {
-	for _, sender := range senders {
-		buffered := p.early[sender]
-		p.early[sender] = nil
-		for _, early := range buffered {
-			p.HandleMessage(sender, early.message)
+// findRepair returns the proof of progress that the sender of heartbeat lacks, or nil.
+func (p *Producer) findRepair(heartbeat *wire.Heartbeat) wire.Message {
+	session := p.session
+	finalNumber := session.Parent.Header.Number
+	switch {
+	case heartbeat.FinalNumber < finalNumber:
+		if heartbeat.FinalNumber+1 < finalNumber || p.status.GetTimeSinceHead() >= repairDelay {
+			return &wire.Final{Certificate: *session.Parent}
+		}
+	case heartbeat.FinalNumber > finalNumber:
+	case heartbeat.Height < session.Height && session.Void != nil:
+		return &wire.Void{Certificate: *session.Void}
+	case heartbeat.Height == session.Height && !heartbeat.HasSeal:
+		if message := p.certifier.GetSealedBlock(session.Instance, repairDelay); message != nil {
+			return message
 		}
 	}
+	return nil
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -29,7 +31,7 @@ type node struct {
 	records    *records.Store
 	producer   *producer.Producer
 	host       *checker.Host
-	policy     producer.Policy
+	policy     proposal.Policy
 	clockSkew  time.Duration
 	fatalError error
 }
@@ -63,7 +65,7 @@ func newNetwork(t *testing.T, producerCount int, edit func(*testchain.Options)) 
 		machine := &node{fileSystem: storage.NewMemoryFileSystem(), database: storage.NewMemoryDatabase()}
 		n.nodes = append(n.nodes, machine)
 		if index < producerCount {
-			n.check(producer.CreateLog(machine.fileSystem))
+			n.check(agreement.CreateLog(machine.fileSystem))
 		} else {
 			n.createHostRecord(index)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -39,6 +40,6 @@ type Options struct {
 	OnFatal  func(error)
 	Settings Settings
 
-	// Policy is nil for HonestPolicy.
-	Policy Policy
+	// Policy is nil for proposal.HonestPolicy.
+	Policy proposal.Policy
 }

@@ -1,85 +1,72 @@
 package producer
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
-	"github.com/sitarapay/bucketchain/internal/ledger/records"
-	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
+	"github.com/sitarapay/bucketchain/internal/ledger/query"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
-	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/admission"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
+	"github.com/sitarapay/bucketchain/internal/producer/certification"
+	"github.com/sitarapay/bucketchain/internal/producer/instance"
+	"github.com/sitarapay/bucketchain/internal/producer/lists"
+	"github.com/sitarapay/bucketchain/internal/producer/liveness"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
+	"github.com/sitarapay/bucketchain/internal/producer/rejoin"
+	"github.com/sitarapay/bucketchain/internal/producer/sealing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	// tickInterval is the resolution of every retry timer.
-	tickInterval = 50 * time.Millisecond
-	// sustainedBlockSize bounds the block size from which the default mempool limit is derived.
-	sustainedBlockSize = 60_000
+// tickInterval is the resolution of every retry timer.
+const tickInterval = 50 * time.Millisecond
+
+var (
+	_ service.Producer = (*Producer)(nil)
+	_ wire.Handler     = (*Producer)(nil)
 )
 
-// Producer implements wire.Handler and service.Producer.
+// Producer implements wire.Handler and service.Producer. Only the methods of the latter are safe for concurrent use.
 type Producer struct {
-	// These fields are safe for concurrent use.
-	options  Options
-	chain    *protocol.Chain
-	settings Settings
-	policy   Policy
-	network  wire.Network
-	logger   *slog.Logger
-	records  *records.Store
-	store    *blockstore.Store
-	pool     *mempool.Pool
-	metrics  *metrics
-	monitor  *health.Monitor
-	// others holds every other producer, and hosts every host.
-	others, hosts []wire.Peer
-	// headMutex is held for writing while the head of store and accounts differ.
-	headMutex sync.RWMutex
-	accounts  *state.State
-	status    atomic.Pointer[statusSnapshot]
-	changes   notifier
-	admission admission
+	*query.Service
+	node    *environment.Environment
+	options Options
 
-	// The remaining fields belong to the loop. loop closes when the producer halts.
-	loop   *scope
-	random *rand.Rand
-	// uptime advances by tickInterval on each tick, so neither a pause nor a clock step affects retry timers.
-	uptime         time.Duration
-	gossip         *gossip.Gossip
-	distributor    *relay.Distributor
-	verifier       *aggregator.Verifier
-	responsiveness *aggregator.Responsiveness
-	log            *orderingLog
-	// verifications checks peers' certificates, seals and lists. requests answers their requests for data.
-	verifications, requests *fairQueue
-	// bannedUntil holds the uptime before which a host's data is not verified.
-	bannedUntil map[wire.Peer]time.Duration
+	tracker    *finality.Tracker
+	gossip     *gossip.Gossip
+	liveness   *liveness.Table
+	admission  *admission.Controller
+	lists      *lists.Store
+	agreement  *agreement.Options
+	certifier  *certification.Certifier
+	guard      *rejoin.Guard
+	maintainer *ledger.Maintainer
+	backlog    *blocksync.Backlog
+	syncer     *blocksync.Syncer
+	server     *blocksync.Server
+	status     *status
+	metrics    *metrics
 
-	// height is closed while its outcome is being committed.
-	height       *height
-	sealedBlocks []*sealedBlock
-	early        [][]earlyMessage
-	peers        []peerState
-	lists        []*certifiedList
-	pacing       pacing
-	intake       intake
-	finality     finality
-	maintenance  maintenance
-	recovery     recovery
-	catchUp      catchUp
-	rebuild      *rebuild
-	health       condition
+	// session belongs to the latest instance. It is closed while that instance's outcome is being written.
+	session *agreement.Session
+	// early holds the producers' messages of later heights.
+	early     *instance.EarlyMessages
+	pacer     pacer
+	announcer announcer
+	// nextHeartbeat is an uptime, like each producer's element of nextRepairs.
+	nextHeartbeat time.Duration
+	nextRepairs   []time.Duration
+	hasFailed     bool
 }
 
 // New loads the producer's blocks, state and log from disk.
@@ -91,150 +78,160 @@ func New(options Options) (*Producer, error) {
 	if err := options.Settings.Validate(); err != nil {
 		return nil, err
 	}
-	self := wire.Peer(options.Index)
-	p := &Producer{
-		options: options, chain: chain, settings: options.Settings, policy: options.Policy, network: options.Network,
-		logger: options.Logger, records: options.Records, random: options.Random, loop: newScope(options.Loop),
-		others: slices.Delete(wire.ListProducers(chain), options.Index, options.Index+1), hosts: wire.ListHosts(chain),
-		early: make([][]earlyMessage, len(chain.Producers)+len(chain.Hosts)), peers: make([]peerState, len(chain.Producers)),
-		responsiveness: aggregator.NewResponsiveness(len(chain.Hosts)), bannedUntil: map[wire.Peer]time.Duration{},
+	if options.Policy == nil {
+		options.Policy = proposal.HonestPolicy{}
 	}
-	if p.policy == nil {
-		p.policy = HonestPolicy{}
-	}
-	if p.logger == nil {
-		p.logger = slog.New(slog.DiscardHandler)
-	}
-	p.verifications, p.requests = newFairQueue(p.loop), newFairQueue(p.loop)
-	p.verifier = aggregator.NewVerifier(p.loop, chain, p.settings.WorkerCount)
-	p.pacing.blockSizer = newBlockSizer(chain)
-	p.gossip = gossip.New(gossip.Options{
-		Chain: chain, Self: self, Loop: options.Loop, Network: p.network, Records: p.records, Random: p.random, Logger: p.logger,
-		OnFraud: p.handleFraud, OnFatal: p.fail,
-	})
-	p.distributor = relay.NewDistributor(relay.Options{
-		Chain: chain, Self: self, Loop: p.loop, Network: p.network, Random: p.random, Settings: p.settings.Relay,
-	}, p.isResponsive)
-	if err := p.load(); err != nil {
+	chainLedger, err := OpenLedger(options)
+	if err != nil {
 		return nil, err
 	}
-	p.publishStatus()
-	p.metrics = newMetrics(p)
+	p := &Producer{Service: &query.Service{Chain: chain, Ledger: chainLedger}, options: options, nextRepairs: make([]time.Duration, len(chain.Producers))}
+	p.node = environment.New(options.Loop, environment.Options{
+		Chain: chain, Self: wire.Peer(options.Index), Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
+	})
+	p.early = instance.NewEarlyMessages(chain)
+	if err := p.createFollower(); err != nil {
+		return nil, err
+	}
+	if err := p.createProposer(); err != nil {
+		return nil, err
+	}
+	p.status.SetRoleState(health.RoleState{Height: p.session.Height})
+	if alarm := p.tracker.GetAlarm(); alarm != "" {
+		p.handleAlarm(alarm)
+	}
 	return p, nil
 }
 
-func openStore(options *Options) (*blockstore.Store, error) {
+// OpenLedger loads the blocks and the state on a producer's disk.
+// It uses only the Chain, FileSystem, Database, Records, LoadGenesisState and Settings of options.
+func OpenLedger(options Options) (*ledger.Ledger, error) {
 	config := blockstore.Config{Chain: options.Chain, Database: options.Database, FileSystem: options.FileSystem}
 	if !options.Settings.Archive {
 		config.RetentionBlocks, config.RetentionBytes = options.Settings.RetentionBlocks, options.Settings.RetentionBytes
 	}
-	return blockstore.Open(config)
+	return ledger.Open(config, options.Records, options.LoadGenesisState)
 }
 
-// LoadFinalState returns the state after the last final block on a stopped producer's disk.
-// It uses only the Chain, FileSystem, Database, LoadGenesisState and Settings of options.
-func LoadFinalState(options Options) (*state.State, error) {
-	store, err := openStore(&options)
-	if err != nil {
-		return nil, err
-	}
-	accounts, _, err := store.LoadState(options.LoadGenesisState)
-	return accounts, err
+// createFollower creates the components that follow the final chain.
+func (p *Producer) createFollower() (err error) {
+	node, options, head := p.node, &p.options, p.Ledger.Store.GetHead()
+	p.liveness, p.backlog, p.announcer = liveness.NewTable(node), blocksync.NewBacklog(node, head), announcer{Environment: node}
+	p.maintainer, p.server = ledger.NewMaintainer(node, p.Ledger), blocksync.NewServer(node, p.Ledger)
+	p.syncer = blocksync.NewSyncer(blocksync.Options{
+		Environment: node, Ledger: p.Ledger, Backlog: p.backlog, Rebuilder: &blocksync.Rebuilder{Environment: node},
+		Follower: follower{p}, GetClaim: p.liveness.GetHeartbeat, SnapshotDistance: options.Settings.SnapshotSyncDistance,
+	})
+	p.gossip = gossip.New(gossip.Options{
+		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Network: node.Network, Records: options.Records, Random: node.Random, Logger: node.Logger,
+		OnFraud: p.handleFraud, OnFatal: p.fail,
+	})
+	p.status = newStatus(node, health.NewMonitor(health.Options{
+		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
+		IsReachable: func(peer wire.Peer) bool { return p.certifier.IsResponsive(peer) }, MaxClockLag: p.Chain.MaxClockDrift() / 2,
+	}, head.Header.Number))
+	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
+	p.tracker, err = finality.Open(finality.Options{
+		Chain: p.Chain, Loop: options.Loop, Network: node.Network, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
+		OnCertificate: p.handleCertificate, OnVoid: func(*protocol.VoidCertificate) { p.finishInstanceIfReady() }, OnAlarm: p.handleAlarm, OnFatal: p.fail,
+	})
+	return err
 }
 
-func (p *Producer) load() (err error) {
-	if p.store, err = openStore(&p.options); err != nil {
-		return err
-	}
-	if p.accounts, p.maintenance.progress, err = p.store.LoadState(p.options.LoadGenesisState); err != nil {
-		return err
-	}
-	head := p.store.GetHead()
-	p.monitor = health.NewMonitor(health.Options{
-		Chain: p.chain, Self: wire.Peer(p.options.Index), Loop: p.options.Loop, Logger: p.logger, Metrics: p.options.Metrics,
-		IsReachable: p.isResponsive, MaxClockLag: p.chain.MaxClockDrift() / 2,
-	}, head.Header.Number)
-	poolConfig := mempool.NewConfig(min(int(p.chain.MaxBlockTransactions), sustainedBlockSize))
-	if p.settings.MempoolTransfers > 0 {
-		poolConfig = mempool.NewConfig((p.settings.MempoolTransfers + 2) / 3)
-	}
-	p.pool = mempool.New(poolConfig, nonceReader{p}, mempool.NewHead(&head.Header))
-	lists, err := p.store.GetLists()
+// createProposer creates the components that make blocks.
+func (p *Producer) createProposer() (err error) {
+	node, options, settings := p.node, &p.options, &p.options.Settings
+	p.admission = admission.New(admission.Options{
+		Environment: node, Ledger: p.Ledger, MempoolTransfers: settings.MempoolTransfers, WorkerCount: settings.WorkerCount, CheckReady: p.status.checkAdmission,
+	})
+	p.IsPending = func(id protocol.Hash) bool { return p.admission.Pool.Get(id) != nil }
+	p.lists, err = lists.Open(lists.Options{Environment: node, Ledger: p.Ledger, Pool: p.admission.Pool, IsHonored: options.Policy.IsListHonored, OnList: p.handleList})
 	if err != nil {
 		return err
 	}
-	for _, list := range lists {
-		p.lists = append(p.lists, &certifiedList{CertifiedList: list, hash: list.Proposal.Hash()})
-	}
-	void, err := p.store.GetVoid()
+	p.certifier = certification.New(certification.Options{
+		Environment: node, Records: options.Records, Gossip: p.gossip, Liveness: p.liveness, WorkerCount: settings.WorkerCount,
+		DisableBackupPrediction: settings.DisableBackupPrediction, Relay: settings.Relay, GetListSet: p.lists.GetListSet,
+		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
+	})
+	void, err := p.Ledger.Store.GetVoid()
 	if err != nil {
 		return err
 	}
-	if p.log, err = openLog(p.options.FileSystem, p.loop, p.logger, p.fail); err != nil {
+	log, err := agreement.OpenLog(node, options.FileSystem)
+	if err != nil {
 		return err
 	}
-	p.height = p.newHeight(head, void)
-	p.finality.highest = head
-	p.recovery.start(p.log, p.height.index)
-	return p.loadAlarm()
+	p.agreement = &agreement.Options{
+		NodeKey: options.NodeKey, Log: log, Liveness: p.liveness, Admission: p.admission, Lists: p.lists,
+		ProposeTimeout: time.Duration(settings.ProposeTimeoutMS) * time.Millisecond,
+		Sealing:        &sealing.Options{SealKey: options.SealKey, HasSentBadShare: make([]bool, len(p.Chain.Producers)), Halt: p.halt},
+		Proposals: &proposal.Services{
+			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
+			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
+			IsCertificateVerified: func(hash protocol.Hash) bool { return p.tracker.FindCertificate(hash) != nil },
+			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock,
+		},
+		OnValid: p.handleValidBlock, OnSeal: p.acceptSeal, OnLead: p.announcer.announce,
+	}
+	p.session = agreement.NewSession(instance.New(node, p.Ledger.Store.GetHead(), void), p.agreement)
+	p.guard = rejoin.NewGuard(node, log, p.liveness, p.backlog, p.session.Height)
+	return nil
 }
 
 // Close releases the write-ahead log. The loop must have stopped.
-func (p *Producer) Close() error {
-	if p.log.file == nil {
-		return nil
-	}
-	return p.log.file.Close()
-}
+func (p *Producer) Close() error { return p.agreement.Log.Close() }
 
 // Start begins the producer's work. It must be called once, on the loop, before any message is delivered.
 func (p *Producer) Start() {
-	p.monitor.Start()
-	if p.loop.isClosed {
+	if p.status.Start(); p.node.Loop.IsClosed() {
 		return
 	}
-	for host, peer := range p.hosts {
-		p.responsiveness.SetConnected(host, p.network.IsConnected(peer))
-	}
-	p.health.lastFinalTime = p.loop.Now()
-	p.startHeight(p.height)
-	p.acceptCertificate(p.records.GetLatestCertificate(), false)
-	p.loop.After(tickInterval, p.tick)
+	p.backlog.Add(p.tracker.GetHead())
+	p.startSession(p.session)
+	p.node.Loop.After(tickInterval, p.tick)
 }
 
 func (p *Producer) tick() {
-	p.loop.After(tickInterval, p.tick)
-	p.uptime += tickInterval
-	p.sendHeartbeatIfDue()
-	p.advanceRecovery()
-	if h := p.height; h.isOpen() {
-		p.suspectLeader()
-		p.resendOrderingIfDue()
-		p.retryCandidates()
-		p.repeatVoteRequestIfDue()
-		p.pollFinalityIfOverdue()
+	p.node.Loop.After(tickInterval, p.tick)
+	p.node.Uptime += tickInterval
+	if p.node.IsTimerDue(&p.nextHeartbeat, liveness.HeartbeatInterval) {
+		p.node.Network.Send(p.newHeartbeat(), p.node.Producers...)
+		p.metrics.suspectedProducers.Set(float64(len(p.liveness.ListSuspected())))
+		p.metrics.unresponsiveHosts.Set(float64(len(p.certifier.ListUnresponsiveHosts())))
 	}
-	p.flushVotes()
-	p.sampleSubmissions()
-	p.advanceCatchUp()
-	p.advanceRebuild()
-	p.closeIdleSnapshots()
+	if p.session.IsOpen() {
+		p.guard.Advance(p.session)
+		p.session.Tick()
+		if p.backlog.IsEmpty() {
+			p.announcer.pollIfOverdue(p.session)
+		}
+	}
+	p.certifier.Tick()
+	p.admission.Tick()
+	p.syncer.Advance()
+	p.syncer.Rebuilder.Tick()
+	p.server.Tick()
 	p.publishStatus()
 }
 
-// isTimerDue reports whether the uptime has reached *deadline, and if so moves *deadline to interval from now.
-func (p *Producer) isTimerDue(deadline *time.Duration, interval time.Duration) bool {
-	if p.uptime < *deadline {
-		return false
-	}
-	*deadline = p.uptime + interval
-	return true
+// SubmitTransfers implements service.Producer.
+func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
+	return p.admission.SubmitTransfers(transfers)
 }
+
+// SubmitFraudProof implements service.Node.
+func (p *Producer) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error) {
+	return p.gossip.SubmitFraudProof(proof)
+}
+
+func (p *Producer) handleAlarm(reason string) { p.halt("alarm: " + reason) }
 
 // fail halts the producer after a storage failure.
 func (p *Producer) fail(err error) {
-	if !p.health.hasFailed {
-		p.health.hasFailed = true
+	if !p.hasFailed {
+		p.hasFailed = true
 		p.halt("storage failure: " + err.Error())
 		p.options.OnFatal(err)
 	}
@@ -242,40 +239,8 @@ func (p *Producer) fail(err error) {
 
 // halt permanently stops all signing. Stored data and fraud proofs are still served.
 func (p *Producer) halt(reason string) {
-	p.logger.Error("producer halted", "reason", reason)
-	p.loop.close()
-	p.health.haltReason = reason
+	p.node.Logger.Error("producer halted", "reason", reason)
+	p.node.Loop.Close()
+	p.status.haltReason = reason
 	p.publishStatus()
-}
-
-// write runs a storage operation outside the loop. It then runs onSuccess, which may be nil, or halts the producer.
-func (p *Producer) write(operation func() error, onSuccess func()) {
-	p.loop.Go(func() func() {
-		if err := operation(); err != nil {
-			return func() { p.fail(err) }
-		}
-		return onSuccess
-	})
-}
-
-// getAccounts returns the state, which a downloaded snapshot replaces.
-func (p *Producer) getAccounts() *state.State {
-	p.headMutex.RLock()
-	defer p.headMutex.RUnlock()
-	return p.accounts
-}
-
-// getFaultLimit returns the count of producers that may fail without stopping the others.
-func (p *Producer) getFaultLimit() int { return len(p.chain.Producers) - p.chain.ProducerQuorum() }
-
-// sampleHosts returns up to count connected hosts, consecutive from a random one.
-func (p *Producer) sampleHosts(count int) []wire.Peer {
-	var sample []wire.Peer
-	start := p.random.IntN(len(p.hosts))
-	for offset := 0; offset < len(p.hosts) && len(sample) < count; offset++ {
-		if peer := p.hosts[(start+offset)%len(p.hosts)]; p.network.IsConnected(peer) {
-			sample = append(sample, peer)
-		}
-	}
-	return sample
 }

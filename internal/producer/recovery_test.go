@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -228,4 +230,71 @@ func TestPrunedBlocksAreReportedAndRestartStillWorks(t *testing.T) {
 	n.checkErrorCode(err, api.CodePruned)
 	n.waitForReceipts(0, ids[len(ids)-9:], 0)
 	n.runWithLoad(0, 1)
+}
+
+func TestReplacingEveryDiskInTurnLosesNoBlock(t *testing.T) {
+	n := newNetwork(t, 4, useShortInterval)
+	n.settings.SnapshotSyncDistance = 4
+	n.startAll()
+	ids := n.runWithLoad(0, 7)
+	for index := range n.getProducers() {
+		n.wipe(index)
+		isDelayed := true
+		dropMessages(n, func(_, _ wire.Peer, blocks *wire.Blocks) bool { return isDelayed && blocks.FirstNumber < 4 })
+		n.scheduler.After(1500*time.Millisecond, func() { isDelayed = false })
+		n.start(index)
+		n.waitUntilReady(index, 8*time.Second)
+		n.waitForReceipts(index, ids, 0)
+	}
+}
+
+func TestSlowSnapshotIsInstalledOnce(t *testing.T) {
+	n := newNetwork(t, 4, useShortInterval)
+	n.settings.SnapshotSyncDistance = 2
+	n.startAll()
+	n.runWithLoad(0, 5)
+	n.wipe(3)
+	// Every download takes longer than the blocks of SnapshotSyncDistance.
+	var requestTime time.Duration
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.SnapshotRequest) bool { requestTime = n.scheduler.Elapsed(); return false })
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.SnapshotChunk) bool {
+		return n.scheduler.Elapsed() < requestTime+900*time.Millisecond
+	})
+	manifestCount := countMessages[wire.SnapshotManifest](n)
+	n.start(3)
+	n.waitUntilReady(3, 4*time.Second)
+	if *manifestCount != 1 {
+		t.Errorf("%d snapshots were downloaded, expected 1", *manifestCount)
+	}
+}
+
+func TestLogOfAnotherChainCountsAsLost(t *testing.T) {
+	n := newNetwork(t, 4, useShortInterval)
+	n.startAll()
+	n.crash(3)
+	n.nodes[3].fileSystem = storage.NewMemoryFileSystem()
+	foreignVote := wire.OrderingMessage{Step: 2, Signer: 3, Signature: n.NodeKeys[3].Sign([]byte("another chain"))}
+	_, err := storage.CreateLog(n.nodes[3].fileSystem, agreement.LogFileName, append([]byte{1}, wire.Encode(&wire.Ordering{Height: 5000, Messages: []wire.OrderingMessage{foreignVote}})...))
+	n.check(err)
+	n.start(3)
+	n.waitUntilReady(3, 2*time.Second)
+	n.crash(2)
+	n.runWithLoad(3, 2)
+}
+
+func TestConflictBelowTheHeadHaltsProducerAcrossRestarts(t *testing.T) {
+	n := newNetwork(t, 1, useShortInterval)
+	n.startAll()
+	n.runWithLoad(0, 3)
+	n.nodes[1].endpoint.Send(&wire.Final{Certificate: *n.BuildBlock(n.GenesisBlock, n.NewTransfer(7, 8, 9, 0)).Certificate}, 0)
+	n.runFor(100 * time.Millisecond)
+	number := n.getFinalNumber()
+	for range 2 {
+		n.runFor(time.Second)
+		if status := n.nodes[0].producer.GetStatus(); !strings.HasPrefix(status.Detail, "alarm") || status.FinalNumber != number {
+			t.Errorf("status is %+v, expected an alarm at number %d", status, number)
+		}
+		n.crash(0, 1, 2, 3, 4)
+		n.start(0)
+	}
 }

@@ -14,8 +14,8 @@ type Settings struct {
 	// RetentionBlocks and RetentionBytes bound the stored blocks. The tighter limit applies.
 	RetentionBlocks uint64 `toml:"retention_blocks" comment:"Blocks and receipts are served for this many final blocks."`
 	RetentionBytes  uint64 `toml:"retention_bytes" comment:"Older blocks are pruned earlier once the stored blocks exceed this size."`
-	// SnapshotSyncDistance is the count of missing blocks above which a producer downloads a snapshot.
-	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A producer that lacks more blocks than this downloads a snapshot."`
+	// SnapshotSyncDistance is the count of missing blocks above which a producer downloads a snapshot, or 0.
+	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A producer that lacks more blocks than this downloads a snapshot. 0 means the blocks of 128 s, and more above 3 million accounts."`
 	// MempoolTransfers is 0 for three full blocks, up to 180,000.
 	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks, up to 180000. Slow blocks lower the limit."`
 	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.
@@ -35,12 +35,11 @@ type Settings struct {
 // NewDefaultSettings returns the settings of a production network.
 func NewDefaultSettings() Settings {
 	return Settings{
-		RetentionBlocks:      86_400,
-		RetentionBytes:       128 << 30,
-		SnapshotSyncDistance: 128,
-		WorkerCount:          8,
-		ProposeTimeoutMS:     450,
-		Relay:                relay.NewDefaultSettings(),
+		RetentionBlocks:  86_400,
+		RetentionBytes:   128 << 30,
+		WorkerCount:      8,
+		ProposeTimeoutMS: 450,
+		Relay:            relay.NewDefaultSettings(),
 	}
 }
 
@@ -52,7 +51,6 @@ func (s *Settings) Validate() error {
 	}{
 		{"retention_blocks", s.RetentionBlocks > 0},
 		{"retention_bytes", s.RetentionBytes > 0},
-		{"snapshot_sync_distance", s.SnapshotSyncDistance > 0},
 		{"worker_count", s.WorkerCount > 0},
 		{"propose_timeout_ms", s.ProposeTimeoutMS > 0},
 	} {

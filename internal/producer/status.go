@@ -3,107 +3,114 @@ package producer
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 )
 
 const (
-	// behindDelay is how long the block after the head may be final elsewhere before this producer counts as behind.
-	behindDelay = 500 * time.Millisecond
-	// maxAdmissionLag is how long after its head was last current a producer admits transfers.
+	// headSlack is how long after the next block is due a head counts as the latest without other producers' heartbeats.
+	headSlack = 500 * time.Millisecond
+	// maxAdmissionLag is how long after its head was last current a producer admits transfers. The mempool holds a
+	// transfer until its nonce is next.
 	maxAdmissionLag = time.Second
 )
 
-// condition is the loop's input to the status.
-type condition struct {
-	lastFinalTime time.Time
-	nextHeartbeat time.Duration
-	haltReason    string
-	hasFailed     bool
+var errStalled = api.NewError(api.CodeNotReady, "finality is stalled")
+
+// status tells other goroutines whether the producer may serve reads and admit transfers.
+type status struct {
+	*health.Monitor
+	loop     eventloop.Loop
+	snapshot atomic.Pointer[statusSnapshot]
+	// haltReason belongs to the loop.
+	haltReason string
 }
 
-// statusSnapshot is what the service knows of the loop. It is immutable.
+// statusSnapshot is immutable.
 type statusSnapshot struct {
-	lastFinalTime, lastCurrentTime time.Time
-	leader                         *int
 	// staleReason tells why the head may not be the latest final block, or is empty.
-	staleReason      string
-	hasHalted        bool
-	resentShardCount uint64
+	staleReason string
+	// admissionDeadline is the value of Loop.Elapsed until which transfers are admitted despite a stale head.
+	admissionDeadline time.Duration
+	leader            *int
+	hasHalted         bool
 }
 
-// recordNewHead notes that head has become the latest final block.
-func (p *Producer) recordNewHead(head *protocol.Header) {
-	p.health.lastFinalTime = p.loop.Now()
-	p.monitor.ObserveHead(head)
+func newStatus(node *environment.Environment, monitor *health.Monitor) *status {
+	s := &status{Monitor: monitor, loop: node.Loop}
+	s.snapshot.Store(&statusSnapshot{staleReason: "starting"})
+	node.AddGauge("finality_age_seconds", "Time since this producer learned a final block.", func() float64 { return s.GetTimeSinceHead().Seconds() })
+	node.AddGauge("halted", "1 after an alarm or a storage failure has stopped all signing.", func() float64 {
+		if s.snapshot.Load().hasHalted {
+			return 1
+		}
+		return 0
+	})
+	return s
 }
 
-// isBehind reports a verified certificate that this producer is not about to commit.
-func (p *Producer) isBehind() bool {
-	h, f := p.height, &p.finality
-	// While a height is closed, its block is being committed and the next may already be final.
-	lag := f.highest.Header.Number - min(f.highest.Header.Number, h.parent.Header.Number)
-	return lag > 2 || lag > 1 && h.isOpen() || lag > 0 && h.isOpen() && p.uptime > f.behindSince+behindDelay
+// checkCurrent fails if the head may not be the latest final block.
+func (s *status) checkCurrent() error {
+	if reason := cmp.Or(s.snapshot.Load().staleReason, s.GetPauseReason()); reason != "" {
+		return api.NewError(api.CodeNotReady, "%s", reason)
+	}
+	return nil
+}
+
+func (s *status) checkAdmission() error {
+	if err := s.checkCurrent(); err != nil && s.loop.Elapsed() >= s.snapshot.Load().admissionDeadline {
+		return err
+	}
+	if s.IsStalled() {
+		return errStalled
+	}
+	return nil
 }
 
 func (p *Producer) findStaleReason() string {
-	finalNumber := p.height.parent.Header.Number
-	isRecent := p.loop.Now().Sub(p.health.lastFinalTime) < p.chain.BlockInterval()+behindDelay
+	finalNumber := p.backlog.GetNextNumber() - 1
 	switch {
-	case p.health.haltReason != "":
-		return p.health.haltReason
-	case p.isBehind():
-		return fmt.Sprintf("catching up from number %d to %d", finalNumber, p.finality.highest.Header.Number)
-	case isRecent && p.recovery.isSynchronized:
+	case p.status.haltReason != "":
+		return p.status.haltReason
+	case p.backlog.IsBehind():
+		return fmt.Sprintf("catching up from number %d to %d", finalNumber, p.backlog.GetHighestNumber())
+	case p.guard.IsSynchronized() && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack:
 		return ""
-	case p.countLivePeers(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= finalNumber }) < p.getFaultLimit():
+	case p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= finalNumber }) < p.node.GetFaultLimit():
 		// With that many peers at this number, the remaining producers are too few to have sealed a later block.
 		return fmt.Sprintf("too few producers confirm that number %d is the latest", finalNumber)
-	case !p.recovery.isSynchronized:
+	case !p.guard.IsSynchronized():
 		return "waiting for a quorum of producers"
 	}
 	return ""
 }
 
 func (p *Producer) publishStatus() {
-	h := p.height
-	snapshot := &statusSnapshot{
-		lastFinalTime: p.health.lastFinalTime, staleReason: "starting",
-		hasHalted: p.health.haltReason != "", resentShardCount: p.distributor.GetStatistics().ResentShards,
+	session := p.session
+	snapshot := &statusSnapshot{staleReason: p.findStaleReason(), hasHalted: p.node.Loop.IsClosed()}
+	if !snapshot.hasHalted {
+		snapshot.leader, snapshot.admissionDeadline = new(int(session.GetLeader())), p.status.snapshot.Load().admissionDeadline
 	}
-	if h.machine != nil || snapshot.hasHalted {
-		snapshot.staleReason = p.findStaleReason()
-	} else {
-		snapshot.lastFinalTime = p.loop.Now()
+	if snapshot.staleReason == "" && p.status.GetPauseReason() == "" {
+		snapshot.admissionDeadline = p.node.Loop.Elapsed() + maxAdmissionLag
 	}
-	if h.machine != nil {
-		leader := h.machine.Leader()
-		snapshot.leader = &leader
+	state := health.RoleState{Height: session.Height, IsSealed: session.IsSealed(), NotReadyReason: cmp.Or(snapshot.staleReason, p.syncer.DescribeMissingHistory())}
+	if state.NotReadyReason == "" && !p.guard.IsFinished() {
+		state.NotReadyReason = fmt.Sprintf("not voting at height %d, at which it may have voted before it restarted", session.Height)
 	}
-	if p.getStaleReason(snapshot) == "" {
-		snapshot.lastCurrentTime = p.loop.Now()
-	} else if previous := p.status.Load(); previous != nil {
-		snapshot.lastCurrentTime = previous.lastCurrentTime
-	}
-	state := health.RoleState{Height: h.index, IsSealed: h.sealed != nil, NotReadyReason: snapshot.staleReason}
-	if state.NotReadyReason == "" && !p.recovery.isFinished {
-		state.NotReadyReason = fmt.Sprintf("not voting at height %d, at which it may have voted before it restarted", h.index)
-	}
-	p.status.Store(snapshot)
-	p.monitor.SetRoleState(state)
-}
-
-func (p *Producer) getStaleReason(snapshot *statusSnapshot) string {
-	return cmp.Or(snapshot.staleReason, p.monitor.GetPauseReason())
+	p.status.snapshot.Store(snapshot)
+	p.status.SetRoleState(state)
 }
 
 // GetStatus implements service.Node.
 func (p *Producer) GetStatus() api.Status {
-	status := p.monitor.GetStatus(&p.store.GetHead().Header)
-	status.Name, status.Role, status.Leader = p.chain.Producers[p.options.Index].Name, api.RoleProducer, p.status.Load().leader
+	status := p.status.GetStatus(&p.Ledger.Store.GetHead().Header)
+	status.Name, status.Role, status.Leader = p.Chain.Producers[p.options.Index].Name, api.RoleProducer, p.status.snapshot.Load().leader
 	return status
 }

@@ -1,4 +1,4 @@
-// Package verification runs a host's signature checks outside the event loop. It checks each value once however
+// Package verification runs a node's signature checks outside the event loop. It checks each value once however
 // many peers send it, and keeps one peer's requests from delaying another's.
 package verification
 
@@ -17,7 +17,7 @@ import (
 
 const (
 	validKeyCount = 1024
-	// maxActiveCount and maxWaitingCount bound one peer's running and queued checks.
+	// maxActiveCount bounds a producer's running checks; any other peer has one. maxWaitingCount bounds the queued ones.
 	maxActiveCount  = 3
 	maxWaitingCount = 64
 	// An honest peer never sends an invalid value, so one costs the sender its checks for a time. The ban of a
@@ -93,7 +93,7 @@ func (q *Queue) Verify(sender wire.Peer, key Key, check func() error, onValid fu
 }
 
 func (q *Queue) dispatch(peer *peerState) {
-	for peer.activeCount < maxActiveCount && len(peer.waiting) > 0 {
+	for len(peer.waiting) > 0 && (peer.activeCount == 0 || peer.activeCount < maxActiveCount && peer.waiting[0].sender.IsProducer(q.chain)) {
 		next := peer.waiting[0]
 		peer.waiting[0], peer.waiting = request{}, peer.waiting[1:]
 		if q.valid.Contains(next.key) {

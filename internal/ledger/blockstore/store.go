@@ -119,6 +119,13 @@ func (s *Store) GetGaps() []Range {
 	return current.Gaps
 }
 
+// ListMissing returns the numbers up to the head without a stored block, in ascending order, without I/O.
+// The first range starts at 0.
+func (s *Store) ListMissing() []Range {
+	current, _ := s.getView()
+	return append([]Range{{0, current.First - 1}}, current.Gaps...)
+}
+
 // GetStoredBytes returns the size of the stored final blocks, without I/O.
 func (s *Store) GetStoredBytes() uint64 {
 	current, _ := s.getView()

@@ -34,9 +34,19 @@ type Heartbeat struct {
 	FinalNumber uint64
 	// Height is the undecided height.
 	Height uint64
-	// IsVoting is false while the sender catches up or sits out Height, so that its rounds can be skipped.
+	// IsVoting is false while the sender catches up or abstains at Height, so that its rounds can be skipped.
 	IsVoting bool
 	HasSeal  bool
+	// Missing holds, in ascending order, the numbers up to FinalNumber whose blocks the sender does not store.
+	Missing []BlockRange
+}
+
+// MaxMissingRangeCount bounds the Missing of an honest Heartbeat.
+const MaxMissingRangeCount = 32
+
+// BlockRange is an inclusive range of block numbers.
+type BlockRange struct {
+	First, Last uint64
 }
 
 // OrderingMessage is a signed proposal, prevote or precommit. Its fields are those of ordering.Message.
@@ -132,8 +142,6 @@ type FinalBlock struct {
 type Blocks struct {
 	FirstNumber uint64
 	Blocks      []FinalBlock
-	// IsPruned reports that FirstNumber is final but the sender does not store it.
-	IsPruned bool
 }
 
 // SnapshotRequest asks a producer to open a snapshot of a recent final state.

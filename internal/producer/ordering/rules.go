@@ -1,6 +1,8 @@
 package ordering
 
-import "maps"
+import (
+	"maps"
+)
 
 // applyRules applies every enabled rule and returns the actions of the current event.
 // Line numbers refer to Algorithm 1 of the paper.

@@ -8,7 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -63,7 +63,7 @@ func newEquivocationHooks(b *instance, twinStride int) hooks {
 	return hooks{send: e.sendMessage, receive: e.receiveMessage, tick: e.requestAllVotes, PolicyHooks: PolicyHooks{observeExecution: e.keepBuckets}}
 }
 
-func (e *equivocator) keepBuckets(input producer.BlockInput, execution *state.Execution) {
+func (e *equivocator) keepBuckets(input proposal.BlockInput, execution *state.Execution) {
 	if input.Number == e.FromNumber {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -92,7 +92,7 @@ func NewForgeryHooks(chain *protocol.Chain, onProposal func(height uint64, name 
 			}
 			return listed, pending
 		},
-		executeBlock: func(input producer.BlockInput) (*state.Execution, error) {
+		executeBlock: func(input proposal.BlockInput) (*state.Execution, error) {
 			forgery := selectForgery(input.Height, input.Parent, input.IsOwn)
 			if forgery == nil || forgery.Kind == protocol.FraudListed && len(input.Listed) == 0 {
 				return nil, nil
@@ -115,7 +115,7 @@ func (f *Forgery) EditSelection(chain *protocol.Chain, listed, pending []*mempoo
 
 // ExecuteBlock executes a block without any check and makes it invalid. The zero Forgery leaves it valid.
 // If the forgery needs a transfer and the block has none, its state root is wrong instead.
-func (f *Forgery) ExecuteBlock(input producer.BlockInput) (*state.Execution, error) {
+func (f *Forgery) ExecuteBlock(input proposal.BlockInput) (*state.Execution, error) {
 	execution, err := input.State.Execute(input.Block)
 	switch block := (&forgedBlock{execution, input}); {
 	case err != nil:
@@ -134,7 +134,7 @@ func (f *Forgery) ExecuteBlock(input producer.BlockInput) (*state.Execution, err
 // forgedBlock panics if the honest execution that it starts from does not verify.
 type forgedBlock struct {
 	*state.Execution
-	input producer.BlockInput
+	input proposal.BlockInput
 }
 
 func (f *forgedBlock) getLastBucket() int { return len(f.Descriptors) - 1 }

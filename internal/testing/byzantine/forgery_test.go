@@ -6,14 +6,14 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // buildBlock builds the child of parent as a leader with the given policy does.
-func buildBlock(t *testing.T, network *testchain.Network, leader producer.Policy, parent *testchain.Block, pending []protocol.Transfer) (producer.BlockInput, *state.Execution) {
+func buildBlock(t *testing.T, network *testchain.Network, leader proposal.Policy, parent *testchain.Block, pending []protocol.Transfer) (proposal.BlockInput, *state.Execution) {
 	t.Helper()
 	chain := network.Chain
 	accounts, err := state.Build(parent.Header.Number, parent.Accounts.ListLeaves())
@@ -24,7 +24,7 @@ func buildBlock(t *testing.T, network *testchain.Network, leader producer.Policy
 		}
 		return entries
 	}
-	input := producer.BlockInput{Chain: chain, State: accounts, Height: parent.Header.Height + 1, Parent: &parent.Header, IsOwn: true, Listed: chain.MergeLists(parent.Lists)}
+	input := proposal.BlockInput{Chain: chain, State: accounts, Height: parent.Header.Height + 1, Parent: &parent.Header, IsOwn: true, Listed: chain.MergeLists(parent.Lists)}
 	for _, entry := range leader.SelectTransfers(input.Height, input.Parent, newEntries(input.Listed), newEntries(pending)) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -19,13 +19,13 @@ type PolicyHooks struct {
 	EditSelection func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) (newListed, newPending []*mempool.Entry)
 	cutBuckets    func(transferCount int) []uint32
 	// executeBlock returns nil and no error to leave the block to the next behavior or the honest policy.
-	executeBlock     func(input producer.BlockInput) (*state.Execution, error)
-	observeExecution func(input producer.BlockInput, execution *state.Execution)
+	executeBlock     func(input proposal.BlockInput) (*state.Execution, error)
+	observeExecution func(input proposal.BlockInput, execution *state.Execution)
 }
 
-// Policy is a producer.Policy that is honest apart from its hooks.
+// Policy is a proposal.Policy that is honest apart from its hooks.
 type Policy struct {
-	producer.HonestPolicy
+	proposal.HonestPolicy
 	// ListHooks returns the hooks that cover number, or the block that the producer is working on if number is 0.
 	ListHooks func(number uint64) []PolicyHooks
 }
@@ -37,7 +37,7 @@ func (i *Injector) listPolicyHooks(number uint64) (list []PolicyHooks) {
 	return list
 }
 
-// GetBlockInterval implements producer.Policy.
+// GetBlockInterval implements proposal.Policy.
 func (p Policy) GetBlockInterval(chain *protocol.Chain) time.Duration {
 	for _, active := range p.ListHooks(0) {
 		if active.OnRush != nil {
@@ -48,7 +48,7 @@ func (p Policy) GetBlockInterval(chain *protocol.Chain) time.Duration {
 	return p.HonestPolicy.GetBlockInterval(chain)
 }
 
-// IsListHonored implements producer.Policy.
+// IsListHonored implements proposal.Policy.
 func (p Policy) IsListHonored(list *protocol.ListProposal) bool {
 	for _, active := range p.ListHooks(list.Anchor) {
 		if active.IsListIgnored != nil && active.IsListIgnored(list) {
@@ -58,7 +58,7 @@ func (p Policy) IsListHonored(list *protocol.ListProposal) bool {
 	return true
 }
 
-// SelectTransfers implements producer.Policy.
+// SelectTransfers implements proposal.Policy.
 func (p Policy) SelectTransfers(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) []*mempool.Entry {
 	for _, active := range p.ListHooks(parent.Number + 1) {
 		if active.EditSelection != nil {
@@ -68,7 +68,7 @@ func (p Policy) SelectTransfers(height uint64, parent *protocol.Header, listed, 
 	return p.HonestPolicy.SelectTransfers(height, parent, listed, pending)
 }
 
-// CutBuckets implements producer.Policy.
+// CutBuckets implements proposal.Policy.
 func (p Policy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32 {
 	for _, active := range p.ListHooks(0) {
 		if active.cutBuckets != nil {
@@ -78,8 +78,8 @@ func (p Policy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer)
 	return p.HonestPolicy.CutBuckets(chain, transfers)
 }
 
-// ExecuteBlock implements producer.Policy.
-func (p Policy) ExecuteBlock(input producer.BlockInput) (execution *state.Execution, err error) {
+// ExecuteBlock implements proposal.Policy.
+func (p Policy) ExecuteBlock(input proposal.BlockInput) (execution *state.Execution, err error) {
 	hookList := p.ListHooks(input.Number)
 	for _, active := range hookList {
 		if active.executeBlock != nil && execution == nil && err == nil {

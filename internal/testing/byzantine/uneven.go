@@ -6,7 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 )
 
 // The behaviors that make large, valid buckets. They only cut the block, so the load must supply the transfers:
@@ -65,7 +65,7 @@ func newCutHooks(b *instance, getSize func(bucket int) int) hooks {
 		}
 		return endIndexes
 	}
-	observeExecution := func(input producer.BlockInput, execution *state.Execution) {
+	observeExecution := func(input proposal.BlockInput, execution *state.Execution) {
 		var largeCount, largestSize, totalSize uint32
 		for _, descriptor := range execution.Descriptors {
 			if totalSize += descriptor.PayloadSize; descriptor.PayloadSize >= 2_000_000 {

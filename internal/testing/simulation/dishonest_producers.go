@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -20,7 +20,7 @@ func (s *simulation) drawForgery(probability float64) *byzantine.Forgery {
 
 // newDishonestPolicy proposes invalid blocks, censors, ignores lists and rushes. A quorum shares one policy, accepts
 // each other's blocks, and turns honest at healing, because it could otherwise halt finality.
-func newDishonestPolicy(s *simulation, isQuorum bool) producer.Policy {
+func newDishonestPolicy(s *simulation, isQuorum bool) proposal.Policy {
 	isActive := func() bool { return !isQuorum || !s.isHealed }
 	forgeries, fraudRate := map[uint64]*byzantine.Forgery{}, choose(s.random, 0, 0.2, 0.5)
 	forgeryHooks := byzantine.NewForgeryHooks(s.chain, s.countForgery, func(height uint64, _ *protocol.Header, isOwn bool) *byzantine.Forgery {

@@ -16,6 +16,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -71,7 +73,7 @@ type node struct {
 	peer       wire.Peer
 	name       string
 	disk       disk
-	policy     producer.Policy
+	policy     proposal.Policy
 	// process is nil while the node is down.
 	process     *process
 	clockOffset time.Duration
@@ -85,7 +87,7 @@ type node struct {
 }
 
 func (s *simulation) startNodes() {
-	var policy producer.Policy = producer.HonestPolicy{}
+	var policy proposal.Policy = proposal.HonestPolicy{}
 	if s.Mode == modeColluding {
 		policy = newDishonestPolicy(s, true)
 	}
@@ -107,10 +109,10 @@ func (s *simulation) startNodes() {
 }
 
 // newNode returns a stopped node with the disk that key generation leaves.
-func (s *simulation) newNode(peer wire.Peer, policy producer.Policy) *node {
+func (s *simulation) newNode(peer wire.Peer, policy proposal.Policy) *node {
 	n := &node{simulation: s, peer: peer, name: s.getPeerName(peer), disk: newEmptyDisk(), policy: policy}
 	if n.isProducer() {
-		assertSuccess(producer.CreateLog(n.disk.files))
+		assertSuccess(agreement.CreateLog(n.disk.files))
 	} else {
 		assertSuccess(signer.CreateRecord(n.disk.files, s.chain.ID, getNodeKeys()[peer].PublicKey()))
 	}

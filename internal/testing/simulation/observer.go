@@ -6,7 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -213,11 +213,11 @@ func (k observedSealKey) Sign(message []byte) [bls.SignatureSize]byte {
 
 // observedPolicy gives the observer the content of each block that a production producer executes.
 type observedPolicy struct {
-	producer.Policy
+	proposal.Policy
 	observer *observer
 }
 
-func (p observedPolicy) ExecuteBlock(input producer.BlockInput) (*state.Execution, error) {
+func (p observedPolicy) ExecuteBlock(input proposal.BlockInput) (*state.Execution, error) {
 	execution, err := p.Policy.ExecuteBlock(input)
 	if err == nil && input.IsOwn {
 		p.observer.addBody(input.Transfers, execution)

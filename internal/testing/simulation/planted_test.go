@@ -46,11 +46,11 @@ var plantedBugs = []plantedBug{
 		"poolSigners, err := certificate.Signers.Indexes(), error(nil)",
 	}}},
 	{"seal_share_with_precommit", []Promise{PromiseSingleSeal}, []patch{{
-		"internal/producer/ordering.go",
-		"\t\t\tp.signAndSend(action)\n",
-		`p.signAndSend(action)
+		"internal/producer/agreement/session.go",
+		"\t\t\ts.signAndSend(action)\n",
+		`s.signAndSend(action)
 		if hash := protocol.Hash(action.Message.Value); action.Message.Step == ordering.Precommit && hash != (protocol.Hash{}) {
-			p.network.Send(&wire.SealShare{Height: h.index, HeaderHash: hash, Signature: p.options.SealKey.Sign(p.chain.BuildSealMessage(hash))}, p.others...)
+			s.Network.Send(&wire.SealShare{Height: s.Height, HeaderHash: hash, Signature: s.sealer.SealKey.Sign(s.Chain.BuildSealMessage(hash))}, s.Producers...)
 		}
 		`,
 	}}},

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// signatureChunkSize makes one goroutine's share of the signatures last about 3 ms.
+const signatureChunkSize = 128
+
+// ErrNotReproduced reports a block whose execution gives another header.
+var ErrNotReproduced = errors.New("execution does not reproduce the header")
+
+// Block is a block that was executed on the state after its parent. It is immutable.
+type Block struct {
+	Body     *blockstore.Body
+	Changes  *state.ChangeSet
+	Buckets  []protocol.BucketData
+	Receipts *blockstore.Block
+}
+
+// NewBlock joins body with its execution. ids is parallel to the transfers.
+func NewBlock(body *blockstore.Body, ids []protocol.Hash, execution *state.Execution) *Block {
+	block := &protocol.Block{Header: body.Header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: execution.Results}
+	return &Block{
+		Body: body, Changes: execution.Changes, Buckets: protocol.NewBucketData(body.Descriptors, execution.Payloads),
+		Receipts: blockstore.NewBlock(body.Header.ChainID, block, ids),
+	}
+}
+
+// NewStateBlock returns the input with which the state executes body.
+func NewStateBlock(body *blockstore.Body, ids []protocol.Hash) state.Block {
+	endIndexes := make([]uint32, len(body.Descriptors))
+	for bucket := range endIndexes {
+		endIndexes[bucket] = body.Descriptors[bucket].EndIndex
+	}
+	return state.Block{Number: body.Header.Number, Transfers: body.Transfers, IDs: ids, EndIndexes: endIndexes}
+}
+
+// ExecuteSealed executes a sealed or final block, which can no longer be rejected. It checks only that body is
+// the header's: the payload hashes cover every byte of the transfers, signatures included.
+func (l *Ledger) ExecuteSealed(body *blockstore.Body, ids []protocol.Hash) (*Block, error) {
+	execution, err := l.GetState().Execute(NewStateBlock(body, ids))
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Equal(execution.Descriptors, body.Descriptors) || execution.StateRoot != body.Header.StateRoot {
+		return nil, ErrNotReproduced
+	}
+	return NewBlock(body, ids, execution), nil
+}
+
+// TransferError reports the transaction that makes a block invalid.
+type TransferError struct {
+	Index int
+	Err   error
+}
+
+func (e *TransferError) Error() string { return fmt.Sprintf("transaction %d: %v", e.Index, e.Err) }
+func (e *TransferError) Unwrap() error { return e.Err }
+
+// VerifyTransfers makes the stateless checks of transfers on all cores. Its error is a *TransferError.
+func VerifyTransfers(chain *protocol.Chain, transfers []protocol.Transfer) error {
+	if len(transfers) == 0 {
+		return nil
+	}
+	return parallel.RunChunks(len(transfers), signatureChunkSize, func(start, end int) error {
+		_, errs := chain.VerifyTransfers(transfers[start:end])
+		for offset, err := range errs {
+			if err != nil {
+				return &TransferError{start + offset, err}
+			}
+		}
+		return nil
+	})
+}

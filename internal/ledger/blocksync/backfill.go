@@ -1,0 +1,105 @@
+package blocksync
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// maxClaimFailures is the count of consecutive failures after which a producer's claim to store old blocks no longer
+// keeps this node from being ready. It is still asked.
+const maxClaimFailures = 8
+
+func (s *Syncer) isInGap(number uint64) bool {
+	return slices.ContainsFunc(s.Ledger.Store.GetGaps(), func(gap blockstore.Range) bool { return gap.First <= number && number <= gap.Last })
+}
+
+func hasBlock(claim *wire.Heartbeat, number uint64) bool {
+	_, exists := findStored(claim, blockstore.Range{First: number, Last: number})
+	return exists
+}
+
+// findStored returns the newest consecutive blocks within numbers that the sender of claim stores.
+func findStored(claim *wire.Heartbeat, numbers blockstore.Range) (blockstore.Range, bool) {
+	numbers.Last = min(numbers.Last, claim.FinalNumber)
+	for _, missing := range slices.Backward(claim.Missing) {
+		if missing.Last < numbers.Last {
+			numbers.First = max(numbers.First, missing.Last+1)
+		} else {
+			numbers.Last = min(numbers.Last, max(missing.First, 1)-1)
+		}
+	}
+	return numbers, numbers.First <= numbers.Last
+}
+
+// findRestorable returns the newest blocks that the ledger lacks and the sender of claim stores.
+func (s *Syncer) findRestorable(claim *wire.Heartbeat) (blockstore.Range, bool) {
+	for _, gap := range slices.Backward(s.Ledger.Store.GetGaps()) {
+		if stored, exists := findStored(claim, gap); exists {
+			return stored, true
+		}
+	}
+	return blockstore.Range{}, false
+}
+
+// DescribeMissingHistory names old blocks that the retention asks for and a producer still stores, or returns "".
+// A node is not ready while there are any, so that replacing disks one after another loses no block.
+func (s *Syncer) DescribeMissingHistory() string {
+	for _, producer := range s.Producers {
+		if claim := s.GetClaim(producer); claim != nil && s.sources.states[producer].failureCount < maxClaimFailures {
+			if missing, exists := s.findRestorable(claim); exists {
+				return fmt.Sprintf("restoring blocks %d to %d, which %s stores", missing.First, missing.Last, s.Chain.Producers[producer].Name)
+			}
+		}
+	}
+	return ""
+}
+
+func (s *Syncer) requestBackfill() {
+	var missing blockstore.Range
+	hasMissing := func(claim *wire.Heartbeat) (exists bool) {
+		missing, exists = s.findRestorable(claim)
+		return exists
+	}
+	if !s.isBackfilling && s.Uptime >= s.nextBackfill && s.sources.selectNext(hasMissing) {
+		count := min(missing.Last-missing.First+1, maxBlocksPerRequest)
+		s.requestBlocks(missing.Last+1-count, count)
+	}
+}
+
+// backfill stores old blocks. They cannot be executed, so their signatures are verified instead.
+func (s *Syncer) backfill(source wire.Peer, blocks []wire.FinalBlock) {
+	s.isBackfilling = true
+	var invalid error
+	s.Write(func() error {
+		var verified []verifiedBlock
+		var finals []blockstore.Final
+		if verified, invalid = verifyBlocks(s.Chain, blocks); invalid != nil {
+			return nil
+		}
+		for _, final := range verified {
+			if invalid = ledger.VerifyTransfers(s.Chain, final.Block.Transfers); invalid != nil {
+				return nil
+			}
+			if err := s.Ledger.Records.PutCertificate(&final.Certificate); errors.Is(err, records.ErrConflict) {
+				s.Loop.Post(func() { s.Follower.AcceptCertificate(&final.Certificate, nil) })
+				return nil
+			} else if err != nil {
+				return err
+			}
+			finals = append(finals, blockstore.Final{Certificate: &final.Certificate, Block: blockstore.NewBlock(s.Chain.ID, &final.Block, final.ids)})
+		}
+		return s.Ledger.Store.Backfill(finals)
+	}, func() {
+		if s.isBackfilling, s.nextBackfill = false, s.Uptime+backfillInterval; invalid != nil {
+			s.sources.reportFailure(source, invalidResponseBackoff, invalid)
+		} else {
+			s.sources.states[source].failureCount = 0
+		}
+	})
+}

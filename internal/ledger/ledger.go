@@ -1,0 +1,92 @@
+// Package ledger keeps the account state and the final blocks in step. It executes blocks and commits them.
+package ledger
+
+import (
+	"sync"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// Ledger is safe for concurrent use, except that only one Commit or InstallSnapshot may run at a time.
+type Ledger struct {
+	Store   *blockstore.Store
+	Records *records.Store
+
+	// headMutex is held for writing while the head of Store and accounts differ.
+	headMutex sync.RWMutex
+	accounts  *state.State
+	// replayed counts the blocks that Open replayed on top of the snapshot.
+	replayed blockstore.Progress
+}
+
+// Open loads the blocks and the state after the last one. It calls loadGenesisState if no snapshot is stored.
+func Open(config blockstore.Config, records *records.Store, loadGenesisState func() (*state.State, error)) (*Ledger, error) {
+	store, err := blockstore.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	accounts, replayed, err := store.LoadState(loadGenesisState)
+	if err != nil {
+		return nil, err
+	}
+	return &Ledger{Store: store, Records: records, accounts: accounts, replayed: replayed}, nil
+}
+
+// GetState returns the state, which InstallSnapshot replaces.
+func (l *Ledger) GetState() *state.State {
+	l.headMutex.RLock()
+	defer l.headMutex.RUnlock()
+	return l.accounts
+}
+
+// ReadHead calls read with the head and the state after it. Commits wait meanwhile.
+func (l *Ledger) ReadHead(read func(head *protocol.Certificate, accounts *state.State)) {
+	l.headMutex.RLock()
+	defer l.headMutex.RUnlock()
+	read(l.Store.GetHead(), l.accounts)
+}
+
+// GetAccounts implements mempool.Accounts. It waits for a commit whose receipts are already served, so that the
+// recipient of a final transfer is never an unknown sender.
+func (l *Ledger) GetAccounts(addresses []protocol.Address) []trie.Slot {
+	return l.GetState().NewView(nil).GetAccounts(addresses)
+}
+
+// Commit applies and writes the block after the head, unsynced. hasBody states that Store holds its body.
+// onPublished runs as soon as the receipts are readable. They need no write: the body is durable on a quorum of
+// producers, and the hosts that signed it keep its transactions.
+func (l *Ledger) Commit(certificate *protocol.Certificate, block *Block, hasBody bool, onPublished func()) error {
+	final := blockstore.Final{Certificate: certificate, Block: block.Receipts}
+	l.headMutex.Lock()
+	l.Store.Publish(final)
+	onPublished()
+	err := l.accounts.Commit(block.Changes)
+	l.headMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := l.Records.PutCertificate(certificate); err != nil {
+		return err
+	}
+	return l.Store.WriteFinal(final, hasBody)
+}
+
+// InstallSnapshot replaces the state and the head, on disk first.
+func (l *Ledger) InstallSnapshot(certificate *protocol.Certificate, accounts *state.State) error {
+	if err := l.Records.PutCertificate(certificate); err != nil {
+		return err
+	}
+	snapshot := accounts.OpenSnapshot()
+	defer snapshot.Close()
+	if err := l.Store.WriteSnapshot(certificate, snapshot); err != nil {
+		return err
+	}
+	l.headMutex.Lock()
+	defer l.headMutex.Unlock()
+	l.accounts = accounts
+	return l.Store.Rebase(certificate)
+}

@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Maintainer runs the background work of a ledger's block store. At most one job of each kind runs.
+// Its methods run on the loop.
+type Maintainer struct {
+	*environment.Environment
+	ledger                        *Ledger
+	progress                      blockstore.Progress
+	isMaintaining, isSnapshotting bool
+}
+
+// NewMaintainer returns the maintainer of a ledger that was just opened.
+func NewMaintainer(environment *environment.Environment, ledger *Ledger) *Maintainer {
+	environment.AddGauge("stored_block_bytes", "Size of the stored final blocks and their indexes.", func() float64 { return float64(ledger.Store.GetStoredBytes()) })
+	return &Maintainer{Environment: environment, ledger: ledger, progress: ledger.replayed}
+}
+
+// HandleSnapshot runs after Ledger.InstallSnapshot.
+func (m *Maintainer) HandleSnapshot() { m.progress = blockstore.Progress{} }
+
+// HandleCommit runs after the Ledger.Commit of head, and before the next one.
+func (m *Maintainer) HandleCommit(head *protocol.Certificate) {
+	store, accounts := m.ledger.Store, m.ledger.GetState()
+	m.progress.BlockCount++
+	m.progress.TransferCount += uint64(head.Header.TransactionCount)
+	if !m.isMaintaining {
+		m.isMaintaining = true
+		m.Write(store.Maintain, func() { m.isMaintaining = false })
+	}
+	// Producers have different thresholds, so that they do not all write a snapshot at once.
+	accountCount, producerCount := accounts.GetAccountCount(), len(m.Chain.Producers)
+	if m.isSnapshotting || !store.IsSnapshotDue(m.progress, accountCount+accountCount*(int(m.Self)%producerCount)/(2*producerCount)) {
+		return
+	}
+	m.isSnapshotting, m.progress = true, blockstore.Progress{}
+	snapshot := accounts.OpenSnapshot()
+	m.Write(func() error {
+		defer snapshot.Close()
+		return store.WriteSnapshot(head, snapshot)
+	}, func() { m.isSnapshotting = false })
+}

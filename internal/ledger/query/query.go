@@ -1,0 +1,147 @@
+// Package query answers reads from a ledger, with proofs.
+package query
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+var statusesByResult = map[protocol.Result]api.TransactionStatus{
+	protocol.ResultExecuted: api.StatusExecuted, protocol.ResultFailed: api.StatusFailed, protocol.ResultSkipped: api.StatusSkipped,
+}
+
+// Service implements the reads of service.Producer. It is safe for concurrent use.
+type Service struct {
+	Chain  *protocol.Chain
+	Ledger *ledger.Ledger
+	// IsPending reports whether a transfer awaits a block.
+	IsPending func(id protocol.Hash) bool
+	// CheckCurrent fails if the head may not be the latest final block.
+	CheckCurrent func() error
+
+	changes notifier
+}
+
+// NotifyChange wakes the callers of WatchChanges.
+func (s *Service) NotifyChange() { s.changes.notify() }
+
+// notifier closes a channel on each change.
+type notifier struct {
+	mutex   sync.Mutex
+	channel chan struct{}
+}
+
+func (n *notifier) notify() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.channel != nil {
+		close(n.channel)
+		n.channel = nil
+	}
+}
+
+// WatchChanges implements service.Node.
+func (s *Service) WatchChanges() <-chan struct{} {
+	n := &s.changes
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.channel == nil {
+		n.channel = make(chan struct{})
+	}
+	return n.channel
+}
+
+func newServiceTransaction(transaction *blockstore.Transaction) service.Transaction {
+	return service.Transaction{Status: statusesByResult[transaction.Proof.Result], Certificate: transaction.Certificate, Proof: transaction.Proof}
+}
+
+// GetTransaction implements service.Node. A skipped transfer that can still execute is pending.
+func (s *Service) GetTransaction(id protocol.Hash) (service.Transaction, error) {
+	// The head comes first, so that its receipts do not wait for the mempool's lock. A block's transfers leave the
+	// mempool after it is published and before the next one is, so this order misses no transfer.
+	if found := s.Ledger.Store.FindHeadTransaction(id); found != nil {
+		return newServiceTransaction(found), nil
+	}
+	if s.IsPending(id) {
+		return service.Transaction{Status: api.StatusPending}, nil
+	}
+	found, err := s.Ledger.Store.FindTransaction(id)
+	if err != nil {
+		return service.Transaction{}, err
+	}
+	if found != nil {
+		return newServiceTransaction(found), nil
+	}
+	if err := s.CheckCurrent(); err != nil {
+		return service.Transaction{}, err
+	}
+	return service.Transaction{}, api.NewError(api.CodeNotFound, "transaction %s is neither pending nor in a stored block", id)
+}
+
+// GetAccount implements service.Node.
+func (s *Service) GetAccount(address protocol.Address) (service.Account, error) {
+	if err := s.CheckCurrent(); err != nil {
+		return service.Account{}, err
+	}
+	var account service.Account
+	s.Ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
+		account = service.Account{Certificate: head, Proof: protocol.AccountProof{Address: address, Path: accounts.Prove(address.TrieKey()).Proof}}
+	})
+	return account, nil
+}
+
+// GetBlock implements service.Producer.
+func (s *Service) GetBlock(number uint64) (*protocol.Block, error) {
+	if number == 0 {
+		return &protocol.Block{Header: s.Chain.GenesisCertificate().Header}, nil
+	}
+	final, err := s.Ledger.Store.GetFinal(number)
+	switch {
+	case errors.Is(err, blockstore.ErrPruned):
+		return nil, api.NewError(api.CodePruned, "%v", err)
+	case errors.Is(err, blockstore.ErrNotFinal):
+		if staleErr := s.CheckCurrent(); staleErr != nil {
+			return nil, staleErr
+		}
+		return nil, api.NewError(api.CodeNotFound, "%v", err)
+	case err != nil:
+		return nil, err
+	}
+	return &final.Block.Block, nil
+}
+
+// ListAccountTransactions implements service.Producer. A cursor is the position of the previous page's last transaction.
+func (s *Service) ListAccountTransactions(address protocol.Address, cursor string, limit int) (page []service.Transaction, nextCursor string, err error) {
+	const cursorFormat = "%d-%d"
+	end := blockstore.End
+	if cursor == "" {
+		err = s.CheckCurrent()
+	} else if _, scanErr := fmt.Sscanf(cursor, cursorFormat, &end.Number, &end.Index); scanErr != nil || cursor != fmt.Sprintf(cursorFormat, end.Number, end.Index) {
+		err = api.NewError(api.CodeBadRequest, "cursor %q is not the next_cursor of a page", cursor)
+	}
+	if err == nil && limit < 1 {
+		err = api.NewError(api.CodeBadRequest, "limit is %d, minimum is 1", limit)
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	found, err := s.Ledger.Store.ListAccountTransactions(address, end, limit+1)
+	if err != nil {
+		return nil, "", err
+	}
+	if len(found) > limit {
+		found, nextCursor = found[:limit], fmt.Sprintf(cursorFormat, found[limit-1].Position.Number, found[limit-1].Position.Index)
+	}
+	for _, transaction := range found {
+		page = append(page, newServiceTransaction(transaction))
+	}
+	return page, nextCursor, nil
+}

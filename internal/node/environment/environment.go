@@ -1,0 +1,135 @@
+// Package environment holds the dependencies that every component of one node has: identity, time, network and logging.
+package environment
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Options holds the arguments of New.
+type Options struct {
+	Chain   *protocol.Chain
+	Self    wire.Peer
+	Network wire.Network
+	Logger  *slog.Logger
+	// Random is used only on the loop.
+	Random *rand.Rand
+	// Metrics may be nil. MetricPrefix starts the name of every metric.
+	Metrics      prometheus.Registerer
+	MetricPrefix string
+	// Fail runs on the loop after a storage failure. It must close Environment.Loop.
+	Fail func(error)
+}
+
+// Environment is shared by a node's components. Only its immutable fields are safe for concurrent use.
+type Environment struct {
+	Options
+	// Loop is closed when the node halts.
+	Loop *eventloop.Scope
+	// Producers holds every producer but Self, and Hosts every host.
+	Producers, Hosts []wire.Peer
+	// Verifications checks peers' certificates, seals and lists.
+	Verifications *verification.Queue
+	// Uptime advances only in the role's ticks, so neither a pause nor a clock step affects retry timers.
+	Uptime time.Duration
+
+	requests        *verification.Queue
+	invalidMessages prometheus.Counter
+}
+
+// New returns the environment of a node that runs on loop.
+func New(loop eventloop.Loop, options Options) *Environment {
+	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), Hosts: wire.ListHosts(options.Chain)}
+	e.Producers = slices.DeleteFunc(wire.ListProducers(e.Chain), func(peer wire.Peer) bool { return peer == e.Self })
+	e.Verifications, e.requests = verification.NewQueue(e.Chain, e.Loop, e.Logger), verification.NewQueue(e.Chain, e.Loop, e.Logger)
+	e.invalidMessages = e.NewCounter("invalid_messages", "Peer messages that failed verification.")
+	return e
+}
+
+// IsTimerDue reports whether Uptime has reached *deadline, and if so moves *deadline to interval from now.
+func (e *Environment) IsTimerDue(deadline *time.Duration, interval time.Duration) bool {
+	if e.Uptime < *deadline {
+		return false
+	}
+	*deadline = e.Uptime + interval
+	return true
+}
+
+// Write runs a storage operation outside the loop. It then runs onSuccess, which may be nil, or Fail.
+func (e *Environment) Write(operation func() error, onSuccess func()) {
+	e.Loop.Go(func() func() {
+		if err := operation(); err != nil {
+			return func() { e.Fail(err) }
+		}
+		return onSuccess
+	})
+}
+
+// Verify is Verifications.Verify with a count of the failed checks.
+func (e *Environment) Verify(sender wire.Peer, key verification.Key, check func() error, onValid func()) {
+	e.Verifications.Verify(sender, key, func() error {
+		err := check()
+		if err != nil {
+			e.invalidMessages.Inc()
+		}
+		return err
+	}, onValid)
+}
+
+// Serve builds and sends an answer outside the loop, within the requester's share of the jobs. A nil answer sends
+// nothing. An error is logged, and the requester asks another node.
+func (e *Environment) Serve(requester wire.Peer, buildAnswer func() (wire.Message, error)) {
+	e.requests.Verify(requester, verification.Key{}, func() error {
+		answer, err := buildAnswer()
+		if err != nil {
+			e.Logger.Error("reading the answer to a peer's request failed", "peer", requester, "error", err)
+		} else if answer != nil {
+			e.Network.Send(answer, requester)
+		}
+		return nil
+	}, func() {})
+}
+
+// ReportInvalidMessage counts and logs a message that no honest peer sends.
+func (e *Environment) ReportInvalidMessage(sender wire.Peer, err error) {
+	e.invalidMessages.Inc()
+	e.Logger.Debug("invalid peer message", "peer", sender, "error", err)
+}
+
+// GetFaultLimit returns the count of producers that may fail without stopping the others.
+func (e *Environment) GetFaultLimit() int { return len(e.Chain.Producers) - e.Chain.ProducerQuorum() }
+
+// SampleHosts returns up to count random connected hosts.
+func (e *Environment) SampleHosts(count int) []wire.Peer {
+	return wire.SamplePeers(e.Network, e.Random, e.Hosts, count)
+}
+
+// FilterHosts returns the peers of the hosts whose index matches.
+func (e *Environment) FilterHosts(matches func(host int) bool) []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(e.Hosts), func(peer wire.Peer) bool { return !matches(peer.HostIndex(e.Chain)) })
+}
+
+// NewCounter registers the counter MetricPrefix + name + "_total".
+func (e *Environment) NewCounter(name, help string) prometheus.Counter {
+	return promauto.With(e.Metrics).NewCounter(prometheus.CounterOpts{Name: e.MetricPrefix + name + "_total", Help: help})
+}
+
+// NewGauge registers the gauge MetricPrefix + name.
+func (e *Environment) NewGauge(name, help string) prometheus.Gauge {
+	return promauto.With(e.Metrics).NewGauge(prometheus.GaugeOpts{Name: e.MetricPrefix + name, Help: help})
+}
+
+// AddGauge registers the gauge MetricPrefix + name. getValue must be safe for concurrent use.
+func (e *Environment) AddGauge(name, help string, getValue func() float64) {
+	promauto.With(e.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: e.MetricPrefix + name, Help: help}, getValue)
+}

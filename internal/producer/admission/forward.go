@@ -1,0 +1,57 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// forwardDelay batches the transfers that are forwarded, which halves the cost of verifying them.
+	forwardDelay = 5 * time.Millisecond
+	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
+	forwardBatchSize = 2000
+	// maxResentTransfers leaves half of the receiver's queue to new transfers.
+	maxResentTransfers = maxQueuedTransfers / 2
+	// transferResendInterval bounds the cost of a peer that reconnects repeatedly.
+	transferResendInterval = time.Second
+)
+
+// queueForwarding is safe for concurrent use.
+func (c *Controller) queueForwarding(transfers []protocol.Transfer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.outgoing) == 0 && len(transfers) > 0 {
+		c.Loop.Post(func() { c.Loop.After(forwardDelay, c.ForwardTransfers) })
+	}
+	c.outgoing = append(c.outgoing, transfers...)
+}
+
+// ForwardTransfers sends the newly admitted transfers to the other producers. They do not forward them again.
+func (c *Controller) ForwardTransfers() {
+	c.mutex.Lock()
+	outgoing := c.outgoing
+	c.outgoing = nil
+	c.mutex.Unlock()
+	c.sendTransfers(outgoing, c.Producers...)
+}
+
+// ResendTransfersIfDue sends a reconnected producer the pending transfers that were admitted here. Without them, a
+// sender's nonces stay split between the sides of a partition (journal/mempool.md). It waits until the producer has
+// caught up, so that the transfers neither delay its blocks nor look like nonce gaps.
+func (c *Controller) ResendTransfersIfDue(producer wire.Peer, heartbeat *wire.Heartbeat) {
+	peer := &c.peers[producer]
+	isCaughtUp := heartbeat.FinalNumber+1 >= c.Ledger.Store.GetHead().Header.Number
+	if peer.mayLackTransfers && isCaughtUp && c.IsTimerDue(&peer.nextTransferResend, transferResendInterval) {
+		peer.mayLackTransfers = false
+		c.sendTransfers(c.Pool.ListLocal(maxResentTransfers), producer)
+	}
+}
+
+func (c *Controller) sendTransfers(transfers []protocol.Transfer, producers ...wire.Peer) {
+	for batch := range slices.Chunk(transfers, forwardBatchSize) {
+		c.Network.Send(&wire.Transfers{Transfers: batch}, producers...)
+	}
+}

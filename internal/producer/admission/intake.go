@@ -1,0 +1,178 @@
+package admission
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// intakeBatchSize bounds a queued batch of forwarded transfers. A job takes batches until it has backgroundJobSize
+	// transfers, or urgentJobSize while a proposal waits for them. Larger jobs cost less per signature.
+	intakeBatchSize   = 256
+	backgroundJobSize = 512
+	urgentJobSize     = 128
+	// maxQueuedTransfers bounds one producer's forwarded transfers that wait for verification. A dropped transfer
+	// is fetched when a proposal names it.
+	maxQueuedTransfers = 1 << 16
+	// The processors count as saturated, and submissions are refused before they cost anything, while more than
+	// maxVerifyingTransfers submitted transfers wait for a core, or an honest producer's exceed its share of
+	// backlogTransfers. That is a second of peak traffic, because a refusal also stalls the sender's later transfers.
+	maxVerifyingTransfers = 1 << 14
+	backlogTransfers      = 1 << 16
+	// badForwarderDelay is how long a producer's transfers are ignored after an invalid one.
+	badForwarderDelay = 10 * time.Second
+)
+
+// intake verifies forwarded transfers outside the loop. Batches are numbered in order of arrival.
+type intake struct {
+	queue []forwardedBatch
+	// startedCount is the count of batches that left queue. running holds each job's first batch number.
+	startedCount int
+	running      []int
+	waiters      []intakeWaiter
+}
+
+type forwardedBatch struct {
+	sender    wire.Peer
+	transfers []protocol.Transfer
+}
+
+// intakeWaiter waits until the batches below a number are in the mempool.
+type intakeWaiter struct {
+	batchCount int
+	callback   func()
+}
+
+// admit verifies transfers and adds them to the mempool. It makes the cheap checks first, and is safe for concurrent use.
+func (c *Controller) admit(transfers []protocol.Transfer, origin mempool.Origin) ([]*mempool.Entry, []error) {
+	entries := mempool.NewEntries(c.Chain.ID, transfers)
+	errs := c.Pool.Check(entries, origin)
+	indexes, batch := make([]int, 0, len(transfers)), make([]protocol.Transfer, 0, len(transfers))
+	for index, entry := range entries {
+		if errs[index] = cmp.Or(c.Chain.CheckTransferFields(&entry.Transfer), errs[index]); errs[index] == nil {
+			indexes, batch = append(indexes, index), append(batch, entry.Transfer)
+		}
+	}
+	if len(batch) == 0 {
+		return entries, errs
+	}
+	_, verifyErrs := c.Chain.VerifyTransfers(batch)
+	verified, verifiedIndexes := make([]*mempool.Entry, 0, len(batch)), indexes[:0]
+	for position, index := range indexes {
+		if errs[index] = verifyErrs[position]; errs[index] == nil {
+			verified, verifiedIndexes = append(verified, entries[index]), append(verifiedIndexes, index)
+		}
+	}
+	for position, err := range c.Pool.Add(verified, origin) {
+		errs[verifiedIndexes[position]] = err
+	}
+	return entries, errs
+}
+
+// HandleForwardedTransfers queues the transfers that another producer admitted.
+func (c *Controller) HandleForwardedTransfers(sender wire.Peer, transfers []protocol.Transfer) {
+	peer := &c.peers[sender]
+	if c.Uptime < peer.ignoreTransfersUntil || peer.queuedTransfers+len(transfers) > maxQueuedTransfers {
+		c.droppedTransfers.Add(float64(len(transfers)))
+		return
+	}
+	peer.queuedTransfers += len(transfers)
+	for batch := range slices.Chunk(transfers, intakeBatchSize) {
+		c.intake.queue = append(c.intake.queue, forwardedBatch{sender, batch})
+	}
+	c.startIntakeJobs()
+}
+
+// updateBacklog tells admission how many transfers may be pending, and how many wait for verification.
+func (c *Controller) updateBacklog() {
+	lengths := make([]int, len(c.Chain.Producers))
+	for index := range c.peers {
+		lengths[index] = c.peers[index].queuedTransfers
+	}
+	incomingCount, honestLength := countIncomingTransfers(lengths, c.GetFaultLimit())
+	c.hasBacklog.Store(honestLength > backlogTransfers/len(c.Chain.Producers))
+	c.Pool.SetBacklog(c.sizer.getBacklogLimit(c.Uptime-c.previousCommitUptime), incomingCount)
+}
+
+// countIncomingTransfers sorts and sums the lengths of the producers' queues. The faultLimit longest count as
+// honestLength, the next longest, because faulty producers could otherwise stop admission.
+func countIncomingTransfers(lengths []int, faultLimit int) (count, honestLength int) {
+	slices.Sort(lengths)
+	honestLength = lengths[len(lengths)-1-faultLimit]
+	for _, length := range lengths {
+		count += min(length, honestLength)
+	}
+	return count, honestLength
+}
+
+// startIntakeJobs uses more than one job only for a backlog, so that batches stay large. Unless a proposal waits for
+// the transfers, it leaves half of the workers' cores to blocks and votes.
+func (c *Controller) startIntakeJobs() {
+	c.updateBacklog()
+	in, jobLimit, jobSize := &c.intake, c.WorkerCount, urgentJobSize
+	if len(in.waiters) == 0 {
+		jobLimit, jobSize = (jobLimit+1)/2, backgroundJobSize
+	}
+	for len(in.queue) > 0 && len(in.running) < jobLimit {
+		batchCount, transferCount := 0, 0
+		for ; batchCount < len(in.queue) && transferCount < jobSize; batchCount++ {
+			transferCount += len(in.queue[batchCount].transfers)
+		}
+		if len(in.running) > 0 && transferCount < jobSize && len(in.waiters) == 0 {
+			return
+		}
+		batches, number := slices.Clone(in.queue[:batchCount]), in.startedCount
+		clear(in.queue[:batchCount])
+		in.queue, in.startedCount, in.running = in.queue[batchCount:], number+batchCount, append(in.running, number)
+		c.Loop.Go(func() func() {
+			transfers := make([]protocol.Transfer, 0, transferCount)
+			for _, batch := range batches {
+				transfers = append(transfers, batch.transfers...)
+			}
+			_, errs := c.admit(transfers, mempool.Forwarded)
+			return func() { c.finishIntakeJob(number, batches, errs) }
+		})
+	}
+}
+
+func (c *Controller) finishIntakeJob(number int, batches []forwardedBatch, errs []error) {
+	for _, batch := range batches {
+		peer, count := &c.peers[batch.sender], len(batch.transfers)
+		peer.queuedTransfers -= count
+		if index := slices.IndexFunc(errs[:count], func(err error) bool { return errors.Is(err, protocol.ErrInvalid) }); index >= 0 {
+			peer.ignoreTransfersUntil = c.Uptime + badForwarderDelay
+			c.ReportInvalidMessage(batch.sender, errs[index])
+		}
+		errs = errs[count:]
+	}
+	c.intake.running = slices.DeleteFunc(c.intake.running, func(other int) bool { return other == number })
+	c.startIntakeJobs()
+	c.notifyIntakeWaiters()
+}
+
+// AfterQueuedTransfers runs callback once every transfer that has been received so far is verified.
+func (c *Controller) AfterQueuedTransfers(callback func()) {
+	in := &c.intake
+	in.waiters = append(in.waiters, intakeWaiter{in.startedCount + len(in.queue), callback})
+	c.startIntakeJobs()
+	c.notifyIntakeWaiters()
+}
+
+func (c *Controller) notifyIntakeWaiters() {
+	in := &c.intake
+	finishedCount := in.startedCount
+	if len(in.running) > 0 {
+		finishedCount = in.running[0]
+	}
+	for len(in.waiters) > 0 && in.waiters[0].batchCount <= finishedCount {
+		callback := in.waiters[0].callback
+		in.waiters = slices.Delete(in.waiters, 0, 1)
+		callback()
+	}
+}

@@ -1,0 +1,101 @@
+package admission
+
+import (
+	"errors"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// The refusals of overload are shared, so that they cost no allocation.
+var (
+	errSaturated   = api.NewError(api.CodeOverloaded, "too many transfers are waiting for signature verification")
+	errPoolFull    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrFull)
+	errSenderLimit = api.NewError(api.CodeSenderLimit, "%v", mempool.ErrSenderLimit)
+)
+
+// checkAdmission returns the reason to refuse every new transfer, or nil. verifyingCount submitted transfers are ahead.
+func (c *Controller) checkAdmission(verifyingCount int64) error {
+	if err := c.CheckReady(); err != nil {
+		return err
+	}
+	if verifyingCount > maxVerifyingTransfers || c.hasBacklog.Load() {
+		return errSaturated
+	}
+	return nil
+}
+
+// SubmitTransfers implements service.Producer.
+func (c *Controller) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
+	count := int64(len(transfers))
+	c.submittedCount.Add(count)
+	defer c.verifyingCount.Add(-count)
+	if refusal := c.checkAdmission(c.verifyingCount.Add(count) - count); refusal != nil {
+		return c.refuseTransfers(transfers, refusal)
+	}
+	origin := mempool.Local
+	if len(transfers) <= service.MaxPriorityBatchSize {
+		origin = mempool.Priority
+	}
+	entries, errs := c.admit(transfers, origin)
+	ids, admitted, refusedCount := make([]protocol.Hash, len(entries)), make([]protocol.Transfer, 0, len(entries)), 0
+	for index, entry := range entries {
+		if ids[index] = entry.ID; errs[index] == nil {
+			admitted = append(admitted, entry.Transfer)
+		} else if errs[index] = c.explainRefusal(entry, errs[index]); errs[index] != nil {
+			refusedCount++
+		}
+	}
+	c.queueForwarding(admitted)
+	c.admittedTransfers.Add(float64(len(admitted)))
+	c.refusedTransfers.Add(float64(refusedCount))
+	return ids, errs
+}
+
+// refuseTransfers refuses all but the transfers that are pending or recently final, so that a retry stays idempotent.
+func (c *Controller) refuseTransfers(transfers []protocol.Transfer, refusal error) ([]protocol.Hash, []error) {
+	ids, errs := protocol.ComputeTransferIDs(c.Chain.ID, transfers), make([]error, len(transfers))
+	for index, id := range ids {
+		if c.Pool.Get(id) == nil && c.Ledger.Store.FindRecentTransaction(id) == nil {
+			errs[index] = refusal
+			c.refusedTransfers.Inc()
+		}
+	}
+	return ids, errs
+}
+
+// explainRefusal turns an error of admit into an *api.Error, or into nil for a transfer that is pending or final.
+func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
+	code := api.CodeInvalidTransfer
+	switch {
+	case errors.Is(cause, mempool.ErrAlreadyPending):
+		return nil
+	case errors.Is(cause, mempool.ErrFull):
+		return errPoolFull
+	case errors.Is(cause, mempool.ErrSenderLimit):
+		return errSenderLimit
+	case errors.Is(cause, mempool.ErrUnknownSender):
+		code = api.CodeUnknownSender
+	case errors.Is(cause, mempool.ErrNonceConflict):
+		code = api.CodeNonceConflict
+	case errors.Is(cause, mempool.ErrNonceUsed):
+		code = api.CodeNonceUsed
+	case errors.Is(cause, mempool.ErrExpired):
+		code = api.CodeExpired
+	}
+	if code == api.CodeNonceUsed || code == api.CodeExpired {
+		// Backfilling and pruning may run during the lookup, so absence counts only if no block is missing on either side of it.
+		hadEveryBlock := c.Ledger.Store.HasEveryBlock()
+		found, err := c.Ledger.Store.FindTransaction(entry.ID)
+		if err != nil || found != nil && found.Proof.Result != protocol.ResultSkipped {
+			return err
+		}
+		isAbsent := hadEveryBlock && c.Ledger.Store.HasEveryBlock()
+		if code == api.CodeNonceUsed && !isAbsent && !c.Ledger.Store.HasOtherNonceUser(&entry.Transfer) {
+			return api.NewError(api.CodePruned, "%v, possibly by this transfer, in a block that this producer does not store", cause)
+		}
+	}
+	return api.NewError(code, "%v", cause)
+}

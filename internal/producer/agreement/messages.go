@@ -1,0 +1,44 @@
+package agreement
+
+import (
+	"encoding/binary"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// BuildOrderingMessage returns the bytes that the signer of message signs with its node key.
+func BuildOrderingMessage(chain *protocol.Chain, height uint64, message *wire.OrderingMessage) []byte {
+	if ordering.Step(message.Step) == ordering.Propose {
+		return chain.BuildProposalMessage(height, uint32(message.Round), message.ValidRound, message.HeaderHash)
+	}
+	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, height), uint32(message.Round))
+	return protocol.BuildMessage("ordering vote", chain.ID, position, []byte{message.Step}, message.HeaderHash[:])
+}
+
+func encodeOrderingMessages(messages ...ordering.Message) []wire.OrderingMessage {
+	encoded := make([]wire.OrderingMessage, len(messages))
+	for index, message := range messages {
+		encoded[index] = wire.OrderingMessage{
+			Step: uint8(message.Step), Round: message.Round, Signer: uint32(message.Signer), HeaderHash: message.Value, ValidRound: message.ValidRound,
+		}
+		copy(encoded[index].Signature[:], message.Signature)
+	}
+	return encoded
+}
+
+func decodeOrderingMessages(encoded []wire.OrderingMessage) []ordering.Message {
+	messages := make([]ordering.Message, len(encoded))
+	for index, message := range encoded {
+		messages[index] = ordering.Message{
+			Step: ordering.Step(message.Step), Round: message.Round, Signer: int(message.Signer), Value: message.HeaderHash,
+			ValidRound: message.ValidRound, Signature: message.Signature[:],
+		}
+	}
+	return messages
+}
+
+func isAuthentic(chain *protocol.Chain, height uint64, message *wire.OrderingMessage) bool {
+	return int(message.Signer) < len(chain.Producers) && chain.Producers[message.Signer].NodeKey.Verify(BuildOrderingMessage(chain, height, message), message.Signature)
+}

@@ -1,0 +1,280 @@
+// Package certification takes a sealed header to its certificate or void certificate. It asks hosts for votes,
+// relays the buckets, aggregates the votes and records them for auditors.
+package certification
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
+	"github.com/sitarapay/bucketchain/internal/p2p/relay"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/instance"
+	"github.com/sitarapay/bucketchain/internal/producer/liveness"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// maxSealsPerHeight bounds the sealed headers whose votes are kept. More than one means a dishonest quorum.
+	maxSealsPerHeight = 4
+	// keptHeightCount is the count of finished heights whose late votes are recorded.
+	keptHeightCount = 2
+)
+
+// Options holds a Certifier's dependencies.
+type Options struct {
+	*environment.Environment
+	Records  *records.Store
+	Gossip   *gossip.Gossip
+	Liveness *liveness.Table
+	// WorkerCount bounds the concurrent verifications of votes.
+	WorkerCount             int
+	DisableBackupPrediction bool
+	Relay                   relay.Settings
+	// GetListSet returns the set that the votes on a number must cover.
+	GetListSet func(number uint64) protocol.ListSet
+	// OnCertificate and OnVoid receive the outcome that this producer aggregated.
+	OnCertificate func(*protocol.Certificate)
+	OnVoid        func(*protocol.VoidCertificate)
+}
+
+// Certifier holds the sealed headers of the recent heights. Its methods run on the loop.
+type Certifier struct {
+	Options
+	distributor    *relay.Distributor
+	verifier       *aggregator.Verifier
+	responsiveness *aggregator.Responsiveness
+	// height is that of the latest instance.
+	height       uint64
+	sealedBlocks []*sealedBlock
+	// requested is the latest block for which votes were requested, or nil.
+	requested *sealedBlock
+	early     *instance.EarlyMessages
+	// votingTime is the time from the seal to the last certificate that this producer built.
+	votingTime time.Duration
+
+	backupRequests   prometheus.Counter
+	slowestBucket    prometheus.Gauge
+	resentShardCount atomic.Uint64
+}
+
+// sealedBlock is a verified sealed header with the votes for it.
+type sealedBlock struct {
+	sealed     *protocol.SealedHeader
+	hash       protocol.Hash
+	committees *protocol.Committees
+	// uptime tells when this producer learned the seal.
+	uptime time.Duration
+	// instance is nil once the block's instance has ended. aggregator is nil if it had when the seal arrived.
+	instance   *instance.Instance
+	aggregator *aggregator.Aggregator
+	voidVotes  *aggregator.Collector
+	// parent is the certificate that the header names, and void that of the previous height. Either may be nil.
+	parent *protocol.Certificate
+	void   *protocol.VoidCertificate
+	votes  voteRecord
+	voteRequest
+}
+
+// New returns a Certifier without sealed headers.
+func New(options Options) *Certifier {
+	c := &Certifier{
+		Options: options, verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
+		responsiveness: aggregator.NewResponsiveness(len(options.Hosts)), early: instance.NewEarlyMessages(options.Chain),
+		backupRequests: options.NewCounter("backup_requests", "Backup committees that this producer requested."),
+		slowestBucket:  options.NewGauge("slowest_bucket_seconds", "Time from the seal until the last bucket had a verified quorum, in the last own certificate."),
+	}
+	c.distributor = relay.NewDistributor(relay.Options{
+		Chain: c.Chain, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Settings: c.Relay,
+	}, c.IsResponsive)
+	for host, peer := range c.Hosts {
+		c.responsiveness.SetConnected(host, c.Network.IsConnected(peer))
+	}
+	promauto.With(c.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: c.MetricPrefix + "relay_resent_shards_total", Help: "Shards that went to a second relay, because the first was silent.",
+	}, func() float64 { return float64(c.resentShardCount.Load()) })
+	return c
+}
+
+// Advance runs when the instance of height starts. It forgets the sealed headers of old heights.
+func (c *Certifier) Advance(height uint64) {
+	c.height = height
+	c.sealedBlocks = slices.DeleteFunc(c.sealedBlocks, func(block *sealedBlock) bool {
+		isOld := block.sealed.Header.Height+keptHeightCount < height
+		if isOld {
+			c.writeVotes(block)
+			if block.aggregator != nil {
+				block.aggregator.Close()
+			}
+		}
+		return isOld
+	})
+	c.distributor.Release(height - 1)
+}
+
+// Stop ends the aggregation for an instance that has ended. Late votes are still recorded.
+func (c *Certifier) Stop(ended *instance.Instance) {
+	for _, block := range c.sealedBlocks {
+		if block.instance != ended {
+			continue
+		}
+		ended.MarkStageAt(api.StageVotes, block.votes.lastTime)
+		if block.aggregator.Stop(); block.voidVotes != nil {
+			block.voidVotes.Close()
+		}
+		block.instance, block.buckets = nil, nil
+		c.writeVotes(block)
+	}
+}
+
+// IsSealNeeded reports whether header is new, and of a recent height that has room for it.
+func (c *Certifier) IsSealNeeded(header *protocol.Header) bool {
+	count := 0
+	for _, block := range c.sealedBlocks {
+		if block.sealed.Header == *header {
+			return false
+		} else if block.sealed.Header.Height == header.Height {
+			count++
+		}
+	}
+	return count < maxSealsPerHeight && header.Height <= c.height && header.Height+keptHeightCount >= c.height
+}
+
+// AddSeal starts to collect the votes for a verified seal for which IsSealNeeded holds. open is its instance, or nil
+// if that has ended. Hosts are asked to vote on the first seal of an instance only.
+func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instance) {
+	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: c.Chain.NewCommittees(sealed.Seed()), uptime: c.Uptime, instance: open}
+	block.votes.nextWrite = c.Uptime + voteWriteInterval
+	c.sealedBlocks = append(c.sealedBlocks, block)
+	c.Gossip.ObserveSealedHeader(sealed)
+	if open != nil {
+		c.startAggregation(block)
+	}
+	c.early.Replay(c.handleHostMessage)
+}
+
+func (c *Certifier) startAggregation(block *sealedBlock) {
+	open, startTime := block.instance, c.Loop.Now()
+	block.void = open.Void
+	c.AttachParent(block.hash, open.Parent)
+	block.aggregator = aggregator.New(aggregator.Config{
+		Verifier: c.verifier, Responsiveness: c.responsiveness, Sealed: block.sealed, Committees: block.committees,
+		DisablePrediction: c.DisableBackupPrediction,
+		OnCertificate: func(certificate *protocol.Certificate) {
+			c.votingTime = c.Loop.Now().Sub(startTime)
+			c.slowestBucket.Set(c.votingTime.Seconds())
+			c.OnCertificate(certificate)
+		},
+		RequestBackups: func(listSet protocol.ListSet, requests []wire.Committee) { c.requestBackups(block, listSet, requests) },
+	})
+	listSet := c.GetListSet(open.GetNumber())
+	if first := c.findRequested(open); first != nil {
+		c.Logger.Error("producers sealed two headers at one height", "height", open.Height, "first", first.hash, "second", block.hash)
+		block.aggregator.AddListSet(listSet)
+		return
+	}
+	if c.requested != nil {
+		c.requested.aggregator.Close()
+	}
+	c.requested = block
+	c.requestVotes(block, listSet)
+}
+
+// AttachParent keeps parent, which may be nil, if the sealed header with hash names it.
+func (c *Certifier) AttachParent(hash protocol.Hash, parent *protocol.Certificate) {
+	if block := c.findSealedBlock(hash); block != nil && block.parent == nil && parent != nil && parent.Hash() == block.sealed.Header.ParentCertificateHash {
+		block.parent = parent
+	}
+}
+
+func (c *Certifier) findSealedBlock(hash protocol.Hash) *sealedBlock {
+	for _, block := range c.sealedBlocks {
+		if block.hash == hash {
+			return block
+		}
+	}
+	return nil
+}
+
+// findRequested returns the block of an open instance for which votes were requested, or nil.
+func (c *Certifier) findRequested(open *instance.Instance) *sealedBlock {
+	for _, block := range c.sealedBlocks {
+		if block.instance == open && block.isRequested() {
+			return block
+		}
+	}
+	return nil
+}
+
+// HandleMessage reports whether message is for the Certifier, and handles it if so.
+func (c *Certifier) HandleMessage(sender wire.Peer, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Vote, *wire.VoidVote:
+		if !sender.IsProducer(c.Chain) {
+			c.handleHostMessage(sender, message)
+		}
+	case *wire.SealedBlockRequest:
+		// A host takes the answer as a request for votes.
+		if block := c.findSealedBlock(message.HeaderHash); block != nil && block.isRequested() {
+			c.Network.Send(block.newMessage(true), sender)
+		}
+	default:
+		return c.distributor.HandleMessage(sender, message)
+	}
+	return true
+}
+
+func (c *Certifier) handleHostMessage(sender wire.Peer, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Vote:
+		c.handleVote(sender, message)
+	case *wire.VoidVote:
+		c.handleVoidVote(sender, message)
+	}
+}
+
+// SetConnected records the state of the connection to a host.
+func (c *Certifier) SetConnected(host wire.Peer, isConnected bool) {
+	c.responsiveness.SetConnected(host.HostIndex(c.Chain), isConnected)
+}
+
+// GetSealedBlock returns the message that announces the first seal of an open instance, or nil if this producer has
+// not known one for minAge.
+func (c *Certifier) GetSealedBlock(open *instance.Instance, minAge time.Duration) *wire.SealedBlock {
+	if block := c.findRequested(open); block != nil && c.Uptime >= block.uptime+minAge {
+		return block.newMessage(true)
+	}
+	return nil
+}
+
+// Tick repeats the vote requests and writes the votes that are due.
+func (c *Certifier) Tick() {
+	for _, block := range c.sealedBlocks {
+		c.repeatVoteRequestIfDue(block)
+	}
+	c.flushVotes()
+	c.resentShardCount.Store(c.distributor.GetStatistics().ResentShards)
+}
+
+// ListUnresponsiveHosts returns the hosts that are disconnected or did not vote on the last block in time.
+func (c *Certifier) ListUnresponsiveHosts() []wire.Peer {
+	return c.FilterHosts(func(host int) bool { return !c.responsiveness.IsResponsive(host) })
+}
+
+// IsResponsive reports whether a producer or host is believed to be working.
+func (c *Certifier) IsResponsive(peer wire.Peer) bool {
+	if peer.IsProducer(c.Chain) {
+		return !c.Liveness.IsSuspected(peer)
+	}
+	host, block := peer.HostIndex(c.Chain), c.requested
+	// The backups of the block during which hosts fail must not be relayed through those hosts.
+	return c.responsiveness.IsResponsive(host) && (block == nil || block.instance == nil || !block.aggregator.IsOverdue(host))
+}

@@ -1,0 +1,122 @@
+package certification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// A vote request is repeated after twice the previous block's voting time, within these bounds, then with backoff.
+	minRepeatInterval = 300 * time.Millisecond
+	maxRepeatInterval = time.Second
+	// listSetInterval is the least time between vote requests with different list sets.
+	listSetInterval = 100 * time.Millisecond
+	// maxListSets bounds the sets that are tallied for one block. Honest sets only grow, by at least one list.
+	maxListSets = protocol.MaxListAuthorCount + 2
+)
+
+// voteRequest is what this producer has asked of the hosts for one sealed header.
+type voteRequest struct {
+	// listSets holds the tallied sets. The last is the one that is requested.
+	listSets []protocol.ListSet
+	// buckets is nil until this producer has executed the block, and after its instance.
+	buckets []protocol.BucketData
+	// backups holds every requested backup committee, for a block that is executed after the request.
+	backups                                 []wire.Committee
+	repeatInterval, nextRepeat, nextListSet time.Duration
+}
+
+func (r *voteRequest) isRequested() bool { return len(r.listSets) > 0 }
+
+func (r *voteRequest) getListSet() protocol.ListSet { return r.listSets[len(r.listSets)-1] }
+
+func (b *sealedBlock) newMessage(withParent bool) *wire.SealedBlock {
+	message := &wire.SealedBlock{Sealed: *b.sealed, ListSet: b.getListSet(), Void: b.void}
+	if withParent {
+		message.Parent = b.parent
+	}
+	return message
+}
+
+// requestVotes asks hosts to vote over listSet, and the backups that are predicted to be needed.
+func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
+	block.listSets = append(slices.DeleteFunc(block.listSets, func(old protocol.ListSet) bool { return slices.Equal(old, listSet) }), listSet)
+	if len(block.listSets) > maxListSets {
+		block.aggregator.RemoveListSet(block.listSets[0])
+		block.listSets = block.listSets[1:]
+	}
+	block.repeatInterval = min(max(2*c.votingTime, minRepeatInterval), maxRepeatInterval)
+	block.nextRepeat, block.nextListSet = c.Uptime+block.repeatInterval, c.Uptime+listSetInterval
+	// Hosts send each vote to every producer, so for the usual, empty set one honest producer's request is enough.
+	isShared, producerCount := len(listSet) == 0, len(c.Chain.Producers)
+	c.Network.Send(block.newMessage(false), c.FilterHosts(func(host int) bool {
+		return !isShared || (host+producerCount-int(c.Self))%producerCount <= c.GetFaultLimit()
+	})...)
+	c.requestBackups(block, listSet, block.aggregator.PredictBackups(listSet))
+}
+
+// AttachBlock takes an executed block. It relays the buckets if votes on the block were requested.
+func (c *Certifier) AttachBlock(executed *ledger.Block) {
+	header := &executed.Body.Header
+	c.distributor.Prepare(header, executed.Buckets)
+	block := c.findSealedBlock(header.Hash())
+	if block == nil || block.instance == nil || !block.isRequested() || block.buckets != nil {
+		return
+	}
+	block.buckets = executed.Buckets
+	c.AttachParent(block.hash, executed.Body.Parent)
+	block.votes.setRoots(executed.Body.Descriptors)
+	block.aggregator.SetDescriptors(executed.Body.Descriptors)
+	c.distributor.Distribute(header, block.committees, block.buckets)
+	if len(block.backups) > 0 {
+		c.distributor.Distribute(header, block.committees, block.buckets, block.backups...)
+	}
+}
+
+func (c *Certifier) requestBackups(block *sealedBlock, listSet protocol.ListSet, requests []wire.Committee) {
+	// An honest producer never spreads a second header of a height, or asks for more votes on a proven fraud.
+	if len(requests) == 0 || !block.isRequested() || c.Records.FindSealedFraudProof(block.hash) != nil {
+		return
+	}
+	message := &wire.BackupRequest{Height: block.sealed.Header.Height, HeaderHash: block.hash, ListSet: listSet, Committees: requests}
+	isMember := make([]bool, len(c.Hosts))
+	for _, committee := range requests {
+		if !slices.Contains(block.backups, committee) {
+			block.backups = append(block.backups, committee)
+		}
+		for _, checker := range block.committees.Draw(committee.Draw).Committee(committee.Bucket) {
+			isMember[c.Chain.FindHost(checker)] = true
+		}
+	}
+	c.backupRequests.Add(float64(len(requests)))
+	c.Network.Send(message, c.FilterHosts(func(host int) bool { return isMember[host] })...)
+	if block.buckets != nil {
+		c.distributor.Distribute(&block.sealed.Header, block.committees, block.buckets, message.Committees...)
+	}
+}
+
+// repeatVoteRequestIfDue asks again with a new list set, or asks the hosts whose vote or void vote is missing.
+func (c *Certifier) repeatVoteRequestIfDue(block *sealedBlock) {
+	if block.instance == nil || !block.isRequested() {
+		return
+	}
+	if listSet := c.GetListSet(block.instance.GetNumber()); c.Uptime >= block.nextListSet && !slices.Equal(listSet, block.getListSet()) {
+		c.requestVotes(block, listSet)
+	}
+	if c.Uptime < block.nextRepeat {
+		return
+	}
+	block.repeatInterval = min(2*block.repeatInterval, maxRepeatInterval)
+	block.nextRepeat = c.Uptime + block.repeatInterval
+	isFraud := c.Records.FindSealedFraudProof(block.hash) != nil
+	c.Network.Send(block.newMessage(true), c.FilterHosts(func(host int) bool {
+		if isFraud {
+			return block.voidVotes == nil || !block.voidVotes.HasSignatureOf(host)
+		}
+		return !block.aggregator.HasCompleteVote(block.getListSet(), host)
+	})...)
+}

@@ -1,0 +1,59 @@
+package instance
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// maxEarlyMessages is the count of one producer's buffered messages: those of several rounds.
+const maxEarlyMessages = 32
+
+// EarlyMessages buffers messages that arrived before their instance started, or before the seal that they refer to.
+type EarlyMessages struct {
+	chain    *protocol.Chain
+	bySender map[wire.Peer][]earlyMessage
+}
+
+type earlyMessage struct {
+	height  uint64
+	message wire.Message
+}
+
+// NewEarlyMessages returns an empty buffer.
+func NewEarlyMessages(chain *protocol.Chain) *EarlyMessages {
+	return &EarlyMessages{chain: chain, bySender: map[wire.Peer][]earlyMessage{}}
+}
+
+// Add keeps the sender's latest messages, with at most one proposal body.
+func (e *EarlyMessages) Add(sender wire.Peer, height uint64, message wire.Message) {
+	buffered, limit := e.bySender[sender], maxEarlyMessages
+	if _, isBody := message.(*wire.ProposalBody); isBody {
+		buffered = slices.DeleteFunc(buffered, func(old earlyMessage) bool {
+			_, isOldBody := old.message.(*wire.ProposalBody)
+			return isOldBody
+		})
+	}
+	if !sender.IsProducer(e.chain) {
+		limit += int(min(e.chain.BucketCount, e.chain.Hosts[sender.HostIndex(e.chain)].CheckerCount))
+	}
+	e.bySender[sender] = append(slices.Delete(buffered, 0, max(0, len(buffered)+1-limit)), earlyMessage{height, message})
+}
+
+// Has reports whether a message of sender at height is buffered.
+func (e *EarlyMessages) Has(sender wire.Peer, height uint64) bool {
+	return slices.ContainsFunc(e.bySender[sender], func(early earlyMessage) bool { return early.height == height })
+}
+
+// Replay empties the buffer into handle, which adds the messages that are still early again.
+func (e *EarlyMessages) Replay(handle func(wire.Peer, wire.Message)) {
+	buffered := e.bySender
+	e.bySender = map[wire.Peer][]earlyMessage{}
+	for _, sender := range slices.Sorted(maps.Keys(buffered)) {
+		for _, early := range buffered[sender] {
+			handle(sender, early.message)
+		}
+	}
+}

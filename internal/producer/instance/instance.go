@@ -1,0 +1,69 @@
+// Package instance identifies one attempt at a block, for the components that work on it.
+package instance
+
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Instance is a height on one parent. Its exported fields are immutable.
+type Instance struct {
+	*environment.Environment
+	// Loop is closed when the instance ends.
+	Loop   *eventloop.Scope
+	Height uint64
+	// Parent is this producer's certificate of the previous block.
+	Parent     *protocol.Certificate
+	ParentHash protocol.Hash
+	// Void is the void certificate of the previous height, or nil if that height is Parent's.
+	Void *protocol.VoidCertificate
+
+	stageTimes map[string]time.Time
+}
+
+// New returns the instance after parent, or after void if that is not nil.
+func New(environment *environment.Environment, parent *protocol.Certificate, void *protocol.VoidCertificate) *Instance {
+	i := &Instance{
+		Environment: environment, Loop: eventloop.NewScope(environment.Loop), Height: parent.Header.Height + 1,
+		Parent: parent, ParentHash: parent.Header.Hash(), Void: void, stageTimes: map[string]time.Time{},
+	}
+	if void != nil {
+		i.Height = void.Height + 1
+	}
+	return i
+}
+
+// IsOpen reports whether the instance has not ended.
+func (i *Instance) IsOpen() bool { return !i.Loop.IsClosed() }
+
+// GetNumber returns the number of the instance's block.
+func (i *Instance) GetNumber() uint64 { return i.Parent.Header.Number + 1 }
+
+// MarkStage records that a stage of api.BlockTimings ends now, unless it has ended before.
+func (i *Instance) MarkStage(stage string) { i.MarkStageAt(stage, i.Loop.Now()) }
+
+// MarkStageAt is MarkStage with an earlier end. It ignores the zero time.
+func (i *Instance) MarkStageAt(stage string, end time.Time) {
+	if _, isMarked := i.stageTimes[stage]; !isMarked && !end.IsZero() {
+		i.stageTimes[stage] = end
+	}
+}
+
+// GetStageTime returns the end of a stage, or the zero time.
+func (i *Instance) GetStageTime(stage string) time.Time { return i.stageTimes[stage] }
+
+// GetTimings returns the stages of the instance, whose final block has header.
+func (i *Instance) GetTimings(header *protocol.Header, isLeader bool) api.BlockTimings {
+	timings := api.BlockTimings{
+		Number: header.Number, Height: header.Height, IsLeader: isLeader, TimestampMS: header.TimestampMS,
+		TransactionCount: header.TransactionCount, StagesMS: map[string]float64{},
+	}
+	for stage, end := range i.stageTimes {
+		timings.StagesMS[stage] = float64(end.Sub(time.UnixMilli(int64(header.TimestampMS)))) / float64(time.Millisecond)
+	}
+	return timings
+}

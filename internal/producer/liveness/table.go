@@ -1,0 +1,88 @@
+// Package liveness tracks which producers are running, from their heartbeats.
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
+)
+
+const (
+	// HeartbeatInterval is the longest time between a producer's heartbeats.
+	HeartbeatInterval = 100 * time.Millisecond
+	// suspicionTimeout is the silence after which a producer's rounds are skipped.
+	suspicionTimeout = 600 * time.Millisecond
+)
+
+// Table holds what this producer knows of the others. Its methods run on the loop.
+type Table struct {
+	*environment.Environment
+	peers []peerState
+}
+
+type peerState struct {
+	// heartbeat is the latest one, or nil. lastHeard is the uptime of its arrival.
+	heartbeat      *wire.Heartbeat
+	lastHeard      time.Duration
+	isDisconnected bool
+}
+
+// NewTable returns a table without heartbeats.
+func NewTable(environment *environment.Environment) *Table {
+	return &Table{Environment: environment, peers: make([]peerState, len(environment.Chain.Producers))}
+}
+
+// HandleHeartbeat records a producer's heartbeat.
+func (t *Table) HandleHeartbeat(producer wire.Peer, heartbeat *wire.Heartbeat) {
+	t.peers[producer].heartbeat, t.peers[producer].lastHeard = heartbeat, t.Uptime
+}
+
+// SetConnected records the state of the connection to producer.
+func (t *Table) SetConnected(producer wire.Peer, isConnected bool) {
+	t.peers[producer].isDisconnected = !isConnected
+}
+
+// GetHeartbeat returns the producer's latest heartbeat if it is connected and not silent, and otherwise nil.
+func (t *Table) GetHeartbeat(producer wire.Peer) *wire.Heartbeat {
+	if peer := &t.peers[producer]; !peer.isDisconnected && t.Uptime-peer.lastHeard <= suspicionTimeout {
+		return peer.heartbeat
+	}
+	return nil
+}
+
+// CountMatches returns the count of other producers for which GetHeartbeat returns a heartbeat that matches.
+func (t *Table) CountMatches(matches func(*wire.Heartbeat) bool) (count int) {
+	for _, producer := range t.Producers {
+		if heartbeat := t.GetHeartbeat(producer); heartbeat != nil && matches(heartbeat) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsSuspected reports whether another producer is unlikely to propose. At the start, one that has not connected yet
+// gets suspicionTimeout.
+func (t *Table) IsSuspected(producer wire.Peer) bool {
+	if producer == t.Self || t.peers[producer].heartbeat == nil && t.Uptime <= suspicionTimeout {
+		return false
+	}
+	heartbeat := t.GetHeartbeat(producer)
+	return heartbeat == nil || !heartbeat.IsVoting
+}
+
+// ListSuspected returns the producers for which IsSuspected holds.
+func (t *Table) ListSuspected() []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(t.Producers), func(producer wire.Peer) bool { return !t.IsSuspected(producer) })
+}
+
+// PredictLeader returns the producer that is expected to propose the block of height.
+func (t *Table) PredictLeader(height uint64) wire.Peer {
+	for round := int32(0); ; round++ {
+		if leader := wire.Peer(ordering.GetLeader(height, round, len(t.peers))); !t.IsSuspected(leader) {
+			return leader
+		}
+	}
+}

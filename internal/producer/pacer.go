@@ -1,0 +1,29 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/producer/instance"
+)
+
+// maxPropagationDelay bounds how much earlier than its observed start a block's timestamp may be, and still be
+// trusted for pacing. It covers a one-way delay, which would otherwise be added to every interval.
+const maxPropagationDelay = 100 * time.Millisecond
+
+// pacer decides when the next block is due. It uses only this producer's clock.
+type pacer struct {
+	// startTime is when the leader started to build the previous block, or zero if this producer did not see that.
+	startTime time.Time
+}
+
+// getDueDelay returns the time until the block of next is due. It never exceeds interval, whatever the clocks do.
+func (p pacer) getDueDelay(next *instance.Instance, interval time.Duration) time.Duration {
+	if next.Void != nil {
+		return 0
+	}
+	startTime, timestamp := p.startTime, time.UnixMilli(int64(next.Parent.Header.TimestampMS))
+	if lag := startTime.Sub(timestamp); startTime.IsZero() || lag >= 0 && lag <= min(maxPropagationDelay, interval/10)+time.Millisecond {
+		startTime = timestamp
+	}
+	return min(max(startTime.Add(interval).Sub(next.Loop.Now()), 0), interval)
+}

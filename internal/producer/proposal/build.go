@@ -1,0 +1,112 @@
+package proposal
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	shortIDSize = 8
+	// typicalCapacityFactor is how many more typical transfers than worst-case ones fit in a payload.
+	typicalCapacityFactor = 3
+)
+
+// draft is the immutable input of one build.
+type draft struct {
+	timestampMS uint64
+	lists       []protocol.ListProposal
+	limit       int
+}
+
+// Build builds a block that resolves lists and has up to limit other transfers. If isCurrent still holds then, it
+// sends the body and calls onBuilt. The other producers execute it while the signed proposal and the body are synced.
+func (s *Candidates) Build(lists []protocol.ListProposal, limit int, isCurrent func() bool, onBuilt func(protocol.Hash)) {
+	startTime := s.Loop.Now()
+	input := &draft{timestampMS: max(uint64(max(0, startTime.UnixMilli())), s.Parent.Header.TimestampMS+1), lists: lists, limit: limit}
+	s.Loop.Go(func() func() {
+		block, shortIDs, err := s.buildBlock(input)
+		return func() {
+			if err != nil {
+				s.Logger.Error("building a block failed", "height", s.Height, "error", err)
+			} else if isCurrent() {
+				onBuilt(s.sendOwnBlock(block, shortIDs, startTime))
+			}
+		}
+	})
+}
+
+// buildBlock runs outside the loop. It selects fewer transfers after each failure, and finally only the listed ones.
+func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []byte, err error) {
+	listed := s.Chain.MergeLists(input.lists)
+	listedEntries := mempool.NewEntries(s.Chain.ID, listed)
+	capacity := int(s.Chain.BucketCount)*s.Chain.BucketCapacity() - len(listed)
+	for _, limit := range []int{typicalCapacityFactor * capacity, capacity, 0} {
+		entries := s.Policy.SelectTransfers(s.Height, &s.Parent.Header, listedEntries, s.Pool.Select(s.Ledger.GetState().NewView(nil), s.GetNumber(), min(limit, input.limit), listed))
+		transfers, ids := splitEntries(entries)
+		var execution *state.Execution
+		execution, err = s.Policy.ExecuteBlock(BlockInput{
+			Block: state.Block{Number: s.Parent.Header.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Chain, transfers)},
+			Chain: s.Chain, State: s.Ledger.GetState(), Height: s.Height, Parent: &s.Parent.Header, IsOwn: true, Listed: listed,
+		})
+		if err == nil {
+			header := s.Chain.NewHeader(s.Parent, s.Height, input.timestampMS, execution.Descriptors)
+			body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Parent: s.Parent, Lists: input.lists, Transfers: transfers}
+			return ledger.NewBlock(body, ids, execution), encodeShortIDs(entries), nil
+		}
+		if errors.Is(err, state.ErrStale) {
+			break
+		}
+		if !errors.Is(err, errOversized) {
+			s.Logger.Error("selected transfers do not make a valid block", "height", s.Height, "count", len(transfers), "error", err)
+		}
+	}
+	return nil, nil, err
+}
+
+func encodeShortIDs(entries []*mempool.Entry) []byte {
+	shortIDs := make([]byte, 0, shortIDSize*len(entries))
+	for _, entry := range entries {
+		shortIDs = binary.BigEndian.AppendUint64(shortIDs, entry.ShortID)
+	}
+	return shortIDs
+}
+
+// newBodyMessage returns body with whole transfers.
+func newBodyMessage(body *blockstore.Body) *wire.ProposalBody {
+	return &wire.ProposalBody{Header: body.Header, Descriptors: body.Descriptors, Parent: body.Parent, Lists: body.Lists, Transfers: body.Transfers}
+}
+
+func (s *Candidates) sendOwnBlock(block *ledger.Block, shortIDs []byte, startTime time.Time) protocol.Hash {
+	s.MarkStage(api.StageBuild)
+	hash, message := block.Body.Header.Hash(), newBodyMessage(block.Body)
+	message.BuildTimeUS = uint32(min(max(s.Loop.Now().Sub(startTime), 0), time.Minute).Microseconds())
+	if !s.FullBodies {
+		message.ShortIDs, message.Transfers = shortIDs, nil
+	}
+	// Transfers that were admitted here must arrive before their short IDs.
+	s.ForwardTransfers()
+	s.Network.Send(message, s.Producers...)
+	if s.findCandidate(hash) == nil {
+		c := s.addCandidate(hash)
+		c.phase, c.header, c.Valid = phaseExecuting, &block.Body.Header, Valid{Block: block, IsOwn: true, StartTime: startTime}
+		s.Write(func() error { return s.Ledger.Store.PutBody(block.Body) }, s.Loop.Guard(func() { s.acceptCandidate(c, block) }))
+	}
+	return hash
+}
+
+func splitEntries(entries []*mempool.Entry) ([]protocol.Transfer, []protocol.Hash) {
+	transfers, ids := make([]protocol.Transfer, len(entries)), make([]protocol.Hash, len(entries))
+	for index, entry := range entries {
+		transfers[index], ids[index] = entry.Transfer, entry.ID
+	}
+	return transfers, ids
+}

@@ -1,0 +1,107 @@
+package proposal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Policy holds the decisions in which a producer could deviate from the protocol. HonestPolicy is the only
+// implementation in the product; fault injection embeds it and overrides methods. It must be safe for concurrent use.
+type Policy interface {
+	// GetBlockInterval returns the time from one block's start until the next is due.
+	GetBlockInterval(chain *protocol.Chain) time.Duration
+	// IsListHonored reports whether vote requests cover a certified list. It is asked again while votes are missing.
+	IsListHonored(list *protocol.ListProposal) bool
+	// SelectTransfers returns the transfers of the block that this producer proposes at height. pending can follow
+	// listed without being skipped. The arguments must not be modified.
+	SelectTransfers(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) []*mempool.Entry
+	// CutBuckets returns each bucket's end index in a block that this producer proposes.
+	CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32
+	// ExecuteBlock checks a block and turns it into descriptors and payloads, on the leader and on every other
+	// producer. A producer votes for a header only if the returned descriptors reproduce it. The slices in input
+	// must not be modified.
+	ExecuteBlock(input BlockInput) (*state.Execution, error)
+}
+
+// BlockInput is the argument of Policy.ExecuteBlock.
+type BlockInput struct {
+	state.Block
+	Chain  *protocol.Chain
+	State  *state.State
+	Height uint64
+	Parent *protocol.Header
+	// IsOwn marks a block that this producer is building.
+	IsOwn bool
+	// Listed holds the transfers that the block must begin with.
+	Listed []protocol.Transfer
+	// Unverified holds the indexes of the transfers whose exact bytes have not passed the stateless checks.
+	Unverified []int
+}
+
+var (
+	errNotListed = errors.New("differs from the listed transfer at its index")
+	errSkipped   = errors.New("is skipped but not listed")
+	errOversized = errors.New("starts a payload that exceeds max_payload_size")
+)
+
+// HonestPolicy follows the protocol.
+type HonestPolicy struct{}
+
+// GetBlockInterval implements Policy.
+func (HonestPolicy) GetBlockInterval(chain *protocol.Chain) time.Duration {
+	return chain.BlockInterval()
+}
+
+// IsListHonored implements Policy.
+func (HonestPolicy) IsListHonored(*protocol.ListProposal) bool { return true }
+
+// SelectTransfers implements Policy.
+func (HonestPolicy) SelectTransfers(_ uint64, _ *protocol.Header, listed, pending []*mempool.Entry) []*mempool.Entry {
+	return slices.Concat(listed, pending)
+}
+
+// CutBuckets implements Policy.
+func (HonestPolicy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32 {
+	return state.CutBuckets(len(transfers), int(chain.BucketCount))
+}
+
+// ExecuteBlock implements Policy.
+func (HonestPolicy) ExecuteBlock(input BlockInput) (*state.Execution, error) {
+	listedCount := len(input.Listed)
+	if count := len(input.Transfers); count < listedCount || count > listedCount+int(input.Chain.MaxBlockTransactions) {
+		return nil, &ledger.TransferError{Index: 0, Err: fmt.Errorf("starts a block of %d transactions, expected %d listed and at most %d more",
+			count, listedCount, input.Chain.MaxBlockTransactions)}
+	}
+	for index := range input.Listed {
+		if input.Transfers[index] != input.Listed[index] {
+			return nil, &ledger.TransferError{Index: index, Err: errNotListed}
+		}
+	}
+	unverified := make([]protocol.Transfer, len(input.Unverified))
+	for position, index := range input.Unverified {
+		unverified[position] = input.Transfers[index]
+	}
+	if invalid, isInvalid := errors.AsType[*ledger.TransferError](ledger.VerifyTransfers(input.Chain, unverified)); isInvalid {
+		return nil, &ledger.TransferError{Index: input.Unverified[invalid.Index], Err: invalid.Err}
+	}
+	execution, err := input.State.Execute(input.Block)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.Index(execution.Results[listedCount:], protocol.ResultSkipped); index >= 0 {
+		return nil, &ledger.TransferError{Index: listedCount + index, Err: errSkipped}
+	}
+	for _, descriptor := range execution.Descriptors {
+		if descriptor.PayloadSize > input.Chain.MaxPayloadSize {
+			return nil, &ledger.TransferError{Index: int(descriptor.EndIndex - descriptor.TransactionCount), Err: errOversized}
+		}
+	}
+	return execution, nil
+}

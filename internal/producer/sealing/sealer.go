@@ -1,0 +1,140 @@
+// Package sealing exchanges the threshold signature shares of one instance, and combines them into its seal.
+package sealing
+
+import (
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/producer/instance"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// sealShare is a producer's first share at a height.
+type sealShare struct {
+	protocol.SealShare
+	headerHash            protocol.Hash
+	isVerified, isInvalid bool
+}
+
+// Options holds what the Sealer of every instance shares.
+type Options struct {
+	SealKey protocol.SealKey
+	// HasSentBadShare has an element for each producer. Such a producer's shares are combined last.
+	HasSentBadShare []bool
+	// Halt stops the producer.
+	Halt func(reason string)
+}
+
+// Sealer turns one instance's shares into its seal. Its methods run on the loop.
+type Sealer struct {
+	*instance.Instance
+	*Options
+	onSeal     func(protocol.Hash, protocol.Signature)
+	byProducer []*sealShare
+	// own is this producer's share once it is sent.
+	own *wire.SealShare
+	// isBusy is set while shares are being combined, and once no more need to be.
+	isBusy bool
+}
+
+// New returns a Sealer that calls onSeal once, with a header hash and its verified seal.
+func New(instance *instance.Instance, options *Options, onSeal func(protocol.Hash, protocol.Signature)) *Sealer {
+	return &Sealer{Instance: instance, Options: options, onSeal: onSeal, byProducer: make([]*sealShare, len(instance.Chain.Producers))}
+}
+
+// Stop ends the combining, because the seal is known.
+func (s *Sealer) Stop() { s.isBusy = true }
+
+// Resend repeats this producer's share, if it has released one.
+func (s *Sealer) Resend(producers ...wire.Peer) {
+	if s.own != nil {
+		s.Network.Send(s.own, producers...)
+	}
+}
+
+// PrepareShare starts to sign this producer's share of the header with hash. The share leaves after release is called.
+func (s *Sealer) PrepareShare(hash protocol.Hash) (release func()) {
+	share := &wire.SealShare{Height: s.Height, HeaderHash: hash}
+	send := eventloop.NewJoin(2, func() {
+		s.own = share
+		s.Network.Send(share, s.Producers...)
+		s.HandleShare(s.Self, share)
+	})
+	s.Loop.Go(func() func() {
+		share.Signature = s.SealKey.Sign(s.Chain.BuildSealMessage(hash))
+		return send
+	})
+	return send
+}
+
+// HandleShare takes a producer's unverified share.
+func (s *Sealer) HandleShare(producer wire.Peer, share *wire.SealShare) {
+	if shares := s.byProducer; shares[producer] == nil {
+		shares[producer] = &sealShare{SealShare: protocol.SealShare{Producer: int(producer), Signature: share.Signature}, headerHash: share.HeaderHash}
+		s.combineShares()
+	}
+}
+
+// selectShares returns a quorum of shares of one header, or nil. Shares of producers that have sent a bad one come last.
+func (s *Sealer) selectShares() []*sealShare {
+	usable := slices.DeleteFunc(slices.Clone(s.byProducer), func(share *sealShare) bool { return share == nil || share.isInvalid })
+	for _, first := range usable {
+		var trusted, suspect []*sealShare
+		for _, share := range usable {
+			switch {
+			case share.headerHash != first.headerHash:
+			case s.HasSentBadShare[share.Producer] && !share.isVerified:
+				suspect = append(suspect, share)
+			default:
+				trusted = append(trusted, share)
+			}
+		}
+		if quorum := s.Chain.ProducerQuorum(); len(trusted)+len(suspect) >= quorum {
+			return append(trusted, suspect...)[:quorum]
+		}
+	}
+	return nil
+}
+
+// combineShares verifies only the combined seal, and the single shares if that fails.
+func (s *Sealer) combineShares() {
+	if s.isBusy {
+		return
+	}
+	selected := s.selectShares()
+	if selected == nil {
+		return
+	}
+	s.isBusy = true
+	hash, shares, isValid := selected[0].headerHash, make([]protocol.SealShare, len(selected)), make([]bool, len(selected))
+	for index, share := range selected {
+		shares[index], isValid[index] = share.SealShare, share.isVerified
+	}
+	s.Loop.Go(func() func() {
+		message := s.Chain.BuildSealMessage(hash)
+		if seal, err := s.Chain.Scheme.CombineSealShares(shares); err == nil && s.Chain.Scheme.VerifySeal(message, seal) {
+			return func() { s.onSeal(hash, seal) }
+		}
+		for index, share := range shares {
+			isValid[index] = isValid[index] || s.Chain.Scheme.VerifySealShare(message, share)
+		}
+		return func() { s.discardBadShares(selected, isValid) }
+	})
+}
+
+func (s *Sealer) discardBadShares(selected []*sealShare, isValid []bool) {
+	if !slices.Contains(isValid, false) {
+		s.Halt("valid seal shares do not combine to the seal key of the genesis")
+		return
+	}
+	for index, share := range selected {
+		share.isVerified, share.isInvalid = isValid[index], !isValid[index]
+		if share.isInvalid {
+			s.HasSentBadShare[share.Producer] = true
+			s.Logger.Warn("invalid seal share", "height", s.Height, "producer", share.Producer)
+		}
+	}
+	s.isBusy = false
+	s.combineShares()
+}
