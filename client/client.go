@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -24,7 +25,8 @@ type Config struct {
 	Store     Store
 	// HTTPClient defaults to NewHTTPClient.
 	HTTPClient *http.Client
-	// HedgeDelay is how long a request may stay unanswered before it also goes to the next endpoint. Default 300 ms.
+	// HedgeDelay is the least time that a request may stay unanswered before it also goes to the next endpoint.
+	// Above it, the delay follows the measured answer times. Default: an eighth of the block interval, from 50 to 300 ms.
 	HedgeDelay time.Duration
 	// HaltTimeout is the time without a new final block after which the network counts as halted.
 	// Default 5 s plus 5 block intervals.
@@ -38,10 +40,20 @@ type Config struct {
 
 // Client reads verified data from untrusted endpoints. It is safe for concurrent use.
 type Client struct {
-	config    Config
-	chain     *protocol.Chain
-	verifier  *Verifier
-	endpoints *endpointSet
+	*chainView
+	endpoints        *endpointSet
+	refreshes, polls *sharedRequest
+}
+
+// chainView is the state that a client shares with its forks.
+type chainView struct {
+	config   Config
+	chain    *protocol.Chain
+	verifier *Verifier
+	// answerTimer measures small reads and acknowledgements, pageTimer pages of history, and receiptTimer submissions.
+	answerTimer, pageTimer, receiptTimer *HedgeTimer
+	// clockOffsetMS is how far the local clock is ahead of the chain's timestamps.
+	clockOffsetMS atomic.Int64
 	// alarm ends, with the *ConflictError as its cause, when the client finds a conflict.
 	alarm      context.Context
 	raiseAlarm context.CancelCauseFunc
@@ -49,11 +61,16 @@ type Client struct {
 	// saveMutex guards savedNumber, and serializes the writes of the chain record.
 	saveMutex   sync.Mutex
 	savedNumber uint64
+}
 
-	// refreshSlot admits one refresh of the latest block at a time, and guards refreshTime and refreshError.
-	refreshSlot  chan struct{}
-	refreshTime  time.Time
-	refreshError error
+func newClient(view *chainView, endpoints *endpointSet) *Client {
+	return &Client{chainView: view, endpoints: endpoints, refreshes: newSharedRequest(), polls: newSharedRequest()}
+}
+
+// Fork returns, without a request, a client with its own connections, endpoint order and polls. It shares the store,
+// the verified blocks, the roles and the measured answer times. A load generator makes one for each simulated phone.
+func (c *Client) Fork(httpClient *http.Client) *Client {
+	return newClient(c.chainView, c.endpoints.fork(httpClient))
 }
 
 // Open loads the light genesis from the store, or downloads it once, and restores the latest verified block.
@@ -61,19 +78,20 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if config.GenesisHash == (protocol.Hash{}) || config.Store == nil {
 		return nil, errors.New("Config.GenesisHash and Config.Store are required")
 	}
-	config.HedgeDelay = cmp.Or(config.HedgeDelay, 300*time.Millisecond)
 	endpoints, err := newEndpointSet(config.Endpoints, config.HTTPClient)
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, endpoints: endpoints, refreshSlot: make(chan struct{}, 1)}
+	c := newClient(&chainView{config: config}, endpoints)
 	c.alarm, c.raiseAlarm = context.WithCancelCause(context.Background())
-	endpoints.discoverRoles(ctx, config.GenesisHash, config.HedgeDelay)
+	endpoints.discoverRoles(ctx, config.GenesisHash, max(config.HedgeDelay, minHedgeDelay), max(config.HedgeDelay, initialHedgeDelay))
 	genesis, err := c.openGenesis(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.BlockInterval())
+	c.answerTimer, c.receiptTimer = NewHedgeTimers(c.chain, config.HedgeDelay)
+	c.pageTimer = NewHedgeTimer(time.Second, max(config.HedgeDelay, initialHedgeDelay))
 	c.verifier = NewVerifier(c.chain, config.OnCertificate)
 	if err := c.synchronizeChainRecord(ctx, genesis); err != nil {
 		return nil, err
@@ -90,8 +108,3 @@ func (c *Client) GetLatestCertificate() *protocol.Certificate {
 }
 
 func (c *Client) getLatestNumber() uint64 { return c.GetLatestCertificate().Header.Number }
-
-// isStale reports whether header is older than HaltTimeout on the local clock.
-func (c *Client) isStale(header *protocol.Header) bool {
-	return time.Since(time.UnixMilli(int64(header.TimestampMS))) > c.config.HaltTimeout
-}

@@ -2,12 +2,14 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
@@ -58,8 +60,11 @@ func GetErrorCode(err error) api.ErrorCode {
 // Endpoint is a typed binding of one node's HTTP API. It bounds response sizes and verifies nothing.
 // A call has no timeout other than its context's. It is safe for concurrent use.
 type Endpoint struct {
-	// URL is the base URL, without /v1 or a trailing slash.
-	URL        string
+	// URL is the base URL for messages: without /v1 or a trailing slash, and without the user information and query,
+	// which may be secret. Requests carry both.
+	URL string
+	// base is nil for an invalid URL.
+	base       *url.URL
 	httpClient *http.Client
 }
 
@@ -70,6 +75,10 @@ func NewHTTPClient() *http.Client {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 16384
 	transport.MaxResponseHeaderBytes = 64 << 10
 	transport.DisableCompression = true
+	// A body does not wait for "100 Continue", which serves only as an acknowledgement.
+	transport.ExpectContinueTimeout = 0
+	// Without pings, every later request would share a half-open HTTP/2 connection until TCP gives up.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 3 * time.Second}
 	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
@@ -77,23 +86,56 @@ var defaultHTTPClient = NewHTTPClient()
 
 // NewEndpoint binds the node at baseURL. A nil httpClient selects a shared NewHTTPClient.
 func NewEndpoint(baseURL string, httpClient *http.Client) *Endpoint {
-	if httpClient == nil {
-		httpClient = defaultHTTPClient
+	endpoint := &Endpoint{httpClient: cmp.Or(httpClient, defaultHTTPClient)}
+	base, err := url.Parse(strings.TrimSpace(baseURL))
+	// An unescaped "/" or "#" in a password would move the rest of it out of the user information.
+	if err == nil && base.Host != "" && (base.Scheme == "http" || base.Scheme == "https") && !strings.Contains(base.Path+base.Fragment, "@") {
+		endpoint.base, endpoint.URL = base, strings.TrimRight(redactURL(*base), "/")
 	}
-	return &Endpoint{URL: strings.TrimRight(baseURL, "/"), httpClient: httpClient}
+	return endpoint
 }
+
+// errInvalidURL omits the URL, because a password cannot be located in text that does not parse.
+var errInvalidURL = errors.New("an endpoint is not a URL of the form http://host:port or https://host, with any password percent-encoded")
 
 // CheckEndpointURL checks that text is an absolute HTTP or HTTPS URL.
 func CheckEndpointURL(text string) error {
-	if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return fmt.Errorf("endpoint %q is not a URL of the form http://host:port or https://host", text)
+	if NewEndpoint(text, nil).base == nil {
+		return errInvalidURL
 	}
 	return nil
+}
+
+func redactURL(target url.URL) string {
+	target.User, target.RawQuery, target.Fragment = nil, "", ""
+	return target.String()
+}
+
+// wrapError names the endpoint in err, and returns nil for nil.
+func (e *Endpoint) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", e.URL, err)
+}
+
+// newRequest appends the path and the query of route to those of the base URL.
+func (e *Endpoint) newRequest(ctx context.Context, method, route string, body io.Reader) (*http.Request, error) {
+	if e.base == nil {
+		return nil, errInvalidURL
+	}
+	path, query, _ := strings.Cut(route, "?")
+	target := e.base.JoinPath(path)
+	target.RawQuery = strings.Trim(query+"&"+target.RawQuery, "&")
+	return http.NewRequestWithContext(ctx, method, target.String(), body)
 }
 
 // openResponse returns a response with a 2xx status, whose body the caller must close.
 func (e *Endpoint) openResponse(request *http.Request) (*http.Response, error) {
 	response, err := e.httpClient.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		failure.URL = redactURL(*request.URL)
+	}
 	if err != nil || response.StatusCode/100 == 2 {
 		return response, err
 	}
@@ -105,7 +147,7 @@ func (e *Endpoint) openResponse(request *http.Request) (*http.Response, error) {
 	if body, err := readBody(response, maxItemSize); err != nil || json.Unmarshal(body, &failure.Body) != nil {
 		failure.Body = api.Error{Message: http.StatusText(response.StatusCode)}
 	}
-	return nil, fmt.Errorf("%s %s: %w", request.Method, request.URL, failure)
+	return nil, fmt.Errorf("%s %s: %w", request.Method, redactURL(*request.URL), failure)
 }
 
 func readBody(response *http.Response, sizeLimit int64) ([]byte, error) {
@@ -128,7 +170,7 @@ func (e *Endpoint) requestBytes(ctx context.Context, path string, requestBody an
 		}
 		method, input = http.MethodPost, bytes.NewReader(encoded)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, e.URL+path, input)
+	request, err := e.newRequest(ctx, method, path, input)
 	if err != nil {
 		return nil, err
 	}
@@ -136,6 +178,9 @@ func (e *Endpoint) requestBytes(ctx context.Context, path string, requestBody an
 		request.Header.Set("Content-Type", "application/json")
 		// Every POST is idempotent. The nil value lets net/http retry on a closed idle connection and sends no header.
 		request.Header["Idempotency-Key"] = nil
+		if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.Got100Continue != nil {
+			request.Header.Set("Expect", "100-continue")
+		}
 	}
 	response, err := e.openResponse(request)
 	if err != nil {
@@ -144,7 +189,7 @@ func (e *Endpoint) requestBytes(ctx context.Context, path string, requestBody an
 	defer response.Body.Close()
 	body, err := readBody(response, sizeLimit)
 	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w", method, request.URL, err)
+		return nil, fmt.Errorf("%s %s: %w", method, redactURL(*request.URL), err)
 	}
 	return body, nil
 }

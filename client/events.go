@@ -8,9 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
-// Event is one server-sent event.
+// eventIdleTimeout is three of the server's heartbeat intervals.
+const eventIdleTimeout = 45 * time.Second
+
+// Event is one server-sent event. A new stream starts with one that has only an ID, which is the stream's position.
 type Event struct {
 	// ID resumes the stream after this event.
 	ID string
@@ -20,9 +24,14 @@ type Event struct {
 }
 
 // StreamEvents calls GET /v1/events and passes each event after lastEventID to visit. An empty lastEventID
-// selects new events only. It returns when the stream fails or ends, or when visit fails, and never returns nil.
+// selects new events only. It returns when the stream fails, ends or falls silent, or when visit fails, and never
+// returns nil. The error has the code api.CodePruned if the node cannot continue from lastEventID without a gap.
 func (e *Endpoint) StreamEvents(ctx context.Context, lastEventID string, visit func(Event) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.URL+"/v1/events", nil)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(eventIdleTimeout, func() { cancel(fmt.Errorf("the event stream is silent for %s", eventIdleTimeout)) })
+	defer timer.Stop()
+	request, err := e.newRequest(ctx, http.MethodGet, "/v1/events", nil)
 	if err != nil {
 		return err
 	}
@@ -34,7 +43,24 @@ func (e *Endpoint) StreamEvents(ctx context.Context, lastEventID string, visit f
 		return err
 	}
 	defer response.Body.Close()
-	return readEvents(response.Body, visit)
+	return readEvents(&timedReader{response.Body, timer}, func(event Event) error {
+		if event.Data == nil && event.ID == lastEventID {
+			return nil
+		}
+		return visit(event)
+	})
+}
+
+// timedReader runs timer during each Read.
+type timedReader struct {
+	input io.Reader
+	timer *time.Timer
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(eventIdleTimeout)
+	defer r.timer.Stop()
+	return r.input.Read(buffer)
 }
 
 func readEvents(input io.Reader, visit func(Event) error) error {
@@ -42,7 +68,7 @@ func readEvents(input io.Reader, visit func(Event) error) error {
 	scanner.Buffer(nil, maxPageSize)
 	var event Event
 	for scanner.Scan() {
-		if len(scanner.Bytes()) == 0 && event.Data != nil {
+		if len(scanner.Bytes()) == 0 && (event.Data != nil || event.ID != "") {
 			if err := visit(event); err != nil {
 				return err
 			}

@@ -58,11 +58,11 @@ func DownloadGenesis(ctx context.Context, config Config) (*protocol.LightGenesis
 		return nil, err
 	}
 	config.Store = &MemoryStore{}
-	return (&Client{config: config, endpoints: endpoints}).downloadGenesis(ctx)
+	return newClient(&chainView{config: config}, endpoints).downloadGenesis(ctx)
 }
 
 func (c *Client) downloadGenesis(ctx context.Context) (*protocol.LightGenesis, error) {
-	genesis, _, err := hedgeRequests(ctx, c.endpoints.listEndpoints(anyRole), genesisHedgeDelay, genesisTimeout, c.readGenesis)
+	genesis, err := hedgeRequests(ctx, c, c.endpoints.listEndpoints(anyRole), genesisHedgeDelay, genesisTimeout, c.readGenesis)
 	if err != nil {
 		return nil, fmt.Errorf("downloading the genesis %s: %w", c.config.GenesisHash, err)
 	}

@@ -36,6 +36,13 @@ func newFixture(t *testing.T) *fixture {
 	return startFixture(t, testchain.New(testapi.NewOptions()), &client.MemoryStore{})
 }
 
+func newFixtureWithInterval(t *testing.T, interval time.Duration) *fixture {
+	t.Parallel()
+	options := testapi.NewOptions()
+	options.BlockIntervalMS = uint32(interval.Milliseconds())
+	return startFixture(t, testchain.New(options), &client.MemoryStore{})
+}
+
 func startFixture(t *testing.T, chain *testchain.Network, store client.Store) *fixture {
 	network := testapi.Start(t, chain)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -12,33 +12,73 @@ import (
 )
 
 const (
-	// inclusionHostCount is the count of hosts that pursue one transfer at a time. Any of them may be faulty,
+	// inclusionHostCount is the count of hosts that list one transfer at a time. Any of them may be faulty,
 	// and under censorship only a host that was asked serves the receipt.
 	inclusionHostCount = 3
 	// listWaitTimeout is how long one host may take for a list before the next is asked. The first keeps trying.
 	listWaitTimeout = time.Second
+	// passingBlockCount blocks after a submission suffice for honest producers, since the first may be built already.
+	passingBlockCount = 2
+	// finalityAllowance is the time that a healthy chain may need beyond its block intervals.
+	finalityAllowance = 500 * time.Millisecond
+	// maxRecoveryDelay bounds how long producers can postpone a list by delaying blocks.
+	maxRecoveryDelay = 20 * time.Second
 )
 
-// submitToCheckers starts once producers have refused the transfer or its account read, or left it pending for the inclusion delay.
-func (t *tracker) submitToCheckers() {
-	select {
-	case <-t.refused:
-	case <-time.After(time.Until(t.startTime.Add(t.options.InclusionDelay))):
-	case <-t.scope.Done():
-		return
+func (c *Client) getInclusionDelay() time.Duration {
+	return max(c.chain.BlockInterval()+finalityAllowance, min(c.receiptTimer.GetDelay(), maxRetryDelay))
+}
+
+// watchChain polls the latest block once the inclusion delay has passed, and lists the transfers when verified blocks
+// have passed them by. If those blocks were late, it first waits as long again, because the chain then has a backlog
+// and lists would prolong the stall.
+func (d *delivery) watchChain(ctx context.Context) {
+	c, startTime, unlisted := d.client, time.Now(), slices.Clone(d.transfers)
+	// The chain may have advanced since the client last saw it, by up to one block per interval.
+	startNumber := c.getLatestNumber() + uint64(c.verifier.getTimeSinceAdvance()/c.chain.BlockInterval())
+	var listTime time.Time
+	if d.isCensored {
+		listTime = startTime
+	} else {
+		timing.Sleep(ctx, d.inclusionDelay)
 	}
-	// Each worker has its own share of the hosts.
-	hosts := t.client.endpoints.listEndpoints(api.RoleChecker)
+	polls := backoff{minRetryDelay, min(maxRetryDelay, c.config.HaltTimeout/2)}
+	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
+		if pollIndex > 0 || !d.isCensored {
+			c.pollLatestCertificate(ctx, pollIndex%2 == 1)
+		}
+		latest, maxNonce := c.getLatestNumber(), d.onPoll()
+		if startNumber = min(startNumber, latest); listTime.IsZero() && latest >= startNumber+passingBlockCount {
+			lateness := time.Since(startTime) - max(d.inclusionDelay, passingBlockCount*c.chain.BlockInterval()) - finalityAllowance
+			listTime = time.Now().Add(min(lateness, maxRecoveryDelay))
+		}
+		if !listTime.IsZero() && time.Since(listTime) >= 0 {
+			unlisted = slices.DeleteFunc(unlisted, func(outgoing *outgoingTransfer) bool {
+				isDue := outgoing.transfer.Nonce <= maxNonce
+				if isDue {
+					d.submitToCheckers(outgoing)
+				}
+				return isDue
+			})
+		}
+		polls.sleep(ctx, nil)
+	}
+}
+
+// submitToCheckers starts workers that each have their own share of the hosts.
+func (d *delivery) submitToCheckers(outgoing *outgoingTransfer) {
+	hosts := d.client.endpoints.sampleEndpoints(api.RoleChecker)
 	workerCount := min(inclusionHostCount, len(hosts))
 	for worker := range workerCount {
-		t.tasks.Go(func() {
-			backoff := t.client.config.HedgeDelay / 4
-			for index := worker; t.scope.Err() == nil; backoff = min(2*backoff, maxRetryDelay) {
-				roundTime := time.Now()
-				if err := t.pursueInclusion(hosts[index].Endpoint); err != nil && t.scope.Err() == nil {
-					hosts[index].recordFailure()
+		d.tasks.Go(func() {
+			retries := backoff{minRetryDelay / 4, maxRetryDelay}
+			for index := worker; outgoing.scope.Err() == nil; {
+				err := d.listTransfer(outgoing, hosts[index])
+				if err != nil && outgoing.scope.Err() == nil {
+					d.client.endpoints.recordFailure(hosts[index])
+					outgoing.onError(err, false)
 				}
-				timing.Sleep(t.scope, backoff-time.Since(roundTime))
+				retries.sleep(outgoing.scope, nil)
 				if index += workerCount; index >= len(hosts) {
 					index = worker
 				}
@@ -47,49 +87,41 @@ func (t *tracker) submitToCheckers() {
 	}
 }
 
-// pursueInclusion gets a list from host, and then waits for its receipt. It returns without an error after a
+// listTransfer gets a list from host, and then waits for its receipt. It returns without an error after a
 // skipped result, so that the transfer is listed again.
-func (t *tracker) pursueInclusion(host *Endpoint) error {
-	c := t.client
-	list, err := t.requestList(t.scope, host, t.id, &t.transfer, listWaitTimeout+c.chain.BlockInterval())
+func (d *delivery) listTransfer(outgoing *outgoingTransfer, host *Endpoint) error {
+	c := d.client
+	list, err := c.requestList(outgoing.scope, host, &outgoing.transfer, d.getFunds(), listWaitTimeout+c.chain.BlockInterval())
 	if err != nil {
 		return err
 	}
+	outgoing.onList(list)
 	deadline := list.Proposal.Deadline()
-	t.updatePayment(func(payment *Payment) {
-		if payment.List == nil || deadline > payment.List.Proposal.Deadline() {
-			payment.List = list
-			payment.State = t.selectOpenState(payment, payment.State == StateHalted)
-		}
-	})
 	// The host needs time to fetch the bucket after the deadline's block is final.
-	for isLastTry := false; !isLastTry && t.scope.Err() == nil; {
+	for isLastTry := false; !isLastTry && outgoing.scope.Err() == nil; {
 		isLastTry = c.getLatestNumber() > deadline
-		pollTime := time.Now()
-		ctx, cancel := context.WithTimeout(t.scope, t.getWaitTimeout()+requestTimeout/4)
-		receipt, err := c.readReceipt(ctx, host, t.id, t.getWaitTimeout())
+		pollTime, waitTimeout := time.Now(), c.getWaitTimeout()
+		ctx, cancel := context.WithTimeout(outgoing.scope, waitTimeout+requestTimeout/4)
+		receipt, err := c.readReceipt(ctx, host, outgoing.id, waitTimeout)
 		cancel()
 		if err == nil {
-			t.applyReceipt(receipt)
-			if receipt.Certificate.Header.Number >= deadline {
+			if outgoing.onReceipt(receipt); receipt.Certificate.Header.Number >= deadline {
 				return nil
 			}
 		}
-		timing.Sleep(t.scope, c.config.HedgeDelay-time.Since(pollTime))
+		timing.Sleep(outgoing.scope, minRetryDelay-time.Since(pollTime))
 	}
-	return fmt.Errorf("%s: %w by number %d", host.URL, errNotFinal, deadline)
+	return host.wrapError(fmt.Errorf("%w by number %d", errNotFinal, deadline))
 }
 
-// requestList returns a verified inclusion list that holds the transfer with the given ID.
-func (s *Sender) requestList(ctx context.Context, host *Endpoint, id protocol.Hash, transfer *protocol.Transfer, waitTimeout time.Duration) (*protocol.InclusionList, error) {
-	chain, request := s.client.chain, &api.InclusionRequest{Transaction: protocol.Encode(transfer)}
-	s.mutex.Lock()
-	if funds := encodeAccount(s.account); funds != nil {
-		request.FundsCertificate, request.FundsProof = funds.Certificate, funds.Proof
+// requestList returns a verified inclusion list that holds transfer. funds may be nil.
+func (c *Client) requestList(ctx context.Context, host *Endpoint, transfer *protocol.Transfer, funds *Account, waitTimeout time.Duration) (*protocol.InclusionList, error) {
+	request := &api.InclusionRequest{Transaction: protocol.Encode(transfer)}
+	if funds != nil {
+		request.FundsCertificate, request.FundsProof = protocol.Encode(funds.Certificate), protocol.Encode(&funds.Proof)
 	}
-	s.mutex.Unlock()
 	waitTimeout = min(waitTimeout, maxServerWait)
-	ctx, cancel := context.WithTimeout(ctx, waitTimeout+2*s.client.config.HedgeDelay)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout+2*max(c.answerTimer.GetDelay(), initialHedgeDelay))
 	defer cancel()
 	answer, err := host.SubmitForInclusion(ctx, request, waitTimeout)
 	if err != nil {
@@ -97,10 +129,10 @@ func (s *Sender) requestList(ctx context.Context, host *Endpoint, id protocol.Ha
 	}
 	var list protocol.InclusionList
 	if err := protocol.Decode(answer.List, &list); err != nil {
-		return nil, err
+		return nil, host.wrapError(err)
 	}
-	if !slices.Contains(protocol.ComputeTransferIDs(chain.ID, list.Proposal.Transfers), id) {
-		return nil, fmt.Errorf("%s: %w: the list does not hold transfer %s", host.URL, protocol.ErrInvalid, id)
+	if id := transfer.ComputeID(c.chain.ID); !slices.Contains(protocol.ComputeTransferIDs(c.chain.ID, list.Proposal.Transfers), id) {
+		return nil, host.wrapError(fmt.Errorf("%w: the list does not hold transfer %s", protocol.ErrInvalid, id))
 	}
-	return &list, chain.VerifyInclusionList(&list)
+	return &list, host.wrapError(c.chain.VerifyInclusionList(&list))
 }

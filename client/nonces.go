@@ -20,14 +20,14 @@ const GapKeyPrefix = "nonce-gap/"
 
 // prepareToSign learns the account's nonce and a recent block number. Once the nonce is known,
 // a refused or slow read delays the payment by at most two hedge delays.
-// isReadRefused is set if the read of the account failed at every producer, other than by a timeout or an older block.
-func (s *Sender) prepareToSign(ctx context.Context) (isReadRefused bool, _ error) {
+// refusal is set if the read of the account failed at every producer, other than by a timeout or an older block.
+func (s *Sender) prepareToSign(ctx context.Context) (refusal, _ error) {
 	startTime := time.Now()
 	select {
 	case s.preparationSlot <- struct{}{}:
 		defer func() { <-s.preparationSlot }()
 	case <-ctx.Done():
-		return false, ctx.Err()
+		return nil, ctx.Err()
 	}
 	s.mutex.Lock()
 	isNonceKnown, isBusy := s.isNonceKnown, len(s.trackers) > 0
@@ -35,30 +35,32 @@ func (s *Sender) prepareToSign(ctx context.Context) (isReadRefused bool, _ error
 	c := s.client
 	readDeadline := startTime.Add(requestTimeout / 4)
 	if isNonceKnown {
-		readDeadline = startTime.Add(2 * c.config.HedgeDelay)
+		readDeadline = startTime.Add(2 * max(c.answerTimer.GetDelay(), initialHedgeDelay))
 	}
 	var readError error
 	if !isNonceKnown || !isBusy {
 		readContext, cancel := context.WithDeadline(ctx, readDeadline)
 		defer cancel()
 		var account *Account
-		if account, readError = c.GetAccount(readContext, s.address); account != nil {
+		if account, readError = c.requestAccount(readContext, s.address); account != nil {
 			s.observeAccount(account)
-			return false, nil
+			return nil, nil
 		}
-		isReadRefused = readContext.Err() == nil && !errors.Is(readError, ErrOlderBlock)
+		if readContext.Err() == nil && !errors.Is(readError, ErrOlderBlock) {
+			refusal = readError
+		}
 	}
-	if c.isStale(&c.GetLatestCertificate().Header) {
+	if !c.isRecent(&c.GetLatestCertificate().Header) {
 		if _, err := c.RefreshLatestCertificate(ctx); err != nil {
-			return false, fmt.Errorf("reading the latest block: %w", err)
+			return nil, fmt.Errorf("reading the latest block: %w", err)
 		}
 	}
 	if !isNonceKnown {
 		if _, err := s.readAccountThroughCheckers(ctx); err != nil {
-			return false, fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
+			return nil, fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
 		}
 	}
-	return isReadRefused, nil
+	return refusal, nil
 }
 
 // readAccountThroughCheckers gets the account's state when producers refuse reads. It lists a transfer whose nonce
@@ -67,12 +69,12 @@ func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, erro
 	c, minimumNumber := s.client, s.client.getLatestNumber()
 	probe := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: c.chain.MinFee, Nonce: math.MaxUint64, Expiry: s.computeExpiry(0)}
 	id := probe.Sign(c.chain.ID, s.key)
-	hosts := c.endpoints.listEndpoints(api.RoleChecker)
+	hosts := c.endpoints.sampleEndpoints(api.RoleChecker)
 	// The deadline of a list is at most this far away.
 	listingTime := (protocol.ListDeadlineOffset+2)*c.chain.BlockInterval() + listWaitTimeout
-	account, _, err := hedgeRequests(ctx, hosts[:min(len(hosts), 2*inclusionHostCount)], listingTime/inclusionHostCount, listingTime+requestTimeout,
+	account, err := hedgeRequests(ctx, c, hosts[:min(len(hosts), 2*inclusionHostCount)], listingTime/inclusionHostCount, listingTime+requestTimeout,
 		func(ctx context.Context, host *Endpoint) (*Account, error) {
-			if _, err := s.requestList(ctx, host, id, &probe, listingTime); err != nil {
+			if _, err := c.requestList(ctx, host, &probe, s.getFunds(), listingTime); err != nil {
 				return nil, err
 			}
 			if _, err := c.readReceipt(ctx, host, id, min(listingTime, maxServerWait)); err != nil {
@@ -130,6 +132,6 @@ func (s *Sender) fillNonceGaps() {
 			return
 		}
 		filler := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: chain.MinFee, Nonce: nonce, Expiry: s.computeExpiry(0)}
-		_, _ = s.signPayment(GapKeyPrefix+rand.Text(), filler, time.Now(), false) // a failed write ends the lifetime
+		_, _ = s.signPayment(GapKeyPrefix+rand.Text(), filler, time.Now(), nil) // a failed write ends the lifetime
 	}
 }

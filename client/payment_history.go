@@ -24,7 +24,7 @@ type PaymentPage struct {
 // Each element is proved, but no proof shows that an endpoint left none out: GetAccount gives the true balance.
 func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
 	limit = cmp.Or(limit, defaultPageSize)
-	page, _, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
+	return requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, nil, func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
 		list, err := endpoint.ListAccountTransactions(ctx, address, cursor, limit)
 		if err != nil {
 			return nil, err
@@ -37,11 +37,10 @@ func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cur
 			err = checkPaymentPage(address, receipts)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", endpoint.URL, err)
+			return nil, endpoint.wrapError(err)
 		}
 		return &PaymentPage{Receipts: receipts, NextCursor: list.NextCursor}, nil
 	})
-	return page, err
 }
 
 // checkPaymentPage checks that each receipt involves address, and that positions strictly fall, so that none repeats.

@@ -5,66 +5,61 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // olderRetryCount is how often a read is repeated while every answer is older than the client's latest block.
-const olderRetryCount = 3
+const olderRetryCount = 4
 
-var (
-	// ErrOlderBlock is wrapped by the error for a valid answer of a block below one that the client has seen final.
-	ErrOlderBlock = errors.New("the answer is older than the latest verified block")
-	// ErrHalted is wrapped when the newest block that any endpoint proves is older than Config.HaltTimeout:
-	// the network has halted, or the endpoints hide newer blocks, or the local clock is ahead.
-	ErrHalted = errors.New("no recent block is final")
-)
-
-func (c *Client) newHaltedError(header *protocol.Header) error {
-	return fmt.Errorf("%w: number %d is from %s", ErrHalted, header.Number, time.UnixMilli(int64(header.TimestampMS)).UTC().Format(time.RFC3339))
-}
+// ErrOlderBlock is wrapped by the error for a valid answer of a block below one that the client has seen final.
+var ErrOlderBlock = errors.New("the answer is older than the latest verified block")
 
 // GetAccount returns the account's state at a block that is recent, and not older than any block that the client
-// has verified. If only a block older than Config.HaltTimeout can be proved, it returns that state together
-// with an error that wraps ErrHalted.
+// has verified. If the block's timestamp disagrees with the local clock, it waits for the next block. If none comes
+// within Config.HaltTimeout, or ctx ends first, it returns the state together with an error that wraps ErrHalted.
 func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Account, error) {
-	minimumNumber := c.getLatestNumber()
-	for retryCount := 0; ; retryCount++ {
-		account, err := c.requestAccount(ctx, address, minimumNumber)
-		// An honest producer may be a moment behind the node that supplied the latest block.
-		if account != nil || !errors.Is(err, ErrOlderBlock) || retryCount == olderRetryCount || ctx.Err() != nil {
-			return account, err
-		}
-		timing.Sleep(ctx, c.config.HedgeDelay/2)
+	account, err := c.requestAccount(ctx, address)
+	if err != nil || c.isRecent(&account.Certificate.Header) {
+		return account, err
 	}
+	if c.waitForProgress(ctx) {
+		return c.requestAccount(ctx, address)
+	}
+	if err := c.saveProgress(); err != nil {
+		return nil, err
+	}
+	duration := c.verifier.getTimeSinceAdvance().Round(100 * time.Millisecond)
+	return account, errors.Join(fmt.Errorf("%w: number %d has been the latest for at least %s", ErrHalted, c.getLatestNumber(), duration), ctx.Err())
 }
 
-func (c *Client) requestAccount(ctx context.Context, address protocol.Address, minimumNumber uint64) (*Account, error) {
-	var mutex sync.Mutex
-	var newestStale *Account
-	account, _, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
-		account, err := c.readAccount(ctx, endpoint, address, minimumNumber)
-		if err == nil && account.Proof.IsAfterBucket {
-			return nil, fmt.Errorf("%s: the proof is of the state after bucket %d, expected the state after a block", endpoint.URL, account.Proof.Bucket)
+// requestAccount returns the first recent state that a producer proves, or else the newest.
+func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (*Account, error) {
+	minimumNumber, retries := c.getLatestNumber(), backoff{minHedgeDelay, maxRetryDelay}
+	for retryCount := 0; ; retryCount++ {
+		account, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, (*Account).GetCompleteNumber,
+			func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
+				account, err := c.readAccount(ctx, endpoint, address, minimumNumber)
+				switch {
+				case err != nil:
+				case account.Proof.IsAfterBucket:
+					return nil, endpoint.wrapError(fmt.Errorf("the proof is of the state after bucket %d, expected the state after a block", account.Proof.Bucket))
+				case !c.isRecent(&account.Certificate.Header):
+					err = ErrHalted
+				}
+				return account, err
+			})
+		if account != nil {
+			return account, nil
 		}
-		if err != nil || !c.isStale(&account.Certificate.Header) {
-			return account, err
+		// An honest producer may be a moment behind the node that supplied the latest block.
+		if !errors.Is(err, ErrOlderBlock) || retryCount == olderRetryCount || ctx.Err() != nil {
+			return nil, err
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if newestStale == nil || account.GetCompleteNumber() > newestStale.GetCompleteNumber() {
-			newestStale = account
-		}
-		return nil, c.newHaltedError(&account.Certificate.Header)
-	})
-	if err != nil && newestStale != nil && c.saveProgress() == nil {
-		return newestStale, c.newHaltedError(&newestStale.Certificate.Header)
+		retries.sleep(ctx, nil)
 	}
-	return account, err
 }
 
 // readAccount returns one endpoint's verified state of address, which reflects at least the block minimumNumber.
@@ -78,7 +73,7 @@ func (c *Client) readAccount(ctx context.Context, endpoint *Endpoint, address pr
 		err = fmt.Errorf("%w: number %d, expected at least %d", ErrOlderBlock, account.GetCompleteNumber(), minimumNumber)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", endpoint.URL, err)
+		return nil, endpoint.wrapError(err)
 	}
 	return account, nil
 }
@@ -89,23 +84,19 @@ var errNotFinal = errors.New("the transfer has no final result")
 // GetReceipt returns the receipt of a transfer, preferring an executed or failed result to a skipped one.
 // An error does not prove that the transfer is not final.
 func (c *Client) GetReceipt(ctx context.Context, id protocol.Hash) (*Receipt, error) {
-	var mutex sync.Mutex
-	var skipped *Receipt
 	endpoints := slices.Concat(c.endpoints.listEndpoints(api.RoleProducer), c.endpoints.listEndpoints(api.RoleChecker))
-	receipt, _, err := requestVerified(ctx, c, endpoints, func(ctx context.Context, endpoint *Endpoint) (*Receipt, error) {
+	getNumber := func(receipt *Receipt) uint64 { return receipt.Certificate.Header.Number }
+	receipt, err := requestVerified(ctx, c, endpoints, c.answerTimer, getNumber, func(ctx context.Context, endpoint *Endpoint) (*Receipt, error) {
 		receipt, err := c.readReceipt(ctx, endpoint, id, 0)
-		if err != nil || receipt.Proof.Result != protocol.ResultSkipped {
-			return receipt, err
+		if err == nil && receipt.Proof.Result == protocol.ResultSkipped {
+			err = errNotFinal
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		skipped = receipt
-		return nil, errNotFinal
+		return receipt, err
 	})
-	if err != nil && skipped != nil && c.saveProgress() == nil {
-		return skipped, nil
+	if receipt != nil {
+		return receipt, nil
 	}
-	return receipt, err
+	return nil, err
 }
 
 func (c *Client) readReceipt(ctx context.Context, endpoint *Endpoint, id protocol.Hash, waitTimeout time.Duration) (*Receipt, error) {
@@ -121,7 +112,7 @@ func (c *Client) readReceipt(ctx context.Context, endpoint *Endpoint, id protoco
 		err = fmt.Errorf("%w: the receipt is of transaction %s, expected %s", protocol.ErrInvalid, receipt.ID, id)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", endpoint.URL, err)
+		return nil, endpoint.wrapError(err)
 	}
 	return receipt, nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -17,28 +18,16 @@ const refreshEndpointCount = 4
 // RefreshLatestCertificate asks a few endpoints for a newer block and returns the latest verified one.
 // It fails only if none answers. Calls within a quarter of a block interval share their requests.
 func (c *Client) RefreshLatestCertificate(ctx context.Context) (*protocol.Certificate, error) {
-	select {
-	case c.refreshSlot <- struct{}{}:
-		defer func() { <-c.refreshSlot }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if time.Since(c.refreshTime) > c.chain.BlockInterval()/4 {
-		err := c.requestNewerCertificate(ctx)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		c.refreshTime, c.refreshError = time.Now(), err
-	}
-	if err := cmp.Or(c.saveProgress(), c.refreshError); err != nil {
+	err := c.refreshes.run(ctx, c.chain.BlockInterval()/4, c.requestNewerCertificate)
+	if err := cmp.Or(c.saveProgress(), err); err != nil {
 		return nil, err
 	}
 	return c.GetLatestCertificate(), nil
 }
 
-// requestNewerCertificate asks its endpoints at once. After the first answer it waits for the others at most HedgeDelay.
+// requestNewerCertificate asks its endpoints at once. After the first answer it waits for the others at most one hedge delay.
 func (c *Client) requestNewerCertificate(ctx context.Context) error {
-	endpoints := c.endpoints.listEndpoints(anyRole)
+	endpoints := c.endpoints.sampleEndpoints(anyRole)
 	endpoints = endpoints[:min(len(endpoints), refreshEndpointCount)]
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -46,10 +35,10 @@ func (c *Client) requestNewerCertificate(ctx context.Context) error {
 	var requests sync.WaitGroup
 	for index, endpoint := range endpoints {
 		requests.Go(func() {
-			if errs[index] = c.verifyLatestCertificate(ctx, endpoint.Endpoint); errs[index] != nil {
-				endpoint.recordFailure()
+			if errs[index] = c.verifyLatestCertificate(ctx, endpoint); errs[index] != nil {
+				c.endpoints.recordFailure(endpoint)
 			} else {
-				time.AfterFunc(c.config.HedgeDelay, cancel)
+				time.AfterFunc(max(c.answerTimer.GetDelay(), initialHedgeDelay), cancel)
 			}
 		})
 	}
@@ -66,9 +55,57 @@ func (c *Client) verifyLatestCertificate(ctx context.Context, endpoint *Endpoint
 	if err != nil || status.FinalHash == c.GetLatestCertificate().Header.Hash() {
 		return err
 	}
-	answer, err := endpoint.GetLatestCertificate(ctx)
-	if err == nil {
-		_, err = c.verifier.VerifyCertificate(answer.Certificate)
-	}
+	_, err = c.readLatestCertificate(ctx, endpoint)
 	return err
+}
+
+// pollLatestCertificate asks one producer or one host for its latest block. Every waiting wallet does this during
+// a stall, so it is a single request, which the client's concurrent deliveries share.
+func (c *Client) pollLatestCertificate(ctx context.Context, isHostPreferred bool) {
+	_ = c.polls.run(ctx, minRetryDelay/2, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout/4)
+		defer cancel()
+		endpoints := c.endpoints.listEndpoints(api.RoleProducer)
+		if isHostPreferred || len(endpoints) == 0 {
+			endpoints = append(c.endpoints.sampleEndpoints(api.RoleChecker), endpoints...)
+		}
+		_, err := requestVerified(ctx, c, endpoints[:min(len(endpoints), refreshEndpointCount)], c.answerTimer, nil, c.readLatestCertificate)
+		return err
+	})
+}
+
+func (c *Client) readLatestCertificate(ctx context.Context, endpoint *Endpoint) (*protocol.Certificate, error) {
+	answer, err := endpoint.GetLatestCertificate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.verifier.VerifyCertificate(answer.Certificate)
+}
+
+// sharedRequest lets concurrent and closely following callers share one request.
+type sharedRequest struct {
+	// slot admits one caller at a time, and guards endTime and err.
+	slot    chan struct{}
+	endTime time.Time
+	err     error
+}
+
+func newSharedRequest() *sharedRequest { return &sharedRequest{slot: make(chan struct{}, 1)} }
+
+// run calls request unless a call has ended within maxAge, and returns the latest call's error.
+func (s *sharedRequest) run(ctx context.Context, maxAge time.Duration, request func(context.Context) error) error {
+	select {
+	case s.slot <- struct{}{}:
+		defer func() { <-s.slot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if time.Since(s.endTime) > maxAge {
+		err := request(ctx)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		s.endTime, s.err = time.Now(), err
+	}
+	return s.err
 }

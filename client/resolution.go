@@ -20,7 +20,6 @@ const (
 func (t *tracker) watchChain() {
 	c := t.client
 	select {
-	case <-t.refused:
 	case <-time.After(t.options.InclusionDelay):
 	case <-t.scope.Done():
 	}
@@ -88,7 +87,7 @@ func (t *tracker) readOwnAccount(isOverdue bool, lastNumber uint64) *Account {
 	if isOverdue {
 		minimumNumber = lastNumber
 	}
-	account, _, err := requestVerified(t.scope, c, c.endpoints.listEndpoints(api.RoleProducer), func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
+	account, err := requestVerified(t.scope, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, nil, func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
 		return c.readAccount(ctx, endpoint, t.address, minimumNumber)
 	})
 	if err != nil && isOverdue {

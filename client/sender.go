@@ -124,7 +124,7 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 	if !errors.Is(err, ErrUnknownPayment) {
 		return payment, err
 	}
-	isReadRefused, err := s.prepareToSign(ctx)
+	readError, err := s.prepareToSign(ctx)
 	if err != nil {
 		return Payment{}, fmt.Errorf("nothing was signed: %w", err)
 	}
@@ -138,7 +138,7 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 		return Payment{}, fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
 	}
 	transfer.Nonce, transfer.Expiry = s.findFreeNonce(), s.computeExpiry(request.ExpiryBlocks)
-	return s.signPayment(request.IdempotencyKey, transfer, startTime, isReadRefused)
+	return s.signPayment(request.IdempotencyKey, transfer, startTime, readError)
 }
 
 func (s *Sender) computeExpiry(blockCount uint64) uint64 {
@@ -148,15 +148,13 @@ func (s *Sender) computeExpiry(blockCount uint64) uint64 {
 }
 
 // signPayment makes the signed transfer durable before anything sends it. The caller holds the mutex.
-func (s *Sender) signPayment(idempotencyKey string, transfer protocol.Transfer, startTime time.Time, isReadRefused bool) (Payment, error) {
+func (s *Sender) signPayment(idempotencyKey string, transfer protocol.Transfer, startTime time.Time, readError error) (Payment, error) {
 	id := transfer.Sign(s.client.chain.ID, s.key)
 	added := s.addTracker(&Payment{IdempotencyKey: idempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending}, startTime)
 	if err := s.saveState(); err != nil {
 		return Payment{}, err
 	}
-	if isReadRefused {
-		added.closeRefused()
-	}
+	added.readError = readError
 	s.startTracker(added)
 	return added.payment, nil
 }

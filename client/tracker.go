@@ -3,22 +3,12 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
-)
-
-const (
-	// maxServerWait is the longest wait that a server accepts.
-	maxServerWait = 30 * time.Second
-	// maxRetryDelay bounds a backoff, and a server's Retry-After.
-	maxRetryDelay = 8 * time.Second
 )
 
 // tracker drives one open payment. Its goroutines resend to producers, go through checkers and watch the chain.
@@ -34,9 +24,8 @@ type tracker struct {
 	// scope ends when the payment closes or the sender stops.
 	scope  context.Context
 	cancel context.CancelFunc
-	// refused is closed when every producer has refused the transfer, or the read of its account.
-	refused      chan struct{}
-	closeRefused func()
+	// readError is set if every producer failed the read of the account before the transfer was signed.
+	readError error
 	// isNonceSuspect is set by an unproven sign that the nonce is used, and makes the tracker read the account.
 	isNonceSuspect atomic.Bool
 }
@@ -45,10 +34,9 @@ type tracker struct {
 func (s *Sender) addTracker(payment *Payment, startTime time.Time) *tracker {
 	t := &tracker{
 		Sender: s, payment: *payment, id: payment.ID, transfer: payment.Transfer,
-		isOfPredecessor: payment.ChainID != s.client.chain.ID, startTime: startTime, refused: make(chan struct{}),
+		isOfPredecessor: payment.ChainID != s.client.chain.ID, startTime: startTime,
 	}
 	t.scope, t.cancel = context.WithCancel(s.lifetime)
-	t.closeRefused = sync.OnceFunc(func() { close(t.refused) })
 	s.trackers = append(s.trackers, t)
 	return t
 }
@@ -58,8 +46,36 @@ func (s *Sender) startTracker(t *tracker) {
 	t.notifyUpdate()
 	s.tasks.Go(t.watchChain)
 	if !t.isOfPredecessor {
-		s.tasks.Go(t.submitToProducers)
-		s.tasks.Go(t.submitToCheckers)
+		outgoing := &outgoingTransfer{id: t.id, transfer: t.transfer, scope: t.scope, onReceipt: t.applyReceipt, onList: t.applyList, onError: t.applyError}
+		d := &delivery{client: s.client, transfers: []*outgoingTransfer{outgoing}, getFunds: s.getFunds, onPoll: func() uint64 { return t.transfer.Nonce }}
+		if d.isCensored = errors.Is(t.readError, errDenied) || errors.Is(t.readError, ErrNoEndpoint); t.readError == nil {
+			d.inclusionDelay = s.options.InclusionDelay
+		}
+		s.tasks.Go(d.run)
+	}
+}
+
+func (s *Sender) getFunds() *Account {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.account
+}
+
+func (t *tracker) applyList(list *protocol.InclusionList) {
+	t.updatePayment(func(payment *Payment) {
+		if payment.List == nil || list.Proposal.Deadline() > payment.List.Proposal.Deadline() {
+			payment.List = list
+			payment.State = t.selectOpenState(payment, payment.State == StateHalted)
+		}
+	})
+}
+
+func (t *tracker) applyError(err error, isFromProducer bool) {
+	if code := GetErrorCode(err); code == api.CodeNonceUsed || code == api.CodePruned {
+		t.isNonceSuspect.Store(true)
+	}
+	if isFromProducer {
+		t.updatePayment(func(payment *Payment) { payment.LastError = err })
 	}
 }
 
@@ -131,62 +147,4 @@ func (t *tracker) applyReceipt(receipt *Receipt) {
 			}
 		}
 	})
-}
-
-// getWaitTimeout returns how long one node may hold a request for a receipt.
-func (t *tracker) getWaitTimeout() time.Duration {
-	return min(t.client.chain.BlockInterval()*3/2+t.client.config.HedgeDelay, maxServerWait)
-}
-
-// submitToProducers resends the same signed bytes, each time to the producer that has failed least recently.
-func (t *tracker) submitToProducers() {
-	c := t.client
-	for backoff := c.config.HedgeDelay; t.scope.Err() == nil; backoff = min(2*backoff, maxRetryDelay) {
-		roundTime := time.Now()
-		// The first request does not wait, so that a producer that does not answer is noticed after one hedge delay.
-		_, producer, err := requestVerified(t.scope, c, c.endpoints.listEndpoints(api.RoleProducer), func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
-			return struct{}{}, t.submitTransfer(ctx, endpoint, 0)
-		})
-		if err != nil {
-			t.closeRefused()
-			t.updatePayment(func(payment *Payment) { payment.LastError = err })
-			timing.Sleep(t.scope, max(backoff, getRetryAfter(err)))
-			continue
-		}
-		ctx, cancel := context.WithTimeout(t.scope, t.getWaitTimeout()+c.config.HedgeDelay)
-		_ = t.submitTransfer(ctx, producer.Endpoint, t.getWaitTimeout())
-		cancel()
-		if t.scope.Err() == nil {
-			producer.recordFailure()
-			timing.Sleep(t.scope, min(backoff, t.getWaitTimeout())-time.Since(roundTime))
-		}
-	}
-}
-
-// submitTransfer returns nil if the producer claims to have accepted the transfer. It applies any receipt.
-func (t *tracker) submitTransfer(ctx context.Context, producer *Endpoint, waitTimeout time.Duration) error {
-	list, err := producer.SubmitTransactions(ctx, [][]byte{protocol.Encode(&t.transfer)}, waitTimeout)
-	if code := GetErrorCode(err); code == api.CodeNonceUsed || code == api.CodePruned {
-		t.isNonceSuspect.Store(true)
-	}
-	if err != nil {
-		return err
-	}
-	receipts, err := t.client.verifier.VerifySubmission([]protocol.Hash{t.id}, list)
-	switch {
-	case err != nil:
-		return fmt.Errorf("%s: %w", producer.URL, err)
-	case receipts[0] != nil:
-		t.applyReceipt(receipts[0])
-	case list.Results[0].Status == api.StatusRefused:
-		return fmt.Errorf("%s: %w: a refusal with a success status", producer.URL, ErrBadResponse)
-	}
-	return nil
-}
-
-func getRetryAfter(err error) time.Duration {
-	if failure, ok := errors.AsType[*ResponseError](err); ok {
-		return min(failure.RetryAfter, maxRetryDelay)
-	}
-	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -39,6 +40,8 @@ type Verifier struct {
 	byNumber *lru.Cache[uint64, *protocol.Certificate]
 	latest   *protocol.Certificate
 	conflict *ConflictError
+	// advanceTime is when latest last changed, and zero at the genesis.
+	advanceTime time.Time
 }
 
 // NewVerifier returns a verifier that starts at the genesis. onCertificate, which may be nil, receives the first
@@ -56,6 +59,12 @@ func (v *Verifier) GetLatestCertificate() *protocol.Certificate {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.latest
+}
+
+func (v *Verifier) getTimeSinceAdvance() time.Duration {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return time.Since(v.advanceTime)
 }
 
 // CheckConflict returns the *ConflictError if the verifier has seen one.
@@ -119,7 +128,7 @@ func (v *Verifier) recordCertificate(certificate *protocol.Certificate) error {
 	}
 	v.byNumber.Add(number, certificate)
 	if number > v.latest.Header.Number {
-		v.latest = certificate
+		v.latest, v.advanceTime = certificate, time.Now()
 	}
 	return nil
 }

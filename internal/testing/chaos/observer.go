@@ -88,7 +88,7 @@ func (o *Observer) handleEvent(peer wire.Peer, event client.Event, arrival time.
 	var body struct {
 		Certificate, Proof, Evidence []byte
 	}
-	if err := json.Unmarshal(event.Data, &body); err != nil {
+	if err := json.Unmarshal(event.Data, &body); err != nil && event.Name != "" {
 		return err
 	}
 	switch event.Name {

@@ -29,9 +29,10 @@ type Network struct {
 	node *servicetest.Node
 
 	// mutex guards the fields below, and is held while a block is added to node.
-	mutex    sync.Mutex
-	isHalted bool
-	pending  map[protocol.Hash]protocol.Transfer
+	mutex       sync.Mutex
+	isHalted    bool
+	clockOffset time.Duration
+	pending     map[protocol.Hash]protocol.Transfer
 	// lists holds the newest inclusion list of each transfer.
 	lists map[protocol.Hash]*protocol.InclusionList
 }
@@ -90,6 +91,13 @@ func (n *Network) SetHalted(isHalted bool) {
 	n.isHalted = isHalted
 }
 
+// SetClockOffset shifts the timestamps of later blocks.
+func (n *Network) SetClockOffset(offset time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.clockOffset = offset
+}
+
 // GetLatestBlock returns the latest final block.
 func (n *Network) GetLatestBlock() *testchain.Block {
 	n.mutex.Lock()
@@ -132,7 +140,7 @@ func (n *Network) appendBlock(transfers []protocol.Transfer) *testchain.Block {
 			transfers = append(transfers, transfer)
 		}
 	}
-	setTimestamp := func(header *protocol.Header) { header.TimestampMS = uint64(time.Now().UnixMilli()) }
+	setTimestamp := func(header *protocol.Header) { header.TimestampMS = uint64(time.Now().Add(n.clockOffset).UnixMilli()) }
 	block := n.BuildEditedBlock(parent, testchain.Edits{Header: setTimestamp}, transfers...)
 	for _, id := range protocol.ComputeTransferIDs(n.Chain.ID, transfers) {
 		delete(n.pending, id)

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// initialHedgeDelay applies until an answer time is measured. minHedgeDelay exceeds a busy node's scheduling delays.
+	initialHedgeDelay = 300 * time.Millisecond
+	minHedgeDelay     = 50 * time.Millisecond
+	// minRetryDelay and maxRetryDelay bound the mean of a backoff step. The latter also bounds a server's Retry-After.
+	minRetryDelay = 500 * time.Millisecond
+	maxRetryDelay = 4 * time.Second
+)
+
+// HedgeTimer derives from measured answer times how long a request may stay unanswered before it also goes to
+// another endpoint. It smooths the mean and the deviation as RFC 6298 does. It is safe for concurrent use.
+type HedgeTimer struct {
+	mutex                           sync.Mutex
+	minimum, delay, mean, deviation time.Duration
+}
+
+// NewHedgeTimer returns a timer whose delay is initial until the first observation, and never below minimum.
+func NewHedgeTimer(initial, minimum time.Duration) *HedgeTimer {
+	return &HedgeTimer{minimum: minimum, delay: max(initial, minimum)}
+}
+
+// NewHedgeTimers returns a wallet's timers for small answers and for receipts. minimum is Config.HedgeDelay, and may be 0.
+func NewHedgeTimers(chain *protocol.Chain, minimum time.Duration) (answer, receipt *HedgeTimer) {
+	interval := chain.BlockInterval()
+	minimum = cmp.Or(minimum, min(max(interval/8, minHedgeDelay), initialHedgeDelay))
+	return NewHedgeTimer(initialHedgeDelay, minimum), NewHedgeTimer(interval*3/2+initialHedgeDelay, max(interval*3/2, minimum))
+}
+
+// Observe records the duration of a successful request.
+func (t *HedgeTimer) Observe(duration time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// One request that spans a stall must not disable hedging for the following ones.
+	duration = min(duration, 2*t.delay)
+	if t.mean == 0 {
+		t.mean, t.deviation = duration, duration/2
+	}
+	t.deviation += ((duration - t.mean).Abs() - t.deviation) / 4
+	t.mean += (duration - t.mean) / 8
+	t.delay = max(t.mean+max(3*t.deviation, t.mean/4), t.minimum)
+}
+
+// GetDelay returns the time after which a request is overdue.
+func (t *HedgeTimer) GetDelay() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.delay
+}
+
+// backoff doubles step up to limit. Its jitter keeps clients that failed together from retrying together.
+type backoff struct{ step, limit time.Duration }
+
+// sleep waits 0.5 to 1.5 steps, and at least the Retry-After of err, which may be nil.
+func (b *backoff) sleep(ctx context.Context, err error) {
+	step := min(b.step, b.limit)
+	minimum := step / 2
+	if failure, ok := errors.AsType[*ResponseError](err); ok {
+		minimum = max(minimum, min(failure.RetryAfter, b.limit))
+	}
+	b.step = 2 * step
+	timing.Sleep(ctx, minimum+rand.N(step+1))
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// anyRole selects every endpoint. It is also the role of an endpoint that has not stated one.
+	anyRole api.Role = ""
+	// penaltyPeriod is how long a failure or an overdue answer keeps an endpoint behind the others.
+	penaltyPeriod = 10 * time.Second
+	// maxAttemptCount bounds the endpoints that one call tries.
+	maxAttemptCount      = 64
+	discoveryConcurrency = 64
+)
+
+// endpointSet orders one client's endpoints. The order affects only speed.
+type endpointSet struct {
+	// endpoints and roles, which holds each endpoint's api.Role, are shared with forks.
+	endpoints  []*Endpoint
+	roles      []atomic.Value
+	httpClient *http.Client
+	// seed fixes a random order, which spreads clients over the endpoints and lets each reuse its connection.
+	seed maphash.Seed
+	// failureTimes maps an Endpoint.base to the time of its latest failure.
+	failureTimes sync.Map
+}
+
+func newEndpointSet(urls []string, httpClient *http.Client) (*endpointSet, error) {
+	set := &endpointSet{roles: make([]atomic.Value, len(urls))}
+	for _, url := range urls {
+		if err := CheckEndpointURL(url); err != nil {
+			return nil, err
+		}
+		set.endpoints = append(set.endpoints, NewEndpoint(url, nil))
+	}
+	return set.fork(httpClient), nil
+}
+
+func (s *endpointSet) fork(httpClient *http.Client) *endpointSet {
+	return &endpointSet{endpoints: s.endpoints, roles: s.roles, httpClient: cmp.Or(httpClient, defaultHTTPClient), seed: maphash.MakeSeed()}
+}
+
+func (s *endpointSet) recordFailure(endpoint *Endpoint) {
+	s.failureTimes.Store(endpoint.base, time.Now())
+}
+
+// discoverRoles asks every endpoint for its role. It returns extraDelay after the first producer's answer, or after
+// maxDelay, and the remaining requests finish in the background.
+func (s *endpointSet) discoverRoles(ctx context.Context, chainID protocol.Hash, extraDelay, maxDelay time.Duration) {
+	waitContext, endWait := context.WithTimeout(ctx, maxDelay)
+	go func() {
+		defer endWait()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		defer cancel()
+		var group errgroup.Group
+		group.SetLimit(discoveryConcurrency)
+		for index := range s.endpoints {
+			group.Go(func() error {
+				status, err := s.bindEndpoint(index).GetStatus(ctx)
+				if err != nil || status.ChainID != chainID {
+					s.recordFailure(s.endpoints[index])
+				} else if s.roles[index].Store(status.Role); status.Role == api.RoleProducer {
+					time.AfterFunc(extraDelay, endWait)
+				}
+				return nil
+			})
+		}
+		_ = group.Wait()
+	}()
+	<-waitContext.Done()
+}
+
+func (s *endpointSet) bindEndpoint(index int) *Endpoint {
+	bound := *s.endpoints[index]
+	bound.httpClient = s.httpClient
+	return &bound
+}
+
+// listEndpoints returns the endpoints that may have role: first those that have stated it, each group in the
+// client's order, with recent failures last and the most recent at the very end.
+func (s *endpointSet) listEndpoints(role api.Role) []*Endpoint { return s.sortEndpoints(role, s.seed) }
+
+// sampleEndpoints is listEndpoints in a new random order, for requests whose repetition must reach other nodes.
+func (s *endpointSet) sampleEndpoints(role api.Role) []*Endpoint {
+	return s.sortEndpoints(role, maphash.MakeSeed())
+}
+
+func (s *endpointSet) sortEndpoints(role api.Role, seed maphash.Seed) []*Endpoint {
+	type candidate struct {
+		index, group int
+		failureTime  time.Time
+		rank         uint64
+	}
+	var candidates []candidate
+	for index, endpoint := range s.endpoints {
+		statedRole, _ := s.roles[index].Load().(api.Role)
+		if role != anyRole && statedRole != anyRole && statedRole != role {
+			continue
+		}
+		next := candidate{index: index, rank: maphash.Comparable(seed, index)}
+		if failureTime, exists := s.failureTimes.Load(endpoint.base); exists && time.Since(failureTime.(time.Time)) < penaltyPeriod {
+			next.failureTime = failureTime.(time.Time)
+		}
+		if statedRole == anyRole {
+			next.group = 1
+		}
+		candidates = append(candidates, next)
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(a.group-b.group, a.failureTime.Compare(b.failureTime), cmp.Compare(a.rank, b.rank))
+	})
+	endpoints := make([]*Endpoint, min(len(candidates), maxAttemptCount))
+	for index := range endpoints {
+		endpoints[index] = s.bindEndpoint(candidates[index].index)
+	}
+	return endpoints
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// maxServerWait is the longest wait that a server accepts.
+const maxServerWait = 30 * time.Second
+
+var errUnacknowledged = errors.New("the producer has not acknowledged the request")
+
+// getWaitTimeout returns how long one node may hold a request for a receipt.
+func (c *Client) getWaitTimeout() time.Duration {
+	return min(2*c.receiptTimer.GetDelay()+2*time.Second, maxServerWait)
+}
+
+// submitToProducers resends the same signed bytes to one producer after another. A producer that does not work is
+// replaced at once. Two that work and give no receipt indicate a slow chain, so each further request waits for a backoff step.
+func (d *delivery) submitToProducers(ctx context.Context) {
+	retries, answerCount := backoff{minRetryDelay, maxRetryDelay}, 0
+	for attemptCount := 0; ctx.Err() == nil; {
+		producers := d.client.endpoints.listEndpoints(api.RoleProducer)
+		if len(producers) == 0 {
+			reportFailure(d.transfers, ErrNoEndpoint)
+			return
+		}
+		for index, producer := range producers {
+			attemptCount++
+			err := d.attemptSubmission(ctx, producer, attemptCount, answerCount)
+			if len(d.listOpenTransfers()) == 0 {
+				return
+			}
+			d.client.endpoints.recordFailure(producer)
+			hasAnswered := errors.Is(err, errNotFinal) || !slices.Contains([]api.ErrorCode{"", api.CodeWrongRole, api.CodeInternal}, GetErrorCode(err))
+			if hasAnswered {
+				answerCount++
+			}
+			if hasAnswered && answerCount > 1 || index == len(producers)-1 {
+				retries.sleep(ctx, err)
+			}
+		}
+	}
+}
+
+// attemptSubmission returns when the request ends or is overdue. An overdue request continues. The server's
+// "100 Continue" reveals a paused producer after one round trip, long before a receipt is due.
+func (d *delivery) attemptSubmission(ctx context.Context, producer *Endpoint, attemptCount, answerCount int) error {
+	c, startTime := d.client, time.Now()
+	connected, acknowledged, result := make(chan struct{}, 1), make(chan struct{}, 1), make(chan error, 1)
+	trace := &httptrace.ClientTrace{
+		ConnectDone:          func(_, _ string, _ error) { sendSignal(connected) },
+		GotConn:              func(httptrace.GotConnInfo) { sendSignal(connected) },
+		GotFirstResponseByte: func() { sendSignal(acknowledged) },
+		Got100Continue:       func() { c.answerTimer.Observe(time.Since(startTime)) },
+	}
+	d.tasks.Go(func() {
+		err := c.submitTransfers(httptrace.WithClientTrace(ctx, trace), producer, d.listOpenTransfers())
+		// A transfer that another producer has accepted is final sooner than a new one.
+		if err == nil && answerCount == 0 {
+			c.receiptTimer.Observe(time.Since(startTime))
+		}
+		result <- err
+	})
+	answerDelay, overdueError := c.answerTimer.GetDelay()*time.Duration(min(attemptCount, 8)), errUnacknowledged
+	for overdue := time.NewTimer(answerDelay); ; {
+		select {
+		case <-connected:
+			overdue.Reset(answerDelay)
+		case <-acknowledged:
+			connected, overdueError = nil, errNotFinal
+			overdue.Reset(min(c.receiptTimer.GetDelay()*time.Duration(answerCount+1), c.getWaitTimeout()) - time.Since(startTime))
+		case <-overdue.C:
+			return overdueError
+		case err := <-result:
+			return err
+		}
+	}
+}
+
+// sendSignal fills a channel of capacity 1 without blocking.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// submitTransfers passes each transfer its receipt or error. It returns nil only if all have a receipt.
+func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transfers []*outgoingTransfer) error {
+	if len(transfers) == 0 {
+		return context.Canceled
+	}
+	ids, encoded := make([]protocol.Hash, len(transfers)), make([][]byte, len(transfers))
+	for index, outgoing := range transfers {
+		ids[index], encoded[index] = outgoing.id, protocol.Encode(&outgoing.transfer)
+	}
+	waitTimeout := c.getWaitTimeout()
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout+requestTimeout)
+	defer cancel()
+	var receipts []*Receipt
+	list, err := producer.SubmitTransactions(ctx, encoded, waitTimeout)
+	if err == nil {
+		receipts, err = c.verifier.VerifySubmission(ids, list)
+		err = producer.wrapError(err)
+	}
+	if err != nil {
+		reportFailure(transfers, err)
+		return err
+	}
+	for index, outgoing := range transfers {
+		if receipts[index] != nil {
+			outgoing.onReceipt(receipts[index])
+			continue
+		}
+		err = errNotFinal
+		if refusal := list.Results[index].Error; refusal != nil {
+			outgoing.onError(producer.wrapError(&ResponseError{StatusCode: refusal.Code.GetHTTPStatus(), Body: *refusal}), true)
+		}
+	}
+	return err
+}
+
+func reportFailure(transfers []*outgoingTransfer, err error) {
+	for _, outgoing := range transfers {
+		if outgoing.scope.Err() == nil {
+			outgoing.onError(err, true)
+		}
+	}
+}
