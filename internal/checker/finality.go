@@ -1,11 +1,10 @@
 package checker
 
 import (
+	"cmp"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
-	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -13,78 +12,88 @@ import (
 // pollInterval is how long the host waits for an overdue certificate before each request.
 const pollInterval = 300 * time.Millisecond
 
-func (h *Host) openFinality() (err error) {
-	options := &h.options
-	h.finality, err = finality.Open(finality.Options{
-		Chain: h.chain, Loop: options.Loop, Network: options.Network, Queue: h.queue, Database: options.Database, Records: options.Records,
-		Logger: options.Logger, OnCertificate: h.handleCertificate, OnFatal: h.reportFatal,
-		OnVoid: func(*protocol.VoidCertificate) {
-			h.closeDecidedBlocks()
-			h.advance()
-		},
-		OnSynced: func(head *protocol.Certificate) {
-			h.syncedHead = head
-			h.publishStatus()
-		},
-		OnAlarm: func(reason string) {
-			h.signer.RaiseAlarm(reason)
-			h.publishStatus()
-		},
-	})
-	if err != nil {
-		return err
-	}
-	h.syncedHead, h.previousNumber = h.finality.GetHead(), h.finality.GetHead().Header.Number
-	h.health = health.NewMonitor(health.Options{
-		Chain: h.chain, Self: h.self, Loop: options.Loop, Logger: options.Logger, Metrics: options.Metrics,
-		IsReachable: options.Network.IsConnected, MaxClockLag: h.chain.MaxClockDrift(),
-	}, h.previousNumber)
-	return nil
-}
-
-func (h *Host) handleFinal(sender wire.Peer, certificate *protocol.Certificate) {
-	if sender.IsProducer(h.chain) && certificate.Header.Number >= h.finality.GetHead().Header.Number {
-		h.announced[sender] = certificate
-	}
-	h.finality.HandleCertificate(sender, certificate)
-	if certificate.Header == h.finality.GetHead().Header {
-		h.advance()
-	}
-}
-
 func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
 	header := &certificate.Header
 	if header.Number > 0 {
-		h.queue.MarkValid(verification.ComputeKey(certificate.SealedHeader()))
+		h.environment.Verifications.MarkValid(verification.ComputeKey(certificate.SealedHeader()))
 		h.gossip.ObserveSealedHeader(certificate.SealedHeader())
 	}
 	if isNewHead {
 		h.health.ObserveHead(header)
-		h.countMissedVotes()
+		h.voter.HandleFinal(header.Number)
 		h.closeDecidedBlocks()
 		h.lists.HandleFinal(header.Number)
 	}
 	h.advance()
 }
 
-// pollFinality asks for certificates that are overdue: the producers after a vote, and any node after a block interval.
+func (h *Host) handleVoid(*protocol.VoidCertificate) {
+	h.closeDecidedBlocks()
+	h.advance()
+}
+
+func (h *Host) closeDecidedBlocks() {
+	h.blocks.CloseDecidedBlocks()
+	h.relay.Release(h.finality.GetDecidedHeight())
+}
+
+func (h *Host) handleSyncedHead(head *protocol.Certificate) {
+	h.syncedHead = head
+	h.publishStatus()
+}
+
+func (h *Host) handleAlarm(reason string) {
+	h.signer.RaiseAlarm(reason)
+	h.publishStatus()
+}
+
+// pollFinality asks for certificates that are overdue: a producer after a vote, and any node after a block interval.
 func (h *Host) pollFinality() {
-	now := h.options.Loop.Now()
-	if wait := h.nextPollTime.Sub(now); wait > 0 && wait <= pollInterval {
+	e, isHeadOverdue := h.environment, h.health.GetTimeSinceHead() >= h.options.Chain.BlockInterval()+pollInterval
+	if e.Loop.Elapsed() < h.nextPollTime || !isHeadOverdue && !h.voter.HasOverdueVote(pollInterval) {
 		return
 	}
-	var peers []wire.Peer
-	for _, block := range h.blocks {
-		if !h.finality.IsDecided(block.getHeight()) && !block.voteTime.IsZero() && now.Sub(block.voteTime) >= pollInterval {
-			peers = h.samplePeers(h.producers, 1)
-		}
-	}
-	request := &wire.FinalRequest{Number: h.finality.GetHead().Header.Number + 1}
-	if h.health.GetTimeSinceHead() >= h.chain.BlockInterval()+pollInterval {
-		peers, request.Number = append(h.samplePeers(h.producers, 1), h.samplePeers(h.hosts, 1)...), 0
+	request, peers := &wire.FinalRequest{Number: h.finality.GetHead().Header.Number + 1}, wire.SamplePeers(e.Network, e.Random, e.Producers, 1)
+	if isHeadOverdue {
+		request.Number, peers = 0, append(peers, e.SampleHosts(1)...)
 	}
 	if len(peers) > 0 {
-		h.nextPollTime = now.Add(pollInterval)
-		h.options.Network.Send(request, peers...)
+		h.nextPollTime = e.Loop.Elapsed() + pollInterval
+		e.Network.Send(request, peers...)
 	}
+}
+
+func (h *Host) handleFinalRequest(sender wire.Peer, request *wire.FinalRequest) {
+	if head := h.finality.GetHead(); request.Number == 0 || request.Number == head.Header.Number {
+		h.options.Network.Send(&wire.Final{Certificate: *head}, sender)
+	} else if request.Number < head.Header.Number {
+		h.environment.Serve(sender, func() (wire.Message, error) { return h.readFinal(request.Number, nil) })
+	}
+}
+
+// sendDecision tells a producer that still works on a decided height how it ended.
+func (h *Host) sendDecision(sender wire.Peer, header *protocol.Header) {
+	head := h.finality.GetHead()
+	// An announcement that was sent just before the certificate needs no answer.
+	isRecent := header.Height == head.Header.Height && h.health.GetTimeSinceHead() < pollInterval
+	if !sender.IsProducer(h.options.Chain) || !h.finality.IsDecided(header.Height) || isRecent || !h.replies.Allow(sender) {
+		return
+	}
+	h.environment.Serve(sender, func() (wire.Message, error) {
+		if void, err := h.options.Records.GetVoidCertificate(header.Height); err != nil {
+			return nil, err
+		} else if void != nil {
+			return &wire.Void{Certificate: *void}, nil
+		}
+		return h.readFinal(header.Number, head)
+	})
+}
+
+// readFinal runs outside the loop. It returns the certificate of number, or else fallback, which may be nil.
+func (h *Host) readFinal(number uint64, fallback *protocol.Certificate) (wire.Message, error) {
+	certificate, err := h.finality.ReadCertificate(number)
+	if certificate = cmp.Or(certificate, fallback); certificate == nil || err != nil {
+		return nil, err
+	}
+	return &wire.Final{Certificate: *certificate}, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -135,5 +136,23 @@ func TestBrokenStakeAssumptionStopsSigningForGood(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAlarmInTheSigningRecordOrTheDatabaseAloneStillHolds(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	withoutDatabase, withoutRecord := n.hosts[0], n.hosts[1]
+	oldDisk := withoutRecord.fileSystem.Clone()
+	n.send(0, &wire.Void{Certificate: *n.Void(&n.head.Header)})
+	n.scheduler.RunFor(settleTime)
+	n.crashHosts(n.hosts...)
+	withoutDatabase.database, withoutRecord.fileSystem = storage.NewMemoryDatabase(), oldDisk
+	n.isDropped = func(entry envelope) bool { return !entry.sender.IsProducer(n.Chain) }
+	n.startHosts(n.hosts[:2]...)
+	n.advance(1)
+	for _, host := range n.hosts[:2] {
+		if status := host.GetStatus(); !strings.Contains(status.Detail, "alarm: height 1 is both final and void") || status.FinalNumber == n.head.Header.Number {
+			t.Errorf("status is %+v", status)
+		}
 	}
 }

@@ -1,22 +1,26 @@
-// Package checker is the state machine of a host, which runs one or more checkers and holds no account state.
+// Package checker wires together the components of a host, which runs one or more checkers and holds no account state.
 //
-// A sealed header becomes a block (block.go). The host fetches and verifies its buckets (buckets.go) while the signer
-// syncs its record, then votes (votes.go, backups.go) or voids the height (fraud.go). finality.go follows the
-// certificates, recovery.go decides when a restarted host may sign, and requests.go answers peers.
-// Package inclusion handles inclusion lists.
+// Package blocks turns a sealed header into a block with its inputs. Package voting has its buckets verified while the
+// signer syncs its record, and then votes or voids the height. Package recovery decides when a restarted host may sign,
+// inclusion handles inclusion lists, and bucketstore keeps and serves the verified buckets.
 package checker
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
+	"github.com/sitarapay/bucketchain/internal/checker/budget"
 	"github.com/sitarapay/bucketchain/internal/checker/inclusion"
+	"github.com/sitarapay/bucketchain/internal/checker/recovery"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	bucketverification "github.com/sitarapay/bucketchain/internal/checker/verification"
+	"github.com/sitarapay/bucketchain/internal/checker/voting"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
@@ -24,48 +28,38 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// tickInterval paces retries and writes. No step of an undisturbed block waits for it.
-const tickInterval = 100 * time.Millisecond
+const (
+	// tickInterval paces retries and writes. No step of an undisturbed block waits for it.
+	tickInterval = 100 * time.Millisecond
+	// repliesPerSecond limits the messages that one peer can make the host send. The burst is twice that.
+	repliesPerSecond = 64
+)
 
 // Host implements wire.Handler and service.Checker. Only the methods of service.Checker are safe for concurrent use.
 type Host struct {
-	options Options
-	// chain is Options.Chain with a cache of valid seals.
-	chain            *protocol.Chain
-	self             wire.Peer
-	producers, hosts []wire.Peer
-
-	signer  *signer.Signer
-	queue   *verification.Queue
-	relay   *relay.Receiver
-	gossip  *gossip.Gossip
-	lists   *inclusion.Manager
-	buckets *bucketstore.Store
-	budgets budgets
-	metrics metrics
+	options     Options
+	environment *environment.Environment
+	replies     *budget.Budget
 
 	finality *finality.Tracker
 	health   *health.Monitor
+	signer   *signer.Signer
+	relay    *relay.Receiver
+	gossip   *gossip.Gossip
+	lists    *inclusion.Manager
+	buckets  *bucketstore.Server
+	voter    *voting.Voter
+	blocks   *blocks.Table
+	recovery *recovery.Guard
+
 	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
-	syncedHead     *protocol.Certificate
-	previousNumber uint64
-	// announced holds each producer's latest unverified certificate, which the next header may name.
-	announced    []*protocol.Certificate
-	nextPollTime time.Time
-
-	// blocks holds the undecided blocks and the latest final one, in order of arrival.
-	blocks []*block
-	// earlyBackups holds each producer's latest request for a header that is not in blocks.
-	earlyBackups []*wire.BackupRequest
-	recovery     recovery
-	receipts     receiptQueue
-	isFlushing   bool
+	syncedHead   *protocol.Certificate
+	nextPollTime time.Duration
 	fatalErr     error
-
-	snapshot atomic.Pointer[statusSnapshot]
+	snapshot     atomic.Pointer[statusSnapshot]
 }
 
-// New opens the signing record and returns a host that is recovering.
+// New opens the host's storage and returns a host that is recovering.
 func New(options Options) (*Host, error) {
 	if err := options.Settings.Validate(); err != nil {
 		return nil, err
@@ -73,60 +67,93 @@ func New(options Options) (*Host, error) {
 	if options.Index < 0 || options.Index >= len(options.Chain.Hosts) {
 		return nil, fmt.Errorf("host index %d is not below the host count %d", options.Index, len(options.Chain.Hosts))
 	}
-	chain, settings := verification.CacheSeals(options.Chain), &options.Settings
-	h := &Host{
-		options: options, chain: chain, self: wire.GetHostPeer(chain, options.Index),
-		producers: wire.ListProducers(chain), hosts: wire.ListHosts(chain),
-		queue: verification.NewQueue(chain, options.Loop, options.Logger), budgets: newBudgets(chain, options.Index),
-		announced:    make([]*protocol.Certificate, len(chain.Producers)),
-		earlyBackups: make([]*wire.BackupRequest, len(chain.Producers)),
-		recovery:     newRecovery(options.Random.Uint64(), len(chain.Hosts)),
-	}
-	var err error
-	if h.buckets, err = bucketstore.Open(chain, options.Database, settings.BucketCacheMiB<<20, settings.BucketStoreMiB<<20); err != nil {
+	h, chain, settings := &Host{options: options}, verification.CacheSeals(options.Chain), &options.Settings
+	e := environment.New(options.Loop, environment.Options{
+		Chain: chain, Self: wire.GetHostPeer(chain, options.Index), Network: options.Network, Logger: options.Logger, Random: options.Random,
+		Metrics: options.Metrics, MetricPrefix: "bucketchain_checker_", Fail: h.reportFatal,
+	})
+	h.environment = e
+	store, err := bucketstore.Open(chain, options.Database, settings.BucketCacheMiB<<20, settings.BucketStoreMiB<<20)
+	if err != nil {
 		return nil, err
 	}
-	h.signer, err = signer.Open(signer.Options{
-		Chain: chain, Host: options.Index, Keys: options.Keys, Loop: options.Loop, FileSystem: options.FileSystem,
-		Logger: options.Logger, SignPerChecker: settings.SignPerChecker, OnFatal: h.reportFatal,
+	h.finality, err = finality.Open(finality.Options{
+		Chain: chain, Loop: e.Loop, Network: e.Network, Queue: e.Verifications, Database: options.Database, Records: options.Records, Logger: e.Logger,
+		OnCertificate: h.handleCertificate, OnVoid: h.handleVoid, OnSynced: h.handleSyncedHead, OnAlarm: h.handleAlarm, OnFatal: e.Fail,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := h.openFinality(); err != nil {
-		return nil, errors.Join(err, h.signer.Close())
+	h.signer, err = signer.Open(signer.Options{
+		Chain: chain, Host: options.Index, Keys: options.Keys, Loop: e.Loop, FileSystem: options.FileSystem,
+		Logger: e.Logger, SignPerChecker: settings.SignPerChecker, OnFatal: e.Fail,
+	})
+	if err != nil {
+		return nil, err
 	}
-	h.createComponents()
-	h.publishStatus()
+	h.createComponents(store)
+	h.handleSyncedHead(h.finality.GetHead())
 	h.registerMetrics()
 	return h, nil
 }
 
-func (h *Host) createComponents() {
-	options := &h.options
-	h.relay = relay.NewReceiver(relay.Options{
-		Chain: h.chain, Self: h.self, Loop: options.Loop, Network: options.Network, Random: options.Random, Settings: options.Settings.Relay,
-	})
+func (h *Host) createComponents(store *bucketstore.Store) {
+	e, records, settings, finalNumber := h.environment, h.options.Records, &h.options.Settings, h.finality.GetHead().Header.Number
+	newBudget := budget.NewFactory(e.Loop, e.NewCounter("refused_requests", "Peer requests that exceeded a budget."))
+	h.replies = newBudget(repliesPerSecond, 2*repliesPerSecond)
+	h.health = health.NewMonitor(health.Options{
+		Chain: e.Chain, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
+		IsReachable: e.Network.IsConnected, MaxClockLag: e.Chain.MaxClockDrift(),
+	}, finalNumber)
+	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Random: e.Random, Settings: settings.Relay})
 	h.gossip = gossip.New(gossip.Options{
-		Chain: h.chain, Self: h.self, Loop: options.Loop, Network: options.Network, Records: options.Records,
-		Random: options.Random, Logger: options.Logger, OnFraud: h.handleFraudProof, OnFatal: h.reportFatal,
+		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
+		OnFraud: func(proof *protocol.FraudProof) {
+			h.finality.HandleFraud(proof.Header)
+			h.blocks.HandleFraudProof(proof)
+		},
+	})
+	h.buckets = bucketstore.NewServer(bucketstore.ServerOptions{
+		Environment: e, Store: store, NewBudget: newBudget, ReadCertificate: h.finality.ReadCertificate,
+		OnOwnAnswer: func(answer *wire.ReceiptAnswer) { h.lists.HandleMessage(e.Self, answer) },
 	})
 	h.lists = inclusion.New(inclusion.Options{
-		Chain: h.chain, Host: options.Index, Loop: options.Loop, Network: options.Network, Records: options.Records,
-		Signer: h.signer, Finality: h.finality, Queue: h.queue, Random: options.Random, Logger: options.Logger,
-		MaxPendingTransfers: options.Settings.MaxPendingTransfers, AlwaysHold: options.Settings.AlwaysHold,
-		AllowReply:      h.allowReply,
-		QueryOwnBuckets: func(query *wire.ReceiptQuery) { h.handleReceiptQuery(h.self, query) },
-		OnProposal:      h.gossip.ObserveListProposal, OnCertifiedList: h.advance, OnFatal: h.reportFatal,
+		Environment: e, Records: records, Finality: h.finality, Signer: h.signer, Replies: h.replies,
+		MaxPendingTransfers: settings.MaxPendingTransfers, AlwaysHold: settings.AlwaysHold,
+		QueryOwnBuckets: func(query *wire.ReceiptQuery) { h.buckets.HandleReceiptQuery(e.Self, query) },
+		OnProposal:      h.gossip.ObserveListProposal, OnCertifiedList: h.advance,
+	})
+	verifiedBuckets := e.NewCounter("verified_buckets", "Buckets that passed verification.")
+	h.voter = voting.New(voting.Options{
+		Environment: e, Signer: h.signer, Records: records, Lists: h.lists, Replies: h.replies, NewBudget: newBudget,
+		IsDecided: h.finality.IsDecided, GetHoldDelay: h.lists.GetHoldDelay, PublishFraudProof: h.gossip.PublishFraudProof,
+		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) },
+		Verification: bucketverification.Options{
+			Loop: e.Loop, BucketCount: e.Chain.BucketCount, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.relay.Fetch,
+			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
+				store.Add(block, data, result)
+				verifiedBuckets.Inc()
+			},
+		},
+	}, finalNumber)
+	h.blocks = blocks.NewTable(blocks.Options{
+		Environment: e, Finality: h.finality, Gossip: h.gossip, Records: records, Lists: h.lists, Worker: h.voter, GetSignedHeader: h.signer.GetSignedHeader,
+	})
+	h.recovery = recovery.NewGuard(recovery.Options{
+		Environment: e, Finality: h.finality, Signer: h.signer, Lists: h.lists, Headers: h.blocks, GetTimeSinceHead: h.health.GetTimeSinceHead,
+		HasDoubleSeal: func(height uint64) bool {
+			return records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: height}) != nil
+		},
 	})
 }
 
 // Start starts recovery and the host's timers. It runs on the loop.
 func (h *Host) Start() {
-	if alarm := h.signer.GetAlarm(); alarm != "" {
-		h.finality.RaiseAlarm(alarm)
-	} else if alarm := h.finality.GetAlarm(); alarm != "" {
+	// The database and the signing record each keep an alarm, so it survives the loss or the move of either.
+	if alarm := h.finality.GetAlarm(); alarm != "" {
 		h.signer.RaiseAlarm(alarm)
+	} else if alarm := h.signer.GetAlarm(); alarm != "" {
+		h.finality.RaiseAlarm(alarm)
 	}
 	h.options.Logger.Info("recovering", "has_signing_record", h.signer.HasRecord(), "final_number", h.finality.GetHead().Header.Number)
 	h.health.Start()
@@ -137,29 +164,28 @@ func (h *Host) Start() {
 func (h *Host) Close() error { return h.signer.Close() }
 
 func (h *Host) tick() {
-	h.options.Loop.After(tickInterval, h.tick)
-	h.sendRecoveryQueries()
-	h.retryBlocks()
+	h.environment.Loop.After(tickInterval, h.tick)
+	h.recovery.Tick()
+	h.voter.Tick()
+	h.blocks.Tick()
 	h.pollFinality()
 	h.lists.Tick()
 	h.advance()
-	h.flushBuckets()
+	h.buckets.Flush()
 }
 
 // advance takes every step that the latest event has made possible.
 func (h *Host) advance() {
-	h.advanceRecovery()
-	for _, block := range h.blocks {
-		h.advanceBlock(block)
-	}
+	h.recovery.Advance()
+	h.blocks.Advance()
 	h.publishStatus()
 }
 
-// reportFatal stops signing after a storage failure. err may be nil.
+// reportFatal stops the host after a storage failure.
 func (h *Host) reportFatal(err error) {
-	if err != nil && h.fatalErr == nil {
+	if h.fatalErr == nil {
 		h.fatalErr = err
-		h.signer.Stop()
+		h.environment.Loop.Close()
 		h.publishStatus()
 		h.options.OnFatal(err)
 	}
@@ -167,26 +193,45 @@ func (h *Host) reportFatal(err error) {
 
 // HandleMessage implements wire.Handler.
 func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
-	if h.relay.HandleMessage(sender, message) || h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) {
+	if h.fatalErr != nil || h.relay.HandleMessage(sender, message) || h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {
 	case *wire.SealedBlock:
-		h.handleSealedBlock(sender, message)
+		h.sendDecision(sender, &message.Sealed.Header)
+		h.blocks.HandleSealedBlock(sender, message)
 	case *wire.BackupRequest:
-		h.handleBackupRequest(sender, message)
+		h.voter.HandleBackupRequest(sender, message)
 	case *wire.Final:
-		h.handleFinal(sender, &message.Certificate)
+		h.finality.HandleCertificate(sender, &message.Certificate)
+		h.blocks.HandleAnnouncement(sender, &message.Certificate)
 	case *wire.Void:
 		h.finality.HandleVoid(sender, &message.Certificate)
-	case *wire.RecoveryAnswer:
-		h.handleRecoveryAnswer(sender, message)
 	case *wire.StoredBucketRequest:
-		h.handleStoredBucketRequest(sender, message)
-	case *wire.ReceiptQuery:
-		h.handleReceiptQuery(sender, message)
+		h.buckets.HandleBucketRequest(sender, message)
 	default:
-		h.handleQuery(sender, message)
+		if h.replies.Allow(sender) {
+			h.handleRequest(sender, message)
+		}
+	}
+}
+
+// handleRequest takes the messages that cost one unit of the sender's reply budget.
+func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.FinalRequest:
+		h.handleFinalRequest(sender, message)
+	case *wire.SealedBlockRequest:
+		h.blocks.HandleSealedBlockRequest(sender, message)
+	case *wire.SealQuery:
+		h.blocks.HandleSealQuery(sender, message)
+	case *wire.ReceiptQuery:
+		h.buckets.HandleReceiptQuery(sender, message)
+	case *wire.RecoveryQuery:
+		h.recovery.HandleQuery(sender, message)
+	case *wire.RecoveryAnswer:
+		h.recovery.HandleAnswer(sender, message)
+		h.advance()
 	}
 }
 
@@ -194,30 +239,12 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 func (h *Host) HandleConnect(peer wire.Peer) {
 	h.gossip.HandleConnect(peer)
 	h.finality.SendEvidence(peer)
-	if !peer.IsProducer(h.chain) {
-		h.queryHosts(peer)
-		return
-	}
-	for _, block := range h.blocks {
-		if !h.finality.IsDecided(block.getHeight()) {
-			h.resendSignatures(block, peer)
-		}
+	if peer.IsProducer(h.options.Chain) {
+		h.voter.ResendSignatures(peer)
+	} else {
+		h.recovery.QueryHosts(peer)
 	}
 }
 
 // HandleDisconnect implements wire.Handler.
 func (h *Host) HandleDisconnect(wire.Peer) {}
-
-// samplePeers returns up to count random connected peers.
-func (h *Host) samplePeers(peers []wire.Peer, count int) []wire.Peer {
-	var sample []wire.Peer
-	for _, index := range h.options.Random.Perm(len(peers)) {
-		if len(sample) == count {
-			break
-		}
-		if peers[index] != h.self && h.options.Network.IsConnected(peers[index]) {
-			sample = append(sample, peers[index])
-		}
-	}
-	return sample
-}

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/health"
@@ -15,55 +14,35 @@ var _ service.Checker = (*Host)(nil)
 
 // statusSnapshot is the loop state that other goroutines read. It is immutable.
 type statusSnapshot struct {
-	final                  *protocol.Certificate
+	head                   *protocol.Certificate
 	relay                  relay.Statistics
 	isRecovering, hasAlarm bool
 }
 
 func (h *Host) publishStatus() {
 	height := h.finality.GetDecidedHeight() + 1
-	isSealed := slices.ContainsFunc(h.blocks, func(block *block) bool { return block.getHeight() == height })
-	h.health.SetRoleState(health.RoleState{Height: height, IsSealed: isSealed, NotReadyReason: h.getNotReadyReason()})
+	h.health.SetRoleState(health.RoleState{Height: height, IsSealed: h.blocks.HasHeight(height), NotReadyReason: h.getNotReadyReason(height)})
 	h.snapshot.Store(&statusSnapshot{
-		final: h.syncedHead, isRecovering: h.recovery.isRecovering(), hasAlarm: h.signer.GetAlarm() != "", relay: h.relay.GetStatistics(),
+		head: h.syncedHead, relay: h.relay.GetStatistics(), isRecovering: h.recovery.IsRecovering(), hasAlarm: h.signer.GetAlarm() != "",
 	})
 }
 
-func (h *Host) getNotReadyReason() string {
-	r, state := &h.recovery, "recovering"
-	if !h.signer.HasRecord() {
-		state = "recovering without a signing record"
-	}
+func (h *Host) getNotReadyReason(height uint64) string {
 	switch {
 	case h.fatalErr != nil:
 		return fmt.Sprintf("signing has stopped after a storage failure: %v", h.fatalErr)
 	case h.signer.GetAlarm() != "":
 		return "signing has stopped after an alarm: " + h.signer.GetAlarm()
-	case r.phase == phaseQuerying:
-		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering", state, h.chain.PoolQuorum())
-	case r.phase == phaseAwaitingHeight:
-		return fmt.Sprintf("%s: waiting for a final block at height %d or above", state, r.uncertainHeight)
-	case r.phase == phaseAwaitingNumber:
-		return fmt.Sprintf("%s: waiting for number %d to be final", state, r.number+protocol.ListVoteOffset-1)
+	case h.recovery.IsRecovering():
+		return h.recovery.GetNotReadyReason()
 	}
-	for _, block := range h.blocks {
-		if block.getHeight() != h.finality.GetDecidedHeight()+1 || block.isReserved || block.isVoidStarted {
-			continue
-		}
-		if !h.isClearOfForgottenVotes(block) {
-			return fmt.Sprintf("height %d has two sealed headers, and this host may have signed either before it restarted", block.getHeight())
-		}
-		if h.isTimestampAhead(block) {
-			return fmt.Sprintf("the timestamp at height %d is more than %s ahead of this host's clock", block.getHeight(), h.chain.MaxClockDrift())
-		}
-	}
-	return ""
+	return h.voter.GetNotReadyReason(height)
 }
 
 // GetStatus implements service.Node. A host that sees no finality cannot tell a halt from being cut off, so it is not ready.
 func (h *Host) GetStatus() api.Status {
-	status := h.health.GetStatus(&h.snapshot.Load().final.Header)
-	status.Name, status.Role = h.chain.Hosts[h.options.Index].Name, api.RoleChecker
+	status := h.health.GetStatus(&h.snapshot.Load().head.Header)
+	status.Name, status.Role = h.options.Chain.Hosts[h.options.Index].Name, api.RoleChecker
 	return status
 }
 

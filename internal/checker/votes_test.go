@@ -231,3 +231,17 @@ func TestHostServesBucketsAndSealsAfterARestart(t *testing.T) {
 		t.Fatalf("the host served %+v, %+v and %+v", payload, seals[0], finals[0].Certificate.Header)
 	}
 }
+
+func TestHostWhoseClockIsTwoMinutesSlowIsNeverReady(t *testing.T) {
+	n := newFullNetwork(t, nil, nil)
+	host := n.hosts[0]
+	host.loop.ClockOffset = -2 * time.Minute
+	if n.scheduler.RunUntil(5*time.Second, func() bool {
+		status := host.GetStatus()
+		return status.Ready || !strings.Contains(status.Detail, "clock")
+	}) {
+		t.Fatalf("status is %+v", host.GetStatus())
+	}
+	host.loop.ClockOffset = 0
+	n.waitUntilReady(time.Second, host)
+}

@@ -44,22 +44,22 @@ type draft struct {
 
 // getForwardQuota returns how many transfers of one class an author accepts from one host.
 func (m *Manager) getForwardQuota() int {
-	return min(max(candidatesPerDraft/len(m.hosts), minForwardQuota), int(m.Chain.MaxListTransactions))
+	return min(max(candidatesPerDraft/len(m.Hosts), minForwardQuota), int(m.Chain.MaxListTransactions))
 }
 
 func (m *Manager) handleForward(sender wire.Peer, forward *wire.ListForward) {
 	if forward.Anchor < m.finalNumber || forward.Anchor > m.finalNumber+1 {
 		m.compareFinalNumber(sender, forward.Anchor)
 	}
-	if m.isClosed(forward.Anchor) || forward.Anchor > m.finalNumber+2 || m.Queue.IsBanned(sender) ||
-		!slices.Contains(m.getAuthors(forward.Anchor), forward.Author) || m.getAuthorPeer(forward.Author) != m.self {
+	if m.isClosed(forward.Anchor) || forward.Anchor > m.finalNumber+2 || m.Verifications.IsBanned(sender) ||
+		!slices.Contains(m.getAuthors(forward.Anchor), forward.Author) || m.getAuthorPeer(forward.Author) != m.Self {
 		return
 	}
 	m.enableHold()
 	draft := m.openDraft(slot{forward.Anchor, forward.Author})
 	if draft.announcement != nil {
 		// The sender missed the outcome, or does not know that this author has proposed.
-		if m.AllowReply(sender) {
+		if m.Replies.Allow(sender) {
 			m.send(draft.announcement, sender)
 			if draft.confirmed != nil {
 				m.send(draft.confirmed, sender)
@@ -82,7 +82,7 @@ func (m *Manager) handleForward(sender wire.Peer, forward *wire.ListForward) {
 		return
 	}
 	draft.counts[sender] = counts
-	m.Queue.Verify(sender, verification.Key{}, func() error { return m.verifyCandidates(accepted) }, func() {
+	m.Verify(sender, verification.Key{}, func() error { return m.verifyCandidates(accepted) }, func() {
 		for _, entry := range accepted {
 			draft.addCandidate(entry)
 		}
@@ -160,7 +160,7 @@ func (m *Manager) propose(draft *draft) {
 	err := m.Signer.SignProposal(&proposal, func(signature protocol.Signature) {
 		proposal.Signature = signature
 		draft.hash = proposal.Hash()
-		m.Queue.MarkValid(verification.ComputeKey(&proposal))
+		m.Verifications.MarkValid(verification.ComputeKey(&proposal))
 		m.collectQuorum(draft, &wire.ListProposal{Proposal: proposal}, m.Chain.BuildAcknowledgementMessage(draft.hash), func(quorum protocol.QuorumSignature) {
 			m.announceCertified(draft, &protocol.CertifiedList{Proposal: proposal, Quorum: quorum})
 		})
@@ -171,22 +171,22 @@ func (m *Manager) propose(draft *draft) {
 }
 
 func (m *Manager) announceCertified(draft *draft, list *protocol.CertifiedList) {
-	producers, announcement := wire.ListProducers(m.Chain), &wire.CertifiedList{List: *list}
+	announcement := &wire.CertifiedList{List: *list}
 	draft.isCertified = true
-	m.Queue.MarkValid(verification.ComputeKey(list))
+	m.Verifications.MarkValid(verification.ComputeKey(list))
 	m.collectQuorum(draft, announcement, m.Chain.BuildConfirmationMessage(draft.hash), func(quorum protocol.QuorumSignature) {
 		draft.collector, draft.confirmed = nil, &wire.ListConfirmed{ProposalHash: draft.hash, Quorum: quorum}
-		m.Queue.MarkValid(verification.ComputeKey(&protocol.InclusionList{Proposal: list.Proposal, Quorum: quorum}))
-		m.send(draft.confirmed, slices.Concat(m.hosts, producers)...)
+		m.Verifications.MarkValid(verification.ComputeKey(&protocol.InclusionList{Proposal: list.Proposal, Quorum: quorum}))
+		m.send(draft.confirmed, slices.Concat(m.Hosts, m.Producers)...)
 	})
-	m.Network.Send(announcement, producers...)
+	m.Network.Send(announcement, m.Producers...)
 }
 
 // collectQuorum sends announcement to every host, and gathers their signatures of message.
 func (m *Manager) collectQuorum(draft *draft, announcement wire.Message, message []byte, onQuorum func(protocol.QuorumSignature)) {
 	draft.announcement, draft.collector = announcement, aggregator.NewCollector(m.verifier, message, onQuorum)
 	draft.sendTime, draft.resendDelay = m.Loop.Now(), minResendDelay
-	m.send(announcement, m.hosts...)
+	m.send(announcement, m.Hosts...)
 }
 
 func (m *Manager) handleSignature(sender wire.Peer, message *wire.ListSignature) {
@@ -220,7 +220,7 @@ func (m *Manager) advanceDrafts() {
 		m.scheduleProposal(draft)
 		if draft.collector != nil && !m.isClosed(draft.anchor) && now.Sub(draft.sendTime).Abs() >= draft.resendDelay {
 			draft.sendTime, draft.resendDelay = now, min(2*draft.resendDelay, maxResendDelay)
-			m.send(draft.announcement, slices.DeleteFunc(slices.Clone(m.hosts), func(peer wire.Peer) bool {
+			m.send(draft.announcement, slices.DeleteFunc(slices.Clone(m.Hosts), func(peer wire.Peer) bool {
 				return draft.collector.HasSignatureOf(peer.HostIndex(m.Chain))
 			})...)
 		}

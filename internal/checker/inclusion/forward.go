@@ -19,7 +19,7 @@ const (
 	wakeDelay = 5 * time.Millisecond
 	// outboundLifetime is how long forwards count against an author's quota, in case they were lost.
 	outboundLifetime = 5 * time.Second
-	// unlistedLifetime is how long a transfer is pursued after its last submission.
+	// unlistedLifetime is how long a transfer is retried after its last submission.
 	unlistedLifetime = 2 * time.Minute
 )
 
@@ -38,7 +38,7 @@ func (m *Manager) wakeForSubmissions() {
 		m.pending.mutex.Lock()
 		m.pending.isWakePosted = false
 		m.pending.mutex.Unlock()
-		m.pursueTransfers()
+		m.retryPendingTransfers()
 	})
 }
 
@@ -60,8 +60,8 @@ func (m *Manager) rescheduleTransfers() {
 	}
 }
 
-// pursueTransfers takes the next step for every submitted transfer.
-func (m *Manager) pursueTransfers() {
+// retryPendingTransfers takes the next step for every submitted transfer.
+func (m *Manager) retryPendingTransfers() {
 	table, now := m.pending, m.Loop.Now()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -88,7 +88,7 @@ func (m *Manager) pursueTransfers() {
 	if len(due) > 0 {
 		if isDue(m.nextDemandTime, now, demandInterval) {
 			m.nextDemandTime = now.Add(demandInterval)
-			m.send(&wire.ListDemand{FinalNumber: m.finalNumber}, m.hosts...)
+			m.send(&wire.ListDemand{FinalNumber: m.finalNumber}, m.Hosts...)
 		}
 		m.forwardTransfers(due)
 	}
@@ -158,7 +158,7 @@ func (m *Manager) newForwardPlan(anchor uint64, rotation int) *forwardPlan {
 	for offset := range authors {
 		author := authors[(rotation+offset)%len(authors)]
 		key, peer := slot{anchor, author}, m.getAuthorPeer(author)
-		if m.proposals[key] != nil || m.Queue.IsBanned(peer) || peer != m.self && !m.Network.IsConnected(peer) {
+		if m.proposals[key] != nil || m.Verifications.IsBanned(peer) || peer != m.Self && !m.Network.IsConnected(peer) {
 			continue
 		}
 		target := forwardTarget{forward: &wire.ListForward{Anchor: anchor, Author: key.author}, state: m.outbound[key], penalty: authorCounts[peer]}

@@ -10,21 +10,20 @@
 package inclusion
 
 import (
-	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/sitarapay/bucketchain/internal/checker/budget"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -39,37 +38,27 @@ const (
 
 // Options are a Manager's dependencies. The callbacks run on the loop.
 type Options struct {
-	Chain *protocol.Chain
-	// Host is the host's index in Chain.Hosts.
-	Host     int
-	Loop     eventloop.Loop
-	Network  wire.Network
+	*environment.Environment
 	Records  *records.Store
 	Finality *finality.Tracker
 	Signer   *signer.Signer
-	Queue    *verification.Queue
-	Random   *rand.Rand
-	Logger   *slog.Logger
 	// MaxPendingTransfers bounds the submitted transfers that await a list or a receipt.
 	MaxPendingTransfers int
 	// AlwaysHold applies the vote hold even while no list is in use.
 	AlwaysHold bool
-	// AllowReply spends from the budget of replies to a peer, and reports whether there was any.
-	AllowReply func(wire.Peer) bool
+	// Replies limits the messages that a peer can make the host send.
+	Replies *budget.Budget
 	// QueryOwnBuckets answers a query from this host's buckets, through HandleMessage.
 	QueryOwnBuckets func(*wire.ReceiptQuery)
 	// OnProposal receives each proposal with a valid author signature.
 	OnProposal func(*protocol.ListProposal)
 	// OnCertifiedList runs after GetCertifiedList has gained a list.
 	OnCertifiedList func()
-	OnFatal         func(error)
 }
 
 // Manager is the state machine. Its methods run on the loop, unless they are documented as safe for concurrent use.
 type Manager struct {
 	Options
-	self  wire.Peer
-	hosts []wire.Peer
 	// finalNumber is the latest final number, and so the current anchor.
 	finalNumber uint64
 	hold        hold
@@ -109,7 +98,7 @@ type deferredMessage struct {
 // New returns a manager that knows the lists in the signing record.
 func New(options Options) *Manager {
 	m := &Manager{
-		Options: options, self: wire.GetHostPeer(options.Chain, options.Host), hosts: wire.ListHosts(options.Chain),
+		Options:           options,
 		finalNumber:       options.Finality.GetHead().Header.Number,
 		authorCache:       verification.NewCache[uint64, []uint32](8),
 		finalCertificates: verification.NewCache[protocol.Hash, *protocol.Certificate](finalCertificateCount),
@@ -167,13 +156,13 @@ func (m *Manager) HandleFinal(number uint64) {
 	m.replayDeferred()
 	m.advanceDrafts()
 	m.rescheduleTransfers()
-	m.pursueTransfers()
+	m.retryPendingTransfers()
 }
 
 // Tick retries lost steps. The host calls it about ten times a second.
 func (m *Manager) Tick() {
 	m.advanceDrafts()
-	m.pursueTransfers()
+	m.retryPendingTransfers()
 }
 
 // isClosed reports whether the cutoff of anchor is final, so that no quorum can confirm another of its lists.
@@ -202,8 +191,8 @@ func (m *Manager) getAuthorPeer(author uint32) wire.Peer {
 // send is Network.Send, and also delivers to this host if it is among peers.
 func (m *Manager) send(message wire.Message, peers ...wire.Peer) {
 	m.Network.Send(message, peers...)
-	if slices.Contains(peers, m.self) {
-		m.Loop.Post(func() { m.HandleMessage(m.self, message) })
+	if slices.Contains(peers, m.Self) {
+		m.Loop.Post(func() { m.HandleMessage(m.Self, message) })
 	}
 }
 
@@ -211,7 +200,7 @@ func (m *Manager) send(message wire.Message, peers ...wire.Peer) {
 // withhold certificates from a host, and lists must not depend on them.
 func (m *Manager) compareFinalNumber(peer wire.Peer, number uint64) {
 	switch {
-	case number == m.finalNumber || !m.AllowReply(peer):
+	case number == m.finalNumber || !m.Replies.Allow(peer):
 	case number > m.finalNumber:
 		m.Network.Send(&wire.FinalRequest{}, peer)
 	default:

@@ -67,10 +67,10 @@ func (m *Manager) handleProposal(sender wire.Peer, message *wire.ListProposal) {
 			m.acknowledgeProposal(proposal, state)
 		}
 	case state == nil || len(state.hashes) == 1:
-		m.Queue.Verify(sender, verification.ComputeKey(proposal), func() error { return m.Chain.VerifyListProposal(proposal) }, func() {
+		m.Verify(sender, verification.ComputeKey(proposal), func() error { return m.Chain.VerifyListProposal(proposal) }, func() {
 			if state := m.addProposal(proposal, hash); state != nil {
 				// One more copy lets honest hosts discover an author that sends them different proposals.
-				m.Network.Send(message, m.hosts[m.Random.IntN(len(m.hosts))])
+				m.Network.Send(message, m.Hosts[m.Random.IntN(len(m.Hosts))])
 				if state.hashes[0] == hash {
 					m.acknowledgeProposal(proposal, state)
 				}
@@ -108,7 +108,7 @@ func (m *Manager) acknowledgeProposal(proposal *protocol.ListProposal, state *pr
 func (m *Manager) sendSignature(state *signatureState, proposal *protocol.ListProposal, isConfirmation bool, sign func(done func(protocol.Signature)) error) bool {
 	author := m.getAuthorPeer(proposal.Author)
 	if state.isStarted {
-		if state.message != nil && m.AllowReply(author) {
+		if state.message != nil && m.Replies.Allow(author) {
 			m.send(state.message, author)
 		}
 		return false
@@ -135,7 +135,7 @@ func (m *Manager) handleCertifiedList(sender wire.Peer, list *protocol.Certified
 		}
 		return
 	}
-	m.Queue.Verify(sender, verification.ComputeKey(list), func() error { return m.Chain.VerifyCertifiedList(list) }, func() {
+	m.Verify(sender, verification.ComputeKey(list), func() error { return m.Chain.VerifyCertifiedList(list) }, func() {
 		if m.lists[hash] != nil || m.isExpired(list.Proposal.Anchor) {
 			return
 		}
@@ -159,14 +159,14 @@ func (m *Manager) confirmList(state *listState) {
 	isFirst := m.sendSignature(&state.confirmation, &list.Proposal, true, func(done func(protocol.Signature)) error {
 		return m.Signer.SignConfirmation(list, done)
 	})
-	if isFirst && m.Random.IntN(len(m.hosts)) < producerCopyCount {
-		m.Network.Send(&wire.CertifiedList{List: *list}, wire.ListProducers(m.Chain)...)
+	if isFirst && m.Random.IntN(len(m.Hosts)) < producerCopyCount {
+		m.Network.Send(&wire.CertifiedList{List: *list}, m.Producers...)
 	}
 }
 
 func (m *Manager) handleListRequest(sender wire.Peer, request *wire.ListRequest) {
 	for _, hash := range request.Hashes {
-		if list := m.GetCertifiedList(hash); list != nil && m.AllowReply(sender) {
+		if list := m.GetCertifiedList(hash); list != nil && m.Replies.Allow(sender) {
 			m.Network.Send(&wire.CertifiedList{List: *list}, sender)
 		}
 	}
@@ -176,7 +176,7 @@ func (m *Manager) handleListConfirmed(sender wire.Peer, message *wire.ListConfir
 	state := m.lists[message.ProposalHash]
 	if state == nil {
 		m.deferMessage(sender, message)
-		if m.AllowReply(sender) {
+		if m.Replies.Allow(sender) {
 			m.Network.Send(&wire.ListRequest{Hashes: protocol.ListSet{message.ProposalHash}}, sender)
 		}
 		return
@@ -185,19 +185,17 @@ func (m *Manager) handleListConfirmed(sender wire.Peer, message *wire.ListConfir
 		return
 	}
 	list := &protocol.InclusionList{Proposal: state.certified.Proposal, Quorum: message.Quorum}
-	m.Queue.Verify(sender, verification.ComputeKey(list), func() error { return m.Chain.VerifyInclusionList(list) }, func() {
+	m.Verify(sender, verification.ComputeKey(list), func() error { return m.Chain.VerifyInclusionList(list) }, func() {
 		if state.isConfirmed {
 			return
 		}
 		state.isConfirmed = true
-		if err := m.Records.PutInclusionList(list); err != nil {
-			m.OnFatal(err)
-		}
+		m.Write(func() error { return m.Records.PutInclusionList(list) }, nil)
 		for _, id := range protocol.ComputeTransferIDs(m.Chain.ID, list.Proposal.Transfers) {
 			if earlier := m.listed[id]; earlier == nil || earlier.Proposal.Anchor < list.Proposal.Anchor {
 				m.listed[id] = list
 			}
 		}
-		m.pursueTransfers()
+		m.retryPendingTransfers()
 	})
 }

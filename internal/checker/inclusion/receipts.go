@@ -83,12 +83,12 @@ func (m *Manager) lookUpReceipts() {
 func (m *Manager) sampleLookupHosts() []wire.Peer {
 	var peers []wire.Peer
 	var checkerCount uint32
-	for _, host := range m.Random.Perm(len(m.hosts)) {
+	for peer := range wire.ShufflePeers(m.Network, m.Random, m.Hosts) {
 		if len(peers) >= minLookupHostCount && checkerCount >= checkersPerBucket*m.Chain.BucketCount {
 			break
 		}
-		if peer := m.hosts[host]; peer != m.self && m.Network.IsConnected(peer) && !m.Queue.IsBanned(peer) {
-			peers, checkerCount = append(peers, peer), checkerCount+m.Chain.Hosts[host].CheckerCount
+		if !m.Verifications.IsBanned(peer) {
+			peers, checkerCount = append(peers, peer), checkerCount+m.Chain.Hosts[peer.HostIndex(m.Chain)].CheckerCount
 		}
 	}
 	return peers
@@ -123,7 +123,7 @@ func (m *Manager) handleReceiptAnswer(sender wire.Peer, answer *wire.ReceiptAnsw
 	}
 	if len(block.ids) > 0 {
 		certificate := answer.Certificate // a copy, so that keeping it does not keep the answer
-		m.Queue.Verify(sender, verification.Key{}, func() error { return m.verifyBlock(block, &certificate) }, func() { m.storeProofs(block) })
+		m.Verify(sender, verification.Key{}, func() error { return m.verifyBlock(block, &certificate) }, func() { m.storeProofs(block) })
 	}
 }
 

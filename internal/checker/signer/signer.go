@@ -111,9 +111,6 @@ func (s *Signer) Enable(floors Floors, lists []*protocol.CertifiedList) {
 	s.apply(change)
 }
 
-// Stop makes the signer refuse every request and drop the signatures that are in progress.
-func (s *Signer) Stop() { s.isStopped = true }
-
 // RaiseAlarm stops signing on this chain for good. The first reason is kept in the record, if there is one.
 func (s *Signer) RaiseAlarm(reason string) {
 	if change := (&record{Alarm: reason}); s.hasRecord {

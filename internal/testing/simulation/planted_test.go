@@ -69,23 +69,23 @@ var plantedBugs = []plantedBug{
 		// CheckAnchor returns`,
 	}}},
 	{"first_list_set_is_binding", []Promise{PromiseProgress}, []patch{{
-		"internal/checker/votes.go", "\t\topened = &ballot{set: set,",
-		"for _, ballots := range block.requests { if len(ballots) > 0 { return nil } }\nopened = &ballot{set: set,",
+		"internal/checker/voting/votes.go", "\t\topened = &ballot{set: set,",
+		"for _, ballots := range s.requests { if len(ballots) > 0 { return nil } }\nopened = &ballot{set: set,",
 	}}},
 	{"void_votes_outside_signing_record", []Promise{PromiseSingleVote, PromiseSingleChain}, []patch{{
 		"internal/checker/signer/votes.go", "s.recordBlock(block, false)", "s.checkEnabled()",
 	}}},
 	{"recovery_counts_recovering_peers", []Promise{PromiseSingleVote, PromiseSingleChain}, []patch{{
-		"internal/checker/recovery.go", "bool { return !answer.IsRecovering }", "bool { return true }",
+		"internal/checker/recovery/guard.go", "bool { return !answer.IsRecovering }", "bool { return true }",
 	}}},
 	{"recovery_waits_for_withheld_answers", []Promise{PromiseProgress}, []patch{{
-		"internal/checker/recovery.go", "r.queryRoundCount > maxQueryRoundCount", "false",
+		"internal/checker/recovery/guard.go", "g.queryRoundCount > maxQueryRoundCount", "false",
 	}}},
 	{"any_parent_certificate_accepted", []Promise{PromiseInclusion}, []patch{{
-		"internal/checker/inputs.go", "verified := h.finality.FindCertificate(header.ParentCertificateHash);",
+		"internal/checker/blocks/inputs.go", "verified := t.Finality.FindCertificate(header.ParentCertificateHash);",
 		`verified := func() *protocol.Certificate {
-			if block.parent != nil && block.parent.Header == h.finality.GetHead().Header { return block.parent }
-			return h.finality.FindCertificate(header.ParentCertificateHash)
+			if block.parent != nil && block.parent.Header == t.Finality.GetHead().Header { return block.parent }
+			return t.Finality.FindCertificate(header.ParentCertificateHash)
 		}();`,
 	}}},
 }

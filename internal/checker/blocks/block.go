@@ -1,0 +1,40 @@
+package blocks
+
+import (
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Block is a header with a verified seal, and the inputs that verification and voting need. Each is set once.
+type Block struct {
+	Sealed     *protocol.SealedHeader
+	Hash       protocol.Hash
+	Committees *protocol.Committees
+	// Context is set once the named certificate and its lists are known. Buckets can then be verified.
+	Context *protocol.BlockContext
+	// Justification is set once the parent is verified as final and the height follows from it. The host can then sign.
+	Justification *signer.Block
+	// IsInvalid is set once the block is known to be fraudulent. No vote on it leaves the host after that.
+	// HasPublishedProof is set once a fraud proof against it is durable and has been sent to peers.
+	IsInvalid, HasPublishedProof bool
+	// IsClosed is set when the block leaves the table.
+	IsClosed bool
+	// RecordStage notes the first end of a stage of api.BlockTimings.
+	RecordStage func(stage string)
+
+	// source is the latest peer that sent the header. pulledPeers were asked for missing inputs since the last tick.
+	source      wire.Peer
+	pulledPeers []wire.Peer
+	// parent is the certificate that the header names. It may be unverified while Justification is nil.
+	parent             *protocol.Certificate
+	parentAttemptCount int
+	stagesMS           map[string]float64
+}
+
+// GetHeight returns the header's height.
+func (b *Block) GetHeight() uint64 { return b.Sealed.Header.Height }
+
+func (b *Block) applyFraudProof(proof *protocol.FraudProof) {
+	b.IsInvalid, b.HasPublishedProof, b.parent = true, true, &proof.Parent
+}

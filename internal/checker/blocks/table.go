@@ -1,0 +1,238 @@
+// Package blocks holds the sealed headers on which a host works, and obtains the certificates and lists that each needs.
+// Blocks are independent of each other, so any heights may be open at once.
+package blocks
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// maxBlockCount bounds the table. Honest producers need two: the latest final block and the next.
+	maxBlockCount = 6
+	// observedHeightCount is how far below the decided height a sealed header is still checked for a double seal.
+	observedHeightCount = 8
+	// headerFanout is the count of hosts to which a new sealed header is passed.
+	headerFanout = 3
+)
+
+// Lists supplies verified certified lists. inclusion.Manager implements it.
+type Lists interface {
+	GetCertifiedList(hash protocol.Hash) *protocol.CertifiedList
+	FindUnknownLists(set protocol.ListSet) protocol.ListSet
+}
+
+// Worker verifies and signs the table's blocks. voting.Voter implements it.
+type Worker interface {
+	OpenBlock(*Block)
+	// RequestVote passes on a producer's request for votes over a list set.
+	RequestVote(block *Block, producer wire.Peer, set protocol.ListSet)
+	// AdvanceBlock runs whenever an open block may have gained an input.
+	AdvanceBlock(*Block)
+	CloseBlock(*Block)
+}
+
+// Options are a Table's dependencies.
+type Options struct {
+	*environment.Environment
+	Finality *finality.Tracker
+	Gossip   *gossip.Gossip
+	Records  *records.Store
+	Lists    Lists
+	Worker   Worker
+	// GetSignedHeader returns the header in the signing record, or nil.
+	GetSignedHeader func() *protocol.SealedHeader
+}
+
+// Table holds the undecided blocks and the latest final one. Its methods run on the loop.
+type Table struct {
+	Options
+	// blocks is in order of arrival.
+	blocks []*Block
+	// announced holds each producer's latest unverified certificate, which the next header may name.
+	announced []*protocol.Certificate
+}
+
+// NewTable returns an empty table.
+func NewTable(options Options) *Table {
+	return &Table{Options: options, announced: make([]*protocol.Certificate, len(options.Producers))}
+}
+
+func (t *Table) findBlock(hash protocol.Hash) *Block {
+	if index := slices.IndexFunc(t.blocks, func(block *Block) bool { return block.Hash == hash }); index >= 0 {
+		return t.blocks[index]
+	}
+	return nil
+}
+
+// HasHeight reports whether the table has a block at height.
+func (t *Table) HasHeight(height uint64) bool {
+	return slices.ContainsFunc(t.blocks, func(block *Block) bool { return block.GetHeight() == height })
+}
+
+// ListSealedHeaders returns the distinct headers of the head, the signing record and the table, in that order.
+func (t *Table) ListSealedHeaders() []*protocol.SealedHeader {
+	var headers []*protocol.SealedHeader
+	add := func(sealed *protocol.SealedHeader) {
+		if sealed != nil && !slices.ContainsFunc(headers, func(known *protocol.SealedHeader) bool { return *known == *sealed }) {
+			headers = append(headers, sealed)
+		}
+	}
+	if head := t.Finality.GetHead(); head.Header.Number > 0 {
+		add(head.SealedHeader())
+	}
+	add(t.GetSignedHeader())
+	for _, block := range t.blocks {
+		add(block.Sealed)
+	}
+	return headers
+}
+
+// HandleSealedBlock opens the block of an unverified message.
+func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
+	sealed, parent, isProducer := &message.Sealed, message.Parent, sender.IsProducer(t.Chain)
+	if decidedHeight := t.Finality.GetDecidedHeight(); decidedHeight >= observedHeightCount && sealed.Header.Height <= decidedHeight-observedHeightCount {
+		return
+	}
+	// The certificates are verified concurrently with the seal. They are useful even if the seal is invalid.
+	if parent != nil && parent.Header.Number > t.Finality.GetHead().Header.Number {
+		t.Finality.VerifyCertificate(sender, parent)
+	}
+	if message.Void != nil {
+		t.Finality.HandleVoid(sender, message.Void)
+	}
+	t.Verify(sender, verification.ComputeKey(sealed), func() error { return t.Chain.VerifySeal(sealed) }, func() {
+		block := t.openBlock(sealed, sender)
+		if block == nil {
+			return
+		}
+		if block.parent == nil && parent != nil && parent.Hash() == sealed.Header.ParentCertificateHash {
+			block.parent = parent
+		}
+		if isProducer {
+			t.Worker.RequestVote(block, sender, message.ListSet)
+		}
+		t.advanceBlock(block)
+		if isProducer {
+			t.verifyParent(block, sender)
+			t.pullInputs(block, sender)
+		}
+	})
+}
+
+// HandleSealedBlockRequest sends a justified block with its certificates.
+func (t *Table) HandleSealedBlockRequest(sender wire.Peer, request *wire.SealedBlockRequest) {
+	if block := t.findBlock(request.HeaderHash); block != nil && block.Justification != nil {
+		reply := &wire.SealedBlock{Sealed: *block.Sealed, Parent: block.parent}
+		if block.GetHeight() > block.parent.Header.Height+1 {
+			reply.Void = block.Justification.Void
+		}
+		t.Network.Send(reply, sender)
+	}
+}
+
+// HandleSealQuery sends the highest known sealed header.
+func (t *Table) HandleSealQuery(sender wire.Peer, query *wire.SealQuery) {
+	answer := &wire.SealAnswer{Nonce: query.Nonce}
+	if headers := t.ListSealedHeaders(); len(headers) > 0 {
+		answer.Sealed = slices.MaxFunc(headers, func(a, b *protocol.SealedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	}
+	t.Network.Send(answer, sender)
+}
+
+// HandleFraudProof takes a verified, stored proof against a sealed header, which the table may lack.
+func (t *Table) HandleFraudProof(proof *protocol.FraudProof) {
+	sealed := &protocol.SealedHeader{Header: proof.Header, Seal: proof.Seal}
+	t.Verifications.MarkValid(verification.ComputeKey(sealed))
+	producer := t.Producers[t.Random.IntN(len(t.Producers))]
+	if block := t.openBlock(sealed, producer); block != nil {
+		block.applyFraudProof(proof)
+		t.advanceBlock(block)
+		t.verifyParent(block, producer)
+	}
+}
+
+// openBlock returns the block of a header with a verified seal, or nil if its height is decided.
+func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Block {
+	t.Gossip.ObserveSealedHeader(sealed)
+	if t.Finality.IsDecided(sealed.Header.Height) {
+		return nil
+	}
+	hash := sealed.Header.Hash()
+	if existing := t.findBlock(hash); existing != nil {
+		existing.source = source
+		return existing
+	}
+	if len(t.blocks) == maxBlockCount {
+		// The oldest is evicted, unless it is the only header of its height that this host may still sign.
+		signed := t.GetSignedHeader()
+		oldest := t.blocks[slices.IndexFunc(t.blocks, func(block *Block) bool { return signed == nil || block.Sealed.Header != signed.Header })]
+		t.closeBlocks(func(block *Block) bool { return block == oldest })
+	}
+	block := &Block{Sealed: sealed, Hash: hash, Committees: t.Chain.NewCommittees(sealed.Seed()), source: source, stagesMS: map[string]float64{}}
+	block.RecordStage = func(stage string) { t.recordStage(block, stage) }
+	t.blocks = append(t.blocks, block)
+	block.RecordStage(api.StageSeal)
+	if proof := t.Gossip.GetSealedFraudProof(hash); proof != nil {
+		block.applyFraudProof(proof)
+	}
+	t.Worker.OpenBlock(block)
+	t.Network.Send(&wire.SealedBlock{Sealed: *sealed}, t.SampleHosts(headerFanout)...)
+	return block
+}
+
+// recordStage publishes the block's timings once it is final.
+func (t *Table) recordStage(block *Block, stage string) {
+	header := &block.Sealed.Header
+	if _, exists := block.stagesMS[stage]; exists {
+		return
+	}
+	block.stagesMS[stage] = float64(t.Loop.Now().UnixMicro())/1000 - float64(header.TimestampMS)
+	if *header == t.Finality.GetHead().Header {
+		t.Records.PutTimings(api.BlockTimings{
+			Number: header.Number, Height: header.Height, TimestampMS: header.TimestampMS, TransactionCount: header.TransactionCount, StagesMS: block.stagesMS,
+		})
+	}
+}
+
+// CloseDecidedBlocks keeps the latest final block, so that a slow host finishes its vote and serves its buckets.
+func (t *Table) CloseDecidedBlocks() {
+	final := t.findBlock(t.Finality.GetHead().Header.Hash())
+	if final != nil {
+		final.RecordStage(api.StageCertificate)
+	}
+	t.closeBlocks(func(block *Block) bool { return t.Finality.IsDecided(block.GetHeight()) && block != final })
+}
+
+// closeBlocks replaces Table.blocks, so a caller may be iterating over it.
+func (t *Table) closeBlocks(isMatch func(*Block) bool) {
+	t.blocks = slices.DeleteFunc(slices.Clone(t.blocks), func(block *Block) bool {
+		if block.IsClosed = isMatch(block); block.IsClosed {
+			t.Worker.CloseBlock(block)
+		}
+		return block.IsClosed
+	})
+}
+
+// Advance takes every step that is possible for each block. It is idempotent.
+func (t *Table) Advance() {
+	for _, block := range t.blocks {
+		t.advanceBlock(block)
+	}
+}
+
+func (t *Table) advanceBlock(block *Block) {
+	if !block.IsClosed {
+		t.resolveInputs(block)
+		t.Worker.AdvanceBlock(block)
+	}
+}

@@ -1,0 +1,127 @@
+package bucketstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/checker/budget"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// The bytes of stored buckets that one peer may read each second. Each request costs at least minReadCost.
+	producerReadRate = 32 << 20
+	hostReadRate     = 1 << 20
+	minReadCost      = 16 << 10
+	// receiptPause separates two receipt queries, which bounds their share of the CPU.
+	receiptPause = 5 * time.Millisecond
+)
+
+// ServerOptions are a Server's dependencies.
+type ServerOptions struct {
+	*environment.Environment
+	Store     *Store
+	NewBudget budget.Factory
+	// ReadCertificate runs outside the loop and returns the certificate of a number, or nil.
+	ReadCertificate func(number uint64) (*protocol.Certificate, error)
+	// OnOwnAnswer receives the answers to this host's own receipt queries.
+	OnOwnAnswer func(*wire.ReceiptAnswer)
+}
+
+// Server runs a Store's reads and writes outside the loop. Its methods run on the loop.
+// A failed read is logged, and the requester asks another host.
+type Server struct {
+	ServerOptions
+	producerReads, hostReads *budget.Budget
+	// queries holds the latest unanswered receipt query of each host. One is answered at a time.
+	queries                 []receiptQuery
+	isAnswering, isFlushing bool
+}
+
+type receiptQuery struct {
+	sender wire.Peer
+	ids    []protocol.Hash
+}
+
+// NewServer returns an idle server.
+func NewServer(options ServerOptions) *Server {
+	return &Server{
+		ServerOptions: options, producerReads: options.NewBudget(producerReadRate, producerReadRate),
+		hostReads: options.NewBudget(hostReadRate, 2*protocol.MaxPayloadSizeLimit),
+	}
+}
+
+// Flush starts to write the new buckets, unless a write is running.
+func (s *Server) Flush() {
+	if !s.isFlushing && s.Store.HasUnwritten() {
+		s.isFlushing = true
+		s.Write(s.Store.Flush, func() { s.isFlushing = false })
+	}
+}
+
+// HandleBucketRequest sends a stored bucket, within sender's budget.
+func (s *Server) HandleBucketRequest(sender wire.Peer, request *wire.StoredBucketRequest) {
+	reads := s.hostReads
+	if sender.IsProducer(s.Chain) {
+		reads = s.producerReads
+	}
+	if !reads.AllowN(sender, minReadCost) {
+		return
+	}
+	s.Loop.Go(func() func() {
+		data, err := s.Store.Get(Key(*request))
+		s.logReadError(sender, err)
+		return func() {
+			if data != nil && reads.AllowN(sender, max(len(data.Payload)-minReadCost, 0)) {
+				s.Network.Send(&wire.StoredBucket{Height: request.Height, HeaderHash: request.HeaderHash, Data: *data}, sender)
+			}
+		}
+	})
+}
+
+func (s *Server) logReadError(requester wire.Peer, err error) {
+	if err != nil {
+		s.Logger.Error("reading a stored bucket for a peer failed", "peer", requester, "error", err)
+	}
+}
+
+// HandleReceiptQuery queues a query of a host, which may be this one.
+func (s *Server) HandleReceiptQuery(sender wire.Peer, query *wire.ReceiptQuery) {
+	if sender.IsProducer(s.Chain) || len(query.IDs) > wire.MaxReceiptQuerySize {
+		return
+	}
+	if index := slices.IndexFunc(s.queries, func(queued receiptQuery) bool { return queued.sender == sender }); index >= 0 {
+		s.queries[index].ids = query.IDs
+	} else {
+		s.queries = append(s.queries, receiptQuery{sender, query.IDs})
+	}
+	s.answerNextQuery()
+}
+
+func (s *Server) answerNextQuery() {
+	if s.isAnswering || len(s.queries) == 0 {
+		return
+	}
+	query := s.queries[0]
+	s.isAnswering, s.queries = true, slices.Delete(s.queries, 0, 1)
+	s.Loop.Go(func() func() {
+		answers, err := s.Store.ProveTransactions(query.ids, s.ReadCertificate)
+		s.logReadError(query.sender, err)
+		return func() {
+			// The oldest goes first: it holds the execution, if a later block skipped the same transfer.
+			for _, answer := range slices.Backward(answers) {
+				if query.sender == s.Self {
+					s.OnOwnAnswer(answer)
+				} else {
+					s.Network.Send(answer, query.sender)
+				}
+			}
+			s.Loop.After(receiptPause, func() {
+				s.isAnswering = false
+				s.answerNextQuery()
+			})
+		}
+	})
+}

@@ -1,0 +1,306 @@
+// Package recovery decides when a host may sign after a start. Its disk may be current, old or empty, and it cannot
+// tell old from current. journal/host-recovery.md has the argument.
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/checker/blocks"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// Unanswered queries are repeated with a delay that doubles between these bounds.
+	minQueryDelay = 200 * time.Millisecond
+	maxQueryDelay = time.Second
+	// minTrustDelay is the least time without a new final block after which a host may trust its record.
+	// It is two block intervals if that is longer.
+	minTrustDelay = time.Second
+	// maxQueryRoundCount is the count of query rounds, about 4 s, after which phaseQuerying counts as stalled.
+	maxQueryRoundCount = 5
+)
+
+type phase int
+
+const (
+	// phaseQuerying waits for answers from a pool quorum of hosts that are not recovering.
+	phaseQuerying phase = iota
+	// phaseAwaitingHeight waits for a final block at recovery.uncertainHeight or above.
+	phaseAwaitingHeight
+	// phaseAwaitingNumber waits until the two numbers after recovery.number are final.
+	phaseAwaitingNumber
+	// phaseTrusting relies on the record, and checks each header up to recovery.uncertainHeight
+	// against the answers.
+	phaseTrusting
+	phaseRecovered
+)
+
+// Finality is the part of finality.Tracker that recovery uses.
+type Finality interface {
+	GetHead() *protocol.Certificate
+	GetVoid() *protocol.VoidCertificate
+	GetDecidedHeight() uint64
+	IsDecided(height uint64) bool
+	HandleCertificate(wire.Peer, *protocol.Certificate)
+	HandleVoid(wire.Peer, *protocol.VoidCertificate)
+}
+
+// Headers is the part of blocks.Table that recovery uses.
+type Headers interface {
+	ListSealedHeaders() []*protocol.SealedHeader
+	HandleSealedBlock(wire.Peer, *wire.SealedBlock)
+}
+
+// Options are a Guard's dependencies.
+type Options struct {
+	*environment.Environment
+	Signer   *signer.Signer
+	Finality Finality
+	Headers  Headers
+	Lists    blocks.Lists
+	// GetTimeSinceHead returns the time since the host learned a new final block, or started.
+	GetTimeSinceHead func() time.Duration
+	// HasDoubleSeal reports whether the host has evidence of two seals at a height.
+	HasDoubleSeal func(height uint64) bool
+}
+
+// Guard enables the signer once it is safe, and answers other hosts' queries. Its methods run on the loop.
+type Guard struct {
+	Options
+	phase phase
+	nonce uint64
+	// answers holds each host's latest answer, without its certificates.
+	answers []*wire.RecoveryAnswer
+	// uncertainHeight is the highest height at which the host may have forgotten a signature.
+	uncertainHeight uint64
+	// number is the final number at which phaseAwaitingHeight ended or phaseTrusting began.
+	number uint64
+
+	nextQueryTime, queryDelay time.Duration
+	queryRoundCount           int
+}
+
+// NewGuard returns the guard of a host that has just started.
+func NewGuard(options Options) *Guard {
+	return &Guard{Options: options, nonce: options.Random.Uint64(), answers: make([]*wire.RecoveryAnswer, len(options.Hosts)), queryDelay: minQueryDelay}
+}
+
+// IsRecovering reports whether the signer is still disabled.
+func (g *Guard) IsRecovering() bool { return g.phase < phaseTrusting }
+
+// GetNotReadyReason returns what a recovering host waits for, or "".
+func (g *Guard) GetNotReadyReason() string {
+	state := "recovering"
+	if !g.Signer.HasRecord() {
+		state = "recovering without a signing record"
+	}
+	switch g.phase {
+	case phaseQuerying:
+		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering", state, g.Chain.PoolQuorum())
+	case phaseAwaitingHeight:
+		return fmt.Sprintf("%s: waiting for a final block at height %d or above", state, g.uncertainHeight)
+	case phaseAwaitingNumber:
+		return fmt.Sprintf("%s: waiting for number %d to be final", state, g.number+protocol.ListVoteOffset-1)
+	}
+	return ""
+}
+
+// Tick repeats the unanswered queries when they are due.
+func (g *Guard) Tick() {
+	if now := g.Loop.Elapsed(); g.phase != phaseRecovered && now >= g.nextQueryTime {
+		g.queryDelay = min(2*g.queryDelay, maxQueryDelay)
+		g.nextQueryTime = now + g.queryDelay
+		g.queryRoundCount++
+		g.QueryHosts(g.Hosts...)
+	}
+}
+
+// QueryHosts queries those of peers whose answer is missing, or could still improve.
+func (g *Guard) QueryHosts(peers ...wire.Peer) {
+	if g.phase == phaseRecovered {
+		return
+	}
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool {
+		answer := g.answers[peer.HostIndex(g.Chain)]
+		return g.isProven(answer) && g.hasConfirmedLists(answer) && (g.phase != phaseQuerying || !answer.IsRecovering)
+	})
+	g.Network.Send(&wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, peers...)
+}
+
+// HandleQuery answers with what this host has signed, and what it may have signed and forgotten.
+func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
+	decidedHeight := g.Finality.GetDecidedHeight()
+	answer := &wire.RecoveryAnswer{
+		Nonce: query.Nonce, IsRecovering: g.IsRecovering(), DecidedHeight: decidedHeight,
+		IsResuming:   g.phase == phaseTrusting && g.Finality.GetHead().Header.Number == g.number,
+		SignedHeight: min(g.uncertainHeight, decidedHeight+1),
+	}
+	if g.Finality.GetHead().Header.Height > query.DecidedHeight {
+		answer.Final = g.Finality.GetHead()
+	}
+	if g.Finality.GetVoid() != nil && g.Finality.GetVoid().Height > max(query.DecidedHeight, g.Finality.GetHead().Header.Height) {
+		answer.Void = g.Finality.GetVoid()
+	}
+	if signed := g.Signer.GetSignedHeader(); signed != nil {
+		answer.SignedHeight = max(answer.SignedHeight, signed.Header.Height)
+	}
+	for _, sealed := range g.Headers.ListSealedHeaders() {
+		if sealed.Header.Height > decidedHeight {
+			answer.Headers = append(answer.Headers, *sealed)
+		}
+	}
+	for _, list := range g.Signer.ListConfirmed() {
+		if anchor := list.Proposal.Anchor; anchor+protocol.ListVoteOffset > g.Finality.GetHead().Header.Number {
+			answer.Confirmed = append(answer.Confirmed, wire.ListReference{Anchor: anchor, Hash: list.Proposal.Hash()})
+		}
+	}
+	g.Network.Send(answer, sender)
+}
+
+// HandleAnswer takes a peer's unverified answer. Advance then counts it.
+func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
+	if sender.IsProducer(g.Chain) || g.phase == phaseRecovered || answer.Nonce != g.nonce ||
+		len(answer.Headers) > wire.MaxAnswerHeaderCount || len(answer.Confirmed) > wire.MaxAnswerListCount {
+		return
+	}
+	claims := *answer
+	claims.Final, claims.Void = nil, nil
+	g.answers[sender.HostIndex(g.Chain)] = &claims
+	if answer.Final != nil {
+		g.Finality.HandleCertificate(sender, answer.Final)
+	}
+	if answer.Void != nil {
+		g.Finality.HandleVoid(sender, answer.Void)
+	}
+	for _, sealed := range answer.Headers {
+		g.Headers.HandleSealedBlock(sender, &wire.SealedBlock{Sealed: sealed})
+	}
+	if unknown := g.Lists.FindUnknownLists(g.listOpenHashes(answer)); len(unknown) > 0 && g.Signer.HasRecord() {
+		g.Network.Send(&wire.ListRequest{Hashes: unknown[:min(len(unknown), protocol.MaxListAuthorCount)]}, sender)
+	}
+}
+
+// isProven reports whether verified certificates support the answer's heights, so that a dishonest host cannot inflate them.
+func (g *Guard) isProven(answer *wire.RecoveryAnswer) bool {
+	return answer != nil && g.Finality.IsDecided(answer.DecidedHeight) && answer.SignedHeight <= g.Finality.GetDecidedHeight()+1
+}
+
+// listOpenHashes returns the answer's confirmed lists whose list set is not final yet.
+func (g *Guard) listOpenHashes(answer *wire.RecoveryAnswer) protocol.ListSet {
+	var hashes protocol.ListSet
+	for _, reference := range answer.Confirmed {
+		if reference.Anchor+protocol.ListVoteOffset > g.Finality.GetHead().Header.Number {
+			hashes = append(hashes, reference.Hash)
+		}
+	}
+	return hashes
+}
+
+func (g *Guard) hasConfirmedLists(answer *wire.RecoveryAnswer) bool {
+	return len(g.Lists.FindUnknownLists(g.listOpenHashes(answer))) == 0
+}
+
+// tallyAnswers returns the stake of the other hosts whose proven answer matches, and their highest signed height.
+func (g *Guard) tallyAnswers(isMatch func(*wire.RecoveryAnswer) bool) (stake int, signedHeight uint64) {
+	for host, answer := range g.answers {
+		if g.isProven(answer) && isMatch(answer) {
+			stake += int(g.Chain.Hosts[host].CheckerCount)
+			signedHeight = max(signedHeight, answer.SignedHeight)
+		}
+	}
+	return stake, signedHeight
+}
+
+// Advance takes every step that the answers and the certificates allow.
+func (g *Guard) Advance() {
+	final := &g.Finality.GetHead().Header
+	if g.phase == phaseQuerying {
+		// A signature at height k needed a pool quorum's at k-1, and one honest host of that quorum is in this one.
+		if stake, height := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return !answer.IsRecovering }); stake >= g.Chain.PoolQuorum() {
+			g.phase, g.uncertainHeight = phaseAwaitingHeight, height+1
+		}
+	}
+	if g.phase == phaseAwaitingHeight && final.Height >= g.uncertainHeight {
+		g.phase, g.number = phaseAwaitingNumber, final.Number
+	}
+	// A forgotten confirmation has an anchor below g.number, so it binds only votes up to two numbers later.
+	if g.phase == phaseAwaitingNumber && final.Number >= g.number+protocol.ListVoteOffset-1 {
+		g.Signer.Enable(signer.Floors{MinHeight: final.Height + 1, MinNumber: final.Number + 1, MinAnchor: g.number + 1}, nil)
+		g.Logger.Info("recovered", "final_number", final.Number)
+		g.phase, g.answers = phaseRecovered, nil
+	}
+	if g.IsRecovering() && g.Signer.HasRecord() && g.isStalled() {
+		g.trustRecord()
+	}
+	if g.phase == phaseTrusting && g.Finality.IsDecided(g.uncertainHeight) {
+		g.phase, g.answers = phaseRecovered, nil
+	}
+}
+
+// isStalled reports whether finality has stalled, by this host's timer or because the hosts without
+// which there is no pool quorum are recovering or resuming at the same height.
+// Unanswered queries count too: dishonest stake can keep finality going while it withholds its answers, and each
+// host that then stays recovering is missing from the quorums of inclusion lists.
+func (g *Guard) isStalled() bool {
+	if g.phase == phaseQuerying && g.queryRoundCount > maxQueryRoundCount {
+		return true
+	}
+	if g.GetTimeSinceHead() >= max(2*g.Chain.BlockInterval(), minTrustDelay) {
+		return true
+	}
+	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool {
+		return (answer.IsRecovering || answer.IsResuming) && answer.DecidedHeight == g.Finality.GetDecidedHeight()
+	})
+	return int(g.Chain.CheckerCount)-stake-len(g.Signer.ListCheckers()) < g.Chain.PoolQuorum()
+}
+
+// trustRecord enables signing if a pool quorum, this host included, has answered. The record may be old, so the host
+// takes over the lists that those hosts confirmed, and signs for no anchor that it may have seen before.
+func (g *Guard) trustRecord() {
+	stake, height := g.tallyAnswers(g.hasConfirmedLists)
+	if stake+len(g.Signer.ListCheckers()) < g.Chain.PoolQuorum() {
+		return
+	}
+	var hashes []protocol.Hash
+	for _, answer := range g.answers {
+		if g.isProven(answer) && g.hasConfirmedLists(answer) {
+			hashes = append(hashes, g.listOpenHashes(answer)...)
+		}
+	}
+	var lists []*protocol.CertifiedList
+	for _, hash := range protocol.NewListSet(hashes...) {
+		lists = append(lists, g.Lists.GetCertifiedList(hash))
+	}
+	if signed := g.Signer.GetSignedHeader(); signed != nil {
+		height = max(height, signed.Header.Height)
+	}
+	g.phase, g.number, g.uncertainHeight = phaseTrusting, g.Finality.GetHead().Header.Number, max(height, g.Finality.GetDecidedHeight())+1
+	g.Signer.Enable(signer.Floors{MinHeight: g.Finality.GetDecidedHeight() + 1, MinAnchor: g.Finality.GetHead().Header.Number + 1}, lists)
+	g.Logger.Info("finality is stalled and a pool quorum has answered, so the signing record is trusted", "final_number", g.Finality.GetHead().Header.Number)
+}
+
+// MaySign reports whether a signature on header cannot contradict one that the record lacks:
+// the host has recovered, or the header is the recorded one, or neither this host nor a pool quorum knows another
+// header at its height.
+func (g *Guard) MaySign(header *protocol.Header) bool {
+	if g.phase != phaseTrusting || header.Height > g.uncertainHeight {
+		return !g.IsRecovering()
+	}
+	if signed := g.Signer.GetSignedHeader(); signed != nil && signed.Header == *header {
+		return true
+	}
+	isConflict := func(other protocol.SealedHeader) bool {
+		return other.Header.Height == header.Height && other.Header != *header
+	}
+	if g.HasDoubleSeal(header.Height) ||
+		slices.ContainsFunc(g.Headers.ListSealedHeaders(), func(other *protocol.SealedHeader) bool { return isConflict(*other) }) {
+		return false
+	}
+	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return !slices.ContainsFunc(answer.Headers, isConflict) })
+	return stake+len(g.Signer.ListCheckers()) >= g.Chain.PoolQuorum()
+}

@@ -1,0 +1,92 @@
+package recovery_test
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/checker/blocks"
+	"github.com/sitarapay/bucketchain/internal/checker/recovery"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// fixture runs the guard of host 0 of 10, and implements its dependencies. No height is void.
+type fixture struct {
+	recovery.Finality
+	recovery.Headers
+	blocks.Lists
+	wire.Network
+	guard         *recovery.Guard
+	hosts         []wire.Peer
+	number, nonce uint64
+	timeSinceHead time.Duration
+}
+
+func (f *fixture) GetHead() *protocol.Certificate {
+	return &protocol.Certificate{Header: protocol.Header{Height: f.number, Number: f.number}}
+}
+func (f *fixture) GetDecidedHeight() uint64                             { return f.number }
+func (f *fixture) IsDecided(height uint64) bool                         { return height <= f.number }
+func (*fixture) ListSealedHeaders() []*protocol.SealedHeader            { return nil }
+func (*fixture) HandleSealedBlock(wire.Peer, *wire.SealedBlock)         {}
+func (*fixture) FindUnknownLists(set protocol.ListSet) protocol.ListSet { return set }
+func (f *fixture) Send(message wire.Message, _ ...wire.Peer) {
+	f.nonce = message.(*wire.RecoveryQuery).Nonce
+}
+
+func newFixture(t *testing.T) *fixture {
+	options := testchain.NewOptions()
+	options.HostCount, options.CheckerCount = 10, 120
+	chain, fileSystem, f := testchain.New(options).Chain, storage.NewMemoryFileSystem(), &fixture{number: 5}
+	e := environment.New(looptest.NewScheduler(1).NewLoop(), environment.Options{
+		Chain: chain, Self: wire.GetHostPeer(chain, 0), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
+	})
+	createErr := signer.CreateRecord(fileSystem, chain.ID, chain.Hosts[0].NodeKey)
+	keys, err := signer.Open(signer.Options{Chain: chain, Loop: e.Loop, FileSystem: fileSystem})
+	if err := errors.Join(createErr, err); err != nil {
+		t.Fatal(err)
+	}
+	f.hosts, f.guard = e.Hosts[1:], recovery.NewGuard(recovery.Options{
+		Environment: e, Signer: keys, Finality: f, Headers: f, Lists: f,
+		GetTimeSinceHead: func() time.Duration { return f.timeSinceHead }, HasDoubleSeal: func(uint64) bool { return false },
+	})
+	f.guard.Tick()
+	return f
+}
+
+// receiveAnswers delivers the answers of hosts that have signed at height 6.
+func (f *fixture) receiveAnswers(hosts []wire.Peer, headers ...protocol.SealedHeader) {
+	for _, host := range hosts {
+		f.guard.HandleAnswer(host, &wire.RecoveryAnswer{Nonce: f.nonce, DecidedHeight: 5, SignedHeight: 6, Headers: headers})
+	}
+	f.guard.Advance()
+}
+
+func TestRunningChainEndsRecoveryThreeNumbersAfterTheHighestAnsweredHeight(t *testing.T) {
+	f := newFixture(t)
+	for f.receiveAnswers(f.hosts[:7]); f.guard.IsRecovering() && f.number < 20; f.guard.Advance() {
+		f.number++
+	}
+	if f.number != 9 {
+		t.Fatalf("recovery ended at number %d, expected 9", f.number)
+	}
+}
+
+func TestStalledHostSignsOnlyAHeaderThatAPoolQuorumDoesNotContradict(t *testing.T) {
+	f, known, other := newFixture(t), protocol.Header{Height: 6}, protocol.Header{Height: 6, TimestampMS: 1}
+	f.timeSinceHead = time.Minute
+	if f.receiveAnswers(f.hosts[:5]); f.guard.MaySign(&known) {
+		t.Fatal("the record is trusted with 60% of the stake")
+	}
+	if f.receiveAnswers(f.hosts[5:6], protocol.SealedHeader{Header: known}); !f.guard.MaySign(&known) || f.guard.MaySign(&other) {
+		t.Fatalf("MaySign is %t for the answered header and %t for another", f.guard.MaySign(&known), f.guard.MaySign(&other))
+	}
+}

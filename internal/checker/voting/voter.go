@@ -1,0 +1,194 @@
+// Package voting decides what a host signs for each block, and when: draw 0 votes (votes.go), backup votes
+// (backups.go) or a void vote (void.go). Each block has its own session. Only the signer orders them.
+package voting
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sitarapay/bucketchain/internal/checker/blocks"
+	"github.com/sitarapay/bucketchain/internal/checker/budget"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/checker/verification"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Each producer's budgets refill once per block interval, and at least once a second.
+const (
+	// listSetsPerRefill limits the list sets, beyond a producer's first of each block, that it may have signed.
+	listSetsPerRefill = 4
+	// drawsPerRefill limits the draws that a producer may have the host compute.
+	drawsPerRefill = 16
+	// minBackupsPerRefill is the least count of this host's backup committees that a producer may request. Otherwise
+	// the count is three quarters of the host's draw 0 committees; 30% silent stake needs about a fifth.
+	minBackupsPerRefill = 8
+	// burstRefillCount is the count of refills that a budget can save.
+	burstRefillCount = 3
+)
+
+// Options are a Voter's dependencies.
+type Options struct {
+	*environment.Environment
+	Signer       *signer.Signer
+	Records      *records.Store
+	Lists        blocks.Lists
+	Verification verification.Options
+	// Replies limits the messages that a peer can make the host send.
+	Replies   *budget.Budget
+	NewBudget budget.Factory
+	// IsDecided reports whether a height is known to be final or void.
+	IsDecided func(height uint64) bool
+	// MaySign reports whether recovery allows a signature on a header.
+	MaySign func(*protocol.Header) bool
+	// GetHoldDelay returns how much longer a vote on a number must wait for inclusion lists.
+	GetHoldDelay func(number uint64) time.Duration
+	// PublishFraudProof stores and spreads this host's own finding.
+	PublishFraudProof func(*protocol.FraudProof)
+}
+
+// Voter implements blocks.Worker. Its methods run on the loop.
+type Voter struct {
+	*shared
+	// sessions holds one session for each open block, in order of arrival.
+	sessions []*session
+	// earlyBackups holds each producer's latest request for a header that has no session.
+	earlyBackups []*wire.BackupRequest
+	finalNumber  uint64
+}
+
+// shared is the state that all sessions use.
+type shared struct {
+	Options
+	listSetBudget, drawBudget, backupBudget                     *budget.Budget
+	sentVotes, backupVotes, voidVotes, missedVotes, holdSeconds prometheus.Counter
+	slowestBucket                                               prometheus.Histogram
+}
+
+// New returns the voter of a host whose latest final number is finalNumber.
+func New(options Options, finalNumber uint64) *Voter {
+	newBudget := func(countPerRefill int) *budget.Budget {
+		return options.NewBudget(float64(countPerRefill)/min(options.Chain.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
+	}
+	backupsPerRefill := max(min(len(options.Signer.ListCheckers()), int(options.Chain.BucketCount))*3/4, minBackupsPerRefill)
+	return &Voter{earlyBackups: make([]*wire.BackupRequest, len(options.Producers)), finalNumber: finalNumber, shared: &shared{
+		Options: options, listSetBudget: newBudget(listSetsPerRefill), drawBudget: newBudget(drawsPerRefill), backupBudget: newBudget(backupsPerRefill),
+		sentVotes:   options.NewCounter("votes", "Votes signed and sent, backup votes included."),
+		backupVotes: options.NewCounter("backup_votes", "Votes signed for backup committees."),
+		voidVotes:   options.NewCounter("void_votes", "Void votes signed."),
+		missedVotes: options.NewCounter("missed_votes", "Final blocks for which not all of this host's checkers voted."),
+		holdSeconds: options.NewCounter("hold_seconds", "Time that votes waited for the inclusion list hold."),
+		slowestBucket: promauto.With(options.Metrics).NewHistogram(prometheus.HistogramOpts{
+			Name: options.MetricPrefix + "slowest_bucket_seconds", Help: "Time from the verified seal to the last verified draw 0 bucket.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
+		}),
+	}}
+}
+
+func (v *Voter) findSession(hash protocol.Hash) *session {
+	if index := slices.IndexFunc(v.sessions, func(s *session) bool { return s.block.Hash == hash }); index >= 0 {
+		return v.sessions[index]
+	}
+	return nil
+}
+
+// OpenBlock implements blocks.Worker.
+func (v *Voter) OpenBlock(block *blocks.Block) {
+	s := &session{shared: v.shared, block: block, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(v.Producers))}
+	s.verifier = verification.NewVerifier(&v.Verification, &block.Sealed.Header, block.Committees, s)
+	v.sessions = append(v.sessions, s)
+}
+
+// AdvanceBlock implements blocks.Worker.
+func (v *Voter) AdvanceBlock(block *blocks.Block) { v.findSession(block.Hash).advance() }
+
+// CloseBlock implements blocks.Worker.
+func (v *Voter) CloseBlock(block *blocks.Block) {
+	v.findSession(block.Hash).saveVotes()
+	v.sessions = slices.DeleteFunc(v.sessions, func(s *session) bool { return s.block == block })
+}
+
+// RequestVote implements blocks.Worker.
+func (v *Voter) RequestVote(block *blocks.Block, producer wire.Peer, set protocol.ListSet) {
+	s := v.findSession(block.Hash)
+	s.openBallot(producer, set)
+	s.resendSignatures(producer)
+	if request := v.earlyBackups[producer]; request != nil && request.HeaderHash == block.Hash {
+		v.earlyBackups[producer] = nil
+		v.HandleBackupRequest(producer, request)
+	}
+}
+
+// HandleBackupRequest takes a request of any peer, which may precede its header.
+func (v *Voter) HandleBackupRequest(sender wire.Peer, request *wire.BackupRequest) {
+	if !sender.IsProducer(v.Chain) || v.IsDecided(request.Height) || len(request.Committees) > maxRequestedDrawCount*int(v.Chain.BucketCount) {
+		return
+	}
+	if s := v.findSession(request.HeaderHash); s != nil {
+		s.handleBackupRequest(sender, request)
+	} else {
+		v.earlyBackups[sender] = request
+	}
+}
+
+// ResendSignatures repeats the signatures on undecided blocks to a producer that has connected.
+func (v *Voter) ResendSignatures(producer wire.Peer) {
+	for _, s := range v.sessions {
+		if !v.IsDecided(s.block.GetHeight()) {
+			s.resendSignatures(producer)
+		}
+	}
+}
+
+// Tick stores new votes, and repeats the steps that a lost message has interrupted.
+func (v *Voter) Tick() {
+	for _, s := range v.sessions {
+		if s.saveVotes(); !v.IsDecided(s.block.GetHeight()) {
+			s.repeatVoidVote()
+		}
+	}
+	for producer, request := range v.earlyBackups {
+		if request != nil && !v.IsDecided(request.Height) {
+			v.Network.Send(&wire.SealedBlockRequest{HeaderHash: request.HeaderHash}, wire.Peer(producer))
+		}
+	}
+}
+
+// HasOverdueVote reports whether the latest draw 0 vote on some undecided block was sent at least delay ago.
+func (v *Voter) HasOverdueVote(delay time.Duration) bool {
+	return slices.ContainsFunc(v.sessions, func(s *session) bool {
+		return !v.IsDecided(s.block.GetHeight()) && s.voteTime != 0 && v.Loop.Elapsed()-s.voteTime >= delay
+	})
+}
+
+// HandleFinal counts the missed votes below a new final number. A vote on that number may still follow.
+func (v *Voter) HandleFinal(finalNumber uint64) {
+	missedCount := finalNumber - max(v.finalNumber, 1)
+	for _, s := range v.sessions {
+		if number := s.block.Sealed.Header.Number; s.hasCompleteVote && number >= v.finalNumber && number < finalNumber && missedCount > 0 {
+			missedCount--
+		}
+	}
+	v.finalNumber = finalNumber
+	v.missedVotes.Add(float64(missedCount))
+}
+
+// GetNotReadyReason returns why a host that is not recovering refuses a header at height, or "".
+func (v *Voter) GetNotReadyReason(height uint64) string {
+	for _, s := range v.sessions {
+		switch {
+		case s.block.GetHeight() != height || s.isReserved || s.isVoidStarted:
+		case !v.MaySign(&s.block.Sealed.Header):
+			return fmt.Sprintf("height %d has two sealed headers, and this host may have signed either before it restarted", height)
+		case s.isTimestampAhead():
+			return fmt.Sprintf("the timestamp at height %d is more than %s ahead of this host's clock", height, v.Chain.MaxClockDrift())
+		}
+	}
+	return ""
+}
