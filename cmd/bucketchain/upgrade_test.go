@@ -79,7 +79,7 @@ func checkStoredBucket(t *testing.T) {
 	database, err := storage.OpenDatabase("network/host-0/data/database", storage.HostProfile, slog.New(slog.DiscardHandler))
 	requireSuccess(t, err)
 	defer database.Close()
-	store, err := bucketstore.Open(chain, database, 0, 0)
+	store, err := bucketstore.Open(chain, database, bucketstore.Limits{})
 	requireSuccess(t, err)
 	header := &receipt.Certificate.Header
 	data, err := store.Get(bucketstore.Key{Height: header.Height, HeaderHash: header.Hash(), Bucket: receipt.Proof.Bucket})

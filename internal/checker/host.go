@@ -73,7 +73,9 @@ func New(options Options) (*Host, error) {
 		Metrics: options.Metrics, MetricPrefix: "bucketchain_checker_", Fail: h.reportFatal,
 	})
 	h.environment = e
-	store, err := bucketstore.Open(chain, options.Database, settings.BucketCacheMiB<<20, settings.BucketStoreMiB<<20)
+	store, err := bucketstore.Open(chain, options.Database, bucketstore.Limits{
+		CacheSize: settings.BucketCacheMiB << 20, Retention: time.Duration(settings.BucketRetentionMinutes) * time.Minute, DiskSize: settings.BucketStoreMiB << 20,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +173,7 @@ func (h *Host) tick() {
 	h.pollFinality()
 	h.lists.Tick()
 	h.advance()
-	h.buckets.Flush()
+	h.buckets.Flush(h.finality.GetHead().Header.TimestampMS)
 }
 
 // advance takes every step that the latest event has made possible.

@@ -15,6 +15,9 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// maxBucketRetentionMinutes is 100 years, which fits a time.Duration.
+const maxBucketRetentionMinutes = 100 * 365 * 24 * 60
+
 // Options are a Host's dependencies. All are required unless stated.
 type Options struct {
 	Chain *protocol.Chain
@@ -42,8 +45,9 @@ type Options struct {
 
 // Settings are a host's tunables.
 type Settings struct {
-	// BucketStoreMiB bounds the transactions of verified buckets on disk. 0 stores none.
-	BucketStoreMiB int `toml:"bucket_store_mib" comment:"Disk space for the transactions of verified buckets, from which producers can rebuild recent blocks. 0 stores none."`
+	// BucketRetentionMinutes and BucketStoreMiB bound the transactions of verified buckets on disk.
+	BucketRetentionMinutes int `toml:"bucket_retention_minutes" comment:"How long the transactions of verified buckets stay on disk, counted back from the latest final block. Producers can rebuild these blocks, so a backup is useful up to this age."`
+	BucketStoreMiB         int `toml:"bucket_store_mib" comment:"The most disk space for those transactions. Reaching it shortens that time, with a warning. 0 stores none."`
 	// BucketCacheMiB bounds the whole buckets in memory, which supply receipts and account proofs of listed transfers.
 	BucketCacheMiB int `toml:"bucket_cache_mib" comment:"Memory for recently verified buckets, which supply receipts and account proofs of listed transfers. Buckets with listed transfers have priority for three quarters of it."`
 	// MaxPendingTransfers bounds the transfers that await an inclusion list or a receipt.
@@ -61,7 +65,7 @@ type Settings struct {
 
 // NewDefaultSettings returns the settings of a small host.
 func NewDefaultSettings() Settings {
-	return Settings{BucketStoreMiB: 256, BucketCacheMiB: 8, MaxPendingTransfers: 4096, Relay: relay.NewDefaultSettings()}
+	return Settings{BucketRetentionMinutes: 120, BucketStoreMiB: 8192, BucketCacheMiB: 8, MaxPendingTransfers: 4096, Relay: relay.NewDefaultSettings()}
 }
 
 // Validate checks the range of every setting.
@@ -69,6 +73,9 @@ func (s *Settings) Validate() error {
 	if s.BucketStoreMiB < 0 || s.BucketCacheMiB < 1 || s.MaxPendingTransfers < 1 {
 		return fmt.Errorf("bucket_store_mib is %d, bucket_cache_mib %d and max_pending_transfers %d, expected at least 0, 1 and 1",
 			s.BucketStoreMiB, s.BucketCacheMiB, s.MaxPendingTransfers)
+	}
+	if s.BucketRetentionMinutes < 1 || s.BucketRetentionMinutes > maxBucketRetentionMinutes {
+		return fmt.Errorf("bucket_retention_minutes is %d, expected 1 to %d", s.BucketRetentionMinutes, maxBucketRetentionMinutes)
 	}
 	return s.Relay.Validate()
 }

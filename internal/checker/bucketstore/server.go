@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -35,6 +37,7 @@ type ServerOptions struct {
 type Server struct {
 	ServerOptions
 	producerReads, hostReads *budget.Budget
+	earlyDeletions           prometheus.Counter
 	// queries holds the latest unanswered receipt query of each host. One is answered at a time.
 	queries                 []receiptQuery
 	isAnswering, isFlushing bool
@@ -49,16 +52,25 @@ type receiptQuery struct {
 func NewServer(options ServerOptions) *Server {
 	return &Server{
 		ServerOptions: options, producerReads: options.NewBudget(producerReadRate, producerReadRate),
-		hostReads: options.NewBudget(hostReadRate, 2*protocol.MaxPayloadSizeLimit),
+		hostReads:      options.NewBudget(hostReadRate, 2*protocol.MaxPayloadSizeLimit),
+		earlyDeletions: options.NewCounter("early_bucket_deletions", "Deletions of stored buckets within their retention time, because of the size limit."),
 	}
 }
 
 // Flush starts to write the new buckets, unless a write is running.
-func (s *Server) Flush() {
-	if !s.isFlushing && s.Store.HasUnwritten() {
-		s.isFlushing = true
-		s.Write(s.Store.Flush, func() { s.isFlushing = false })
+func (s *Server) Flush(finalTimestampMS uint64) {
+	if s.isFlushing || !s.Store.HasUnwritten() {
+		return
 	}
+	s.isFlushing = true
+	s.Write(func() error {
+		isEarly, err := s.Store.Flush(finalTimestampMS)
+		if isEarly {
+			s.earlyDeletions.Inc()
+			s.Logger.Warn("deleted buckets that are younger than bucket_retention_minutes; raise bucket_store_mib to keep them")
+		}
+		return err
+	}, func() { s.isFlushing = false })
 }
 
 // HandleBucketRequest sends a stored bucket, within sender's budget.

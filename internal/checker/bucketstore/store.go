@@ -1,11 +1,10 @@
 // Package bucketstore keeps the buckets that a host has verified: recent ones whole in memory, and their
-// transactions on disk. Both are bounded by size, and the oldest go first.
+// transactions on disk. The oldest are deleted first (retention.go), and peers can read the rest (server.go).
 package bucketstore
 
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -17,12 +16,10 @@ const (
 	formatVersion = 1
 	// bucketTag || height || header hash || bucket maps to a protocol.BucketData without its multiproof.
 	bucketTag = 'b'
-	// sizeTag || height maps to the bytes that the height's buckets occupy.
-	sizeTag = 's'
+	// segmentTag || last height maps to a segment's size and timestamp, as varints.
+	segmentTag = 's'
 	// maxUnwrittenSize bounds the bytes that wait for a slow disk. Further buckets are not written.
 	maxUnwrittenSize = 32 << 20
-	// pruneDivisor makes each pruning free a sixteenth of the limit, so that range deletions stay few.
-	pruneDivisor = 16
 )
 
 // Key names a bucket of one header.
@@ -34,9 +31,9 @@ type Key struct {
 
 // Store is safe for concurrent use. Methods that access the database block.
 type Store struct {
-	chain     *protocol.Chain
-	database  storage.Database
-	diskLimit int
+	chain    *protocol.Chain
+	database storage.Database
+	hasDisk  bool
 
 	mutex         sync.Mutex
 	cache         bucketCache
@@ -44,15 +41,15 @@ type Store struct {
 	unwrittenSize int
 	index         transactionIndex
 
-	// flushMutex guards heights, which is ascending, and diskSize.
+	// flushMutex guards segments.
 	flushMutex sync.Mutex
-	heights    []heightSize
-	diskSize   int
+	segments   segmentList
 }
 
 // unwrittenBucket is encoded by Flush, because Add precedes the vote. It does not retain the multiproof.
 type unwrittenBucket struct {
-	key Key
+	key         Key
+	timestampMS uint64
 	// data lacks its payload.
 	data    protocol.BucketData
 	payload protocol.Payload
@@ -64,18 +61,15 @@ func (b *unwrittenBucket) encode() []byte {
 	return protocol.Encode(&data)
 }
 
-type heightSize struct {
-	height uint64
-	size   int
-}
-
-// Open returns a store that keeps cacheLimit bytes in memory and diskLimit bytes in database.
-func Open(chain *protocol.Chain, database storage.Database, cacheLimit, diskLimit int) (*Store, error) {
-	s := &Store{chain: chain, database: database, diskLimit: diskLimit, cache: bucketCache{limit: cacheLimit, buckets: map[Key]*protocol.BucketData{}}}
-	err := database.Scan(buildHeightKey(sizeTag, 0), buildHeightKey(sizeTag+1, 0), func(key, value []byte) bool {
-		size, _ := binary.Uvarint(value)
-		s.heights = append(s.heights, heightSize{binary.BigEndian.Uint64(key[len(key)-8:]), int(size)})
-		s.diskSize += int(size)
+// Open returns the store of the buckets in database.
+func Open(chain *protocol.Chain, database storage.Database, limits Limits) (*Store, error) {
+	s := &Store{
+		chain: chain, database: database, hasDisk: limits.DiskSize > 0, segments: segmentList{limits: limits},
+		cache: bucketCache{limit: limits.CacheSize, buckets: map[Key]*protocol.BucketData{}},
+	}
+	err := database.Scan(buildHeightKey(segmentTag, 0), buildHeightKey(segmentTag+1, 0), func(key, value []byte) bool {
+		stored := decodeSegment(key, value)
+		s.segments.segments, s.segments.size = append(s.segments.segments, stored), s.segments.size+stored.size
 		return true
 	})
 	if err != nil {
@@ -106,8 +100,8 @@ func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, res
 	}
 	s.cache.add(key, data, hasListedTransfer)
 	s.index.add(entry)
-	if s.diskLimit > 0 && s.unwrittenSize < maxUnwrittenSize {
-		bucket := unwrittenBucket{key, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}}
+	if s.hasDisk && s.unwrittenSize < maxUnwrittenSize {
+		bucket := unwrittenBucket{key, block.Header.TimestampMS, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}}
 		bucket.data.Payload = nil
 		s.unwritten, s.unwrittenSize = append(s.unwritten, bucket), s.unwrittenSize+getCachedSize(data)-len(payload.Multiproof)
 	}
@@ -120,8 +114,9 @@ func (s *Store) HasUnwritten() bool {
 	return len(s.unwritten) > 0
 }
 
-// Flush writes the added buckets without a sync, and deletes the lowest heights if the store is over its limit.
-func (s *Store) Flush() error {
+// Flush writes the added buckets without a sync, and deletes the lowest heights that are beyond the limits.
+// isEarly reports that Limits.DiskSize made it delete a bucket within Limits.Retention.
+func (s *Store) Flush(finalTimestampMS uint64) (isEarly bool, err error) {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	s.mutex.Lock()
@@ -130,42 +125,19 @@ func (s *Store) Flush() error {
 	s.mutex.Unlock()
 
 	var entries []storage.Entry
+	size := 0
 	for index, bucket := range buckets {
 		key, value := bucket.key.encode(), bucket.encode()
-		size := s.addSize(bucket.key.Height, len(key)+len(value))
-		entries = append(entries, storage.Entry{Key: key, Value: value})
-		if index+1 == len(buckets) || buckets[index+1].key.Height != bucket.key.Height {
-			entries = append(entries, storage.Entry{Key: buildHeightKey(sizeTag, bucket.key.Height), Value: binary.AppendUvarint(nil, uint64(size))})
+		entries, size = append(entries, storage.Entry{Key: key, Value: value}), size+len(key)+len(value)
+		if index+1 == len(buckets) || buckets[index+1].key.HeaderHash != bucket.key.HeaderHash {
+			entries, size = append(entries, s.segments.add(bucket.key.Height, bucket.timestampMS, size)...), 0
 		}
 	}
-	if s.diskSize > s.diskLimit {
-		var end uint64
-		for s.diskSize > s.diskLimit-s.diskLimit/pruneDivisor {
-			s.diskSize, end = s.diskSize-s.heights[0].size, s.heights[0].height+1
-			s.heights = s.heights[1:]
-		}
-		for _, tag := range []byte{bucketTag, sizeTag} {
-			entries = append(entries, storage.Entry{Key: buildHeightKey(tag, 0), End: buildHeightKey(tag, end)})
-		}
+	deletions, isEarly := s.segments.prune(finalTimestampMS)
+	if err := s.database.Write(append(entries, deletions...)...); err != nil {
+		return false, fmt.Errorf("writing verified buckets: %w", err)
 	}
-	if err := s.database.Write(entries...); err != nil {
-		return fmt.Errorf("writing verified buckets: %w", err)
-	}
-	return nil
-}
-
-// addSize returns the new size of height.
-func (s *Store) addSize(height uint64, size int) int {
-	position := len(s.heights)
-	for position > 0 && s.heights[position-1].height >= height {
-		position--
-	}
-	if position == len(s.heights) || s.heights[position].height != height {
-		s.heights = slices.Insert(s.heights, position, heightSize{height: height})
-	}
-	s.heights[position].size += size
-	s.diskSize += size
-	return s.heights[position].size
+	return isEarly, nil
 }
 
 // Get returns a bucket, or nil. Its payload has an empty multiproof unless it is still in memory.

@@ -1,7 +1,10 @@
 package bucketstore_test
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -28,7 +31,8 @@ func addBlock(t *testing.T, network *testchain.Network, store *bucketstore.Store
 		check(t, result.Err)
 		store.Add(block.Context, &block.Buckets[index], result)
 	}
-	check(t, store.Flush())
+	_, err := store.Flush(parent.Header.TimestampMS)
+	check(t, err)
 	return block
 }
 
@@ -41,7 +45,7 @@ func addListingBlock(t *testing.T, network *testchain.Network, store *bucketstor
 
 func TestOnlyListedBucketsEvictListedOnes(t *testing.T) {
 	network := testchain.New(testchain.NewOptions())
-	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), 8000, 0)
+	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), bucketstore.Limits{CacheSize: 8000})
 	check(t, err)
 	expectCached := func(block *testchain.Block, bucket uint32, expected bool) {
 		t.Helper()
@@ -70,7 +74,7 @@ func TestDiskUseStaysBoundedAcrossRestarts(t *testing.T) {
 	network, database := testchain.New(testchain.NewOptions()), storage.NewMemoryDatabase()
 	blocks := []*testchain.Block{network.GenesisBlock}
 	for range 20 {
-		store, err := bucketstore.Open(network.Chain, database, 1, diskLimit)
+		store, err := bucketstore.Open(network.Chain, database, bucketstore.Limits{CacheSize: 1, Retention: time.Hour, DiskSize: diskLimit})
 		check(t, err)
 		blocks = append(blocks, addBlock(t, network, store, blocks[len(blocks)-1], 1))
 		size := 0
@@ -90,7 +94,7 @@ func TestDiskUseStaysBoundedAcrossRestarts(t *testing.T) {
 
 func TestProofsCoverOnlyFinalBucketsAndAccountsOnlyRecentOnes(t *testing.T) {
 	network := testchain.New(testchain.NewOptions())
-	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), 7000, 1<<20)
+	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), bucketstore.Limits{CacheSize: 7000, Retention: time.Hour, DiskSize: 1 << 20})
 	check(t, err)
 	old := addBlock(t, network, store, network.GenesisBlock, 1)
 	abandoned := addBlock(t, network, store, old, 2)
@@ -112,6 +116,39 @@ func TestProofsCoverOnlyFinalBucketsAndAccountsOnlyRecentOnes(t *testing.T) {
 			slot, err := network.Chain.VerifyAccountProof(&answer.Certificate.Header, &proof)
 			if check(t, err); slot.Account != recent.Accounts[proof.Address.TrieKey()] {
 				t.Errorf("account %s is %+v", proof.Address, slot)
+			}
+		}
+	}
+}
+
+func TestBucketsStayForTheRetentionTimeWithOrWithoutAStoredTimestamp(t *testing.T) {
+	const retentionSeconds, upgradeNumber, lastNumber = 192, 20, 230
+	network, database := testchain.New(testchain.NewOptions()), storage.NewMemoryDatabase()
+	block := network.BuildBlock(network.GenesisBlock)
+	result, context := protocol.VerifyBuckets(block.Context, []*protocol.BucketData{&block.Buckets[0]})[0], *block.Context
+	for number := uint64(1); number <= lastNumber; number++ {
+		if number == upgradeNumber {
+			// Version 0.1 stored only the size.
+			var entries []storage.Entry
+			check(t, database.Scan([]byte("c\x01s"), []byte("c\x01t"), func(key, value []byte) bool {
+				_, length := binary.Uvarint(value)
+				entries = append(entries, storage.Entry{Key: slices.Clone(key), Value: slices.Clone(value[:length])})
+				return true
+			}))
+			check(t, database.Write(entries...))
+		}
+		store, err := bucketstore.Open(network.Chain, database, bucketstore.Limits{CacheSize: 1, Retention: retentionSeconds * time.Second, DiskSize: 1 << 30})
+		check(t, err)
+		context.Header.Height, context.Header.TimestampMS = number, network.Chain.TimestampMS+1000*number
+		store.Add(&context, &block.Buckets[0], result)
+		if isEarly, err := store.Flush(context.Header.TimestampMS); isEarly || err != nil {
+			t.Fatalf("Flush returned %t, %v", isEarly, err)
+		}
+		for age := range number {
+			data, err := store.Get(bucketstore.Key{Height: number - age, HeaderHash: context.HeaderHash})
+			isExpired := min(age, number-min(number, upgradeNumber)) > retentionSeconds+3
+			if check(t, err); age <= retentionSeconds && data == nil || isExpired && data != nil {
+				t.Fatalf("at number %d the bucket of %d s ago is stored: %t", number, age, data != nil)
 			}
 		}
 	}
