@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk space."
           description: "That is below 10%, or lasts under 6 hours. The node exits when its disk is full. Add space or lower its retention."
+      - alert: BucketchainBucketsDeletedEarly
+        expr: increase(bucketchain_checker_early_bucket_deletions_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps buckets for less than bucket_retention_minutes."
+          description: "A recovery then needs a newer backup. Raise checker.bucket_store_mib."
       - alert: BucketchainSlowestBucket
         expr: avg_over_time(bucketchain_producer_slowest_bucket_seconds[2m]) > 0.7
         for: 2m

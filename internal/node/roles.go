@@ -66,7 +66,8 @@ func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMach
 	if err != nil {
 		return nil, nil, err
 	}
-	return machine, applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), nil
+	p.serveBackups, err = p.openBackupServer(machine.Ledger)
+	return machine, applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), err
 }
 
 func (p *process) loadGenesisState(ctx context.Context) (*state.State, error) {

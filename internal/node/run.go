@@ -48,6 +48,8 @@ type process struct {
 	registry  *prometheus.Registry
 
 	apiListener, profilingListener net.Listener
+	// serveBackups is nil on a host.
+	serveBackups func(context.Context) error
 }
 
 // Run runs a node until ctx is cancelled, and then shuts it down and returns nil. It returns an error if the node
@@ -173,6 +175,9 @@ func (p *process) serve(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { p.stop(p.network.Run(ctx, applyWrapper[wire.Handler](p.hooks.WrapHandler, machine))) })
 	group.Go(func() { p.stop(server.Serve(ctx, p.apiListener)) })
+	if p.serveBackups != nil {
+		group.Go(func() { p.stop(p.serveBackups(ctx)) })
+	}
 	if p.profilingListener != nil {
 		group.Go(func() { p.stop(serveProfiles(ctx, p.profilingListener)) })
 	}

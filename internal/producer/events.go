@@ -1,6 +1,8 @@
 package producer
 
 import (
+	"cmp"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -31,6 +33,11 @@ func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
 // handleCertificate takes each certificate that the tracker accepted.
 func (p *Producer) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
 	isFirst := p.backlog.Add(certificate)
+	if isNewHead && p.backlog.IsBehind() { // An export must not pass the stored state off as the last final one.
+		p.node.Write(func() error {
+			return cmp.Or(p.Ledger.Records.PutHighestCertificate(certificate), p.options.Database.Sync())
+		}, func() {})
+	}
 	// Reads must count as stale before the monitor takes the new head as the end of a pause.
 	p.publishStatus()
 	p.status.ObserveHead(&certificate.Header)

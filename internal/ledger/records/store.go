@@ -28,6 +28,7 @@ const (
 	tableEvent       = 'e' // sequence -> certificate number
 	tableMetadata    = 'm' // sequence -> Metadata
 	tableData        = 'd' // sequence -> encoded record
+	tableHighest     = 'h' // -> certificate of a block that the node may lack
 	tableLatest      = 'l' // -> latest number
 )
 

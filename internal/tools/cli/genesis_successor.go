@@ -35,9 +35,13 @@ Only a min_fee of 0 becomes the default.`,
 		if builder.inputs.Parameters, err = overrideParameters(predecessor.Parameters, command.Flags()); err != nil {
 			return err
 		}
-		return builder.writeGenesis(func() (accounts *genesis.Accounts, err error) {
-			accounts, builder.inputs.Predecessor, err = genesis.ReadFinalState(*stateDirectory, predecessor)
-			return accounts, err
+		return builder.writeGenesis(func() (*genesis.Accounts, error) {
+			leaves, certificate, err := genesis.ReadFinalState(*stateDirectory, predecessor)
+			if err != nil {
+				return nil, err
+			}
+			builder.inputs.Predecessor = certificate
+			return genesis.BuildAccounts(leaves)
 		})
 	}
 	return command

@@ -76,7 +76,7 @@ func newNodeCommand(role api.Role, summary string) *cobra.Command {
 
 func newProducerCommand() *cobra.Command {
 	command := newNodeCommand(api.RoleProducer, "Run a producer until SIGINT or SIGTERM")
-	command.AddCommand(newProducerExportCommand())
+	command.AddCommand(newProducerStateCommands()...)
 	return command
 }
 

@@ -3,6 +3,7 @@ package genesis
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -120,9 +121,18 @@ func TestFinalStateMustMatchAValidCertificate(t *testing.T) {
 		accounts, err := BuildAccounts(leaves)
 		requireSuccess(t, err)
 		directory := t.TempDir()
-		requireSuccess(t, WriteFinalState(directory, accounts.State, certificate))
-		accounts, _, err = ReadFinalState(directory, network.Chain)
-		return accounts, err
+		snapshot := accounts.State.OpenSnapshot()
+		defer snapshot.Close()
+		_, writeError := WriteFinalState(t.TempDir(), network.Chain, snapshot, certificate)
+		requireSuccess(t, accounts.Create(filepath.Join(directory, stateFileName)))
+		requireSuccess(t, os.WriteFile(filepath.Join(directory, certificateFileName), protocol.Encode(certificate), 0o600))
+		if leaves, _, err = ReadFinalState(directory, network.Chain); (err == nil) != (writeError == nil) {
+			t.Errorf("reading gave error %v, but writing gave %v", err, writeError)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return BuildAccounts(leaves)
 	}
 	accounts, err := readBack(block.Accounts.ListLeaves(), block.Certificate)
 	requireSuccess(t, err)

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// backupURLFileName holds the secret loopback URL at which a running producer serves its state. So only those who can
+	// read the data directory can take a backup.
+	backupURLFileName = "backup.url"
+	certificateHeader = "Bucketchain-Certificate"
+	// backupTimeout bounds the time for which a backup keeps a snapshot open.
+	backupTimeout = 10 * time.Minute
+)
+
+// openBackupServer returns the function that serves backups until its context is cancelled.
+func (p *process) openBackupServer(chainLedger *ledger.Ledger) (func(context.Context) error, error) {
+	listener, err := p.listen("backup listener", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	path, routes := "/"+rand.Text(), http.NewServeMux()
+	routes.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) {
+		var snapshot *state.Snapshot
+		chainLedger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
+			snapshot = accounts.OpenSnapshot()
+			writer.Header().Set(certificateHeader, base64.StdEncoding.EncodeToString(protocol.Encode(head)))
+		})
+		defer snapshot.Close()
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(backupTimeout))
+		_, _ = snapshot.WriteTo(writer) // The client verifies what it receives.
+	})
+	url := strings.NewReader("http://" + listener.Addr().String() + path)
+	return func(ctx context.Context) error { return serveRoutes(ctx, listener, routes) },
+		durablefile.Replace(p.directory.GetPath(backupURLFileName), durablefile.Private, url)
+}
+
+// BackUpState writes the final state of a running producer to outputDirectory.
+func BackUpState(ctx context.Context, configuration *config.Config, outputDirectory string) (summary genesis.StateSummary, err error) {
+	_, chain, err := genesis.Load(configuration.GenesisFile)
+	if err != nil {
+		return summary, err
+	}
+	response, err := requestBackup(ctx, configuration.DataDirectory)
+	if err != nil {
+		return summary, fmt.Errorf("no producer is running in %s (%w); use 'producer export' for a stopped one", configuration.DataDirectory, err)
+	}
+	defer response.Body.Close()
+	var certificate protocol.Certificate
+	encoded, err := base64.StdEncoding.DecodeString(response.Header.Get(certificateHeader))
+	if err := cmp.Or(err, protocol.Decode(encoded, &certificate)); err != nil {
+		return summary, fmt.Errorf("the answer with status %d has no certificate: %w", response.StatusCode, err)
+	}
+	return genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate)
+}
+
+func requestBackup(ctx context.Context, dataDirectory string) (*http.Response, error) {
+	url, err := os.ReadFile(filepath.Join(dataDirectory, backupURLFileName))
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, string(url), nil)
+	if err != nil {
+		return nil, err
+	}
+	return http.DefaultTransport.RoundTrip(request) // follows no redirect, and keeps the URL out of errors
+}

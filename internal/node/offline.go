@@ -1,0 +1,112 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// CheckDataDirectory returns an error unless a node has run in the data directory at path.
+func CheckDataDirectory(path string) error {
+	if _, err := os.Stat(filepath.Join(path, databaseDirectoryName)); err != nil {
+		return fmt.Errorf("no node has run in the data directory %s (%w)", path, err)
+	}
+	return nil
+}
+
+// ReadLatestCertificate returns the verified latest certificate in the data directory of a stopped node of either role.
+func ReadLatestCertificate(path string, chain *protocol.Chain) (_ *protocol.Certificate, err error) {
+	if err := CheckDataDirectory(path); err != nil {
+		return nil, err
+	}
+	database, err := storage.OpenDatabase(filepath.Join(path, databaseDirectoryName), storage.HostProfile, slog.Default())
+	if err != nil {
+		return nil, fmt.Errorf("%w; the node must be stopped", err)
+	}
+	defer func() { err = errors.Join(err, database.Close()) }()
+	store, err := records.Open(database, chain, records.NewArchiveRetention())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	highest, err := store.GetHighestCertificate()
+	return highest, cmp.Or(err, chain.VerifyCertificate(highest))
+}
+
+// useStoppedLedger calls use with the ledger of a stopped producer. It needs no keys.
+func useStoppedLedger(ctx context.Context, configuration *config.Config, use func(*protocol.Chain, *ledger.Ledger) error) (err error) {
+	_, chain, err := genesis.Load(configuration.GenesisFile)
+	if err != nil {
+		return err
+	}
+	p := &process{Member: &Member{Chain: chain}, config: configuration, logger: newLogger(configuration, os.Stderr)}
+	defer func() { err = errors.Join(err, p.closeAll()) }()
+	if err := p.openStorage(api.RoleProducer); err != nil {
+		return err
+	}
+	stored, err := producer.OpenLedger(producer.Options{
+		Chain: chain, FileSystem: p.directory, Database: p.database, Records: p.records, Logger: p.logger, Settings: configuration.Producer,
+		LoadGenesisState: func() (*state.State, error) { return p.loadGenesisState(ctx) },
+	})
+	if err != nil {
+		return err
+	}
+	return use(chain, stored)
+}
+
+// ExportState writes the last final state of a stopped producer to outputDirectory.
+// It fails if the producer has seen a later certificate, because that state would revert a block.
+func ExportState(ctx context.Context, configuration *config.Config, outputDirectory string) (summary genesis.StateSummary, err error) {
+	if err := CheckDataDirectory(configuration.DataDirectory); err != nil {
+		return summary, err
+	}
+	err = useStoppedLedger(ctx, configuration, func(chain *protocol.Chain, stored *ledger.Ledger) error {
+		certificate, err := stored.Records.GetHighestCertificate()
+		if err != nil {
+			return err
+		}
+		snapshot := stored.GetState().OpenSnapshot()
+		defer snapshot.Close()
+		if header := &certificate.Header; header.Number < snapshot.Number || header.StateRoot != snapshot.Root {
+			return fmt.Errorf("the stored state has number %d, but the latest stored certificate has number %d; let this producer catch up, or export from another",
+				snapshot.Number, header.Number)
+		}
+		summary, err = genesis.WriteFinalState(outputDirectory, chain, snapshot, certificate)
+		return err
+	})
+	return summary, err
+}
+
+// RestoreState moves a stopped producer forward to the verified state in inputDirectory.
+func RestoreState(ctx context.Context, configuration *config.Config, inputDirectory string) (summary genesis.StateSummary, err error) {
+	err = useStoppedLedger(ctx, configuration, func(chain *protocol.Chain, stored *ledger.Ledger) error {
+		leaves, certificate, err := genesis.ReadFinalState(inputDirectory, chain)
+		if err != nil {
+			return err
+		}
+		header := &certificate.Header
+		summary = genesis.StateSummary{Header: header, AccountCount: len(leaves)}
+		if number := stored.Store.GetHead().Header.Number; number >= header.Number {
+			return fmt.Errorf("%s already has number %d, and the backup has number %d", configuration.DataDirectory, number, header.Number)
+		}
+		accounts, err := state.Build(header.Number, leaves)
+		if err != nil {
+			return err
+		}
+		return stored.InstallSnapshot(certificate, accounts)
+	})
+	return summary, err
+}

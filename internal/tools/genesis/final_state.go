@@ -1,0 +1,92 @@
+package genesis
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// The files of an exported final state.
+const (
+	stateFileName       = "state.bin"
+	certificateFileName = "certificate.bin"
+)
+
+// StateSummary describes a final state.
+type StateSummary struct {
+	*protocol.Header
+	AccountCount int
+}
+
+// WriteFinalState stores an encoded state snapshot and the certificate of its block as new files in directory.
+// It writes the certificate last, and only after it has verified both.
+func WriteFinalState(directory string, chain *protocol.Chain, snapshot io.WriterTo, certificate *protocol.Certificate) (StateSummary, error) {
+	summary := StateSummary{Header: &certificate.Header}
+	if certificate.Header.Number == 0 {
+		return summary, errors.New("the producer holds no final block, only the genesis state; use another producer, or restore a backup")
+	}
+	if err := errors.Join(chain.VerifyCertificate(certificate), durablefile.CreateDirectory(directory, 0o755)); err != nil {
+		return summary, err
+	}
+	if err := durablefile.Create(filepath.Join(directory, stateFileName), durablefile.Public, snapshot); err != nil {
+		return summary, err
+	}
+	if err := scanFinalState(directory, &certificate.Header, func(trie.Leaf) error { summary.AccountCount++; return nil }); err != nil {
+		return summary, err
+	}
+	return summary, durablefile.Create(filepath.Join(directory, certificateFileName), durablefile.Public, bytes.NewReader(protocol.Encode(certificate)))
+}
+
+// ReadFinalState returns the accounts and the certificate that WriteFinalState stored in directory.
+// It trusts neither file: the certificate must be valid on chain and must name the accounts' state root.
+func ReadFinalState(directory string, chain *protocol.Chain) ([]trie.Leaf, *protocol.Certificate, error) {
+	certificatePath := filepath.Join(directory, certificateFileName)
+	encoded, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return nil, nil, err
+	}
+	certificate := &protocol.Certificate{}
+	if err = protocol.Decode(encoded, certificate); err == nil {
+		err = chain.VerifyCertificate(certificate)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s is not a certificate of chain %s: %w", certificatePath, chain.ID, err)
+	}
+	var leaves []trie.Leaf
+	err = scanFinalState(directory, &certificate.Header, func(leaf trie.Leaf) error {
+		leaves = append(leaves, leaf)
+		return nil
+	})
+	return leaves, certificate, err
+}
+
+func scanFinalState(directory string, header *protocol.Header, visit func(trie.Leaf) error) error {
+	path := filepath.Join(directory, stateFileName)
+	manifest, err := scanAccountsFile(path, visit)
+	if err == nil && manifest.Root != header.StateRoot {
+		return fmt.Errorf("%s has state root %x, expected %s of the final number %d", path, manifest.Root, header.StateRoot, header.Number)
+	}
+	return err
+}
+
+func scanAccountsFile(path string, visit func(trie.Leaf) error) (*state.Manifest, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	manifest, err := state.ScanSnapshot(bufio.NewReader(file), visit)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, nil
+}
