@@ -99,7 +99,7 @@ func checkResumedNetwork(t *testing.T) {
 	requireSuccess(t, json.Unmarshal([]byte(readFile(t, "expected/payment.json")), &payment))
 	send := []string{"wallet", "send", "--dir", "network", "--json"}
 
-	runBinary(t, "wallet", "verify", "receipt.bin", "--genesis", "network/genesis.json", "--to", payment.Recipient, "--amount", "250")
+	runBinary(t, "wallet", "verify", "receipt.bin", "--genesis", "network/genesis.json", "--state-dir", t.TempDir(), "--to", payment.Recipient, "--amount", "250")
 	requireReleasedOutput(t, "expected/history.json", "wallet", "history", "--dir", "network", "--test-account", "0", "--json")
 	requireReleasedOutput(t, "expected/payment.json", append(send, "--test-account", "0", "--to", payment.Recipient, "--amount", "250", "--id", "order-1")...)
 	page, err := client.NewEndpoint(manifest.Nodes[1].APIURL, nil).ListInclusionLists(t.Context(), "")
