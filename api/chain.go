@@ -19,6 +19,7 @@ type Status struct {
 	FinalNumber uint64        `json:"final_number"`
 	FinalHeight uint64        `json:"final_height"`
 	FinalHash   protocol.Hash `json:"final_hash"`
+	FirstNumber uint64        `json:"first_number,omitempty" doc:"The node stores every block from this number on. A host stores none, and omits it."`
 	Ready       bool          `json:"ready" doc:"The node is caught up and voting."`
 	Stalled     bool          `json:"stalled" doc:"The node has seen no new final block for several block intervals."`
 	Detail      string        `json:"detail,omitempty" doc:"Why the node is not ready."`
@@ -76,17 +77,19 @@ type Descriptor struct {
 
 // BlockTransaction is a transfer with its result.
 type BlockTransaction struct {
-	ID        protocol.Hash      `json:"id"`
-	SenderKey protocol.PublicKey `json:"sender_key"`
-	Sender    protocol.Address   `json:"sender"`
-	Recipient protocol.Address   `json:"recipient"`
-	Amount    uint64             `json:"amount,string"`
-	Fee       uint64             `json:"fee,string"`
-	Nonce     uint64             `json:"nonce,string"`
-	Expiry    uint64             `json:"expiry,string"`
-	Memo      []byte             `json:"memo,omitempty"`
-	Signature []byte             `json:"signature"`
-	Result    TransactionStatus  `json:"result"`
+	ID        protocol.Hash       `json:"id"`
+	SenderKey protocol.PublicKey  `json:"sender_key"`
+	Sender    protocol.Address    `json:"sender"`
+	Recipient protocol.Address    `json:"recipient"`
+	Amount    uint64              `json:"amount,string"`
+	Fee       uint64              `json:"fee,string"`
+	Nonce     uint64              `json:"nonce,string"`
+	Expiry    uint64              `json:"expiry,string"`
+	Memo      []byte              `json:"memo,omitempty" doc:"The signed memo, with its reference."`
+	MemoText  []byte              `json:"memo_text,omitempty" doc:"The memo without its reference."`
+	Reference *protocol.Reference `json:"reference,omitempty" doc:"The reference that a wallet derived from its idempotency key."`
+	Signature []byte              `json:"signature"`
+	Result    TransactionStatus   `json:"result"`
 }
 
 // BlockTimings tells when one node reached each stage of one block.

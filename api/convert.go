@@ -15,6 +15,7 @@ func NewBlock(chainID protocol.Hash, block *protocol.Block) Block {
 	}
 	for index := range block.Transfers {
 		transfer := &block.Transfers[index]
+		memoText, reference := protocol.SplitMemo(transfer.Memo)
 		converted.Transactions[index] = BlockTransaction{
 			ID:        transfer.ComputeID(chainID),
 			SenderKey: transfer.Sender,
@@ -25,6 +26,8 @@ func NewBlock(chainID protocol.Hash, block *protocol.Block) Block {
 			Nonce:     transfer.Nonce,
 			Expiry:    transfer.Expiry,
 			Memo:      []byte(transfer.Memo),
+			MemoText:  []byte(memoText),
+			Reference: reference,
 			Signature: transfer.Signature[:],
 			Result:    TransactionStatus(block.Results[index].String()),
 		}

@@ -39,6 +39,7 @@ type TransactionList struct {
 	Results      []TransactionResult `json:"results"`
 	Certificates []Certificate       `json:"certificates" doc:"One certificate for each number in results."`
 	NextCursor   string              `json:"next_cursor,omitempty" doc:"The cursor parameter of the next page of an account's transactions."`
+	FirstNumber  uint64              `json:"first_number,omitempty" doc:"The oldest block that this page of an account's transactions and its next pages cover. 1 is the whole chain."`
 }
 
 // Transaction answers GET /v1/transactions/{id}.

@@ -112,7 +112,9 @@ func TestRefusalsHaveStableCodes(t *testing.T) {
 	n.checkErrorCode(err, api.CodeNotFound)
 	_, err = n.nodes[0].producer.GetBlock(100)
 	n.checkErrorCode(err, api.CodeNotFound)
-	_, _, err = n.nodes[0].producer.ListAccountTransactions(protocol.Address{}, "1-2x", 1)
+	_, err = n.nodes[0].producer.ListAccountTransactions(protocol.Address{}, "100-0", 1)
+	n.checkErrorCode(err, api.CodeNotReady)
+	_, err = n.nodes[0].producer.ListAccountTransactions(protocol.Address{}, "1-2x", 1)
 	n.checkErrorCode(err, api.CodeBadRequest)
 }
 
@@ -126,14 +128,14 @@ func TestAccountHistoryIsPagedNewestFirst(t *testing.T) {
 		expected = append(ids, expected...)
 	}
 	for cursor := ""; len(listed) == 0 || cursor != ""; {
-		page, nextCursor, err := n.nodes[0].producer.ListAccountTransactions(testchain.GetAddress(1), cursor, 2)
+		page, err := n.nodes[0].producer.ListAccountTransactions(testchain.GetAddress(1), cursor, 2)
 		n.check(err)
-		for _, transaction := range page {
+		for _, transaction := range page.Transactions {
 			id, err := n.Chain.VerifyTransactionProof(&transaction.Certificate.Header, transaction.Proof)
 			n.check(err)
 			listed = append(listed, id)
 		}
-		cursor = nextCursor
+		cursor = page.NextCursor
 	}
 	if !slices.Equal(listed, expected) {
 		t.Errorf("history is %v, expected %v", listed, expected)

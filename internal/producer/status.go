@@ -112,5 +112,6 @@ func (p *Producer) publishStatus() {
 func (p *Producer) GetStatus() api.Status {
 	status := p.status.GetStatus(&p.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.Leader = p.Chain.Producers[p.options.Index].Name, api.RoleProducer, p.status.snapshot.Load().leader
+	status.FirstNumber = p.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	return status
 }

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -71,15 +72,17 @@ func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error
 }
 
 // ListAccountTransactions returns up to count executed or failed transactions from or to address that are before
-// limit, newest first. count must be positive.
-func (s *Store) ListAccountTransactions(address protocol.Address, limit Position, count int) (page []*Transaction, err error) {
+// limit, newest first. count must be positive. The page never spans a missing block: it covers the blocks from firstNumber on.
+func (s *Store) ListAccountTransactions(address protocol.Address, limit Position, count int) (page []*Transaction, firstNumber uint64, err error) {
+	firstNumber = s.GetFirstNumber(limit.Number)
 	err = s.visitTransactions(tableAccounts, getIndexKey(address), limit, func(transaction *Transaction) bool {
 		if transfer := &transaction.Proof.Transfer; transfer.Recipient == address || transfer.Sender.Address() == address {
 			page = append(page, transaction)
 		}
-		return len(page) < count
+		return len(page) < count && transaction.Position.Number >= firstNumber
 	})
-	return page, err
+	firstNumber = max(firstNumber, s.GetFirstNumber(limit.Number)) // Pruning may have run during the lookup.
+	return slices.DeleteFunc(page, func(transaction *Transaction) bool { return transaction.Position.Number < firstNumber }), firstNumber, err
 }
 
 // visitTransactions visits the stored transactions with an index key that are before limit, newest first,

@@ -126,6 +126,16 @@ func (s *Store) ListMissing() []Range {
 	return append([]Range{{0, current.First - 1}}, current.Gaps...)
 }
 
+// GetFirstNumber returns the number after the newest missing block up to lastNumber, without I/O.
+func (s *Store) GetFirstNumber(lastNumber uint64) (firstNumber uint64) {
+	for _, missing := range s.ListMissing() {
+		if missing.First <= lastNumber {
+			firstNumber = min(missing.Last, lastNumber) + 1
+		}
+	}
+	return firstNumber
+}
+
 // GetStoredBytes returns the size of the stored final blocks, without I/O.
 func (s *Store) GetStoredBytes() uint64 {
 	current, _ := s.getView()

@@ -177,7 +177,7 @@ func (f *fixture) compareWithModel() {
 func (f *fixture) compareHistory(address protocol.Address, expected []Position) {
 	var listed []Position
 	for limit := End; ; limit = listed[len(listed)-1] {
-		page, err := f.store.ListAccountTransactions(address, limit, 1+f.random.IntN(200))
+		page, _, err := f.store.ListAccountTransactions(address, limit, 1+f.random.IntN(200))
 		f.check(err)
 		if len(page) == 0 {
 			break
@@ -282,8 +282,13 @@ func TestSnapshotRebaseAndBackfill(t *testing.T) {
 	if _, err := target.store.GetFinal(10); !errors.Is(err, ErrPruned) || !slices.Equal(target.store.GetGaps(), []Range{{4, 30}}) {
 		t.Fatalf("gaps are %v and the error is %v", target.store.GetGaps(), err)
 	}
-	for _, filled := range []Range{{10, 20}, {15, 25}, {21, 30}, {4, 9}} {
+	for index, filled := range []Range{{10, 20}, {15, 25}, {21, 30}, {4, 9}} {
 		target.check(target.store.Backfill(source.blocks[filled.First-1 : filled.Last]))
+		expected := []uint64{31, 31, 10, 1}[index]
+		page, firstNumber, err := target.store.ListAccountTransactions(target.keys[0].Address(), End, 1000)
+		if target.check(err); firstNumber != expected || len(page) > 0 && page[len(page)-1].Position.Number < expected {
+			t.Errorf("after backfilling %v, %d transactions cover the blocks from %d on, expected from %d", filled, len(page), firstNumber, expected)
+		}
 	}
 	target.check(target.database.Sync())
 	target.crash()

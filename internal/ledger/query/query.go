@@ -14,6 +14,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+const cursorFormat = "%d-%d"
+
 var statusesByResult = map[protocol.Result]api.TransactionStatus{
 	protocol.ResultExecuted: api.StatusExecuted, protocol.ResultFailed: api.StatusFailed, protocol.ResultSkipped: api.StatusSkipped,
 }
@@ -119,29 +121,38 @@ func (s *Service) GetBlock(number uint64) (*protocol.Block, error) {
 }
 
 // ListAccountTransactions implements service.Producer. A cursor is the position of the previous page's last transaction.
-func (s *Service) ListAccountTransactions(address protocol.Address, cursor string, limit int) (page []service.Transaction, nextCursor string, err error) {
-	const cursorFormat = "%d-%d"
-	end := blockstore.End
-	if cursor == "" {
-		err = s.CheckCurrent()
-	} else if _, scanErr := fmt.Sscanf(cursor, cursorFormat, &end.Number, &end.Index); scanErr != nil || cursor != fmt.Sprintf(cursorFormat, end.Number, end.Index) {
-		err = api.NewError(api.CodeBadRequest, "cursor %q is not the next_cursor of a page", cursor)
-	}
+func (s *Service) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
+	end, err := s.parseCursor(cursor)
 	if err == nil && limit < 1 {
 		err = api.NewError(api.CodeBadRequest, "limit is %d, minimum is 1", limit)
 	}
 	if err != nil {
-		return nil, "", err
+		return service.History{}, err
 	}
-	found, err := s.Ledger.Store.ListAccountTransactions(address, end, limit+1)
+	found, firstNumber, err := s.Ledger.Store.ListAccountTransactions(address, end, limit+1)
 	if err != nil {
-		return nil, "", err
+		return service.History{}, err
 	}
+	page := service.History{FirstNumber: firstNumber}
 	if len(found) > limit {
-		found, nextCursor = found[:limit], fmt.Sprintf(cursorFormat, found[limit-1].Position.Number, found[limit-1].Position.Index)
+		found, page.NextCursor = found[:limit], fmt.Sprintf(cursorFormat, found[limit-1].Position.Number, found[limit-1].Position.Index)
 	}
 	for _, transaction := range found {
-		page = append(page, newServiceTransaction(transaction))
+		page.Transactions = append(page.Transactions, newServiceTransaction(transaction))
 	}
-	return page, nextCursor, nil
+	return page, nil
+}
+
+// parseCursor returns the position before which a page starts. It fails if the head may not have reached that position.
+func (s *Service) parseCursor(cursor string) (end blockstore.Position, err error) {
+	if cursor == "" {
+		return blockstore.End, s.CheckCurrent()
+	}
+	if _, err := fmt.Sscanf(cursor, cursorFormat, &end.Number, &end.Index); err != nil || cursor != fmt.Sprintf(cursorFormat, end.Number, end.Index) {
+		return end, api.NewError(api.CodeBadRequest, "cursor %q is not the next_cursor of a page", cursor)
+	}
+	if head := s.Ledger.Store.GetHead().Header.Number; end.Number > head {
+		return end, api.NewError(api.CodeNotReady, "cursor %q is above this node's latest number %d", cursor, head)
+	}
+	return end, nil
 }

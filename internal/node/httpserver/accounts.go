@@ -44,13 +44,13 @@ func (s *Server) listAccountTransactions(_ http.ResponseWriter, request *http.Re
 	if err != nil {
 		return response{}, err
 	}
-	page, nextCursor, err := s.producer.ListAccountTransactions(address, request.URL.Query().Get("cursor"), limit)
+	page, err := s.producer.ListAccountTransactions(address, request.URL.Query().Get("cursor"), limit)
 	if err != nil {
 		return response{}, err
 	}
-	list := s.newResultList(len(page))
-	list.NextCursor = nextCursor
-	for index, transaction := range page {
+	list := s.newResultList(len(page.Transactions))
+	list.NextCursor, list.FirstNumber = page.NextCursor, page.FirstNumber
+	for index, transaction := range page.Transactions {
 		list.Results[index].ID = transaction.Proof.Transfer.ComputeID(s.options.Chain.ID)
 		list.setResult(index, transaction)
 	}

@@ -94,6 +94,9 @@ func refineSchema(schema *huma.Schema, structType reflect.Type) {
 		if property.Items != nil {
 			property, fieldType = property.Items, fieldType.Elem()
 		}
+		if fieldType.Kind() == reflect.Pointer {
+			fieldType = fieldType.Elem()
+		}
 		switch {
 		case options == "string":
 			*property = huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]{1,20}$", Description: property.Description}

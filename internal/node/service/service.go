@@ -27,6 +27,15 @@ type Account struct {
 	Proof       protocol.AccountProof
 }
 
+// History is one page of an account's final transactions, newest first.
+type History struct {
+	Transactions []Transaction
+	// NextCursor is empty on the last page.
+	NextCursor string
+	// FirstNumber is the oldest block that this page and the next ones cover.
+	FirstNumber uint64
+}
+
 // Node is the part that both roles implement.
 type Node interface {
 	GetStatus() api.Status
@@ -49,8 +58,8 @@ type Producer interface {
 	SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error)
 	GetBlock(number uint64) (*protocol.Block, error)
 	// ListAccountTransactions returns up to limit final transactions from or to address, newest first.
-	// cursor is empty for the first page, and nextCursor is empty after the last.
-	ListAccountTransactions(address protocol.Address, cursor string, limit int) (page []Transaction, nextCursor string, err error)
+	// cursor is empty for the first page.
+	ListAccountTransactions(address protocol.Address, cursor string, limit int) (History, error)
 }
 
 // Checker is a host's service.

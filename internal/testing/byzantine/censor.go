@@ -139,9 +139,9 @@ func (s *censoringService) GetTransaction(id protocol.Hash) (service.Transaction
 	return transaction, err
 }
 
-func (s *censoringService) ListAccountTransactions(address protocol.Address, cursor string, limit int) ([]service.Transaction, string, error) {
+func (s *censoringService) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
 	if err := s.checkRead(address); err != nil {
-		return nil, "", err
+		return service.History{}, err
 	}
 	return s.Producer.ListAccountTransactions(address, cursor, limit)
 }

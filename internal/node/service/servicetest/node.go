@@ -166,7 +166,9 @@ func (p Producer) GetBlock(number uint64) (*protocol.Block, error) {
 }
 
 // ListAccountTransactions implements service.Producer. The cursor is the count of older transactions.
-func (p Producer) ListAccountTransactions(address protocol.Address, cursor string, limit int) (page []service.Transaction, nextCursor string, err error) {
+func (p Producer) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
+	var page []service.Transaction
+	var nextCursor string
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	for _, block := range p.blocks {
@@ -183,7 +185,7 @@ func (p Producer) ListAccountTransactions(address protocol.Address, cursor strin
 		page, nextCursor = page[len(page)-limit:], strconv.Itoa(len(page)-limit)
 	}
 	slices.Reverse(page)
-	return page, nextCursor, nil
+	return service.History{Transactions: page, NextCursor: nextCursor, FirstNumber: 1}, nil
 }
 
 // SubmitForInclusion implements service.Checker. It only makes the stateless checks.
