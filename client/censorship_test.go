@@ -15,7 +15,9 @@ import (
 
 func (f *fixture) requireListedThenFinal(sender *client.Sender) client.Payment {
 	f.t.Helper()
-	payment, err := sender.Send(f.ctx, newRequest("order", 5))
+	request := newRequest("order", 5)
+	request.IsNewKey = true
+	payment, err := sender.Send(f.ctx, request)
 	f.requireSuccess(err)
 	if !f.hasUpdate(matchState(client.StateListed)) || payment.Receipt.Certificate.Header.Number > payment.List.Proposal.Deadline() {
 		f.t.Fatalf("the payment was not listed, or missed its deadline: %+v", payment)

@@ -1,10 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -22,20 +20,20 @@ type chainRecord struct {
 
 // saveProgress makes the latest block or a conflict durable. It returns the conflict, if there is one.
 // Every result that depends on a certificate passes through it before the caller sees it.
-func (c *Client) saveProgress() error { return c.synchronizeChainRecord(context.Background(), nil) }
+func (c *Client) saveProgress() error { return c.synchronizeChainRecord(context.Background(), false) }
 
 // synchronizeChainRecord merges the stored record, which other processes may have advanced, with the verifier's state.
-// genesis is set only by Open, which alone may move the store to a successor.
-func (c *Client) synchronizeChainRecord(ctx context.Context, genesis *protocol.LightGenesis) error {
+// isOpening is set only by Open, which alone may move the store to a successor.
+func (c *Client) synchronizeChainRecord(ctx context.Context, isOpening bool) error {
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
 	if c.alarm.Err() != nil {
 		return context.Cause(c.alarm)
 	}
-	if genesis == nil && c.verifier.CheckConflict() == nil && c.getLatestNumber() == c.savedNumber {
+	if !isOpening && c.verifier.CheckConflict() == nil && c.getLatestNumber() == c.savedNumber {
 		return nil
 	}
-	err := c.updateChainRecord(ctx, genesis)
+	err := c.updateChainRecord(ctx, isOpening)
 	if conflict, isConflict := errors.AsType[*ConflictError](c.verifier.CheckConflict()); isConflict {
 		c.raiseAlarm(conflict)
 		if c.config.OnConflict != nil {
@@ -46,7 +44,7 @@ func (c *Client) synchronizeChainRecord(ctx context.Context, genesis *protocol.L
 	return err
 }
 
-func (c *Client) updateChainRecord(ctx context.Context, genesis *protocol.LightGenesis) error {
+func (c *Client) updateChainRecord(ctx context.Context, isOpening bool) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	unlock, err := c.config.Store.Lock(ctx, chainRecordKey)
@@ -54,15 +52,15 @@ func (c *Client) updateChainRecord(ctx context.Context, genesis *protocol.LightG
 		return err
 	}
 	defer unlock()
-	stored, err := loadRecord[chainRecord](c.config.Store, chainRecordKey)
+	stored, err := loadRecord[chainRecord](c.config.Store, chainRecordKey, uncheckedVersion)
 	switch {
 	case err != nil || stored == nil:
 	case stored.ChainID == c.chain.ID:
 		err = c.restoreChainRecord(stored)
-	case genesis == nil:
-		err = newMovedStoreError(stored)
+	case !isOpening:
+		err = &StoreChainError{stored.ChainID, errStoreMoved}
 	default:
-		err = c.checkSuccession(stored, genesis)
+		err = c.checkSuccession(stored)
 	}
 	if err != nil {
 		return err
@@ -79,39 +77,12 @@ func (c *Client) updateChainRecord(ctx context.Context, genesis *protocol.LightG
 	return nil
 }
 
-func newMovedStoreError(stored *chainRecord) error {
-	return fmt.Errorf("another client has moved the store to chain %s", stored.ChainID)
-}
-
-// checkStoredChain fails if the store has moved to a successor. A halted chain yields no new block, so
-// saveProgress would never notice.
-func (c *Client) checkStoredChain() error {
-	stored, err := loadRecord[chainRecord](c.config.Store, chainRecordKey)
-	if stored != nil && stored.ChainID != c.chain.ID {
-		return newMovedStoreError(stored)
-	}
-	return err
-}
-
 // restoreChainRecord passes the stored certificates to the verifier, which keeps any conflict among them.
 func (c *Client) restoreChainRecord(stored *chainRecord) error {
 	for _, encoded := range append(stored.Conflict, stored.Latest) {
 		if _, err := c.verifier.VerifyCertificate(encoded); err != nil && c.verifier.CheckConflict() == nil {
-			return fmt.Errorf("stored record %s is damaged: %w", chainRecordKey, err)
+			return newDamageError(chainRecordKey, err)
 		}
-	}
-	return nil
-}
-
-// checkSuccession checks that genesis continues the stored chain from a block that reverts nothing seen final.
-func (c *Client) checkSuccession(stored *chainRecord, genesis *protocol.LightGenesis) error {
-	var latest protocol.Certificate
-	_, predecessor, err := loadGenesis(c.config.Store, stored.ChainID)
-	if err = cmp.Or(err, protocol.Decode(stored.Latest, &latest)); err == nil {
-		err = genesis.VerifySuccession(predecessor, &latest.Header)
-	}
-	if err != nil {
-		return fmt.Errorf("the store holds chain %s, and the pinned chain %s is not an acceptable successor: %w", stored.ChainID, c.chain.ID, err)
 	}
 	return nil
 }

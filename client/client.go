@@ -19,6 +19,9 @@ type Config struct {
 	GenesisHash protocol.Hash
 	// Genesis, if set, saves the download. It is checked against GenesisHash.
 	Genesis *protocol.LightGenesis
+	// Predecessors are geneses of earlier chains that Store lacks: those between its chain and the pinned one, and
+	// those whose receipts are to be verified. Each is checked against the hash that its successor names.
+	Predecessors []*protocol.LightGenesis
 	// Endpoints are API URLs of producers and checker hosts. Without hosts a censored transfer cannot be listed.
 	// Without any endpoint the client only verifies receipts.
 	Endpoints []string
@@ -85,15 +88,14 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	c := newClient(&chainView{config: config}, endpoints)
 	c.alarm, c.raiseAlarm = context.WithCancelCause(context.Background())
 	endpoints.discoverRoles(ctx, config.GenesisHash, max(config.HedgeDelay, minHedgeDelay), max(config.HedgeDelay, initialHedgeDelay))
-	genesis, err := c.openGenesis(ctx)
-	if err != nil {
+	if err := c.openGenesis(ctx); err != nil {
 		return nil, err
 	}
 	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.BlockInterval())
 	c.answerTimer, c.receiptTimer = NewHedgeTimers(c.chain, config.HedgeDelay)
 	c.pageTimer = NewHedgeTimer(time.Second, max(config.HedgeDelay, initialHedgeDelay))
 	c.verifier = NewVerifier(c.chain, config.OnCertificate)
-	if err := c.synchronizeChainRecord(ctx, genesis); err != nil {
+	if err := c.synchronizeChainRecord(ctx, true); err != nil {
 		return nil, err
 	}
 	return c, nil

@@ -51,7 +51,7 @@ func TestMerchantAcceptsOnlyTheExpectedExecutedPayment(t *testing.T) {
 		}
 	}
 	encoded := protocol.Encode(block.BuildReceipt(0))
-	_, err := merchant.VerifyPayment(encoded, client.Expectation{Recipient: recipient, Amount: 5})
+	_, err := merchant.VerifyPayment(encoded, client.Expectation{Recipient: recipient, Amount: 5, AllowAnyOrder: true})
 	f.requireSuccess(err)
 	for index := range encoded {
 		encoded[index] ^= 1

@@ -46,14 +46,14 @@ func FuzzVerifyResultsAcceptsOnlyTheChainsTransfer(f *testing.F) {
 }
 
 func FuzzStoredPaymentRoundTrips(f *testing.F) {
-	seed, _ := json.Marshal(encodePayment(&Payment{IdempotencyKey: "order", State: StateListed, List: &protocol.InclusionList{}}))
+	seed, _ := json.Marshal(encodePayment(&Payment{IdempotencyKey: "order", State: StateListed, List: &protocol.InclusionList{}}, nil))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		var record paymentRecord
 		if json.Unmarshal(stored, &record) != nil {
 			return
 		}
-		if payment, err := decodePayment(&record); err == nil && !bytes.Equal(encodePayment(payment).Transfer, record.Transfer) {
+		if payment, err := decodePayment(&record, nil); err == nil && !bytes.Equal(encodePayment(payment, map[uint64][]byte{}).Transfer, record.Transfer) {
 			t.Fatalf("the transfer changed: %+v", payment)
 		}
 	})

@@ -31,23 +31,24 @@ func loadGenesis(store Store, hash protocol.Hash) (*protocol.LightGenesis, *prot
 }
 
 // openGenesis sets c.chain. It replaces a missing or damaged cache.
-func (c *Client) openGenesis(ctx context.Context) (genesis *protocol.LightGenesis, err error) {
+func (c *Client) openGenesis(ctx context.Context) error {
 	hash := c.config.GenesisHash
-	if genesis, c.chain, err = loadGenesis(c.config.Store, hash); err == nil && c.verifyPredecessorCertificate(genesis) == nil {
-		return genesis, nil
+	genesis, chain, err := loadGenesis(c.config.Store, hash)
+	if c.chain = chain; err == nil && c.verifyPredecessorCertificate(genesis) == nil {
+		return nil
 	}
 	if genesis = c.config.Genesis; genesis == nil {
 		if genesis, err = c.downloadGenesis(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if c.chain, err = genesis.Open(hash); err != nil {
-		return nil, err
+		return err
 	}
 	if err := c.verifyPredecessorCertificate(genesis); err != nil {
-		return nil, err
+		return err
 	}
-	return genesis, c.config.Store.Save(formatGenesisKey(hash), protocol.Encode(genesis))
+	return c.config.Store.Save(formatGenesisKey(hash), protocol.Encode(genesis))
 }
 
 // DownloadGenesis returns the light genesis with config.GenesisHash from config.Endpoints. It stores nothing,

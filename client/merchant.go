@@ -8,19 +8,28 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// Expectation is the payment that a merchant asked for.
+// Expectation is the payment that a merchant asked for. A receipt stays valid for ever, so an earlier order's would
+// pass for a new order of the same amount: one of Memo, IdempotencyKey and AllowAnyOrder is required.
 type Expectation struct {
 	Recipient protocol.Address
 	Amount    uint64
-	// Memo is compared if it is not nil. A memo that is unique to the order stops a payer from showing an old receipt.
+	// Memo is compared, without the reference, if it is not nil. It must be unique to the order, and so not empty.
 	Memo *string
+	// IdempotencyKey, if set, is the key that the payer had to use. It is compared through the reference.
+	IdempotencyKey string
+	// AllowAnyOrder states that the merchant itself accepts each Receipt.ID only once.
+	AllowAnyOrder bool
 }
+
+// ErrNoOrder reports an Expectation that any earlier order's receipt would meet.
+var ErrNoOrder = errors.New("an earlier order's receipt would pass: set Expectation.Memo, IdempotencyKey or AllowAnyOrder")
 
 // ErrUnexpectedPayment is wrapped by the error for a genuine receipt that does not prove the expected payment.
 var ErrUnexpectedPayment = errors.New("the receipt does not prove the expected payment")
 
 // Check returns nil if receipt proves that exactly the expected amount reached the recipient.
 func (e *Expectation) Check(receipt *Receipt) error {
+	memo, reference := protocol.SplitMemo(receipt.Proof.Transfer.Memo)
 	switch transfer := &receipt.Proof.Transfer; {
 	case receipt.Proof.Result != protocol.ResultExecuted:
 		return fmt.Errorf("%w: the result is %s, so no money moved", ErrUnexpectedPayment, receipt.Proof.Result)
@@ -28,15 +37,29 @@ func (e *Expectation) Check(receipt *Receipt) error {
 		return fmt.Errorf("%w: the recipient is %s, expected %s", ErrUnexpectedPayment, transfer.Recipient, e.Recipient)
 	case transfer.Amount != e.Amount:
 		return fmt.Errorf("%w: the amount is %d, expected %d", ErrUnexpectedPayment, transfer.Amount, e.Amount)
-	case e.Memo != nil && transfer.Memo != *e.Memo:
-		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, transfer.Memo, *e.Memo)
+	case e.Memo != nil && memo != *e.Memo:
+		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, memo, *e.Memo)
+	case e.IdempotencyKey != "" && (reference == nil || *reference != protocol.DeriveReference(transfer.Sender, e.IdempotencyKey)):
+		return fmt.Errorf("%w: its reference is not that of order %q", ErrUnexpectedPayment, e.IdempotencyKey)
+	case (e.Memo == nil || *e.Memo == "") && e.IdempotencyKey == "" && !e.AllowAnyOrder:
+		return ErrNoOrder
 	}
 	return nil
 }
 
-// VerifyReceipt checks an encoded receipt of any result, without a request.
+// VerifyReceipt checks an encoded receipt of any result, without a request. It accepts a predecessor's receipt
+// if the pinned chain continues from that block or a later one.
 func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
-	receipt, err := c.verifier.VerifyReceipt(encoded)
+	var decoded protocol.Receipt
+	verifier, header := c.verifier, &decoded.Certificate.Header
+	if protocol.Decode(encoded, &decoded) == nil && header.ChainID != c.chain.ID {
+		ancestor, err := c.findAncestor(header.ChainID, header)
+		if err != nil {
+			return nil, err
+		}
+		verifier = NewVerifier(ancestor, nil)
+	}
+	receipt, err := verifier.VerifyReceipt(encoded)
 	if err = cmp.Or(c.saveProgress(), err); err != nil {
 		return nil, err
 	}
@@ -44,7 +67,6 @@ func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
 }
 
 // VerifyPayment checks, without a request, that an encoded receipt proves the expected payment.
-// One receipt verifies any number of times, so a merchant must accept each Receipt.ID only once.
 func (c *Client) VerifyPayment(encoded []byte, expected Expectation) (*Receipt, error) {
 	receipt, err := c.VerifyReceipt(encoded)
 	if err == nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,56 +17,90 @@ import (
 // account, which takes the nonce of an expired transfer so that later ones can execute. It costs min_fee.
 const GapKeyPrefix = "nonce-gap/"
 
-// prepareToSign learns the account's nonce and a recent block number. Once the nonce is known,
-// a refused or slow read delays the payment by at most two hedge delays.
-// refusal is set if the read of the account failed at every producer, other than by a timeout or an older block.
-func (s *Sender) prepareToSign(ctx context.Context) (refusal, _ error) {
-	startTime := time.Now()
-	select {
-	case s.preparationSlot <- struct{}{}:
-		defer func() { <-s.preparationSlot }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	s.mutex.Lock()
-	isNonceKnown, isBusy := s.isNonceKnown, len(s.trackers) > 0
-	s.mutex.Unlock()
-	c := s.client
-	readDeadline := startTime.Add(requestTimeout / 4)
-	if isNonceKnown {
-		readDeadline = startTime.Add(2 * max(c.answerTimer.GetDelay(), initialHedgeDelay))
-	}
-	var readError error
-	if !isNonceKnown || !isBusy {
-		readContext, cancel := context.WithDeadline(ctx, readDeadline)
+// maxProofAge is how long an idle sender signs without reading its nonce again.
+const maxProofAge = 2 * time.Minute
+
+// nonceState is what a sender knows of its account's nonces.
+type nonceState struct {
+	// Next is a proven lower bound of the account's nonce. IsKnown is set once it comes from a read or IsKeyUnused.
+	Next    uint64 `json:"next,string"`
+	IsKnown bool   `json:"known"`
+	// Recorded is the lowest nonce that this store has neither signed nor read from the history.
+	// If Next is higher, another device or a lost store has made payments.
+	Recorded uint64 `json:"recorded,string"`
+}
+
+// preparation is the outcome of prepareToSign.
+type preparation struct {
+	// isNonceAssumed is set if a recent proof made the read of the account unnecessary.
+	isNonceAssumed bool
+	// refusal is set if the read failed at every producer, other than by a timeout or an older block.
+	refusal error
+}
+
+// prepareToSign learns the account's nonce and a recent block number, unless a producer has proved them recently
+// and mustRead is not set. Once the nonce is known, a refused or slow read delays the payment by at most two hedge delays.
+func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared preparation, err error) {
+	c, startTime := s.client, time.Now()
+	err = s.preparations.run(ctx, -1, func(ctx context.Context) error {
+		s.mutex.Lock()
+		isNonceKnown, maxAge := s.nonces.IsKnown, maxProofAge
+		// A first transfer with an outdated nonce cannot execute. One behind it could, and repeat another device's payment.
+		if len(s.byNonce) > 0 {
+			maxAge = c.getInclusionDelay()
+		}
+		prepared.isNonceAssumed = !mustRead && time.Since(s.proofTime).Abs() < maxAge
+		s.mutex.Unlock()
+		if prepared.isNonceAssumed {
+			return nil
+		}
+		readTimeout := requestTimeout / 4
+		if isNonceKnown {
+			readTimeout = 2 * max(c.answerTimer.GetDelay(), initialHedgeDelay)
+		}
+		readContext, cancel := context.WithDeadline(ctx, startTime.Add(readTimeout))
 		defer cancel()
-		var account *Account
-		if account, readError = c.requestAccount(readContext, s.address); account != nil {
+		account, readError := c.requestAccount(readContext, s.address)
+		if readError == nil {
 			s.observeAccount(account)
-			return nil, nil
+			_ = s.scanHistory(readContext, false) // another device may have used the nonce of an open payment
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.recordProof(account.Certificate)
+			return nil
 		}
 		if readContext.Err() == nil && !errors.Is(readError, ErrOlderBlock) {
-			refusal = readError
+			prepared.refusal = readError
 		}
-	}
-	if !c.isRecent(&c.GetLatestCertificate().Header) {
-		if _, err := c.RefreshLatestCertificate(ctx); err != nil {
-			return nil, fmt.Errorf("reading the latest block: %w", err)
+		if !c.isRecent(&c.GetLatestCertificate().Header) {
+			if _, err := c.RefreshLatestCertificate(ctx); err != nil {
+				return fmt.Errorf("reading the latest block: %w", err)
+			}
 		}
-	}
-	if !isNonceKnown {
-		if _, err := s.readAccountThroughCheckers(ctx); err != nil {
-			return nil, fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
+		if !isNonceKnown {
+			if _, err := s.readAccountThroughCheckers(ctx); err != nil {
+				return fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
+			}
 		}
-	}
-	return refusal, nil
+		return nil
+	})
+	return prepared, err
+}
+
+// recordProof uses the wall clock, because the monotonic one stops while a device is suspended. The caller holds the mutex.
+func (s *Sender) recordProof(certificate *protocol.Certificate) {
+	s.proofTime, s.proofNumber = time.Now().Round(0), certificate.Header.Number
 }
 
 // readAccountThroughCheckers gets the account's state when producers refuse reads. It lists a transfer whose nonce
 // can never execute, because a host serves the proof of the sender of a transfer that it listed.
 func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, error) {
 	c, minimumNumber := s.client, s.client.getLatestNumber()
+	s.mutex.Lock()
 	probe := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: c.chain.MinFee, Nonce: math.MaxUint64, Expiry: s.computeExpiry(0)}
+	s.mutex.Unlock()
+	// A host would answer a repeated probe with the state of its first listing.
+	probe.Memo = rand.Text()
 	id := probe.Sign(c.chain.ID, s.key)
 	hosts := c.endpoints.sampleEndpoints(api.RoleChecker)
 	// The deadline of a list is at most this far away.
@@ -93,45 +126,39 @@ func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, erro
 func (s *Sender) observeAccount(account *Account) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.nextNonce, s.isNonceKnown = max(s.nextNonce, account.Nonce), true
+	if !s.nonces.IsKnown { // Recorded may come from an unchecked version 1 record
+		s.nonces.Recorded = min(s.nonces.Recorded, account.Nonce+uint64(len(s.byNonce)))
+	}
+	s.nonces.Next, s.nonces.IsKnown = max(s.nonces.Next, account.Nonce), true
 	if s.account == nil || account.GetCompleteNumber() > s.account.GetCompleteNumber() {
 		s.account = account
 	}
 }
 
-// consumeNonce raises nextNonce for a closed payment whose nonce is used. The caller holds the mutex.
-func (s *Sender) consumeNonce(closed *Payment) {
-	if closed.State != StateExpired {
-		s.nextNonce = max(s.nextNonce, closed.Transfer.Nonce+1)
-	}
+func (s *Sender) getFunds() *Account {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.account
 }
 
 // findFreeNonce returns the lowest unused nonce that no open payment holds. The caller holds the mutex.
 func (s *Sender) findFreeNonce() uint64 {
-	isHeld := make(map[uint64]bool, len(s.trackers))
-	for _, open := range s.trackers {
-		isHeld[open.payment.Transfer.Nonce] = true
+	for s.freeNonce = max(s.freeNonce, s.nonces.Next); s.byNonce[s.freeNonce] != nil; {
+		s.freeNonce++
 	}
-	nonce := s.nextNonce
-	for isHeld[nonce] {
-		nonce++
-	}
-	return nonce
+	return s.freeNonce
 }
 
 // fillNonceGaps takes each free nonce below that of an open payment that can still execute. The caller holds the mutex.
 func (s *Sender) fillNonceGaps() {
-	chain, latest := s.client.chain, s.client.getLatestNumber()
-	for s.lifetime.Err() == nil {
-		nonce := s.findFreeNonce()
-		isBlocked := func(open *tracker) bool {
-			payment := &open.payment
-			return payment.Transfer.Nonce > nonce && payment.Transfer.Expiry > latest && payment.ChainID == chain.ID && !strings.HasPrefix(payment.IdempotencyKey, GapKeyPrefix)
+	latest, highestNonce := s.client.getLatestNumber(), uint64(0)
+	for nonce, open := range s.byNonce {
+		if open.getLastNumber() > latest && !strings.HasPrefix(open.payment.IdempotencyKey, GapKeyPrefix) {
+			highestNonce = max(highestNonce, nonce)
 		}
-		if !slices.ContainsFunc(s.trackers, isBlocked) {
-			return
-		}
-		filler := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: chain.MinFee, Nonce: nonce, Expiry: s.computeExpiry(0)}
-		_, _ = s.signPayment(GapKeyPrefix+rand.Text(), filler, time.Now(), nil) // a failed write ends the lifetime
+	}
+	for s.nonces.IsKnown && s.findFreeNonce() < highestNonce {
+		filler := &PaymentRequest{IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1}
+		s.trackPayment(s.deriveReference(filler.IdempotencyKey), s.signRequest(filler))
 	}
 }

@@ -48,6 +48,11 @@ var (
 	ErrUnresolved = errors.New("the payment may have executed, but no endpoint serves its receipt")
 	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount, fee or memo.
 	ErrKeyReused = errors.New("the idempotency key belongs to a different payment")
+	// ErrIncompleteHistory reports that the key has paid outside this store, and that no endpoint serves all of those
+	// transfers, so one of them may be the requested payment. See PaymentRequest.IsNewKey.
+	ErrIncompleteHistory = errors.New("no endpoint proves that the order is unpaid")
+	// ErrHighFee reports a fee that needs PaymentRequest.AllowHighFee.
+	ErrHighFee = errors.New("the fee is implausibly high")
 	// ErrUnknownPayment reports an idempotency key that names no payment.
 	ErrUnknownPayment = errors.New("no payment has the idempotency key")
 	// ErrTooManyPayments reports that the sender already tracks its maximum of open payments.
@@ -59,12 +64,18 @@ var (
 // PaymentRequest describes one payment.
 type PaymentRequest struct {
 	// IdempotencyKey names the payment, such as an order ID, and is required. A repeated request returns
-	// the first one's payment and never signs again, also after a restart.
+	// the first one's payment and never pays again, also after a restart or from another store.
 	IdempotencyKey string
-	Recipient      protocol.Address
-	Amount         uint64
+	// IsNewKey states that no other store has paid under IdempotencyKey, as for a key that this device generated.
+	// The sender then does not search the payments that were made outside its store.
+	IsNewKey  bool
+	Recipient protocol.Address
+	Amount    uint64
 	// Fee is raised to the chain's min_fee.
-	Fee  uint64
+	Fee uint64
+	// AllowHighFee permits a fee above 10 times min_fee that is at least Amount, or that the balance cannot cover with it.
+	AllowHighFee bool
+	// Memo has at most protocol.MaxMemoTextSize bytes. The transfer's memo also holds the key's reference.
 	Memo string
 	// ExpiryBlocks is the count of blocks after the latest that may execute the transfer. The default spans 2 minutes.
 	ExpiryBlocks uint64
@@ -87,6 +98,28 @@ type Payment struct {
 	Replacement    *Receipt
 	// LastError is the latest reason for which producers did not accept the transfer. It proves nothing.
 	LastError error
+}
+
+// setReceipt closes the payment with an executed or failed receipt. If that is of another device's transfer for the
+// same order, the payment takes that transfer, without a signature.
+func (p *Payment) setReceipt(receipt *Receipt) {
+	if receipt.ID != p.ID {
+		*p = Payment{IdempotencyKey: p.IdempotencyKey, ChainID: receipt.Certificate.Header.ChainID, ID: receipt.ID, Transfer: receipt.Proof.Transfer}
+	}
+	if p.State, p.Receipt = StateFailed, receipt; receipt.Proof.Result == protocol.ResultExecuted {
+		p.State = StateFinal
+	}
+}
+
+// selectOpenState keeps a payment listed until a block is known to have skipped it under that list.
+func (p *Payment) selectOpenState(isHalted bool) State {
+	switch {
+	case isHalted:
+		return StateHalted
+	case p.List == nil || p.SkippedReceipt != nil && p.SkippedReceipt.Certificate.Header.Number >= p.List.Proposal.Deadline():
+		return StatePending
+	}
+	return StateListed
 }
 
 // checkExecuted returns nil for StateFinal, and otherwise the error for a state that is not open.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -18,29 +19,47 @@ type PaymentPage struct {
 	Receipts []*Receipt
 	// NextCursor is empty after the last page.
 	NextCursor string
+	// FirstNumber is the oldest block that the endpoint claims to cover, or 0 if it states none.
+	FirstNumber uint64
 }
+
+// IsTruncated reports whether this is the last page although older transactions may exist.
+func (p *PaymentPage) IsTruncated() bool { return p.NextCursor == "" && p.FirstNumber > 1 }
 
 // ListPayments returns up to limit verified transactions from or to address. cursor is empty for the first page.
 // Each element is proved, but no proof shows that an endpoint left none out: GetAccount gives the true balance.
+// The page IsTruncated only if no producer that answers has an older history.
 func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
-	limit = cmp.Or(limit, defaultPageSize)
-	return requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, nil, func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
-		list, err := endpoint.ListAccountTransactions(ctx, address, cursor, limit)
-		if err != nil {
-			return nil, err
+	getCoverage := func(page *PaymentPage) uint64 { return math.MaxUint64 - page.FirstNumber }
+	page, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, getCoverage, func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
+		page, err := c.readPaymentPage(ctx, endpoint, address, cursor, cmp.Or(limit, defaultPageSize))
+		if err == nil && page.IsTruncated() {
+			err = fmt.Errorf("%s: its history starts at number %d", endpoint.URL, page.FirstNumber)
 		}
-		if len(list.Results) > limit {
-			return nil, fmt.Errorf("%s: %w: %d transactions, limit is %d", endpoint.URL, ErrBadResponse, len(list.Results), limit)
-		}
-		receipts, err := c.verifier.VerifyResults(list)
-		if err == nil {
-			err = checkPaymentPage(address, receipts)
-		}
-		if err != nil {
-			return nil, endpoint.wrapError(err)
-		}
-		return &PaymentPage{Receipts: receipts, NextCursor: list.NextCursor}, nil
+		return page, err
 	})
+	if page != nil && ctx.Err() == nil {
+		return page, nil
+	}
+	return nil, cmp.Or(err, ctx.Err())
+}
+
+func (c *Client) readPaymentPage(ctx context.Context, endpoint *Endpoint, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
+	list, err := endpoint.ListAccountTransactions(ctx, address, cursor, limit)
+	if err != nil {
+		return nil, err
+	}
+	if len(list.Results) > limit {
+		return nil, fmt.Errorf("%s: %w: %d transactions, limit is %d", endpoint.URL, ErrBadResponse, len(list.Results), limit)
+	}
+	receipts, err := c.verifier.VerifyResults(list)
+	if err == nil {
+		err = checkPaymentPage(address, receipts)
+	}
+	if err != nil {
+		return nil, endpoint.wrapError(err)
+	}
+	return &PaymentPage{Receipts: receipts, NextCursor: list.NextCursor, FirstNumber: list.FirstNumber}, nil
 }
 
 // checkPaymentPage checks that each receipt involves address, and that positions strictly fall, so that none repeats.

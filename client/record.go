@@ -1,39 +1,66 @@
 package client
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// recordVersion is the version of every JSON record in a Store.
-const recordVersion = 1
+// The versions of the JSON records in a Store. Version 1 has no checksum, so its readers verify what it holds.
+const (
+	uncheckedVersion = 1
+	recordVersion    = 2
+)
 
-// envelope is the stored form of a record.
-type envelope[T any] struct {
-	Version int `json:"version"`
-	Record  *T  `json:"record"`
+// ErrDamagedStore is wrapped by the error for a stored record that is not what the client wrote.
+var ErrDamagedStore = errors.New("the store is damaged")
+
+func newDamageError(key string, cause error) error {
+	return fmt.Errorf("%w: record %s: %w; restore the whole store from a backup, or use a new one", ErrDamagedStore, key, cause)
+}
+
+// computeChecksum covers key, so that a record under another name is damaged too.
+func computeChecksum(key string, record []byte) protocol.Hash {
+	return sha256.Sum256(append([]byte(key+"\n"), record...))
 }
 
 // loadRecord returns nil if key has no value. A damaged record is an error, never an empty one.
-func loadRecord[T any](store Store, key string) (*T, error) {
+func loadRecord[T any](store Store, key string, minVersion int) (*T, error) {
 	encoded, err := store.Load(key)
 	if err != nil || encoded == nil {
 		return nil, err
 	}
-	var stored envelope[T]
-	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return nil, fmt.Errorf("stored record %s is damaged: %w", key, err)
+	var envelope struct {
+		Version  int             `json:"version"`
+		Checksum protocol.Hash   `json:"sha256"`
+		Record   json.RawMessage `json:"record"`
 	}
-	if stored.Version != recordVersion || stored.Record == nil {
-		return nil, fmt.Errorf("stored record %s is empty or has version %d, expected %d", key, stored.Version, recordVersion)
+	record := new(T)
+	switch err = json.Unmarshal(encoded, &envelope); {
+	case err != nil:
+	case envelope.Version < minVersion || envelope.Version > recordVersion:
+		err = fmt.Errorf("the version is %d, expected %d", envelope.Version, recordVersion)
+	case envelope.Version != uncheckedVersion && envelope.Checksum != computeChecksum(key, envelope.Record):
+		err = errors.New("the checksum does not match")
+	default:
+		decoder := json.NewDecoder(bytes.NewReader(envelope.Record))
+		decoder.DisallowUnknownFields()
+		err = decoder.Decode(record)
 	}
-	return stored.Record, nil
+	if err != nil {
+		return nil, newDamageError(key, err)
+	}
+	return record, nil
 }
 
-func saveRecord[T any](store Store, key string, record *T) error {
-	encoded, err := json.Marshal(envelope[T]{Version: recordVersion, Record: record})
+func saveRecord(store Store, key string, record any) error {
+	encoded, err := json.Marshal(record)
 	if err == nil {
-		err = store.Save(key, encoded)
+		err = store.Save(key, fmt.Appendf(nil, `{"version":%d,"sha256":"%s","record":%s}`, recordVersion, computeChecksum(key, encoded), encoded))
 	}
 	if err != nil {
 		return fmt.Errorf("saving record %s: %w", key, err)

@@ -5,125 +5,114 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	// maxSearchPages and searchPageSize bound the search of the account's history for the transfer that used a nonce.
-	maxSearchPages = 10
-	searchPageSize = 100
-)
+// maxReceiptLookups bounds the payments whose receipts one round requests from every endpoint.
+const maxReceiptLookups = 16
 
-// watchChain reports a halt, and closes the payment when the chain proves that it cannot execute.
-// It sends no request for a payment that is final within the inclusion delay.
-func (t *tracker) watchChain() {
-	c := t.client
-	select {
-	case <-time.After(t.options.InclusionDelay):
-	case <-t.scope.Done():
-	}
-	number, progressTime := c.getLatestNumber(), t.startTime
-	var firstSearchTime time.Time
-	for ; t.scope.Err() == nil; timing.Sleep(t.scope, min(c.chain.BlockInterval(), c.config.HaltTimeout/4)) {
-		// Endpoints that do not answer look like a halt, and neither ends the payment.
-		_, _ = c.RefreshLatestCertificate(t.scope)
-		if latest := c.getLatestNumber(); latest > number {
-			number, progressTime = latest, time.Now()
-		}
-		t.updatePayment(func(payment *Payment) {
-			payment.State = t.selectOpenState(payment, time.Since(progressTime) > c.config.HaltTimeout)
-		})
-		if t.checkNonce(number) && !t.searchNonceUser() {
-			if firstSearchTime.IsZero() {
-				firstSearchTime = time.Now()
-			} else if time.Since(firstSearchTime) > c.config.HaltTimeout {
-				t.updatePayment(func(payment *Payment) { payment.State = StateUnresolved })
+// resolvePayments closes the late payments whose nonce or expiry the chain has passed. It sends no request for others.
+func (s *Sender) resolvePayments() {
+	for s.lifetime.Err() == nil {
+		retries := backoff{minRetryDelay / 2, min(maxRetryDelay, s.client.config.HaltTimeout/2)}
+		for s.lifetime.Err() == nil {
+			if hasOverdue, hasUsed := s.checkNonce(), s.searchUsedNonces(); !hasOverdue && !hasUsed {
+				break
 			}
+			retries.sleep(s.lifetime, nil)
+		}
+		select {
+		case <-s.resolveSignal:
+		case <-s.lifetime.Done():
 		}
 	}
 }
 
-// selectOpenState keeps a payment listed until a block is known to have skipped it under that list.
-func (t *tracker) selectOpenState(payment *Payment, isHalted bool) State {
-	switch {
-	case isHalted:
-		return StateHalted
-	case payment.List == nil || payment.SkippedReceipt != nil && payment.SkippedReceipt.Certificate.Header.Number >= payment.List.Proposal.Deadline():
-		return StatePending
+// getLastNumber returns the last block that can execute the transfer. No block of a successor chain can execute
+// one that was signed for its predecessor.
+func (t *tracker) getLastNumber() uint64 {
+	if t.payment.ChainID != t.sender.client.chain.ID {
+		return 0
 	}
-	return StateListed
+	return t.payment.Transfer.Expiry
 }
 
-// checkNonce closes a provably expired payment, and reports whether the nonce is provably used.
-func (t *tracker) checkNonce(latestNumber uint64) (isUsed bool) {
-	t.mutex.Lock()
-	isUsed = t.nextNonce > t.transfer.Nonce
-	t.mutex.Unlock()
-	// No block of a successor chain can execute a transfer that was signed for its predecessor.
-	lastNumber := t.transfer.Expiry
-	if t.isOfPredecessor {
-		lastNumber = 0
+// checkNonce reads the account if a payment's nonce is suspect or its expiry has passed, which it reports.
+// It closes the payments that are provably expired.
+func (s *Sender) checkNonce() (hasOverdue bool) {
+	c, latest := s.client, s.client.getLatestNumber()
+	hasSuspect, minimumNumber := false, latest
+	s.mutex.Lock()
+	for nonce, t := range s.byNonce {
+		if t.isLate && nonce >= s.nonces.Next {
+			hasSuspect, t.isNonceSuspect = hasSuspect || t.isNonceSuspect || !s.nonces.IsKnown, false
+			hasOverdue, minimumNumber = hasOverdue || t.getLastNumber() <= latest, min(minimumNumber, t.getLastNumber())
+		}
 	}
-	isOverdue := latestNumber >= lastNumber
-	if isUsed || !t.isNonceSuspect.Swap(false) && !isOverdue {
-		return isUsed
-	}
-	account := t.readOwnAccount(isOverdue, lastNumber)
-	if account == nil {
+	s.mutex.Unlock()
+	if !hasSuspect && !hasOverdue {
 		return false
 	}
-	t.observeAccount(account)
-	if account.Nonce <= t.transfer.Nonce && account.GetCompleteNumber() >= lastNumber {
-		t.updatePayment(func(payment *Payment) { payment.State, payment.ExpiryProof = StateExpired, account })
-	}
-	return account.Nonce > t.transfer.Nonce
-}
-
-// readOwnAccount returns nil if no endpoint proves the account. For an overdue transfer it accepts only a state
-// that settles it, and goes through checkers if producers give none.
-func (t *tracker) readOwnAccount(isOverdue bool, lastNumber uint64) *Account {
-	c, minimumNumber := t.client, t.client.getLatestNumber()
-	if isOverdue {
-		minimumNumber = lastNumber
-	}
-	account, err := requestVerified(t.scope, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, nil, func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
-		return c.readAccount(ctx, endpoint, t.address, minimumNumber)
+	account, err := requestVerified(s.lifetime, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, nil, func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
+		return c.readAccount(ctx, endpoint, s.address, minimumNumber)
 	})
-	if err != nil && isOverdue {
-		account, _ = t.readAccountThroughCheckers(t.scope)
+	if err != nil && hasOverdue {
+		account, err = s.readAccountThroughCheckers(s.lifetime)
 	}
-	return account
+	if err != nil {
+		return hasOverdue
+	}
+	s.observeAccount(account)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for nonce, t := range s.byNonce {
+		if next := t.payment; account.Nonce <= nonce && account.GetCompleteNumber() >= t.getLastNumber() {
+			next.State, next.ExpiryProof = StateExpired, account
+			t.setPayment(next)
+		}
+	}
+	s.fillNonceGaps()
+	return hasOverdue
 }
 
-// searchNonceUser looks for the receipt of the transfer that used the nonce, and closes the payment if it finds one.
-func (t *tracker) searchNonceUser() (isFound bool) {
-	if t.isOfPredecessor {
+// listUsedPayments returns the late payments whose nonce is provably used, by transfer ID.
+func (s *Sender) listUsedPayments() map[protocol.Hash]*tracker {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	used := map[protocol.Hash]*tracker{}
+	for nonce, t := range s.byNonce {
+		if t.isLate && nonce < s.nonces.Next {
+			if used[t.payment.ID] = t; t.searchTime.IsZero() {
+				t.searchTime = time.Now()
+			}
+		}
+	}
+	return used
+}
+
+// searchUsedNonces looks for the transfers that used the nonces of late payments, and reports whether there were any.
+// A payment is unresolved once that has failed for HaltTimeout.
+func (s *Sender) searchUsedNonces() bool {
+	if len(s.listUsedPayments()) == 0 {
 		return false
 	}
-	if receipt, err := t.client.GetReceipt(t.scope, t.id); err == nil && receipt.Proof.Result != protocol.ResultSkipped {
-		t.applyReceipt(receipt)
-		return true
-	}
-	for pageCount, cursor := 0, ""; pageCount == 0 || cursor != "" && pageCount < maxSearchPages; pageCount++ {
-		page, err := t.client.ListPayments(t.scope, t.address, cursor, searchPageSize)
-		if err != nil {
-			return false
+	_ = s.scanHistory(s.lifetime, false) // what it does not find is looked up below
+	lookupCount := 0
+	for id, t := range s.listUsedPayments() {
+		receipt, err := s.client.GetReceipt(s.lifetime, id)
+		s.mutex.Lock()
+		switch next := t.payment; {
+		case next.ID != id || t.scope.Err() != nil:
+		case err == nil && receipt.Proof.Result != protocol.ResultSkipped:
+			t.applyReceipt(receipt)
+		case time.Since(t.searchTime) > s.client.config.HaltTimeout:
+			next.State = StateUnresolved
+			t.setPayment(next)
 		}
-		for _, receipt := range page.Receipts {
-			switch other := &receipt.Proof.Transfer; {
-			case other.Sender != t.transfer.Sender || other.Nonce > t.transfer.Nonce || receipt.Proof.Result == protocol.ResultSkipped:
-				continue
-			case other.Nonce < t.transfer.Nonce:
-				return false
-			case receipt.ID == t.id:
-				t.applyReceipt(receipt)
-			default:
-				t.updatePayment(func(payment *Payment) { payment.State, payment.Replacement = StateReplaced, receipt })
-			}
-			return true
+		s.mutex.Unlock()
+		if lookupCount++; lookupCount == maxReceiptLookups {
+			break
 		}
-		cursor = page.NextCursor
 	}
-	return false
+	return true
 }

@@ -3,9 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,18 +12,11 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	maxOpenPayments = 1024
-	// defaultExpiry is the default lifetime of a transfer, and minExpiryBlocks leaves time for several inclusion lists.
-	defaultExpiry   = 2 * time.Minute
-	minExpiryBlocks = 20
-)
-
 // SenderOptions configure a Sender. The zero value selects the defaults.
 type SenderOptions struct {
-	// InclusionDelay is the time from a request until a pending transfer also goes through checkers.
-	// It goes at once if every producer refuses it or the read of its account.
-	// Default: one block interval plus 500 ms.
+	// InclusionDelay is the least time from a request until a transfer that blocks pass by also goes through checkers.
+	// It does not apply if every producer refuses the read of the account.
+	// Default: one block interval plus 500 ms, or the measured time to a receipt if that is longer.
 	InclusionDelay time.Duration
 	// IsKeyUnused states that the key has signed nothing outside this store, as for a key that was just generated.
 	// The first payment then needs no read of the nonce. Without it, if producers refuse that first read,
@@ -36,61 +28,96 @@ type SenderOptions struct {
 }
 
 // Sender pays from one key. It tracks every open payment in the background, also those of an earlier process,
-// until Close. It is safe for concurrent use.
+// until Close. It is safe for concurrent use, and concurrent payments share their writes and requests.
 type Sender struct {
 	client  *Client
 	key     protocol.PrivateKey
 	address protocol.Address
 	options SenderOptions
+	journal *journal
+	resumed []Payment
 	// lifetime ends at Close, at a conflict or at a failed write, with that cause.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 	release  func()
-	// preparationSlot makes concurrent requests share one read of the nonce.
-	preparationSlot chan struct{}
+	// preparations and scans serialize the reads of the nonce and of the history.
+	preparations, scans         *sharedRequest
+	commitSignal, resolveSignal chan struct{}
 
-	// mutex guards the fields below and every tracker's payment, and is held across writes to the store.
-	mutex sync.Mutex
-	// nextNonce is a proven lower bound of the account's nonce if isNonceKnown.
-	nextNonce    uint64
-	isNonceKnown bool
+	// mutex guards the fields below and every tracker.
+	mutex  sync.Mutex
+	nonces nonceState
 	// account is the newest verified state, which also serves as a proof of funds. It may be nil.
 	account *Account
-	// trackers holds the open payments, oldest first.
-	trackers []*tracker
+	// proofTime is when a producer last proved the account's nonce, by a state or a receipt, at proofNumber.
+	proofTime   time.Time
+	proofNumber uint64
+	// byReference holds the payments that are open or whose closing is not yet durable, and byNonce the open ones.
+	byReference map[protocol.Reference]*tracker
+	byNonce     map[uint64]*tracker
+	// freeNonce is a lower bound of the nonces that no open payment holds.
+	freeNonce uint64
+	// changes await the next write, oldest first.
+	changes []change
 }
 
 // OpenSender waits until no other sender uses key with this store, and resumes the key's open payments.
 func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, options SenderOptions) (*Sender, error) {
-	options.InclusionDelay = cmp.Or(options.InclusionDelay, c.chain.BlockInterval()+500*time.Millisecond)
-	s := &Sender{client: c, key: key, address: key.PublicKey().Address(), options: options, isNonceKnown: options.IsKeyUnused, preparationSlot: make(chan struct{}, 1)}
+	s := &Sender{
+		client: c, key: key, address: key.PublicKey().Address(), options: options, nonces: nonceState{IsKnown: options.IsKeyUnused},
+		preparations: newSharedRequest(), scans: newSharedRequest(), commitSignal: make(chan struct{}, 1), resolveSignal: make(chan struct{}, 1),
+		byReference: map[protocol.Reference]*tracker{}, byNonce: map[uint64]*tracker{},
+	}
 	unlock, err := c.config.Store.Lock(ctx, formatSenderKey(s.address))
 	if err != nil {
 		return nil, err
 	}
-	open, err := s.loadState()
-	// Trackers take a payment of another chain for one of a predecessor, so the store must not be on a successor.
-	if err = cmp.Or(context.Cause(c.alarm), err, c.checkStoredChain()); err != nil {
+	// A payment of another chain counts as one of a predecessor, so the store must not be on a successor.
+	err = cmp.Or(context.Cause(c.alarm), c.checkStoredChain())
+	open, loadError := s.loadState()
+	if err = cmp.Or(err, loadError); err != nil {
 		unlock()
 		return nil, err
 	}
 	s.release = sync.OnceFunc(unlock)
 	s.lifetime, s.stop = context.WithCancelCause(c.alarm)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	slices.SortFunc(open, func(a, b *Payment) int { return cmp.Compare(a.Transfer.Nonce, b.Transfer.Nonce) })
+	var last *tracker
 	for _, payment := range open {
-		s.startTracker(s.addTracker(payment, time.Now()))
+		last, s.resumed = s.trackPayment(s.deriveReference(payment.IdempotencyKey), payment), append(s.resumed, *payment)
 	}
 	s.fillNonceGaps() // the earlier process may have stopped between an expiry and its filler
+	s.tasks.Go(s.commitChanges)
+	s.tasks.Go(s.resolvePayments)
+	if last != nil {
+		if _, err := last.waitUntilStored(); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
 	return s, nil
+}
+
+// loadState opens the journal, restores the nonces and returns the open payments.
+func (s *Sender) loadState() (open []*Payment, err error) {
+	var last *segment
+	if s.journal, last, err = openJournal(s.client.config.Store, s.address); err != nil {
+		return nil, err
+	}
+	if last == nil {
+		return s.loadVersion1Sender()
+	}
+	s.nonces = last.Nonces
+	if account, err := decodeAccount(last.Account); err == nil && account != nil && account.Certificate.Header.ChainID == s.client.chain.ID {
+		s.account = account
+	}
+	return s.journal.loadOpenPayments()
 }
 
 // Close stops tracking and releases the key's lock. Open payments may still execute; the next OpenSender resumes them.
 func (s *Sender) Close() {
-	s.mutex.Lock()
 	s.stop(ErrSenderClosed)
-	s.mutex.Unlock()
 	s.tasks.Wait()
 	s.release()
 }
@@ -98,140 +125,92 @@ func (s *Sender) Close() {
 // Address returns the paying account.
 func (s *Sender) Address() protocol.Address { return s.address }
 
+func (s *Sender) deriveReference(idempotencyKey string) protocol.Reference {
+	return protocol.DeriveReference(s.key.PublicKey(), idempotencyKey)
+}
+
 // Send is Start followed by Wait. The error is nil only if the payment's receipt proves that the money moved.
 // After any error that does not wrap ErrNotExecuted, retry with the same request and never with a new key.
 func (s *Sender) Send(ctx context.Context, request PaymentRequest) (Payment, error) {
-	payment, err := s.Start(ctx, request)
+	started, err := s.startPayments(ctx, []PaymentRequest{request})
 	if err != nil {
-		return payment, err
+		return Payment{}, err
 	}
-	return s.Wait(ctx, request.IdempotencyKey)
+	return started[0].waitUntilClosed(ctx)
 }
 
 // Start signs the transfer, stores it and starts sending it. For a known idempotency key it returns that payment.
 func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, error) {
-	startTime, chain := time.Now(), s.client.chain
-	transfer := protocol.Transfer{Recipient: request.Recipient, Amount: request.Amount, Fee: max(request.Fee, chain.MinFee), Memo: request.Memo}
-	if request.IdempotencyKey == "" {
-		return Payment{}, errors.New("PaymentRequest.IdempotencyKey is empty")
-	}
-	if err := chain.CheckTransferFields(&transfer); err != nil {
+	started, err := s.startPayments(ctx, []PaymentRequest{request})
+	if err != nil {
 		return Payment{}, err
 	}
-	s.mutex.Lock()
-	payment, err := s.resumePayment(&request)
-	s.mutex.Unlock()
-	if !errors.Is(err, ErrUnknownPayment) {
-		return payment, err
+	return started[0].waitUntilStored()
+}
+
+// findTracker returns nil if no payment has idempotencyKey. The caller holds the mutex.
+func (s *Sender) findTracker(idempotencyKey string) (*tracker, error) {
+	found, err := s.findByReference(s.deriveReference(idempotencyKey))
+	if found == nil && err == nil {
+		var payment *Payment
+		payment, err = s.loadVersion1Payment(idempotencyKey)
+		found = s.wrapClosedPayment(payment)
 	}
-	readError, err := s.prepareToSign(ctx)
-	if err != nil {
-		return Payment{}, fmt.Errorf("nothing was signed: %w", err)
+	if found != nil {
+		// A payment from the account's history has only its reference.
+		found.payment.IdempotencyKey, found.stored.IdempotencyKey = idempotencyKey, idempotencyKey
 	}
+	return found, err
+}
+
+func (s *Sender) findByReference(reference protocol.Reference) (*tracker, error) {
+	if found := s.byReference[reference]; found != nil {
+		return found, nil
+	}
+	payment, err := s.journal.loadPayment(reference)
+	return s.wrapClosedPayment(payment), err
+}
+
+func (s *Sender) getTracker(idempotencyKey string) (*tracker, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A concurrent request with the same key may have signed meanwhile.
-	if payment, err := s.resumePayment(&request); !errors.Is(err, ErrUnknownPayment) {
-		return payment, err
+	found, err := s.findTracker(idempotencyKey)
+	if found == nil && err == nil {
+		err = fmt.Errorf("%w %q", ErrUnknownPayment, idempotencyKey)
 	}
-	if len(s.trackers) >= maxOpenPayments {
-		return Payment{}, fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
-	}
-	transfer.Nonce, transfer.Expiry = s.findFreeNonce(), s.computeExpiry(request.ExpiryBlocks)
-	return s.signPayment(request.IdempotencyKey, transfer, startTime, readError)
-}
-
-func (s *Sender) computeExpiry(blockCount uint64) uint64 {
-	latest := s.client.getLatestNumber()
-	blockCount = cmp.Or(blockCount, max(uint64(defaultExpiry/s.client.chain.BlockInterval()), minExpiryBlocks))
-	return latest + min(blockCount, math.MaxUint64-latest)
-}
-
-// signPayment makes the signed transfer durable before anything sends it. The caller holds the mutex.
-func (s *Sender) signPayment(idempotencyKey string, transfer protocol.Transfer, startTime time.Time, readError error) (Payment, error) {
-	id := transfer.Sign(s.client.chain.ID, s.key)
-	added := s.addTracker(&Payment{IdempotencyKey: idempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending}, startTime)
-	if err := s.saveState(); err != nil {
-		return Payment{}, err
-	}
-	added.readError = readError
-	s.startTracker(added)
-	return added.payment, nil
-}
-
-// resumePayment returns the payment with the request's key, and tracks an unresolved one again. The caller holds the mutex.
-func (s *Sender) resumePayment(request *PaymentRequest) (Payment, error) {
-	if s.lifetime.Err() != nil {
-		return Payment{}, context.Cause(s.lifetime)
-	}
-	payment, _, err := s.findPayment(request.IdempotencyKey)
-	if err != nil {
-		return Payment{}, err
-	}
-	signed := &payment.Transfer
-	// The fee of a payment from before a successor genesis was raised to another min_fee.
-	hasOtherFee := payment.ChainID == s.client.chain.ID && signed.Fee != max(request.Fee, s.client.chain.MinFee)
-	if signed.Recipient != request.Recipient || signed.Amount != request.Amount || signed.Memo != request.Memo || hasOtherFee {
-		return Payment{}, fmt.Errorf("%w: %q pays %d to %s", ErrKeyReused, request.IdempotencyKey, signed.Amount, signed.Recipient)
-	}
-	if payment.State == StateUnresolved {
-		payment.State = StatePending
-		s.startTracker(s.addTracker(&payment, time.Now()))
-	}
-	return payment, nil
-}
-
-// findPayment also returns the tracker of an open payment. The caller holds the mutex.
-func (s *Sender) findPayment(idempotencyKey string) (Payment, *tracker, error) {
-	if index := slices.IndexFunc(s.trackers, func(open *tracker) bool { return open.payment.IdempotencyKey == idempotencyKey }); index >= 0 {
-		return s.trackers[index].payment, s.trackers[index], nil
-	}
-	closed, err := s.loadClosedPayment(idempotencyKey)
-	if err != nil {
-		return Payment{}, nil, err
-	}
-	if closed == nil {
-		return Payment{}, nil, fmt.Errorf("%w %q", ErrUnknownPayment, idempotencyKey)
-	}
-	return *closed, nil, nil
+	return found, err
 }
 
 // GetPayment returns the current snapshot of a payment, without a request.
 func (s *Sender) GetPayment(idempotencyKey string) (Payment, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	payment, _, err := s.findPayment(idempotencyKey)
-	return payment, cmp.Or(context.Cause(s.client.alarm), err)
+	found, err := s.getTracker(idempotencyKey)
+	if err != nil {
+		return Payment{}, err
+	}
+	return found.waitUntilStored()
 }
 
-// ListOpenPayments returns the payments that may still execute, oldest first.
+// ListOpenPayments returns the payments that may still execute, by nonce.
 func (s *Sender) ListOpenPayments() (payments []Payment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, open := range s.trackers {
-		payments = append(payments, open.payment)
+	for _, nonce := range slices.Sorted(maps.Keys(s.byNonce)) {
+		if stored := &s.byNonce[nonce].stored; stored.State.IsOpen() {
+			payments = append(payments, *stored)
+		}
 	}
 	return payments
 }
 
+// ListResumedPayments returns the payments that an earlier process left open, as they were at OpenSender.
+func (s *Sender) ListResumedPayments() []Payment { return slices.Clone(s.resumed) }
+
 // Wait returns when the payment is no longer open, with the errors of Send. If ctx ends first, it returns the
 // current snapshot and ctx's error, and the payment stays open.
 func (s *Sender) Wait(ctx context.Context, idempotencyKey string) (Payment, error) {
-	s.mutex.Lock()
-	payment, open, err := s.findPayment(idempotencyKey)
-	s.mutex.Unlock()
+	found, err := s.getTracker(idempotencyKey)
 	if err != nil {
 		return Payment{}, err
 	}
-	if open != nil {
-		select {
-		case <-open.scope.Done():
-		case <-ctx.Done():
-		}
-		payment = open.getPayment()
-	}
-	if payment.State.IsOpen() {
-		return payment, fmt.Errorf("transfer %s is %s and may still execute: %w", payment.ID, payment.State, cmp.Or(context.Cause(s.lifetime), ctx.Err()))
-	}
-	return payment, cmp.Or(context.Cause(s.client.alarm), payment.checkExecuted())
+	return found.waitUntilClosed(ctx)
 }

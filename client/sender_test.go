@@ -199,16 +199,16 @@ func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
 	f.requireReceived(70)
 }
 
-// Closing an expired payment takes three writes: its own record, the sender's, and the sender's with the filler.
+// An expiry and its filler are one write, which follows the two that store the payments.
 func TestNonceGapIsFilledAfterACrashAtAnyWrite(t *testing.T) {
-	for writeCount := range 3 {
-		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		t.Run(fmt.Sprint(isApplied), func(t *testing.T) {
 			f := newFixture(t)
 			f.SetHalted(true)
 			testapi.SetBehavior(refuseSubmissions, f.Producers...)
 			durable := f.config.Store
-			crashing := &crashingStore{Store: durable}
-			crashing.remainingCount.Store(int64(2 + writeCount))
+			crashing := &crashingStore{Store: durable, isLastApplied: isApplied}
+			crashing.remainingCount.Store(2)
 			f.config.Endpoints, f.config.Store = f.ListURLs()[:len(f.Producers)], crashing
 			sender := f.openSender(client.SenderOptions{})
 			f.startExpiringAndLaterPayments(sender)

@@ -1,150 +1,186 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"sync/atomic"
+	"fmt"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// tracker drives one open payment. Its goroutines resend to producers, go through checkers and watch the chain.
-// Any of them may close the payment, and only with a proof.
+// tracker holds one payment's state, which closes only with a proof. The sender's mutex guards it.
 type tracker struct {
-	*Sender
-	// payment is guarded by the sender's mutex. id, transfer and isOfPredecessor are immutable.
-	payment         Payment
-	id              protocol.Hash
-	transfer        protocol.Transfer
-	isOfPredecessor bool
-	startTime       time.Time
-	// scope ends when the payment closes or the sender stops.
+	sender    *Sender
+	reference protocol.Reference
+	// payment is the current state. stored is the latest durable one, and the only one that callers see.
+	payment, stored Payment
+	// firstWrite is closed once stored is set, and lastWrite once it is no longer open.
+	firstWrite, lastWrite chan struct{}
+	// scope ends when the current transfer needs no further delivery.
 	scope  context.Context
 	cancel context.CancelFunc
-	// readError is set if every producer failed the read of the account before the transfer was signed.
-	readError error
-	// isNonceSuspect is set by an unproven sign that the nonce is used, and makes the tracker read the account.
-	isNonceSuspect atomic.Bool
+	// request and preparation are set if this process signed the payment.
+	request PaymentRequest
+	preparation
+	// isLate hands the payment to resolvePayments. isNonceSuspect is an unproven sign that the nonce is used.
+	isLate, isNonceSuspect bool
+	// searchTime is when the search for the transfer that used the nonce first failed.
+	searchTime time.Time
+	// replacement is another final transfer with the nonce, and duplicate is one with the reference.
+	replacement, duplicate *Receipt
 }
 
-// addTracker adds an open payment without sending it. The caller holds the mutex.
-func (s *Sender) addTracker(payment *Payment, startTime time.Time) *tracker {
-	t := &tracker{
-		Sender: s, payment: *payment, id: payment.ID, transfer: payment.Transfer,
-		isOfPredecessor: payment.ChainID != s.client.chain.ID, startTime: startTime,
-	}
-	t.scope, t.cancel = context.WithCancel(s.lifetime)
-	s.trackers = append(s.trackers, t)
+// trackPayment queues a payment for the journal, and an open one for delivery. The caller holds the mutex.
+func (s *Sender) trackPayment(reference protocol.Reference, payment *Payment) *tracker {
+	t := &tracker{sender: s, reference: reference, firstWrite: make(chan struct{}), lastWrite: make(chan struct{})}
+	s.byReference[reference] = t
+	t.setPayment(*payment)
 	return t
 }
 
-// startTracker starts the goroutines of a payment that is durable. The caller holds the mutex.
-func (s *Sender) startTracker(t *tracker) {
-	t.notifyUpdate()
-	s.tasks.Go(t.watchChain)
-	if !t.isOfPredecessor {
-		outgoing := &outgoingTransfer{id: t.id, transfer: t.transfer, scope: t.scope, onReceipt: t.applyReceipt, onList: t.applyList, onError: t.applyError}
-		d := &delivery{client: s.client, transfers: []*outgoingTransfer{outgoing}, getFunds: s.getFunds, onPoll: func() uint64 { return t.transfer.Nonce }}
-		if d.isCensored = errors.Is(t.readError, errDenied) || errors.Is(t.readError, ErrNoEndpoint); t.readError == nil {
-			d.inclusionDelay = s.options.InclusionDelay
+// wrapClosedPayment returns the tracker of a payment whose closing is durable, and nil for nil.
+func (s *Sender) wrapClosedPayment(payment *Payment) *tracker {
+	if payment == nil {
+		return nil
+	}
+	written := make(chan struct{})
+	close(written)
+	return &tracker{sender: s, payment: *payment, stored: *payment, firstWrite: written, lastWrite: written}
+}
+
+// setPayment queues the next state. Writes keep their order, so an expiry is durable before its nonce is used again.
+// The caller holds the mutex.
+func (t *tracker) setPayment(next Payment) {
+	s, hasNewTransfer := t.sender, next.State.IsOpen() && next.ID != t.payment.ID
+	if nonce := t.payment.Transfer.Nonce; t.payment.State.IsOpen() && (hasNewTransfer || !next.State.IsOpen()) {
+		t.cancel()
+		delete(s.byNonce, nonce)
+		// Another device may use this nonce, or may have used it. An earlier process's payment is usually unresolved
+		// only because its block is pruned, and must not block every later payment.
+		if next.State == StateExpired || next.State == StateUnresolved && t.request.IdempotencyKey != "" {
+			s.nonces.Recorded = min(s.nonces.Recorded, nonce)
 		}
-		s.tasks.Go(d.run)
+		if next.State == StateExpired {
+			s.freeNonce = min(s.freeNonce, nonce)
+		} else {
+			s.nonces.Next = max(s.nonces.Next, nonce+1)
+		}
+	}
+	if hasNewTransfer {
+		t.scope, t.cancel = context.WithCancel(s.lifetime)
+		t.isLate, s.byNonce[next.Transfer.Nonce] = next.ChainID != s.client.chain.ID, t
+	}
+	t.payment = next
+	queued := change{tracker: t, payment: next, nonces: s.nonces}
+	if hasNewTransfer && next.ChainID == s.client.chain.ID {
+		queued.outgoing = t.newOutgoingTransfer()
+	}
+	s.changes = append(s.changes, queued)
+	sendSignal(s.commitSignal)
+}
+
+// newOutgoingTransfer connects the delivery of the current transfer to the tracker. The caller holds the mutex.
+func (t *tracker) newOutgoingTransfer() *outgoingTransfer {
+	scope := t.scope
+	runIfCurrent := func(apply func()) {
+		t.sender.mutex.Lock()
+		defer t.sender.mutex.Unlock()
+		if scope.Err() == nil {
+			apply()
+		}
+	}
+	return &outgoingTransfer{
+		id: t.payment.ID, transfer: t.payment.Transfer, scope: scope,
+		onList:  func(list *protocol.InclusionList) { runIfCurrent(func() { t.applyList(list) }) },
+		onError: func(err error, isFromProducer bool) { runIfCurrent(func() { t.applyError(err, isFromProducer) }) },
+		onReceipt: func(receipt *Receipt) {
+			runIfCurrent(func() {
+				// The receipt of a late or resumed payment may be old, or come from a host.
+				if !t.isLate && t.request.IdempotencyKey != "" {
+					t.sender.recordProof(receipt.Certificate)
+				}
+				t.applyReceipt(receipt)
+			})
+		},
 	}
 }
 
-func (s *Sender) getFunds() *Account {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.account
+// applyReceipt records a verified receipt of the open payment. The caller holds the mutex, as for the other apply methods.
+func (t *tracker) applyReceipt(receipt *Receipt) {
+	next := t.payment
+	if receipt.Proof.Result != protocol.ResultSkipped {
+		next.setReceipt(receipt)
+		t.setPayment(next)
+		return
+	}
+	if t.suspectNonce(); next.SkippedReceipt == nil || next.SkippedReceipt.IsBefore(receipt) {
+		next.SkippedReceipt = receipt
+		t.setPayment(next)
+	}
 }
 
 func (t *tracker) applyList(list *protocol.InclusionList) {
-	t.updatePayment(func(payment *Payment) {
-		if payment.List == nil || list.Proposal.Deadline() > payment.List.Proposal.Deadline() {
-			payment.List = list
-			payment.State = t.selectOpenState(payment, payment.State == StateHalted)
-		}
-	})
+	if next := t.payment; next.List == nil || list.Proposal.Deadline() > next.List.Proposal.Deadline() {
+		next.List = list
+		next.State = next.selectOpenState(next.State == StateHalted)
+		t.setPayment(next)
+	}
 }
 
 func (t *tracker) applyError(err error, isFromProducer bool) {
-	if code := GetErrorCode(err); code == api.CodeNonceUsed || code == api.CodePruned {
-		t.isNonceSuspect.Store(true)
-	}
 	if isFromProducer {
-		t.updatePayment(func(payment *Payment) { payment.LastError = err })
+		t.payment.LastError, t.stored.LastError = err, err
+	}
+	if code := GetErrorCode(err); code == api.CodeNonceUsed || code == api.CodePruned {
+		t.suspectNonce()
 	}
 }
 
-func (t *tracker) notifyUpdate() {
-	if t.options.OnUpdate != nil {
-		t.options.OnUpdate(t.payment)
+// applyPoll follows each request for the latest block that the payment's delivery makes.
+func (t *tracker) applyPoll(isHalted bool) {
+	t.isLate = true
+	if next := t.payment; next.State != next.selectOpenState(isHalted) {
+		next.State = next.selectOpenState(isHalted)
+		t.setPayment(next)
 	}
 }
 
-func (t *tracker) getPayment() Payment {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.payment
+func (t *tracker) suspectNonce() {
+	t.isLate, t.isNonceSuspect = true, true
+	sendSignal(t.sender.resolveSignal)
 }
 
-// updatePayment applies edit to an open payment, and makes a new list or a closing state durable before anyone sees it.
-func (t *tracker) updatePayment(edit func(*Payment)) {
-	if err := t.client.saveProgress(); err != nil {
-		t.stop(err)
+// waitUntilStored returns the latest durable snapshot.
+func (t *tracker) waitUntilStored() (Payment, error) {
+	s := t.sender
+	select {
+	case <-t.firstWrite:
+	case <-s.lifetime.Done():
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.scope.Err() != nil {
-		return
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.stored.State == "" {
+		return Payment{}, context.Cause(s.lifetime)
 	}
-	previous, next := t.payment, t.payment
-	edit(&next)
-	if !next.State.IsOpen() {
-		t.closePayment(&next)
-		return
-	}
-	t.payment = next
-	if next.List != previous.List && t.saveState() != nil {
-		return
-	}
-	if next.State != previous.State || next.List != previous.List || next.SkippedReceipt != previous.SkippedReceipt {
-		t.notifyUpdate()
-	}
+	return t.stored, context.Cause(s.client.alarm)
 }
 
-// closePayment writes the payment's own record before it leaves the sender's, so that its key is never unknown,
-// and so that an expiry is durable before the nonce is used again. The caller holds the mutex.
-func (t *tracker) closePayment(closed *Payment) {
-	if err := saveRecord(t.client.config.Store, formatPaymentKey(t.address, closed.IdempotencyKey), encodePayment(closed)); err != nil {
-		t.stop(err)
-		return
+// waitUntilClosed implements Sender.Wait.
+func (t *tracker) waitUntilClosed(ctx context.Context) (Payment, error) {
+	lifetime := t.sender.lifetime
+	select {
+	case <-t.lastWrite:
+	case <-lifetime.Done():
+	case <-ctx.Done():
 	}
-	t.payment = *closed
-	t.trackers = slices.DeleteFunc(t.trackers, func(open *tracker) bool { return open == t })
-	t.consumeNonce(closed)
-	_ = t.saveState() // a failure stops the sender, and loadState repairs the record
-	t.notifyUpdate()
-	t.cancel()
-	t.fillNonceGaps()
-}
-
-// applyReceipt records a verified receipt of the tracked transfer.
-func (t *tracker) applyReceipt(receipt *Receipt) {
-	t.updatePayment(func(payment *Payment) {
-		switch receipt.Proof.Result {
-		case protocol.ResultExecuted:
-			payment.State, payment.Receipt = StateFinal, receipt
-		case protocol.ResultFailed:
-			payment.State, payment.Receipt = StateFailed, receipt
-		case protocol.ResultSkipped:
-			t.isNonceSuspect.Store(true)
-			if payment.SkippedReceipt == nil || payment.SkippedReceipt.IsBefore(receipt) {
-				payment.SkippedReceipt = receipt
-			}
-		}
-	})
+	payment, err := t.waitUntilStored()
+	switch {
+	case err != nil:
+		return payment, err
+	case payment.State.IsOpen():
+		return payment, fmt.Errorf("transfer %s is %s and may still execute: %w", payment.ID, payment.State, cmp.Or(context.Cause(lifetime), ctx.Err()))
+	}
+	return payment, payment.checkExecuted()
 }

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/client"
@@ -45,12 +47,19 @@ func extractArchive(t *testing.T, path string) (directory string) {
 	return directory
 }
 
-// requireReleasedOutput runs a command and compares its JSON with the release's. It allows new top-level fields.
+// requireReleasedOutput runs a command and compares its JSON with the release's. It allows new top-level fields,
+// and expects each address in bech32m where the release printed hex.
 func requireReleasedOutput(t *testing.T, expectedPath string, arguments ...string) {
 	t.Helper()
 	var actual, expected map[string]any
 	requireSuccess(t, json.Unmarshal([]byte(runBinary(t, arguments...)), &actual))
-	requireSuccess(t, json.Unmarshal([]byte(readFile(t, expectedPath)), &expected))
+	released := readFile(t, expectedPath)
+	for _, match := range regexp.MustCompile(`"(?:address|sender|recipient)": "([0-9a-f]{64})"`).FindAllStringSubmatch(released, -1) {
+		address, err := protocol.ParseAddress(match[1])
+		requireSuccess(t, err)
+		released = strings.ReplaceAll(released, match[1], address.String())
+	}
+	requireSuccess(t, json.Unmarshal([]byte(released), &expected))
 	for name, value := range expected {
 		if !reflect.DeepEqual(actual[name], value) {
 			t.Errorf("%q: %s is %v, expected %v", arguments, name, actual[name], value)
@@ -99,9 +108,9 @@ func checkResumedNetwork(t *testing.T) {
 	requireSuccess(t, json.Unmarshal([]byte(readFile(t, "expected/payment.json")), &payment))
 	send := []string{"wallet", "send", "--dir", "network", "--json"}
 
-	runBinary(t, "wallet", "verify", "receipt.bin", "--genesis", "network/genesis.json", "--state-dir", t.TempDir(), "--to", payment.Recipient, "--amount", "250")
+	runBinary(t, "wallet", "verify", "receipt.bin", "--genesis", "network/genesis.json", "--state-dir", t.TempDir(), "--to", payment.Recipient, "--amount", "250", "--any-order")
 	requireReleasedOutput(t, "expected/history.json", "wallet", "history", "--dir", "network", "--test-account", "0", "--json")
-	requireReleasedOutput(t, "expected/payment.json", append(send, "--test-account", "0", "--to", payment.Recipient, "--amount", "250", "--id", "order-1")...)
+	requireReleasedOutput(t, "expected/payment.json", append(send, "--test-account", "0", "--to", strings.TrimSpace(runBinary(t, "wallet", "address", payment.Recipient)), "--amount", "250", "--id", "order-1")...)
 	page, err := client.NewEndpoint(manifest.Nodes[1].APIURL, nil).ListInclusionLists(t.Context(), "")
 	if err != nil || len(page.InclusionLists) == 0 {
 		t.Errorf("the host serves no inclusion list: %v", err)

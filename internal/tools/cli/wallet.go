@@ -56,57 +56,95 @@ func resolveWalletPath(path, name, flagName string) (string, error) {
 type walletNetworkFlags struct {
 	*networkFlags
 	genesisHash, stateDirectory string
+	predecessorPaths            []string
 }
 
 func addWalletNetworkFlags(command *cobra.Command) *walletNetworkFlags {
 	flags := &walletNetworkFlags{networkFlags: addNetworkFlags(command)}
 	command.Flags().StringVar(&flags.genesisHash, "genesis-hash", "", "pinned genesis `hash`; without --dir or --genesis, the genesis is downloaded once")
 	command.Flags().StringVar(&flags.stateDirectory, "state-dir", "", "`directory` of nonces, payments and the latest verified block (default: wallet-state in --dir, or in the user's configuration directory)")
+	command.Flags().StringArrayVar(&flags.predecessorPaths, "predecessor-genesis", nil, "genesis `file` of an earlier chain that this wallet has never used; repeat it for several")
 	return flags
 }
 
 // openClient opens the pinned chain. An offline client has no endpoint, so its devnet need not be running.
-func (f *walletNetworkFlags) openClient(ctx context.Context, isOffline bool) (_ *client.Client, err error) {
-	var config client.Config
-	genesisPath, stateDirectory := f.locateGenesis(), f.stateDirectory
+func (f *walletNetworkFlags) openClient(ctx context.Context, isOffline bool) (*client.Client, error) {
+	config, err := f.buildConfig(isOffline)
+	if err != nil {
+		return nil, err
+	}
+	return f.openStore(ctx, config)
+}
+
+func (f *walletNetworkFlags) buildConfig(isOffline bool) (config client.Config, err error) {
+	genesisPath := f.locateGenesis()
 	if genesisPath == "" && f.genesisHash == "" {
-		return nil, errors.New("no chain is pinned: pass --dir, --genesis or --genesis-hash")
+		return config, errors.New("no chain is pinned: pass --dir, --genesis or --genesis-hash")
 	}
 	if !isOffline {
 		if config.Endpoints, err = f.listEndpoints(); err != nil {
-			return nil, err
+			return config, err
 		}
 	}
 	if genesisPath != "" {
 		loaded, chain, err := genesis.Load(genesisPath)
 		if err != nil {
-			return nil, err
+			return config, err
 		}
 		config.Genesis, config.GenesisHash = loaded.Light(), chain.ID
 	}
 	if f.genesisHash != "" {
 		pinned, err := protocol.ParseHash(f.genesisHash)
 		if err != nil {
-			return nil, fmt.Errorf("--genesis-hash: %w", err)
+			return config, fmt.Errorf("--genesis-hash: %w", err)
 		}
 		if config.Genesis != nil && pinned != config.GenesisHash {
-			return nil, fmt.Errorf("%s has the hash %s, expected --genesis-hash %s", genesisPath, config.GenesisHash, pinned)
+			return config, fmt.Errorf("%s has the hash %s, expected --genesis-hash %s", genesisPath, config.GenesisHash, pinned)
 		}
 		config.GenesisHash = pinned
 	}
+	for _, path := range f.predecessorPaths {
+		loaded, _, err := genesis.Load(path)
+		if err != nil {
+			return config, err
+		}
+		config.Predecessors = append(config.Predecessors, loaded.Light())
+	}
+	return config, nil
+}
+
+func (f *walletNetworkFlags) openStore(ctx context.Context, config client.Config) (*client.Client, error) {
+	stateDirectory := f.stateDirectory
 	if stateDirectory == "" && f.directory != "" {
 		stateDirectory = filepath.Join(f.directory, "wallet-state")
 	}
-	if stateDirectory, err = resolveWalletPath(stateDirectory, "wallet-state", "state-dir"); err != nil {
+	stateDirectory, err := resolveWalletPath(stateDirectory, "wallet-state", "state-dir")
+	if err != nil {
 		return nil, err
 	}
-	return wallet.OpenClient(ctx, stateDirectory, config)
+	opened, err := wallet.OpenClient(ctx, stateDirectory, config)
+	return opened, addFlagHint(err)
 }
 
-func parseAddress(name, text string) (protocol.Address, error) {
-	address, err := protocol.ParseAddress(text)
+// addFlagHint names the way out of a refusal by the client, and returns any other error, or nil, unchanged.
+func addFlagHint(err error) error {
+	for refusal, hint := range map[error]string{
+		protocol.ErrNoChecksum:       "ask the recipient for its bkt1 address, or convert a verified one with 'bucketchain wallet address HEX'",
+		client.ErrHighFee:            "pass --allow-high-fee to pay it",
+		client.ErrIncompleteHistory:  "add an archive to --endpoints, or pass --new-id if no other wallet can have paid it",
+		client.ErrMissingPredecessor: "pass its genesis file as --predecessor-genesis, or another --state-dir for an unrelated network",
+	} {
+		if errors.Is(err, refusal) {
+			return fmt.Errorf("%w; %s", err, hint)
+		}
+	}
+	return err
+}
+
+func parseAddress(name, text string, parse func(string) (protocol.Address, error)) (protocol.Address, error) {
+	address, err := parse(text)
 	if err != nil {
-		return address, fmt.Errorf("%s %q is not an address: %w", name, text, err)
+		return address, addFlagHint(fmt.Errorf("%s %q is not accepted as an address: %w", name, text, err))
 	}
 	return address, nil
 }

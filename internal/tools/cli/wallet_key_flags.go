@@ -51,7 +51,7 @@ func (f *keyFlags) getAddress(arguments []string) (protocol.Address, error) {
 	case len(arguments) > 0 && (f.path != "" || f.testAccount.isSet):
 		return protocol.Address{}, errors.New("pass only one of ADDRESS, --key and --test-account")
 	case len(arguments) > 0:
-		return parseAddress("ADDRESS", arguments[0])
+		return parseAddress("ADDRESS", arguments[0], protocol.ParseAddress)
 	case f.testAccount.isSet:
 		return protocol.DeriveTestAccountKey(f.testAccount.value).PublicKey().Address(), nil
 	}

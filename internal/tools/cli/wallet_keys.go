@@ -38,10 +38,10 @@ func newWalletNewCommand() *cobra.Command {
 }
 
 func newWalletAddressCommand() *cobra.Command {
-	command := &cobra.Command{Use: "address", Short: "Print the address of a key or a test account", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "address [HEX]", Short: "Print the address of a key or a test account, or convert one from hex", Args: cobra.MaximumNArgs(1)}
 	output, key := NewOutput(command), addAccountFlags(command)
-	command.RunE = func(*cobra.Command, []string) error {
-		address, err := key.getAddress(nil)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		address, err := key.getAddress(arguments)
 		if err != nil {
 			return err
 		}
@@ -51,5 +51,5 @@ func newWalletAddressCommand() *cobra.Command {
 }
 
 func printAddress(output *Output, address protocol.Address) error {
-	return output.PrintResult(map[string]protocol.Address{"address": address}, func(writer io.Writer) { fmt.Fprintln(writer, address) })
+	return output.PrintResult(map[string]string{"address": address.String(), "hex": address.Hex()}, func(writer io.Writer) { fmt.Fprintln(writer, address) })
 }

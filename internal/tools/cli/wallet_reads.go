@@ -3,12 +3,10 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 )
 
@@ -70,61 +68,4 @@ func newWalletHistoryCommand() *cobra.Command {
 		return output.PrintResult(view, view.WriteText)
 	}
 	return command
-}
-
-func newWalletVerifyCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "verify FILE",
-		Short: "Verify a receipt offline",
-		Long: "Verify a receipt offline. The exit status is zero only if the receipt is genuine, the transfer executed,\n" +
-			"and it matches --to, --amount and --memo where they are given.",
-		Example: "  bucketchain wallet verify receipt.bin --genesis devnet/genesis.json --to-test-account 1 --amount 250",
-		Args:    cobra.ExactArgs(1),
-	}
-	output, network, expected := NewOutput(command), addWalletNetworkFlags(command), addTransferFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		content, err := os.ReadFile(arguments[0])
-		if err != nil {
-			return err
-		}
-		encoded, err := wallet.ParseReceiptFile(content)
-		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
-		}
-		// With a pinned hash alone, the endpoints may be needed once for the genesis.
-		lightClient, err := network.openClient(command.Context(), len(network.endpoints) == 0 || network.locateGenesis() != "")
-		if err != nil {
-			return err
-		}
-		receipt, err := lightClient.VerifyReceipt(encoded)
-		if err == nil {
-			err = expected.checkReceipt(command, receipt)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
-		}
-		view, err := wallet.NewReceiptView(lightClient.Chain(), receipt)
-		if err != nil {
-			return err
-		}
-		return output.PrintResult(view, view.WriteText)
-	}
-	return command
-}
-
-// checkReceipt compares the result, and each field whose flag was given.
-func (f *transferFlags) checkReceipt(command *cobra.Command, receipt *client.Receipt) (err error) {
-	expected := client.Expectation{Recipient: receipt.Proof.Transfer.Recipient, Amount: receipt.Proof.Transfer.Amount}
-	if command.Flags().Changed("to") || f.testRecipient.isSet {
-		if expected.Recipient, err = f.getRecipient(); err != nil {
-			return err
-		}
-	}
-	if f.amount.isSet {
-		expected.Amount = f.amount.value
-	}
-	if command.Flags().Changed("memo") {
-		expected.Memo = &f.memo
-	}
-	return expected.Check(receipt)
 }

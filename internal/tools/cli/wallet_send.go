@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,22 +27,61 @@ func addTransferFlags(command *cobra.Command) *transferFlags {
 	command.Flags().StringVar(&flags.recipient, "to", "", "the recipient's `address`")
 	command.Flags().Var(&flags.testRecipient, "to-test-account", "the `index` of a derived account, in place of --to; test networks only")
 	command.Flags().Var(&flags.amount, "amount", "the amount, in the chain's smallest unit")
-	command.Flags().StringVar(&flags.memo, "memo", "", "public `text` of up to 256 bytes")
+	command.Flags().StringVar(&flags.memo, "memo", "", "public `text` of up to 238 bytes")
 	command.MarkFlagsMutuallyExclusive("to", "to-test-account")
 	return flags
 }
 
-func (f *transferFlags) getRecipient() (protocol.Address, error) {
+func (f *transferFlags) getRecipient(parse func(string) (protocol.Address, error)) (protocol.Address, error) {
 	if f.testRecipient.isSet {
 		return protocol.DeriveTestAccountKey(f.testRecipient.value).PublicKey().Address(), nil
 	}
-	return parseAddress("--to", f.recipient)
+	return parseAddress("--to", f.recipient, parse)
+}
+
+// payerFlags are those of the commands that pay.
+type payerFlags struct {
+	network *walletNetworkFlags
+	key     *keyFlags
+	fee     decimalFlag
+	// request holds the options that apply to each payment.
+	request client.PaymentRequest
+}
+
+func addPayerFlags(command *cobra.Command) *payerFlags {
+	f := &payerFlags{network: addWalletNetworkFlags(command), key: addAccountFlags(command)}
+	f.key.addPassphraseFlag(command)
+	command.Flags().Var(&f.fee, "fee", "the fee to burn, if more than the chain's min_fee")
+	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee even if it reaches the amount or overdraws the account")
+	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has paid the ID, so that the history is not searched for it")
+	command.Flags().Uint64Var(&f.request.ExpiryBlocks, "expiry-blocks", 0, "blocks after the latest that may execute the transfer (default: those of 2 minutes)")
+	return f
+}
+
+// payer is an unlocked key with its client.
+type payer struct {
+	client      *client.Client
+	key         protocol.PrivateKey
+	isKeyUnused bool
+}
+
+func (f *payerFlags) openPayer(command *cobra.Command, hasTestRecipient bool) (p payer, err error) {
+	if p.key, err = f.key.unlockKey(command.Context(), command.ErrOrStderr()); err != nil {
+		return p, err
+	}
+	if p.client, err = f.network.openClient(command.Context(), false); err != nil {
+		return p, err
+	}
+	if chain := p.client.Chain(); (f.key.testAccount.isSet || hasTestRecipient) && !chain.IsTestNetwork {
+		return p, fmt.Errorf("chain %q is not a test network, and anyone can spend from a test account", chain.Name)
+	}
+	p.isKeyUnused = f.key.claimUnusedKey(p.key)
+	return p, nil
 }
 
 // sendJob is one payment from the command line.
 type sendJob struct {
-	key         protocol.PrivateKey
-	isKeyUnused bool
+	payer
 	// request gets a fresh idempotency key if it has none.
 	request     client.PaymentRequest
 	timeout     time.Duration
@@ -54,42 +92,31 @@ func newWalletSendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "send --to ADDRESS --amount N",
 		Short: "Send a transfer and print its verified receipt",
-		Long: "Send a transfer and print its verified receipt. If producers refuse the transfer or leave it pending,\n" +
+		Long: "Send a transfer and print its verified receipt. If blocks pass the transfer by,\n" +
 			"it goes through checkers. The exit status is zero only if the money moved.",
 		Example: "  bucketchain wallet send --dir devnet --test-account 0 --to-test-account 1 --amount 250 --receipt receipt.bin",
 		Args:    cobra.NoArgs,
 	}
-	output, network, key, transfer := NewOutput(command), addWalletNetworkFlags(command), addAccountFlags(command), addTransferFlags(command)
-	key.addPassphraseFlag(command)
+	output, flags, transfer := NewOutput(command), addPayerFlags(command), addTransferFlags(command)
 	var job sendJob
-	var fee decimalFlag
-	command.Flags().Var(&fee, "fee", "the fee to burn, if more than the chain's min_fee")
-	command.Flags().StringVar(&job.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice (default: a fresh one)")
-	command.Flags().Uint64Var(&job.request.ExpiryBlocks, "expiry-blocks", 0, "blocks after the latest that may execute the transfer (default: those of 2 minutes)")
+	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice (default: a fresh one)")
 	command.Flags().DurationVar(&job.timeout, "timeout", defaultSendTimeout, "longest wait for the receipt")
 	command.Flags().StringVar(&job.receiptPath, "receipt", "", "save the receipt, for 'wallet verify', to `file`")
 	command.MarkFlagsOneRequired("to", "to-test-account")
 	requireFlags(command, "amount")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		job.request.Amount, job.request.Fee, job.request.Memo = transfer.amount.value, fee.value, transfer.memo
-		if job.request.Recipient, err = transfer.getRecipient(); err != nil {
+		job.request = flags.request
+		job.request.Amount, job.request.Fee, job.request.Memo = transfer.amount.value, flags.fee.value, transfer.memo
+		if job.request.Recipient, err = transfer.getRecipient(protocol.ParseChecksummedAddress); err != nil {
 			return err
 		}
 		if err := wallet.CheckReceiptPath(job.receiptPath); err != nil {
 			return err
 		}
-		if job.key, err = key.unlockKey(command.Context(), command.ErrOrStderr()); err != nil {
+		if job.payer, err = flags.openPayer(command, transfer.testRecipient.isSet); err != nil {
 			return err
 		}
-		lightClient, err := network.openClient(command.Context(), false)
-		if err != nil {
-			return err
-		}
-		if chain := lightClient.Chain(); (key.testAccount.isSet || transfer.testRecipient.isSet) && !chain.IsTestNetwork {
-			return fmt.Errorf("chain %q is not a test network, and anyone can spend from a test account", chain.Name)
-		}
-		job.isKeyUnused = key.claimUnusedKey(job.key)
-		return job.sendPayment(command.Context(), output, lightClient)
+		return job.sendPayment(command.Context(), output)
 	}
 	return command
 }
@@ -102,28 +129,27 @@ func sendDemoTransfer(ctx context.Context, output *Output, directory string) err
 		return err
 	}
 	request := client.PaymentRequest{Recipient: protocol.DeriveTestAccountKey(1).PublicKey().Address(), Amount: 250, Memo: "demo"}
-	job := sendJob{key: protocol.DeriveTestAccountKey(0), request: request, timeout: defaultSendTimeout}
-	return job.sendPayment(ctx, output, lightClient)
+	job := sendJob{payer: payer{client: lightClient, key: protocol.DeriveTestAccountKey(0)}, request: request, timeout: defaultSendTimeout}
+	return job.sendPayment(ctx, output)
 }
 
 // sendPayment prints the payment in whatever state it reaches, and fails unless that is final.
-func (j *sendJob) sendPayment(ctx context.Context, output *Output, lightClient *client.Client) error {
+func (j *sendJob) sendPayment(ctx context.Context, output *Output) error {
 	ctx, cancel := context.WithTimeout(ctx, j.timeout)
 	defer cancel()
-	progress := &sendProgress{output: output, request: j.request}
-	sender, err := lightClient.OpenSender(ctx, j.key, client.SenderOptions{IsKeyUnused: j.isKeyUnused, OnUpdate: progress.reportUpdate})
+	sender, err := j.client.OpenSender(ctx, j.key, client.SenderOptions{IsKeyUnused: j.isKeyUnused, OnUpdate: func(payment client.Payment) { reportUpdate(output, &payment) }})
 	if err != nil {
 		return err
 	}
-	payment, sendError := sender.Send(ctx, progress.completeRequest())
+	payment, sendError := sender.Send(ctx, j.completeRequest(output, sender))
 	sender.Close()
 	if payment.State == "" {
-		return sendError
+		return addFlagHint(sendError)
 	}
 	if sendError != nil && !errors.Is(sendError, client.ErrNotExecuted) {
 		sendError = errors.Join(sendError, payment.LastError, fmt.Errorf("to continue without paying twice, repeat the command with --id %q", payment.IdempotencyKey))
 	}
-	view, err := wallet.NewPaymentView(lightClient.Chain(), &payment)
+	view, err := wallet.NewPaymentView(j.client, &payment)
 	err = errors.Join(sendError, err, output.PrintResult(view, view.WriteText))
 	if payment.Receipt != nil && j.receiptPath != "" {
 		if saveError := wallet.SaveReceipt(j.receiptPath, payment.Receipt.Encode()); saveError != nil {
@@ -133,39 +159,33 @@ func (j *sendJob) sendPayment(ctx context.Context, output *Output, lightClient *
 	return err
 }
 
-// sendProgress prints the updates of open payments, and chooses the idempotency key of a request without one.
-type sendProgress struct {
-	output  *Output
-	mutex   sync.Mutex
-	request client.PaymentRequest
+// completeRequest chooses the idempotency key of a request without one.
+func (j *sendJob) completeRequest(output *Output, sender *client.Sender) client.PaymentRequest {
+	request := j.request
+	if request.IdempotencyKey != "" {
+		return request
+	}
+	// An identical payment that an earlier process left open means that the user repeats an interrupted command.
+	for _, payment := range sender.ListResumedPayments() {
+		if memo, _ := protocol.SplitMemo(payment.Transfer.Memo); payment.Transfer.Recipient == request.Recipient && payment.Transfer.Amount == request.Amount && memo == request.Memo {
+			output.PrintProgress("Continuing the identical open payment; pass a new --id to pay again.")
+			request.IdempotencyKey = payment.IdempotencyKey
+			return request
+		}
+	}
+	request.IdempotencyKey, request.IsNewKey = rand.Text(), true
+	return request
 }
 
-func (p *sendProgress) reportUpdate(payment client.Payment) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	// OpenSender reports each resumed payment. An identical one means that the user repeats an interrupted command.
-	if transfer, request := &payment.Transfer, &p.request; request.IdempotencyKey == "" &&
-		transfer.Recipient == request.Recipient && transfer.Amount == request.Amount && transfer.Memo == request.Memo {
-		request.IdempotencyKey = payment.IdempotencyKey
-		p.output.PrintProgress("Continuing the identical open payment; pass a new --id to pay again.")
-	}
+func reportUpdate(output *Output, payment *client.Payment) {
 	switch {
 	case payment.State == client.StateListed:
-		p.output.PrintProgress("Payment %q is on a verified inclusion list: it lands by block %d, or finality halts.", payment.IdempotencyKey, payment.List.Proposal.Deadline())
+		output.PrintProgress("Payment %q is on a verified inclusion list: it lands by block %d, or finality halts.", payment.IdempotencyKey, payment.List.Proposal.Deadline())
 	case payment.State == client.StateHalted:
-		p.output.PrintProgress("Payment %q waits: no new block is final.", payment.IdempotencyKey)
+		output.PrintProgress("Payment %q waits: no new block is final.", payment.IdempotencyKey)
 	case payment.State == client.StatePending && payment.SkippedReceipt != nil:
-		p.output.PrintProgress("Payment %q was skipped in block %d and may still execute.", payment.IdempotencyKey, payment.SkippedReceipt.Certificate.Header.Number)
-	case payment.State == client.StatePending || payment.IdempotencyKey != p.request.IdempotencyKey:
-		p.output.PrintProgress("Payment %q is %s.", payment.IdempotencyKey, payment.State)
+		output.PrintProgress("Payment %q was skipped in block %d and may still execute.", payment.IdempotencyKey, payment.SkippedReceipt.Certificate.Header.Number)
+	default:
+		output.PrintProgress("Payment %q is %s.", payment.IdempotencyKey, payment.State)
 	}
-}
-
-func (p *sendProgress) completeRequest() client.PaymentRequest {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.request.IdempotencyKey == "" {
-		p.request.IdempotencyKey = rand.Text()
-	}
-	return p.request
 }

@@ -171,3 +171,42 @@ func TestAmountIsDecimalAndWhole(t *testing.T) {
 	f.requireOutput(buildArguments(sendWords, f.walletFlags, "--amount", "010"))
 	f.requireReceived(10)
 }
+
+func TestRecipientNeedsAChecksum(t *testing.T) {
+	f := newFixture(t)
+	address, send := testchain.GetAddress(1), "wallet send --test-account 0 --amount 250 --to "
+	f.requireFailure("wallet address HEX", buildArguments(send+address.Hex(), f.walletFlags))
+	f.requireFailure("checksum", buildArguments(send+address.String()[:56]+"qqqqqq", f.walletFlags))
+	f.requireOutput(buildArguments("wallet balance "+address.Hex(), f.walletFlags))
+	f.requireOutput(buildArguments(send+f.requireOutput([]string{"wallet", "address", address.Hex()}), f.walletFlags))
+	f.requireReceived(250)
+}
+
+func TestRefusalsNameTheirFlags(t *testing.T) {
+	f := newFixture(t)
+	f.requireFailure("--allow-high-fee", buildArguments(sendWords+" --fee 2000000000", f.walletFlags))
+	f.requireOutput(buildArguments(sendWords+" --fee 2000 --allow-high-fee --id order-1", f.walletFlags, "--receipt", f.getPath("receipt")))
+	verify := "wallet verify --to-test-account 1 --amount 250"
+	f.requireFailure("--any-order", buildArguments(verify, f.walletFlags, f.getPath("receipt")))
+	f.requireFailure("order-2", buildArguments(verify+" --id order-2", f.walletFlags, f.getPath("receipt")))
+	f.requireOutput(buildArguments(verify+" --id order-1", f.walletFlags, f.writeFile("edited", append(f.readFile("receipt"), "\r\n"...))))
+	f.requireOutput(buildArguments(verify+" --any-order", f.walletFlags, f.writeFile("edited", append(f.readFile("receipt"), '\n'))))
+	f.requireReceived(250)
+}
+
+func TestIDAndReceiptsHoldAcrossASkippedSuccessor(t *testing.T) {
+	f := newFixture(t)
+	send, stateFlags := sendWords+" --id order-1", []string{"--state-dir", f.getPath("state")}
+	f.requireOutput(buildArguments(send, f.walletFlags, "--receipt", f.getPath("receipt")))
+	second := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), f.GetLatestBlock()))
+	reverted := f.writeFile("reverted", protocol.Encode(f.AddBlock(f.NewTransfer(2, 1, 5, 0)).BuildReceipt(0)))
+	third := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), second.GetLatestBlock()))
+	third.walletFlags = slices.Concat(third.networkFlags, stateFlags)
+	f.requireFailure("--predecessor-genesis", buildArguments(send, third.walletFlags))
+	f.requireOutput(buildArguments(send, third.walletFlags, "--predecessor-genesis", second.genesisFlags[1]))
+	third.requireReceived(250)
+	for _, pinFlags := range [][]string{f.genesisFlags, third.genesisFlags} {
+		f.requireOutput(buildArguments("wallet verify", slices.Concat(pinFlags, stateFlags), f.getPath("receipt")))
+		f.requireFailure("reverts", buildArguments("wallet verify", slices.Concat(pinFlags, stateFlags), reverted))
+	}
+}

@@ -46,7 +46,7 @@ func CheckKeyFileAbsent(path string) error {
 
 // CreateKeyFile generates a key and writes it to a new private file. The error wraps fs.ErrExist if path exists.
 func CreateKeyFile(path, passphrase string, workFactor int) (*KeyFile, error) {
-	recipient, err := age.NewScryptRecipient(passphrase)
+	recipient, err := age.NewScryptRecipient(listPassphraseForms(passphrase)[0])
 	if err != nil {
 		return nil, err
 	}
@@ -99,11 +99,15 @@ func LoadKeyFile(path string) (*KeyFile, error) {
 
 // Decrypt returns the key, after checking that it controls the file's address.
 func (f *KeyFile) Decrypt(passphrase string) (protocol.PrivateKey, error) {
-	identity, err := age.NewScryptIdentity(passphrase)
-	if err != nil {
-		return protocol.PrivateKey{}, err
+	var identities []age.Identity
+	for _, form := range listPassphraseForms(passphrase) {
+		identity, err := age.NewScryptIdentity(form)
+		if err != nil {
+			return protocol.PrivateKey{}, err
+		}
+		identities = append(identities, identity)
 	}
-	plaintext, err := age.Decrypt(armor.NewReader(strings.NewReader(f.EncryptedSeed)), identity)
+	plaintext, err := age.Decrypt(armor.NewReader(strings.NewReader(f.EncryptedSeed)), identities...)
 	if errors.Is(err, age.ErrIncorrectIdentity) {
 		return protocol.PrivateKey{}, ErrWrongPassphrase
 	}

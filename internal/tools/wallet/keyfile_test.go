@@ -10,6 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"filippo.io/age"
+	"filippo.io/age/armor"
+
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 )
 
@@ -133,4 +136,28 @@ func FuzzKeyFile(f *testing.F) {
 			t.Fatalf("the key does not control %s", file.Address)
 		}
 	})
+}
+
+func TestPassphraseMatchesInAnyNormalForm(t *testing.T) {
+	const composed, decomposed = "caf\u00e9", "cafe\u0301"
+	created, err := wallet.CreateKeyFile(filepath.Join(t.TempDir(), "key.json"), decomposed, workFactor)
+	requireSuccess(t, err)
+	key, err := created.Decrypt(decomposed)
+	requireSuccess(t, err)
+	// Version 0.1 encrypted under the typed bytes.
+	recipient, err := age.NewScryptRecipient(decomposed)
+	requireSuccess(t, err)
+	recipient.SetWorkFactor(workFactor)
+	var encrypted strings.Builder
+	armored, seed := armor.NewWriter(&encrypted), key.Seed()
+	plaintext, err := age.Encrypt(armored, recipient)
+	requireSuccess(t, err)
+	_, err = plaintext.Write(seed[:])
+	requireSuccess(t, errors.Join(err, plaintext.Close(), armored.Close()))
+	for _, file := range []*wallet.KeyFile{created, {Address: created.Address, EncryptedSeed: encrypted.String()}} {
+		for _, typed := range []string{composed, decomposed, "\ufeff" + composed} {
+			_, err := file.Decrypt(typed)
+			requireSuccess(t, err)
+		}
+	}
 }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/term"
+	"golang.org/x/text/unicode/norm"
 )
 
 // PassphraseVariable is the environment variable that may hold the passphrase.
@@ -43,6 +45,18 @@ func ReadPassphrase(ctx context.Context, path string, isNew bool, prompts io.Wri
 		return "", errors.New("the passphrase is empty")
 	}
 	return passphrase, nil
+}
+
+// listPassphraseForms returns the distinct spellings of passphrase that keyboards and editors produce. New key files
+// use the first. Those of version 0.1 use the bytes that were typed then.
+func listPassphraseForms(passphrase string) (forms []string) {
+	text := strings.TrimPrefix(passphrase, "\ufeff")
+	for _, form := range []string{norm.NFKC.String(text), passphrase, norm.NFC.String(text), norm.NFD.String(text), norm.NFKD.String(text)} {
+		if !slices.Contains(forms, form) {
+			forms = append(forms, form)
+		}
+	}
+	return forms
 }
 
 // promptSecret reads one line without echo. It restores the terminal if ctx ends first.

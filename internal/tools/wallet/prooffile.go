@@ -8,6 +8,9 @@ import (
 	"io/fs"
 	"os"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -16,16 +19,32 @@ import (
 // isCanonical tells a protocol encoding, which starts with its version byte, from JSON.
 func isCanonical(content []byte) bool { return len(content) > 0 && content[0] == protocol.Version }
 
+// trimLineEnding removes a line ending that follows the encoding of value, which may itself end with those bytes.
+func trimLineEnding(content []byte, value protocol.Encodable) []byte {
+	for _, ending := range []string{"\n", "\r\n"} {
+		if trimmed, hasEnding := bytes.CutSuffix(content, []byte(ending)); hasEnding && protocol.Decode(trimmed, value) == nil {
+			return trimmed
+		}
+	}
+	return content
+}
+
+// decodeText converts a file with a byte order mark, as Windows tools write it, to UTF-8 without one.
+func decodeText(content []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // these transformers never fail
+	return text
+}
+
 // ParseReceiptFile returns the encoded receipt in content: canonical bytes, or a JSON object with a "receipt" field,
 // as the API and 'wallet send --json' give. It ignores the object's other fields, which prove nothing.
 func ParseReceiptFile(content []byte) ([]byte, error) {
 	if isCanonical(content) {
-		return content, nil
+		return trimLineEnding(content, &protocol.Receipt{}), nil
 	}
 	var object struct {
 		Receipt []byte `json:"receipt"`
 	}
-	if err := json.Unmarshal(content, &object); err != nil {
+	if err := json.Unmarshal(decodeText(content), &object); err != nil {
 		return nil, fmt.Errorf("neither an encoded receipt nor JSON with a receipt field: %w", err)
 	}
 	if len(object.Receipt) == 0 {
@@ -37,13 +56,13 @@ func ParseReceiptFile(content []byte) ([]byte, error) {
 // ParseFraudProofFile returns the encoded proofs in content: canonical bytes, an api.FraudProof or an api.FraudProofPage.
 func ParseFraudProofFile(content []byte) (proofs [][]byte, err error) {
 	if isCanonical(content) {
-		return [][]byte{content}, nil
+		return [][]byte{trimLineEnding(content, &protocol.FraudProof{})}, nil
 	}
 	var object struct {
 		api.FraudProofRequest
 		FraudProofs []api.FraudProofRequest `json:"fraud_proofs"`
 	}
-	if err := json.Unmarshal(content, &object); err != nil {
+	if err := json.Unmarshal(decodeText(content), &object); err != nil {
 		return nil, fmt.Errorf("neither an encoded fraud proof nor JSON with a proof or fraud_proofs field: %w", err)
 	}
 	if len(object.Proof) > 0 {
@@ -64,7 +83,7 @@ func CheckReceiptPath(path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err == nil && len(content) > 0 && protocol.Decode(content, &protocol.Receipt{}) != nil {
+	if err == nil && len(content) > 0 && protocol.Decode(trimLineEnding(content, &protocol.Receipt{}), &protocol.Receipt{}) != nil {
 		return fmt.Errorf("%s exists and is not a receipt; pass another --receipt", path)
 	}
 	return err

@@ -11,19 +11,20 @@ import (
 
 // TransactionView is the printed form of a verified transaction.
 type TransactionView struct {
-	ID        protocol.Hash    `json:"id"`
-	Result    string           `json:"result"`
-	Sender    protocol.Address `json:"sender"`
-	Recipient protocol.Address `json:"recipient"`
-	Amount    uint64           `json:"amount,string"`
-	Fee       uint64           `json:"fee,string"`
-	Nonce     uint64           `json:"nonce,string"`
+	ID        protocol.Hash `json:"id"`
+	Result    string        `json:"result"`
+	Sender    string        `json:"sender"`
+	Recipient string        `json:"recipient"`
+	Amount    uint64        `json:"amount,string"`
+	Fee       uint64        `json:"fee,string"`
+	Nonce     uint64        `json:"nonce,string"`
 	// Memo has U+FFFD for bytes that are not UTF-8. Receipt holds the exact bytes.
-	Memo      string        `json:"memo"`
-	Number    uint64        `json:"number"`
-	BlockHash protocol.Hash `json:"block_hash"`
-	BlockTime time.Time     `json:"block_time"`
-	Bucket    uint32        `json:"bucket"`
+	Memo      string              `json:"memo"`
+	Reference *protocol.Reference `json:"reference,omitempty"`
+	Number    uint64              `json:"number"`
+	BlockHash protocol.Hash       `json:"block_hash"`
+	BlockTime time.Time           `json:"block_time"`
+	Bucket    uint32              `json:"bucket"`
 	// Receipt is the encoded protocol.Receipt.
 	Receipt []byte `json:"receipt"`
 }
@@ -31,9 +32,10 @@ type TransactionView struct {
 // NewTransactionView returns the view of receipt.
 func NewTransactionView(receipt *client.Receipt) TransactionView {
 	transfer, header := &receipt.Proof.Transfer, &receipt.Certificate.Header
+	memo, reference := protocol.SplitMemo(transfer.Memo)
 	return TransactionView{
-		ID: receipt.ID, Result: receipt.Proof.Result.String(), Sender: transfer.Sender.Address(), Recipient: transfer.Recipient,
-		Amount: transfer.Amount, Fee: transfer.Fee, Nonce: transfer.Nonce, Memo: transfer.Memo,
+		ID: receipt.ID, Result: receipt.Proof.Result.String(), Sender: transfer.Sender.Address().String(), Recipient: transfer.Recipient.String(),
+		Amount: transfer.Amount, Fee: transfer.Fee, Nonce: transfer.Nonce, Memo: memo, Reference: reference,
 		Number: header.Number, BlockHash: header.Hash(), BlockTime: getBlockTime(header), Bucket: receipt.Proof.Bucket, Receipt: receipt.Encode(),
 	}
 }
@@ -103,6 +105,9 @@ func (v *ReceiptView) WriteText(writer io.Writer) {
 	writeField(writer, "amount", "%d (fee %d, nonce %d)", v.Amount, v.Fee, v.Nonce)
 	if v.Memo != "" {
 		writeField(writer, "memo", "%q", v.Memo)
+	}
+	if v.Reference != nil {
+		writeField(writer, "reference", "%s", v.Reference)
 	}
 	writeField(writer, "final block", "%d at %s", v.Number, v.BlockTime.Format(time.RFC3339))
 	writeField(writer, "block hash", "%s", v.BlockHash)

@@ -3,12 +3,15 @@ package wallet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // OpenClient opens config's chain with a store in stateDirectory, which has one subdirectory for each genesis hash.
@@ -23,11 +26,12 @@ func OpenClient(ctx context.Context, stateDirectory string, config client.Config
 				return nil, err
 			}
 		}
-		predecessor := genesis.Spec.Predecessor.ChainID.String()
 		// Only the client can verify the predecessor certificate of a download, so with a predecessor it downloads again.
-		if _, err := os.Stat(filepath.Join(stateDirectory, predecessor)); err != nil {
+		if ancestor, err := findStoredAncestor(stateDirectory, genesis, config.Predecessors); err != nil {
+			return nil, err
+		} else if ancestor == "" {
 			config.Genesis = genesis
-		} else if err := os.Symlink(predecessor, directory); err != nil && !errors.Is(err, fs.ErrExist) {
+		} else if err := os.Symlink(ancestor, directory); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		} else if err := durablefile.SyncDirectory(stateDirectory); err != nil {
 			return nil, err
@@ -39,4 +43,23 @@ func OpenClient(ctx context.Context, stateDirectory string, config client.Config
 	}
 	config.Store = store
 	return client.Open(ctx, config)
+}
+
+// findStoredAncestor returns the subdirectory of the nearest predecessor of genesis, or "" if there is none.
+// It fails if a missing genesis leaves open whether stored payments belong to a predecessor.
+func findStoredAncestor(stateDirectory string, genesis *protocol.LightGenesis, predecessors []*protocol.LightGenesis) (string, error) {
+	id := genesis.Spec.Predecessor.ChainID
+	if id == (protocol.Hash{}) {
+		return "", nil
+	}
+	if _, err := os.Stat(filepath.Join(stateDirectory, id.String())); err == nil {
+		return id.String(), nil
+	}
+	if index := slices.IndexFunc(predecessors, func(supplied *protocol.LightGenesis) bool { return supplied.Spec.Hash() == id }); index >= 0 {
+		return findStoredAncestor(stateDirectory, predecessors[index], predecessors)
+	}
+	if records, _ := fs.Glob(os.DirFS(stateDirectory), "*/sender-*"); len(records) > 0 {
+		return "", fmt.Errorf("%w: chain %s, which may continue a chain whose payments are in %s", client.ErrMissingPredecessor, id, stateDirectory)
+	}
+	return "", nil
 }

@@ -30,13 +30,16 @@ type ListView struct {
 }
 
 // NewPaymentView returns the view of payment. It is valid, without a receipt, even if the error is not nil.
-func NewPaymentView(chain *protocol.Chain, payment *client.Payment) (view *PaymentView, err error) {
+func NewPaymentView(lightClient *client.Client, payment *client.Payment) (view *PaymentView, err error) {
 	view = &PaymentView{IdempotencyKey: payment.IdempotencyKey, ID: payment.ID, State: payment.State, Expiry: payment.Transfer.Expiry}
 	if list := payment.List; list != nil {
 		view.InclusionList = &ListView{Anchor: list.Proposal.Anchor, Deadline: list.Proposal.Deadline(), List: protocol.Encode(list)}
 	}
-	// Only its own chain can count the signers of a receipt from before a successor genesis.
-	if payment.Receipt != nil && payment.ChainID == chain.ID {
+	if payment.Receipt == nil {
+		return view, nil
+	}
+	chain, err := lightClient.LoadChain(payment.ChainID)
+	if err == nil {
 		view.ReceiptView, err = NewReceiptView(chain, payment.Receipt)
 	}
 	return view, err
@@ -58,12 +61,12 @@ func (v *PaymentView) WriteText(writer io.Writer) {
 
 // BalanceView is the printed form of a verified account.
 type BalanceView struct {
-	Address   protocol.Address `json:"address"`
-	Exists    bool             `json:"exists"`
-	Balance   uint64           `json:"balance,string"`
-	Nonce     uint64           `json:"nonce,string"`
-	Number    uint64           `json:"number"`
-	BlockTime time.Time        `json:"block_time"`
+	Address   string    `json:"address"`
+	Exists    bool      `json:"exists"`
+	Balance   uint64    `json:"balance,string"`
+	Nonce     uint64    `json:"nonce,string"`
+	Number    uint64    `json:"number"`
+	BlockTime time.Time `json:"block_time"`
 	// IsStale is set if no endpoint proves a recent block.
 	IsStale bool `json:"stale"`
 }
@@ -71,7 +74,7 @@ type BalanceView struct {
 // NewBalanceView returns the view of account.
 func NewBalanceView(account *client.Account, isStale bool) *BalanceView {
 	header := &account.Certificate.Header
-	return &BalanceView{account.Address, account.Exists, account.Balance, account.Nonce, header.Number, getBlockTime(header), isStale}
+	return &BalanceView{account.Address.String(), account.Exists, account.Balance, account.Nonce, header.Number, getBlockTime(header), isStale}
 }
 
 // WriteText prints the balance for people.
@@ -88,14 +91,16 @@ func (v *BalanceView) WriteText(writer io.Writer) {
 
 // HistoryView is the printed form of an account's verified transactions, newest first.
 type HistoryView struct {
-	Address      protocol.Address  `json:"address"`
+	Address      string            `json:"address"`
 	Transactions []TransactionView `json:"transactions"`
 	NextCursor   string            `json:"next_cursor,omitempty"`
+	FirstNumber  uint64            `json:"first_number"`
+	IsTruncated  bool              `json:"truncated"`
 }
 
 // NewHistoryView returns the view of page.
 func NewHistoryView(address protocol.Address, page *client.PaymentPage) *HistoryView {
-	view := &HistoryView{Address: address, Transactions: []TransactionView{}, NextCursor: page.NextCursor}
+	view := &HistoryView{Address: address.String(), FirstNumber: page.FirstNumber, IsTruncated: page.IsTruncated(), Transactions: []TransactionView{}, NextCursor: page.NextCursor}
 	for _, receipt := range page.Receipts {
 		view.Transactions = append(view.Transactions, NewTransactionView(receipt))
 	}
@@ -118,5 +123,8 @@ func (v *HistoryView) WriteText(writer io.Writer) {
 	}
 	if v.NextCursor != "" {
 		fmt.Fprintf(writer, "Older ones: --cursor %q\n", v.NextCursor)
+	}
+	if v.IsTruncated {
+		fmt.Fprintf(writer, "No endpoint covers the blocks before %d, so older transactions may exist.\n", v.FirstNumber)
 	}
 }

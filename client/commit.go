@@ -1,0 +1,103 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+)
+
+const (
+	// maxSegmentChanges bounds one write. It exceeds the open payments of a version 1 store, which move in one write.
+	maxSegmentChanges = 2 * api.MaxBatchSize
+	// maxListedPayments of a sender's lowest nonces go through checkers at a time, since lists are small.
+	maxListedPayments = 64
+)
+
+// change is one state of a payment, with the sender's nonces at that moment.
+type change struct {
+	tracker *tracker
+	payment Payment
+	nonces  nonceState
+	// outgoing is set for a transfer that is to be sent once it is durable.
+	outgoing *outgoingTransfer
+}
+
+// commitChanges writes all queued changes together, and only then shows them and sends their transfers.
+// A failure stops the sender, because the write may or may not have taken effect.
+func (s *Sender) commitChanges() {
+	for s.lifetime.Err() == nil {
+		s.mutex.Lock()
+		changes, account := s.changes[:min(len(s.changes), maxSegmentChanges)], s.account
+		s.changes = s.changes[len(changes):]
+		s.mutex.Unlock()
+		if len(changes) == 0 {
+			select {
+			case <-s.commitSignal:
+			case <-s.lifetime.Done():
+			}
+			continue
+		}
+		progress := make(chan error, 1)
+		go func() { progress <- s.client.saveProgress() }()
+		if err := errors.Join(s.journal.appendSegment(newSegment(changes, account)), <-progress); err != nil {
+			s.stop(err)
+			return
+		}
+		s.publishChanges(changes)
+		for batch := range slices.Chunk(slices.DeleteFunc(changes, func(written change) bool { return written.outgoing == nil }), api.MaxBatchSize) {
+			s.tasks.Go(s.newDelivery(batch).run)
+		}
+	}
+}
+
+func (s *Sender) publishChanges(changes []change) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, written := range changes {
+		t, previous := written.tracker, written.tracker.stored.State
+		t.stored = written.payment
+		t.stored.IdempotencyKey = t.payment.IdempotencyKey
+		// A payment that was never open comes from the account's history.
+		if s.options.OnUpdate != nil && (previous != "" || t.stored.State.IsOpen()) {
+			s.options.OnUpdate(t.stored)
+		}
+		if previous == "" {
+			close(t.firstWrite)
+		}
+		if !t.stored.State.IsOpen() {
+			if close(t.lastWrite); s.byReference[t.reference] == t {
+				delete(s.byReference, t.reference)
+			}
+		}
+	}
+}
+
+func (s *Sender) newDelivery(batch []change) *delivery {
+	c, startTime := s.client, time.Now()
+	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.getInclusionDelay()), getFunds: s.getFunds}
+	d.onPoll = func() uint64 {
+		// Endpoints that do not answer look like a halt, and neither ends a payment.
+		isHalted := min(time.Since(startTime), c.verifier.getTimeSinceAdvance()) > c.config.HaltTimeout
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, sent := range batch {
+			if sent.outgoing.scope.Err() == nil {
+				sent.tracker.applyPoll(isHalted)
+			}
+		}
+		sendSignal(s.resolveSignal)
+		return s.nonces.Next + maxListedPayments - 1
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, sent := range batch {
+		d.transfers = append(d.transfers, sent.outgoing)
+		if err := sent.tracker.refusal; err != nil {
+			d.inclusionDelay, d.isCensored = 0, errors.Is(err, errDenied) || errors.Is(err, ErrNoEndpoint)
+		}
+	}
+	return d
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const scanPageSize = 200
+
+// scanPosition is the state of a walk through the sender's final transfers, newest first. Their nonces are
+// consecutive, which proves that no endpoint has left one out.
+type scanPosition struct {
+	// nonce is the lowest that the walk has reached without a gap.
+	nonce  uint64
+	cursor string
+	last   *Receipt
+	// receipts are the sender's transfers on the latest page.
+	receipts []*Receipt
+}
+
+// scanHistory stores the sender's final transfers from the lowest nonce of an open payment on, and closes those payments.
+// With needsUnrecorded it also covers every nonce that was used outside this store.
+func (s *Sender) scanHistory(ctx context.Context, needsUnrecorded bool) error {
+	return s.scans.run(ctx, -1, func(ctx context.Context) (err error) {
+		s.mutex.Lock()
+		c, endNonce, firstNonce := s.client, s.nonces.Next, s.nonces.Next
+		for nonce := range s.byNonce {
+			firstNonce = min(firstNonce, nonce)
+		}
+		if needsUnrecorded {
+			firstNonce = min(firstNonce, s.nonces.Recorded)
+		}
+		s.mutex.Unlock()
+		position := &scanPosition{nonce: endNonce}
+		defer func() { s.finishScan(position.nonce, endNonce) }()
+		countReceipts := func(next *scanPosition) uint64 { return uint64(len(next.receipts)) }
+		for err == nil && position.nonce > firstNonce {
+			var next *scanPosition
+			next, err = requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
+				return s.scanPage(ctx, endpoint, position, firstNonce)
+			})
+			if next != nil {
+				if err := s.recordHistory(next.receipts); err != nil {
+					return err
+				}
+				position = next
+			}
+		}
+		return err
+	})
+}
+
+// scanPage returns the next position, together with an error if the endpoint's history cannot reach firstNonce.
+func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *scanPosition, firstNonce uint64) (*scanPosition, error) {
+	page, err := s.client.readPaymentPage(ctx, endpoint, s.address, position.cursor, scanPageSize)
+	if err != nil {
+		return nil, err
+	}
+	next, hasGap := &scanPosition{nonce: position.nonce, cursor: page.NextCursor}, false
+	for _, receipt := range page.Receipts {
+		next.last = receipt
+		if transfer := &receipt.Proof.Transfer; transfer.Sender == s.key.PublicKey() && transfer.Nonce < next.nonce && receipt.Proof.Result != protocol.ResultSkipped {
+			if hasGap = transfer.Nonce != next.nonce-1; hasGap || next.nonce == firstNonce {
+				break
+			}
+			next.nonce, next.receipts = transfer.Nonce, append(next.receipts, receipt)
+		}
+	}
+	isAdvancing := next.cursor != "" && next.last != nil && (position.last == nil || next.last.IsBefore(position.last))
+	if next.nonce > firstNonce && (hasGap || !isAdvancing) {
+		err = fmt.Errorf("%s: its history lacks nonce %d", endpoint.URL, next.nonce-1)
+	}
+	return next, err
+}
+
+// recordHistory stores final transfers of the sender under their references.
+func (s *Sender) recordHistory(receipts []*Receipt) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, receipt := range receipts {
+		if holder := s.byNonce[receipt.Proof.Transfer.Nonce]; holder != nil && holder.payment.ID == receipt.ID {
+			holder.applyReceipt(receipt)
+			continue
+		} else if holder != nil {
+			holder.replacement = receipt
+		}
+		_, reference := protocol.SplitMemo(receipt.Proof.Transfer.Memo)
+		if reference == nil {
+			continue
+		}
+		known, err := s.findByReference(*reference)
+		switch isExecuted := receipt.Proof.Result == protocol.ResultExecuted; {
+		case err != nil:
+			return err
+		case known != nil && known.payment.State.IsOpen():
+			if isExecuted {
+				known.duplicate = receipt
+			}
+		case known == nil || isExecuted && known.payment.State != StateFinal:
+			var payment Payment
+			payment.setReceipt(receipt)
+			s.trackPayment(*reference, &payment)
+		}
+	}
+	return nil
+}
+
+// finishScan follows a scan of the nonces from firstNonce to before endNonce. Only now can a payment count as
+// replaced, because another device may have paid the same order under any of those nonces.
+func (s *Sender) finishScan(firstNonce, endNonce uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if firstNonce <= s.nonces.Recorded {
+		s.nonces.Recorded = max(s.nonces.Recorded, endNonce)
+	}
+	for _, t := range s.byNonce {
+		next := t.payment
+		switch {
+		case t.replacement == nil:
+			continue
+		case t.duplicate != nil && haveSameIntent(&t.duplicate.Proof.Transfer, &next.Transfer):
+			next.setReceipt(t.duplicate)
+		case t.duplicate == nil && t.isNonceAssumed && s.isProvablyUnpaid(&t.request):
+			// The sender saved a request by not reading the nonce, and the caller must not pay for that with a failure.
+			next, t.preparation, t.replacement, t.searchTime = *s.signRequest(&t.request), preparation{}, nil, time.Time{}
+		default:
+			next.State, next.Replacement = StateReplaced, t.replacement
+		}
+		t.setPayment(next)
+	}
+}
+
+func haveSameIntent(a, b *protocol.Transfer) bool {
+	return a.Recipient == b.Recipient && a.Amount == b.Amount && a.Memo == b.Memo
+}

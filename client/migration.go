@@ -1,0 +1,100 @@
+package client
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// A version 1 store has one record for each sender, with its open payments, and one for each closed payment.
+// The first segment of the journal takes over the former. The latter stay in place, since a Store cannot list its keys.
+
+// loadVersion1Sender returns the open payments. It trusts no stored nonce, because that has neither a checksum nor a
+// proof: the next payment reads the nonce.
+func (s *Sender) loadVersion1Sender() (open []*Payment, _ error) {
+	key := formatSenderKey(s.address)
+	record, err := loadRecord[struct {
+		NextNonce    uint64           `json:"next_nonce,string"`
+		IsNonceKnown bool             `json:"nonce_known"`
+		Account      *accountRecord   `json:"account"`
+		Open         []*paymentRecord `json:"open"`
+	}](s.client.config.Store, key, uncheckedVersion)
+	if record == nil {
+		return nil, err
+	}
+	s.nonces = nonceState{Recorded: record.NextNonce}
+	for _, stored := range record.Open {
+		payment, err := s.verifyVersion1Payment(stored)
+		if err != nil {
+			return nil, newDamageError(key, err)
+		}
+		s.nonces.Recorded = max(s.nonces.Recorded, payment.Transfer.Nonce+1)
+		// A crash could fall between the two writes that closed a payment.
+		if closed, err := s.loadVersion1Payment(payment.IdempotencyKey); err != nil {
+			return nil, err
+		} else if closed == nil {
+			open = append(open, payment)
+		}
+	}
+	return open, nil
+}
+
+// loadVersion1Payment returns nil if the store has no closed version 1 payment with idempotencyKey.
+func (s *Sender) loadVersion1Payment(idempotencyKey string) (*Payment, error) {
+	key := fmt.Sprintf("payment-%x", sha256.Sum256(append(s.address[:], idempotencyKey...)))
+	record, err := loadRecord[paymentRecord](s.client.config.Store, key, uncheckedVersion)
+	if record == nil {
+		return nil, err
+	}
+	record.IdempotencyKey = []byte(idempotencyKey)
+	payment, err := s.verifyVersion1Payment(record)
+	if err != nil {
+		return nil, newDamageError(key, err)
+	}
+	return payment, nil
+}
+
+// verifyVersion1Payment checks the signature and the proofs in place of a checksum.
+func (s *Sender) verifyVersion1Payment(record *paymentRecord) (*Payment, error) {
+	payment, err := decodePayment(record, nil)
+	if err != nil {
+		return nil, err
+	}
+	transfer := payment.Transfer
+	if transfer.Sign(payment.ChainID, s.key); transfer != payment.Transfer {
+		return nil, errors.New("the signature does not match the transfer and its chain")
+	}
+	chain, err := s.client.LoadChain(payment.ChainID)
+	if err != nil {
+		return nil, err
+	}
+	if payment.List != nil && chain.VerifyInclusionList(payment.List) != nil {
+		payment.List = nil
+	}
+	isGenuine := func(receipt *Receipt) bool {
+		if receipt == nil {
+			return false
+		}
+		_, err := chain.VerifyReceipt(&protocol.Receipt{Certificate: *receipt.Certificate, Proof: receipt.Proof})
+		return err == nil
+	}
+	isProved := payment.State.IsOpen() || payment.State == StateUnresolved
+	switch account := payment.ExpiryProof; {
+	case payment.State == StateFinal || payment.State == StateFailed:
+		isProved = isGenuine(payment.Receipt) && payment.Receipt.ID == payment.ID
+	case payment.State == StateReplaced:
+		isProved = isGenuine(payment.Replacement)
+	case payment.State == StateExpired && account != nil:
+		slot, err := chain.VerifyAccountProof(&account.Certificate.Header, &account.Proof)
+		account.Exists, account.Balance, account.Nonce = slot.Exists, slot.Balance, slot.Nonce
+		// A successor may have proved the expiry.
+		prover, proverError := s.client.LoadChain(account.Certificate.Header.ChainID)
+		isProved = err == nil && proverError == nil && prover.VerifyCertificate(account.Certificate) == nil
+	}
+	if !isProved {
+		return nil, fmt.Errorf("its proofs do not show the state %q", payment.State)
+	}
+	return payment, nil
+}

@@ -1,0 +1,159 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	maxOpenPayments = 32768
+	// defaultExpiry is the default lifetime of a transfer, and minExpiryBlocks leaves time for several inclusion lists.
+	defaultExpiry   = 2 * time.Minute
+	minExpiryBlocks = 20
+	// smallFeeFactor times min_fee is accepted for any payment.
+	smallFeeFactor = 10
+)
+
+// startPayments returns the payment of each request, and signs those that are new: all of them or none.
+// The idempotency keys must be distinct.
+func (s *Sender) startPayments(ctx context.Context, requests []PaymentRequest) ([]*tracker, error) {
+	s.mutex.Lock()
+	trackers, unsigned, err := s.findPayments(requests)
+	s.mutex.Unlock()
+	if err != nil || len(unsigned) == 0 {
+		return trackers, err
+	}
+	funds := s.getFunds()
+	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return s.checkFee(request, funds) != nil }))
+	for scanError := error(nil); err == nil; {
+		if trackers, err = s.signPayments(requests, prepared); err == nil {
+			return trackers, nil
+		}
+		// Even a scan that fails may find the payments.
+		if errors.Is(err, ErrIncompleteHistory) && scanError == nil {
+			scanError, err = s.scanHistory(ctx, true), nil
+		} else {
+			err = errors.Join(err, scanError)
+		}
+	}
+	return nil, fmt.Errorf("nothing was signed: %w", err)
+}
+
+// findPayments checks the requests, and returns the payment of each, or nil for those in unsigned.
+// It tracks an unresolved payment again. The caller holds the mutex.
+func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, unsigned []*PaymentRequest, _ error) {
+	for index := range requests {
+		request := &requests[index]
+		found, err := s.findTracker(request.IdempotencyKey)
+		switch {
+		case err != nil:
+		case found == nil:
+			unsigned, err = append(unsigned, request), s.checkRequest(request)
+		case !s.matchesRequest(&found.payment, request):
+			err = fmt.Errorf("%w, of %d to %s", ErrKeyReused, found.payment.Transfer.Amount, found.payment.Transfer.Recipient)
+		case found.payment.State == StateUnresolved:
+			payment := found.payment
+			payment.State = StatePending
+			found = s.trackPayment(s.deriveReference(request.IdempotencyKey), &payment)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("payment %q: %w", request.IdempotencyKey, err)
+		}
+		trackers = append(trackers, found)
+	}
+	return trackers, unsigned, context.Cause(s.lifetime)
+}
+
+func (s *Sender) getFee(request *PaymentRequest) uint64 {
+	return max(request.Fee, s.client.chain.MinFee)
+}
+
+func (s *Sender) matchesRequest(payment *Payment, request *PaymentRequest) bool {
+	signed := &payment.Transfer
+	memo, _ := protocol.SplitMemo(signed.Memo)
+	// The fee of a payment from before a successor genesis was raised to another min_fee.
+	hasSameFee := payment.ChainID != s.client.chain.ID || signed.Fee == s.getFee(request)
+	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && memo == request.Memo && hasSameFee
+}
+
+func (s *Sender) checkRequest(request *PaymentRequest) error {
+	switch {
+	case request.IdempotencyKey == "":
+		return errors.New("PaymentRequest.IdempotencyKey is empty")
+	case len(request.Memo) > protocol.MaxMemoTextSize:
+		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
+	}
+	return cmp.Or(s.client.chain.CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)}), s.checkFee(request, nil))
+}
+
+// checkFee refuses a fee that the user cannot have meant. funds may be nil.
+func (s *Sender) checkFee(request *PaymentRequest, funds *Account) error {
+	switch minFee := s.client.chain.MinFee; {
+	case request.AllowHighFee || request.Fee == 0 || (request.Fee-1)/smallFeeFactor < max(minFee, 1):
+	case request.Fee >= request.Amount:
+		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, minFee)
+	case funds != nil && funds.Balance < request.Amount+request.Fee:
+		return fmt.Errorf("%w: %d would be burned for nothing, since the balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, funds.Balance, request.Amount)
+	}
+	return nil
+}
+
+func (s *Sender) signPayments(requests []PaymentRequest, prepared preparation) ([]*tracker, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A concurrent request or a scan may have added a payment meanwhile.
+	trackers, unsigned, err := s.findPayments(requests)
+	for _, request := range unsigned {
+		if err = cmp.Or(err, s.checkFee(request, s.account)); err == nil && !s.isProvablyUnpaid(request) {
+			err = fmt.Errorf("%w: payment %q may be among the nonces %d to %d, which were used outside this store", ErrIncompleteHistory, request.IdempotencyKey, s.nonces.Recorded, s.nonces.Next-1)
+		}
+	}
+	if err == nil && len(s.byNonce)+len(unsigned) > maxOpenPayments {
+		err = fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for index, request := range requests {
+		if trackers[index] == nil {
+			trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), s.signRequest(&request))
+			trackers[index].request, trackers[index].preparation = request, prepared
+		}
+	}
+	return trackers, nil
+}
+
+// isProvablyUnpaid reports whether the store would hold any final transfer of request. The caller holds the mutex.
+func (s *Sender) isProvablyUnpaid(request *PaymentRequest) bool {
+	return request.IsNewKey || s.nonces.Recorded >= s.nonces.Next
+}
+
+// signRequest takes the lowest free nonce. The caller holds the mutex, and tracks the payment before releasing it.
+func (s *Sender) signRequest(request *PaymentRequest) *Payment {
+	transfer := protocol.Transfer{
+		Recipient: request.Recipient, Amount: request.Amount, Fee: s.getFee(request), Nonce: s.findFreeNonce(),
+		Expiry: s.computeExpiry(request.ExpiryBlocks), Memo: protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey)),
+	}
+	for s.nonces.Recorded == transfer.Nonce || s.byNonce[s.nonces.Recorded] != nil {
+		s.nonces.Recorded++
+	}
+	id := transfer.Sign(s.client.chain.ID, s.key)
+	return &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending}
+}
+
+// computeExpiry allows for the blocks since the sender last saw the chain. The caller holds the mutex.
+func (s *Sender) computeExpiry(blockCount uint64) uint64 {
+	latest, interval := s.client.getLatestNumber(), s.client.chain.BlockInterval()
+	if age := time.Since(s.proofTime); age > 0 && age < maxProofAge+requestTimeout {
+		latest = max(latest, s.proofNumber+uint64(age/interval))
+	}
+	blockCount = cmp.Or(blockCount, max(uint64(defaultExpiry/interval), minExpiryBlocks))
+	return latest + min(blockCount, math.MaxUint64-latest)
+}

@@ -1,0 +1,155 @@
+package client_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+var senderKey = "sender-" + testchain.GetAddress(0).Hex()
+
+// recordingStore keeps a copy of each value.
+type recordingStore struct {
+	client.MemoryStore
+	mutex  sync.Mutex
+	values map[string][]byte
+}
+
+func (s *recordingStore) Save(key string, value []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.values[key] = value
+	return s.MemoryStore.Save(key, value)
+}
+
+// describePayments returns what a new sender states about the payments "closed" and "open".
+func (f *fixture) describePayments(offline *client.Client) (string, error) {
+	sender, err := offline.OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
+	if err != nil {
+		return "", err
+	}
+	defer sender.Close()
+	closed, err := sender.GetPayment("closed")
+	if err != nil {
+		return "", err
+	}
+	description := fmt.Sprintf("%s %s %x", closed.State, closed.ID, closed.Receipt.Encode())
+	for _, open := range sender.ListOpenPayments() {
+		description += fmt.Sprint(open.ChainID, open.Transfer)
+	}
+	return description, nil
+}
+
+// readOnlyStore discards writes.
+type readOnlyStore struct{ *client.MemoryStore }
+
+func (readOnlyStore) Save(string, []byte) error { return nil }
+
+// requireDamageIsDetected flips a bit in every stride-th byte of the sender's records.
+func (f *fixture) requireDamageIsDetected(store *recordingStore, stride int) {
+	f.config.Endpoints, f.config.Store = nil, readOnlyStore{&store.MemoryStore}
+	offline := f.openClient()
+	expected, err := f.describePayments(offline)
+	f.requireSuccess(err)
+	for key, value := range store.values {
+		for index := 0; index < len(value) && (strings.HasPrefix(key, "sender") || strings.HasPrefix(key, "payment")); index += stride {
+			damaged := slices.Clone(value)
+			damaged[index] ^= 1 << (index % 3)
+			f.requireSuccess(store.MemoryStore.Save(key, damaged))
+			if actual, err := f.describePayments(offline); actual != expected && !errors.Is(err, client.ErrDamagedStore) {
+				f.t.Fatalf("byte %d of %s gave %q, %v", index, key, actual, err)
+			}
+		}
+		f.requireSuccess(store.MemoryStore.Save(key, value))
+	}
+}
+
+// storePayments makes the payments "closed" and "open", and leaves the chain halted.
+func (f *fixture) storePayments() (store *recordingStore, closed, open client.Payment) {
+	store = &recordingStore{values: map[string][]byte{}}
+	f.config.Store = store
+	sender := f.openSender(client.SenderOptions{})
+	defer sender.Close()
+	closed = f.sendPayment(sender, "closed", 5)
+	f.SetHalted(true)
+	open, err := sender.Start(f.ctx, newRequest("open", 70))
+	f.requireSuccess(err)
+	return store, closed, open
+}
+
+// storeVersion1Payments is storePayments in the format of version 1, with a damaged next_nonce.
+func (f *fixture) storeVersion1Payments() *recordingStore {
+	_, closed, open := f.storePayments()
+	store, address := &recordingStore{values: map[string][]byte{}}, testchain.GetAddress(0)
+	encode := func(payment client.Payment, receipt []byte) map[string]any {
+		return map[string]any{"idempotency_key": []byte(payment.IdempotencyKey), "chain_id": payment.ChainID, "transfer": protocol.Encode(&payment.Transfer), "state": payment.State, "receipt": receipt}
+	}
+	for key, record := range map[string]any{
+		"chain":   map[string]any{"chain_id": f.Chain.ID, "latest": protocol.Encode(closed.Receipt.Certificate)},
+		senderKey: map[string]any{"next_nonce": "9", "nonce_known": true, "open": []any{encode(open, nil)}},
+		fmt.Sprintf("payment-%x", sha256.Sum256(append(address[:], "closed"...))): encode(closed, closed.Receipt.Encode()),
+	} {
+		encoded, err := json.Marshal(map[string]any{"version": 1, "record": record})
+		f.requireSuccess(errors.Join(err, store.Save(key, encoded)))
+	}
+	f.config.Store = store
+	f.openClient()
+	return store
+}
+
+func TestChangedBitInTheStoreNeverChangesAnAnswer(t *testing.T) {
+	f := newFixture(t)
+	store, _, _ := f.storePayments()
+	f.requireDamageIsDetected(store, 5)
+}
+
+func TestChangedBitInAVersion1StoreNeverChangesAnAnswer(t *testing.T) {
+	f := newFixture(t)
+	f.requireDamageIsDetected(f.storeVersion1Payments(), 7)
+}
+
+func TestVersion1StoreKeepsItsPaymentsButNotItsNonce(t *testing.T) {
+	f := newFixture(t)
+	f.storeVersion1Payments()
+	f.SetHalted(false)
+	for range 2 {
+		sender := f.openSender(client.SenderOptions{})
+		f.sendPayment(sender, "new", 100)
+		f.sendPayment(sender, "open", 70)
+		f.sendPayment(sender, "closed", 5)
+		sender.Close()
+	}
+	f.requireReceived(175)
+}
+
+func TestLostRecordIsReportedOrRecoveredFromTheChain(t *testing.T) {
+	f := newFixture(t)
+	store, _, _ := f.storePayments()
+	f.SetHalted(false)
+	for _, lostKey := range slices.Sorted(maps.Keys(store.values)) {
+		f.config.Store = &client.MemoryStore{}
+		for key, value := range store.values {
+			if key != lostKey {
+				f.requireSuccess(f.config.Store.Save(key, value))
+			}
+		}
+		sender, err := f.openClient().OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
+		if !errors.Is(err, client.ErrDamagedStore) {
+			f.requireSuccess(err)
+			f.sendPayment(sender, "closed", 5)
+			f.sendPayment(sender, "open", 70)
+			sender.Close()
+		}
+	}
+	f.requireReceived(75)
+}
