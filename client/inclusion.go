@@ -30,7 +30,7 @@ func (c *Client) getInclusionDelay() time.Duration {
 }
 
 // watchChain polls the latest block once the inclusion delay has passed, and lists the transfers when verified blocks
-// have passed them by. If those blocks were late, it first waits as long again, because the chain then has a backlog
+// have passed them by. If the chain has fallen behind its interval, it first waits as long again, because the chain then has a backlog
 // and lists would prolong the stall.
 func (d *delivery) watchChain(ctx context.Context) {
 	c, startTime, unlisted := d.client, time.Now(), slices.Clone(d.transfers)
@@ -44,12 +44,12 @@ func (d *delivery) watchChain(ctx context.Context) {
 	}
 	polls := backoff{minRetryDelay, min(maxRetryDelay, c.config.HaltTimeout/2)}
 	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
-		if pollIndex > 0 || !d.isCensored {
-			c.pollLatestCertificate(ctx, pollIndex%2 == 1)
+		if (pollIndex > 0 || !d.isCensored) && c.pollLatestCertificate(ctx, pollIndex%2 == 1) == nil {
+			startNumber = min(startNumber, c.getLatestNumber())
 		}
 		latest, maxNonce := c.getLatestNumber(), d.onPoll()
-		if startNumber = min(startNumber, latest); listTime.IsZero() && latest >= startNumber+passingBlockCount {
-			lateness := time.Since(startTime) - max(d.inclusionDelay, passingBlockCount*c.chain.BlockInterval()) - finalityAllowance
+		if listTime.IsZero() && latest >= startNumber+passingBlockCount {
+			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.chain.BlockInterval() - finalityAllowance
 			listTime = time.Now().Add(min(lateness, maxRecoveryDelay))
 		}
 		if !listTime.IsZero() && time.Since(listTime) >= 0 {

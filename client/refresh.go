@@ -61,15 +61,16 @@ func (c *Client) verifyLatestCertificate(ctx context.Context, endpoint *Endpoint
 
 // pollLatestCertificate asks one producer or one host for its latest block. Every waiting wallet does this during
 // a stall, so it is a single request, which the client's concurrent deliveries share.
-func (c *Client) pollLatestCertificate(ctx context.Context, isHostPreferred bool) {
-	_ = c.polls.run(ctx, minRetryDelay/2, func(ctx context.Context) error {
+func (c *Client) pollLatestCertificate(ctx context.Context, isHostPreferred bool) error {
+	return c.polls.run(ctx, minRetryDelay/2, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout/4)
 		defer cancel()
-		endpoints := c.endpoints.listEndpoints(api.RoleProducer)
-		if isHostPreferred || len(endpoints) == 0 {
-			endpoints = append(c.endpoints.sampleEndpoints(api.RoleChecker), endpoints...)
+		first, second := c.endpoints.listEndpoints(api.RoleProducer), c.endpoints.sampleEndpoints(api.RoleChecker)
+		if isHostPreferred {
+			first, second = second, first
 		}
-		_, err := requestVerified(ctx, c, endpoints[:min(len(endpoints), refreshEndpointCount)], c.answerTimer, nil, c.readLatestCertificate)
+		endpoints := slices.Concat(first[:min(len(first), 2)], second[:min(len(second), 2)])
+		_, err := requestVerified(ctx, c, endpoints, c.answerTimer, nil, c.readLatestCertificate)
 		return err
 	})
 }
