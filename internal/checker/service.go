@@ -62,7 +62,7 @@ func (h *Host) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudErro
 	return h.gossip.SubmitFraudProof(proof)
 }
 
-// WatchChanges implements service.Node.
+// WatchChanges implements service.Checker.
 func (h *Host) WatchChanges() <-chan struct{} { return h.lists.WatchChanges() }
 
 // SubmitForInclusion implements service.Checker. A recovering host accepts transfers too, since forwarding signs nothing.

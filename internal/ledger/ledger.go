@@ -59,11 +59,11 @@ func (l *Ledger) GetAccounts(addresses []protocol.Address) []trie.Slot {
 // Commit applies and writes the block after the head, unsynced. hasBody states that Store holds its body.
 // onPublished runs as soon as the receipts are readable. They need no write: the body is durable on a quorum of
 // producers, and the hosts that signed it keep its transactions.
-func (l *Ledger) Commit(certificate *protocol.Certificate, block *Block, hasBody bool, onPublished func()) error {
+func (l *Ledger) Commit(certificate *protocol.Certificate, block *Block, hasBody bool, onPublished func(blockstore.Final)) error {
 	final := blockstore.Final{Certificate: certificate, Block: block.Receipts}
 	l.headMutex.Lock()
 	l.Store.Publish(final)
-	onPublished()
+	onPublished(final)
 	err := l.accounts.Commit(block.Changes)
 	l.headMutex.Unlock()
 	if err != nil {

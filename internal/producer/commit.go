@@ -5,6 +5,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
@@ -88,8 +89,8 @@ func (p *Producer) commit(certificate *protocol.Certificate, block *proposal.Val
 	p.beginCommit(certificate, wasFollowed)
 	var servedTime time.Time
 	p.node.Write(func() error {
-		err := p.Ledger.Commit(certificate, block.Block, wasFollowed, func() {
-			p.NotifyChange()
+		err := p.Ledger.Commit(certificate, block.Block, wasFollowed, func(final blockstore.Final) {
+			p.HandlePublished(final)
 			servedTime = p.node.Loop.Now()
 		})
 		if err != nil {
@@ -133,7 +134,6 @@ func (f follower) InstallSnapshot(certificate *protocol.Certificate, accounts *s
 			return err
 		}
 		f.admission.Pool.Reload(mempool.NewHead(&certificate.Header))
-		f.NotifyChange()
 		return nil
 	}, func() {
 		f.node.Logger.Info("installed a snapshot", "number", certificate.Header.Number, "accounts", accounts.GetAccountCount())

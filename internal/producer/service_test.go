@@ -90,6 +90,8 @@ func TestRefusalsHaveStableCodes(t *testing.T) {
 	n.submit(0, 1)
 	forged, expired := n.NewTransfer(2, 1, 1, 0), n.NewTransfer(3, 1, 1, 0)
 	forged.Amount, expired.Expiry = 2, 1
+	_, unsignedErr := n.submitOne(0, expired)
+	n.checkErrorCode(unsignedErr, api.CodeInvalidTransfer)
 	expired.Sign(n.Chain.ID, protocol.DeriveTestAccountKey(3))
 	for code, transfer := range map[api.ErrorCode]protocol.Transfer{
 		api.CodeNonceUsed: n.NewTransfer(0, 5, 7, 0), api.CodeNonceConflict: n.NewTransfer(0, 5, 7, 1),

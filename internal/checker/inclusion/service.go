@@ -73,7 +73,7 @@ func (m *Manager) GetAccount(address protocol.Address) (service.Account, error) 
 	return account, nil
 }
 
-// WatchChanges implements service.Node.
+// WatchChanges implements service.Checker.
 func (m *Manager) WatchChanges() <-chan struct{} {
 	m.pending.mutex.Lock()
 	defer m.pending.mutex.Unlock()

@@ -76,7 +76,7 @@ func BenchmarkCommit(b *testing.B) {
 				if variant == "packed" {
 					store.Publish(final)
 					f.check(store.Maintain())
-					ids = append(ids, final.Block.getIDs()[number%transferCount])
+					ids = append(ids, final.Block.GetIDs()[number%transferCount])
 				} else {
 					f.check(writeOneKeyPerEntry(database, final.Block))
 				}

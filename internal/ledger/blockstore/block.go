@@ -12,7 +12,8 @@ import (
 type Block struct {
 	protocol.Block
 
-	getIDs            func() []protocol.Hash
+	// GetIDs returns the ID of each transfer.
+	GetIDs            func() []protocol.Hash
 	getIDEntries      func() []indexEntry
 	getAccountEntries func() []indexEntry
 	getDescriptorTree func() *protocol.MerkleTree
@@ -35,19 +36,19 @@ type Transaction struct {
 // NewBlock retains block and ids, which is parallel to the transfers or nil. It does no work that depends on their count.
 func NewBlock(chainID protocol.Hash, block *protocol.Block, ids []protocol.Hash) *Block {
 	b := &Block{Block: *block, getResultTrees: make([]func() *protocol.MerkleTree, len(block.Descriptors))}
-	b.getIDs = sync.OnceValue(func() []protocol.Hash {
+	b.GetIDs = sync.OnceValue(func() []protocol.Hash {
 		if ids == nil {
 			return protocol.ComputeTransferIDs(chainID, b.Transfers)
 		}
 		return ids
 	})
-	b.getIDEntries = sync.OnceValue(func() []indexEntry { return newIDEntries(b.getIDs()) })
+	b.getIDEntries = sync.OnceValue(func() []indexEntry { return newIDEntries(b.GetIDs()) })
 	b.getAccountEntries = sync.OnceValue(func() []indexEntry { return newAccountEntries(&b.Block) })
 	b.getDescriptorTree = sync.OnceValue(func() *protocol.MerkleTree { return protocol.NewDescriptorTree(b.Descriptors) })
 	for bucket := range b.getResultTrees {
 		b.getResultTrees[bucket] = sync.OnceValue(func() *protocol.MerkleTree {
 			start, end := getBucketRange(b.Descriptors, bucket)
-			return protocol.NewResultTree(b.getIDs()[start:end], b.Results[start:end])
+			return protocol.NewResultTree(b.GetIDs()[start:end], b.Results[start:end])
 		})
 	}
 	return b
@@ -64,7 +65,8 @@ func FindBucket(descriptors []protocol.Descriptor, index uint32) int {
 	return sort.Search(len(descriptors), func(bucket int) bool { return index < descriptors[bucket].EndIndex })
 }
 
-func (f Final) proveTransaction(index uint32) *Transaction {
+// ProveTransaction returns the transaction at index with its proof.
+func (f Final) ProveTransaction(index uint32) *Transaction {
 	b := f.Block
 	bucket := FindBucket(b.Descriptors, index)
 	start, _ := getBucketRange(b.Descriptors, bucket)

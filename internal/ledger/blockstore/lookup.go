@@ -24,8 +24,8 @@ func (s *Store) FindHeadTransaction(id protocol.Hash) *Transaction {
 
 func findExecuted(recent []Final, id protocol.Hash) (transaction *Transaction) {
 	visitRecent(recent, tableIDs, getIndexKey(id), End, func(final Final, index uint32) bool {
-		if final.Block.getIDs()[index] == id && final.Block.Results[index] != protocol.ResultSkipped {
-			transaction = final.proveTransaction(index)
+		if final.Block.GetIDs()[index] == id && final.Block.Results[index] != protocol.ResultSkipped {
+			transaction = final.ProveTransaction(index)
 		}
 		return transaction == nil
 	})
@@ -47,7 +47,7 @@ func (s *Store) HasOtherNonceUser(transfer *protocol.Transfer) (isFound bool) {
 	visitRecent(recent, tableAccounts, getIndexKey(transfer.Sender.Address()), End, func(final Final, index uint32) bool {
 		other := &final.Block.Transfers[index]
 		if other.Sender == transfer.Sender && other.Nonce == transfer.Nonce && final.Block.Results[index] != protocol.ResultSkipped {
-			isFound = final.Block.getIDs()[index] != transfer.ComputeID(s.Chain.ID)
+			isFound = final.Block.GetIDs()[index] != transfer.ComputeID(s.Chain.ID)
 			return false
 		}
 		visitCount++
@@ -90,7 +90,7 @@ func (s *Store) ListAccountTransactions(address protocol.Address, limit Position
 func (s *Store) visitTransactions(table table, key uint64, limit Position, visit func(*Transaction) bool) error {
 	const batchSize = 128
 	current, recent := s.getView()
-	if !visitRecent(recent, table, key, limit, func(final Final, index uint32) bool { return visit(final.proveTransaction(index)) }) {
+	if !visitRecent(recent, table, key, limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) {
 		return nil
 	}
 	firstRecent := Position{Number: current.Head + 1}

@@ -150,7 +150,7 @@ func (f *fixture) compareWithModel() {
 		if !slices.Equal(protocol.Encode(&final.Block.Block), protocol.Encode(&expected.Block.Block)) {
 			f.t.Fatalf("number %d differs from the model", number)
 		}
-		for index, id := range expected.Block.getIDs() {
+		for index, id := range expected.Block.GetIDs() {
 			position, transfer := Position{number, uint32(index)}, &expected.Block.Transfers[index]
 			if !isExecuted[id] {
 				positions[id], isExecuted[id] = position, expected.Block.Results[index] != protocol.ResultSkipped

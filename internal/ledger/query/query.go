@@ -4,7 +4,6 @@ package query
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger"
@@ -29,36 +28,14 @@ type Service struct {
 	// CheckCurrent fails if the head may not be the latest final block.
 	CheckCurrent func() error
 
-	changes notifier
+	service.Waiters
 }
 
-// NotifyChange wakes the callers of WatchChanges.
-func (s *Service) NotifyChange() { s.changes.notify() }
-
-// notifier closes a channel on each change.
-type notifier struct {
-	mutex   sync.Mutex
-	channel chan struct{}
-}
-
-func (n *notifier) notify() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.channel != nil {
-		close(n.channel)
-		n.channel = nil
-	}
-}
-
-// WatchChanges implements service.Node.
-func (s *Service) WatchChanges() <-chan struct{} {
-	n := &s.changes
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.channel == nil {
-		n.channel = make(chan struct{})
-	}
-	return n.channel
+// HandlePublished completes the watches of a block that has just become the head.
+func (s *Service) HandlePublished(final blockstore.Final) {
+	s.CompleteWatches(final.Block.GetIDs(), final.Block.Results, func(index int) service.Transaction {
+		return newServiceTransaction(final.ProveTransaction(uint32(index)))
+	})
 }
 
 func newServiceTransaction(transaction *blockstore.Transaction) service.Transaction {

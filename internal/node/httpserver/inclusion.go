@@ -35,7 +35,7 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 	}
 	body = api.InclusionRequest{} // its memory is no longer charged
 	var list *protocol.InclusionList
-	if err := s.waitUntil(request, timeout, 1, func() bool { list = s.checker.GetInclusionList(id); return list != nil }); err != nil {
+	if err := s.waitForHost(request, timeout, func() bool { list = s.checker.GetInclusionList(id); return list != nil }); err != nil {
 		return response{}, err
 	}
 	if list == nil {

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -63,35 +62,4 @@ func (p workerPool) run(ctx context.Context, work func() error) error {
 	}
 	defer p.release()
 	return work()
-}
-
-// waitUntil calls isDone now and after each change of the node, until it reports true, timeout elapses or the server
-// stops. It calls isDone once and returns errTooManyWaiters if that does not suffice and weight waiters are too many.
-func (s *Server) waitUntil(request *http.Request, timeout time.Duration, weight int64, isDone func() bool) error {
-	changed := s.options.Node.WatchChanges()
-	if isDone() || timeout == 0 {
-		return nil
-	}
-	client := identifyClient(request.RemoteAddr)
-	if !s.waiters.tryAcquire(client, weight) {
-		return errTooManyWaiters
-	}
-	defer s.waiters.release(client, weight)
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	for {
-		select {
-		case <-changed:
-		case <-timer.C:
-			return nil
-		case <-request.Context().Done():
-			return nil
-		case <-s.stopping:
-			return nil
-		}
-		changed = s.options.Node.WatchChanges()
-		if isDone() {
-			return nil
-		}
-	}
 }

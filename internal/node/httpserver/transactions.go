@@ -2,10 +2,8 @@ package httpserver
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -36,28 +34,6 @@ func (l *resultList) setResult(index int, transaction service.Transaction) {
 	if !slices.ContainsFunc(l.Certificates, func(certificate api.Certificate) bool { return certificate.Number == result.Number }) {
 		l.Certificates = append(l.Certificates, *l.server.encodeCertificate(transaction.Certificate))
 	}
-}
-
-// updatePending looks up every pending transfer and reports whether none remains.
-// An accepted transfer whose look-up fails stays pending.
-func (l *resultList) updatePending() (isComplete bool) {
-	isComplete = true
-	for index := range l.Results {
-		if l.Results[index].Status != api.StatusPending {
-			continue
-		}
-		// A skipped result of an earlier list is not the answer to a submission that the mempool has accepted.
-		if transaction, err := l.server.options.Node.GetTransaction(l.Results[index].ID); err == nil && isTerminal(transaction.Status) {
-			l.setResult(index, transaction)
-		} else {
-			isComplete = false
-		}
-	}
-	return isComplete
-}
-
-func isTerminal(status api.TransactionStatus) bool {
-	return status == api.StatusExecuted || status == api.StatusFailed
 }
 
 // countElements returns the size of the batch in data, without parsing it. Base64 has no comma, so every comma of a
@@ -163,13 +139,7 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		// Accepted transfers may wait for the nonce of a refused one, which only the client's retry supplies.
 		timeout = 0
 	}
-	ctx, isComplete := request.Context(), false
-	// The transfers are accepted, so a lack of workers or waiters leaves them pending and is no failure.
-	_ = s.waitUntil(request, timeout, int64(len(list.Results)+transfersPerWaiter-1)/transfersPerWaiter, func() bool {
-		_ = s.lookups.run(ctx, func() error { isComplete = list.updatePending(); return nil })
-		return isComplete
-	})
-	if isComplete {
+	if s.waitForResults(request, timeout, list) {
 		return newJSONResponse(http.StatusOK, list.TransactionList)
 	}
 	return newJSONResponse(http.StatusAccepted, list.TransactionList)
@@ -184,25 +154,12 @@ func (s *Server) getTransaction(_ http.ResponseWriter, request *http.Request) (r
 	if err != nil {
 		return response{}, err
 	}
-	ctx, wasUnskipped := request.Context(), false
-	var transaction service.Transaction
-	var lookupErr error
-	err = s.waitUntil(request, timeout, 1, func() bool {
-		lookupErr = s.lookups.run(ctx, func() (err error) {
-			transaction, err = s.options.Node.GetTransaction(id)
-			return err
-		})
-		if lookupErr != nil {
-			wasUnskipped = true
-			apiError, ok := errors.AsType[*api.Error](lookupErr)
-			return !ok || apiError.Code != api.CodeNotFound // an unknown transfer may be on its way from another node
-		}
-		// A skipped transfer may still execute, so only a skip that occurs during the wait ends it.
-		isSkipped := transaction.Status == api.StatusSkipped
-		wasUnskipped = wasUnskipped || !isSkipped
-		return isTerminal(transaction.Status) || isSkipped && wasUnskipped
-	})
-	if err = cmp.Or(err, lookupErr); err != nil {
+	waitForTransaction := s.waitForHostTransaction
+	if s.producer != nil {
+		waitForTransaction = s.waitForProducerTransaction
+	}
+	transaction, err := waitForTransaction(request, timeout, id)
+	if err != nil {
 		return response{}, err
 	}
 	answer := api.Transaction{ID: id, Status: transaction.Status}

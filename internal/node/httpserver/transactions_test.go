@@ -60,7 +60,22 @@ func TestWaitEndsAtANewSkipButNotAtAnOldOne(t *testing.T) {
 		if received := <-waiting; received.Status != []api.TransactionStatus{api.StatusSkipped, api.StatusExecuted}[expected] {
 			t.Errorf("status in number %d is %s", block.Header.Number, received.Status)
 		}
+	}
+}
+
+func TestWaiterLooksUpItsTransferOnlyOnce(t *testing.T) {
+	for _, line := range []string{"POST /v1/transactions", "GET /v1/transactions/" + paymentID.String()} {
+		f := newFixture(t, api.RoleProducer)
+		waiting := runAsync(func() answer { return f.send(line+"?wait=final", encodeSubmission(payment)) })
 		<-f.lookups
+		for range cap(f.server.lookups) {
+			f.server.lookups <- struct{}{}
+		}
+		f.extendChain(3)
+		f.node.Finalize(network.BuildBlock(f.node.GetLatestBlock(), payment))
+		if received := <-waiting; !strings.Contains(received.body, `"executed"`) || len(f.lookups) > 0 {
+			t.Errorf("%s without a free worker gets %.200s after %d more lookups", line, received.body, len(f.lookups))
+		}
 	}
 }
 

@@ -45,9 +45,6 @@ type Node interface {
 	GetAccount(address protocol.Address) (Account, error)
 	// SubmitFraudProof verifies, stores and floods proof.
 	SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error)
-	// WatchChanges returns a channel that is closed the next time that GetTransaction or GetInclusionList
-	// may give a new answer. A waiter calls it before it reads.
-	WatchChanges() <-chan struct{}
 }
 
 // Producer is a producer's service.
@@ -56,6 +53,9 @@ type Producer interface {
 	// SubmitTransfers returns each transfer's ID, and nil if it is pending or already final.
 	// It verifies signatures on the calling goroutine, after the cheap checks.
 	SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error)
+	// WatchTransactions collects the results of ids, which must not be empty, from the blocks that become final
+	// after the call. It ignores skipped results unless acceptsSkipped is set. The caller must stop the watch.
+	WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) Watch
 	GetBlock(number uint64) (*protocol.Block, error)
 	// ListAccountTransactions returns up to limit final transactions from or to address, newest first.
 	// cursor is empty for the first page.
@@ -70,4 +70,7 @@ type Checker interface {
 	SubmitForInclusion(transfer *protocol.Transfer, funds *Account, client string) (protocol.Hash, error)
 	// GetInclusionList returns the newest inclusion list of a submitted transfer, or nil.
 	GetInclusionList(id protocol.Hash) *protocol.InclusionList
+	// WatchChanges returns a channel that is closed the next time that GetTransaction or GetInclusionList
+	// may give a new answer. A waiter calls it before it reads.
+	WatchChanges() <-chan struct{}
 }

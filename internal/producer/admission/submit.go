@@ -86,6 +86,12 @@ func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 		code = api.CodeExpired
 	}
 	if code == api.CodeNonceUsed || code == api.CodeExpired {
+		if c.Ledger.Store.FindRecentTransaction(entry.ID) != nil {
+			return nil
+		}
+		if _, errs := c.Chain.VerifyTransfers([]protocol.Transfer{entry.Transfer}); errs[0] != nil {
+			return api.NewError(api.CodeInvalidTransfer, "%v", errs[0])
+		}
 		// Backfilling and pruning may run during the lookup, so absence counts only if no block is missing on either side of it.
 		hadEveryBlock := c.Ledger.Store.HasEveryBlock()
 		found, err := c.Ledger.Store.FindTransaction(entry.ID)

@@ -139,6 +139,26 @@ func (s *censoringService) GetTransaction(id protocol.Hash) (service.Transaction
 	return transaction, err
 }
 
+func (s *censoringService) WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) service.Watch {
+	return censoringWatch{s.Producer.WatchTransactions(ids, acceptsSkipped), s}
+}
+
+// censoringWatch drops the results that censoringService.GetTransaction refuses.
+type censoringWatch struct {
+	service.Watch
+	censor *censoringService
+}
+
+func (w censoringWatch) Stop() []service.Transaction {
+	transactions := w.Watch.Stop()
+	for index, transaction := range transactions {
+		if transaction.Proof != nil && w.censor.checkRead(transaction.Proof.Transfer.Sender.Address()) != nil {
+			transactions[index] = service.Transaction{}
+		}
+	}
+	return transactions
+}
+
 func (s *censoringService) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
 	if err := s.checkRead(address); err != nil {
 		return service.History{}, err

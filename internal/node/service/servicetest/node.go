@@ -16,6 +16,7 @@ import (
 
 // Node implements service.Node. It serves whatever it is given, valid or not, and panics if its store fails.
 type Node struct {
+	service.Waiters
 	Records *records.Store
 	network *testchain.Network
 
@@ -63,15 +64,17 @@ func (n *Node) change(edit func()) {
 func (n *Node) Finalize(blocks ...*testchain.Block) {
 	for _, block := range blocks {
 		requireSuccess(n.Records.PutCertificate(block.Certificate))
+		ids := protocol.ComputeTransferIDs(n.network.Chain.ID, block.Transfers)
 		n.change(func() {
 			n.blocks = append(n.blocks, block)
 			n.status.FinalNumber, n.status.FinalHeight, n.status.FinalHash = block.Header.Number, block.Header.Height, block.Header.Hash()
-			for index, id := range protocol.ComputeTransferIDs(n.network.Chain.ID, block.Transfers) {
+			for index, id := range ids {
 				if known := n.transactions[id].Proof; known == nil || known.Result == protocol.ResultSkipped {
 					n.transactions[id] = newTransaction(block, index)
 				}
 			}
 		})
+		n.CompleteWatches(ids, block.Results, func(index int) service.Transaction { return newTransaction(block, index) })
 	}
 }
 
@@ -133,7 +136,7 @@ func (n *Node) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudErro
 	return fraud, err
 }
 
-// WatchChanges implements service.Node.
+// WatchChanges implements service.Checker.
 func (n *Node) WatchChanges() <-chan struct{} {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()

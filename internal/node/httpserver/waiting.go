@@ -1,0 +1,124 @@
+package httpserver
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// waitForSignal reports whether signal is closed before timeout elapses, the client leaves or the server stops.
+// It fails if it has to wait and weight more waiters are too many.
+func (s *Server) waitForSignal(request *http.Request, timeout time.Duration, weight int64, signal <-chan struct{}) (bool, error) {
+	select {
+	case <-signal:
+		return true, nil
+	default:
+	}
+	if timeout <= 0 {
+		return false, nil
+	}
+	client := identifyClient(request.RemoteAddr)
+	if !s.waiters.tryAcquire(client, weight) {
+		return false, errTooManyWaiters
+	}
+	defer s.waiters.release(client, weight)
+	select {
+	case <-signal:
+		return true, nil
+	case <-time.After(timeout):
+	case <-request.Context().Done():
+	case <-s.stopping:
+	}
+	return false, nil
+}
+
+// waitForHost calls isDone now and after each change of the host, until it reports true or the wait ends.
+func (s *Server) waitForHost(request *http.Request, timeout time.Duration, isDone func() bool) error {
+	for deadline := time.Now().Add(timeout); ; {
+		changed := s.checker.WatchChanges()
+		if isDone() {
+			return nil
+		}
+		if hasChanged, err := s.waitForSignal(request, time.Until(deadline), 1, changed); !hasChanged {
+			return err
+		}
+	}
+}
+
+func isTerminal(status api.TransactionStatus) bool {
+	return status == api.StatusExecuted || status == api.StatusFailed
+}
+
+// isConclusive reports whether waiting cannot change the result of a lookup. An unknown transfer may be on its way from
+// another node, and a skipped one may still execute.
+func isConclusive(transaction service.Transaction, err error) bool {
+	apiError, isAPIError := errors.AsType[*api.Error](err)
+	return isTerminal(transaction.Status) || err != nil && (!isAPIError || apiError.Code != api.CodeNotFound)
+}
+
+// waitForResults gives the pending results of list their receipts, and reports whether none stays pending.
+// The transfers are accepted, so a failed lookup or a lack of waiters is no failure.
+func (s *Server) waitForResults(request *http.Request, timeout time.Duration, list *resultList) (isComplete bool) {
+	ids, indexes := make([]protocol.Hash, 0, len(list.Results)), make([]int, 0, len(list.Results))
+	for index, result := range list.Results {
+		if result.Status == api.StatusPending {
+			ids, indexes = append(ids, result.ID), append(indexes, index)
+		}
+	}
+	// A skipped result of an inclusion list is not the answer to a submission that the mempool has accepted.
+	watch := s.producer.WatchTransactions(ids, false)
+	// These lookups need no worker: they reach the disk only for a final transfer, as its admission already did.
+	for position, id := range ids {
+		if transaction, _ := s.producer.GetTransaction(id); isTerminal(transaction.Status) {
+			watch.SetResult(position, transaction)
+		}
+	}
+	_, _ = s.waitForSignal(request, timeout, int64(len(ids)+transfersPerWaiter-1)/transfersPerWaiter, watch.Done())
+	isComplete = true
+	for position, transaction := range watch.Stop() {
+		if transaction.Proof == nil {
+			isComplete = false
+		} else {
+			list.setResult(indexes[position], transaction)
+		}
+	}
+	return isComplete
+}
+
+// waitForProducerTransaction returns the first conclusive result, a skip during the wait, or the result after it.
+func (s *Server) waitForProducerTransaction(request *http.Request, timeout time.Duration, id protocol.Hash) (transaction service.Transaction, err error) {
+	lookUp := func() (err error) {
+		transaction, err = s.producer.GetTransaction(id)
+		return err
+	}
+	if timeout > 0 {
+		watch := s.producer.WatchTransactions([]protocol.Hash{id}, true)
+		if err = s.lookups.run(request.Context(), lookUp); isConclusive(transaction, err) {
+			watch.Stop()
+			return transaction, err
+		}
+		_, err = s.waitForSignal(request, timeout, 1, watch.Done())
+		if transaction = watch.Stop()[0]; transaction.Proof != nil || err != nil {
+			return transaction, err
+		}
+	}
+	err = s.lookups.run(request.Context(), lookUp)
+	return transaction, err
+}
+
+// waitForHostTransaction is waitForProducerTransaction on a host, whose lookups do no I/O.
+func (s *Server) waitForHostTransaction(request *http.Request, timeout time.Duration, id protocol.Hash) (transaction service.Transaction, err error) {
+	wasUnskipped := false
+	waitErr := s.waitForHost(request, timeout, func() bool {
+		transaction, err = s.checker.GetTransaction(id)
+		isSkipped := transaction.Status == api.StatusSkipped
+		wasUnskipped = wasUnskipped || !isSkipped
+		return isConclusive(transaction, err) || isSkipped && wasUnskipped
+	})
+	return transaction, cmp.Or(waitErr, err)
+}
