@@ -6,7 +6,8 @@ import "github.com/sitarapay/bucketchain/protocol"
 type Votes struct {
 	Height uint64 `json:"height"`
 	// Blocks has more than one element only if producers sealed several headers at the height.
-	Blocks []BlockVotes `json:"blocks"`
+	Blocks          []BlockVotes `json:"blocks"`
+	VoidCertificate []byte       `json:"void_certificate,omitempty" doc:"Present for a voided height, even if the node never saw the voided header."`
 }
 
 // BlockVotes holds the votes that a node sent or received for one sealed header.

@@ -59,6 +59,11 @@ func (p *Parameters) transcode(c *codec) {
 	c.codeUint64(&p.MinFee)
 }
 
+// CountBlocks returns the count of block intervals that cover duration.
+func (p *Parameters) CountBlocks(duration time.Duration) uint64 {
+	return uint64((duration + p.BlockInterval() - 1) / p.BlockInterval())
+}
+
 // BlockInterval returns the time between honest blocks.
 func (p *Parameters) BlockInterval() time.Duration {
 	return time.Duration(p.BlockIntervalMS) * time.Millisecond

@@ -40,12 +40,13 @@ type process struct {
 	// closers are closed in reverse order, after every goroutine has returned.
 	closers []io.Closer
 
-	directory *storage.Directory
-	database  storage.Database
-	records   *records.Store
-	loop      *eventloop.Runner
-	network   *transport.Network
-	registry  *prometheus.Registry
+	descriptors descriptorBudget
+	directory   *storage.Directory
+	database    storage.Database
+	records     *records.Store
+	loop        *eventloop.Runner
+	network     *transport.Network
+	registry    *prometheus.Registry
 
 	apiListener, profilingListener net.Listener
 	// serveBackups is nil on a host.
@@ -103,6 +104,10 @@ func (p *process) openStorage(role api.Role) (err error) {
 	if role == api.RoleProducer {
 		profile = storage.ProducerProfile
 	}
+	if p.descriptors, err = p.getDescriptorBudget(); err != nil {
+		return err
+	}
+	profile.MaxOpenFiles = p.descriptors.database
 	database, err := storage.OpenDatabase(p.directory.GetPath(databaseDirectoryName), profile, p.logger)
 	if err != nil {
 		return err
@@ -161,9 +166,14 @@ func (p *process) serve(ctx context.Context) error {
 		p.closers = append(p.closers, closer)
 	}
 	p.registerStatusMetrics(nodeService)
+	settings := p.config.HTTP
+	if settings.MaxConnections > p.descriptors.api {
+		settings.MaxConnections = p.descriptors.api
+		p.logger.Warn("the limit on open files lowers http.max_connections", "limit", p.descriptors.limit, "max_connections", settings.MaxConnections)
+	}
 	server, err := httpserver.New(httpserver.Options{
 		Chain: p.Chain, Genesis: p.Genesis, Node: nodeService, Records: p.records,
-		Metrics: p.registry, Logger: p.logger, Settings: p.config.HTTP, Root: explorer.NewHandler(),
+		Metrics: p.registry, Logger: p.logger, Settings: settings, Root: explorer.NewHandler(),
 	})
 	if err != nil {
 		return err

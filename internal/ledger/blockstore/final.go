@@ -75,6 +75,18 @@ func (s *Store) GetFinal(number uint64) (Final, error) {
 	return final, err
 }
 
+// GetCertificate returns the certificate of a final block, with the errors of GetFinal.
+func (s *Store) GetCertificate(number uint64) (*protocol.Certificate, error) {
+	if number == 0 {
+		return s.Chain.GenesisCertificate(), nil
+	}
+	if record, err := s.readFinalRecord(number); err == nil {
+		return &record.Certificate, nil
+	}
+	final, err := s.GetFinal(number)
+	return final.Certificate, err
+}
+
 func findRecent(recent []Final, number uint64) (Final, bool) {
 	if len(recent) == 0 || number < recent[0].Block.Header.Number || number > recent[len(recent)-1].Block.Header.Number {
 		return Final{}, false

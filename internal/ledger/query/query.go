@@ -2,6 +2,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -83,18 +84,26 @@ func (s *Service) GetBlock(number uint64) (*protocol.Block, error) {
 		return &protocol.Block{Header: s.Chain.GenesisCertificate().Header}, nil
 	}
 	final, err := s.Ledger.Store.GetFinal(number)
-	switch {
-	case errors.Is(err, blockstore.ErrPruned):
-		return nil, api.NewError(api.CodePruned, "%v", err)
-	case errors.Is(err, blockstore.ErrNotFinal):
-		if staleErr := s.CheckCurrent(); staleErr != nil {
-			return nil, staleErr
-		}
-		return nil, api.NewError(api.CodeNotFound, "%v", err)
-	case err != nil:
-		return nil, err
+	if err != nil {
+		return nil, s.convertBlockError(err)
 	}
 	return &final.Block.Block, nil
+}
+
+// GetBlockCertificate implements service.Producer.
+func (s *Service) GetBlockCertificate(number uint64) (*protocol.Certificate, error) {
+	certificate, err := s.Ledger.Store.GetCertificate(number)
+	return certificate, s.convertBlockError(err)
+}
+
+func (s *Service) convertBlockError(err error) error {
+	switch {
+	case errors.Is(err, blockstore.ErrPruned):
+		return api.NewError(api.CodePruned, "%v", err)
+	case errors.Is(err, blockstore.ErrNotFinal):
+		return cmp.Or(s.CheckCurrent(), error(api.NewError(api.CodeNotFound, "%v", err)))
+	}
+	return err
 }
 
 // ListAccountTransactions implements service.Producer. A cursor is the position of the previous page's last transaction.

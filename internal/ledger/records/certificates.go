@@ -14,11 +14,11 @@ func (s *Store) loadLatestCertificate() error {
 		return err
 	}
 	latest, err := readValue[protocol.Certificate](s.database, append(makeKey(tableCertificate), number...))
-	if err != nil {
+	if latest == nil { // A damaged file may have lost it. Peers then supply it again.
 		return err
 	}
-	if latest == nil || latest.Header.ChainID != s.chain.ID {
-		return fmt.Errorf("%w: the latest certificate is missing or does not belong to chain %s", storage.ErrFormat, s.chain.ID)
+	if latest.Header.ChainID != s.chain.ID {
+		return fmt.Errorf("%w: the latest certificate does not belong to chain %s", storage.ErrFormat, s.chain.ID)
 	}
 	s.latest.Store(latest)
 	return nil
@@ -40,21 +40,19 @@ func (s *Store) PutCertificate(certificate *protocol.Certificate) error {
 	encodedNumber := binary.BigEndian.AppendUint64(nil, number)
 	entries := []storage.Entry{
 		{Key: makeKey(tableCertificate, number), Value: protocol.Encode(certificate)},
-		{Key: makeKey(tableEvent, s.sequence+1), Value: encodedNumber},
+		{Key: makeKey(tableEvent, s.getSession().last+1), Value: encodedNumber},
 	}
 	isLatest := number > s.latest.Load().Header.Number
 	if isLatest {
 		entries = append(entries, storage.Entry{Key: makeKey(tableLatest), Value: encodedNumber})
 	}
-	if err := s.database.Write(entries...); err != nil {
+	if err := s.writeEvent(entries, func() {
+		if isLatest {
+			s.latest.Store(certificate)
+		}
+	}); err != nil {
 		return err
 	}
-	if isLatest {
-		s.latest.Store(certificate)
-	}
-	s.mutex.Lock()
-	s.advanceSequence()
-	s.mutex.Unlock()
 	return s.prune()
 }
 

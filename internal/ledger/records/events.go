@@ -6,13 +6,23 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-// advanceSequence publishes the event that was just written. The caller holds both mutexes.
-func (s *Store) advanceSequence() {
-	s.sequence++
+// writeEvent writes the entries of the event with the sequence getSession().last + 1. It then runs apply under mutex,
+// and publishes the event. The caller holds writeMutex.
+func (s *Store) writeEvent(entries []storage.Entry, apply func()) error {
+	current := s.getSession()
+	if err := s.database.Write(append(entries, session{current.start, current.last + 1}.encode())...); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	apply()
+	current.last++
 	close(s.changed)
 	s.changed = make(chan struct{})
+	return nil
 }
 
 // WatchEvents returns a sequence that no stored event exceeds and every later event does,
@@ -20,7 +30,7 @@ func (s *Store) advanceSequence() {
 func (s *Store) WatchEvents() (sequence uint64, changed <-chan struct{}) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.sequence, s.changed
+	return s.getSession().last, s.changed
 }
 
 // ListRecords returns up to limit records of the given kinds with a sequence above after, oldest first.

@@ -79,7 +79,7 @@ func (s *Store) putRecord(record *Metadata, value protocol.Encodable, budget int
 	if !s.IsStorable(record.Key) {
 		return false, nil
 	}
-	record.Sequence, record.Size = s.sequence+1, len(data)
+	record.Sequence, record.Size = s.getSession().last+1, len(data)
 	metadata, err := cbor.Marshal(record)
 	if err != nil {
 		return false, err
@@ -92,17 +92,13 @@ func (s *Store) putRecord(record *Metadata, value protocol.Encodable, budget int
 	for _, evicted := range evictions {
 		entries = append(entries, storage.Entry{Key: makeKey(tableMetadata, evicted.Sequence)}, storage.Entry{Key: makeKey(tableData, evicted.Sequence)})
 	}
-	if err := s.database.Write(entries...); err != nil {
-		return false, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, evicted := range evictions {
-		s.index.remove(evicted)
-	}
-	s.index.add(record)
-	s.advanceSequence()
-	return true, nil
+	err = s.writeEvent(entries, func() {
+		for _, evicted := range evictions {
+			s.index.remove(evicted)
+		}
+		s.index.add(record)
+	})
+	return err == nil, err
 }
 
 func (s *Store) loadIndex() error {

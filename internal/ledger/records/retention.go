@@ -3,25 +3,32 @@ package records
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-// pruneInterval is the count of numbers between two deletions, which keeps range tombstones rare.
-const pruneInterval = 64
+const (
+	// pruneInterval is the time between two deletions, which keeps range tombstones rare.
+	pruneInterval = 64 * time.Second
+	// automaticCount selects the blocks of defaultCertificateAge or defaultVoteAge.
+	automaticCount        = -1
+	defaultCertificateAge = 24 * time.Hour
+	defaultVoteAge        = time.Hour
+)
 
 // Retention bounds a store's disk use.
 type Retention struct {
-	CertificateCount  uint64 `toml:"certificate_count" comment:"Final numbers whose certificates are kept. 0 keeps all."`
-	VoteHeightCount   uint64 `toml:"vote_height_count" comment:"Heights whose votes and void certificates are kept. 0 keeps all."`
-	SealedFraudSize   int64  `toml:"sealed_fraud_size" comment:"Bytes of fraud proofs against sealed headers. The oldest are deleted first."`
-	ProposalFraudSize int64  `toml:"proposal_fraud_size" comment:"Bytes of fraud proofs against each producer's proposals. The oldest are deleted first."`
-	InclusionListSize int64  `toml:"inclusion_list_size" comment:"Bytes of inclusion lists. The oldest are deleted first."`
+	CertificateCount  int64 `toml:"certificate_count" comment:"Final numbers whose certificates are kept. -1 keeps those of a day, and 0 keeps all."`
+	VoteHeightCount   int64 `toml:"vote_height_count" comment:"Heights whose votes and void certificates are kept. -1 keeps those of an hour, and 0 keeps all."`
+	SealedFraudSize   int64 `toml:"sealed_fraud_size" comment:"Bytes of fraud proofs against sealed headers. The oldest are deleted first."`
+	ProposalFraudSize int64 `toml:"proposal_fraud_size" comment:"Bytes of fraud proofs against each producer's proposals. The oldest are deleted first."`
+	InclusionListSize int64 `toml:"inclusion_list_size" comment:"Bytes of inclusion lists. The oldest are deleted first."`
 }
 
-// NewDefaultRetention keeps a day of certificates and an hour of votes at one block a second.
+// NewDefaultRetention keeps a day of certificates and an hour of votes.
 func NewDefaultRetention() Retention {
-	return Retention{CertificateCount: 86_400, VoteHeightCount: 3600, SealedFraudSize: 256 << 20, ProposalFraudSize: 16 << 20, InclusionListSize: 64 << 20}
+	return Retention{CertificateCount: automaticCount, VoteHeightCount: automaticCount, SealedFraudSize: 256 << 20, ProposalFraudSize: 16 << 20, InclusionListSize: 64 << 20}
 }
 
 // NewArchiveRetention keeps every certificate and vote.
@@ -31,8 +38,11 @@ func NewArchiveRetention() Retention {
 	return retention
 }
 
-// Validate checks that every size is positive.
+// Validate checks each setting's range.
 func (r *Retention) Validate() error {
+	if min(r.CertificateCount, r.VoteHeightCount) < automaticCount {
+		return fmt.Errorf("certificate_count %d and vote_height_count %d must be at least %d", r.CertificateCount, r.VoteHeightCount, automaticCount)
+	}
 	if min(r.SealedFraudSize, r.ProposalFraudSize, r.InclusionListSize) <= 0 {
 		return fmt.Errorf("sealed_fraud_size %d, proposal_fraud_size %d and inclusion_list_size %d must be positive",
 			r.SealedFraudSize, r.ProposalFraudSize, r.InclusionListSize)
@@ -40,8 +50,12 @@ func (r *Retention) Validate() error {
 	return nil
 }
 
-// getFirstRetained returns the first of the last count positions up to latest.
-func getFirstRetained(latest, count uint64) uint64 {
+// getFirstRetained returns the first position up to latest that setting keeps.
+func (s *Store) getFirstRetained(latest uint64, setting int64, defaultAge time.Duration) uint64 {
+	count := uint64(setting)
+	if setting == automaticCount {
+		count = s.chain.CountBlocks(defaultAge)
+	}
 	if count == 0 || latest < count {
 		return 0
 	}
@@ -50,18 +64,18 @@ func getFirstRetained(latest, count uint64) uint64 {
 
 // GetFirstNumber returns the lowest number whose certificate is within the retention.
 func (s *Store) GetFirstNumber() uint64 {
-	return getFirstRetained(s.latest.Load().Header.Number, s.retention.CertificateCount)
+	return s.getFirstRetained(s.latest.Load().Header.Number, s.retention.CertificateCount, defaultCertificateAge)
 }
 
 // GetFirstVoteHeight returns the lowest height whose votes are within the retention.
 func (s *Store) GetFirstVoteHeight() uint64 {
-	return getFirstRetained(s.latest.Load().Header.Height, s.retention.VoteHeightCount)
+	return s.getFirstRetained(s.latest.Load().Header.Height, s.retention.VoteHeightCount, defaultVoteAge)
 }
 
 // prune deletes certificates and votes outside the retention. The caller holds writeMutex.
 func (s *Store) prune() error {
 	latestNumber := s.latest.Load().Header.Number
-	if latestNumber < s.prunedNumber+pruneInterval {
+	if latestNumber < s.prunedNumber+s.chain.CountBlocks(pruneInterval) {
 		return nil
 	}
 	s.prunedNumber = latestNumber

@@ -17,17 +17,19 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const formatVersion = 1
+// formatVersion 1 had no sessions.
+const formatVersion = 2
 
 // A database key is 'r', a table byte, then big-endian integers.
 const (
-	tableFormat      = 'f' // -> version, open count
+	tableFormat      = 'f' // -> version
 	tableCertificate = 'c' // number -> certificate
 	tableVoid        = 'x' // height -> void certificate
 	tableVotes       = 'v' // height, header hash, content hash -> voteBatch
 	tableEvent       = 'e' // sequence -> certificate number
 	tableMetadata    = 'm' // sequence -> Metadata
 	tableData        = 'd' // sequence -> encoded record
+	tableSession     = 's' // session.start -> session.last
 	tableHighest     = 'h' // -> certificate of a block that the node may lack
 	tableLatest      = 'l' // -> latest number
 )
@@ -47,48 +49,28 @@ type Store struct {
 	writeMutex   sync.Mutex
 	prunedNumber uint64
 
-	// mutex guards the fields below, and is never held during I/O. Writers of index and sequence hold both mutexes.
-	mutex    sync.RWMutex
-	sequence uint64
+	// mutex guards the fields below, and is never held during I/O. Writers of index and sessions hold both mutexes.
+	mutex sync.RWMutex
+	// sessions is in sequence order, and ends with the current one.
+	sessions []session
 	changed  chan struct{}
 	index    index
 	timings  []api.BlockTimings
 }
 
-// Open loads the store. It syncs once, so that event sequences are never reused after a crash.
+// Open loads the store, and syncs once.
 func Open(database storage.Database, chain *protocol.Chain, retention Retention) (*Store, error) {
 	if err := retention.Validate(); err != nil {
 		return nil, err
 	}
 	store := &Store{database: database, chain: chain, retention: retention, changed: make(chan struct{}), index: newIndex()}
 	store.latest.Store(chain.GenesisCertificate())
-	for _, load := range []func() error{store.startSequence, store.loadLatestCertificate, store.loadIndex} {
+	for _, load := range []func() error{store.upgradeFormat, store.loadLatestCertificate, store.loadIndex, store.startSession} {
 		if err := load(); err != nil {
 			return nil, fmt.Errorf("opening records: %w", err)
 		}
 	}
 	return store, nil
-}
-
-// startSequence checks the format and moves the sequence to the next multiple of 2^32.
-func (s *Store) startSequence() error {
-	value, err := s.database.Get(makeKey(tableFormat))
-	if err != nil {
-		return err
-	}
-	var openCount uint64
-	if value != nil {
-		if len(value) != 9 || value[0] != formatVersion {
-			return fmt.Errorf("%w: format record is %x, expected version %d", storage.ErrFormat, value, formatVersion)
-		}
-		openCount = binary.BigEndian.Uint64(value[1:])
-	}
-	s.sequence = openCount << 32
-	value = binary.BigEndian.AppendUint64([]byte{formatVersion}, openCount+1)
-	if err := s.database.Write(storage.Entry{Key: makeKey(tableFormat), Value: value}); err != nil {
-		return err
-	}
-	return s.database.Sync()
 }
 
 func makeKey(table byte, integers ...uint64) []byte {

@@ -113,7 +113,7 @@ func TestPruningBoundsTheDatabase(t *testing.T) {
 	database, retention := storage.NewMemoryDatabase(), NewDefaultRetention()
 	retention.CertificateCount, retention.VoteHeightCount, retention.InclusionListSize = 20, 10, 5*minCharge
 	store := requireValue(Open(database, network.Chain, retention))
-	const lastNumber = 20 * pruneInterval
+	lastNumber := 20 * network.Chain.CountBlocks(pruneInterval)
 	for number := uint64(1); number <= lastNumber; number++ {
 		requireSuccess(store.PutVotes(newCertificate(number).SealedHeader(), nil, []protocol.Vote{{Checkers: []uint32{1}}}))
 		requireSuccess(store.PutVoidCertificate(&protocol.VoidCertificate{Height: number}))
@@ -122,7 +122,7 @@ func TestPruningBoundsTheDatabase(t *testing.T) {
 	}
 	keyCount := 0
 	requireSuccess(database.Scan([]byte{'r'}, []byte{'s'}, func(_, _ []byte) bool { keyCount++; return true }))
-	if expected := 2 + 2*20 + 2*10 + 2*5; keyCount != expected {
+	if expected := 3 + 2*20 + 2*10 + 2*5; keyCount != expected {
 		t.Errorf("the database has %d keys, expected %d", keyCount, expected)
 	}
 	if requireValue(store.GetCertificate(lastNumber-19)) == nil || len(requireValue(store.GetVotes(lastNumber-9))) != 1 {
@@ -185,11 +185,49 @@ func TestResumedReaderSeesEverySurvivingEventOnceInOrder(t *testing.T) {
 
 func TestTimingsAreBoundedAndReplaced(t *testing.T) {
 	store := requireValue(Open(storage.NewMemoryDatabase(), network.Chain, NewDefaultRetention()))
-	for number := range uint64(maxTimingCount + 10) {
+	for number := range uint64(4096 + 10) {
 		store.PutTimings(api.BlockTimings{Number: number})
 	}
 	store.PutTimings(api.BlockTimings{Number: 20, IsLeader: true})
-	if len(store.ListTimings(0)) != maxTimingCount || !store.ListTimings(20)[0].IsLeader {
+	if len(store.ListTimings(0)) != 4096 || !store.ListTimings(20)[0].IsLeader {
 		t.Error("timings exceed their bound, or number 20 was not replaced")
+	}
+}
+
+func TestDefaultRetentionIsTheSameTimeAtAnyInterval(t *testing.T) {
+	for _, blocksPerSecond := range []uint64{1, 50} {
+		chain := *network.Chain
+		chain.BlockIntervalMS = uint32(1000 / blocksPerSecond)
+		store := requireValue(Open(storage.NewMemoryDatabase(), &chain, NewDefaultRetention()))
+		const end = 10_000_000
+		requireSuccess(store.PutCertificate(newCertificate(end - 1)))
+		if store.GetFirstNumber() != end-86_400*blocksPerSecond || store.GetFirstVoteHeight() != end-3600*blocksPerSecond {
+			t.Errorf("at %d blocks a second, number %d and height %d are the first retained", blocksPerSecond, store.GetFirstNumber(), store.GetFirstVoteHeight())
+		}
+	}
+}
+
+func TestSequencesContinueAcrossRestartsButNotAcrossARestore(t *testing.T) {
+	database := storage.NewMemoryDatabase()
+	// Version 1, opened twice, with one event in the first session.
+	requireSuccess(database.Write(
+		storage.Entry{Key: makeKey(tableFormat), Value: []byte{1, 0, 0, 0, 0, 0, 0, 0, 2}}, storage.Entry{Key: makeKey(tableEvent, 1), Value: make([]byte, 8)}))
+	open := func(database storage.Database, number uint64) (store *Store, sequence uint64) {
+		store = requireValue(Open(database, network.Chain, NewDefaultRetention()))
+		requireSuccess(store.PutCertificate(newCertificate(number)))
+		sequence, _ = store.WatchEvents()
+		return store, sequence
+	}
+	_, shared := open(database, 2)
+	backup := database.Clone()
+	original, lost := open(database, 3)
+	restored, replacement := open(backup, 4)
+	for _, test := range []struct {
+		store           *Store
+		after, expected uint64
+	}{{original, 1, shared}, {original, 1 << 32, shared}, {original, 2, 0}, {original, shared, lost}, {restored, shared, replacement}, {restored, lost, 0}} {
+		if next, isKnown := test.store.GetNextSequence(test.after); next != test.expected || isKnown != (test.expected > 0) {
+			t.Errorf("sequence %d is followed by %d, expected %d", test.after, next, test.expected)
+		}
 	}
 }

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 )
 
-// maxTimingCount is the count of the highest numbers whose timings stay in memory.
-const maxTimingCount = 4096
+// Timings stay in memory for maxTimingAge. maxTimingCount bounds them to about 8 MB.
+const (
+	maxTimingAge   = 4096 * time.Second
+	maxTimingCount = 1 << 14
+)
 
 // PutTimings keeps a copy of timings in memory, replacing earlier timings of the same number.
 func (s *Store) PutTimings(timings api.BlockTimings) {
@@ -22,7 +26,7 @@ func (s *Store) PutTimings(timings api.BlockTimings) {
 		return
 	}
 	s.timings = slices.Insert(s.timings, index, timings)
-	s.timings = s.timings[max(0, len(s.timings)-maxTimingCount):]
+	s.timings = s.timings[max(0, len(s.timings)-min(maxTimingCount, int(s.chain.CountBlocks(maxTimingAge)))):]
 }
 
 // ListTimings returns the timings of every number from firstNumber on, in ascending order.

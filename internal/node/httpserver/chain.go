@@ -2,8 +2,10 @@ package httpserver
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -42,6 +44,10 @@ func (s *Server) getCertificate(_ http.ResponseWriter, request *http.Request) (r
 		return newJSONResponse(http.StatusOK, s.encodeCertificate(certificate))
 	case number < store.GetFirstNumber():
 		return response{}, api.NewError(api.CodePruned, "number %d is below the first retained number %d", number, store.GetFirstNumber())
+	case s.producer != nil: // The records lack a certificate after damage, or after a start with a lower certificate_count.
+		if certificate, err := s.producer.GetBlockCertificate(number); err == nil {
+			return newJSONResponse(http.StatusOK, s.encodeCertificate(certificate))
+		}
 	}
 	return response{}, api.NewError(api.CodeNotFound, "this node has no certificate of number %d; its latest is %d", number, store.GetLatestCertificate().Header.Number)
 }
@@ -55,6 +61,15 @@ func (s *Server) getBlock(_ http.ResponseWriter, request *http.Request) (respons
 	if err != nil {
 		return response{}, err
 	}
+	certificate, err := s.producer.GetBlockCertificate(number)
+	if err != nil {
+		return response{}, err
+	}
+	release, err := s.reserveResponseMemory(request, int(certificate.Header.TransactionCount)*jsonTransferSize)
+	if err != nil {
+		return response{}, err
+	}
+	defer release()
 	block, err := s.producer.GetBlock(number)
 	if err != nil {
 		return response{}, err
@@ -82,6 +97,15 @@ func (s *Server) getVotes(_ http.ResponseWriter, request *http.Request) (respons
 	if err != nil {
 		return response{}, err
 	}
+	if void != nil && !slices.ContainsFunc(blocks, func(block records.BlockVotes) bool { return block.Sealed.Header.Hash() == void.HeaderHash }) {
+		proof, err := store.GetSealedFraudProof(void.HeaderHash)
+		if err != nil {
+			return response{}, err
+		}
+		if proof != nil {
+			blocks = append(blocks, records.BlockVotes{Sealed: protocol.SealedHeader{Header: proof.Header, Seal: proof.Seal}})
+		}
+	}
 	votes := api.Votes{Height: height, Blocks: []api.BlockVotes{}}
 	for _, block := range blocks {
 		converted := api.BlockVotes{HeaderHash: block.Sealed.Header.Hash(), SealedHeader: protocol.Encode(&block.Sealed), Votes: []api.Vote{}}
@@ -90,12 +114,12 @@ func (s *Server) getVotes(_ http.ResponseWriter, request *http.Request) (respons
 			converted.Votes = append(converted.Votes, api.NewVote(&block.Votes[index], committees, block.Roots))
 		}
 		if void != nil && void.HeaderHash == converted.HeaderHash {
-			converted.VoidCertificate, void = protocol.Encode(void), nil
+			converted.VoidCertificate = protocol.Encode(void)
 		}
 		votes.Blocks = append(votes.Blocks, converted)
 	}
-	if void != nil { // the node has no vote for the voided header
-		votes.Blocks = append(votes.Blocks, api.BlockVotes{HeaderHash: void.HeaderHash, SealedHeader: []byte{}, Votes: []api.Vote{}, VoidCertificate: protocol.Encode(void)})
+	if void != nil {
+		votes.VoidCertificate = protocol.Encode(void)
 	}
 	return newJSONResponse(http.StatusOK, votes)
 }

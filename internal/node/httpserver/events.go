@@ -23,10 +23,23 @@ const (
 	cachedEventCount = 34
 )
 
-// streamEvents reads each stream's events from the records, so a slow client needs no buffer and misses nothing.
-// Any failure after the header ends the stream, and the client resumes it.
+// eventCursor is a stream's position in the records.
+type eventCursor struct {
+	// after is the sequence of the last event that the stream has read.
+	after uint64
+	// replayEnd is the last sequence that may be missing, because the client asked only for the retained events.
+	replayEnd uint64
+	// page holds listed events that the stream has not read.
+	page []*records.Metadata
+}
+
+// streamEvents reads each stream's events from the records, so a slow client needs no buffer. Any failure after the
+// header, such as a pruned event, ends the stream, and the client learns the cause when it resumes.
 func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request) (response, error) {
-	position, err := s.parseEventPosition(request)
+	cursor, err := s.parseEventCursor(request)
+	if err == nil {
+		_, err = s.readEvent(request.Context(), new(cursor))
+	}
 	if err != nil {
 		return response{}, err
 	}
@@ -37,14 +50,19 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	defer s.streams.release(client, 1)
 	writer.Header().Set("Content-Type", contentTypeEvents)
 	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events until its buffer is full
 	ctx, heartbeat := request.Context(), time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	// The ID without data lets a client resume even if it is disconnected before the first event.
-	err = s.writeEvent(writer, request, fmt.Appendf(nil, "retry: 1000\nid: %d\n\n", position))
+	err = s.writeEvent(writer, request, fmt.Appendf(nil, "retry: 1000\nid: %d\n\n", cursor.after))
 	for err == nil && request.Method != http.MethodHead {
 		_, changed := s.options.Records.WatchEvents()
-		if position, err = s.writeStoredEvents(writer, request, position); err != nil {
+		var event []byte
+		if event, err = s.readEvent(ctx, &cursor); err != nil {
 			break
+		} else if event != nil {
+			err = s.writeEvent(writer, request, event)
+			continue
 		}
 		select {
 		case <-changed:
@@ -59,42 +77,43 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	return response{}, nil
 }
 
-// parseEventPosition returns the sequence after which the stream starts.
-func (s *Server) parseEventPosition(request *http.Request) (uint64, error) {
+func (s *Server) parseEventCursor(request *http.Request) (cursor eventCursor, err error) {
 	latest, _ := s.options.Records.WatchEvents()
 	text := cmp.Or(request.Header.Get("Last-Event-ID"), request.URL.Query().Get("after"))
 	if text == "" {
-		return latest, nil
+		return eventCursor{after: latest}, nil
 	}
-	position, err := parseUint("event ID", text)
-	if err == nil && position > latest {
-		return 0, api.NewError(api.CodePruned, "event ID %d is from another node or an erased disk; the latest is %d", position, latest)
+	if cursor.after, err = parseUint("event ID", text); cursor.after == 0 {
+		return eventCursor{replayEnd: latest}, err
 	}
-	return position, err
+	if _, isKnown := s.options.Records.GetNextSequence(cursor.after); !isKnown {
+		return cursor, api.NewError(api.CodePruned, "event ID %d is from another node, or from data that this node has lost", cursor.after)
+	}
+	return cursor, nil
 }
 
-// writeStoredEvents writes every event after position and returns the new position.
-func (s *Server) writeStoredEvents(writer http.ResponseWriter, request *http.Request, position uint64) (uint64, error) {
-	ctx := request.Context()
-	for {
-		var page []*records.Metadata
-		err := s.lookups.run(ctx, func() (err error) {
-			page, err = s.options.Records.ListEvents(position, eventPageLimit)
-			return err
-		})
-		for _, record := range page {
-			var event []byte
-			if err == nil {
-				event, err = s.encodeEvent(ctx, record)
-			}
-			if err == nil {
-				position, err = record.Sequence, s.writeEvent(writer, request, event)
+// readEvent returns the event after cursor and advances it, or returns nil if there is none yet.
+// It fails if that would skip an event.
+func (s *Server) readEvent(ctx context.Context, cursor *eventCursor) (event []byte, err error) {
+	for event == nil {
+		if len(cursor.page) == 0 {
+			if err := s.lookups.run(ctx, func() (err error) {
+				cursor.page, err = s.options.Records.ListEvents(cursor.after, eventPageLimit)
+				return err
+			}); err != nil || len(cursor.page) == 0 {
+				return nil, err
 			}
 		}
-		if err != nil || len(page) < eventPageLimit {
-			return position, err
+		record := cursor.page[0]
+		if event, err = s.encodeEvent(ctx, record); err != nil {
+			return nil, err
 		}
+		if next, _ := s.options.Records.GetNextSequence(max(cursor.after, cursor.replayEnd)); record.Sequence > next || record.Sequence == next && event == nil {
+			return nil, api.NewError(api.CodePruned, "event %d is no longer stored", next)
+		}
+		cursor.after, cursor.page = record.Sequence, cursor.page[1:]
 	}
+	return event, nil
 }
 
 // encodeEvent returns no bytes for a record that has been pruned.
@@ -118,7 +137,7 @@ func (s *Server) encodeEvent(ctx context.Context, record *records.Metadata) (eve
 }
 
 func (s *Server) writeEvent(writer http.ResponseWriter, request *http.Request, event []byte) error {
-	release, err := s.reserveResponseMemory(request, event)
+	release, err := s.reserveResponseMemory(request, len(event))
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,10 @@ const (
 	requestMemorySize    = 64 << 20
 	fraudProofMemorySize = 48 << 20
 	responseMemorySize   = 256 << 20
-	cacheEntryCount      = 128
+	// Before a response is built, a bulk read reserves bulkResponseSize, and a block jsonTransferSize more for each transfer.
+	bulkResponseSize = 2 * maxPageSize
+	jsonTransferSize = 512
+	cacheEntryCount  = 128
 	// transfersPerWaiter is the count of a batch's transfers that counts as one waiter.
 	transfersPerWaiter = 32
 	// accusationPauseFactor times the duration of a submitted fraud proof's verification passes before the next one starts.

@@ -42,8 +42,8 @@ func (s *Server) convertError(err error) *api.Error {
 }
 
 // reserveResponseMemory charges a large body until release, so that slow readers hold bounded memory.
-func (s *Server) reserveResponseMemory(request *http.Request, body []byte) (release func(), err error) {
-	size := int64(len(body))
+func (s *Server) reserveResponseMemory(request *http.Request, bodySize int) (release func(), err error) {
+	size := int64(bodySize)
 	if size <= smallBodySize {
 		return func() {}, nil
 	}
@@ -58,7 +58,7 @@ func (s *Server) reserveResponseMemory(request *http.Request, body []byte) (rele
 func (s *Server) writeResponse(writer http.ResponseWriter, request *http.Request, answer response, err error) int {
 	if err == nil && !answer.isShared {
 		var release func()
-		if release, err = s.reserveResponseMemory(request, answer.body); err == nil {
+		if release, err = s.reserveResponseMemory(request, len(answer.body)); err == nil {
 			defer release()
 		}
 	}

@@ -106,11 +106,12 @@ func (s *Server) buildHandler() http.Handler {
 	} else {
 		mux.Handle("/", notFound)
 	}
-	if len(s.options.Settings.CORSOrigins) == 0 {
+	origins, _ := s.options.Settings.parseOrigins() // New has validated them
+	if len(origins) == 0 {
 		return mux // the library reads an empty list as every origin
 	}
 	return cors.New(cors.Options{
-		AllowedOrigins: s.options.Settings.CORSOrigins,
+		AllowedOrigins: origins,
 		AllowedHeaders: []string{"Content-Type", "Last-Event-ID"},
 		ExposedHeaders: []string{"Retry-After"},
 		MaxAge:         3600,
@@ -144,6 +145,13 @@ func (s *Server) callHandler(route *route, writer http.ResponseWriter, request *
 			return response{}, err
 		}
 		defer route.pool.release()
+	}
+	if route.pool == s.bulkReads {
+		release, err := s.reserveResponseMemory(request, bulkResponseSize)
+		if err != nil {
+			return response{}, err
+		}
+		defer release()
 	}
 	return route.handle(writer, request)
 }

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -181,6 +182,41 @@ func TestEventStreamResumesWithoutGapOrRepeat(t *testing.T) {
 	}
 	if !slices.Equal(names, []string{api.EventCertificate, api.EventFraudProof, api.EventInclusionList, api.EventCertificate}) {
 		t.Errorf("events are %v", names)
+	}
+}
+
+func TestEventStreamThatWouldSkipEventsIsRefused(t *testing.T) {
+	f, other := newFixture(t, api.RoleChecker), newFixture(t, api.RoleChecker)
+	start, _ := f.node.Records.WatchEvents()
+	f.extendChain(70) // Number 64 prunes the numbers below 62.
+	other.extendChain(70)
+	formatPath := func(after uint64) string { return fmt.Sprintf(" /v1/events?after=%d", after) }
+	f.requireFailure(f.send("GET"+formatPath(start+60), ""), api.CodePruned)
+	f.requireFailure(other.send("GET"+formatPath(start+65), ""), api.CodePruned)
+	for _, after := range []uint64{0, start + 61} {
+		var id string
+		_ = f.StreamEvents(t.Context(), fmt.Sprint(after), func(event client.Event) error { id = event.ID; return io.EOF })
+		if expected := fmt.Sprint(start + 62); id != expected {
+			t.Errorf("the event after %d is %q, expected %s", after, id, expected)
+		}
+	}
+	if buffering := f.send("HEAD"+formatPath(0), "").header.Get("X-Accel-Buffering"); buffering != "no" {
+		t.Errorf("X-Accel-Buffering is %q, expected no", buffering)
+	}
+}
+
+func TestVoidedHeightWithoutVotesHasNoEmptyHeader(t *testing.T) {
+	f, proof := newFixture(t, api.RoleChecker), buildFraudProof(1)
+	requireSuccess(f.node.Records.PutVoidCertificate(network.Void(&proof.Header)))
+	if votes := requireValue(f.GetVotes(t.Context(), 1)); len(votes.Blocks) != 0 || votes.VoidCertificate == nil {
+		t.Errorf("without the header, the votes are %+v", votes)
+	}
+	_, err := f.node.SubmitFraudProof(proof)
+	requireSuccess(err)
+	var sealed protocol.SealedHeader
+	block := requireValue(f.GetVotes(t.Context(), 1)).Blocks[0]
+	if requireSuccess(protocol.Decode(block.SealedHeader, &sealed)); sealed.Header != proof.Header || block.VoidCertificate == nil {
+		t.Errorf("with the fraud proof, the block is %+v", block)
 	}
 }
 

@@ -13,10 +13,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // openConnection sends text on a new connection that stays open until the test ends.
@@ -110,6 +113,46 @@ func TestOnlyConfiguredOriginsAreAllowed(t *testing.T) {
 		if allowed := received.header.Get("Access-Control-Allow-Origin"); allowed != *expected {
 			t.Errorf("answer %d allows the origin %q, expected %q", received.status, allowed, *expected)
 		}
+	}
+}
+
+func TestOriginsMatchAsTypedOrAreRefusedAtStart(t *testing.T) {
+	const origin = "https://wallet.example"
+	for _, typed := range []string{origin + "/", " HTTPS://Wallet.Example:443/ ", "https://*.example/"} {
+		f := newFixture(t, api.RoleProducer, func(options *Options) { options.Settings.CORSOrigins = []string{typed} })
+		if allowed := f.send("GET /v1/status", "", "Origin", origin).header.Get("Access-Control-Allow-Origin"); allowed != origin {
+			t.Errorf("cors_origins %q allows %q, expected %q", typed, allowed, origin)
+		}
+	}
+	for _, typed := range []string{"wallet.example", origin + "/app", ""} {
+		settings := NewDefaultSettings()
+		if settings.CORSOrigins = []string{typed}; settings.Validate() == nil {
+			t.Errorf("cors_origins %q is accepted, but matches no origin", typed)
+		}
+	}
+}
+
+// blockCountingProducer counts the calls of GetBlock.
+type blockCountingProducer struct {
+	service.Producer
+	readCount *atomic.Int64
+}
+
+func (p blockCountingProducer) GetBlock(number uint64) (*protocol.Block, error) {
+	p.readCount.Add(1)
+	return p.Producer.GetBlock(number)
+}
+
+func TestResponseIsNotBuiltWithoutMemoryForIt(t *testing.T) {
+	var readCount atomic.Int64
+	f := newFixture(t, api.RoleProducer, func(options *Options) {
+		options.Node = blockCountingProducer{options.Node.(service.Producer), &readCount}
+	})
+	if f.send("GET /v1/blocks/0", "").status != http.StatusOK || !f.server.responseMemory.tryAcquire(identifyClient("192.0.2.1:1"), responseMemorySize) {
+		t.Fatal("a block is refused, or its memory is not released")
+	}
+	if f.requireFailure(f.send("GET /v1/blocks/0", ""), api.CodeOverloaded); readCount.Load() != 1 {
+		t.Errorf("the block was read %d times, expected once", readCount.Load())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"time"
 )
 
@@ -35,7 +36,7 @@ type Settings struct {
 	TLSKeyFile         string   `toml:"tls_key_file" comment:"The PEM private key of tls_certificate_file."`
 	CORSOrigins        []string `toml:"cors_origins" comment:"Origins whose web pages may call the API. \"*\" allows all."`
 	ReadTimeoutMS      int      `toml:"read_timeout_ms" comment:"The time that a client has to send a whole request."`
-	MaxConnections     int      `toml:"max_connections" comment:"Open connections. Keep it below the limit on open files."`
+	MaxConnections     int      `toml:"max_connections" comment:"Open connections. A node lowers it to what its limit on open files leaves."`
 	MaxWaiters         int      `toml:"max_waiters" comment:"Requests that wait for a receipt or a list. A batch counts once for every 32 transfers."`
 	MaxEventStreams    int      `toml:"max_event_streams" comment:"Open /v1/events streams."`
 	MaxQueuedTransfers int      `toml:"max_queued_transfers" comment:"Submitted transfers that wait for signature verification."`
@@ -75,7 +76,22 @@ func (s *Settings) Validate() error {
 			return fmt.Errorf("%s is %d, minimum is %d", setting.name, setting.value, setting.minimum)
 		}
 	}
-	return nil
+	_, err := s.parseOrigins()
+	return err
+}
+
+// parseOrigins returns cors_origins in the form in which browsers send an origin: no trailing slash or default port.
+func (s *Settings) parseOrigins() ([]string, error) {
+	origins := make([]string, len(s.CORSOrigins))
+	for index, text := range s.CORSOrigins {
+		origin := strings.TrimRight(strings.ToLower(strings.TrimSpace(text)), "/")
+		scheme, host, hasScheme := strings.Cut(origin, "://")
+		if strings.ContainsAny(host, "/?#@, ") || !hasScheme && origin != "null" && !strings.HasPrefix(origin, "*") {
+			return nil, fmt.Errorf(`cors_origins has %q, expected "*" or a scheme and host without a path, such as "https://wallet.example"`, text)
+		}
+		origins[index] = strings.TrimSuffix(origin, map[string]string{"http": ":80", "https": ":443"}[scheme])
+	}
+	return origins, nil
 }
 
 func (s *Settings) getWorkerCount() int {

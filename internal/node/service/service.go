@@ -57,6 +57,8 @@ type Producer interface {
 	// after the call. It ignores skipped results unless acceptsSkipped is set. The caller must stop the watch.
 	WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) Watch
 	GetBlock(number uint64) (*protocol.Block, error)
+	// GetBlockCertificate returns the certificate that is stored with a block, without reading its transfers.
+	GetBlockCertificate(number uint64) (*protocol.Certificate, error)
 	// ListAccountTransactions returns up to limit final transactions from or to address, newest first.
 	// cursor is empty for the first page.
 	ListAccountTransactions(address protocol.Address, cursor string, limit int) (History, error)

@@ -18,6 +18,8 @@ type Profile struct {
 	CacheSize      int64
 	MemTableSize   uint64
 	MaxCompactions int
+	// MaxOpenFiles is 0 for 1,000.
+	MaxOpenFiles int
 }
 
 var (
@@ -48,6 +50,7 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   profile.CacheSize,
 		MemTableSize:                profile.MemTableSize,
+		MaxOpenFiles:                profile.MaxOpenFiles,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       1000, // A write stall would stop finality; slower reads do not.
 		CompactionConcurrencyRange:  func() (int, int) { return 1, profile.MaxCompactions },

@@ -128,12 +128,12 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 		if err != nil {
 			return
 		}
+		var void protocol.VoidCertificate
+		if protocol.Decode(served.VoidCertificate, &void) == nil && void.Height == height {
+			statements.add(void.HeaderHash, string(served.VoidCertificate),
+				statement{void.Quorum.Signers.Indexes(), func() error { return a.Chain.VerifyVoidCertificate(&void) }})
+		}
 		for _, block := range served.Blocks {
-			var void protocol.VoidCertificate
-			if protocol.Decode(block.VoidCertificate, &void) == nil && void.Height == height {
-				statements.add(void.HeaderHash, string(block.VoidCertificate),
-					statement{void.Quorum.Signers.Indexes(), func() error { return a.Chain.VerifyVoidCertificate(&void) }})
-			}
 			var sealed protocol.SealedHeader
 			if protocol.Decode(block.SealedHeader, &sealed) != nil || sealed.Header.Height != height {
 				continue

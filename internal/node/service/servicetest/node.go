@@ -168,6 +168,16 @@ func (p Producer) GetBlock(number uint64) (*protocol.Block, error) {
 	return &p.blocks[number].Block, nil
 }
 
+// GetBlockCertificate implements service.Producer.
+func (p Producer) GetBlockCertificate(number uint64) (*protocol.Certificate, error) {
+	if _, err := p.GetBlock(number); err != nil {
+		return nil, err
+	}
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.blocks[number].Certificate, nil
+}
+
 // ListAccountTransactions implements service.Producer. The cursor is the count of older transactions.
 func (p Producer) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
 	var page []service.Transaction

@@ -1,0 +1,88 @@
+package records
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sort"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+)
+
+// A session starts at a random distance from the last stored event. So a sequence of another disk, or one that a crash
+// or a restored backup has lost, is almost never inside a session. The distances allow 30 million restarts.
+const (
+	minSessionDistance = 1 << 32
+	maxSessionDistance = 1 << 40
+)
+
+// session is the time from one Open to the next. Its events have the consecutive sequences above start, up to last.
+type session struct{ start, last uint64 }
+
+func (s session) encode() storage.Entry {
+	return storage.Entry{Key: makeKey(tableSession, s.start), Value: binary.BigEndian.AppendUint64(nil, s.last)}
+}
+
+// upgradeFormat checks the format, and adds the sessions of version 1, which started at the multiples of 2^32.
+func (s *Store) upgradeFormat() error {
+	format, err := s.database.Get(makeKey(tableFormat))
+	if err != nil || len(format) == 1 && format[0] == formatVersion {
+		return err
+	}
+	if format != nil && (len(format) != 9 || format[0] != 1) {
+		return fmt.Errorf("%w: format record is %x, expected version %d", storage.ErrFormat, format, formatVersion)
+	}
+	entries := []storage.Entry{{Key: makeKey(tableFormat), Value: []byte{formatVersion}}}
+	for index := uint64(0); format != nil && index < binary.BigEndian.Uint64(format[1:]); index++ {
+		old := session{index << 32, index << 32}
+		for _, table := range []byte{tableEvent, tableMetadata} {
+			if err := s.database.Scan(makeKey(table, old.start), makeKey(table, old.start+1<<32), func(key, _ []byte) bool {
+				old.last = max(old.last, parseKey(key))
+				return true
+			}); err != nil {
+				return err
+			}
+		}
+		entries = append(entries, old.encode())
+	}
+	return s.database.Write(entries...)
+}
+
+func (s *Store) startSession() error {
+	var last uint64
+	if err := s.database.Scan(makeKey(tableSession), makeKey(tableSession+1), func(key, value []byte) bool {
+		last = binary.BigEndian.Uint64(value)
+		s.sessions = append(s.sessions, session{parseKey(key), last})
+		return true
+	}); err != nil {
+		return err
+	}
+	// A damaged file may have lost the session of a stored record.
+	for _, record := range s.index.ordered {
+		last = max(last, record.Sequence)
+	}
+	start := last + minSessionDistance + rand.Uint64N(maxSessionDistance-minSessionDistance)
+	s.sessions = append(s.sessions, session{start, start})
+	if err := s.database.Write(s.getSession().encode()); err != nil {
+		return err
+	}
+	return s.database.Sync()
+}
+
+// getSession returns the current session. The caller holds either mutex.
+func (s *Store) getSession() *session { return &s.sessions[len(s.sessions)-1] }
+
+// GetNextSequence returns the sequence of the event that follows after, whether it is stored, pruned or still to come.
+// It reports false if this store never issued after.
+func (s *Store) GetNextSequence(after uint64) (next uint64, isKnown bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index := sort.Search(len(s.sessions), func(index int) bool { return s.sessions[index].last >= after })
+	if index == len(s.sessions) || after < s.sessions[index].start {
+		return 0, false
+	}
+	for ; after == s.sessions[index].last && index+1 < len(s.sessions); index++ {
+		after = s.sessions[index+1].start
+	}
+	return after + 1, true
+}
