@@ -49,6 +49,9 @@ func (s *Sender) startPayments(ctx context.Context, requests []PaymentRequest) (
 // findPayments checks the requests, and returns the payment of each, or nil for those in unsigned.
 // It tracks an unresolved payment again. The caller holds the mutex.
 func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, unsigned []*PaymentRequest, _ error) {
+	if err := context.Cause(s.lifetime); err != nil {
+		return nil, nil, err
+	}
 	for index := range requests {
 		request := &requests[index]
 		found, err := s.findTracker(request.IdempotencyKey)
@@ -68,7 +71,7 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 		}
 		trackers = append(trackers, found)
 	}
-	return trackers, unsigned, context.Cause(s.lifetime)
+	return trackers, unsigned, nil
 }
 
 func (s *Sender) getFee(request *PaymentRequest) uint64 {

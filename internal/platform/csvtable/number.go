@@ -62,6 +62,16 @@ func (r *Row) ParseUint(column string) (uint64, error) {
 	}
 }
 
+// ParseUint is Row.ParseUint for a single value, such as a flag's. The error starts with name.
+func ParseUint(name, text string) (uint64, error) {
+	row := Row{columns: []string{name}, header: &header{fieldIndexes: []int{0}}, fields: []string{strings.TrimSpace(text)}, separatorUses: make([][2]separatorUse, 1)}
+	value, err := row.ParseUint(name)
+	if failure, ok := errors.AsType[*Error](errors.Join(err, row.checkSeparators())); ok {
+		return 0, errors.New(failure.Message)
+	}
+	return value, nil
+}
+
 // findSplitNumber returns the number, such as 12,500 without quotes, that a column may form with an ignored column after it.
 func (r *Row) findSplitNumber(position int) string {
 	index := r.header.fieldIndexes[position]

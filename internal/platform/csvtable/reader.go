@@ -50,6 +50,14 @@ func (r *Row) GetText(column string) string {
 	return r.fields[r.header.fieldIndexes[slices.Index(r.columns, column)]]
 }
 
+// GetOptionalText returns the trimmed value of a column that was not given to Read, or "" if there is none.
+func (r *Row) GetOptionalText(column string) string {
+	if index := slices.Index(r.header.names, column); index >= 0 && index < len(r.fields) {
+		return r.fields[index]
+	}
+	return ""
+}
+
 // NewError returns an *Error about the value of column. problem completes the sentence and names the fix.
 func (r *Row) NewError(column, problem string) error {
 	return &Error{Line: r.Line, Message: fmt.Sprintf("%s %.100q %s", column, r.GetText(column), problem)}

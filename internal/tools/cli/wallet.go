@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/csvtable"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -18,26 +19,25 @@ import (
 
 func newWalletCommand() *cobra.Command {
 	group := newGroupCommand("wallet", "Pay, and verify balances and receipts, with the light client",
-		newWalletNewCommand(), newWalletAddressCommand(), newWalletBalanceCommand(), newWalletSendCommand(), newWalletVerifyCommand(), newWalletHistoryCommand())
+		newWalletNewCommand(), newWalletRestoreCommand(), newWalletPhraseCommand(), newWalletAddressCommand(), newWalletBalanceCommand(),
+		newWalletSendCommand(), newWalletSendBatchCommand(), newWalletVerifyCommand(), newWalletHistoryCommand())
 	group.PersistentPreRunE = rejectEmptyFlags
 	return group
 }
 
-// decimalFlag is an unsigned flag that reads 010 as ten, unlike pflag's, and knows whether it was given.
+// decimalFlag is an unsigned flag that accepts digit grouping, and knows whether it was given.
 type decimalFlag struct {
 	value uint64
 	isSet bool
 }
 
 func (f *decimalFlag) String() string { return strconv.FormatUint(f.value, 10) }
-func (f *decimalFlag) Type() string   { return "uint" }
+func (f *decimalFlag) Type() string   { return "number" }
 
 func (f *decimalFlag) Set(text string) (err error) {
-	if f.value, err = strconv.ParseUint(text, 10, 64); err != nil {
-		return errors.New("expected a whole number below 2^64, in decimal digits")
-	}
+	f.value, err = csvtable.ParseUint("the value", text)
 	f.isSet = true
-	return nil
+	return err
 }
 
 // resolveWalletPath returns path, or name in the user's configuration directory if path is empty.

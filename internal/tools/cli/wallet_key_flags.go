@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"context"
 	"errors"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -62,19 +60,23 @@ func (f *keyFlags) getAddress(arguments []string) (protocol.Address, error) {
 	return file.Address, nil
 }
 
-func (f *keyFlags) unlockKey(ctx context.Context, prompts io.Writer) (protocol.PrivateKey, error) {
+func (f *keyFlags) unlockKey(command *cobra.Command) (protocol.PrivateKey, error) {
 	if f.testAccount.isSet {
 		return protocol.DeriveTestAccountKey(f.testAccount.value), nil
 	}
-	file, err := f.loadKeyFile()
+	return decryptKeyFile(command, f, (*wallet.KeyFile).Decrypt)
+}
+
+func decryptKeyFile[T any](command *cobra.Command, flags *keyFlags, decrypt func(*wallet.KeyFile, string) (T, error)) (zero T, _ error) {
+	file, err := flags.loadKeyFile()
 	if err != nil {
-		return protocol.PrivateKey{}, err
+		return zero, err
 	}
-	passphrase, err := wallet.ReadPassphrase(ctx, f.passphrasePath, false, prompts)
+	passphrase, err := wallet.ReadPassphrase(command.Context(), flags.passphrasePath, false, command.ErrOrStderr())
 	if err != nil {
-		return protocol.PrivateKey{}, err
+		return zero, err
 	}
-	return file.Decrypt(passphrase)
+	return decrypt(file, passphrase)
 }
 
 // claimUnusedKey reports whether key has never signed. Anyone may have used a test account.

@@ -66,7 +66,7 @@ type payer struct {
 }
 
 func (f *payerFlags) openPayer(command *cobra.Command, hasTestRecipient bool) (p payer, err error) {
-	if p.key, err = f.key.unlockKey(command.Context(), command.ErrOrStderr()); err != nil {
+	if p.key, err = f.key.unlockKey(command); err != nil {
 		return p, err
 	}
 	if p.client, err = f.network.openClient(command.Context(), false); err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -165,11 +166,12 @@ func TestNewKeyNeedsNoNonceReadButItsBackupDoes(t *testing.T) {
 
 func TestAmountIsDecimalAndWhole(t *testing.T) {
 	f := newFixture(t)
-	for _, amount := range []string{"-1", "1.5", "0x10", "1e3", "0", "18446744073709551616"} {
+	for _, amount := range []string{"-1", "1.5", "2,500", "0x10", "1e3", "0", "18446744073709551616"} {
 		f.requireFailure("amount", buildArguments(sendWords, f.walletFlags, "--amount", amount))
 	}
 	f.requireOutput(buildArguments(sendWords, f.walletFlags, "--amount", "010"))
-	f.requireReceived(10)
+	f.requireOutput(buildArguments(sendWords, f.walletFlags, "--amount", "1,000,000"))
+	f.requireReceived(1_000_010)
 }
 
 func TestRecipientNeedsAChecksum(t *testing.T) {
@@ -208,5 +210,37 @@ func TestIDAndReceiptsHoldAcrossASkippedSuccessor(t *testing.T) {
 	for _, pinFlags := range [][]string{f.genesisFlags, third.genesisFlags} {
 		f.requireOutput(buildArguments("wallet verify", slices.Concat(pinFlags, stateFlags), f.getPath("receipt")))
 		f.requireFailure("reverts", buildArguments("wallet verify", slices.Concat(pinFlags, stateFlags), reverted))
+	}
+}
+
+func TestSendBatchPaysEachRowOnceHoweverTheFileIsSaved(t *testing.T) {
+	f := newFixture(t)
+	buildCommand := func(content string) []string {
+		path := f.writeFile("batch.csv", []byte(strings.ReplaceAll(content, "@", testchain.GetAddress(1).String())))
+		return buildArguments("wallet send-batch --test-account 0", f.walletFlags, path)
+	}
+	const clean = "id,recipient,amount,memo\na,@,1000000,rent\nb,@,5,\n"
+	for lastRow, message := range map[string]string{
+		"c," + testchain.GetAddress(1).Hex() + ",5": "wallet address HEX", "c,@,12,500": "line 4", "a,@,5": "occurs twice", "caf\xe9,@,5": "UTF-8", "c,@,999999999": "balance",
+	} {
+		f.requireFailure(message, buildCommand(clean+lastRow))
+	}
+	f.requireReceived(0)
+	f.requireOutput(buildCommand(clean))
+	var view wallet.BatchView
+	f.requireJSON(&view, buildCommand("\ufeffPayroll\r\nMemo;Amount;Recipient;ID\r\n;5;@;b\r\nrent;1.000.000;@;a\r\n;70;@;c\r\n"))
+	if f.requireReceived(1_000_075); view.FinalCount != 3 {
+		t.Fatalf("the result is %+v", view)
+	}
+}
+
+func TestRecoveryPhraseRestoresTheKey(t *testing.T) {
+	f := newFixture(t)
+	flags := []string{"--passphrase-file", f.writeFile("passphrase", []byte("secret"))}
+	address := f.requireOutput(buildArguments("wallet new", flags, "--key", f.getPath("key")))
+	phrase := f.requireOutput(buildArguments("wallet phrase", flags, "--key", f.getPath("key")))
+	restored := f.requireOutput(buildArguments("wallet restore", flags, "--key", f.getPath("restored"), "--phrase-file", f.writeFile("phrase", []byte(phrase))))
+	if markers, _ := filepath.Glob(f.getPath("restored.unused-*")); restored != address || len(markers) > 0 {
+		t.Fatalf("the address is %s with markers %q, expected %s without one", restored, markers, address)
 	}
 }

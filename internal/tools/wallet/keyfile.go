@@ -4,7 +4,6 @@ package wallet
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,11 +15,16 @@ import (
 	"filippo.io/age"
 	"filippo.io/age/armor"
 
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const keyFileFormat = "bucketchain-wallet-key/1"
+// The secret of a key file is the Ed25519 seed in format 1, and the recovery phrase in format 2.
+const (
+	seedFormat   = "bucketchain-wallet-key/1"
+	phraseFormat = "bucketchain-wallet-key/2"
+)
 
 // DefaultWorkFactor is the base 2 logarithm of scrypt's cost, and age's default: about 1 s and 256 MB.
 const DefaultWorkFactor = 18
@@ -32,7 +36,7 @@ var ErrWrongPassphrase = errors.New("the passphrase is wrong")
 type KeyFile struct {
 	Format  string           `json:"format"`
 	Address protocol.Address `json:"address"`
-	// EncryptedSeed is an armored age file that holds the 32-byte Ed25519 seed.
+	// EncryptedSeed is an armored age file that holds the secret.
 	EncryptedSeed string `json:"encrypted_seed"`
 }
 
@@ -46,30 +50,37 @@ func CheckKeyFileAbsent(path string) error {
 
 // CreateKeyFile generates a key and writes it to a new private file. The error wraps fs.ErrExist if path exists.
 func CreateKeyFile(path, passphrase string, workFactor int) (*KeyFile, error) {
+	file, err := RestoreKeyFile(path, client.GenerateRecoveryPhrase(), passphrase, workFactor)
+	if err == nil {
+		// Without the marker a first censored payment is only slower, so a failed write does not fail the key's creation.
+		_ = durablefile.Replace(formatMarkerPath(path, file.Address), durablefile.Private, &bytes.Buffer{})
+	}
+	return file, err
+}
+
+// RestoreKeyFile is CreateKeyFile for the key of a recovery phrase.
+func RestoreKeyFile(path, phrase, passphrase string, workFactor int) (*KeyFile, error) {
+	key, err := client.DeriveKeyFromPhrase(phrase)
+	if err != nil {
+		return nil, err
+	}
 	recipient, err := age.NewScryptRecipient(listPassphraseForms(passphrase)[0])
 	if err != nil {
 		return nil, err
 	}
 	recipient.SetWorkFactor(workFactor)
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // crypto/rand never fails
 	var encrypted strings.Builder
 	armored := armor.NewWriter(&encrypted)
 	plaintext, err := age.Encrypt(armored, recipient)
 	if err != nil {
 		return nil, err
 	}
-	_, err = plaintext.Write(seed[:])
+	_, err = io.WriteString(plaintext, phrase)
 	if err := errors.Join(err, plaintext.Close(), armored.Close(), durablefile.CreateDirectory(filepath.Dir(path), 0o700)); err != nil {
 		return nil, err
 	}
-	file := &KeyFile{Format: keyFileFormat, Address: protocol.NewPrivateKey(seed).PublicKey().Address(), EncryptedSeed: encrypted.String()}
-	if err := durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: file}); err != nil {
-		return nil, err
-	}
-	// Without the marker a first censored payment is only slower, so a failed write does not fail the key's creation.
-	_ = durablefile.Replace(formatMarkerPath(path, file.Address), durablefile.Private, &bytes.Buffer{})
-	return file, nil
+	file := &KeyFile{Format: phraseFormat, Address: key.PublicKey().Address(), EncryptedSeed: encrypted.String()}
+	return file, durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: file})
 }
 
 // formatMarkerPath names the empty file whose existence states that the key has signed nothing. It is outside the
@@ -87,7 +98,10 @@ func ClaimUnusedKey(path string, address protocol.Address) bool {
 // LoadKeyFile reads a key file, which only its owner may be able to access.
 func LoadKeyFile(path string) (*KeyFile, error) {
 	var file KeyFile
-	err := durablefile.ReadJSON(path, keyFileFormat, &file)
+	err := durablefile.ReadJSON(path, seedFormat, &file)
+	if file.Format != seedFormat {
+		err = durablefile.ReadJSON(path, phraseFormat, &file)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; create a key with 'wallet new', or pass --key or --test-account", err)
 	}
@@ -99,29 +113,46 @@ func LoadKeyFile(path string) (*KeyFile, error) {
 
 // Decrypt returns the key, after checking that it controls the file's address.
 func (f *KeyFile) Decrypt(passphrase string) (protocol.PrivateKey, error) {
+	key, _, err := f.decryptSecret(passphrase)
+	return key, err
+}
+
+// DecryptPhrase returns the recovery phrase, after checking that it controls the file's address.
+func (f *KeyFile) DecryptPhrase(passphrase string) (string, error) {
+	if f.Format != phraseFormat {
+		return "", errors.New("this key was created without a recovery phrase; back up its file, or move the funds to a key from 'wallet new'")
+	}
+	_, secret, err := f.decryptSecret(passphrase)
+	return string(secret), err
+}
+
+func (f *KeyFile) decryptSecret(passphrase string) (key protocol.PrivateKey, secret []byte, _ error) {
 	var identities []age.Identity
 	for _, form := range listPassphraseForms(passphrase) {
 		identity, err := age.NewScryptIdentity(form)
 		if err != nil {
-			return protocol.PrivateKey{}, err
+			return key, nil, err
 		}
 		identities = append(identities, identity)
 	}
 	plaintext, err := age.Decrypt(armor.NewReader(strings.NewReader(f.EncryptedSeed)), identities...)
-	if errors.Is(err, age.ErrIncorrectIdentity) {
-		return protocol.PrivateKey{}, ErrWrongPassphrase
-	}
-	var seed bytes.Buffer
 	if err == nil {
-		_, err = io.Copy(&seed, plaintext)
+		secret, err = io.ReadAll(plaintext)
+	}
+	switch {
+	case errors.Is(err, age.ErrIncorrectIdentity):
+		return key, nil, ErrWrongPassphrase
+	case err != nil:
+	case f.Format != phraseFormat && len(secret) == len(protocol.Hash{}):
+		key = protocol.NewPrivateKey([32]byte(secret))
+	default:
+		key, err = client.DeriveKeyFromPhrase(string(secret))
+	}
+	if err == nil && key.PublicKey().Address() != f.Address {
+		err = fmt.Errorf("its key does not control its address %s", f.Address)
 	}
 	if err != nil {
-		return protocol.PrivateKey{}, fmt.Errorf("the key file is damaged: %w", err)
+		return protocol.PrivateKey{}, nil, fmt.Errorf("the key file is damaged: %w", err)
 	}
-	if seed.Len() == len(protocol.Hash{}) {
-		if key := protocol.NewPrivateKey([32]byte(seed.Bytes())); key.PublicKey().Address() == f.Address {
-			return key, nil
-		}
-	}
-	return protocol.PrivateKey{}, fmt.Errorf("the key file is damaged: its key does not control its address %s", f.Address)
+	return key, secret, nil
 }

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/term"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/sitarapay/bucketchain/client"
 )
 
 // PassphraseVariable is the environment variable that may hold the passphrase.
@@ -45,6 +47,24 @@ func ReadPassphrase(ctx context.Context, path string, isNew bool, prompts io.Wri
 		return "", errors.New("the passphrase is empty")
 	}
 	return passphrase, nil
+}
+
+// ReadRecoveryPhrase returns the normalized phrase in the file at path if path is set, else what the user types at a terminal.
+func ReadRecoveryPhrase(ctx context.Context, path string, prompts io.Writer) (phrase string, err error) {
+	var content []byte
+	switch {
+	case path != "":
+		content, err = os.ReadFile(path)
+		phrase = string(decodeText(content))
+	case !term.IsTerminal(int(os.Stdin.Fd())):
+		err = errors.New("standard input is not a terminal: pass --phrase-file")
+	default:
+		phrase, err = promptSecret(ctx, "Recovery phrase: ", prompts)
+	}
+	if err != nil {
+		return "", err
+	}
+	return client.NormalizeRecoveryPhrase(phrase)
 }
 
 // listPassphraseForms returns the distinct spellings of passphrase that keyboards and editors produce. New key files

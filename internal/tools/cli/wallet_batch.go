@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+)
+
+func newWalletSendBatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "send-batch FILE",
+		Short: "Pay each row of a CSV file exactly once",
+		Long: "Pay each row of a CSV file with the columns id, recipient, amount and, optionally, memo. The same id never pays\n" +
+			"twice, so repeat the command after any interruption. The exit status is zero only if every payment executed.",
+		Example: "  bucketchain wallet send-batch payroll.csv --dir devnet --test-account 0",
+		Args:    cobra.ExactArgs(1),
+	}
+	output, flags := NewOutput(command), addPayerFlags(command)
+	timeout := command.Flags().Duration("timeout", defaultSendTimeout, "longest wait for the next receipt")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		flags.request.Fee = flags.fee.value
+		requests, err := wallet.ReadBatchFile(arguments[0], flags.request)
+		if err != nil {
+			return addFlagHint(err)
+		}
+		payer, err := flags.openPayer(command, false)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		timer, progress := time.AfterFunc(*timeout, cancel), rate.Sometimes{Interval: time.Second}
+		defer timer.Stop()
+		sender, err := payer.client.OpenSender(ctx, payer.key, client.SenderOptions{IsKeyUnused: payer.isKeyUnused})
+		if err != nil {
+			return err
+		}
+		defer sender.Close()
+		payments, err := sender.SendBatch(ctx, requests, func(closedCount int) {
+			timer.Reset(*timeout)
+			progress.Do(func() { output.PrintProgress("%d of %d payments have a result.", closedCount, len(requests)) })
+		})
+		if err = addFlagHint(err); len(payments) == 0 {
+			return err
+		}
+		if err != nil {
+			err = errors.Join(err, errors.New("repeat the command to continue without paying twice; give a new id only to a failed, expired or replaced payment"))
+		}
+		view := wallet.NewBatchView(len(requests), payments)
+		return errors.Join(err, output.PrintResult(view, view.WriteText))
+	}
+	return command
+}

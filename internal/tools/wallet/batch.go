@@ -1,0 +1,85 @@
+package wallet
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"unicode/utf8"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/csvtable"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// ReadBatchFile returns a copy of template for each row of a CSV file with the columns id, recipient, amount and,
+// optionally, memo.
+func ReadBatchFile(path string, template client.PaymentRequest) (requests []client.PaymentRequest, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	err = csvtable.Read(file, []string{"id", "recipient", "amount"}, func(row *csvtable.Row) (err error) {
+		request := template
+		request.IdempotencyKey, request.Memo = row.GetText("id"), row.GetOptionalText("memo")
+		// In another encoding, the same ID would be a new payment.
+		if !utf8.ValidString(request.IdempotencyKey + " " + request.Memo) {
+			return row.NewError("id", "or its memo is not UTF-8; save the file as UTF-8 CSV")
+		}
+		if request.Recipient, err = protocol.ParseChecksummedAddress(row.GetText("recipient")); err != nil {
+			return fmt.Errorf("%w: %w", row.NewError("recipient", "is not accepted as an address"), err)
+		}
+		request.Amount, err = row.ParseUint("amount")
+		requests = append(requests, request)
+		return err
+	})
+	if err == nil && len(requests) == 0 {
+		err = errors.New("the file has no payment")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return requests, nil
+}
+
+// BatchView is the printed form of a batch's payments, without their receipts.
+type BatchView struct {
+	RowCount   int `json:"row_count"`
+	FinalCount int `json:"final_count"`
+	// Payments lacks the rows at the end that were not started.
+	Payments []BatchPaymentView `json:"payments"`
+}
+
+// BatchPaymentView is one payment of a BatchView.
+type BatchPaymentView struct {
+	IdempotencyKey string        `json:"idempotency_key"`
+	ID             protocol.Hash `json:"id"`
+	State          client.State  `json:"state"`
+	Number         uint64        `json:"number,omitempty"`
+}
+
+// NewBatchView returns the view of the started payments of a batch of rowCount.
+func NewBatchView(rowCount int, payments []client.Payment) *BatchView {
+	view := &BatchView{RowCount: rowCount}
+	for _, payment := range payments {
+		row := BatchPaymentView{IdempotencyKey: payment.IdempotencyKey, ID: payment.ID, State: payment.State}
+		if payment.Receipt != nil {
+			row.Number = payment.Receipt.Certificate.Header.Number
+		}
+		if view.Payments = append(view.Payments, row); payment.State == client.StateFinal {
+			view.FinalCount++
+		}
+	}
+	return view
+}
+
+// WriteText prints the totals, and one line for each payment that is not final.
+func (v *BatchView) WriteText(writer io.Writer) {
+	for _, payment := range v.Payments {
+		if payment.State != client.StateFinal {
+			fmt.Fprintf(writer, "%-10s %s  %q\n", payment.State, payment.ID, payment.IdempotencyKey)
+		}
+	}
+	fmt.Fprintf(writer, "%d of %d payments executed with a verified receipt\n", v.FinalCount, v.RowCount)
+}
