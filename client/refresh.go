@@ -15,6 +15,13 @@ import (
 // refreshEndpointCount is the count of endpoints that one refresh asks for a newer block.
 const refreshEndpointCount = 4
 
+// mixEndpoints takes refreshEndpointCount endpoints, half from each role if it can, since one role may fail as a whole.
+func mixEndpoints(first, second []*Endpoint) []*Endpoint {
+	half := min(len(first), refreshEndpointCount/2)
+	mixed := slices.Concat(first[:half], second, first[half:])
+	return mixed[:min(len(mixed), refreshEndpointCount)]
+}
+
 // RefreshLatestCertificate asks a few endpoints for a newer block and returns the latest verified one.
 // It fails only if none answers. Calls within a quarter of a block interval share their requests.
 func (c *Client) RefreshLatestCertificate(ctx context.Context) (*protocol.Certificate, error) {
@@ -27,8 +34,7 @@ func (c *Client) RefreshLatestCertificate(ctx context.Context) (*protocol.Certif
 
 // requestNewerCertificate asks its endpoints at once. After the first answer it waits for the others at most one hedge delay.
 func (c *Client) requestNewerCertificate(ctx context.Context) error {
-	endpoints := c.endpoints.sampleEndpoints(anyRole)
-	endpoints = endpoints[:min(len(endpoints), refreshEndpointCount)]
+	endpoints := mixEndpoints(c.endpoints.sampleEndpoints(api.RoleProducer), c.endpoints.sampleEndpoints(api.RoleChecker))
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	errs := make([]error, len(endpoints))
@@ -69,8 +75,7 @@ func (c *Client) pollLatestCertificate(ctx context.Context, isHostPreferred bool
 		if isHostPreferred {
 			first, second = second, first
 		}
-		endpoints := slices.Concat(first[:min(len(first), 2)], second[:min(len(second), 2)])
-		_, err := requestVerified(ctx, c, endpoints, c.answerTimer, nil, c.readLatestCertificate)
+		_, err := requestVerified(ctx, c, mixEndpoints(first, second), c.answerTimer, nil, c.readLatestCertificate)
 		return err
 	})
 }
