@@ -1,7 +1,8 @@
-// Usage: npm run benchmark -- [--producer URL] [--receipts N] [--hermes PATH]
+// Usage: npm run benchmark -- [--producer URL] [--receipts N] [--bls wasm|blst|noble] [--hermes PATH]
 // Each measurement is a bundle that runs in a new process, so that it starts as an app does: with no compiled code or decoded key.
 import { execFileSync } from 'node:child_process';
 import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { createRequire } from 'node:module';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { parseArgs } from 'node:util';
@@ -10,24 +11,36 @@ import typescript from 'typescript';
 import { downloadInput, generateInput } from './inputs.ts';
 import { measureFirstStart } from './measure.ts';
 
-/** What React Native provides and the Hermes command lacks. The benchmark aborts no request and encodes only ASCII through TextEncoder. */
+/** What React Native provides and the Hermes command lacks. The benchmark encodes only ASCII through TextEncoder. */
 const HERMES_GLOBALS = `
 Math.pow = function (base, exponent) { return base ** exponent; }; // the ES5 transform turns ** into Math.pow, also for BigInt
 var console = { log: print, error: print };
 var TextEncoder = function () { this.encode = function (text) { return Uint8Array.from(text, function (c) { return c.charCodeAt(0); }); }; };
-var AbortController = function () { this.signal = {}; this.abort = function () {}; };
+var AbortController = function () { var listeners = [], signal = (this.signal = { addEventListener: function (_, listener) { listeners.push(listener); } }); this.abort = function () { signal.aborted = true; listeners.splice(0).forEach(function (listener) { listener(); }); }; };
+var performance = Date;
 `;
 
-const { values } = parseArgs({ options: { producer: { type: 'string' }, receipts: { type: 'string', default: '15' }, hermes: { type: 'string' } } });
+const BLST_PATH = createRequire(import.meta.url).resolve('@chainsafe/blst');
+const LIBRARY_SETUP: Record<string, string | undefined> = {
+  wasm: "import { loadWasmBlsLibrary } from '../src/bls/wasm.ts'; const library = loadWasmBlsLibrary();",
+  blst: `import { createBlstLibrary } from '../src/index.ts'; const library = createBlstLibrary(require(${JSON.stringify(BLST_PATH)}));`,
+  noble: "import { nobleLibrary as library } from '../src/index.ts';",
+};
+
+const { values } = parseArgs({ options: { producer: { type: 'string' }, receipts: { type: 'string', default: '15' }, bls: { type: 'string', default: 'blst' }, hermes: { type: 'string' } } });
+const librarySetup = LIBRARY_SETUP[values.hermes ? 'noble' : values.bls] ?? '';
+if (!librarySetup) throw new Error(`--bls must be wasm, blst or noble, got ${values.bls}`);
 const receiptCount = Number(values.receipts);
 const input = values.producer ? await downloadInput(values.producer, receiptCount) : generateInput(receiptCount);
 const directory = mkdtempSync(join(tmpdir(), 'bucketchain-benchmark-'));
 
 function runMeasurement(name: string, ...parameters: unknown[]): void {
   const contents = `import { ${name} } from './measure.ts';
-    console.log('load the package: ' + (Date.now() - startMs) + ' ms');
-    ${name}(...${JSON.stringify(parameters)}, console.log).catch((error) => console.error('FAILED: ' + error.stack));`;
-  const [bundle] = buildSync({ stdin: { contents, resolveDir: import.meta.dirname }, bundle: true, write: false, target: 'es2020', banner: { js: 'var startMs = Date.now();' } }).outputFiles;
+    import { setBlsLibrary } from '../src/index.ts';
+    ${librarySetup}
+    Promise.resolve(library).then(setBlsLibrary).then(() => console.log('load the package: ' + (Date.now() - startMs) + ' ms'))
+      .then(() => ${name}(...${JSON.stringify(parameters)}, console.log)).catch((error) => console.error('FAILED: ' + error.stack));`;
+  const [bundle] = buildSync({ stdin: { contents, resolveDir: import.meta.dirname }, bundle: true, external: [BLST_PATH], write: false, target: 'es2020', banner: { js: 'var startMs = Date.now();' } }).outputFiles;
   let script = bundle?.text ?? '';
   if (values.hermes) {
     // Hermes 0.12 has no classes or block scoping. React Native's bundler removes them in the same way.

@@ -1,9 +1,11 @@
 // Every string reaches the page as a text node.
-import { bytesToHex } from '../src/bytes.ts';
-import { decodeText, type Hex } from '../src/index.ts';
+import type { Address, Header, Hex } from '../src/index.ts';
 
 /** An element or text. */
 export type Content = Node | string;
+
+/** The segments of a URL fragment. */
+export type Route = (string | number | bigint)[];
 
 /** The color of a badge. */
 export type Tone = 'good' | 'warning' | 'bad' | 'neutral';
@@ -48,25 +50,22 @@ export const abbreviateHash = (hash: Hex) => `${hash.slice(0, 8)}…${hash.slice
 
 /** Isolates untrusted text, so that direction overrides in it cannot reorder its neighbors. */
 export const createUntrustedText = (text: string) => createElement('bdi', 'untrusted', text);
-export const createMemo = (memo: Uint8Array) => createUntrustedText(decodeText(memo) ?? `0x${bytesToHex(memo)}`);
+export const createHash = (hash: string) => createElement('span', 'hash', hash);
 
-/** Returns a control that looks up a transaction ID or an address. */
-export function createLookupLink(hash: Hex, text = abbreviateHash(hash)): HTMLElement {
-  const button = createButton('link hash', () => {
-    findInput('query').value = hash;
-    (findElement('search') as HTMLFormElement).requestSubmit();
-  }, text);
-  button.title = hash;
-  return button;
-}
+/** Returns a block's timestamp in UTC, to the second. */
+export const formatTime = ({ timestampMs }: Header) => `${new Date(Number(timestampMs)).toISOString().slice(0, 19).replace('T', ' ')}\u00a0UTC`;
+export const formatRoute = (route: Route) => `#/${route.map((segment) => encodeURIComponent(String(segment))).join('/')}`;
+
+export const createLink = (route: Route, className: string, text: string) => Object.assign(createElement('a', className, text), { href: formatRoute(route) });
+export const createBlockLink = (number: bigint) => createLink(['block', number], '', formatInteger(number));
+export const createTransferLink = (id: Hex) => createLink(['transfer', id], 'hash', abbreviateHash(id));
+export const createAccountLink = (address: Address, text = abbreviateHash(address)) => createLink(['account', address], 'hash', text);
+
+/** Reports whether `element` has the keyboard's focus or a mouse pointer. On a touch screen, `:hover` outlasts the touch. */
+export const isInUse = (element: HTMLElement) => element.matches(matchMedia('(hover: hover)').matches ? ':focus-within, :hover' : ':focus-within');
 
 export function createRow(...cells: Content[]): HTMLTableRowElement {
   return createElement('tr', '', ...cells.map((cell) => createElement('td', '', cell)));
-}
-
-export function createTable(headings: string[], rows: HTMLTableRowElement[]): HTMLElement {
-  const head = createElement('thead', '', createElement('tr', '', ...headings.map((heading) => createElement('th', '', heading))));
-  return createElement('div', 'scroll', createElement('table', '', head, createElement('tbody', '', ...rows)));
 }
 
 export function createFields(fields: Record<string, Content>): HTMLElement {

@@ -1,6 +1,10 @@
 // What the page and its worker send to each other. The worker does all fetching and verification, so the page stays responsive.
-import type { BucketSigners, Header, Hex, NetworkState, Payment, Transfer, VerifiedAccount, VerifiedEvidence, VerifiedFraud, VerifiedInclusionList, VerifiedReceipt } from '../src/index.ts';
+import type { Address, BucketSigners, Header, Hex, HistoryPage, NetworkState, Payment, PaymentRequest, Transfer, VerifiedAccount, VerifiedEvidence, VerifiedFraud, VerifiedInclusionList, VerifiedReceipt } from '../src/index.ts';
 import type { Descriptor, Parameters, Result } from '../src/protocol/structures.ts';
+
+/** The rows of each live table. */
+export const VISIBLE_ROW_COUNT = 12;
+export const BUCKET_PAGE_LENGTH = 100;
 
 /** A verified block. */
 export interface BlockView {
@@ -8,7 +12,6 @@ export interface BlockView {
   header: Header;
   signerCount: number;
   buckets: BucketSigners[];
-  verificationMs: number;
 }
 
 /** The verified genesis. */
@@ -31,29 +34,29 @@ export interface NodeClaims {
 /** A transaction in a verified block. */
 export interface TransactionView {
   id: Hex;
-  sender: Hex;
+  sender: Address;
   transfer: Omit<Transfer, 'signature'>;
   result: Result;
+  block: { header: Header };
 }
-
-/** The result of a look-up by 64 hexadecimal digits, which may be a transaction ID or an address. */
-export type LookupResult = { receipt: VerifiedReceipt } | { account: VerifiedAccount; receipts: VerifiedReceipt[]; nextCursor: string | undefined };
 
 /** The calls that the page makes to the worker. */
 export interface Calls {
   getNodeClaims: () => Promise<NodeClaims>;
   start: (genesisHash: Hex, isProducer: boolean) => Promise<ChainView>;
   getBlock: (number: bigint) => Promise<BlockView>;
-  getBucket: (number: bigint, bucket: number) => Promise<{ descriptor: Descriptor; transactions: TransactionView[] }>;
-  lookUpHash: (hash: Hex, cursor?: string) => Promise<LookupResult>;
-  getTestAccount: (index: bigint) => Promise<VerifiedAccount>;
-  sendTestPayment: (index: bigint, recipient: Hex, amount: bigint, memo: string) => Promise<Payment>;
+  getBucket: (number: bigint, bucket: number, firstIndex: number) => Promise<{ descriptor: Descriptor; transactions: TransactionView[] }>;
+  /** A string is the node's claim. */
+  getTransfer: (id: Hex) => Promise<VerifiedReceipt | 'pending' | 'unknown'>;
+  getAccount: (address: string) => Promise<VerifiedAccount>;
+  listPayments: (address: Address, cursor: string | undefined) => Promise<HistoryPage>;
+  sendTestPayment: (index: bigint, request: PaymentRequest) => Promise<Payment>;
 }
 
 /** What the worker reports by itself. */
 export type Update =
-  | { kind: 'block'; block: BlockView }
-  | { kind: 'network'; state: NetworkState }
+  | { kind: 'block'; block: BlockView; verificationMs: number }
+  | { kind: 'network'; state: NetworkState | undefined }
   | { kind: 'timing'; number: bigint; finalityMs: number }
   | { kind: 'list'; list: VerifiedInclusionList }
   | { kind: 'fraud'; fraud: VerifiedFraud }
@@ -69,4 +72,4 @@ export interface CallMessage {
 }
 
 /** A message from the worker. */
-export type WorkerMessage = Update | { kind: 'result'; callId: number; value?: unknown; error?: string };
+export type WorkerMessage = Update | { kind: 'result'; callId: number; value?: unknown; error?: { message: string; isRetryable: boolean } };

@@ -1,53 +1,63 @@
 // The explorer's entry point: it settles which genesis is trusted, then routes the worker's updates to the views.
+import { matchHash } from '../src/bytes.ts';
 import { describeError } from '../src/errors.ts';
-import type { NetworkState } from '../src/index.ts';
 import { BlocksView } from './blocks-view.ts';
-import { createBadge, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent, showBanner } from './dom.ts';
-import { LookupView } from './lookup-view.ts';
+import { createBadge, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent, showBanner, type Tone } from './dom.ts';
+import { startLookup } from './lookup-view.ts';
 import type { ChainView } from './messages.ts';
 import { RecordsView } from './records-view.ts';
 import { startWallet } from './wallet-view.ts';
-import { callWorker, watchUpdates } from './worker-client.ts';
+import { callWorker, retryCall, watchUpdates } from './worker-client.ts';
 
 const PIN_KEY = 'bucketchain/v1/explorer-pin';
+const STATE_LABELS = { checking: 'Checking…', live: 'Live', halted: 'Finality halted', unreachable: 'Node unreachable', wrong_chain: 'Another genesis', stopped: 'Stopped' };
 
-function showNetworkState(state: NetworkState | 'stopped'): void {
-  setContent('network-state', createBadge(state === 'live' ? 'good' : 'bad', { live: 'Live', halted: 'Finality halted', unreachable: 'Node unreachable', stopped: 'Stopped' }[state]));
+let networkState: keyof typeof STATE_LABELS | undefined;
+
+/** `stopped` is permanent. */
+function showNetworkState(state: keyof typeof STATE_LABELS): void {
+  if (networkState === state || networkState === 'stopped') return;
+  networkState = state;
+  setContent('network-state', createBadge(state === 'live' ? 'good' : state === 'checking' ? 'neutral' : 'bad', STATE_LABELS[state]));
 }
 
-function showPin(pin: string | null): void {
-  findInput('genesis').value = pin ?? '';
-  setContent('pin-state', pin === null ? createBadge('warning', 'Not pinned') : createBadge('good', 'Pinned'));
-  setContent('pin-note', pin === null ? 'This hash is the node’s own claim. Pin the one that the network’s operators published.' : 'The chain data below is verified against your pin.');
+function showPinState(tone: Tone, state: string, note: string): void {
+  setContent('pin-state', createBadge(tone, state));
+  setContent('pin-note', note);
+}
+
+function startPinForm(pin: string | null): void {
+  const input = findInput('genesis');
+  input.value = pin ?? '';
+  input.addEventListener('input', () => input.setCustomValidity(matchHash(input.value) ? '' : 'A genesis hash has 64 hexadecimal digits.'));
+  if (pin === null) showPinState('warning', 'Not pinned', 'This hash is the node’s own claim. Pin the one that the network’s operators published.');
   findElement('unpin').hidden = pin === null;
   findElement('unpin').addEventListener('click', () => {
     localStorage.removeItem(PIN_KEY);
     location.reload();
   });
   handleSubmit('pin', () => {
-    localStorage.setItem(PIN_KEY, findInput('genesis').value.toLowerCase());
+    localStorage.setItem(PIN_KEY, matchHash(input.value) ?? '');
     location.reload();
   });
 }
 
 function startViews(chain: ChainView, isProducer: boolean): void {
-  const blocks: BlocksView = new BlocksView(chain, (block, bucket) => void lookup.showBucket(block, bucket));
-  const lookup: LookupView = new LookupView(isProducer, blocks);
+  const blocks = new BlocksView(chain.parameters.checkerCount);
   const records = new RecordsView();
-  let hasBlock = false;
   watchUpdates((update) => {
     switch (update.kind) {
       case 'block':
-        blocks.addBlock(update.block);
+        blocks.addBlock(update.block, update.verificationMs);
         records.setFinalNumber(update.block.header.number);
-        if (!hasBlock) showNetworkState('live');
-        hasBlock = true;
         break;
       case 'timing':
         blocks.setFinalityTime(update.number, update.finalityMs);
         break;
       case 'network':
-        showNetworkState(update.state);
+        showNetworkState(update.state ?? 'checking');
+        blocks.renderBlocks();
+        records.renderRecords();
         break;
       case 'list':
         records.addList(update.list);
@@ -68,16 +78,30 @@ function startViews(chain: ChainView, isProducer: boolean): void {
     }
   });
   findElement('content').hidden = findElement('search').hidden = false;
+  startLookup(isProducer);
+}
+
+async function openChain(pin: string | null): Promise<{ chain: ChainView; isProducer: boolean }> {
+  const { chainId, name, isProducer } = await callWorker('getNodeClaims');
+  setContent('node', `${isProducer ? 'Producer' : 'Checker'} `, createUntrustedText(name));
+  findInput('genesis').value ||= chainId;
+  if (pin !== null && pin !== chainId) {
+    showPinState('bad', 'Mismatch', 'Correct the pin, or use a node of the pinned network.');
+    throw new Error(`The node serves genesis ${chainId}, which is not the pinned one.`);
+  }
+  return { chain: await callWorker('start', chainId, isProducer), isProducer };
 }
 
 async function startPage(): Promise<void> {
   const pin = localStorage.getItem(PIN_KEY);
-  showPin(pin);
-  const { chainId, name, isProducer } = await callWorker('getNodeClaims');
-  setContent('node', `${isProducer ? 'Producer' : 'Checker'} `, createUntrustedText(name));
-  findInput('genesis').value = pin ?? chainId;
-  if (pin !== null && pin !== chainId) throw new Error(`The node serves genesis ${chainId}, which is not the pinned one.`);
-  const chain = await callWorker('start', chainId, isProducer);
+  startPinForm(pin);
+  showNetworkState('checking');
+  const { chain, isProducer } = await retryCall(() => openChain(pin), (message) => {
+    showNetworkState('unreachable');
+    showBanner('rejection', 'The genesis did not load. Retrying…', message);
+  });
+  findElement('rejection').hidden = true;
+  if (pin !== null) showPinState('good', 'Pinned', 'The chain data below is verified against your pin.');
   const { checkerCount, bucketCount } = chain.parameters;
   setContent('chain', createUntrustedText(chain.name), ` · ${chain.producerCount} producers · ${formatInteger(checkerCount)} checkers · ${bucketCount} buckets`);
   startViews(chain, isProducer);
@@ -85,6 +109,7 @@ async function startPage(): Promise<void> {
 }
 
 startPage().catch((error: unknown) => {
-  showBanner('alarm', 'Nothing can be verified.', describeError(error));
+  setContent('chain', 'No trusted genesis');
+  showBanner('alarm', 'No chain data is shown.', describeError(error));
   showNetworkState('stopped');
 });

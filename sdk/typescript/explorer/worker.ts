@@ -1,30 +1,24 @@
 // The explorer's worker. It talks only to the node that served the page.
 import { parseHash } from '../src/bytes.ts';
-import { Endpoint, getField } from '../src/client/endpoint.ts';
+import { verifyTransactionAnswer } from '../src/client/answers.ts';
+import { Endpoint, EndpointError, getField, isEndpointFault } from '../src/client/endpoint.ts';
 import { describeError, getElement, requireCondition } from '../src/errors.ts';
 import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, LightClient, MemoryStorage, verifyBlockBody, Wallet } from '../src/index.ts';
 import { computeTransferId } from '../src/protocol/hashes.ts';
-import { Feed, measureBlock } from './feed.ts';
-import type { CallMessage, Calls, WorkerMessage } from './messages.ts';
+import { Feed } from './feed.ts';
+import { BUCKET_PAGE_LENGTH, type CallMessage, type Calls, type WorkerMessage } from './messages.ts';
 
 const MAX_BLOCK_SIZE = 64 << 20;
-const HISTORY_PAGE_LENGTH = 8;
+const HISTORY_PAGE_LENGTH = 20;
 
-const node = new Endpoint(new URL('.', location.href).href, 5000, (input, init) => fetch(input, init));
+const node = new Endpoint(new URL('.', location.href).href, 'the page URL', 5000);
 const sendMessage = (message: WorkerMessage) => postMessage(message);
 let session: { client: LightClient; isProducer: boolean } | undefined;
 let lastBody: { number: bigint; buckets: ReturnType<typeof verifyBlockBody> } | undefined;
-let lastWallet: { index: bigint; wallet: Wallet } | undefined;
-let paymentCount = 0;
 
 function getSession() {
   requireCondition(session, 'unavailable', 'the genesis is not verified yet');
   return session;
-}
-
-function getTestWallet(index: bigint): Wallet {
-  if (lastWallet?.index !== index) lastWallet = { index, wallet: new Wallet(getSession().client, createSigner(deriveTestAccountSeed(index))) };
-  return lastWallet.wallet;
 }
 
 const calls: Calls = {
@@ -48,40 +42,46 @@ const calls: Calls = {
     return { id, name: decodeText(spec.name) ?? '', isTestNetwork: spec.testNetwork, accountCount: spec.accountCount, producerCount: spec.producers.length, parameters };
   },
 
-  getBlock: (number) => measureBlock(() => getSession().client.getBlock(number)),
+  getBlock: (number) => getSession().client.getBlock(number),
 
-  async getBucket(number, bucket) {
+  async getBucket(number, bucket, firstIndex) {
     const { client } = getSession();
+    const block = await client.getBlock(number);
     if (lastBody?.number !== number) {
       const body = decode(Block, await node.requestBytes(`/v1/blocks/${number}?format=binary`, { maxSize: MAX_BLOCK_SIZE, extraTimeoutMs: 30_000 }));
-      lastBody = { number, buckets: verifyBlockBody(client.chain, await client.getBlock(number), body) };
+      lastBody = { number, buckets: verifyBlockBody(client.chain, block, body) };
     }
     const { descriptor, transactions } = getElement(lastBody.buckets, bucket);
-    return {
-      descriptor,
-      transactions: transactions.map(({ transfer, result }) => ({ id: computeTransferId(client.chain.id, transfer), sender: deriveAddress(transfer.senderKey), transfer, result })),
-    };
+    // A memo aliases the whole body, which postMessage would copy.
+    const page = transactions.slice(firstIndex, firstIndex + BUCKET_PAGE_LENGTH).map(({ transfer, result }) => ({ transfer: { ...transfer, memo: transfer.memo.slice(), signature: undefined }, result }));
+    return { descriptor, transactions: page.map(({ transfer, result }) => ({ id: computeTransferId(client.chain.id, transfer), sender: deriveAddress(transfer.senderKey), transfer, result, block })) };
   },
 
-  async lookUpHash(hash, cursor) {
+  async getTransfer(id) {
+    try {
+      return (await verifyTransactionAnswer(getSession().client.verifier, await node.requestJson(`/v1/transactions/${id}`), id)) ?? 'pending';
+    } catch (error) {
+      if (error instanceof EndpointError && error.serverCode === 'not_found') return 'unknown';
+      throw error;
+    }
+  },
+
+  getAccount(address) {
     const { client, isProducer } = getSession();
-    const receipt = cursor === undefined ? await client.getReceipt(hash) : undefined;
-    if (receipt) return { receipt };
     // A checker proves only the senders that it listed, as of that block.
-    if (!isProducer) return { account: await client.getAccount(hash, { minNumber: 0n }), receipts: [], nextCursor: undefined };
-    return { account: await client.getAccount(hash), ...(await client.listPayments(hash, { cursor, limit: HISTORY_PAGE_LENGTH })) };
+    return client.getAccount(address, isProducer ? {} : { minNumber: 0n });
   },
 
-  getTestAccount: (index) => getTestWallet(index).getAccount(),
+  listPayments: (address, cursor) => getSession().client.listPayments(address, { cursor, limit: HISTORY_PAGE_LENGTH }),
 
-  sendTestPayment(index, recipient, amount, memo) {
-    return getTestWallet(index).send({ idempotencyKey: String(++paymentCount), recipient, amount, memo }, { onUpdate: (payment) => sendMessage({ kind: 'payment', payment }) });
+  sendTestPayment(index, request) {
+    return new Wallet(getSession().client, createSigner(deriveTestAccountSeed(index))).send(request, { timeoutMs: Infinity, onUpdate: (payment) => sendMessage({ kind: 'payment', payment }) });
   },
 };
 
 addEventListener('message', ({ data: { callId, name, parameters } }: MessageEvent<CallMessage>) => {
   Promise.resolve().then(() => (calls[name] as (...values: unknown[]) => Promise<unknown>)(...parameters)).then(
     (value) => sendMessage({ kind: 'result', callId, value }),
-    (error: unknown) => sendMessage({ kind: 'result', callId, error: describeError(error) }),
+    (error: unknown) => sendMessage({ kind: 'result', callId, error: { message: describeError(error), isRetryable: isEndpointFault(error) } }),
   );
 });

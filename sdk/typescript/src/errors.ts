@@ -6,9 +6,12 @@ export type ErrorCode =
   | 'payment_mismatch'
   | 'insufficient_funds'
   | 'idempotency_conflict'
+  | 'excessive_fee'
+  | 'incomplete_history'
   | 'too_many_payments'
   | 'stale'
   | 'unavailable'
+  | 'wrong_chain'
   | 'conflict'
   | 'invalid_successor'
   | 'invalid_storage';
@@ -37,6 +40,15 @@ export function describeError(error: unknown): string {
 /** Throws a BucketchainError with `code` unless `condition` holds. */
 export function requireCondition(condition: unknown, code: ErrorCode, message: string): asserts condition {
   if (!condition) throw new BucketchainError(code, message);
+}
+
+/** Returns the result of `operation`. If that throws, it throws a BucketchainError with `code`, `message` and the cause. */
+export function convertFailure<T>(code: ErrorCode, message: string, operation: () => T): T {
+  try {
+    return operation();
+  } catch (error) {
+    throw new BucketchainError(code, `${message}: ${describeError(error)}`);
+  }
 }
 
 /** Throws `invalid_proof` unless `condition` holds. */

@@ -2,13 +2,23 @@
 export { decodeBase64, decodeText, encodeBase64, type Hex } from './bytes.ts';
 export { BucketchainError, type ErrorCode } from './errors.ts';
 
+export type { HistoryPage } from './client/history.ts';
 export { LightClient, type ClientOptions, type ExpectedPayment, type NetworkState } from './client/light-client.ts';
 export { MemoryStorage, type KeyValueStorage } from './client/storage.ts';
 export { ConflictError } from './client/verifier.ts';
-export type { Payment, PaymentRequest, PaymentState } from './wallet/payment.ts';
-export { Wallet, type WaitOptions, type WalletOptions } from './wallet/wallet.ts';
+export type { Payment, PaymentState } from './wallet/payment.ts';
+export { deriveSeedFromPhrase, generateRecoveryPhrase } from './wallet/recovery-phrase.ts';
+export type { PaymentRequest } from './wallet/request.ts';
+export { Wallet, type BatchOptions, type WaitOptions, type WalletOptions } from './wallet/wallet.ts';
+export { convertAddressToHex, parseAddress, parseChecksummedAddress, type Address } from './protocol/address.ts';
 export { deriveAddress } from './protocol/hashes.ts';
+export { deriveReference, splitMemo } from './protocol/reference.ts';
 export { createSigner, deriveTestAccountSeed, generateSeed, type Signer } from './protocol/transfer.ts';
+
+export { createBlstLibrary } from './bls/blst.ts';
+export type { Aggregate, BlsLibrary } from './bls/library.ts';
+export { nobleLibrary } from './bls/noble.ts';
+export { setBlsLibrary } from './protocol/bls.ts';
 
 // Stateless verification, for values that an app obtains by itself.
 export { verifyBlockBody } from './protocol/block.ts';

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, test } from 'node:test';
+import { penalizeEndpoint } from '../src/client/failover.ts';
 import { Block, createSigner, decode, generateSeed, MemoryStorage, verifyBlockBody, Wallet, type PaymentState } from '../src/index.ts';
 import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY, runCommand } from './support/devnet.ts';
 import { buildRefusal } from './support/mock-network.ts';
@@ -51,7 +52,7 @@ test('a payment succeeds once through a proxy that executes it and alters every 
   const client = await devnet.openClient({ producerUrls: [liarUrl, devnet.producerUrl] });
   const wallet = new Wallet(client, getTestSigner(3));
   await wallet.getAccount();
-  client.producers.listEndpoints().filter(({ url }) => url !== liarUrl).forEach((endpoint) => client.producers.demoteEndpoint(endpoint));
+  client.producers.filter(({ url }) => url !== liarUrl).forEach(penalizeEndpoint);
   assert.equal((await wallet.send(REQUEST)).state, 'final');
   assert.equal((await wallet.getAccount()).balance, DEVNET_BALANCE - 10n);
 });
@@ -61,9 +62,9 @@ test('a restored wallet that every producer refuses reads its nonce and pays thr
   const censorUrl = await startServer(context, () => buildRefusal(429, 'overloaded'));
   const states: PaymentState[] = [];
   const wallet = new Wallet(await devnet.openClient({ producerUrls: [censorUrl] }), getTestSigner(4));
-  const { transfer, receipt, deadline, detail } = await wallet.send(REQUEST, { timeoutMs: 60_000, onUpdate: ({ state }) => states.push(state) });
+  const { transfer, receipt, deadline, detail } = await wallet.send({ ...REQUEST, idempotencyKey: 'new order', isNewKey: true }, { timeoutMs: 60_000, onUpdate: ({ state }) => states.push(state) });
   assert.deepEqual([...new Set(states)], ['pending', 'listed', 'final'], detail);
-  assert.ok(transfer.nonce === 1n && receipt && deadline !== undefined && receipt.block.header.number <= deadline);
+  assert.ok(transfer?.nonce === 1n && receipt && deadline !== undefined && receipt.block.header.number <= deadline);
 });
 
 test('a transfer that no node receives expires provably', async (context) => {
@@ -82,7 +83,7 @@ test('the packed package, installed in an empty project, pays and verifies', asy
   copyFileSync(join(PACKAGE_DIRECTORY, 'examples/pay.mjs'), join(cwd, 'pay.mjs'));
   assert.match((await runCommand(process.execPath, ['pay.mjs', devnet.directory], { cwd })).stdout, /^final in block \d+ with \d+ signers; the recipient has 250\n$/);
 
-  writeFileSync(join(cwd, 'types.mts'), "import type { Payment } from '@sitarapay/bucketchain';\nexport const getAmount = (payment: Payment): bigint => payment.transfer.amount;\n");
+  writeFileSync(join(cwd, 'types.mts'), "import type { Payment } from '@sitarapay/bucketchain';\nexport const getAmount = (payment: Payment): bigint => payment.amount;\n");
   await runCommand(process.execPath, [join(PACKAGE_DIRECTORY, 'node_modules/typescript/bin/tsc'), '--strict', '--noEmit', '--module', 'nodenext', 'types.mts'], { cwd });
 });
 
@@ -91,9 +92,22 @@ test('frozen producers show as a halt, and the payment completes once after they
   const wallet = new Wallet(await devnet.openClient({ storage, haltTimeoutMs: 2000, requestTimeoutMs: 1000 }), getTestSigner(6), { expiryBlocks: 1000 });
   await wallet.getAccount();
   const controller = new AbortController();
-  const payment = await devnet.pauseProducers(() => wallet.send(REQUEST, { timeoutMs: 60_000, signal: controller.signal, onUpdate: ({ state }) => (state === 'halted' ? controller.abort() : undefined) }));
+  const payment = await devnet.pauseNodes(devnet.producers, () => wallet.send(REQUEST, { timeoutMs: 60_000, signal: controller.signal, onUpdate: ({ state }) => (state === 'halted' ? controller.abort() : undefined) }));
   assert.equal(payment.state, 'halted');
   const restarted = new Wallet(await devnet.openClient({ storage }), getTestSigner(6));
   assert.deepEqual((await restarted.resumePayments({ timeoutMs: 60_000 })).map(({ id, state }) => [id, state]), [[payment.id, 'final']]);
   assert.equal((await restarted.getAccount()).balance, DEVNET_BALANCE - 10n);
+});
+
+test('a batch that is interrupted, and then repeated on a restored phone, pays each row once', async () => {
+  const requests = Array.from({ length: 1600 }, (_, index) => ({ ...REQUEST, idempotencyKey: `row ${index}` }));
+  const storage = new MemoryStorage();
+  const controller = new AbortController();
+  const interrupted = await new Wallet(await devnet.openClient({ storage }), getTestSigner(7)).sendBatch(requests, { signal: controller.signal, onProgress: () => controller.abort() });
+  assert.deepEqual([interrupted[0]?.state !== 'unsent', interrupted[1599]?.state], [true, 'unsent']);
+  for (const options of [{ storage }, {}]) {
+    const wallet = new Wallet(await devnet.openClient(options), getTestSigner(7));
+    assert.equal((await wallet.sendBatch(requests, { timeoutMs: 120_000 })).filter(({ state }) => state === 'final').length, 1600);
+    assert.equal((await wallet.getAccount()).balance, DEVNET_BALANCE - 16_000n);
+  }
 });

@@ -2,12 +2,12 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { after, before, test, type TestContext } from 'node:test';
 import { buildSync } from 'esbuild';
-import type { Browser, Page } from 'playwright-core';
+import type { Browser, BrowserContext, Page } from 'playwright-core';
 import { BUNDLE_OPTIONS } from '../explorer/bundle.ts';
 import { getElement } from '../src/errors.ts';
-import { Certificate, Wallet } from '../src/index.ts';
+import { Block, Certificate, convertAddressToHex, encode, Wallet } from '../src/index.ts';
 import { launchBrowser } from './support/browser.ts';
-import { Devnet } from './support/devnet.ts';
+import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY } from './support/devnet.ts';
 import { buildRefusal, encodeField } from './support/mock-network.ts';
 import { forwardRequest, startServer } from './support/server.ts';
 import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
@@ -26,15 +26,15 @@ after(async () => {
   await devnet.stop();
 });
 
-/** Opens `url` in a new profile. The test fails on an uncaught error, a policy violation or a request to another origin. */
-async function openPage(context: TestContext, url: string): Promise<Page> {
+/** Opens `url` in `profile`, or in a new one. The test fails on an uncaught error, a policy violation or a request to another origin. */
+async function openPage(context: TestContext, url: string, profile?: BrowserContext): Promise<Page> {
   assert.ok(browser);
-  const page = await browser.newPage();
+  const page = await (profile ?? (await browser.newContext())).newPage();
   const problems: string[] = [];
   page.setDefaultTimeout(60_000);
   page.on('pageerror', ({ message }) => problems.push(message));
   page.on('console', (message) => message.text().includes('Content Security Policy') && problems.push(message.text()));
-  page.on('request', (request) => request.url().startsWith(url) || problems.push(request.url()));
+  page.on('request', (request) => request.url().startsWith(new URL(url).origin) || problems.push(request.url()));
   context.after(async () => {
     await page.close();
     assert.deepEqual(problems, []);
@@ -50,15 +50,15 @@ async function lookUp(page: Page, query: string): Promise<void> {
   await page.press('#query', 'Enter');
 }
 
-/** Serves the real page over made-up data. `answers` are by path, and `certificates` form the event stream. */
+/** Serves the real page over made-up data. `answers` are by path, and `certificates` are the latest one in turn. */
 function startMockNode(context: TestContext, chainId: string, genesis: Uint8Array, certificates: string[], answers: Record<string, object> = {}): Promise<string> {
-  const json: Record<string, object | undefined> = { '/v1/status': { chain_id: chainId, name: MARKUP, role: 'checker' }, '/v1/certificates/latest': { number: 1, certificate: certificates[0] }, ...answers };
-  const events = certificates.map((certificate) => `event: certificate\ndata: ${JSON.stringify({ certificate })}\n\n`).join('');
+  const json: Record<string, object | undefined> = { '/v1/status': { chain_id: chainId, name: MARKUP, role: 'checker' }, '/v1/genesis': genesis, ...answers };
+  let requestCount = 0;
   return startServer(context, (url, body) => {
     const [path = ''] = url.split('?');
     if (!path.startsWith('/v1/')) return forwardRequest(devnet.producerUrl, url, body);
-    if (path === '/v1/genesis') return new Response(Uint8Array.from(genesis));
-    if (path === '/v1/events') return new Response(events, { headers: { 'Content-Type': 'text/event-stream' } });
+    if (json[path] instanceof Uint8Array) return new Response(Uint8Array.from(json[path]));
+    if (path === '/v1/certificates/latest') return Response.json({ certificate: certificates[requestCount++ % certificates.length] });
     return json[path] ? Response.json(json[path]) : buildRefusal(404, 'not_found');
   });
 }
@@ -83,15 +83,15 @@ test('a producer shows live blocks, and its demo wallet pays with a memo that st
   await waitForText(page, '#payment', /final.*in block/);
   await waitForText(page, '#wallet-account', '999,998,766');
 
-  await page.click('#payment button');
+  await page.click('#payment a');
   await waitForText(page, '#lookup-result', MARKUP);
   const [, number = '', bucket = ''] = /block (\d+), bucket (\d+)/.exec(await page.innerText('#lookup-result')) ?? [];
   await lookUp(page, getTestAddress(0));
   await waitForText(page, '#lookup-result', /1,000,001,234.*onerror/);
   await lookUp(page, number);
-  await waitForText(page, '#buckets-title', new RegExp(`block ${number}$`));
-  await page.locator('#buckets .cell').nth(Number(bucket)).click();
-  await waitForText(page, '#lookup-result', /1 transactions.*onerror/);
+  await waitForText(page, '#lookup-title', new RegExp(`^Block ${number}$`));
+  await page.locator('#lookup .cell').nth(Number(bucket)).click();
+  await waitForText(page, '#lookup-result', /1 transfers.*onerror/);
   assert.equal(await page.locator('#lookup-result img, #lookup-result b').count(), 0);
   await lookUp(page, '0'.repeat(64));
   await waitForText(page, '#lookup-title', 'Not found');
@@ -103,9 +103,9 @@ test('a checker shows blocks and lists, proves the transfer that it listed, and 
   const checkerUrl = getElement(devnet.checkers, 0).api_url;
   const page = await openPage(context, checkerUrl);
   const wallet = new Wallet(await devnet.openClient({ producerUrls: [], checkerUrls: [checkerUrl] }), getTestSigner(1), { isKeyUnused: true, censorshipTimeoutMs: 0 });
-  const { id, deadline } = await wallet.send({ idempotencyKey: 'listed', recipient: getTestAddress(2), amount: 7n });
+  const { id = '', deadline } = await wallet.send({ idempotencyKey: 'listed', recipient: getTestAddress(2), amount: 7n });
   await waitForText(page, '#lists tr', new RegExp(`${id.slice(0, 8)}.*block ${deadline ?? ''}included`));
-  await page.click('#lists button');
+  await page.click('#lists a');
   await waitForText(page, '#lookup-result', 'executed');
   await lookUp(page, getTestAddress(50));
   await waitForText(page, '#lookup-result', 'This node is a checker');
@@ -123,6 +123,7 @@ test('a pin survives a reload, and a node with another genesis shows nothing', a
   await page.press('#genesis', 'Enter');
   await waitForText(page, '#alarm', 'not the pinned one');
   assert.ok(await page.isHidden('#content'));
+  assert.doesNotMatch(await page.innerText('body'), /verified|Pinned/);
 });
 
 test('backups, fraud proofs and evidence are shown only if they verify', async (context) => {
@@ -137,7 +138,7 @@ test('backups, fraud proofs and evidence are shown only if they verify', async (
   await waitForText(page, '#faults', 'double_vote');
   await waitForText(page, '#rejection', 'does not verify');
   await waitForText(page, '#node', MARKUP);
-  assert.deepEqual(await Promise.all(['#faults tbody tr', '#blocks tr', '#buckets .backup'].map((selector) => page.locator(selector).count())), [2, 1, 2]);
+  assert.deepEqual(await Promise.all(['#faults tr', '#blocks tr', '#buckets .backup'].map((selector) => page.locator(selector).count())), [2, 1, 2]);
 });
 
 test('conflicting certificates raise the alarm', async (context) => {
@@ -147,4 +148,110 @@ test('conflicting certificates raise the alarm', async (context) => {
   const page = await openPage(context, await startMockNode(context, testChain.chain.id, testChain.genesisBytes, certificates));
   await waitForText(page, '#alarm', 'Two final blocks conflict');
   await waitForText(page, '#network-state', 'Stopped');
+});
+
+test('a halt shows as one, a pending transfer is found, and the demo wallet pays once despite clicks, a failed read and a reload', async (context) => {
+  let isReadFailing = false;
+  const url = await startServer(context, (path, body) => (isReadFailing && path.includes('/accounts/') ? buildRefusal(500, 'internal') : forwardRequest(devnet.producerUrl, path, body)));
+  const page = await openPage(context, url);
+  await waitForText(page, '#network-state', 'Live');
+  await page.fill('#wallet-index', '10');
+  await devnet.pauseNodes(devnet.checkers, async () => {
+    await page.dblclick('#wallet-send');
+    await page.click('#payment a');
+    await waitForText(page, '#lookup-title', 'Pending transfer');
+    await waitForText(page, '#network-state', 'Finality halted');
+    await page.reload();
+    await waitForText(page, '#payment', /pending|queued/);
+    assert.deepEqual([await page.isDisabled('#wallet-send'), (await page.innerText('#network-state')) === 'Live'], [true, false]);
+  });
+  await waitForText(page, '#payment', /final.*in block/);
+  await waitForText(page, '#wallet-account', '999,999,900');
+
+  await page.click('#wallet-new');
+  await page.click('#wallet-send');
+  await waitForText(page, '#payment a', /./);
+  isReadFailing = true;
+  await waitForText(page, '#payment', /final.*in block/);
+  await page.dispatchEvent('#wallet-index', 'change');
+  await waitForText(page, '#wallet-account', 'Reading the balance again');
+  assert.deepEqual([await page.isDisabled('#wallet-send'), await page.innerText('#payment .badge')], [true, 'final']);
+  isReadFailing = false;
+  await waitForText(page, '#wallet-account', '999,999,800');
+});
+
+test('a support agent follows URLs and Back, and reads direction, time and failure at 390 px', async (context) => {
+  const wallet = new Wallet(await devnet.openClient(), getTestSigner(20));
+  const [, failed] = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ idempotencyKey, recipient: getTestAddress(21), amount: DEVNET_BALANCE - 1n, memo: 'm'.repeat(200) })));
+  const page = await openPage(context, `${devnet.producerUrl}/#/transfer/${failed?.id ?? ''}`);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await waitForText(page, '#lookup-result', new RegExp(`failed Insufficient funds.*Memom{200}Reference${failed?.reference ?? ''}`));
+  await lookUp(page, ` 0x${convertAddressToHex(wallet.address).toUpperCase().replace(/.{8}/g, '$& ')}`);
+  await waitForText(page, '#lookup-result tr', /\d\d:\d\d:\d\d\sUTCSent to.*−999,999,999executed/);
+  assert.deepEqual([page.url(), await page.evaluate('document.documentElement.scrollWidth')], [`${devnet.producerUrl}/#/account/${wallet.address}`, 390]);
+  await page.click(`#lookup-result a[href$="${getTestAddress(21)}"]`);
+  await waitForText(page, '#lookup-result tr', /Received from.*\+999,999,999executed/);
+  await page.goBack();
+  await page.goBack();
+  await waitForText(page, '#lookup-title', /^Transfer$/);
+});
+
+test('new blocks neither move the page nor take the focus', async (context) => {
+  const page = await openPage(context, devnet.producerUrl);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await waitForText(page, '#wallet-account', 'holds');
+  const link = page.locator('#blocks a').last();
+  await link.focus();
+  const readLayout = () => page.evaluate("[document.activeElement.href, scrollY, document.getElementById('wallet').offsetTop]");
+  const layout = await readLayout();
+  const number = Number(await page.innerText('#final-number'));
+  while (Number(await page.innerText('#final-number')) < number + 13) await page.waitForTimeout(200);
+  assert.deepEqual(await readLayout(), layout);
+});
+
+test('seven tabs load, and a request that fails is repeated', async (context) => {
+  const failedPaths = new Set<string>();
+  const url = await startServer(context, (path, body) => (path.startsWith('/v1/') && failedPaths.size < failedPaths.add(path).size ? buildRefusal(503, 'not_ready') : forwardRequest(devnet.producerUrl, path, body)));
+  const profile = await browser?.newContext();
+  for (let index = 0; index < 7; index++) {
+    const page = await openPage(context, `${url}/#/account/${getTestAddress(30)}`, profile);
+    await waitForText(page, '#lookup-result', '1,000,000,000');
+    await waitForText(page, '#network-state', 'Live');
+  }
+});
+
+test('a bucket of over 1,000 transfers is paged', async (context) => {
+  const testChain = new TestChain({ bucketCount: 1 });
+  const fields = { senderKey: getTestSigner(0).publicKey, recipient: getTestAddress(0), amount: 1n, fee: 0n, expiry: 9n, signature: new Uint8Array(64) };
+  const { certificate, buckets } = testChain.buildBlock(testChain.genesisBlock, Array.from({ length: 1001 }, (_, index) => ({ ...fields, nonce: BigInt(index), memo: Buffer.from(`row ${index}`) })));
+  const body = encode(Block, { header: certificate.header, descriptors: buckets.map(({ descriptor }) => descriptor), transactions: buckets.flatMap(({ transactions }) => transactions) });
+  const answer = { certificate: encodeField(Certificate, certificate) };
+  const page = await openPage(context, `${await startMockNode(context, testChain.chain.id, testChain.genesisBytes, [answer.certificate], { '/v1/status': { chain_id: testChain.chain.id, role: 'producer' }, '/v1/certificates/1': answer, '/v1/blocks/1': body })}/#/bucket/1/0/10`);
+  await page.getByText('Next page').first().click();
+  await waitForText(page, '#lookup-result', /Page 11 of 11.*row 1000/);
+  assert.equal(await page.locator('#lookup-result tbody tr').count(), 1);
+});
+
+test('two tabs of an app on localStorage and the WebAssembly library pay each order once', async (context) => {
+  const orderCount = 30;
+  const contents = `
+    import * as sdk from './src/index.ts';
+    import { loadWasmBlsLibrary } from './src/bls/wasm.ts';
+    import { runWithLock } from './src/client/locks.ts';
+    globalThis.payOrders = async (step) => {
+      sdk.setBlsLibrary(await loadWasmBlsLibrary());
+      const client = await sdk.LightClient.open({ genesisHash: '${devnet.genesisHash}', producerUrls: [location.origin], storage: localStorage });
+      const wallet = new sdk.Wallet(client, sdk.createSigner(sdk.deriveTestAccountSeed(40)));
+      for (let index = 0; index < 200; index++) await runWithLock('count', async () => (localStorage.count = Number(localStorage.count ?? 0) + 1));
+      const keys = Array.from({ length: ${orderCount} }, (_, index) => String((index * step) % ${orderCount}));
+      return Promise.all(keys.map(async (idempotencyKey) => (await wallet.send({ idempotencyKey, recipient: '${getTestAddress(41)}', amount: 1n })).state));
+    };`;
+  const script = buildSync({ stdin: { contents, resolveDir: PACKAGE_DIRECTORY }, bundle: true, write: false }).outputFiles[0]?.text;
+  const url = await startServer(context, (path, body) => (path.startsWith('/v1/') ? forwardRequest(devnet.producerUrl, path, body) : new Response('<!doctype html>', { headers: { 'Content-Type': 'text/html' } })));
+  const profile = await browser?.newContext();
+  const pages = [await openPage(context, url, profile), await openPage(context, url, profile)];
+  for (const page of pages) await page.addScriptTag({ content: script });
+  const states = await Promise.all(pages.map((page, index) => page.evaluate<string[]>(`payOrders(${6 * index + 1})`)));
+  const { balance } = await (await devnet.openClient()).getAccount(getTestAddress(41));
+  assert.deepEqual([new Set(states.flat()), balance - DEVNET_BALANCE, await pages[0]?.evaluate('localStorage.count')], [new Set(['final']), BigInt(orderCount), '400']);
 });

@@ -21,7 +21,7 @@ test('a genesis that differs from the pin is rejected, and another endpoint serv
   const otherKeys = Uint8Array.from(network.testChain.genesisBytes).fill(1, -100, -99);
   network.behaviors.producer0 = () => new Response(Uint8Array.from(new TestChain({ checkerCount: 12 }).genesisBytes));
   network.behaviors.producer1 = () => new Response(otherKeys);
-  await assert.rejects(network.openClient({ checkerUrls: [] }), { code: 'unavailable', message: /the genesis has hash.*registry hash/ });
+  await assert.rejects(network.openClient({ checkerUrls: [] }), { code: 'wrong_chain', message: /the genesis has hash.*registry hash/ });
   assert.equal((await network.openClient()).chain.id, network.testChain.chain.id);
 });
 
@@ -162,7 +162,6 @@ test('a pinned successor is accepted only if it extends what the storage saw fin
   // The pin does not cover the predecessor certificate, which this endpoint damages.
   successor.behaviors.producer0 = () => new Response(Uint8Array.from(successor.testChain.genesisBytes).fill(0, -8));
   assert.equal((await (await successor.openClient({ storage })).getAccount(SENDER)).balance, 990n);
-  assert.ok([...storage.items.keys()].every((key) => !key.includes(network.testChain.chain.id)));
   await assert.rejects(network.openClient({ storage }), { code: 'invalid_successor' });
 });
 

@@ -1,16 +1,14 @@
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { test } from 'node:test';
-import { bls12_381 } from '@noble/curves/bls12-381.js';
-import { concatBytes, decodeBase64, decodeText, encodeBase64, encodeText } from '../src/bytes.ts';
-import { getElement, hasErrorCode } from '../src/errors.ts';
-import { decode, encode, verifyCertificate } from '../src/index.ts';
+import { decodeBase64, decodeText, encodeBase64, encodeText } from '../src/bytes.ts';
+import { hasErrorCode } from '../src/errors.ts';
+import { decode, encode } from '../src/index.ts';
 import type { Codec } from '../src/protocol/codec.ts';
-import { Registry } from '../src/protocol/registry.ts';
 import { AccountProof, Certificate, Evidence, FraudProof, InclusionList, Receipt, Transfer, VoidCertificate } from '../src/protocol/structures.ts';
 import { deriveTrieKey, hashAccounts, verifyMultiproof } from '../src/protocol/trie.ts';
 import { buildTrieProof } from './support/proofs.ts';
-import { getTestAddress, TestChain } from './support/test-chain.ts';
+import { getTestAddress } from './support/test-chain.ts';
 import { vectors } from './support/vectors.ts';
 
 const generateBytes = (seed: string, outputLength: number) => Uint8Array.from(createHash('shake256', { outputLength }).update(seed).digest());
@@ -27,27 +25,6 @@ test('base64 and UTF-8 agree with Node.js', () => {
     assert.equal(decodeText(encodeText(text)), text);
   }
   assert.equal(decodeText(Uint8Array.of(0xc3)), undefined);
-});
-
-test('batched key sums equal naive sums, also with equal and opposite keys', () => {
-  const { BASE, ZERO } = bls12_381.G1.Point;
-  const points = Array.from({ length: 8 }, (_, index) => BASE.multiply(BigInt(index + 1))).flatMap((point) => [point, point.negate()]);
-  const registry = new Registry(concatBytes(...points.map((point) => point.toBytes(false))));
-  for (const count of [0, 1, 15, 16, 17, 255, 1000]) {
-    const checkers = Array.from(generateBytes(`sum ${count}`, count), (byte) => byte % points.length);
-    assert.ok(registry.sumKeys(checkers).equals(checkers.reduce((sum, checker) => sum.add(getElement(points, checker)), ZERO)), `${count} keys`);
-  }
-  assert.ok(registry.getTotal().is0());
-});
-
-test('errors in the seal and the votes cannot cancel in the shared pairing', () => {
-  const testChain = new TestChain();
-  const { certificate } = testChain.buildBlock(testChain.genesisBlock);
-  const { Point } = bls12_381.G2;
-  const forged = testChain.certifyHeader(certificate.header, undefined, Point.BASE);
-  const signature = Point.fromBytes(forged.signature).subtract(Point.BASE).toBytes();
-  assert.equal(verifyCertificate(testChain.chain, certificate).signerCount, 24);
-  assert.throws(() => verifyCertificate(testChain.chain, { ...forged, signature }), { code: 'invalid_proof', message: /BLS signature is invalid/ });
 });
 
 test('every bit of a trie proof matters', () => {

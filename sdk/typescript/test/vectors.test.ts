@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { decodeBase64 } from '../src/bytes.ts';
 import { hasErrorCode } from '../src/errors.ts';
+import { setBlsLibrary } from '../src/protocol/bls.ts';
 import { verifyCertificate } from '../src/protocol/certificate.ts';
 import { hashSpec, verifyGenesis } from '../src/protocol/chain.ts';
 import { decode, encode, type Codec } from '../src/protocol/codec.ts';
@@ -13,6 +14,7 @@ import { verifyAccountProof, verifyTransactionProof } from '../src/protocol/rece
 import { AccountProof, Certificate, Evidence, FraudProof, InclusionList, LightGenesis, Receipt, Transfer, VoidCertificate } from '../src/protocol/structures.ts';
 import { verifySuccessor } from '../src/protocol/successor.ts';
 import { createSigner, deriveTestAccountSeed, signTransfer, verifyTransfer } from '../src/protocol/transfer.ts';
+import { BLS_LIBRARIES } from './support/bls-libraries.ts';
 import { getVectorData, vectorChain as chain, vectors, type VectorCase } from './support/vectors.ts';
 
 /** Decodes base64 `data`, and checks that encoding the value gives the same bytes. */
@@ -60,8 +62,11 @@ function verifyCase({ type, data, certificate }: VectorCase): string {
 
 for (const vector of vectors.cases) {
   test(`${vector.type} "${vector.name}" is ${vector.valid ? 'valid' : 'rejected'}`, () => {
-    if (vector.valid) assert.equal(verifyCase(vector), vector.value);
-    else assert.throws(() => verifyCase(vector), (error) => hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'invalid_successor'));
+    for (const [name, library] of BLS_LIBRARIES) {
+      setBlsLibrary(library);
+      if (vector.valid) assert.equal(verifyCase(vector), vector.value, name);
+      else assert.throws(() => verifyCase(vector), (error) => hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'invalid_successor'), name);
+    }
   });
 }
 

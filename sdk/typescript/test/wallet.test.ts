@@ -1,24 +1,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { getElement, hasErrorCode } from '../src/errors.ts';
-import { InclusionList, MemoryStorage, Wallet, type ClientOptions, type Payment, type PaymentState, type WalletOptions } from '../src/index.ts';
-import { buildRefusal, buildTransactionList, encodeField, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
-import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
-
-const REQUEST = { idempotencyKey: 'order-1', recipient: getTestAddress(1), amount: 10n };
-
-async function openWallet(network: MockNetwork, clientOptions: Partial<ClientOptions> = {}, walletOptions: WalletOptions = {}): Promise<Wallet> {
-  return new Wallet(await network.openClient(clientOptions), getTestSigner(0), { expiryBlocks: 1000, ...walletOptions });
-}
-
-/** Returns wait options that end the wait at the first update in `state`. */
-function stopAtState(state: PaymentState) {
-  const controller = new AbortController();
-  return { signal: controller.signal, onUpdate: (payment: Payment) => (payment.state === state ? controller.abort() : undefined) };
-}
-
-const censorTransfers: Behavior = ({ transfer }) => transfer && buildRefusal(429, 'overloaded');
-const countDistinctTransfers = (network: MockNetwork) => new Set(network.receivedTransfers.map(({ signature }) => signature.join())).size;
+import { InclusionList, MemoryStorage, type Payment } from '../src/index.ts';
+import { buildRefusal, buildTransactionList, encodeField, MockNetwork, neverRespond } from './support/mock-network.ts';
+import { getTestAddress, TestChain } from './support/test-chain.ts';
+import { censorTransfers, countDistinctTransfers, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 test('concurrent sends from two instances get consecutive nonces, and a repeated key pays once', async () => {
   const network = new MockNetwork();
@@ -26,7 +12,7 @@ test('concurrent sends from two instances get consecutive nonces, and a repeated
   const wallets = [await openWallet(network, { storage }), await openWallet(network, { storage })];
   const payments = await Promise.all([0, 0, 1, 2, 3, 3].map((order, index) => getElement(wallets, index % 2).send({ ...REQUEST, idempotencyKey: `order-${order}` })));
   assert.ok(payments.every(({ state, receipt, id }) => state === 'final' && receipt?.id === id));
-  assert.deepEqual(new Set(payments.map(({ transfer }) => transfer.nonce)), new Set([0n, 1n, 2n, 3n]));
+  assert.deepEqual(new Set(payments.map(({ transfer }) => transfer?.nonce)), new Set([0n, 1n, 2n, 3n]));
   assert.equal(network.getBalance(0), 960n);
   await assert.rejects(getElement(wallets, 0).send({ ...REQUEST, amount: 11n }), { code: 'idempotency_conflict' });
 });
@@ -69,7 +55,7 @@ test('a send fails over from a producer that never answers', async () => {
 test('neither a replayed nor an altered receipt, nor a list of another transfer, changes the state', async () => {
   const network = new MockNetwork();
   const wallet = await openWallet(network, {}, { censorshipTimeoutMs: 0 });
-  const { transfer: earlier } = await wallet.send({ ...REQUEST, idempotencyKey: 'earlier' });
+  const earlier = getTransfer(await wallet.send({ ...REQUEST, idempotencyKey: 'earlier' }));
   const receipt = getElement(network.listReceipts(), 0);
   const controller = new AbortController();
   let listCount = 0;
@@ -97,16 +83,18 @@ test('a restored wallet whose producers refuse reads learns its nonce through ch
   const network = new MockNetwork();
   await (await openWallet(network)).send(REQUEST);
   network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
-  const { state, transfer } = await (await openWallet(network)).send(REQUEST);
-  assert.deepEqual([state, transfer.nonce, network.getBalance(0)], ['final', 1n, 980n]);
+  const restored = await openWallet(network);
+  await assert.rejects(restored.send(REQUEST), { code: 'incomplete_history' });
+  const { state, transfer } = await restored.send({ ...REQUEST, idempotencyKey: 'order-2', isNewKey: true });
+  assert.deepEqual([state, transfer?.nonce, network.getBalance(0)], ['final', 1n, 980n]);
 });
 
 test('a wait that ends before the account is read signs nothing', async () => {
   const network = new MockNetwork();
   const wallet = await openWallet(network, { requestTimeoutMs: 200 });
   network.setProducerBehavior(neverRespond);
-  await assert.rejects(wallet.send(REQUEST, { timeoutMs: 1 }), { code: 'unavailable', message: /nothing was signed/ });
-  assert.equal(await wallet.getPayment(REQUEST.idempotencyKey), undefined);
+  const { state, transfer } = await wallet.send(REQUEST, { timeoutMs: 1 });
+  assert.deepEqual([state, transfer, (await wallet.getPayment(REQUEST.idempotencyKey))?.state], ['queued', undefined, 'queued']);
 });
 
 test('a payment that the balance does not cover is refused before signing, or fails with a proof', async () => {
@@ -122,7 +110,7 @@ test('a nonce that another device took is a proven replacement, and the next pay
   const network = new MockNetwork();
   const storage = new MemoryStorage();
   await (await openWallet(network, { storage })).send(REQUEST, stopAtState('pending'));
-  const other = await (await openWallet(network)).send({ ...REQUEST, amount: 7n });
+  const other = await (await openWallet(network)).send({ ...REQUEST, idempotencyKey: 'other' });
   const wallet = await openWallet(network, { storage }, { censorshipTimeoutMs: 600_000 });
   const { state, receipt } = await wallet.send(REQUEST);
   assert.deepEqual([state, receipt?.id], ['replaced', other.id]);
@@ -135,11 +123,11 @@ test('a dropped transfer expires provably, stays expired, and frees its nonce', 
   const wallet = await openWallet(network, { checkerUrls: [] }, { expiryBlocks: 2 });
   const expired = await wallet.send(REQUEST);
   assert.equal(expired.state, 'expired');
-  assert.ok(network.latestBlock.certificate.header.number >= expired.transfer.expiry);
+  assert.ok(network.latestBlock.certificate.header.number >= getTransfer(expired).expiry);
   network.setProducerBehavior(undefined);
   assert.equal((await wallet.send(REQUEST)).state, 'expired');
   const retry = await wallet.send({ ...REQUEST, idempotencyKey: 'retry' });
-  assert.deepEqual([retry.state, retry.transfer.nonce, network.getBalance(0)], ['final', 0n, 990n]);
+  assert.deepEqual([retry.state, retry.transfer?.nonce, network.getBalance(0)], ['final', 0n, 990n]);
 });
 
 test('an executed transfer whose receipt is hidden is never called expired or failed', async () => {
@@ -181,7 +169,7 @@ test('the nonces of expired payments are filled once, so that a later payment ex
   await wallet.send(REQUEST, stopAtState('pending'));
   network.setProducerBehavior((request) => (request.transfer && request.transfer.expiry < 1000n ? censorTransfers(request) : undefined));
   const [payment, resumed] = await Promise.all([wallet.send(REQUEST), wallet.resumePayments()]);
-  assert.deepEqual([payment.state, payment.transfer.nonce, ...resumed.map(({ state }) => state)], ['final', 2n, 'expired', 'expired', 'final']);
+  assert.deepEqual([payment.state, payment.transfer?.nonce, ...resumed.map(({ state }) => state)], ['final', 2n, 'expired', 'expired', 'final']);
   const fillers = network.receivedTransfers.filter(({ recipient }) => recipient === wallet.address);
   assert.deepEqual([new Set(fillers.map(({ signature }) => signature.join())).size, network.getBalance(0), network.getBalance(1)], [2, 990n, 1010n]);
   assert.ok((await wallet.resumePayments()).every(({ state }) => state === 'final'));
@@ -216,7 +204,7 @@ test('on a successor chain, old keys do not pay again, and only an unused nonce 
   await wallet.send(REQUEST);
   const unseen = await wallet.send({ ...REQUEST, idempotencyKey: 'executed-unseen' }, stopAtState('pending'));
   await wallet.send({ ...REQUEST, idempotencyKey: 'never-sent' }, stopAtState('pending'));
-  const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock(unseen.transfer) }));
+  const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock(getTransfer(unseen)) }));
   const moved = await openWallet(successor, { storage });
   assert.deepEqual((await moved.resumePayments()).map(({ state }) => state), ['unresolved', 'expired']);
   assert.equal((await moved.send(REQUEST)).state, 'final');

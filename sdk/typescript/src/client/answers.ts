@@ -1,12 +1,12 @@
 // Turns the JSON answers of endpoints into verified values. Only the encoded proofs are read: other fields are claims.
 import { decodeBase64, type Hex } from '../bytes.ts';
-import { requireValid } from '../errors.ts';
+import { requireCondition, requireValid } from '../errors.ts';
+import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import type { FinalBlock } from '../protocol/certificate.ts';
 import { decode, type Codec } from '../protocol/codec.ts';
 import { verifyAccountProof, verifyTransactionProof, type VerifiedAccount, type VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountProof, Certificate, Receipt, TransactionProof } from '../protocol/structures.ts';
-import { getArrayField, getField } from './endpoint.ts';
-import { sleep } from './timers.ts';
+import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import type { Verifier } from './verifier.ts';
 
 /** Decodes a base64 property of untrusted JSON. */
@@ -32,11 +32,25 @@ export async function verifyTransactionAnswer(verifier: Verifier, json: unknown,
   return receipt;
 }
 
-/** Verifies an answer of GET /v1/accounts/{address}. */
-export async function verifyAccountAnswer(verifier: Verifier, json: unknown, address: Hex): Promise<VerifiedAccount> {
+/** Returns the account that `endpoint` proves, or throws `stale` if that is of a block before `minNumber`. */
+export async function readAccount(verifier: Verifier, endpoint: Endpoint, address: Address, minNumber: bigint, options?: RequestOptions): Promise<VerifiedAccount> {
+  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}`, options);
   const proof = decodeField(AccountProof, json, 'proof');
   requireValid(proof.address === address, `the proof is of account ${proof.address}, expected ${address}`);
-  return verifyAccountProof(verifier.chain, await verifier.verifyCertificate(decodeField(Certificate, json, 'certificate')), proof);
+  const account = verifyAccountProof(verifier.chain, await verifyCertificateAnswer(verifier, json), proof);
+  requireMinNumber(account.number, minNumber);
+  return account;
+}
+
+/** Returns the latest block of `endpoint`, or throws `stale` if that is before `minNumber`. */
+export async function readLatestBlock(verifier: Verifier, endpoint: Endpoint, minNumber: bigint, options?: RequestOptions): Promise<FinalBlock> {
+  const block = await verifyCertificateAnswer(verifier, await endpoint.requestJson('/v1/certificates/latest', options));
+  requireMinNumber(block.header.number, minNumber);
+  return block;
+}
+
+function requireMinNumber(number: bigint, minNumber: bigint): void {
+  requireCondition(number >= minNumber, 'stale', `the answer is of number ${number}, expected at least ${minNumber}`);
 }
 
 /** Pairs each proof in a transaction list of at most `maxLength` results with its certificate. The receipts are unverified. */
@@ -47,21 +61,4 @@ export function decodeTransactionList(json: unknown, maxLength: number): Receipt
     requireValid(certificate, 'a result has no certificate');
     return { certificate, proof: decodeField(TransactionProof, result, 'proof') };
   });
-}
-
-/** Verifies a page of the transactions of `address`. It yields to the event loop between receipts. */
-export async function verifyHistoryAnswer(verifier: Verifier, json: unknown, address: Hex, maxLength: number): Promise<VerifiedReceipt[]> {
-  const receipts: VerifiedReceipt[] = [];
-  for (const unverified of decodeTransactionList(json, maxLength)) {
-    const receipt = await verifyReceipt(verifier, unverified);
-    const { id, sender, transfer, result, block } = receipt;
-    requireValid(sender === address || transfer.recipient === address, `transfer ${id} is neither from nor to ${address}`);
-    requireValid(block.header.number <= (receipts[receipts.length - 1] ?? receipt).block.header.number, 'the transactions are not newest first');
-    // A listed transfer may be skipped in several blocks, but has one last word.
-    if (result === 'skipped') continue;
-    requireValid(!receipts.some((other) => other.id === id), `transfer ${id} is repeated`);
-    receipts.push(receipt);
-    await sleep(0);
-  }
-  return receipts;
 }

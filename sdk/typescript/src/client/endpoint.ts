@@ -1,6 +1,7 @@
 // HTTP requests to untrusted nodes. Nothing here verifies an answer.
 import { concatBytes, decodeText } from '../bytes.ts';
 import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
+import { parseEndpointUrl } from './endpoint-url.ts';
 import { createDeadline } from './timers.ts';
 
 /** The response limit of one receipt, account, list or page, in bytes. */
@@ -11,17 +12,20 @@ const MAX_RETRY_AFTER_MS = 10_000;
 export class EndpointError extends BucketchainError {
   readonly serverCode: string | undefined;
   readonly retryAfterMs: number;
+  /** The status is a 4xx that load does not cause. */
+  readonly isDenial: boolean;
 
-  constructor(message: string, serverCode?: string, retryAfterMs = 0) {
+  constructor(message: string, status = 0, serverCode?: string, retryAfterMs = 0) {
     super('unavailable', message);
     this.serverCode = serverCode;
     this.retryAfterMs = retryAfterMs;
+    this.isDenial = status >= 400 && status < 500 && status !== 408 && status !== 429;
   }
 }
 
 /** Reports whether `error` is one endpoint's fault, so that another endpoint may succeed. */
 export function isEndpointFault(error: unknown): error is BucketchainError {
-  return hasErrorCode(error, 'unavailable', 'invalid_encoding', 'invalid_proof', 'stale');
+  return hasErrorCode(error, 'unavailable', 'invalid_encoding', 'invalid_proof', 'stale', 'wrong_chain');
 }
 
 /** Returns a property of untrusted JSON, or undefined. */
@@ -67,40 +71,56 @@ export interface RequestOptions {
   /** Added to the endpoint's timeout, for a long poll or a large response. */
   extraTimeoutMs?: number;
   maxSize?: number;
+  /** Receives the duration of a request with a 2xx response. */
+  onAnswer?: (durationMs: number) => void;
 }
 
 /** One node's HTTP API. */
 export class Endpoint {
+  /** Without credentials or a query, so that it can be logged. */
   readonly url: string;
+  /** The monotonic time until which other endpoints are preferred. */
+  penaltyEndMs = 0;
   private readonly timeoutMs: number;
-  private readonly sendRequest: typeof fetch;
+  private readonly sendRequest: (path: string, body: object | undefined, signal: AbortSignal) => Promise<Response>;
 
-  constructor(url: string, timeoutMs: number, sendRequest: typeof fetch) {
-    requireCondition(/^https?:\/\/[^\s/?#]+[^\s?#]*$/.test(url), 'invalid_argument', `endpoint ${JSON.stringify(url)} is not a URL of the form http://host:port or https://host`);
-    this.url = url.replace(/\/+$/, '');
+  /** `name` identifies `url` in the error if that is invalid. */
+  constructor(url: string, name: string, timeoutMs: number, fetchUrl = fetch) {
+    const { baseUrl, query, headers } = parseEndpointUrl(url, name);
+    this.url = baseUrl;
     this.timeoutMs = timeoutMs;
-    this.sendRequest = sendRequest;
+    this.sendRequest = (path, body, signal) => {
+      const querySuffix = query && (path.includes('?') ? '&' : '?') + query;
+      const post = body && { method: 'POST', headers: { ...headers, 'Content-Type': 'application/json' }, body: JSON.stringify(body) };
+      return fetchUrl(baseUrl + path + querySuffix, { headers, ...post, signal, redirect: 'error', credentials: 'omit' }).catch((error: unknown) => {
+        // The platform's message may quote the URL, and a query may hold a token.
+        throw new Error(describeError(error).replace(querySuffix, ''));
+      });
+    };
   }
 
   /** Returns the body of a 2xx response, or throws an EndpointError. */
-  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE }: RequestOptions = {}): Promise<Uint8Array> {
+  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE, onAnswer }: RequestOptions = {}): Promise<Uint8Array> {
     const deadline = createDeadline(this.timeoutMs + extraTimeoutMs, signal);
-    const post = body && { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(body) };
+    const startMs = performance.now();
     let response: Response;
     let bytes: Uint8Array;
     try {
-      response = await this.sendRequest(this.url + path, { ...post, signal: deadline.signal, redirect: 'error', credentials: 'omit' });
+      response = await this.sendRequest(path, body, deadline.signal);
       bytes = await readBody(response, maxSize);
     } catch (error) {
       throw new EndpointError(`${this.url}${path}: ${deadline.signal.aborted ? 'timed out' : describeError(error)}`);
     } finally {
       deadline.cancel();
     }
-    if (response.ok) return bytes;
+    if (response.ok) {
+      onAnswer?.(performance.now() - startMs);
+      return bytes;
+    }
     const failure = parseJson(bytes);
     const [code, message] = ['code', 'message'].map((name) => getField(failure, name)).map((value) => (typeof value === 'string' ? value.slice(0, 300) : undefined));
     const retryAfterMs = Math.min(1000 * (Number(response.headers.get('Retry-After')) || 0), MAX_RETRY_AFTER_MS);
-    throw new EndpointError(`${this.url}${path}: HTTP ${response.status} ${JSON.stringify(`${code ?? 'error'}: ${message ?? ''}`)}`, code, retryAfterMs);
+    throw new EndpointError(`${this.url}${path}: HTTP ${response.status} ${JSON.stringify(`${code ?? 'error'}: ${message ?? ''}`)}`, response.status, code, retryAfterMs);
   }
 
   /** Returns the unverified JSON of a 2xx response. */

@@ -1,73 +1,93 @@
-import { BucketchainError, hasErrorCode } from '../errors.ts';
-import { isEndpointFault, type Endpoint } from './endpoint.ts';
-import { createDeadline, waitForAbort } from './timers.ts';
+import { BucketchainError } from '../errors.ts';
+import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
+import { createDeadline, sleep, waitForAbort, type HedgeTimer } from './timers.ts';
 
 /** The most endpoints of one pool that a read tries, which bounds its duration when many are down. */
-export const MAX_ATTEMPT_COUNT = 8;
+const MAX_ATTEMPT_COUNT = 8;
+/** How long a failure or an overdue answer keeps an endpoint behind the others. */
+const PENALTY_MS = 10_000;
 
-/** The endpoints of one role, in order of preference. */
-export class EndpointPool {
-  private endpoints: Endpoint[];
+/** The endpoints of one role. */
+export type EndpointPool = Endpoint[];
 
-  constructor(endpoints: Endpoint[]) {
-    this.endpoints = endpoints;
-  }
+/** Returns `endpoints` in a random order. A client keeps one, which spreads clients over the endpoints and lets each reuse its connection. */
+export function shuffleEndpoints(endpoints: Endpoint[]): EndpointPool {
+  return endpoints.map((endpoint) => ({ endpoint, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ endpoint }) => endpoint);
+}
 
-  /** Returns the endpoints to try for one read. */
-  listEndpoints(): Endpoint[] {
-    return this.endpoints.slice(0, MAX_ATTEMPT_COUNT);
-  }
+export function penalizeEndpoint(endpoint: Endpoint): void {
+  endpoint.penaltyEndMs = performance.now() + PENALTY_MS;
+}
 
-  /** Makes `endpoint` the last choice, if it is in this pool. */
-  demoteEndpoint(endpoint: Endpoint): void {
-    if (this.endpoints.includes(endpoint)) this.endpoints = [...this.endpoints.filter((other) => other !== endpoint), endpoint];
+/** Returns the endpoints to try for one request, with the most recent failure last. */
+export function listEndpoints(...pools: EndpointPool[]): Endpoint[] {
+  const nowMs = performance.now();
+  const sortEndpoints = (endpoints: Endpoint[]) => [...endpoints].sort((left, right) => Math.max(left.penaltyEndMs, nowMs) - Math.max(right.penaltyEndMs, nowMs));
+  return sortEndpoints(pools.flatMap((pool) => sortEndpoints(pool).slice(0, MAX_ATTEMPT_COUNT)));
+}
+
+/** No endpoint gave a valid answer. The code is `stale` if one was valid but too old, else `wrong_chain` if one was of another genesis, else `unavailable`. */
+export class FailoverError extends BucketchainError {
+  /** Every endpoint refused in a way that neither load nor a slow chain causes. */
+  readonly isDenied: boolean;
+
+  constructor(failures: BucketchainError[]) {
+    const code = (['stale', 'wrong_chain'] as const).find((candidate) => failures.some((failure) => failure.code === candidate)) ?? 'unavailable';
+    super(code, `no endpoint gave a valid answer: ${failures.map(({ message }) => message).join('; ') || 'none is configured for this request'}`);
+    this.isDenied = failures.every((failure) => failure instanceof EndpointError && failure.isDenial);
   }
 }
+
+/** Reads from `endpoint`, and passes `options` to each of its requests. */
+export type EndpointRequest<T> = (endpoint: Endpoint, options: RequestOptions) => Promise<T>;
 
 /** The options of `requestWithFailover`. */
 export interface FailoverOptions<T> {
   /** Default: every value is. */
   isSufficient?: (value: T) => boolean;
-  /** How long a request may stay unanswered before the next endpoint is asked too. Default: until it fails. */
-  hedgeDelayMs?: number;
+  /** Gives the time after which the next endpoint is asked too. Default: only after a failure. */
+  hedgeTimer?: HedgeTimer;
   signal?: AbortSignal;
 }
 
 /**
  * Calls `request` on one endpoint after another, until it returns a value that satisfies `isSufficient`. Otherwise it
- * returns the last value, if any endpoint gave one. It throws `stale` if some answer was valid but too old, else `unavailable`.
- * Errors that are not an endpoint's fault, such as a conflict, pass through. No call of `request` outlives it.
+ * returns the last value, or throws a FailoverError if no endpoint gave one. Errors that are not an endpoint's fault, such as
+ * a conflict, pass through. No call of `request` outlives it.
  */
-export async function requestWithFailover<T>(pools: EndpointPool[], request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>, { isSufficient = () => true, hedgeDelayMs = Infinity, signal }: FailoverOptions<T> = {}): Promise<T> {
+export async function requestWithFailover<T>(pools: EndpointPool[], request: EndpointRequest<T>, { isSufficient = () => true, hedgeTimer, signal }: FailoverOptions<T> = {}): Promise<T> {
   const scope = createDeadline(Infinity, signal);
   const failures: BucketchainError[] = [];
   const results: { sufficient?: { value: T }; last?: { value: T }; fatal?: { error: unknown } } = {};
-  const attempt = async (endpoint: Endpoint) => {
+  const answeredEndpoints = new Set<Endpoint>();
+  const attemptRequest = async (endpoint: Endpoint) => {
+    const onAnswer = (durationMs: number) => {
+      answeredEndpoints.add(endpoint);
+      hedgeTimer?.observeDuration(durationMs);
+    };
     try {
-      results.last = { value: await request(endpoint, scope.signal) };
+      results.last = { value: await request(endpoint, { signal: scope.signal, onAnswer }) };
       if (isSufficient(results.last.value)) results.sufficient ??= results.last;
-      else for (const pool of pools) pool.demoteEndpoint(endpoint);
     } catch (error) {
-      if (isEndpointFault(error)) {
-        failures.push(error.message.startsWith(endpoint.url) ? error : new BucketchainError(error.code, `${endpoint.url}: ${error.message}`));
-        for (const pool of pools) pool.demoteEndpoint(endpoint);
-      } else {
-        results.fatal ??= { error };
-      }
+      if (isEndpointFault(error)) failures.push(error.message.startsWith(endpoint.url) ? error : new BucketchainError(error.code, `${endpoint.url}: ${error.message}`));
+      else results.fatal ??= { error };
     }
     if (results.sufficient ?? results.fatal) scope.cancel();
   };
   const attempts: Promise<void>[] = [];
-  for (const endpoint of pools.flatMap((pool) => pool.listEndpoints())) {
-    const hedge = createDeadline(hedgeDelayMs, scope.signal);
-    attempts.push(attempt(endpoint).finally(hedge.cancel));
-    await waitForAbort(hedge.signal);
+  for (const endpoint of listEndpoints(...pools)) {
+    const turn = createDeadline(Infinity, scope.signal);
+    attempts.push(attemptRequest(endpoint).finally(turn.cancel));
+    await sleep(hedgeTimer?.delayMs ?? Infinity, turn.signal);
+    // The time to verify an answer is not the endpoint's.
+    if (answeredEndpoints.has(endpoint)) await waitForAbort(turn.signal);
+    turn.cancel();
     if (scope.signal.aborted) break;
+    penalizeEndpoint(endpoint);
   }
   await Promise.all(attempts).finally(scope.cancel);
   if (results.fatal) throw results.fatal.error;
   const result = results.sufficient ?? results.last;
   if (result) return result.value;
-  const code = failures.some((failure) => hasErrorCode(failure, 'stale')) ? 'stale' : 'unavailable';
-  throw new BucketchainError(code, `no endpoint gave a valid answer: ${failures.map(({ message }) => message).join('; ') || 'none is configured for this request'}`);
+  throw new FailoverError(failures);
 }

@@ -2,7 +2,6 @@ import { concatBytes, decodeBase64, encodeBase64, type Hex } from '../bytes.ts';
 import { hasErrorCode } from '../errors.ts';
 import { verifyGenesis, type Chain } from '../protocol/chain.ts';
 import { fixedBytes, struct, u32 } from '../protocol/codec.ts';
-import { decodeTrustedKey } from '../protocol/registry.ts';
 import { BLS_KEY_SIZE } from '../protocol/structures.ts';
 import { StoredValue, type KeyValueStorage } from './storage.ts';
 
@@ -11,29 +10,25 @@ const CHUNK_SIZE = 384 << 10;
 
 const Manifest = struct({ chunkCount: u32, keyTotal: fixedBytes(BLS_KEY_SIZE) });
 
-/** The stored light genesis of one chain, with the sum of its checker keys. */
+/** Stored light geneses, each with the sum of its checker keys. */
 export class GenesisCache {
   private readonly storage: KeyValueStorage;
-  private readonly genesisHash: Hex;
-  private readonly key: string;
-  private readonly manifest;
+  private readonly keyPrefix: string;
 
-  constructor(storage: KeyValueStorage, storagePrefix: string, genesisHash: Hex) {
+  constructor(storage: KeyValueStorage, storagePrefix: string) {
     this.storage = storage;
-    this.genesisHash = genesisHash;
-    this.key = `${storagePrefix}genesis/${genesisHash}`;
-    this.manifest = new StoredValue(storage, this.key, Manifest);
+    this.keyPrefix = `${storagePrefix}genesis/`;
   }
 
   /** Returns the chain, verified against its hash again, or undefined if the cache is missing or damaged. */
-  async loadChain(): Promise<Chain | undefined> {
+  async loadChain(genesisHash: Hex): Promise<Chain | undefined> {
     try {
-      const manifest = await this.manifest.read();
+      const manifest = await this.getManifest(genesisHash).read();
       if (!manifest) return undefined;
-      const chunks = await Promise.all(this.listChunkKeys(manifest.chunkCount).map(async (key) => decodeBase64(await this.storage.getItem(key))));
-      return verifyGenesis(this.genesisHash, concatBytes(...chunks), decodeTrustedKey(manifest.keyTotal));
+      const chunks = await Promise.all(this.listChunkKeys(genesisHash, manifest.chunkCount).map(async (key) => decodeBase64(await this.storage.getItem(key))));
+      return verifyGenesis(genesisHash, concatBytes(...chunks), manifest.keyTotal);
     } catch (error) {
-      if (hasErrorCode(error, 'invalid_storage', 'invalid_encoding', 'invalid_proof')) return undefined;
+      if (hasErrorCode(error, 'invalid_storage', 'invalid_encoding', 'invalid_proof', 'wrong_chain')) return undefined;
       throw error;
     }
   }
@@ -41,18 +36,17 @@ export class GenesisCache {
   /** Stores `bytes`, the encoded light genesis of `chain`. The manifest is written last. */
   async saveChain(chain: Chain, bytes: Uint8Array): Promise<void> {
     const chunkCount = Math.ceil(bytes.length / CHUNK_SIZE);
-    await Promise.all(this.listChunkKeys(chunkCount).map(async (key, index) => {
+    await Promise.all(this.listChunkKeys(chain.id, chunkCount).map(async (key, index) => {
       await this.storage.setItem(key, encodeBase64(bytes.subarray(index * CHUNK_SIZE, (index + 1) * CHUNK_SIZE)));
     }));
-    await this.manifest.write({ chunkCount, keyTotal: chain.registry.getTotal().toBytes(false) });
+    await this.getManifest(chain.id).write({ chunkCount, keyTotal: chain.registry.getTotal() });
   }
 
-  async removeChain(): Promise<void> {
-    for (const key of this.listChunkKeys((await this.manifest.read())?.chunkCount ?? 0)) await this.storage.removeItem(key);
-    await this.manifest.remove();
+  private getManifest(genesisHash: Hex) {
+    return new StoredValue(this.storage, this.keyPrefix + genesisHash, Manifest);
   }
 
-  private listChunkKeys(chunkCount: number): string[] {
-    return Array.from({ length: chunkCount }, (_, index) => `${this.key}/${index}`);
+  private listChunkKeys(genesisHash: Hex, chunkCount: number): string[] {
+    return Array.from({ length: chunkCount }, (_, index) => `${this.keyPrefix}${genesisHash}/${index}`);
   }
 }

@@ -1,34 +1,40 @@
-import { encodeText, equalBytes, parseHash, type Hex } from '../bytes.ts';
-import { hasErrorCode, requireCondition, requireValid } from '../errors.ts';
+import { decodeBase64, encodeText, equalBytes, parseHash, type Hex } from '../bytes.ts';
+import { convertFailure, hasErrorCode, requireCondition, requireValid } from '../errors.ts';
+import { parseAddress, type Address } from '../protocol/address.ts';
 import type { FinalBlock } from '../protocol/certificate.ts';
 import type { Chain } from '../protocol/chain.ts';
-import { decode } from '../protocol/codec.ts';
+import { Reader } from '../protocol/codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
+import { deriveReference } from '../protocol/reference.ts';
 import { Receipt, type Header } from '../protocol/structures.ts';
-import { verifyAccountAnswer, verifyCertificateAnswer, verifyHistoryAnswer, verifyReceipt, verifyTransactionAnswer } from './answers.ts';
+import { readAccount, readLatestBlock, verifyCertificateAnswer, verifyReceipt, verifyTransactionAnswer } from './answers.ts';
 import { bootstrapVerifier } from './bootstrap.ts';
-import { Endpoint, EndpointError, getField } from './endpoint.ts';
-import { EndpointPool, MAX_ATTEMPT_COUNT, requestWithFailover, type FailoverOptions } from './failover.ts';
-import type { KeyValueStorage } from './storage.ts';
-import { sleep } from './timers.ts';
-import type { ConflictError, Verifier } from './verifier.ts';
+import { Endpoint, EndpointError } from './endpoint.ts';
+import { requestWithFailover, shuffleEndpoints, type EndpointPool, type EndpointRequest, type FailoverOptions } from './failover.ts';
+import { GenesisCache } from './genesis-cache.ts';
+import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type HistoryPage } from './history.ts';
+import { Lineage, type GenesisSource } from './lineage.ts';
+import { Liveness } from './liveness.ts';
+import { StoredValue, type KeyValueStorage } from './storage.ts';
+import { HedgeTimer, sleep } from './timers.ts';
+import { Checkpoint, type ConflictError, type Verifier } from './verifier.ts';
 
 /** How often a read is repeated while endpoints lag behind the latest verified block. */
 const STALE_RETRY_COUNT = 3;
-const MAX_HISTORY_PAGE_LENGTH = 100;
+const MIN_POLL_INTERVAL_MS = 250;
 
 /** The options of `LightClient.open`. */
 export interface ClientOptions {
   /** The only trusted input. It ships with the app. */
   genesisHash: Hex;
-  /** Base URLs, in order of preference. */
+  /** Base URLs. Each client uses them in its own random order. */
   producerUrls: string[];
   /** Base URLs. Without any, a censored payment cannot get an inclusion list. */
   checkerUrls?: string[];
   storage: KeyValueStorage;
   /** Precedes every storage key. Unrelated networks need different prefixes. Default `bucketchain/`. */
   storagePrefix?: string;
-  /** Default 5,000. After an eighth of it, a read also goes to the next endpoint. */
+  /** Default 5,000. */
   requestTimeoutMs?: number;
   /** How long the latest final block may stay the same before the network counts as halted. Default 10 block intervals, at least 10 s. */
   haltTimeoutMs?: number;
@@ -36,24 +42,39 @@ export interface ClientOptions {
   maxGenesisSize?: number;
   /** Called once when two final blocks conflict. From then on every method throws the same error. */
   onConflict?: (conflict: ConflictError) => void;
+  /** Supplies the geneses of earlier chains that this storage has not used, to skip a successor or verify their receipts. */
+  getPredecessorGenesis?: GenesisSource;
   /** Default: the global `fetch`. */
   fetch?: typeof fetch;
 }
 
 /** What a merchant expects of a receipt. */
 export interface ExpectedPayment {
-  recipient: Hex;
+  recipient: Address;
   amount: bigint;
-  /** An invoice number that is unique to this sale. With `null`, the caller must reject a receipt ID that it has seen before. */
+  /** An invoice number that is unique to this sale. With `null` and no `idempotencyKey`, the caller must reject a receipt ID that it has seen before. */
   memo: string | Uint8Array | null;
+  /** The key that the payer used, if it is unique to this sale. It is compared through the reference. */
+  idempotencyKey?: string;
 }
 
-/** `halted` means that endpoints answer and no newer final block has appeared for `haltTimeoutMs`. */
-export type NetworkState = 'live' | 'halted' | 'unreachable';
+/** `halted` means that endpoints answer and no newer final block has appeared for `haltTimeoutMs`, and `wrong_chain` that they serve another genesis. */
+export type NetworkState = 'live' | 'halted' | 'unreachable' | 'wrong_chain';
 
 /** Returns the bytes of a memo. */
 export function encodeMemo(memo: string | Uint8Array): Uint8Array {
-  return typeof memo === 'string' ? encodeText(memo) : memo;
+  requireCondition(typeof memo === 'string' || ArrayBuffer.isView(memo), 'invalid_argument', `memo must be a string or a Uint8Array, got ${typeof memo}`);
+  return typeof memo === 'string' ? encodeText(memo) : Uint8Array.from(memo);
+}
+
+/** Decodes a receipt's bytes or base64 text. It ignores the white space that saving or pasting adds. */
+function decodeReceipt(encoded: Uint8Array | string): Receipt {
+  // Decoded values alias their input, and the verifier caches them.
+  const reader = new Reader(typeof encoded === 'string' ? decodeBase64(encoded.replace(/\s/g, '')) : Uint8Array.from(encoded));
+  const receipt = convertFailure('invalid_encoding', 'expected the bytes of a receipt, or their base64 as a string', () => Receipt.read(reader));
+  const trailingBytes = reader.readBytes(reader.remainingCount);
+  requireCondition(trailingBytes.every((byte) => ' \t\r\n'.includes(String.fromCharCode(byte))), 'invalid_encoding', `the receipt has ${trailingBytes.length} trailing bytes`);
+  return receipt;
 }
 
 /** Reads the chain through untrusted endpoints. Every result is verified against the pinned genesis. */
@@ -64,31 +85,37 @@ export class LightClient {
   readonly checkers: EndpointPool;
   readonly storage: KeyValueStorage;
   readonly storagePrefix: string;
-  readonly haltTimeoutMs: number;
-  /** Lets a read reach every producer within one request timeout, also if none answers. */
-  private readonly hedgeDelayMs: number;
+  readonly liveness: Liveness;
+  readonly answerTimer: HedgeTimer;
+  readonly receiptTimer: HedgeTimer;
+  readonly historyTimer = new HedgeTimer(1000, 300);
+  private readonly lineage: Lineage;
 
-  private constructor(verifier: Verifier, producers: EndpointPool, checkers: EndpointPool, options: ClientOptions & { storagePrefix: string; requestTimeoutMs: number }) {
+  private constructor(verifier: Verifier, lineage: Lineage, producers: EndpointPool, checkers: EndpointPool, options: ClientOptions & { storagePrefix: string }) {
     this.chain = verifier.chain;
     this.verifier = verifier;
     this.producers = producers;
     this.checkers = checkers;
     this.storage = options.storage;
     this.storagePrefix = options.storagePrefix;
-    this.haltTimeoutMs = options.haltTimeoutMs ?? Math.max(10 * this.chain.parameters.blockIntervalMs, 10_000);
-    this.hedgeDelayMs = options.requestTimeoutMs / MAX_ATTEMPT_COUNT;
+    this.liveness = new Liveness(this.chain.parameters, options.haltTimeoutMs);
+    this.lineage = lineage;
+    const { blockIntervalMs } = this.chain.parameters;
+    this.answerTimer = new HedgeTimer(300, Math.min(Math.max(blockIntervalMs / 8, 50), 300));
+    this.receiptTimer = new HedgeTimer(1.5 * blockIntervalMs + 300, 1.5 * blockIntervalMs);
   }
 
-  /** Downloads the genesis once, and works offline afterwards. A `genesisHash` other than the storage's must be its successor. */
+  /** Downloads the genesis once, and works offline afterwards. A `genesisHash` other than the storage's must descend from it. */
   static async open(options: ClientOptions): Promise<LightClient> {
-    const { storage, storagePrefix = 'bucketchain/', requestTimeoutMs = 5000, maxGenesisSize = 8 << 20, onConflict, fetch: sendRequest = fetch } = options;
-    // The wrapper calls fetch without a receiver, which browsers require.
-    const createPool = (urls: string[]) => new EndpointPool(urls.map((url) => new Endpoint(url, requestTimeoutMs, (input, init) => sendRequest(input, init))));
-    const producers = createPool(options.producerUrls);
-    const checkers = createPool(options.checkerUrls ?? []);
+    const { storage, storagePrefix = 'bucketchain/', requestTimeoutMs = 5000, maxGenesisSize = 8 << 20, onConflict } = options;
+    const createPool = (name: 'producerUrls' | 'checkerUrls') => shuffleEndpoints((options[name] ?? []).map((url, index) => new Endpoint(url, `${name}[${index}]`, requestTimeoutMs, options.fetch)));
+    const [producers, checkers] = [createPool('producerUrls'), createPool('checkerUrls')];
     const genesisHash = parseHash(options.genesisHash, 'genesisHash');
-    const verifier = await bootstrapVerifier({ genesisHash, storage, storagePrefix, maxGenesisSize, onConflict, pools: [producers, checkers] });
-    return new LightClient(verifier, producers, checkers, { ...options, storagePrefix, requestTimeoutMs });
+    const cache = new GenesisCache(storage, storagePrefix);
+    const lineage = new Lineage(cache, options.getPredecessorGenesis);
+    const storedCheckpoint = new StoredValue(storage, `${storagePrefix}checkpoint`, Checkpoint);
+    const verifier = await bootstrapVerifier({ genesisHash, storedCheckpoint, cache, lineage, maxGenesisSize, onConflict, pools: [producers, checkers] });
+    return new LightClient(verifier, lineage, producers, checkers, { ...options, storagePrefix });
   }
 
   /** The final header with the highest number that this storage has seen. */
@@ -97,49 +124,63 @@ export class LightClient {
   }
 
   /** Returns the latest final block. It is never older than one that this storage has seen. */
-  getLatestBlock(signal?: AbortSignal): Promise<FinalBlock> {
-    return this.readRecent(this.latestHeader.number, async (endpoint, signal) => {
-      const block = await verifyCertificateAnswer(this.verifier, await endpoint.requestJson('/v1/certificates/latest', { signal }));
-      return { value: block, block, number: block.header.number };
-    }, signal);
+  async getLatestBlock(signal?: AbortSignal): Promise<FinalBlock> {
+    const { liveness, latestHeader } = this;
+    let newest: FinalBlock | undefined;
+    const block = await this.requestUntilFresh([this.producers, this.checkers], async (endpoint, options) => {
+      const answer = await readLatestBlock(this.verifier, endpoint, latestHeader.number, options);
+      return (newest = newest && newest.header.number > answer.header.number ? newest : answer);
+    }, { isSufficient: ({ header }) => liveness.hasRecentTimestamp(header), signal });
+    requireCondition(!signal?.aborted, 'unavailable', 'the read was aborted');
+    if (!liveness.hasRecentTimestamp(block.header)) liveness.calibrateClock(block.header);
+    liveness.observeHead(block.header.number);
+    return block;
   }
 
   /** Returns the final block with `number`, if an endpoint retains it. */
   getBlock(number: bigint, signal?: AbortSignal): Promise<FinalBlock> {
-    return this.requestAny(async (endpoint, signal) => {
-      const block = await verifyCertificateAnswer(this.verifier, await endpoint.requestJson(`/v1/certificates/${number}`, { signal }));
+    return this.requestAny([this.producers, this.checkers], async (endpoint, options) => {
+      const block = await verifyCertificateAnswer(this.verifier, await endpoint.requestJson(`/v1/certificates/${number}`, options));
       requireValid(block.header.number === number, `the certificate is of number ${block.header.number}, expected ${number}`);
       return block;
     }, { signal });
   }
 
-  /** Asks for the latest block and reports whether finality continues. */
+  /** Reports whether finality continues. Without recent reads it watches the chain: for one block, or for `haltTimeoutMs` if none comes. */
   async getNetworkState(signal?: AbortSignal): Promise<NetworkState> {
     try {
-      await this.getLatestBlock(signal);
+      for (;;) {
+        await this.getLatestBlock(signal);
+        const state = this.liveness.getState();
+        if (state) return state;
+        await sleep(Math.max(this.chain.parameters.blockIntervalMs / 2, MIN_POLL_INTERVAL_MS), signal);
+      }
     } catch (error) {
+      if (hasErrorCode(error, 'wrong_chain')) return 'wrong_chain';
       if (hasErrorCode(error, 'unavailable', 'stale')) return 'unreachable';
       throw error;
     }
-    return this.hasAdvancedRecently() ? 'live' : 'halted';
   }
 
-  /** Returns an account as of `minNumber` or later. The default is the latest block that this storage has seen. */
-  async getAccount(address: Hex, { minNumber = this.latestHeader.number, signal }: { minNumber?: bigint; signal?: AbortSignal } = {}): Promise<VerifiedAccount> {
-    const canonicalAddress = parseHash(address, 'address');
-    return this.readRecent(minNumber, async (endpoint, signal) => {
-      const account = await verifyAccountAnswer(this.verifier, await endpoint.requestJson(`/v1/accounts/${canonicalAddress}`, { signal }), canonicalAddress);
-      return { value: account, block: account.block, number: account.number };
-    }, signal);
+  /** Returns the current state of an account. With `minNumber` it accepts any state from that block on, such as a checker's. */
+  async getAccount(address: string, { minNumber, signal }: { minNumber?: bigint; signal?: AbortSignal } = {}): Promise<VerifiedAccount> {
+    const canonicalAddress = parseAddress(address);
+    const readFrom = (pools: EndpointPool[], number: bigint) => this.requestUntilFresh(pools, (endpoint, options) => readAccount(this.verifier, endpoint, canonicalAddress, number, options), { signal });
+    if (minNumber !== undefined) return readFrom([this.producers, this.checkers], minNumber);
+    // A checker proves an account only as of the last transfer that it listed.
+    const account = await readFrom([this.producers], this.latestHeader.number);
+    if (account.number === account.block.header.number && this.liveness.hasRecentTimestamp(account.block.header)) return account;
+    const { number } = (await this.getLatestBlock(signal)).header;
+    return account.number >= number ? account : readFrom([this.producers], number);
   }
 
   /** Returns a transaction's receipt, preferring one that is not `skipped`. Undefined means that no endpoint showed one, which proves nothing. */
   async getReceipt(id: Hex, signal?: AbortSignal): Promise<VerifiedReceipt | undefined> {
     const canonicalId = parseHash(id, 'id');
     let receipt: VerifiedReceipt | undefined;
-    return this.requestAny(async (endpoint, signal) => {
+    return this.requestAny([this.producers, this.checkers], async (endpoint, options) => {
       try {
-        receipt = (await verifyTransactionAnswer(this.verifier, await endpoint.requestJson(`/v1/transactions/${canonicalId}`, { signal }), canonicalId)) ?? receipt;
+        receipt = (await verifyTransactionAnswer(this.verifier, await endpoint.requestJson(`/v1/transactions/${canonicalId}`, options), canonicalId)) ?? receipt;
       } catch (error) {
         if (!(error instanceof EndpointError && error.serverCode === 'not_found')) throw error;
       }
@@ -147,63 +188,56 @@ export class LightClient {
     }, { isSufficient: (found) => found !== undefined && found.result !== 'skipped', signal });
   }
 
-  /** Returns one page of the executed and failed transfers from and to `address`, newest first. An endpoint can omit some, but not invent any. */
-  async listPayments(address: Hex, { cursor = '', limit = 20, signal }: { cursor?: string; limit?: number; signal?: AbortSignal } = {}): Promise<{ receipts: VerifiedReceipt[]; nextCursor: string | undefined }> {
-    const canonicalAddress = parseHash(address, 'address');
+  /**
+   * Returns one page of the executed and failed transfers from and to `address`, newest first. It comes from a producer that
+   * retains the blocks of the whole page, or else from the one that retains the most. A producer can omit transfers, but not invent any.
+   */
+  async listPayments(address: string, { cursor = '', limit = 20, signal }: { cursor?: string; limit?: number; signal?: AbortSignal } = {}): Promise<HistoryPage> {
+    const canonicalAddress = parseAddress(address);
     requireCondition(Number.isInteger(limit) && limit >= 1 && limit <= MAX_HISTORY_PAGE_LENGTH, 'invalid_argument', `limit must be 1 to ${MAX_HISTORY_PAGE_LENGTH}, got ${limit}`);
+    let best: HistoryPage | undefined;
+    return this.requestAny([this.producers], async (endpoint, options) => {
+      const page = await readHistoryPage(this.verifier, endpoint, canonicalAddress, { ...options, cursor, limit });
+      const isBetter = !best || !page.isTruncated || page.receipts.length > best.receipts.length || (page.receipts.length === best.receipts.length && (page.firstNumber ?? Infinity) < (best.firstNumber ?? Infinity));
+      return (best = isBetter ? page : (best ?? page));
+    }, { isSufficient: ({ isTruncated }) => !isTruncated, hedgeTimer: this.historyTimer, signal });
+  }
+
+  /** Verifies a receipt of any result, as bytes or base64, offline. It may be of a predecessor chain. A merchant calls `verifyPayment` instead. */
+  async verifyReceipt(encoded: Uint8Array | string): Promise<VerifiedReceipt> {
+    const receipt = decodeReceipt(encoded);
     this.verifier.checkConflict();
-    return requestWithFailover([this.producers], async (endpoint) => {
-      const json = await endpoint.requestJson(`/v1/accounts/${canonicalAddress}/transactions?limit=${limit}&cursor=${encodeURIComponent(cursor)}`, { signal });
-      const nextCursor = getField(json, 'next_cursor');
-      return { receipts: await verifyHistoryAnswer(this.verifier, json, canonicalAddress, limit), nextCursor: typeof nextCursor === 'string' && nextCursor !== '' ? nextCursor : undefined };
-    });
+    return receipt.certificate.header.chainId === this.chain.id ? verifyReceipt(this.verifier, receipt) : this.lineage.verifyReceipt(this.chain, receipt);
   }
 
-  /** Verifies an encoded receipt of any result, offline. A merchant calls `verifyPayment` instead. */
-  async verifyReceipt(bytes: Uint8Array): Promise<VerifiedReceipt> {
-    // Decoded values alias their input, and the verifier caches them.
-    return verifyReceipt(this.verifier, decode(Receipt, Uint8Array.from(bytes)));
-  }
-
-  /** Verifies offline that an encoded receipt proves the `expected` payment, or throws `payment_mismatch`. */
-  async verifyPayment(bytes: Uint8Array, expected: ExpectedPayment): Promise<VerifiedReceipt> {
-    const receipt = await this.verifyReceipt(bytes);
-    const { recipient, amount, memo } = receipt.transfer;
+  /** Verifies offline that a receipt proves the `expected` payment, or throws `payment_mismatch`. */
+  async verifyPayment(encoded: Uint8Array | string, expected: ExpectedPayment): Promise<VerifiedReceipt> {
+    const { idempotencyKey } = expected;
+    const memo = expected.memo === null ? undefined : encodeMemo(expected.memo);
+    requireCondition(memo?.length !== 0 || idempotencyKey !== undefined, 'invalid_argument', 'an empty memo identifies no sale: add idempotencyKey, or pass memo: null and accept each receipt ID once');
+    const receipt = await this.verifyReceipt(encoded);
+    const { senderKey, recipient, amount } = receipt.transfer;
     requireCondition(receipt.result === 'executed', 'payment_mismatch', `the transfer's result is ${receipt.result}, so no money moved`);
-    requireCondition(recipient === parseHash(expected.recipient, 'recipient'), 'payment_mismatch', `the recipient is ${recipient}, expected ${expected.recipient}`);
+    requireCondition(recipient === parseAddress(expected.recipient, 'recipient'), 'payment_mismatch', `the recipient is ${recipient}, expected ${expected.recipient}`);
     requireCondition(amount === expected.amount, 'payment_mismatch', `the amount is ${amount}, expected ${expected.amount}`);
-    requireCondition(expected.memo === null || equalBytes(memo, encodeMemo(expected.memo)), 'payment_mismatch', 'the memo is not the expected one');
+    requireCondition(!memo || equalBytes(receipt.memo, memo), 'payment_mismatch', 'the memo is not the expected one');
+    requireCondition(idempotencyKey === undefined || receipt.reference === deriveReference(senderKey, idempotencyKey), 'payment_mismatch', 'the reference is not that of the expected idempotencyKey');
     return receipt;
   }
 
-  private hasAdvancedRecently(): boolean {
-    return Date.now() - this.verifier.lastAdvanceTimeMs < this.haltTimeoutMs;
-  }
-
-  private async requestAny<T>(request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>, options: FailoverOptions<T>): Promise<T> {
+  private async requestAny<T>(pools: EndpointPool[], request: EndpointRequest<T>, options: FailoverOptions<T>): Promise<T> {
     this.verifier.checkConflict();
-    return requestWithFailover([this.producers, this.checkers], request, { ...options, hedgeDelayMs: this.hedgeDelayMs });
+    return requestWithFailover(pools, request, { hedgeTimer: this.answerTimer, ...options });
   }
 
-  /**
-   * Returns the first answer of at least `minNumber` that looks recent, else the newest one. The device's clock only
-   * decides whether more endpoints are asked, so a wrong clock costs requests and never changes a result's validity.
-   */
-  private async readRecent<T>(minNumber: bigint, request: (endpoint: Endpoint, signal: AbortSignal) => Promise<{ value: T; block: FinalBlock; number: bigint }>, signal?: AbortSignal): Promise<T> {
-    let newestNumber = minNumber;
-    const requestNewer = async (endpoint: Endpoint, attemptSignal: AbortSignal) => {
-      const answer = await request(endpoint, attemptSignal);
-      requireCondition(answer.number >= newestNumber, 'stale', `the answer is of number ${answer.number}, expected at least ${newestNumber}`);
-      newestNumber = answer.number;
-      return answer;
-    };
-    const isSufficient = ({ block }: { block: FinalBlock }) => this.hasAdvancedRecently() && Date.now() - Number(block.header.timestampMs) < this.haltTimeoutMs;
+  /** Repeats `requestAny` while endpoints lag. */
+  private async requestUntilFresh<T>(pools: EndpointPool[], request: EndpointRequest<T>, options: FailoverOptions<T>): Promise<T> {
     for (let retryCount = 0; ; retryCount++) {
       try {
-        return (await this.requestAny(requestNewer, { isSufficient, signal })).value;
+        return await this.requestAny(pools, request, options);
       } catch (error) {
         if (!hasErrorCode(error, 'stale') || retryCount === STALE_RETRY_COUNT) throw error;
-        await sleep(50 << retryCount, signal);
+        await sleep(50 << retryCount, options.signal);
       }
     }
   }

@@ -1,16 +1,19 @@
 import { sha256 } from '@noble/hashes/sha2.js';
-import { decodeBase64, encodeBase64, equalBytes } from '../bytes.ts';
-import { BucketchainError, describeError } from '../errors.ts';
-import { boundedBytes, decode, encode, fixedBytes, rejectEncoding, struct, version, type Codec } from '../protocol/codec.ts';
+import { decodeBase64, encodeBase64, encodeText, equalBytes } from '../bytes.ts';
+import { convertFailure } from '../errors.ts';
+import { boundedBytes, decode, encode, fixedBytes, rejectEncoding, struct, unsigned, type Codec } from '../protocol/codec.ts';
+import { runWithLock } from './locks.ts';
 
 /**
  * A string store, such as React Native's AsyncStorage or a browser's localStorage. It is trusted.
- * `setItem` must replace a value atomically and be durable when it completes. One process uses it at a time.
+ * `setItem` must replace a value atomically and be durable when it completes.
  */
 export interface KeyValueStorage {
   getItem(key: string): Promise<string | null> | string | null;
   setItem(key: string, value: string): Promise<void> | void;
   removeItem(key: string): Promise<void> | void;
+  /** Runs `operation` under the lock `name`. Only a store that several processes share needs it: the default covers one process, or one origin's tabs. */
+  runExclusive?<T>(name: string, operation: () => Promise<T>): Promise<T>;
 }
 
 /** A storage that forgets everything at exit, idempotency keys included. It is for tests and read-only clients. */
@@ -30,49 +33,58 @@ export class MemoryStorage implements KeyValueStorage {
   }
 }
 
-const Envelope = struct({ version, content: boundedBytes(1 << 24), checksum: fixedBytes(32) });
+const STORAGE_VERSION = 2;
+const Envelope = struct({ version: unsigned(1, 1, STORAGE_VERSION), content: boundedBytes(1 << 24), checksum: fixedBytes(32) });
 
-/** The last operation queued by `runExclusive`, for each storage object and key. */
-const queues = new WeakMap<KeyValueStorage, Map<string, Promise<unknown>>>();
-
-/** One versioned, checksummed value in a storage. */
+/** One versioned, checksummed value in a storage. Callers must not modify a value that they read or wrote. */
 export class StoredValue<T> {
   private readonly storage: KeyValueStorage;
   private readonly key: string;
   private readonly codec: Codec<T>;
+  private readonly decodeVersion1: (content: Uint8Array) => T;
+  /** Saves decoding a text that has not changed. */
+  private cached: { text: string; value: T } | undefined;
 
-  constructor(storage: KeyValueStorage, key: string, codec: Codec<T>) {
+  constructor(storage: KeyValueStorage, key: string, codec: Codec<T>, decodeVersion1 = (content: Uint8Array) => decode(codec, content)) {
     this.storage = storage;
     this.key = key;
     this.codec = codec;
+    this.decodeVersion1 = decodeVersion1;
   }
 
-  /** Returns undefined if nothing is stored, and throws `invalid_storage` if the value is damaged or of another version. */
+  /** Returns undefined if nothing is stored, and throws `invalid_storage` if the value is damaged, of another key or of a later version. */
   async read(): Promise<T | undefined> {
     const text = await this.storage.getItem(this.key);
     if (text === null) return undefined;
-    try {
-      const { content, checksum } = decode(Envelope, decodeBase64(text));
-      return equalBytes(sha256(content), checksum) ? decode(this.codec, content) : rejectEncoding('the checksum is wrong');
-    } catch (error) {
-      throw new BucketchainError('invalid_storage', `storage key ${this.key} is damaged or not of version 1: ${describeError(error)}`);
+    if (this.cached?.text !== text) {
+      this.cached = { text, value: convertFailure('invalid_storage', `storage key ${this.key} is damaged or of a version above ${STORAGE_VERSION}`, () => this.decodeValue(text)) };
     }
+    return this.cached.value;
   }
 
   async write(value: T): Promise<void> {
     const content = encode(this.codec, value);
-    await this.storage.setItem(this.key, encodeBase64(encode(Envelope, { version: 1, content, checksum: sha256(content) })));
+    const text = encodeBase64(encode(Envelope, { version: STORAGE_VERSION, content, checksum: this.computeChecksum(content) }));
+    await this.storage.setItem(this.key, text);
+    this.cached = { text, value };
   }
 
   async remove(): Promise<void> {
     await this.storage.removeItem(this.key);
   }
 
-  /** Runs `operation` after every earlier one on this key has ended, also those of other instances. It is not reentrant. */
+  /** Runs `operation` after every earlier one on this key has ended, also those of other storage objects and tabs. It is not reentrant. */
   runExclusive<R>(operation: () => Promise<R>): Promise<R> {
-    const tails = queues.get(this.storage) ?? new Map<string, Promise<unknown>>();
-    const result = (tails.get(this.key) ?? Promise.resolve()).then(operation);
-    queues.set(this.storage, tails.set(this.key, result.catch(() => undefined)));
-    return result;
+    return this.storage.runExclusive?.(this.key, operation) ?? runWithLock(this.key, operation);
+  }
+
+  private decodeValue(text: string): T {
+    const { version, content, checksum } = decode(Envelope, decodeBase64(text));
+    if (!equalBytes(checksum, version === 1 ? sha256(content) : this.computeChecksum(content))) rejectEncoding('the checksum is wrong');
+    return version === 1 ? this.decodeVersion1(content) : decode(this.codec, content);
+  }
+
+  private computeChecksum(content: Uint8Array): Uint8Array {
+    return sha256.create().update(sha256(encodeText(this.key))).update(content).digest();
   }
 }

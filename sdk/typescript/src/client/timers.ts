@@ -8,16 +8,27 @@ export interface Deadline {
 /** A longer delay overflows setTimeout, which then fires at once. */
 const MAX_TIMEOUT_MS = 0x7fffffff;
 
+/** The cancel functions of each signal's deadlines. They share one listener, because Node.js warns about more than 10. */
+const childDeadlines = new WeakMap<AbortSignal, Set<() => void>>();
+
+function getChildDeadlines(parent: AbortSignal): Set<() => void> {
+  const children = childDeadlines.get(parent) ?? new Set();
+  if (!childDeadlines.has(parent)) parent.addEventListener('abort', () => children.forEach((cancel) => cancel()));
+  childDeadlines.set(parent, children);
+  return children;
+}
+
 /** Returns a deadline. React Native has neither `AbortSignal.timeout` nor `AbortSignal.any`. */
 export function createDeadline(timeoutMs: number, parent?: AbortSignal): Deadline {
   const controller = new AbortController();
+  const siblings = parent && getChildDeadlines(parent);
   const cancel = () => {
     clearTimeout(timer);
-    parent?.removeEventListener('abort', cancel);
+    siblings?.delete(cancel);
     controller.abort();
   };
-  const timer = setTimeout(cancel, Math.min(timeoutMs, MAX_TIMEOUT_MS));
-  parent?.addEventListener('abort', cancel);
+  const timer = setTimeout(cancel, Math.min(Math.max(timeoutMs, 0), MAX_TIMEOUT_MS));
+  siblings?.add(cancel);
   if (parent?.aborted) cancel();
   return { signal: controller.signal, cancel };
 }
@@ -33,4 +44,40 @@ export function waitForAbort(signal: AbortSignal): Promise<void> {
 /** Resolves after `durationMs`, or early when `signal` aborts. */
 export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
   return waitForAbort(createDeadline(durationMs, signal).signal);
+}
+
+const FIRST_BACKOFF_STEP_MS = 500;
+export const MAX_BACKOFF_STEP_MS = 4000;
+
+/** Exponential backoff with jitter, so that the retries of many clients neither multiply an overload nor arrive together. */
+export class Backoff {
+  private stepMs = FIRST_BACKOFF_STEP_MS;
+
+  /** Waits 0.5 to 1.5 steps, and at least `minDelayMs`. It returns false if `signal` aborted. */
+  async waitForRetry(signal?: AbortSignal, minDelayMs = 0): Promise<boolean> {
+    await sleep(Math.max(this.stepMs / 2, minDelayMs) + Math.random() * this.stepMs, signal);
+    this.stepMs = Math.min(2 * this.stepMs, MAX_BACKOFF_STEP_MS);
+    return !signal?.aborted;
+  }
+}
+
+/** Derives from measured answer times when a request is overdue. It smooths the mean and the deviation as RFC 6298 does. */
+export class HedgeTimer {
+  delayMs: number;
+  private readonly minDelayMs: number;
+  private estimate: { meanMs: number; deviationMs: number } | undefined;
+
+  constructor(initialDelayMs: number, minDelayMs: number) {
+    this.delayMs = initialDelayMs;
+    this.minDelayMs = minDelayMs;
+  }
+
+  observeDuration(durationMs: number): void {
+    // One request that spans a stall must not disable hedging for the following ones.
+    const sampleMs = Math.min(durationMs, 2 * this.delayMs);
+    const estimate = (this.estimate ??= { meanMs: sampleMs, deviationMs: sampleMs / 2 });
+    estimate.deviationMs += (Math.abs(sampleMs - estimate.meanMs) - estimate.deviationMs) / 4;
+    estimate.meanMs += (sampleMs - estimate.meanMs) / 8;
+    this.delayMs = Math.max(estimate.meanMs + Math.max(3 * estimate.deviationMs, estimate.meanMs / 4), this.minDelayMs);
+  }
 }

@@ -38,8 +38,8 @@ export function areConflicting(first: Header, second: Header): boolean {
 /** Verifies certificates, and remembers the latest final block and any conflict. */
 export class Verifier {
   readonly chain: Chain;
-  /** The local time at which `latestHeader` last changed, or this object was created. */
-  lastAdvanceTimeMs = Date.now();
+  /** How long the last new certificate took to verify. */
+  lastVerificationMs = 0;
   private checkpoint: Checkpoint;
   private savedCheckpoint: Checkpoint;
   private readonly stored: StoredValue<Checkpoint>;
@@ -47,11 +47,11 @@ export class Verifier {
   /** By certificate hash, least recently used first. */
   private readonly blocks = new Map<Hex, FinalBlock>();
 
-  /** `checkpoint` is the content of `stored`, if that is of `chain`. */
-  constructor(chain: Chain, stored: StoredValue<Checkpoint>, checkpoint: Checkpoint | undefined, onConflict?: (conflict: ConflictError) => void) {
+  /** `checkpoint` is the content of `stored`. */
+  constructor(chain: Chain, stored: StoredValue<Checkpoint>, checkpoint: Checkpoint, onConflict?: (conflict: ConflictError) => void) {
     this.chain = chain;
     this.stored = stored;
-    this.checkpoint = this.savedCheckpoint = checkpoint ?? { latest: buildGenesisCertificate(chain), conflict: undefined };
+    this.checkpoint = this.savedCheckpoint = checkpoint;
     this.onConflict = onConflict;
   }
 
@@ -69,9 +69,15 @@ export class Verifier {
   /** Verifies `certificate`. A higher number is durable before this resolves, so no result that the app saw is forgotten. */
   async verifyCertificate(certificate: Certificate): Promise<FinalBlock> {
     this.checkConflict();
+    const { chainId } = certificate.header;
+    requireCondition(chainId === this.chain.id, 'wrong_chain', `the certificate is of chain ${chainId}, and the pinned genesisHash is ${this.chain.id}`);
     const key = hashCertificate(certificate);
+    const startMs = performance.now();
     const block = this.blocks.get(key) ?? verifyCertificate(this.chain, certificate);
-    if (!this.blocks.delete(key)) this.mergeCertificate(certificate);
+    if (!this.blocks.delete(key)) {
+      this.lastVerificationMs = performance.now() - startMs;
+      this.mergeCertificate(certificate);
+    }
     this.blocks.set(key, block);
     if (this.blocks.size > CACHE_SIZE) this.blocks.delete(this.blocks.keys().next().value ?? key);
     await this.saveCheckpoint();
@@ -79,9 +85,9 @@ export class Verifier {
     return block;
   }
 
-  /** Throws `invalid_storage` if the storage has moved to a successor. A halted chain has no new block that would reveal it. */
-  async checkStoredChain(): Promise<void> {
-    await this.readCheckpoint();
+  /** Returns the highest number that any client on this storage has verified. It throws `invalid_storage` if one has moved to a successor. */
+  async readStoredNumber(): Promise<bigint> {
+    return ((await this.readCheckpoint()) ?? this.checkpoint).latest.header.number;
   }
 
   private async readCheckpoint(): Promise<Checkpoint | undefined> {
@@ -102,7 +108,6 @@ export class Verifier {
       void Promise.resolve(new ConflictError(first, certificate)).then(this.onConflict);
     } else if (certificate.header.number > latest.header.number) {
       this.checkpoint = { latest: certificate, conflict };
-      this.lastAdvanceTimeMs = Date.now();
     }
   }
 

@@ -1,8 +1,9 @@
+import type { PublicKey } from '../bls/library.ts';
 import type { Hex } from '../bytes.ts';
-import { requireValid } from '../errors.ts';
+import { requireCondition, requireValid } from '../errors.ts';
 import { decode, encode } from './codec.ts';
 import { hashTagged, ZERO_HASH } from './hashes.ts';
-import { decodeTrustedKey, Registry, type PublicKey } from './registry.ts';
+import { Registry } from './registry.ts';
 import { BLS_KEY_SIZE, LightGenesis, Spec, type Certificate, type Parameters } from './structures.ts';
 
 /** A genesis that matches its pinned hash: everything that a verifier trusts. */
@@ -22,11 +23,11 @@ export function verifyGenesis(genesisHash: Hex, bytes: Uint8Array, keyTotal?: Pu
   const { spec, checkerKeys, predecessorCertificate } = decode(LightGenesis, bytes);
   const id = hashSpec(spec);
   const { parameters } = spec;
-  requireValid(id === genesisHash, `the genesis has hash ${id}, expected ${genesisHash}`);
+  requireCondition(id === genesisHash, 'wrong_chain', `the genesis has hash ${id}, expected ${genesisHash}`);
   requireValid(parameters.bucketCount <= parameters.checkerCount, `bucket_count ${parameters.bucketCount} exceeds checker_count ${parameters.checkerCount}`);
   requireValid(checkerKeys.length === parameters.checkerCount * BLS_KEY_SIZE, `${checkerKeys.length} bytes of checker keys for ${parameters.checkerCount} checkers`);
   requireValid(hashTagged('registry', checkerKeys) === spec.registryHash, `the checker keys do not have the registry hash ${spec.registryHash}`);
-  return { id, spec, parameters, sealKey: decodeTrustedKey(spec.sealKey), registry: new Registry(checkerKeys, keyTotal), predecessorCertificate };
+  return { id, spec, parameters, sealKey: spec.sealKey, registry: new Registry(checkerKeys, keyTotal), predecessorCertificate };
 }
 
 /** Returns the genesis hash. */

@@ -1,5 +1,6 @@
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, hexToBytes, type Hex } from '../bytes.ts';
+import { encodeAddress, type Address } from './address.ts';
 import { encode } from './codec.ts';
 import { Certificate, Descriptor, Header, ListProposal, ListSet, Result, UnsignedTransfer } from './structures.ts';
 
@@ -52,7 +53,7 @@ export function buildMessage(purpose: 'transfer' | 'proposal' | 'seal' | 'vote' 
 }
 
 /** Returns the address of an Ed25519 public key. */
-export const deriveAddress = (publicKey: Hex): Hex => hashTagged('address', publicKey);
+export const deriveAddress = (publicKey: Hex): Address => encodeAddress(hexToBytes(hashTagged('address', publicKey)));
 /** Returns the ID of a transfer, which does not depend on its signature. */
 export const computeTransferId = (chainId: Hex, transfer: UnsignedTransfer): Hex => hashTagged('transferId', chainId, encode(UnsignedTransfer, transfer));
 /** Returns a block's identity. */

@@ -1,16 +1,18 @@
 import type { Hex } from '../bytes.ts';
+import type { Address } from './address.ts';
 import type { FinalBlock } from './certificate.ts';
 import type { Chain } from './chain.ts';
 import { encode } from './codec.ts';
 import { computeTransferId, deriveAddress, hashDescriptor, hashResult } from './hashes.ts';
 import { verifyMerklePath } from './merkle.ts';
+import { splitMemo, type MemoParts } from './reference.ts';
 import { Receipt, type AccountProof, type Descriptor, type DescriptorProof, type Header, type Result, type TransactionProof, type UnsignedTransfer } from './structures.ts';
 import { deriveTrieKey, verifyMultiproof, type Account } from './trie.ts';
 
 /** A transaction of a final block. Money moved only if `result` is `executed`. */
-export interface VerifiedReceipt {
+export interface VerifiedReceipt extends MemoParts {
   readonly id: Hex;
-  readonly sender: Hex;
+  readonly sender: Address;
   readonly transfer: UnsignedTransfer;
   readonly result: Result;
   readonly bucket: number;
@@ -21,7 +23,7 @@ export interface VerifiedReceipt {
 
 /** An account in a final block. One that does not exist has balance and nonce 0. */
 export interface VerifiedAccount extends Account {
-  readonly address: Hex;
+  readonly address: Address;
   readonly exists: boolean;
   readonly block: FinalBlock;
   /** The last block whose transactions are all reflected. It is below `block`'s number if the proof is of a bucket's state. */
@@ -41,7 +43,7 @@ export function verifyTransactionProof(chain: Chain, block: FinalBlock, proof: T
   const descriptor = verifyDescriptor(chain, block.header, bucket, proof.descriptorProof);
   const id = computeTransferId(chain.id, transfer);
   verifyMerklePath(descriptor.resultRoot, hashResult(id, result), proof.index, descriptor.transactionCount, proof.path);
-  return { id, sender: deriveAddress(transfer.senderKey), transfer, result, bucket, block, bytes: encode(Receipt, { certificate: block.certificate, proof }) };
+  return { id, sender: deriveAddress(transfer.senderKey), transfer, ...splitMemo(transfer.memo), result, bucket, block, bytes: encode(Receipt, { certificate: block.certificate, proof }) };
 }
 
 /** Verifies an account, or its absence, in `block`. The caller compares the result's address with the one that it asked for. */

@@ -1,7 +1,8 @@
 // What seals, votes and quorum signatures claim.
+import type { Aggregate } from '../bls/library.ts';
 import type { Hex } from '../bytes.ts';
 import { requireValid } from '../errors.ts';
-import { verifyAggregates, type Aggregate } from './bls.ts';
+import { verifyAggregates } from './bls.ts';
 import type { Chain } from './chain.ts';
 import { encode, u32 } from './codec.ts';
 import { computeQuorum } from './committees.ts';

@@ -1,6 +1,7 @@
 // The structures of docs/protocol.md. Each name is both a codec and the type of its values.
 import { getElement } from '../errors.ts';
-import { bool, boundedBytes, enumeration, fixedBytes, hash, i32, list, optional, struct, u32, u64, union, unsigned, version, type Codec, type Decoded } from './codec.ts';
+import { decodeAddress, encodeAddress } from './address.ts';
+import { bool, boundedBytes, enumeration, fixedBytes, hash, i32, list, mapCodec, optional, struct, u32, u64, union, unsigned, version, type Codec, type Decoded } from './codec.ts';
 
 const MAX_CHECKER_COUNT = 1 << 20;
 const MAX_BUCKET_COUNT = 4096;
@@ -12,6 +13,7 @@ export const BLS_KEY_SIZE = 96;
 /** The most bytes in a memo. */
 export const MAX_MEMO_SIZE = 256;
 
+export const address = mapCodec(fixedBytes(32), encodeAddress, decodeAddress);
 const bitmap = boundedBytes(MAX_CHECKER_COUNT / 8);
 const path = list(hash, 32);
 const blsSignature = fixedBytes(96);
@@ -53,7 +55,7 @@ export type Spec = Decoded<typeof Spec>;
 export const LightGenesis = struct({ spec: Spec, checkerKeys: boundedBytes(BLS_KEY_SIZE * MAX_CHECKER_COUNT), predecessorCertificate: boundedBytes(1 << 20) });
 export type LightGenesis = Decoded<typeof LightGenesis>;
 
-const transferFields = { senderKey: hash, recipient: hash, amount: u64, fee: u64, nonce: u64, expiry: u64, memo: boundedBytes(MAX_MEMO_SIZE) };
+const transferFields = { senderKey: hash, recipient: address, amount: u64, fee: u64, nonce: u64, expiry: u64, memo: boundedBytes(MAX_MEMO_SIZE) };
 export const UnsignedTransfer = struct(transferFields);
 export type UnsignedTransfer = Decoded<typeof UnsignedTransfer>;
 
@@ -145,7 +147,7 @@ export type TransactionProof = Decoded<typeof TransactionProof>;
 export const Receipt = struct({ certificate: Certificate, proof: TransactionProof });
 export type Receipt = Decoded<typeof Receipt>;
 
-export const AccountProof = struct({ address: hash, afterBucket: optional(struct({ bucket: u32, descriptorProof: DescriptorProof })), trieProof: boundedBytes(16384) });
+export const AccountProof = struct({ address, afterBucket: optional(struct({ bucket: u32, descriptorProof: DescriptorProof })), trieProof: boundedBytes(16384) });
 export type AccountProof = Decoded<typeof AccountProof>;
 
 const QuorumSignature = struct({ signers: bitmap, signature: blsSignature });

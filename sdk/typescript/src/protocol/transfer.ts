@@ -24,11 +24,18 @@ export function deriveTestAccountSeed(index: number | bigint): Uint8Array {
   return sha256(concatBytes(encodeText('bucketchain/v1/test-account\0'), encode(u64, BigInt(index))));
 }
 
+const builtInSigners = new WeakSet<Signer>();
+
+/** Reports whether `signer` comes from `createSigner`, so that its signatures need no check. */
+export const isBuiltInSigner = (signer: Signer): boolean => builtInSigners.has(signer);
+
 /** Returns a signer that holds a copy of `seed` in memory. */
 export function createSigner(seed: Uint8Array): Signer {
   requireCondition(seed.length === 32, 'invalid_argument', `seed must have 32 bytes, got ${seed.length}`);
   const secretKey = Uint8Array.from(seed);
-  return { publicKey: bytesToHex(ed25519.getPublicKey(secretKey)), signMessage: (message) => ed25519.sign(message, secretKey) };
+  const signer: Signer = { publicKey: bytesToHex(ed25519.getPublicKey(secretKey)), signMessage: (message) => ed25519.sign(message, secretKey) };
+  builtInSigners.add(signer);
+  return signer;
 }
 
 /** Signs a transfer from `signer` for the chain `chainId`. */
@@ -53,8 +60,13 @@ export function findAmountFault({ parameters }: Chain, amount: bigint, fee: bigi
 export function verifyTransfer(chain: Chain, transfer: Transfer): Hex {
   const fault = findAmountFault(chain, transfer.amount, transfer.fee);
   requireValid(fault === undefined, fault ?? '');
-  const id = computeTransferId(chain.id, transfer);
-  verifyEd25519(transfer.senderKey, buildMessage('transfer', chain.id, id), transfer.signature);
+  return verifyTransferSignature(chain.id, transfer);
+}
+
+/** Returns the transfer's ID, or throws `invalid_proof` unless it is signed for the chain `chainId`. */
+export function verifyTransferSignature(chainId: Hex, transfer: Transfer): Hex {
+  const id = computeTransferId(chainId, transfer);
+  verifyEd25519(transfer.senderKey, buildMessage('transfer', chainId, id), transfer.signature);
   return id;
 }
 

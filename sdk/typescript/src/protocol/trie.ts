@@ -1,6 +1,7 @@
 // Multiproofs of docs/state-trie.md.
 import type { Hex } from '../bytes.ts';
 import { getElement, requireValid } from '../errors.ts';
+import { decodeAddress, type Address } from './address.ts';
 import { encode, hash, MAX_U64, Reader, u64 } from './codec.ts';
 import { hashPair, hashTagged, ZERO_HASH } from './hashes.ts';
 
@@ -22,7 +23,7 @@ export interface PartialState {
 }
 
 /** Returns the trie key of `address`. */
-export const deriveTrieKey = (address: Hex): Hex => hashTagged('trieKey', address);
+export const deriveTrieKey = (address: Address): Hex => hashTagged('trieKey', decodeAddress(address));
 
 function getBit(key: Hex, depth: number): number {
   return (parseInt(key.charAt(depth >> 2), 16) >> (3 - (depth & 3))) & 1;

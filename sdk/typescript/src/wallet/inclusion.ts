@@ -1,10 +1,10 @@
 // The requests that a wallet makes to checkers when producers do not serve it.
 import { encodeBase64, type Hex } from '../bytes.ts';
-import { decodeField, verifyAccountAnswer, verifyTransactionAnswer } from '../client/answers.ts';
+import { decodeField, readAccount, verifyTransactionAnswer } from '../client/answers.ts';
 import type { Endpoint } from '../client/endpoint.ts';
 import { requestWithFailover } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { requireCondition, requireValid } from '../errors.ts';
+import { requireValid } from '../errors.ts';
 import { encode, MAX_U64 } from '../protocol/codec.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import { verifyInclusionList, type VerifiedInclusionList } from '../protocol/lists.ts';
@@ -12,17 +12,17 @@ import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountProof, Certificate, InclusionList, Transfer } from '../protocol/structures.ts';
 import { signTransfer, type Signer } from '../protocol/transfer.ts';
 
-/** Returns a `timeout` for a long poll of about `blockCount` blocks, within the server's limit. */
-export function computeWaitMs({ chain }: LightClient, blockCount: number): number {
-  return Math.min(blockCount * Math.max(chain.parameters.blockIntervalMs, 200), 30_000);
-}
+/** The longest wait that a server accepts. */
+export const MAX_SERVER_WAIT_MS = 30_000;
 
-/** A list resolves within 4 blocks. */
-export const LIST_WAIT_BLOCK_COUNT = 6;
+/** Returns the `timeout` of a long poll of 6 blocks. A list resolves within 4. */
+function computeWaitMs({ chain }: LightClient): number {
+  return Math.min(6 * Math.max(chain.parameters.blockIntervalMs, 200), MAX_SERVER_WAIT_MS);
+}
 
 /** Returns a verified inclusion list that holds `transfer`. `funds`, the sender's account, gives it priority when lists are full. */
 export async function requestInclusionList(client: LightClient, checker: Endpoint, transfer: Transfer, funds?: VerifiedAccount, signal?: AbortSignal): Promise<VerifiedInclusionList> {
-  const waitMs = computeWaitMs(client, LIST_WAIT_BLOCK_COUNT);
+  const waitMs = computeWaitMs(client);
   const body = {
     transaction: encodeBase64(encode(Transfer, transfer)),
     ...(funds && { funds_certificate: encodeBase64(encode(Certificate, funds.block.certificate)), funds_proof: encodeBase64(encode(AccountProof, funds.proof)) }),
@@ -36,7 +36,7 @@ export async function requestInclusionList(client: LightClient, checker: Endpoin
 
 /** Waits for the receipt of a transfer that `checker` listed. */
 export async function waitForListedReceipt(client: LightClient, checker: Endpoint, id: Hex, signal?: AbortSignal): Promise<VerifiedReceipt | undefined> {
-  const waitMs = computeWaitMs(client, LIST_WAIT_BLOCK_COUNT);
+  const waitMs = computeWaitMs(client);
   return verifyTransactionAnswer(client.verifier, await checker.requestJson(`/v1/transactions/${id}?wait=final&timeout=${waitMs}ms`, { signal, extraTimeoutMs: waitMs }), id);
 }
 
@@ -51,8 +51,6 @@ export async function readAccountThroughCheckers(client: LightClient, signer: Si
   return requestWithFailover([client.checkers], async (checker) => {
     await requestInclusionList(client, checker, probe);
     await waitForListedReceipt(client, checker, computeTransferId(chain.id, probe));
-    const account = await verifyAccountAnswer(client.verifier, await checker.requestJson(`/v1/accounts/${address}`), address);
-    requireCondition(account.number >= latestHeader.number, 'stale', `the account is of number ${account.number}, expected at least ${latestHeader.number}`);
-    return account;
+    return readAccount(client.verifier, checker, address, latestHeader.number);
   });
 }

@@ -1,46 +1,48 @@
 // The proofs that end a payment. A server's refusal is never one: the transfer may have reached another node.
-import { decodeTransactionList, verifyReceipt } from '../client/answers.ts';
-import { getField, type Endpoint } from '../client/endpoint.ts';
-import { requestWithFailover } from '../client/failover.ts';
-import type { LightClient } from '../client/light-client.ts';
-import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
+import { convertFailure } from '../errors.ts';
+import type { Chain } from '../protocol/chain.ts';
+import { computeTransferId } from '../protocol/hashes.ts';
 import { isProvablyExpired, type VerifiedAccount, type VerifiedReceipt } from '../protocol/receipt.ts';
-import type { Transfer } from '../protocol/structures.ts';
-import type { Outcome, PaymentRecord } from './payment-store.ts';
+import { deriveReference, splitMemo } from '../protocol/reference.ts';
+import { verifyTransferSignature } from '../protocol/transfer.ts';
+import { GAP_KEY_PREFIX, NO_REQUEUE_FLAGS, type PaymentRecord, type PaymentTerms } from './records.ts';
 
-const SEARCH_PAGE_LENGTH = 50;
-const MAX_SEARCH_PAGE_COUNT = 20;
-
-/** Returns the outcome that `receipt` proves for a payment, if any. */
-export function deriveReceiptOutcome({ chainId, transfer }: PaymentRecord, receipt: VerifiedReceipt | undefined): Outcome | undefined {
-  if (!receipt || receipt.result === 'skipped' || receipt.transfer.senderKey !== transfer.senderKey || receipt.transfer.nonce !== transfer.nonce) return undefined;
-  if (receipt.id !== computeTransferId(chainId, transfer)) return { kind: 'replaced', receipt: receipt.bytes };
-  return { kind: receipt.result === 'executed' ? 'final' : 'failed', receipt: receipt.bytes };
+/** Returns the closed payment of an executed or failed transfer. A receipt has neither its idempotency key nor its signature. */
+export function convertReceipt({ block, transfer, result, bytes }: VerifiedReceipt): PaymentRecord {
+  const outcome = { kind: result === 'executed' ? 'final' : 'failed', receipt: bytes } as const;
+  return { idempotencyKey: '', chainId: block.header.chainId, transfer: { ...transfer, signature: new Uint8Array(64) }, deadline: undefined, outcome, ...NO_REQUEUE_FLAGS };
 }
 
-/** Returns the outcome that the sender's account proves for a payment, if any. */
-export async function deriveAccountOutcome(client: LightClient, { chainId, transfer }: PaymentRecord, sender: VerifiedAccount): Promise<Outcome | undefined> {
-  const isCurrentChain = chainId === client.chain.id;
-  // A transfer of a predecessor chain is invalid on this one, and nonces carry over. A successor's may still execute.
-  if (!isCurrentChain) await client.verifier.checkStoredChain();
-  const isExpired = isCurrentChain ? isProvablyExpired(transfer, sender) : sender.nonce <= transfer.nonce;
-  return isExpired ? { kind: 'expired', receipt: undefined } : undefined;
+/** Returns `record` with the outcome that `receipt` proves, if any. A transfer with the same reference is the same payment, signed elsewhere. */
+export function resolvePayment(record: PaymentRecord, receipt: VerifiedReceipt): PaymentRecord | undefined {
+  const { idempotencyKey, chainId, transfer } = record;
+  if (receipt.result === 'skipped' || receipt.transfer.senderKey !== transfer.senderKey) return undefined;
+  const proven = convertReceipt(receipt);
+  if (receipt.id === computeTransferId(chainId, transfer)) return { ...record, outcome: proven.outcome };
+  const hasSameNonce = receipt.transfer.nonce === transfer.nonce;
+  const hasSameReference = receipt.reference === deriveReference(transfer.senderKey, idempotencyKey);
+  if (hasSameReference && (hasSameNonce || receipt.result === 'executed')) return { ...proven, idempotencyKey };
+  if (!hasSameNonce) return undefined;
+  requireIntactRecord(record);
+  return { ...record, outcome: { kind: 'replaced', receipt: receipt.bytes } };
 }
 
-async function searchHistory(client: LightClient, endpoint: Endpoint, { senderKey, nonce }: Transfer, signal: AbortSignal): Promise<VerifiedReceipt | undefined> {
-  let cursor: unknown = '';
-  for (let pageCount = 0; pageCount < MAX_SEARCH_PAGE_COUNT && typeof cursor === 'string'; pageCount++) {
-    const json = await endpoint.requestJson(`/v1/accounts/${deriveAddress(senderKey)}/transactions?limit=${SEARCH_PAGE_LENGTH}&cursor=${encodeURIComponent(cursor)}`, { signal });
-    // Only the match is verified: each other certificate would cost a pairing.
-    const match = decodeTransactionList(json, SEARCH_PAGE_LENGTH).find(({ proof }) => proof.result !== 'skipped' && proof.transfer.senderKey === senderKey && proof.transfer.nonce === nonce);
-    if (match) return verifyReceipt(client.verifier, match);
-    cursor = getField(json, 'next_cursor');
-  }
-  return undefined;
+/** Reports whether the `sender` account on `chain` proves that a payment never executed and never can. */
+export function isExpired(chain: Chain, record: PaymentRecord, sender: VerifiedAccount): boolean {
+  // A transfer of a predecessor chain is invalid on this one, and nonces carry over.
+  const isProven = record.chainId === chain.id ? isProvablyExpired(record.transfer, sender) : sender.nonce <= record.transfer.nonce;
+  if (isProven) requireIntactRecord(record);
+  return isProven;
 }
 
-/** Looks for the transfer that consumed a payment's nonce. It may be the payment itself. */
-export async function findNonceOutcome(client: LightClient, record: PaymentRecord, signal: AbortSignal): Promise<Outcome | undefined> {
-  const ownOutcome = deriveReceiptOutcome(record, await client.getReceipt(computeTransferId(record.chainId, record.transfer), signal));
-  return ownOutcome ?? deriveReceiptOutcome(record, await requestWithFailover([client.producers], (endpoint) => searchHistory(client, endpoint, record.transfer, signal), { isSufficient: Boolean }));
+/** Returns the terms to sign again if `closed` provably never executes only because the device was offline or its nonce was outdated. */
+export function getRetryTerms(chain: Chain, closed: PaymentRecord): PaymentTerms | undefined {
+  const { idempotencyKey, chainId, transfer: { recipient, amount, fee, memo }, outcome, isNewKey, isReceived, hasCachedNonce } = closed;
+  const isRetryable = (outcome?.kind === 'expired' && !isReceived) || (outcome?.kind === 'replaced' && hasCachedNonce);
+  return isRetryable && chainId === chain.id && !idempotencyKey.startsWith(GAP_KEY_PREFIX) ? { idempotencyKey, recipient, amount, fee, memo: splitMemo(memo).memo, allowHighFee: true, isNewKey } : undefined;
+}
+
+/** The verdict that a transfer cannot execute holds only if the record has the fields that were signed. */
+function requireIntactRecord({ idempotencyKey, chainId, transfer }: PaymentRecord): void {
+  convertFailure('invalid_storage', `the stored payment ${JSON.stringify(idempotencyKey)} is damaged`, () => verifyTransferSignature(chainId, transfer));
 }

@@ -1,160 +1,197 @@
 // A wallet's durable state. The invariant that prevents double payments: an idempotency key is bound to one signed
-// transfer, in storage, before that transfer leaves the device, and the binding is never replaced.
+// transfer, in storage, before that transfer leaves the device, and only a proof ends the binding.
 import { sha256 } from '@noble/hashes/sha2.js';
-import { bytesToHex, decodeText, encodeText, equalBytes, type Hex } from '../bytes.ts';
-import { StoredValue, type KeyValueStorage } from '../client/storage.ts';
+import { bytesToHex, encodeText, equalBytes, type Hex } from '../bytes.ts';
+import type { LightClient } from '../client/light-client.ts';
+import { StoredValue } from '../client/storage.ts';
 import { requireCondition } from '../errors.ts';
-import { boundedBytes, enumeration, hash, list, mapCodec, optional, struct, u64, type Decoded } from '../protocol/codec.ts';
-import { Transfer } from '../protocol/structures.ts';
+import { convertAddressToHex } from '../protocol/address.ts';
+import { deriveAddress } from '../protocol/hashes.ts';
+import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
+import { deriveReference } from '../protocol/reference.ts';
+import { addNonce, hasNonce } from './nonce-set.ts';
+import { convertReceipt, getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
+import { decodeVersion1Record, decodeVersion1State, EMPTY_STATE, GAP_KEY_PREFIX, MAX_OPEN_PAYMENT_COUNT, PaymentRecord, WalletState, type PaymentTerms } from './records.ts';
 
-/** The most UTF-8 bytes in an idempotency key. */
-export const MAX_IDEMPOTENCY_KEY_SIZE = 256;
-const MAX_OPEN_PAYMENT_COUNT = 256;
+/** Returns the open payment of `terms`. */
+type SignPayment = (terms: PaymentTerms, nonce: bigint) => Promise<PaymentRecord>;
 
-/** Starts the key of a transfer of 1 to the wallet's own account, which takes an expired transfer's nonce so that later ones can execute. */
-export const GAP_KEY_PREFIX = 'nonce-gap/';
-
-const Outcome = struct({
-  kind: enumeration(['final', 'failed', 'replaced', 'expired']),
-  /** The encoded receipt. For `replaced` it is that of the other transfer. */
-  receipt: optional(boundedBytes(1 << 20)),
-});
-/** The proven end of a payment. */
-export type Outcome = Decoded<typeof Outcome>;
-
-const PaymentRecord = struct({
-  idempotencyKey: mapCodec(boundedBytes(MAX_IDEMPOTENCY_KEY_SIZE), (bytes) => decodeText(bytes) ?? '', encodeText),
-  chainId: hash,
-  transfer: Transfer,
-  /** The deadline of the newest verified inclusion list that has not resolved as `skipped`. */
-  deadline: optional(u64),
-  outcome: optional(Outcome),
-});
-/** One payment. It is open until it has an outcome. */
-export type PaymentRecord = Decoded<typeof PaymentRecord>;
-
-/** Open payments share one value with `minNonce`, so that one atomic write reserves a nonce and binds its key. */
-const WalletState = struct({ minNonce: optional(u64), openPayments: list(PaymentRecord, MAX_OPEN_PAYMENT_COUNT) });
-type WalletState = Decoded<typeof WalletState>;
-
-/** A forgotten key may belong to a new transfer while a call still delivers the old one. */
-function isSamePayment(left: PaymentRecord, right: PaymentRecord): boolean {
-  return left.idempotencyKey === right.idempotencyKey && equalBytes(left.transfer.signature, right.transfer.signature);
-}
-
-function raiseMinNonce(state: WalletState, nonce: bigint): WalletState {
-  return state.minNonce !== undefined && state.minNonce >= nonce ? state : { ...state, minNonce: nonce };
-}
-
-/** Returns the lowest nonce that is neither used nor reserved. */
-function findFreeNonce({ minNonce, openPayments }: WalletState): bigint {
+/** Yields the nonces that are neither used nor reserved, in ascending order. */
+function* generateFreeNonces({ accountNonce, openPayments }: WalletState): Generator<bigint, never> {
   const reservedNonces = new Set(openPayments.map(({ transfer }) => transfer.nonce));
-  let nonce = minNonce ?? 0n;
-  while (reservedNonces.has(nonce)) nonce++;
-  return nonce;
+  for (let nonce = accountNonce ?? 0n; ; nonce++) if (!reservedNonces.has(nonce)) yield nonce;
 }
 
-/** Every operation reads the storage under a lock, so instances on one storage object agree. */
+/** Every operation reads the storage under a lock, so all instances on one store agree. */
 export class PaymentStore {
-  private readonly storage: KeyValueStorage;
+  private readonly client: LightClient;
+  private readonly senderKey: Hex;
   private readonly key: string;
   private readonly state: StoredValue<WalletState>;
 
-  constructor(storage: KeyValueStorage, storagePrefix: string, address: Hex) {
-    this.storage = storage;
-    this.key = `${storagePrefix}wallet/${address}`;
-    this.state = new StoredValue(storage, this.key, WalletState);
+  constructor(client: LightClient, senderKey: Hex) {
+    this.client = client;
+    this.senderKey = senderKey;
+    this.key = `${client.storagePrefix}wallet/${convertAddressToHex(deriveAddress(senderKey))}`;
+    this.state = new StoredValue(client.storage, this.key, WalletState, decodeVersion1State);
   }
 
-  findPayment(idempotencyKey: string): Promise<PaymentRecord | undefined> {
-    return this.withState((state) => this.findInState(state, idempotencyKey));
+  readState(): Promise<WalletState> {
+    return this.withState((state) => Promise.resolve(state));
   }
 
-  /** Returns the open payments in nonce order. */
-  listOpenPayments(): Promise<PaymentRecord[]> {
-    return this.withState(({ openPayments }) => Promise.resolve(openPayments.sort((left, right) => Number(left.transfer.nonce - right.transfer.nonce))));
-  }
-
-  /** Reports whether the account's nonce has ever been proven. */
-  hasAccountNonce(): Promise<boolean> {
-    return this.withState(({ minNonce }) => Promise.resolve(minNonce !== undefined));
-  }
-
-  /** Records that the account's nonce is at least `nonce`. */
-  saveAccountNonce(nonce: bigint): Promise<void> {
+  /** Returns the signed or queued payment of each key, or undefined. */
+  findPayments(idempotencyKeys: string[]): Promise<(PaymentRecord | PaymentTerms | undefined)[]> {
     return this.withState(async (state) => {
-      const raised = raiseMinNonce(state, nonce);
-      if (raised !== state) await this.state.write(raised);
+      const records = await this.findInState(state, idempotencyKeys);
+      return idempotencyKeys.map((key, index) => records[index] ?? state.queuedPayments.find(({ idempotencyKey }) => idempotencyKey === key));
     });
   }
 
-  /** Returns the payment of `idempotencyKey`. If there is none, it signs and stores one with the lowest nonce that is neither used nor reserved. */
-  openPayment(idempotencyKey: string, chainId: Hex, signWithNonce: (nonce: bigint) => Promise<Transfer>): Promise<PaymentRecord> {
+  /**
+   * Signs and stores, with the lowest free nonces, each of `payments` whose key has no transfer. With `source` `new` the key
+   * must not be in the queue, and with `queue` it must still be there. Without `signPayment` it queues them instead.
+   */
+  addPayments(payments: PaymentTerms[], source: 'new' | 'queue', signPayment?: SignPayment): Promise<void> {
     return this.withState(async (state) => {
-      const existing = await this.findInState(state, idempotencyKey);
-      if (existing) return existing;
-      requireCondition(state.openPayments.length < MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet has ${MAX_OPEN_PAYMENT_COUNT} open payments`);
-      return this.addPayment(state, idempotencyKey, chainId, await signWithNonce(findFreeNonce(state)));
+      const queue = new Map(state.queuedPayments.map((terms) => [terms.idempotencyKey, terms]));
+      const records = await this.findInState(state, payments.map(({ idempotencyKey }) => idempotencyKey));
+      const nonces = generateFreeNonces(state);
+      const openPayments = [...state.openPayments];
+      for (const [index, requested] of payments.entries()) {
+        const queued = queue.get(requested.idempotencyKey);
+        if (Boolean(queued) !== (source === 'queue')) continue;
+        queue.delete(requested.idempotencyKey);
+        if (records[index]) continue;
+        requireCondition(openPayments.length + queue.size < MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet would have more than ${MAX_OPEN_PAYMENT_COUNT} open payments`);
+        if (signPayment) openPayments.push(await signPayment(queued ?? requested, nonces.next().value));
+        else queue.set(requested.idempotencyKey, requested);
+      }
+      if (openPayments.length !== state.openPayments.length || queue.size !== state.queuedPayments.length) await this.state.write({ ...state, openPayments, queuedPayments: [...queue.values()] });
     });
   }
 
-  /** Signs and stores a payment for the lowest free nonce if `blocked` is open and waits for it. Reports whether it did. */
-  fillNonceGap(blocked: PaymentRecord, signWithNonce: (nonce: bigint) => Promise<Transfer>): Promise<boolean> {
+  /** Signs and stores a payment for each free nonce that blocks an app's unexpired payment, and returns the open payments. */
+  fillNonceGaps(signPayment: SignPayment): Promise<PaymentRecord[]> {
+    const { chain, latestHeader } = this.client;
     return this.withState(async (state) => {
-      const nonce = findFreeNonce(state);
-      const { openPayments } = state;
-      if (nonce > blocked.transfer.nonce || openPayments.length >= MAX_OPEN_PAYMENT_COUNT || !openPayments.some((other) => isSamePayment(other, blocked))) return false;
-      const transfer = await signWithNonce(nonce);
-      await this.addPayment(state, `${GAP_KEY_PREFIX}${nonce}/${transfer.expiry}`, blocked.chainId, transfer);
-      return true;
+      const blocked = state.openPayments.filter(({ idempotencyKey, chainId, transfer }) => chainId === chain.id && transfer.expiry > latestHeader.number && !idempotencyKey.startsWith(GAP_KEY_PREFIX));
+      const openPayments = [...state.openPayments];
+      for (const nonce of generateFreeNonces(state)) {
+        if (openPayments.length === MAX_OPEN_PAYMENT_COUNT || !blocked.some(({ transfer }) => transfer.nonce > nonce)) break;
+        const terms = { idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${latestHeader.number}`, recipient: deriveAddress(this.senderKey), amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array(), allowHighFee: false, isNewKey: true };
+        openPayments.push(await signPayment(terms, nonce));
+      }
+      if (openPayments.length > state.openPayments.length) await this.state.write({ ...state, openPayments });
+      return openPayments;
     });
   }
 
-  /** Replaces the record of a payment, if that is still open. */
-  updatePayment(record: PaymentRecord): Promise<void> {
-    return this.withState((state) => {
-      const openPayments = state.openPayments.map((other) => (isSamePayment(other, record) ? record : other));
-      return this.state.write({ ...state, openPayments });
+  /** Applies `change` to each of `records` that is still open. */
+  updatePayments(records: PaymentRecord[], change: Partial<Pick<PaymentRecord, 'deadline' | 'isReceived'>>): Promise<void> {
+    const signatures = new Map(records.map(({ idempotencyKey, transfer }) => [idempotencyKey, transfer.signature]));
+    // A forgotten key may belong to a new transfer while a call still delivers the old one.
+    const isSelected = ({ idempotencyKey, transfer }: PaymentRecord) => equalBytes(transfer.signature, signatures.get(idempotencyKey) ?? new Uint8Array());
+    const needsChange = (record: PaymentRecord) => isSelected(record) && Object.entries(change).some(([name, value]) => record[name as keyof typeof change] !== value);
+    return this.withState(async (state) => {
+      if (state.openPayments.some(needsChange)) await this.state.write({ ...state, openPayments: state.openPayments.map((record) => (needsChange(record) ? { ...record, ...change } : record)) });
     });
   }
 
-  /** Stores an outcome, and only then releases the payment's nonce. It writes nothing if the payment is already closed. */
-  closePayment(record: PaymentRecord, outcome: Outcome): Promise<PaymentRecord> {
+  /** Closes the payments that `receipts` resolve, and records the account's other transfers by reference. */
+  async saveReceipts(receipts: VerifiedReceipt[]): Promise<void> {
+    if (receipts.length === 0) return;
     return this.withState(async (state) => {
-      const closed = { ...record, outcome };
-      const openPayments = state.openPayments.filter((other) => !isSamePayment(other, record));
-      if (openPayments.length === state.openPayments.length) return closed;
-      // No app repeats the key of a payment that fills a gap, so it needs no record.
-      if (!record.idempotencyKey.startsWith(GAP_KEY_PREFIX)) await this.getClosedPayment(record.idempotencyKey).write(closed);
-      await this.state.write({ ...(outcome.kind === 'expired' ? state : raiseMinNonce(state, record.transfer.nonce + 1n)), openPayments });
-      return closed;
+      let { accountNonce, knownNonces } = state;
+      const openPayments = new Set(state.openPayments);
+      const queuedPayments = [...state.queuedPayments];
+      const importedReferences = new Set<Hex>();
+      const paymentsByNonce = new Map(state.openPayments.map((record) => [record.transfer.nonce, record]));
+      const paymentsByReference = new Map(state.openPayments.map((record) => [deriveReference(this.senderKey, record.idempotencyKey), record]));
+      for (const receipt of receipts) {
+        const { reference, result, transfer: { senderKey, nonce } } = receipt;
+        if (senderKey !== this.senderKey || result === 'skipped' || (hasNonce(knownNonces, nonce) && !paymentsByNonce.has(nonce))) continue;
+        const sameIntent = reference === undefined ? undefined : paymentsByReference.get(reference);
+        if (reference !== undefined && !(sameIntent && openPayments.has(sameIntent))) {
+          const stored = this.getClosedPayment(reference);
+          importedReferences.add(reference);
+          if ((await stored.read())?.outcome?.kind !== 'final') await stored.write(convertReceipt(receipt));
+        }
+        for (const record of [sameIntent, paymentsByNonce.get(nonce)]) {
+          const closed = record && openPayments.has(record) && resolvePayment(record, receipt);
+          if (closed && openPayments.delete(record)) await this.closePayment(closed, queuedPayments);
+        }
+        knownNonces = addNonce(knownNonces, nonce);
+        if (nonce >= (accountNonce ?? 0n)) accountNonce = nonce + 1n;
+      }
+      const isUnpaid = ({ idempotencyKey }: PaymentTerms) => !importedReferences.has(deriveReference(this.senderKey, idempotencyKey));
+      await this.state.write({ accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid) });
+    });
+  }
+
+  /** Records the nonce of the wallet's `account`, and closes the payments that it proves expired. */
+  saveAccount(account: VerifiedAccount): Promise<void> {
+    const { chain, verifier } = this.client;
+    return this.withState(async (state) => {
+      // A proof of the newest verified block overrides the stored nonce, whatever that is.
+      const isNewest = account.number >= (await verifier.readStoredNumber());
+      const accountNonce = isNewest || account.nonce >= (state.accountNonce ?? 0n) ? account.nonce : state.accountNonce;
+      const expired = new Set(state.openPayments.filter((record) => isExpired(chain, record, account)));
+      const queuedPayments = [...state.queuedPayments];
+      for (const record of expired) await this.closePayment({ ...record, outcome: { kind: 'expired', receipt: undefined } }, queuedPayments);
+      if (expired.size > 0 || accountNonce !== state.accountNonce) await this.state.write({ ...state, accountNonce, queuedPayments, openPayments: state.openPayments.filter((record) => !expired.has(record)) });
+    });
+  }
+
+  /** Removes a queued payment, and reports whether it was queued. */
+  dequeuePayment(idempotencyKey: string): Promise<boolean> {
+    return this.withState(async (state) => {
+      const queuedPayments = state.queuedPayments.filter((terms) => terms.idempotencyKey !== idempotencyKey);
+      if (queuedPayments.length === state.queuedPayments.length) return false;
+      await this.state.write({ ...state, queuedPayments });
+      // Another device may have paid it.
+      return !(await this.findInState(state, [idempotencyKey]))[0];
     });
   }
 
   /** Removes a closed payment. */
   removePayment(idempotencyKey: string): Promise<void> {
-    return this.withState(({ openPayments }) => {
-      requireCondition(!openPayments.some((record) => record.idempotencyKey === idempotencyKey), 'invalid_argument', `payment ${JSON.stringify(idempotencyKey)} is open`);
-      return this.getClosedPayment(idempotencyKey).remove();
+    return this.withState(async ({ openPayments, queuedPayments }) => {
+      requireCondition(![...openPayments, ...queuedPayments].some((record) => record.idempotencyKey === idempotencyKey), 'invalid_argument', `payment ${JSON.stringify(idempotencyKey)} is open`);
+      for (const stored of this.listClosedValues(idempotencyKey)) await stored.remove();
     });
   }
 
-  private async addPayment(state: WalletState, idempotencyKey: string, chainId: Hex, transfer: Transfer): Promise<PaymentRecord> {
-    const record = { idempotencyKey, chainId, transfer, deadline: undefined, outcome: undefined };
-    await this.state.write({ ...state, openPayments: [...state.openPayments, record] });
-    return record;
+  /** A closed payment is written before the state releases its nonce. After a crash between the two the open record wins, so that it is closed again. */
+  private findInState({ openPayments }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
+    const paymentsByKey = new Map(openPayments.map((record) => [record.idempotencyKey, record]));
+    return Promise.all(idempotencyKeys.map(async (idempotencyKey) => {
+      let record = paymentsByKey.get(idempotencyKey);
+      if (record) return record;
+      for (const stored of this.listClosedValues(idempotencyKey)) record ??= await stored.read();
+      requireCondition(!record?.idempotencyKey || record.idempotencyKey === idempotencyKey, 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
+      return record && { ...record, idempotencyKey };
+    }));
   }
 
-  /** A crash in `closePayment` leaves a payment both open and closed. The open record wins, so that it is closed again. */
-  private async findInState({ openPayments }: WalletState, idempotencyKey: string): Promise<PaymentRecord | undefined> {
-    return openPayments.find((record) => record.idempotencyKey === idempotencyKey) ?? this.getClosedPayment(idempotencyKey).read();
+  /** Stores a record with its outcome, or appends its retry to `queuedPayments`. */
+  private async closePayment(record: PaymentRecord, queuedPayments: PaymentTerms[]): Promise<void> {
+    const retryTerms = getRetryTerms(this.client.chain, record);
+    if (retryTerms) queuedPayments.push(retryTerms);
+    // No app repeats the key of a payment that fills a gap.
+    else if (!record.idempotencyKey.startsWith(GAP_KEY_PREFIX)) await this.getClosedPayment(deriveReference(this.senderKey, record.idempotencyKey)).write(record);
   }
 
-  private getClosedPayment(idempotencyKey: string): StoredValue<PaymentRecord> {
-    return new StoredValue(this.storage, `${this.key}/${bytesToHex(sha256(encodeText(idempotencyKey)))}`, PaymentRecord);
+  /** Storage version 1 names a closed payment by the hash of its key. */
+  private listClosedValues(idempotencyKey: string): StoredValue<PaymentRecord>[] {
+    return [deriveReference(this.senderKey, idempotencyKey), bytesToHex(sha256(encodeText(idempotencyKey)))].map((name) => this.getClosedPayment(name));
+  }
+
+  private getClosedPayment(name: Hex): StoredValue<PaymentRecord> {
+    return new StoredValue(this.client.storage, `${this.key}/${name}`, PaymentRecord, decodeVersion1Record);
   }
 
   private withState<T>(operation: (state: WalletState) => Promise<T>): Promise<T> {
-    return this.state.runExclusive(async () => operation((await this.state.read()) ?? { minNonce: undefined, openPayments: [] }));
+    return this.state.runExclusive(async () => operation((await this.state.read()) ?? EMPTY_STATE));
   }
 }

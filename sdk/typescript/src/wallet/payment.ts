@@ -1,73 +1,70 @@
-import { equalBytes, encodeText, parseHash, type Hex } from '../bytes.ts';
-import { encodeMemo } from '../client/light-client.ts';
-import { requireCondition } from '../errors.ts';
-import type { Chain } from '../protocol/chain.ts';
+import type { Hex } from '../bytes.ts';
+import type { LightClient } from '../client/light-client.ts';
+import { hasErrorCode, requireCondition } from '../errors.ts';
+import type { Address } from '../protocol/address.ts';
 import { computeTransferId } from '../protocol/hashes.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
-import { MAX_MEMO_SIZE, type Transfer } from '../protocol/structures.ts';
-import { findAmountFault } from '../protocol/transfer.ts';
-import type { Progress } from './delivery.ts';
-import { GAP_KEY_PREFIX, MAX_IDEMPOTENCY_KEY_SIZE } from './payment-store.ts';
-
-/** What to pay. */
-export interface PaymentRequest {
-  /** The app's name for this payment, such as an order ID. One key moves money at most once. */
-  idempotencyKey: string;
-  recipient: Hex;
-  amount: bigint;
-  /** Default: the chain's `min_fee`. */
-  fee?: bigint;
-  /** Public, and at most 256 bytes. */
-  memo?: string | Uint8Array;
-}
+import { splitMemo } from '../protocol/reference.ts';
+import type { Transfer } from '../protocol/structures.ts';
+import { resolvePayment } from './outcome.ts';
+import type { PaymentRecord, PaymentTerms } from './records.ts';
 
 /**
  * `final`, `failed`, `expired` and `replaced` are proven and permanent; only after the last three is it safe to pay again under a new key.
- * A payment that is `pending`, `listed` or `halted` may still execute. One that is `unresolved` may have: its nonce is used,
- * and no endpoint proves by which transfer.
+ * A payment that is `queued`, `pending`, `listed` or `halted` may still execute. One that is `unresolved` may have: its nonce is used,
+ * and no endpoint proves by which transfer. One that is `unsent` is not stored and will not execute.
  */
-export type PaymentState = 'pending' | 'listed' | 'halted' | 'final' | 'failed' | 'expired' | 'replaced' | 'unresolved';
+export type PaymentState = 'queued' | 'unsent' | 'pending' | 'listed' | 'halted' | 'final' | 'failed' | 'expired' | 'replaced' | 'unresolved';
 
 /** A payment at one moment. */
 export interface Payment {
   readonly idempotencyKey: string;
-  readonly id: Hex;
-  readonly transfer: Transfer;
+  readonly recipient: Address;
+  readonly amount: bigint;
+  /** Without the reference. */
+  readonly memo: Uint8Array;
   readonly state: PaymentState;
-  /** The proof of `final` or `failed`. For `replaced` it is that of the transfer that used the nonce. A predecessor chain's payment has none. */
+  /** A `queued` or `unsent` payment has no ID, reference or transfer. */
+  readonly id?: Hex;
+  readonly reference?: Hex;
+  /** Its signature is zero if another device signed it. */
+  readonly transfer?: Transfer;
+  /** The proof of `final` or `failed`. For `replaced` it is that of the transfer that used the nonce. It needs the genesis of the payment's chain. */
   readonly receipt?: VerifiedReceipt;
   /** The number by which a verified inclusion list puts the transfer in a final block. */
   readonly deadline?: bigint;
-  /** The last obstacle, for logs. It may quote a server. */
+  /** The last failure, for logs. It may quote a server. */
   readonly detail?: string;
 }
 
-/** The fields of a transfer that a request fixes. */
-export type PaymentTerms = Pick<Transfer, 'recipient' | 'amount' | 'fee' | 'memo'>;
-
-/** Returns the terms of `request`, or throws `invalid_argument`. */
-export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee = chain.parameters.minFee, memo = '' }: PaymentRequest): PaymentTerms {
-  const keySize = typeof idempotencyKey === 'string' ? encodeText(idempotencyKey).length : 0;
-  requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
-  requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
-  requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
-  const fault = findAmountFault(chain, amount, fee);
-  requireCondition(fault === undefined, 'invalid_argument', fault ?? '');
-  requireCondition(typeof memo === 'string' || ArrayBuffer.isView(memo), 'invalid_argument', `memo must be a string or a Uint8Array, got ${typeof memo}`);
-  const memoBytes = Uint8Array.from(encodeMemo(memo));
-  requireCondition(memoBytes.length <= MAX_MEMO_SIZE, 'invalid_argument', `memo has ${memoBytes.length} bytes, the limit is ${MAX_MEMO_SIZE}`);
-  return { recipient: parseHash(recipient, 'recipient'), amount, fee, memo: memoBytes };
+async function verifyOutcome(client: LightClient, record: PaymentRecord): Promise<VerifiedReceipt | undefined> {
+  const { idempotencyKey, chainId, outcome } = record;
+  if (!outcome?.receipt) return undefined;
+  let receipt: VerifiedReceipt | undefined;
+  try {
+    receipt = await client.verifyReceipt(outcome.receipt);
+  } catch (error) {
+    if (chainId !== client.chain.id && hasErrorCode(error, 'wrong_chain')) return undefined;
+    if (!hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'wrong_chain')) throw error;
+  }
+  requireCondition(receipt && resolvePayment(record, receipt)?.outcome?.kind === outcome.kind, 'invalid_storage', `the stored receipt of ${JSON.stringify(idempotencyKey)} does not prove the state ${outcome.kind}`);
+  return receipt;
 }
 
-/** Throws `idempotency_conflict` unless a stored transfer pays what `terms` ask for. The fee may differ. */
-export function requireSameTerms(idempotencyKey: string, transfer: Transfer, terms: PaymentTerms): void {
-  const isSame = transfer.recipient === terms.recipient && transfer.amount === terms.amount && equalBytes(transfer.memo, terms.memo);
-  requireCondition(isSame, 'idempotency_conflict', `idempotencyKey ${JSON.stringify(idempotencyKey)} belongs to another payment, of ${transfer.amount} to ${transfer.recipient}`);
+/** Returns the app's view of a payment without a transfer. */
+export function describeUnsigned({ idempotencyKey, recipient, amount, memo }: PaymentTerms | Payment, state: PaymentState, detail?: string): Payment {
+  return { idempotencyKey, recipient, amount, memo, state, detail };
 }
 
-/** Returns the app's view of `progress`, without a receipt. */
-export function describePayment({ record, isHalted, isUnresolved, detail }: Progress): Payment {
-  const { idempotencyKey, chainId, transfer, deadline, outcome } = record;
-  const openState = isUnresolved ? 'unresolved' : isHalted ? 'halted' : deadline === undefined ? 'pending' : 'listed';
-  return { idempotencyKey, id: computeTransferId(chainId, transfer), transfer, deadline, detail, state: outcome?.kind ?? openState };
+/** Returns the app's view of a stored payment, whose receipt it verifies again. */
+export async function describePayment(client: LightClient, stored: PaymentRecord | PaymentTerms, state = getStoredState(stored)): Promise<Payment> {
+  if (!isSigned(stored)) return describeUnsigned(stored, state);
+  const { idempotencyKey, chainId, transfer, transfer: { recipient, amount }, deadline } = stored;
+  return { idempotencyKey, recipient, amount, ...splitMemo(transfer.memo), state, id: computeTransferId(chainId, transfer), transfer, deadline, receipt: await verifyOutcome(client, stored) };
+}
+
+export const isSigned = (stored: PaymentRecord | PaymentTerms | undefined): stored is PaymentRecord => stored !== undefined && 'transfer' in stored;
+
+export function getStoredState(stored: PaymentRecord | PaymentTerms): PaymentState {
+  return isSigned(stored) ? (stored.outcome?.kind ?? (stored.deadline === undefined ? 'pending' : 'listed')) : 'queued';
 }

@@ -1,25 +1,27 @@
-import type { Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { createDeadline, sleep, waitForAbort } from '../client/timers.ts';
-import { hasErrorCode, requireCondition } from '../errors.ts';
-import { deriveAddress } from '../protocol/hashes.ts';
+import { Backoff, createDeadline } from '../client/timers.ts';
+import { convertFailure, describeError, getElement, hasErrorCode, requireCondition } from '../errors.ts';
+import type { Address } from '../protocol/address.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
-import type { Transfer } from '../protocol/structures.ts';
-import { signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
-import { Delivery, type Progress } from './delivery.ts';
-import { computeWaitMs, readAccountThroughCheckers } from './inclusion.ts';
-import { deriveAccountOutcome } from './outcome.ts';
-import { GAP_KEY_PREFIX, PaymentStore, type PaymentRecord } from './payment-store.ts';
-import { describePayment, parseRequest, requireSameTerms, type Payment, type PaymentRequest, type PaymentTerms } from './payment.ts';
+import type { Signer } from '../protocol/transfer.ts';
+import { Delivery, type WalletContext } from './delivery.ts';
+import { watchChain } from './monitor.ts';
+import { PaymentStore } from './payment-store.ts';
+import { describePayment, describeUnsigned, type Payment } from './payment.ts';
+import { GAP_KEY_PREFIX, type PaymentTerms } from './records.ts';
+import { parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
+import { PaymentSigner } from './signing.ts';
+import { submitToProducers } from './submission.ts';
+import { isWaiting, PaymentTracker } from './tracker.ts';
 
-/** How long `send` reuses a verified account, which saves a round trip and a certificate. */
-const MAX_ACCOUNT_AGE_MS = 10_000;
+/** A batch is sent in groups, two at a time, so that one is signed while the other waits for its block. */
+const BATCH_GROUP_LENGTH = 500;
 
 /** The options of a Wallet. */
 export interface WalletOptions {
   /** How many blocks a transfer stays valid. Default: 2 minutes of blocks, at least 20. */
   expiryBlocks?: number;
-  /** How long producers alone get before the transfer also goes to checkers. A failed account read skips it. Default: one block interval plus 500 ms. */
+  /** The least time before a transfer also goes to checkers. Default: one block interval plus 500 ms, or the measured time of a receipt. */
   censorshipTimeoutMs?: number;
   /** Says that the key has never paid. If producers refuse its first read, that saves the 5 blocks of a read through checkers. */
   isKeyUnused?: boolean;
@@ -34,6 +36,14 @@ export interface WaitOptions {
   onUpdate?: (payment: Payment) => void;
 }
 
+/** `timeoutMs` applies to each group of 500 payments. */
+export interface BatchOptions extends WaitOptions {
+  /** Called whenever a payment ends. `finalCount` of the `endedCount` payments have moved their money. */
+  onProgress?: (progress: { totalCount: number; endedCount: number; finalCount: number }) => void;
+}
+
+const isRefusal = (error: unknown): boolean => hasErrorCode(error, 'insufficient_funds', 'incomplete_history', 'excessive_fee', 'invalid_argument');
+
 function runWithDeadline<T>({ timeoutMs = 30_000, signal }: WaitOptions, operation: (signal: AbortSignal) => Promise<T>): Promise<T> {
   const deadline = createDeadline(timeoutMs, signal);
   return operation(deadline.signal).finally(deadline.cancel);
@@ -41,35 +51,26 @@ function runWithDeadline<T>({ timeoutMs = 30_000, signal }: WaitOptions, operati
 
 /** Sends payments from one account. It keeps them in the client's storage, and never stores the key. */
 export class Wallet {
-  readonly address: Hex;
+  readonly address: Address;
   private readonly client: LightClient;
-  private readonly signer: Signer;
   private readonly store: PaymentStore;
-  private readonly expiryBlocks: number;
-  private readonly censorshipTimeoutMs: number;
-  private readonly isKeyUnused: boolean;
-  /** The idempotency keys that some call is delivering. */
-  private readonly activeKeys = new Set<string>();
-  /** The idempotency keys of payments that were signed after a failed account read, until their delivery starts. */
-  private readonly failedReadKeys = new Set<string>();
-  private account: { value: VerifiedAccount; timeMs: number } | undefined;
-  private accountRequest: Promise<VerifiedAccount | undefined> | undefined;
+  private readonly signer: PaymentSigner;
+  private readonly context: WalletContext;
 
   constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
-    const { blockIntervalMs } = client.chain.parameters;
-    this.address = deriveAddress(signer.publicKey);
+    const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false } = options;
+    requireCondition(Number.isSafeInteger(expiryBlocks) && expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${expiryBlocks}`);
+    const deliveries = new Map<string, Delivery>();
     this.client = client;
-    this.signer = signer;
-    this.store = new PaymentStore(client.storage, client.storagePrefix, this.address);
-    this.expiryBlocks = options.expiryBlocks ?? Math.max(Math.ceil(120_000 / blockIntervalMs), 20);
-    this.censorshipTimeoutMs = options.censorshipTimeoutMs ?? blockIntervalMs + 500;
-    this.isKeyUnused = options.isKeyUnused ?? false;
-    requireCondition(Number.isSafeInteger(this.expiryBlocks) && this.expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${this.expiryBlocks}`);
+    this.store = new PaymentStore(client, signer.publicKey);
+    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
+    this.address = this.signer.address;
+    this.context = { client, store: this.store, signer: this.signer, deliveries, censorshipTimeoutMs };
   }
 
   /** Returns the verified balance and nonce, and closes the payments that they prove expired. */
-  async getAccount(signal?: AbortSignal): Promise<VerifiedAccount> {
-    return this.saveAccount(await this.client.getAccount(this.address, { signal }));
+  getAccount(signal?: AbortSignal): Promise<VerifiedAccount> {
+    return this.signer.readAccount(signal);
   }
 
   /**
@@ -77,28 +78,67 @@ export class Wallet {
    * After any other state or any error, call it again with the same key: it resends the stored transfer.
    */
   async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
-    const { idempotencyKey } = request;
     const terms = parseRequest(this.client.chain, request);
     this.client.verifier.checkConflict();
-    return runWithDeadline(options, async (signal) => {
-      const record = (await this.store.findPayment(idempotencyKey)) ?? (await this.openPayment(idempotencyKey, terms, signal));
-      requireSameTerms(idempotencyKey, record.transfer, terms);
-      return this.waitForOutcome(record, signal, options.onUpdate);
-    });
+    return getElement(await runWithDeadline(options, (signal) => this.sendPayments([terms], signal, options.onUpdate)), 0);
   }
 
-  /** Resumes every open payment. An app calls it at start. */
+  /**
+   * Sends `requests` as `send` would, and resolves with their payments in the same order. It signs nothing unless all are valid and
+   * funded. After a timeout the remaining ones are `unsent`. After that, an error or a crash, call it again with the same requests.
+   */
+  async sendBatch(requests: PaymentRequest[], options: BatchOptions = {}): Promise<Payment[]> {
+    const keys = new Set<string>();
+    const allTerms = requests.map((request, index) => convertFailure('invalid_argument', `requests[${index}]`, () => {
+      requireCondition(keys.add(request.idempotencyKey).size > index, 'invalid_argument', `idempotencyKey ${JSON.stringify(request.idempotencyKey)} is repeated`);
+      return parseRequest(this.client.chain, request);
+    }));
+    this.client.verifier.checkConflict();
+    await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal));
+    const payments = allTerms.map((terms) => describeUnsigned(terms, 'unsent', 'the wait ended before its turn'));
+    const progress = { totalCount: requests.length, endedCount: 0, finalCount: 0 };
+    const reportUpdate = (payment: Payment) => {
+      options.onUpdate?.(payment);
+      if (isWaiting(payment)) return;
+      progress.endedCount++;
+      progress.finalCount += Number(payment.state === 'final');
+      options.onProgress?.({ ...progress });
+    };
+    const scope = createDeadline(Infinity, options.signal);
+    let nextIndex = 0;
+    const sendGroups = async () => {
+      while (nextIndex < allTerms.length && !scope.signal.aborted) {
+        const firstIndex = nextIndex;
+        const group = allTerms.slice(firstIndex, (nextIndex += BATCH_GROUP_LENGTH));
+        const results = await runWithDeadline({ ...options, signal: scope.signal }, (signal) => this.sendPayments(group, signal, reportUpdate));
+        payments.splice(firstIndex, results.length, ...results);
+        if (results.some(isWaiting)) scope.cancel();
+      }
+    };
+    const workers = [sendGroups(), sendGroups()];
+    // A failure stops the other worker, which must not outlive the call.
+    await Promise.all(workers).finally(scope.cancel).finally(() => Promise.all(workers.map((worker) => worker.catch(() => undefined))));
+    return payments;
+  }
+
+  /** Resumes every open and queued payment. An app calls it at start, and when the device comes online. */
   async resumePayments(options: WaitOptions = {}): Promise<Payment[]> {
     this.client.verifier.checkConflict();
-    const records = await this.store.listOpenPayments();
-    return runWithDeadline(options, (signal) => Promise.all(records.map((record) => this.waitForOutcome(record, signal, options.onUpdate))));
+    const { openPayments, queuedPayments } = await this.store.readState();
+    const keys = [...openPayments, ...queuedPayments].map(({ idempotencyKey }) => idempotencyKey).filter((key) => !key.startsWith(GAP_KEY_PREFIX));
+    return runWithDeadline(options, (signal) => this.deliverPayments(new PaymentTracker(this.client, this.store, keys, options.onUpdate), signal));
   }
 
   /** Returns the stored state of a payment, without a request. */
   async getPayment(idempotencyKey: string): Promise<Payment | undefined> {
     this.client.verifier.checkConflict();
-    const record = await this.store.findPayment(idempotencyKey);
-    return record && this.addReceipt({ record });
+    const [record] = await this.store.findPayments([idempotencyKey]);
+    return record && describePayment(this.client, record);
+  }
+
+  /** Removes a `queued` payment. It returns false if the payment is in any other state, which only a proof can end. */
+  cancelPayment(idempotencyKey: string): Promise<boolean> {
+    return this.store.dequeuePayment(idempotencyKey);
   }
 
   /** Deletes a payment that has an outcome, which frees its storage. Its key can then pay again. */
@@ -106,112 +146,54 @@ export class Wallet {
     return this.store.removePayment(idempotencyKey);
   }
 
-  private async saveAccount(value: VerifiedAccount): Promise<VerifiedAccount> {
-    await this.store.saveAccountNonce(value.nonce);
-    for (const record of await this.store.listOpenPayments()) {
-      const outcome = await deriveAccountOutcome(this.client, record, value);
-      if (outcome) await this.store.closePayment(record, outcome);
-    }
-    this.account = { value, timeMs: Date.now() };
-    return value;
+  private async sendPayments(payments: PaymentTerms[], signal: AbortSignal, onUpdate: WaitOptions['onUpdate']): Promise<Payment[]> {
+    const termsByKey = new Map(payments.map((terms) => [terms.idempotencyKey, terms]));
+    // Another device's transfer may close a payment at any time, so each update is compared with the request.
+    const tracker = new PaymentTracker(this.client, this.store, [...termsByKey.keys()], (payment) => {
+      const terms = termsByKey.get(payment.idempotencyKey);
+      if (terms) requireSameTerms(payment, terms);
+      onUpdate?.(payment);
+    });
+    const isOnline = await this.checkPaymentsIfOnline(payments, tracker, signal);
+    await this.store.addPayments(payments, 'new', isOnline ? this.signer.signPayment : undefined);
+    const results = new Map((await this.deliverPayments(tracker, signal)).map((payment) => [payment.idempotencyKey, payment]));
+    return payments.map((terms) => results.get(terms.idempotencyKey) ?? describeUnsigned(terms, 'unsent', 'the payment was cancelled'));
   }
 
-  private async openPayment(idempotencyKey: string, terms: PaymentTerms, signal: AbortSignal): Promise<PaymentRecord> {
-    const { chain } = this.client;
-    const cost = terms.amount + terms.fee;
-    const maxAgeMs = Math.min(MAX_ACCOUNT_AGE_MS, (this.expiryBlocks * chain.parameters.blockIntervalMs) / 4);
-    if (!this.account || Math.abs(Date.now() - this.account.timeMs) > maxAgeMs || this.account.value.balance < cost) {
-      // Concurrent calls share the request, so one call's signal does not abort it.
-      this.accountRequest ??= this.refreshAccount().finally(() => (this.accountRequest = undefined));
-      const account = await Promise.race([this.accountRequest, waitForAbort(signal).then(() => undefined)]);
-      requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the account was read, and nothing was signed');
-      // A concurrent call with the same key may have spent the funds.
-      const existing = await this.store.findPayment(idempotencyKey);
-      if (existing) return existing;
-      if (!account) this.failedReadKeys.add(idempotencyKey);
-      requireCondition(!account || account.balance >= cost, 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${cost}`);
-    }
-    return this.store.openPayment(idempotencyKey, chain.id, (nonce) => this.signTerms(terms, nonce));
-  }
-
-  private async signTerms(terms: PaymentTerms, nonce: bigint): Promise<Transfer> {
-    const { chain, latestHeader } = this.client;
-    const transfer = await signTransfer(chain.id, this.signer, { ...terms, nonce, expiry: latestHeader.number + BigInt(this.expiryBlocks) });
-    // An invalid signature from an external signer would reserve the nonce until the expiry.
-    verifyTransfer(chain, transfer);
-    return transfer;
-  }
-
-  /** A censor may refuse reads too. Then the stored nonce serves, and the latest block sets the expiry. */
-  private async refreshAccount(): Promise<VerifiedAccount | undefined> {
+  private async checkPaymentsIfOnline(payments: PaymentTerms[], tracker: PaymentTracker, signal: AbortSignal): Promise<boolean> {
     try {
-      return await this.getAccount();
+      await this.signer.checkPayments(payments, signal);
+      return true;
     } catch (error) {
-      if (!hasErrorCode(error, 'unavailable', 'stale')) throw error;
-      await this.client.getLatestBlock();
-      if (this.isKeyUnused || (await this.store.hasAccountNonce())) return undefined;
-      return this.saveAccount(await readAccountThroughCheckers(this.client, this.signer));
+      // A refused payment must not wait in the queue until the account is funded.
+      if (isRefusal(error)) for (const { idempotencyKey } of payments) await this.store.dequeuePayment(idempotencyKey);
+      tracker.progress.detail = describeError(error);
+      if (hasErrorCode(error, 'unavailable', 'stale')) return false;
+      throw error;
     }
   }
 
-  private async waitForOutcome(record: PaymentRecord, signal: AbortSignal, onUpdate: WaitOptions['onUpdate']): Promise<Payment> {
-    let progress: Progress = { record };
-    if (!record.outcome) {
-      onUpdate?.(describePayment(progress));
-      const deadline = createDeadline(Infinity, signal);
-      const delivery = this.deliver(record, deadline.signal, (update) => onUpdate?.(describePayment(update))).finally(deadline.cancel);
-      [progress] = await Promise.all([delivery, this.deliverEarlierPayments(record, deadline.signal)]).finally(deadline.cancel);
-    }
-    const payment = await this.addReceipt(progress);
-    if (progress.record.outcome || progress.isUnresolved) onUpdate?.(payment);
-    return payment;
-  }
-
-  /** A transfer cannot execute before those with lower nonces, which an earlier run of the app may have left, and which may expire. */
-  private async deliverEarlierPayments(record: PaymentRecord, signal: AbortSignal): Promise<void> {
-    const deliveries = new Map<string, Promise<Progress>>();
-    const scope = createDeadline(Infinity, signal);
-    try {
-      while (!scope.signal.aborted) {
-        await this.fillNonceGaps(record);
-        for (const other of await this.store.listOpenPayments()) {
-          const { idempotencyKey, transfer } = other;
-          if (transfer.nonce >= record.transfer.nonce || this.activeKeys.has(idempotencyKey) || deliveries.has(idempotencyKey)) continue;
-          const delivery = this.deliver(other, scope.signal, () => undefined);
-          // A rejection ends the loop, and is thrown below.
-          delivery.catch(scope.cancel);
-          deliveries.set(idempotencyKey, delivery);
-        }
-        await sleep(computeWaitMs(this.client, 1), scope.signal);
+  private async signQueuedPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<void> {
+    const queuedPayments = (await this.store.readState()).queuedPayments.filter(({ idempotencyKey }) => tracker.pendingKeys.has(idempotencyKey));
+    if (queuedPayments.length > 0) this.signer.invalidateAccount();
+    for (const terms of queuedPayments) {
+      try {
+        if (signal.aborted || !(await this.checkPaymentsIfOnline([terms], tracker, signal))) return;
+        await this.store.addPayments([terms], 'queue', this.signer.signPayment);
+      } catch (error) {
+        if (!isRefusal(error)) throw error;
+        await tracker.updatePayments();
       }
-    } finally {
-      scope.cancel();
-    }
-    await Promise.all(deliveries.values());
-  }
-
-  /** Takes each free nonce below that of `blocked`, if that is an app's payment that can still execute. */
-  private async fillNonceGaps(blocked: PaymentRecord): Promise<void> {
-    const { chain, latestHeader } = this.client;
-    if (blocked.chainId !== chain.id || blocked.transfer.expiry <= latestHeader.number || blocked.idempotencyKey.startsWith(GAP_KEY_PREFIX)) return;
-    const terms = { recipient: this.address, amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array() };
-    while (await this.store.fillNonceGap(blocked, (nonce) => this.signTerms(terms, nonce)));
-  }
-
-  private async deliver(record: PaymentRecord, signal: AbortSignal, onProgress: (progress: Progress) => void): Promise<Progress> {
-    const { client, store } = this;
-    const censorshipTimeoutMs = this.failedReadKeys.delete(record.idempotencyKey) ? 0 : this.censorshipTimeoutMs;
-    this.activeKeys.add(record.idempotencyKey);
-    try {
-      return await new Delivery({ client, store, censorshipTimeoutMs, funds: this.account?.value, onProgress }, record, signal).run();
-    } finally {
-      this.activeKeys.delete(record.idempotencyKey);
     }
   }
 
-  private async addReceipt(progress: Progress): Promise<Payment> {
-    const { chainId, outcome } = progress.record;
-    const receipt = outcome?.receipt && chainId === this.client.chain.id ? await this.client.verifyReceipt(outcome.receipt) : undefined;
-    return { ...describePayment(progress), receipt };
+  private async deliverPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<Payment[]> {
+    const backoff = new Backoff();
+    await tracker.updatePayments();
+    do {
+      await this.signQueuedPayments(tracker, signal);
+      await new Delivery(this.context, tracker, signal).run(submitToProducers, watchChain);
+    } while (tracker.pendingKeys.size > 0 && (await backoff.waitForRetry(signal)));
+    return tracker.listPayments();
   }
 }

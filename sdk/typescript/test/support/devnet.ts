@@ -59,13 +59,13 @@ export class Devnet {
     rmSync(this.temporaryDirectory, { recursive: true });
   }
 
-  /** Runs `operation` while every producer is frozen. */
-  async pauseProducers<T>(operation: () => Promise<T>): Promise<T> {
-    for (const { pid } of this.producers) process.kill(pid, 'SIGSTOP');
+  /** Runs `operation` while `nodes` are paused. */
+  async pauseNodes<T>(nodes: DevnetNode[], operation: () => Promise<T>): Promise<T> {
+    for (const { pid } of nodes) process.kill(pid, 'SIGSTOP');
     try {
       return await operation();
     } finally {
-      for (const { pid } of this.producers) process.kill(pid, 'SIGCONT');
+      for (const { pid } of nodes) process.kill(pid, 'SIGCONT');
     }
   }
 

@@ -1,7 +1,8 @@
 // The HTTP API over a TestChain, as a `fetch` function. It builds a block when a request needs one, and opens no socket.
+import { mock } from 'node:test';
 import { decodeBase64, encodeBase64, type Hex } from '../../src/bytes.ts';
 import { getElement } from '../../src/errors.ts';
-import { LightClient, MemoryStorage, type ClientOptions } from '../../src/index.ts';
+import { LightClient, MemoryStorage, parseAddress, type ClientOptions } from '../../src/node.ts';
 import { decode, encode, type Codec } from '../../src/protocol/codec.ts';
 import { computeTransferId, deriveAddress } from '../../src/protocol/hashes.ts';
 import { AccountProof, Certificate, InclusionList, Receipt, TransactionProof, Transfer } from '../../src/protocol/structures.ts';
@@ -13,7 +14,9 @@ import { getTestAddress, TestChain, type TestBlock } from './test-chain.ts';
 export interface MockRequest {
   path: string;
   query: URLSearchParams;
-  /** The transfer of a POST. */
+  /** The transfers of a POST. */
+  transfers: Transfer[];
+  /** The first of `transfers`. */
   transfer: Transfer | undefined;
   signal: AbortSignal | null | undefined;
 }
@@ -28,12 +31,21 @@ export const buildRefusal = (status: number, code: string): Response => Response
 export const neverRespond: Behavior = ({ signal }) => new Promise((_, reject) => signal?.addEventListener('abort', () => reject(new Error('aborted'))));
 
 /** Returns the body of POST /v1/transactions or of a history page. */
-export function buildTransactionList(receipts: Receipt[], nextCursor?: string): Response {
+export function buildTransactionList(receipts: Receipt[], nextCursor?: string, firstNumber = 0): Response {
   return Response.json({
     results: receipts.map(({ certificate, proof }) => ({ number: Number(certificate.header.number), proof: encodeField(TransactionProof, proof) })),
     certificates: receipts.map(({ certificate }) => ({ certificate: encodeField(Certificate, certificate) })),
     next_cursor: nextCursor,
+    first_number: firstNumber,
   });
+}
+
+/** Opens a client that tries its endpoints in the order of their URLs. */
+export function openClientInOrder(options: ClientOptions): Promise<LightClient> {
+  const random = mock.method(Math, 'random', () => 0);
+  const client = LightClient.open(options);
+  random.mock.restore();
+  return client;
 }
 
 export class MockNetwork {
@@ -43,6 +55,8 @@ export class MockNetwork {
   readonly behaviors: Record<string, Behavior | undefined> = {};
   /** Every transfer that a node has received, with repetitions. */
   readonly receivedTransfers: Transfer[] = [];
+  /** The host name and path of every request. */
+  readonly requestLog: string[] = [];
   isHalted = false;
   private pendingTransfers: Transfer[] = [];
   private readonly listedSenders = new Set<Hex>();
@@ -76,16 +90,18 @@ export class MockNetwork {
 
   openClient(options: Partial<ClientOptions> = {}): Promise<LightClient> {
     const urls = { producerUrls: ['http://producer0.invalid', 'http://producer1.invalid'], checkerUrls: ['http://checker0.invalid', 'http://checker1.invalid'] };
-    return LightClient.open({ genesisHash: this.testChain.chain.id, ...urls, storage: new MemoryStorage(), fetch: this.fetch, ...options });
+    return openClientInOrder({ genesisHash: this.testChain.chain.id, ...urls, storage: new MemoryStorage(), fetch: this.fetch, ...options });
   }
 
   readonly fetch: typeof fetch = async (input, init) => {
     const { hostname, pathname: path, searchParams: query } = new URL(input as string);
     init?.signal?.throwIfAborted();
-    const transfer = init?.body ? decode(Transfer, decodeBase64((JSON.parse(init.body as string) as { transaction: string }).transaction)) : undefined;
-    if (transfer) this.receivedTransfers.push(transfer);
-    const request = { path, query, transfer, signal: init?.signal };
+    const body = JSON.parse((init?.body ?? '{}') as string) as { transaction?: string; transactions?: string[] };
+    const transfers = [body.transaction ?? body.transactions ?? []].flat().map((text) => decode(Transfer, decodeBase64(text)));
+    this.receivedTransfers.push(...transfers);
+    const request = { path, query, transfers, transfer: transfers[0], signal: init?.signal };
     const name = hostname.replace('.invalid', '');
+    this.requestLog.push(name + path);
     return this.behaviors[name]?.(request) ?? this.answerHonestly(request, name.startsWith('checker'));
   };
 
@@ -97,7 +113,7 @@ export class MockNetwork {
     return this.blocks.flatMap((block) => this.testChain.buildReceipts(block, isSelected));
   }
 
-  answerHonestly({ path, query, transfer }: MockRequest, isChecker = false): Response {
+  answerHonestly({ path, query, transfer, transfers }: MockRequest, isChecker = false): Response {
     const [, , route, argument = '', subroute] = path.split('/');
     const { chain, genesisBytes } = this.testChain;
     const findReceipt = (id: Hex) => this.listReceipts((other) => computeTransferId(chain.id, other) === id)[0];
@@ -113,11 +129,12 @@ export class MockNetwork {
       return Response.json({ list: encodeField(InclusionList, this.testChain.confirmList(this.latestBlock.certificate.header.number, [transfer])) });
     }
     if (route === 'transactions' && transfer) {
-      const id = computeTransferId(chain.id, transfer);
-      if (!findReceipt(id)) this.addBlock(transfer);
-      const receipt = findReceipt(id);
-      if (receipt) return buildTransactionList([receipt]);
+      const findReceipts = () => transfers.flatMap((other) => findReceipt(computeTransferId(chain.id, other)) ?? []);
+      if (findReceipts().length < transfers.length) this.addBlock(...transfers);
+      const receipts = findReceipts();
+      if (receipts.length > 0) return buildTransactionList(receipts);
       const isNonceUsed = (this.latestBlock.accounts.get(deriveTrieKey(deriveAddress(transfer.senderKey)))?.nonce ?? 0n) > transfer.nonce;
+      if (!isNonceUsed && transfer.expiry < this.blocks.length) return buildRefusal(422, 'expired');
       return isNonceUsed ? buildRefusal(409, 'nonce_used') : Response.json({ results: [{ status: 'pending' }], certificates: [] }, { status: 202 });
     }
     if (route === 'transactions') {
@@ -126,10 +143,10 @@ export class MockNetwork {
       if (receipt) return Response.json({ receipt: encodeField(Receipt, receipt) });
       return this.pendingTransfers.some((other) => computeTransferId(chain.id, other) === argument) ? Response.json({ status: 'pending' }) : buildRefusal(404, 'not_found');
     }
-    const hasListed = this.listedSenders.has(argument) && !subroute;
-    if (route !== 'accounts' || (isChecker && !hasListed)) return buildRefusal(404, 'not_found');
-    if (!subroute) return this.buildAccountAnswer(this.latestBlock, argument);
-    const receipts = this.listReceipts((other) => other.recipient === argument || deriveAddress(other.senderKey) === argument).reverse();
+    const address = parseAddress(argument);
+    if (isChecker && (subroute ?? !this.listedSenders.has(address))) return buildRefusal(404, 'not_found');
+    if (!subroute) return this.buildAccountAnswer(this.latestBlock, address);
+    const receipts = this.listReceipts((other) => other.recipient === address || deriveAddress(other.senderKey) === address).reverse();
     const start = Number(query.get('cursor'));
     const end = start + Number(query.get('limit'));
     return buildTransactionList(receipts.slice(start, end), end < receipts.length ? String(end) : undefined);

@@ -3,7 +3,7 @@ import { bls12_381 } from '@noble/curves/bls12-381.js';
 import { normalizeZ } from '@noble/curves/abstract/curve.js';
 import { concatBytes, encodeText, hexToBytes, type Hex } from '../../src/bytes.ts';
 import { getElement } from '../../src/errors.ts';
-import { hashToG2 } from '../../src/protocol/bls.ts';
+import { hashToG2 } from '../../src/bls/noble.ts';
 import { computeResultRoot } from '../../src/protocol/bucket.ts';
 import { buildGenesisCertificate, hashSpec, verifyGenesis, type Chain } from '../../src/protocol/chain.ts';
 import { encode } from '../../src/protocol/codec.ts';
@@ -52,6 +52,8 @@ export class TestChain {
   readonly chain: Chain;
   readonly genesisBytes: Uint8Array;
   readonly genesisBlock: TestBlock;
+  /** The producers' clock. */
+  getTimeMs = () => Date.now();
   private readonly pool: number[];
 
   /** With `predecessor`, it is a successor genesis that starts from that block. */
@@ -121,7 +123,7 @@ export class TestChain {
       ...previous,
       height: previous.height + 1n,
       number,
-      timestampMs: BigInt(Date.now()),
+      timestampMs: BigInt(this.getTimeMs()),
       parentHash: hashHeader(previous),
       stateRoot: computeStateRoot(accounts),
       transactionCount: transfers.length,

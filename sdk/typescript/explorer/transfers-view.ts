@@ -1,0 +1,59 @@
+// One transfer's fields, and tables of transfers.
+import { bytesToHex } from '../src/bytes.ts';
+import { getElement } from '../src/errors.ts';
+import { decodeText, splitMemo, type Address, type VerifiedReceipt } from '../src/index.ts';
+import { describeSigners } from './blocks-view.ts';
+import { createAccountLink, createBadge, createBlockLink, createElement, createFields, createHash, createLink, createNote, createRow, createTransferLink, createUntrustedText, formatInteger, formatTime, type Content } from './dom.ts';
+import type { TransactionView } from './messages.ts';
+
+const createLine = (...children: Content[]) => createElement('div', '', ...children);
+const createLabel = (text: string) => createElement('span', 'note', text);
+const createResultBadge = ({ result }: TransactionView) => createBadge(({ executed: 'good', failed: 'bad', skipped: 'neutral' } as const)[result], result);
+
+function createMemo({ transfer }: TransactionView): HTMLElement {
+  const { memo } = splitMemo(transfer.memo);
+  return createUntrustedText(decodeText(memo) ?? `0x${bytesToHex(memo)}`);
+}
+
+/** The supply fits in 64 bits, so no transfer fails by overflowing its recipient's balance. */
+function describeFailure({ result, transfer, block }: TransactionView): string {
+  if (result === 'executed') return '';
+  if (result === 'failed') return `Insufficient funds: the sender had less than ${formatInteger(transfer.amount + transfer.fee)}. The amount did not move.`;
+  if (block.header.number > transfer.expiry) return `Expired after block ${formatInteger(transfer.expiry)}. Nothing moved in this block.`;
+  return `The sender had no account, or its next nonce was not ${transfer.nonce}. Nothing moved in this block.`;
+}
+
+function createParties({ sender, transfer: { recipient } }: TransactionView, account: Address | undefined): HTMLElement {
+  if (account === undefined) return createLine(createLine(createLabel('From '), createAccountLink(sender)), createLine(createLabel('To '), createAccountLink(recipient)));
+  if (sender === recipient) return createLine('Sent to itself');
+  return sender === account ? createLine(createLine('Sent to '), createAccountLink(recipient)) : createLine(createLine('Received from '), createAccountLink(sender));
+}
+
+/** With `account`, each row states its direction. */
+export function createTransferTable(transactions: TransactionView[], account?: Address): HTMLElement {
+  if (transactions.length === 0) return createNote('No transfers.');
+  const rows = transactions.map((transaction) => {
+    const { id, sender, transfer, result, block } = transaction;
+    const sign = account === undefined || result !== 'executed' || sender === transfer.recipient ? '' : sender === account ? '−' : '+';
+    const amount = createLine(createLine(createElement('strong', '', sign + formatInteger(transfer.amount))), createResultBadge(transaction));
+    return createRow(createLine(createTransferLink(id), createNote(formatTime(block.header))), createParties(transaction, account), amount, createLine(createMemo(transaction), createNote(describeFailure(transaction))));
+  });
+  const head = createElement('thead', '', createElement('tr', '', ...['Transfer', 'Direction', 'Amount', 'Memo'].map((heading) => createElement('th', '', heading))));
+  return createElement('table', 'transfers', head, createElement('tbody', '', ...rows));
+}
+
+export function createReceiptFields(receipt: VerifiedReceipt): HTMLElement {
+  const { id, sender, transfer, reference, bucket, block } = receipt;
+  const { number } = block.header;
+  return createFields({
+    ID: createHash(id),
+    Result: createLine(createResultBadge(receipt), ' ', describeFailure(receipt)),
+    Time: formatTime(block.header),
+    From: createAccountLink(sender, sender),
+    To: createAccountLink(transfer.recipient, transfer.recipient),
+    Amount: `${formatInteger(transfer.amount)}, fee ${formatInteger(transfer.fee)}, nonce ${transfer.nonce}`,
+    Memo: createMemo(receipt),
+    ...(reference && { Reference: createHash(reference) }),
+    'Final in': createLine('block ', createBlockLink(number), ', ', createLink(['bucket', number, bucket], '', `bucket ${bucket}`), ` (${describeSigners(getElement(block.buckets, bucket))})`),
+  });
+}

@@ -1,0 +1,63 @@
+import type { Hex } from '../bytes.ts';
+import { requireCondition, requireValid, type ErrorCode } from '../errors.ts';
+import { verifyCertificate } from '../protocol/certificate.ts';
+import { verifyGenesis, type Chain } from '../protocol/chain.ts';
+import { ZERO_HASH } from '../protocol/hashes.ts';
+import { verifyTransactionProof, type VerifiedReceipt } from '../protocol/receipt.ts';
+import type { Header, Receipt } from '../protocol/structures.ts';
+import { isExtendedBy, verifySuccessor } from '../protocol/successor.ts';
+import type { GenesisCache } from './genesis-cache.ts';
+
+/** Returns the bytes of GET /v1/genesis of the earlier chain `genesisHash`, if the app has them. They are verified. */
+export type GenesisSource = (genesisHash: Hex) => Promise<Uint8Array | undefined> | Uint8Array | undefined;
+
+/** The chains before a pinned one. Each genesis names its predecessor's hash, so the pin covers them all. */
+export class Lineage {
+  private readonly cache: GenesisCache;
+  private readonly getGenesis: GenesisSource | undefined;
+  private readonly chains = new Map<Hex, Chain>();
+
+  constructor(cache: GenesisCache, getGenesis: GenesisSource | undefined) {
+    this.cache = cache;
+    this.getGenesis = getGenesis;
+  }
+
+  /** Throws `invalid_successor` unless `chain` descends from a final block that is not older than `newestHeader`. */
+  async verifyDescent(chain: Chain, newestHeader: Header): Promise<void> {
+    for (const { predecessor, successor } of await this.listSuccessions(chain, newestHeader.chainId, 'invalid_successor')) {
+      verifySuccessor(predecessor, predecessor.id === newestHeader.chainId ? newestHeader : undefined, successor);
+    }
+  }
+
+  /** Verifies a receipt of a predecessor of `chain`, and that the state of `chain` includes its block. */
+  async verifyReceipt(chain: Chain, { certificate, proof }: Receipt): Promise<VerifiedReceipt> {
+    const { header } = certificate;
+    const succession = (await this.listSuccessions(chain, header.chainId, 'wrong_chain')).pop();
+    requireValid(succession && isExtendedBy(header, succession.successor), `block ${header.number} of chain ${header.chainId} is not part of its successor`);
+    return verifyTransactionProof(succession.predecessor, verifyCertificate(succession.predecessor, certificate), proof);
+  }
+
+  /** Returns each step from `chain` back to `ancestorId`, or throws an error with `code`. */
+  private async listSuccessions(chain: Chain, ancestorId: Hex, code: ErrorCode): Promise<{ predecessor: Chain; successor: Chain }[]> {
+    const successions = [];
+    for (let successor = chain; successor.id !== ancestorId; ) {
+      const id = successor.spec.predecessorChainId;
+      requireCondition(id !== ZERO_HASH, code, `chain ${ancestorId} does not precede the pinned chain ${chain.id}: it is of another network, or the pin is outdated`);
+      const predecessor = await this.loadChain(id);
+      requireCondition(predecessor, code, `to link chain ${ancestorId} to the pinned chain ${chain.id}, getPredecessorGenesis must return genesis ${id}`);
+      this.chains.set(id, predecessor);
+      successions.push({ predecessor, successor });
+      successor = predecessor;
+    }
+    return successions;
+  }
+
+  private async loadChain(id: Hex): Promise<Chain | undefined> {
+    const cachedChain = this.chains.get(id) ?? (await this.cache.loadChain(id));
+    const bytes = cachedChain ? undefined : await this.getGenesis?.(id);
+    if (!bytes) return cachedChain;
+    const chain = verifyGenesis(id, bytes);
+    await this.cache.saveChain(chain, bytes);
+    return chain;
+  }
+}

@@ -1,0 +1,44 @@
+import type { Header, Parameters } from '../protocol/structures.ts';
+
+/** How long a measured difference between the chain's clock and the device's is used. */
+const CLOCK_OFFSET_LIFETIME_MS = 60_000;
+
+/** Judges the chain's progress by monotonic time, because a block's timestamp and the device's clock may both be wrong. */
+export class Liveness {
+  readonly haltTimeoutMs: number;
+  private readonly maxHeadAgeMs: number;
+  /** The head was lower at `risenAfterMs`, and was `number` from `firstSeenMs` to `lastSeenMs`. */
+  private head: { number: bigint; risenAfterMs: number; firstSeenMs: number; lastSeenMs: number } | undefined;
+  private clockOffset = { offsetMs: 0, expiryMs: 0 };
+
+  constructor({ blockIntervalMs }: Parameters, haltTimeoutMs = Math.max(10 * blockIntervalMs, 10_000)) {
+    this.haltTimeoutMs = haltTimeoutMs;
+    this.maxHeadAgeMs = 2 * blockIntervalMs + 2000;
+  }
+
+  /** Records that `number` is the latest final number now. */
+  observeHead(number: bigint): void {
+    const nowMs = performance.now();
+    if (this.head && number <= this.head.number) this.head.lastSeenMs = nowMs;
+    else this.head = { number, risenAfterMs: this.head?.lastSeenMs ?? -Infinity, firstSeenMs: nowMs, lastSeenMs: nowMs };
+  }
+
+  /** Returns undefined until the observations show that the head rose within `haltTimeoutMs`, or that it did not. */
+  getState(): 'live' | 'halted' | undefined {
+    if (!this.head) return undefined;
+    if (performance.now() - this.head.risenAfterMs < this.haltTimeoutMs) return 'live';
+    return this.head.lastSeenMs - this.head.firstSeenMs >= this.haltTimeoutMs ? 'halted' : undefined;
+  }
+
+  /** Reports whether `header` can be the head by its timestamp. That only decides whether more endpoints are asked. */
+  hasRecentTimestamp(header: Header): boolean {
+    const offsetMs = Number(header.timestampMs) - Date.now();
+    const measuredOffsetMs = performance.now() < this.clockOffset.expiryMs ? this.clockOffset.offsetMs : 0;
+    return Math.min(Math.abs(offsetMs), Math.abs(offsetMs - measuredOffsetMs)) <= this.maxHeadAgeMs;
+  }
+
+  /** Records that no endpoint has a block after `header`, so that a wrong clock does not multiply every read. */
+  calibrateClock(header: Header): void {
+    this.clockOffset = { offsetMs: Number(header.timestampMs) - Date.now(), expiryMs: performance.now() + CLOCK_OFFSET_LIFETIME_MS };
+  }
+}

@@ -1,0 +1,35 @@
+import { requestWithFailover } from '../client/failover.ts';
+import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage } from '../client/history.ts';
+import type { LightClient } from '../client/light-client.ts';
+import { BucketchainError } from '../errors.ts';
+import type { Address } from '../protocol/address.ts';
+import { deriveAddress } from '../protocol/hashes.ts';
+import type { UnsignedTransfer } from '../protocol/structures.ts';
+import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
+import type { PaymentStore } from './payment-store.ts';
+
+/** Bounds the work that one endpoint can cause. */
+const MAX_PAGE_COUNT = 1000;
+
+/**
+ * Saves the receipt of each transfer from `address` with a nonce below `endNonce` that `excludedNonces` lacks, or throws the
+ * endpoints' failure. Nonces enumerate an account's transfers, so an endpoint cannot hide one.
+ */
+export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, endNonce: bigint, signal: AbortSignal): Promise<void> {
+  let coveredNonces = excludedNonces;
+  const isComplete = () => findMissingNonce(coveredNonces) >= endNonce;
+  const isSelected = ({ senderKey, nonce }: UnsignedTransfer) => !hasNonce(coveredNonces, nonce) && deriveAddress(senderKey) === address;
+  if (isComplete()) return;
+  await requestWithFailover([client.producers], async (endpoint, options) => {
+    for (let cursor = '', pageCount = 1; ; pageCount++) {
+      const { receipts, nextCursor, firstNumber } = await readHistoryPage(client.verifier, endpoint, address, { ...options, cursor, limit: MAX_HISTORY_PAGE_LENGTH, isSelected });
+      await store.saveReceipts(receipts);
+      coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
+      if (isComplete()) return;
+      if (nextCursor === undefined || pageCount === MAX_PAGE_COUNT) {
+        throw new BucketchainError('unavailable', `its history, with first_number ${firstNumber ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces)}`);
+      }
+      cursor = nextCursor;
+    }
+  }, { hedgeTimer: client.historyTimer, signal });
+}

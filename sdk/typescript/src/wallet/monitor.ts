@@ -1,0 +1,107 @@
+// What a delivery does when its receipts are late: it watches the chain, and goes through checkers if blocks pass it by.
+import { readLatestBlock } from '../client/answers.ts';
+import { listEndpoints, penalizeEndpoint, requestWithFailover, shuffleEndpoints, type EndpointPool } from '../client/failover.ts';
+import { Backoff, MAX_BACKOFF_STEP_MS, sleep } from '../client/timers.ts';
+import { getElement } from '../errors.ts';
+import { computeTransferId } from '../protocol/hashes.ts';
+import type { Delivery } from './delivery.ts';
+import { searchHistory } from './history-search.ts';
+import { requestInclusionList, waitForListedReceipt } from './inclusion.ts';
+import type { PaymentRecord } from './records.ts';
+
+/** Any checker may be faulty, and under censorship only one that was asked serves the receipt. */
+const INCLUSION_CHECKER_COUNT = 3;
+/** The most transfers of one delivery that are listed at a time. */
+const MAX_LISTED_COUNT = 8;
+/** Honest producers include a transfer within this many blocks, since the first may be built already. */
+const PASSING_BLOCK_COUNT = 2;
+/** The time that a healthy chain may need beyond its block intervals. */
+const FINALITY_ALLOWANCE_MS = 500;
+/** Bounds how long producers can postpone a list by delaying blocks. */
+const MAX_RECOVERY_DELAY_MS = 20_000;
+
+async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: PaymentRecord): Promise<void> {
+  const { context: { client, store, signer }, signal } = delivery;
+  const checker = getElement(listEndpoints(checkers), 0);
+  let deadline = 0n;
+  let fault = await delivery.attemptStep(async () => {
+    ({ deadline } = await requestInclusionList(client, checker, record.transfer, signer.lastAccount, signal));
+    if (deadline > (record.deadline ?? 0n)) await store.updatePayments([record], { deadline, isReceived: true });
+  });
+  fault ??= await delivery.attemptStep(async () => {
+    const receipt = await waitForListedReceipt(client, checker, computeTransferId(record.chainId, record.transfer), signal);
+    await store.saveReceipts(receipt ? [receipt] : []);
+    if (receipt?.result !== 'skipped') return;
+    delivery.isNonceSuspect = true;
+    if (receipt.block.header.number === deadline) await store.updatePayments([record], { deadline: undefined });
+  });
+  if (fault && delivery.isRunning()) penalizeEndpoint(checker);
+}
+
+/** After `delayMs`, runs workers that each have their own share of the checkers. */
+async function submitToCheckers(delivery: Delivery, delayMs: number): Promise<void> {
+  const { client, store } = delivery.context;
+  await sleep(delayMs, delivery.signal);
+  const checkers = shuffleEndpoints(client.checkers);
+  await Promise.all(checkers.slice(0, INCLUSION_CHECKER_COUNT).map(async (_, worker) => {
+    const share = checkers.filter((_, index) => index % INCLUSION_CHECKER_COUNT === worker);
+    for (const backoff = new Backoff(); delivery.isRunning(); await backoff.waitForRetry(delivery.signal)) {
+      const { accountNonce = 0n } = await store.readState();
+      delivery.isNonceSuspect ||= delivery.records.some(({ transfer }) => transfer.nonce < accountNonce);
+      const executable = delivery.listCurrentRecords().filter(({ transfer }) => transfer.nonce >= accountNonce && transfer.expiry > client.latestHeader.number);
+      await Promise.all(executable.slice(0, MAX_LISTED_COUNT).map((record) => listTransfer(delivery, share, record)));
+    }
+  }));
+}
+
+/** Closes the payments that the account proves expired, searches for the transfers that used the nonces of others, and returns the account's nonce. */
+async function checkAccount(delivery: Delivery): Promise<bigint> {
+  const { context: { client, store, signer: { address } }, signal } = delivery;
+  // Nonces only rise, so an old state is safe here. A checker has no other.
+  const minNumber = delivery.listCurrentRecords().find(({ transfer }) => transfer.expiry <= client.latestHeader.number)?.transfer.expiry ?? 0n;
+  const account = await client.getAccount(address, { minNumber, signal });
+  await store.saveAccount(account);
+  const record = delivery.listCurrentRecords().find(({ transfer }) => transfer.nonce < account.nonce && transfer.nonce >= delivery.tracker.progress.unresolvedNonce);
+  if (record) {
+    await delivery.attemptStep(() => searchHistory(client, store, address, [{ start: 0n, end: record.transfer.nonce }], account.nonce, signal));
+    await delivery.attemptStep(async () => {
+      const receipt = await client.getReceipt(computeTransferId(record.chainId, record.transfer), signal);
+      await store.saveReceipts(receipt ? [receipt] : []);
+    });
+  }
+  return account.nonce;
+}
+
+/** Polls one endpoint per backoff step. Blocks that pass late have a backlog behind them, so a list first waits as long again. */
+export async function watchChain(delivery: Delivery): Promise<void> {
+  const { context: { client, signer, censorshipTimeoutMs }, tracker: { progress }, signal } = delivery;
+  const { producers, checkers, verifier, liveness, chain: { id: chainId, parameters: { blockIntervalMs } } } = client;
+  const firstPollMs = Math.max(blockIntervalMs + FINALITY_ALLOWANCE_MS, Math.min(client.receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
+  const startMs = performance.now();
+  let startNumber = signer.estimateNumber();
+  let searchStartMs: number | undefined;
+  let listing = signer.isReadDenied ? delivery.attemptStep(() => submitToCheckers(delivery, 0)) : undefined;
+  await sleep(Math.min(firstPollMs, censorshipTimeoutMs ?? Infinity), signal);
+  for (const [pools, backoff] = [[producers, checkers], new Backoff()]; delivery.isRunning(); await backoff.waitForRetry(signal)) {
+    await delivery.attemptStep(async () => {
+      await requestWithFailover(pools, (endpoint, options) => readLatestBlock(verifier, endpoint, 0n, options), { hedgeTimer: client.answerTimer, signal }).finally(() => pools.reverse());
+      const { number } = client.latestHeader;
+      liveness.observeHead(number);
+      progress.isHalted = liveness.getState() === 'halted';
+      if (startNumber === undefined || startNumber > number) startNumber = number;
+      if (number - startNumber < PASSING_BLOCK_COUNT) return;
+      const elapsedMs = performance.now() - startMs;
+      const latenessMs = elapsedMs - Number(number - startNumber + 1n) * blockIntervalMs - FINALITY_ALLOWANCE_MS;
+      listing ??= delivery.attemptStep(() => submitToCheckers(delivery, Math.max(Math.min(latenessMs, MAX_RECOVERY_DELAY_MS), (censorshipTimeoutMs ?? 0) - elapsedMs)));
+    });
+    if (!delivery.isNonceSuspect && !delivery.records.some((record) => record.chainId !== chainId || record.transfer.expiry <= client.latestHeader.number)) continue;
+    await delivery.attemptStep(async () => {
+      const accountNonce = await checkAccount(delivery);
+      const isUsed = ({ transfer }: PaymentRecord) => transfer.nonce < accountNonce && transfer.nonce >= progress.unresolvedNonce;
+      delivery.isNonceSuspect = delivery.listCurrentRecords().some(isUsed);
+      searchStartMs = delivery.isNonceSuspect ? (searchStartMs ?? performance.now()) : undefined;
+      if (searchStartMs === undefined || performance.now() - searchStartMs >= liveness.haltTimeoutMs) progress.unresolvedNonce = accountNonce;
+    });
+  }
+  await listing;
+}

@@ -1,0 +1,71 @@
+// The stored forms of a wallet's state, and their migration from storage version 1.
+import { decodeText, encodeText } from '../bytes.ts';
+import { bool, boundedBytes, decode, enumeration, hash, list, mapCodec, optional, struct, u64, type Decoded } from '../protocol/codec.ts';
+import { address, MAX_MEMO_SIZE, Transfer } from '../protocol/structures.ts';
+import { NonceSet } from './nonce-set.ts';
+
+/** The most UTF-8 bytes in an idempotency key. */
+export const MAX_IDEMPOTENCY_KEY_SIZE = 256;
+/** Counts queued payments too. It keeps the state below the 2 MB that Android's AsyncStorage can read. */
+export const MAX_OPEN_PAYMENT_COUNT = 1280;
+
+/** Starts the key of a transfer of 1 to the wallet's own account, which takes an expired transfer's nonce so that later ones can execute. */
+export const GAP_KEY_PREFIX = 'nonce-gap/';
+
+const idempotencyKey = mapCodec(boundedBytes(MAX_IDEMPOTENCY_KEY_SIZE), (bytes) => decodeText(bytes) ?? '', encodeText);
+
+const version1Fields = {
+  idempotencyKey,
+  chainId: hash,
+  transfer: Transfer,
+  /** The deadline of the newest verified inclusion list that has not resolved as `skipped`. */
+  deadline: optional(u64),
+  outcome: optional(struct({
+    kind: enumeration(['final', 'failed', 'replaced', 'expired']),
+    /** The encoded receipt. For `replaced` it is that of the other transfer. */
+    receipt: optional(boundedBytes(1 << 20)),
+  })),
+};
+
+/** One signed payment. It is open until it has an outcome. */
+export const PaymentRecord = struct({
+  ...version1Fields,
+  isNewKey: bool,
+  /** A node has answered a submission before the expiry. Otherwise the device was offline, and an expired payment is queued again. */
+  isReceived: bool,
+  /** No read of the account preceded the signature, so a replaced payment is queued again. */
+  hasCachedNonce: bool,
+});
+export type PaymentRecord = Decoded<typeof PaymentRecord>;
+
+/** The flags of a record that is never queued again. */
+export const NO_REQUEUE_FLAGS = { isNewKey: false, isReceived: true, hasCachedNonce: false };
+
+/** A payment that waits to be signed. */
+const QueuedPayment = struct({ idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, isNewKey: bool });
+/** A request in canonical form. */
+export type PaymentTerms = Decoded<typeof QueuedPayment>;
+
+/** Open payments share one value with the nonces, so that one atomic write reserves a nonce and binds its key. */
+export const WalletState = struct({
+  /** The account's nonce as last proven. */
+  accountNonce: optional(u64),
+  /** The used nonces whose transfers are recorded by reference. Any other used nonce may have paid any idempotency key. */
+  knownNonces: NonceSet,
+  openPayments: list(PaymentRecord, MAX_OPEN_PAYMENT_COUNT),
+  queuedPayments: list(QueuedPayment, MAX_OPEN_PAYMENT_COUNT),
+});
+export type WalletState = Decoded<typeof WalletState>;
+
+export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [] };
+
+const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
+const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });
+
+export const decodeVersion1Record = (content: Uint8Array): PaymentRecord => decode(Version1Record, content);
+
+/** The transfers of version 1 have no reference, so a search of their nonces could find nothing. */
+export function decodeVersion1State(content: Uint8Array): WalletState {
+  const state = decode(Version1State, content);
+  return { ...EMPTY_STATE, ...state, knownNonces: state.accountNonce ? [{ start: 0n, end: state.accountNonce }] : [] };
+}

@@ -1,0 +1,58 @@
+import { encodeText, equalBytes } from '../bytes.ts';
+import { encodeMemo } from '../client/light-client.ts';
+import { requireCondition } from '../errors.ts';
+import { parseChecksummedAddress, type Address } from '../protocol/address.ts';
+import type { Chain } from '../protocol/chain.ts';
+import { MAX_MEMO_TEXT_SIZE } from '../protocol/reference.ts';
+import { findAmountFault } from '../protocol/transfer.ts';
+import { GAP_KEY_PREFIX, MAX_IDEMPOTENCY_KEY_SIZE, type PaymentTerms } from './records.ts';
+
+/** A fee of up to this many times `min_fee` is plausible for any amount. */
+const MAX_FEE_MULTIPLE = 10n;
+
+/** What to pay. */
+export interface PaymentRequest {
+  /** The app's name for this payment, such as an order ID. One key moves money at most once, on all devices of the account. */
+  idempotencyKey: string;
+  /** In the checksummed form, which starts with `bkt1`. */
+  recipient: Address;
+  amount: bigint;
+  /** Default: the chain's `min_fee`. */
+  fee?: bigint;
+  /** Public, and at most 238 bytes. */
+  memo?: string | Uint8Array;
+  /** Permits a fee above 10 times `min_fee` that is not below the amount, or that no verified balance covers. */
+  allowHighFee?: boolean;
+  /** Says that no other device or lost storage has used `idempotencyKey`, which skips its look-up in the account's history. */
+  isNewKey?: boolean;
+}
+
+/** Returns the terms of `request`, or throws `invalid_argument`. */
+export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee = chain.parameters.minFee, memo = '', allowHighFee = false, isNewKey = false }: PaymentRequest): PaymentTerms {
+  const keySize = typeof idempotencyKey === 'string' ? encodeText(idempotencyKey).length : 0;
+  requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
+  requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
+  requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
+  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isNewKey };
+}
+
+/** Reports whether the fee of `terms` needs a larger amount and a current balance, because a failed transfer burns it. */
+export function hasUnconfirmedFee({ parameters }: Chain, { fee, allowHighFee }: PaymentTerms): boolean {
+  return !allowHighFee && fee > MAX_FEE_MULTIPLE * (parameters.minFee || 1n);
+}
+
+/** Throws unless a new payment may have `terms`. The limits do not apply to a retry, whose transfer may be of an earlier chain or release. */
+export function requireSignableTerms(chain: Chain, terms: PaymentTerms): void {
+  const { amount, fee, memo } = terms;
+  const prefix = `payment ${JSON.stringify(terms.idempotencyKey)}:`;
+  const fault = findAmountFault(chain, amount, fee);
+  requireCondition(fault === undefined, 'invalid_argument', `${prefix} ${fault ?? ''}`);
+  requireCondition(memo.length <= MAX_MEMO_TEXT_SIZE, 'invalid_argument', `${prefix} memo has ${memo.length} bytes, the limit is ${MAX_MEMO_TEXT_SIZE}`);
+  requireCondition(fee < amount || !hasUnconfirmedFee(chain, terms), 'excessive_fee', `${prefix} fee ${fee} is not below amount ${amount}, and min_fee is ${chain.parameters.minFee}: set allowHighFee to pay it`);
+}
+
+/** Throws `idempotency_conflict` unless a stored payment pays what `terms` ask for. The fee may differ. */
+export function requireSameTerms(stored: Pick<PaymentTerms, 'recipient' | 'amount' | 'memo'>, terms: PaymentTerms): void {
+  const isSame = stored.recipient === terms.recipient && stored.amount === terms.amount && equalBytes(stored.memo, terms.memo);
+  requireCondition(isSame, 'idempotency_conflict', `idempotencyKey ${JSON.stringify(terms.idempotencyKey)} belongs to another payment, of ${stored.amount} to ${stored.recipient}`);
+}

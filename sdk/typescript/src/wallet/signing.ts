@@ -1,0 +1,165 @@
+import { isEndpointFault } from '../client/endpoint.ts';
+import { FailoverError } from '../client/failover.ts';
+import type { LightClient } from '../client/light-client.ts';
+import { waitForAbort } from '../client/timers.ts';
+import { hasErrorCode, requireCondition } from '../errors.ts';
+import type { Address } from '../protocol/address.ts';
+import { deriveAddress } from '../protocol/hashes.ts';
+import type { VerifiedAccount } from '../protocol/receipt.ts';
+import { deriveReference, joinMemo, splitMemo } from '../protocol/reference.ts';
+import { isBuiltInSigner, signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
+import { searchHistory } from './history-search.ts';
+import { readAccountThroughCheckers } from './inclusion.ts';
+import { addNonce, findMissingNonce } from './nonce-set.ts';
+import type { PaymentStore } from './payment-store.ts';
+import { isSigned } from './payment.ts';
+import type { PaymentRecord, PaymentTerms } from './records.ts';
+import { hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
+
+/** How long a verified account is reused, which saves a round trip and a certificate. */
+const MAX_ACCOUNT_AGE_MS = 120_000;
+
+interface SigningOptions {
+  client: LightClient;
+  store: PaymentStore;
+  signer: Signer;
+  expiryBlocks: number;
+  isKeyUnused: boolean;
+  /** Reports whether a call is delivering the payment. */
+  isActive: (idempotencyKey: string) => boolean;
+}
+
+/** Turns terms into stored transfers, once the account shows that they are funded and not yet paid. */
+export class PaymentSigner {
+  readonly address: Address;
+  lastAccount: VerifiedAccount | undefined;
+  /** Every producer denied the last read of the account, which only censors do. */
+  isReadDenied = false;
+  private readonly options: SigningOptions;
+  /** The last balance, less what has been signed since. A larger payment reads the account again. */
+  private unspentBalance = 0n;
+  /** The last check of payments made no read. */
+  private hasCachedNonce = false;
+  /** The latest number at the last read. */
+  private head: { number: bigint; monotonicMs: number; wallClockMs: number } | undefined;
+  private accountRequest: Promise<VerifiedAccount | undefined> | undefined;
+
+  constructor(options: SigningOptions) {
+    this.address = deriveAddress(options.signer.publicKey);
+    this.options = options;
+  }
+
+  /** Returns the latest number if the chain has kept its pace since a recent read, or undefined without one. */
+  estimateNumber(): bigint | undefined {
+    const { chain, latestHeader } = this.options.client;
+    if (!this.head || this.getHeadAgeMs() > 2 * MAX_ACCOUNT_AGE_MS) return undefined;
+    const number = this.head.number + BigInt(Math.floor(this.getHeadAgeMs() / chain.parameters.blockIntervalMs));
+    return number > latestHeader.number ? number : latestHeader.number;
+  }
+
+  async readAccount(signal?: AbortSignal): Promise<VerifiedAccount> {
+    const account = await this.options.client.getAccount(this.address, { signal });
+    this.isReadDenied = false;
+    return this.saveAccount(account);
+  }
+
+  /** Makes the next payment read the account. */
+  invalidateAccount(): void {
+    this.unspentBalance = 0n;
+  }
+
+  /** Throws unless each of `payments` has a transfer with the same terms, here or on the chain, or all the others can be signed. */
+  async checkPayments(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
+    const { chain } = this.options.client;
+    const computeCost = (selected: PaymentTerms[]) => selected.reduce((sum, { amount, fee }) => sum + amount + fee, 0n);
+    let unsigned = await this.selectUnsigned(payments);
+    if (unsigned.length === 0) return;
+    for (const terms of unsigned) requireSignableTerms(chain, terms);
+    const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(chain, terms));
+    const isCacheSufficient = !needsBalance && this.unspentBalance >= computeCost(unsigned) && this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS;
+    const account = isCacheSufficient ? this.lastAccount : await this.waitForAccount(signal);
+    if (!unsigned.every(({ isNewKey }) => isNewKey)) await this.importOtherTransfers(signal);
+    this.hasCachedNonce = isCacheSufficient;
+    // Another device, or a concurrent call, may have paid and so spent the funds.
+    unsigned = await this.selectUnsigned(unsigned);
+    requireCondition(account ?? !needsBalance, 'excessive_fee', 'no producer proves that the balance covers the fee, which a failed transfer burns: set allowHighFee to pay it');
+    requireCondition(!account || account.balance >= computeCost(unsigned), 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${computeCost(unsigned)}`);
+  }
+
+  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, isNewKey }: PaymentTerms, nonce: bigint): Promise<PaymentRecord> => {
+    const { client: { chain, latestHeader }, signer, expiryBlocks } = this.options;
+    const fields = { recipient, amount, fee, nonce, expiry: (this.estimateNumber() ?? latestHeader.number) + BigInt(expiryBlocks), memo: joinMemo(memo, deriveReference(signer.publicKey, idempotencyKey)) };
+    const transfer = await signTransfer(chain.id, signer, fields);
+    // An invalid signature from an external signer would reserve the nonce for good.
+    if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
+    this.unspentBalance -= amount + fee;
+    return { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, isNewKey, isReceived: false, hasCachedNonce: this.hasCachedNonce };
+  };
+
+  private async selectUnsigned(payments: PaymentTerms[]): Promise<PaymentTerms[]> {
+    const storedPayments = await this.options.store.findPayments(payments.map(({ idempotencyKey }) => idempotencyKey));
+    return payments.filter((terms, index) => {
+      const stored = storedPayments[index];
+      if (stored) requireSameTerms(isSigned(stored) ? { ...stored.transfer, ...splitMemo(stored.transfer.memo) } : stored, terms);
+      return !isSigned(stored);
+    });
+  }
+
+  /** Records the transfers that this storage did not sign, or throws `incomplete_history`. */
+  private async importOtherTransfers(signal: AbortSignal): Promise<void> {
+    const { client, store, isActive } = this.options;
+    const { accountNonce = 0n, knownNonces, openPayments } = await store.readState();
+    const addNonces = (records: PaymentRecord[]) => records.map(({ transfer }) => transfer.nonce).reduce(addNonce, knownNonces);
+    try {
+      await searchHistory(client, store, this.address, addNonces(openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey))), accountNonce, signal);
+    } catch (error) {
+      if (!isEndpointFault(error)) throw error;
+      requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the history was read, and nothing was signed');
+      // An unresolved payment of this storage must not block every later one.
+      const hasOnlyOwnTransfers = findMissingNonce(addNonces(openPayments)) >= accountNonce;
+      requireCondition(hasOnlyOwnTransfers, 'incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. If none has, set isNewKey. Cause: ${error.message}`);
+    }
+  }
+
+  private async waitForAccount(signal: AbortSignal): Promise<VerifiedAccount | undefined> {
+    // Concurrent calls share the request, so one call's signal does not abort it.
+    this.accountRequest ??= this.refreshAccount().finally(() => (this.accountRequest = undefined));
+    const account = await Promise.race([this.accountRequest, waitForAbort(signal).then(() => undefined)]);
+    requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the account was read, and nothing was signed');
+    return account;
+  }
+
+  /** A censor may refuse reads too. Then the stored nonce serves, and the latest block sets the expiry. */
+  private async refreshAccount(): Promise<VerifiedAccount | undefined> {
+    const { client, store, signer, isKeyUnused } = this.options;
+    try {
+      return await this.readAccount();
+    } catch (error) {
+      if (!hasErrorCode(error, 'unavailable', 'stale', 'wrong_chain')) throw error;
+      this.invalidateAccount();
+      this.setHead((await client.getLatestBlock()).header.number);
+      this.isReadDenied = error instanceof FailoverError && error.isDenied;
+      if (isKeyUnused || (await store.readState()).accountNonce !== undefined) return undefined;
+      // A list request would only add load to a chain that finalizes nothing.
+      if ((await client.getNetworkState()) !== 'live') throw error;
+      return this.saveAccount(await readAccountThroughCheckers(client, signer));
+    }
+  }
+
+  private async saveAccount(value: VerifiedAccount): Promise<VerifiedAccount> {
+    await this.options.store.saveAccount(value);
+    this.lastAccount = value;
+    this.unspentBalance = value.balance;
+    this.setHead(value.block.header.number);
+    return value;
+  }
+
+  private setHead(number: bigint): void {
+    this.head = { number, monotonicMs: performance.now(), wallClockMs: Date.now() };
+  }
+
+  /** Monotonic time may stop while a phone sleeps. */
+  private getHeadAgeMs(): number {
+    return this.head ? Math.max(performance.now() - this.head.monotonicMs, Date.now() - this.head.wallClockMs) : Infinity;
+  }
+}

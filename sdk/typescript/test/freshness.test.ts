@@ -1,0 +1,86 @@
+// Old, pruned or foreign answers are never presented as current or complete.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { Liveness } from '../src/client/liveness.ts';
+import { MemoryStorage } from '../src/index.ts';
+import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
+import { getTestAddress, TestChain } from './support/test-chain.ts';
+import { openWallet, REQUEST } from './support/wallets.ts';
+
+const SENDER = getTestAddress(0);
+
+test('a restored wallet under censorship neither shows nor signs with the old account of a checker', async () => {
+  const network = new MockNetwork();
+  const lost = await openWallet(network);
+  await lost.send(REQUEST);
+  const listedBlock = network.latestBlock;
+  for (const idempotencyKey of ['order-2', 'order-3']) await lost.send({ ...REQUEST, idempotencyKey });
+  network.setProducerBehavior(() => buildRefusal(404, 'not_found'));
+  let hasListed = false;
+  network.behaviors.checker0 = network.behaviors.checker1 = ({ path, transfer }) => {
+    hasListed ||= transfer !== undefined;
+    return path.includes('accounts') && !hasListed ? network.buildAccountAnswer(listedBlock, SENDER) : undefined;
+  };
+  const restored = await openWallet(network);
+  await assert.rejects(restored.getAccount(), { code: 'unavailable' });
+  const { state, transfer } = await restored.send({ ...REQUEST, idempotencyKey: 'order-4', isNewKey: true });
+  assert.deepEqual([state, transfer?.nonce], ['final', 3n]);
+});
+
+test('history comes from a producer that retains it, or says that none does', async () => {
+  const network = new MockNetwork();
+  await (await openWallet(network)).send(REQUEST);
+  const client = await network.openClient();
+  const summarizePage = async () => {
+    const { receipts, isTruncated, firstNumber } = await client.listPayments(SENDER);
+    return [receipts.length, isTruncated, firstNumber];
+  };
+  network.behaviors.producer0 = () => buildTransactionList([], undefined, 20);
+  for (let index = 0; index < 3; index++) assert.deepEqual(await summarizePage(), [1, false, 0n]);
+  network.behaviors.producer1 = () => buildTransactionList([], undefined, 30);
+  assert.deepEqual(await summarizePage(), [0, true, 20n]);
+});
+
+for (const offsetMs of [-3_600_000, -25_000, 0, 3_600_000]) {
+  test(`with the device's clock off by ${offsetMs} ms, a new client tells a live chain from a halted one`, async (context) => {
+    const network = new MockNetwork();
+    context.mock.method(Date, 'now', () => new Date().getTime() + offsetMs);
+    network.testChain.getTimeMs = () => new Date().getTime();
+    assert.equal(await (await network.openClient()).getNetworkState(), 'live');
+    network.isHalted = true;
+    assert.equal(await (await network.openClient({ haltTimeoutMs: 300 })).getNetworkState(), 'halted');
+  });
+}
+
+test('blocks that became final at an unknown time are no sign of progress', (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, 'now', () => nowMs);
+  const liveness = new Liveness(new TestChain().chain.parameters);
+  for (const [timeMs, number, expected] of [[0, 5n, undefined], [1000, 6n, 'live'], [60_000, 9n, undefined], [70_000, 9n, 'halted'], [71_000, 10n, 'live']] as const) {
+    nowMs = timeMs;
+    liveness.observeHead(number);
+    assert.equal(liveness.getState(), expected, `at ${timeMs} ms`);
+  }
+});
+
+test('a client skips a successor, verifies the receipts that it kept, and names an outdated pin', async () => {
+  const first = new MockNetwork();
+  const storage = new MemoryStorage();
+  const { receipt } = await (await openWallet(first, { storage })).send(REQUEST);
+  const second = new MockNetwork(new TestChain({ predecessor: first.latestBlock }));
+  const { receipt: revertedReceipt } = await (await openWallet(first)).send({ ...REQUEST, idempotencyKey: 'after the export' });
+  const third = new MockNetwork(new TestChain({ predecessor: second.addBlock() }));
+  assert.ok(receipt && revertedReceipt);
+
+  const outdated = { storage, fetch: third.fetch };
+  assert.equal(await (await first.openClient(outdated)).getNetworkState(), 'wrong_chain');
+  await assert.rejects((await openWallet(first, outdated)).send({ ...REQUEST, idempotencyKey: 'new' }), { code: 'wrong_chain', message: new RegExp(third.testChain.chain.id) });
+  await assert.rejects(third.openClient({ storage }), { code: 'invalid_successor', message: new RegExp(`getPredecessorGenesis.*${second.testChain.chain.id}`) });
+  await assert.rejects((await third.openClient()).verifyReceipt(receipt.bytes), { code: 'wrong_chain', message: /getPredecessorGenesis/ });
+
+  await third.openClient({ storage, getPredecessorGenesis: () => second.testChain.genesisBytes });
+  const client = await third.openClient({ storage });
+  assert.equal((await client.verifyPayment(receipt.bytes, { ...REQUEST, memo: null })).id, receipt.id);
+  await assert.rejects(client.verifyReceipt(revertedReceipt.bytes), { code: 'invalid_proof', message: /not part of its successor/ });
+  assert.deepEqual([(await (await openWallet(third, { storage })).send(REQUEST)).receipt?.id, third.receivedTransfers], [receipt.id, []]);
+});

@@ -1,0 +1,20 @@
+import assert from 'node:assert/strict';
+import { Wallet, type ClientOptions, type Payment, type PaymentState, type Transfer, type WalletOptions } from '../../src/index.ts';
+import { buildRefusal, type Behavior, type MockNetwork } from './mock-network.ts';
+import { getTestAddress, getTestSigner } from './test-chain.ts';
+
+export const REQUEST = { idempotencyKey: 'order-1', recipient: getTestAddress(1), amount: 10n };
+
+export async function openWallet(network: MockNetwork, clientOptions: Partial<ClientOptions> = {}, walletOptions: WalletOptions = {}): Promise<Wallet> {
+  return new Wallet(await network.openClient(clientOptions), getTestSigner(0), { expiryBlocks: 1000, ...walletOptions });
+}
+
+/** Returns wait options that end the wait at the first update in `state`. */
+export function stopAtState(state: PaymentState) {
+  const controller = new AbortController();
+  return { signal: controller.signal, onUpdate: (payment: Payment) => (payment.state === state ? controller.abort() : undefined) };
+}
+
+export const censorTransfers: Behavior = ({ transfer }) => transfer && buildRefusal(429, 'overloaded');
+export const countDistinctTransfers = (network: MockNetwork) => new Set(network.receivedTransfers.map(({ signature }) => signature.join())).size;
+export const getTransfer = ({ transfer, state }: Payment): Transfer => transfer ?? assert.fail(`a ${state} payment has no transfer`);
