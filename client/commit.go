@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 )
 
 const (
 	// maxSegmentChanges bounds one write. It exceeds the open payments of a version 1 store, which move in one write.
 	maxSegmentChanges = 2 * api.MaxBatchSize
+	// minWriteInterval bounds a busy sender's files and requests per second on a fast disk.
+	minWriteInterval = 3 * time.Millisecond
 	// maxListedPayments of a sender's lowest nonces go through checkers at a time, since lists are small.
 	maxListedPayments = 64
 )
@@ -40,7 +43,7 @@ func (s *Sender) commitChanges() {
 			}
 			continue
 		}
-		progress := make(chan error, 1)
+		startTime, progress := time.Now(), make(chan error, 1)
 		go func() { progress <- s.client.saveProgress() }()
 		if err := errors.Join(s.journal.appendSegment(newSegment(changes, account)), <-progress); err != nil {
 			s.stop(err)
@@ -50,6 +53,7 @@ func (s *Sender) commitChanges() {
 		for batch := range slices.Chunk(slices.DeleteFunc(changes, func(written change) bool { return written.outgoing == nil }), api.MaxBatchSize) {
 			s.tasks.Go(s.newDelivery(batch).run)
 		}
+		timing.Sleep(s.lifetime, minWriteInterval-time.Since(startTime))
 	}
 }
 
