@@ -167,3 +167,16 @@ func TestHiddenReceiptNeverMakesAPaymentDead(t *testing.T) {
 	f.requireSuccess(err)
 	f.requireReceived(5)
 }
+
+// A host keeps the account's proof from an earlier listing, which later payments through producers outdate.
+func TestRestoredDeviceIgnoresAnOutdatedProofOfAHost(t *testing.T) {
+	f := newFixture(t)
+	f.config.HedgeDelay = time.Second // Open learns every role on a slow machine
+	address, outdated := protocol.DeriveTestAccountKey(0).PublicKey().Address(), f.AddBlock(f.NewTransfer(0, 2, 1, 0))
+	f.AddBlock(f.NewTransfer(0, 2, 1, 1), f.NewTransfer(0, 2, 1, 2))
+	testapi.SetBehavior(refuseEverything, f.Producers...)
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.Account) { setAccountProof(answer, outdated, address) }), "/v1/accounts"), f.Hosts[1:]...)
+	if payment := f.requireListedThenFinal(f.openSender(client.SenderOptions{})); payment.Transfer.Nonce != 3 {
+		t.Fatalf("nonce is %d, expected 3", payment.Transfer.Nonce)
+	}
+}

@@ -219,7 +219,7 @@ func TestSendBatchPaysEachRowOnceHoweverTheFileIsSaved(t *testing.T) {
 		path := f.writeFile("batch.csv", []byte(strings.ReplaceAll(content, "@", testchain.GetAddress(1).String())))
 		return buildArguments("wallet send-batch --test-account 0", f.walletFlags, path)
 	}
-	const clean = "id,recipient,amount,memo\na,@,1000000,rent\nb,@,5,\n"
+	const clean = "id,recipient,amount,memo\na,@,1000000,rent\n\u00e9,@,5,\n"
 	for lastRow, message := range map[string]string{
 		"c," + testchain.GetAddress(1).Hex() + ",5": "wallet address HEX", "c,@,12,500": "line 4", "a,@,5": "occurs twice", "caf\xe9,@,5": "UTF-8", "c,@,999999999": "balance",
 	} {
@@ -228,7 +228,7 @@ func TestSendBatchPaysEachRowOnceHoweverTheFileIsSaved(t *testing.T) {
 	f.requireReceived(0)
 	f.requireOutput(buildCommand(clean))
 	var view wallet.BatchView
-	f.requireJSON(&view, buildCommand("\ufeffPayroll\r\nMemo;Amount;Recipient;ID\r\n;5;@;b\r\nrent;1.000.000;@;a\r\n;70;@;c\r\n"))
+	f.requireJSON(&view, buildCommand("\ufeffPayroll\r\nMemo;Amount;Recipient;ID\r\n;5;@;e\u0301\r\nrent;1.000.000;@;a\r\n;70;@;c\r\n"))
 	if f.requireReceived(1_000_075); view.FinalCount != 3 {
 		t.Fatalf("the result is %+v", view)
 	}
