@@ -30,8 +30,7 @@ func (m *Maintainer) HandleCommit(head *protocol.Certificate) {
 	m.progress.BlockCount++
 	m.progress.TransferCount += uint64(head.Header.TransactionCount)
 	if !m.isMaintaining {
-		m.isMaintaining = true
-		m.Write(store.Maintain, func() { m.isMaintaining = false })
+		m.maintainStore()
 	}
 	// Producers have different thresholds, so that they do not all write a snapshot at once.
 	accountCount, producerCount := accounts.GetAccountCount(), len(m.Chain.Producers)
@@ -44,4 +43,18 @@ func (m *Maintainer) HandleCommit(head *protocol.Certificate) {
 		defer snapshot.Close()
 		return store.WriteSnapshot(head, snapshot)
 	}, func() { m.isSnapshotting = false })
+}
+
+// maintainStore runs the store's maintenance in steps, so that a shutdown waits for at most one.
+func (m *Maintainer) maintainStore() {
+	var hasMoreWork bool
+	m.isMaintaining = true
+	m.Write(func() (err error) {
+		hasMoreWork, err = m.ledger.Store.Maintain()
+		return err
+	}, func() {
+		if m.isMaintaining = false; hasMoreWork {
+			m.maintainStore()
+		}
+	})
 }

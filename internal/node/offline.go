@@ -64,6 +64,7 @@ func useStoppedLedger(ctx context.Context, configuration *config.Config, use fun
 	if err != nil {
 		return err
 	}
+	p.closers = append(p.closers, stored.Store)
 	return use(chain, stored)
 }
 

@@ -2,6 +2,7 @@ package producer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -105,11 +106,13 @@ func New(options Options) (*Producer, error) {
 }
 
 // OpenLedger loads the blocks and the state on a producer's disk.
-// It uses only the Chain, FileSystem, Database, Records, LoadGenesisState and Settings of options.
+// It uses only the Chain, FileSystem, Database, Records, Logger, LoadGenesisState and Settings of options.
 func OpenLedger(options Options) (*ledger.Ledger, error) {
-	config := blockstore.Config{Chain: options.Chain, Database: options.Database, FileSystem: options.FileSystem}
-	if !options.Settings.Archive {
-		config.RetentionBlocks, config.RetentionBytes = options.Settings.RetentionBlocks, options.Settings.RetentionBytes
+	settings := &options.Settings
+	config := blockstore.Config{
+		Chain: options.Chain, Database: options.Database, FileSystem: options.FileSystem, Logger: options.Logger,
+		Archive: settings.Archive, PruneArchive: settings.PruneArchive, RetentionBytes: settings.RetentionBytes,
+		RetentionBlocks: cmp.Or(settings.RetentionBlocks, options.Chain.CountBlocks(24*time.Hour)),
 	}
 	return ledger.Open(config, options.Records, options.LoadGenesisState)
 }
@@ -180,8 +183,8 @@ func (p *Producer) createProposer() (err error) {
 	return nil
 }
 
-// Close releases the write-ahead log. The loop must have stopped.
-func (p *Producer) Close() error { return p.agreement.Log.Close() }
+// Close releases the write-ahead log and the index files. The loop must have stopped.
+func (p *Producer) Close() error { return errors.Join(p.agreement.Log.Close(), p.Ledger.Store.Close()) }
 
 // Start begins the producer's work. It must be called once, on the loop, before any message is delivered.
 func (p *Producer) Start() {

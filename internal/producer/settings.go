@@ -10,9 +10,10 @@ import (
 type Settings struct {
 	// Archive keeps every block and receipt, and ignores the retention limits. It is off because disk use then
 	// grows without bound. Turn it on for auditors and explorers (journal/block-storage.md).
-	Archive bool `toml:"archive" comment:"Keep every block and receipt. Disk use then grows without bound."`
+	Archive      bool `toml:"archive" comment:"Keep every block and receipt. Disk use then grows without bound."`
+	PruneArchive bool `toml:"prune_archive" comment:"Apply the retention to a data directory that was an archive. Without it, that directory stays an archive."`
 	// RetentionBlocks and RetentionBytes bound the stored blocks. The tighter limit applies.
-	RetentionBlocks uint64 `toml:"retention_blocks" comment:"Blocks and receipts are served for this many final blocks."`
+	RetentionBlocks uint64 `toml:"retention_blocks" comment:"Blocks and receipts are served for this many final blocks. 0 means those of a day."`
 	RetentionBytes  uint64 `toml:"retention_bytes" comment:"Older blocks are pruned earlier once the stored blocks exceed this size."`
 	// SnapshotSyncDistance is the count of missing blocks above which a producer downloads a snapshot, or 0.
 	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A producer that lacks more blocks than this downloads a snapshot. 0 means the blocks of 128 s, and more above 3 million accounts."`
@@ -35,7 +36,6 @@ type Settings struct {
 // NewDefaultSettings returns the settings of a production network.
 func NewDefaultSettings() Settings {
 	return Settings{
-		RetentionBlocks:  86_400,
 		RetentionBytes:   128 << 30,
 		WorkerCount:      8,
 		ProposeTimeoutMS: 450,
@@ -49,7 +49,6 @@ func (s *Settings) Validate() error {
 		name    string
 		isValid bool
 	}{
-		{"retention_blocks", s.RetentionBlocks > 0},
 		{"retention_bytes", s.RetentionBytes > 0},
 		{"worker_count", s.WorkerCount > 0},
 		{"propose_timeout_ms", s.ProposeTimeoutMS > 0},

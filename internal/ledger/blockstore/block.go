@@ -4,6 +4,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore/runindex"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -13,9 +14,9 @@ type Block struct {
 	protocol.Block
 
 	// GetIDs returns the ID of each transfer.
-	GetIDs            func() []protocol.Hash
-	getIDEntries      func() []indexEntry
-	getAccountEntries func() []indexEntry
+	GetIDs func() []protocol.Hash
+	// getEntries is indexed by keyKind.
+	getEntries        [2]func() []runindex.Entry
 	getDescriptorTree func() *protocol.MerkleTree
 	getResultTrees    []func() *protocol.MerkleTree
 }
@@ -42,8 +43,9 @@ func NewBlock(chainID protocol.Hash, block *protocol.Block, ids []protocol.Hash)
 		}
 		return ids
 	})
-	b.getIDEntries = sync.OnceValue(func() []indexEntry { return newIDEntries(b.GetIDs()) })
-	b.getAccountEntries = sync.OnceValue(func() []indexEntry { return newAccountEntries(&b.Block) })
+	for kind := range b.getEntries {
+		b.getEntries[kind] = sync.OnceValue(func() []runindex.Entry { return b.newEntries(keyKind(kind)) })
+	}
 	b.getDescriptorTree = sync.OnceValue(func() *protocol.MerkleTree { return protocol.NewDescriptorTree(b.Descriptors) })
 	for bucket := range b.getResultTrees {
 		b.getResultTrees[bucket] = sync.OnceValue(func() *protocol.MerkleTree {
@@ -54,9 +56,12 @@ func NewBlock(chainID protocol.Hash, block *protocol.Block, ids []protocol.Hash)
 	return b
 }
 
+// getWeight returns the block's memory use in transfers. A descriptor takes about as much as one.
+func (b *Block) getWeight() int { return len(b.Transfers) + len(b.Descriptors) }
+
 // PrepareLookups computes what the first receipt would wait for. Call it while the votes are collected.
 func (b *Block) PrepareLookups() {
-	b.getIDEntries()
+	b.getEntries[kindID]()
 	b.getDescriptorTree()
 }
 

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -126,12 +127,17 @@ func (s *Store) readBucket(key bodyKey, descriptors []protocol.Descriptor, bucke
 
 func (s *Store) loadUnfinalized() error {
 	outlineKeySize := len(bodyKey{}.encode())
-	return s.Database.Scan(makeKey(tableBodies, s.metadata.HeadHeight+1), makeKey(tableBodies, math.MaxUint64), func(key, _ []byte) bool {
+	err := s.Database.Scan(makeKey(tableBodies, s.metadata.HeadHeight+1), makeKey(tableBodies, math.MaxUint64), func(key, _ []byte) bool {
 		if len(key) == outlineKeySize {
 			s.unfinalized = append(s.unfinalized, bodyKey{binary.BigEndian.Uint64(key[2:]), protocol.Hash(key[10:])})
 		}
 		return true
 	})
+	s.unfinalized = slices.DeleteFunc(s.unfinalized, func(key bodyKey) bool {
+		_, err := s.GetBody(key.height, key.hash)
+		return errors.Is(err, ErrCorrupt)
+	})
+	return err
 }
 
 // deleteAbandonedBodies returns the deletions of every body up to final's height but final itself.

@@ -10,20 +10,20 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-// formatVersion starts every record and the snapshot file. The metadata's version also covers buckets and index pages.
+// formatVersion starts every record and the snapshot file.
 const formatVersion = 1
 
 // table is the second byte of a key. The first is 'p'.
 type table byte
 
 const (
-	tableAccounts table = 'a' // epoch, page, complement of the segment's first number -> index entries
-	tableBodies   table = 'b' // height, header hash -> outline; height, header hash, bucket -> transfers
-	tableFinals   table = 'f' // number -> finalRecord
-	tableIDs      table = 'i' // like tableAccounts
-	tableLists    table = 'l' // anchor, author -> certified list
-	tableMetadata table = 'm'
-	tableVoid     table = 'v'
+	tableOldAccounts table = 'a' // the account index of layout 1
+	tableBodies      table = 'b' // height, header hash -> outline; height, header hash, bucket -> transfers
+	tableFinals      table = 'f' // number -> finalRecord
+	tableOldIDs      table = 'i' // the ID index of layout 1
+	tableLists       table = 'l' // anchor, author -> certified list
+	tableMetadata    table = 'm'
+	tableVoid        table = 'v'
 )
 
 func makeKey(table table, fields ...uint64) []byte {

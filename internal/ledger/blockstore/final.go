@@ -40,7 +40,7 @@ func (s *Store) WriteFinal(final Final, hasBody bool) error {
 
 func encodeFinal(final Final, hasBody bool) (entries []storage.Entry, size uint64) {
 	// A descriptor, two certificates, and each transfer with its result and three index entries.
-	const descriptorSize, certificateSize, transferOverhead = 110, 6 << 10, 1 + 3*storedEntrySize
+	const descriptorSize, certificateSize, transferOverhead = 110, 6 << 10, 1 + 3*16
 	block := final.Block
 	record := finalRecord{Certificate: *final.Certificate, Results: make([]byte, len(block.Results))}
 	record.Size = uint64(len(block.Descriptors)*descriptorSize + certificateSize)
@@ -54,37 +54,30 @@ func encodeFinal(final Final, hasBody bool) (entries []storage.Entry, size uint6
 	return append(entries, newRecordEntry(makeKey(tableFinals, block.Header.Number), &record)), record.Size
 }
 
-// GetFinal returns a final block. The error wraps ErrNotFinal or ErrPruned if the store does not have it.
+// GetFinal returns a final block. The error wraps ErrNotFinal, ErrPruned or ErrCorrupt if the store does not have it.
 func (s *Store) GetFinal(number uint64) (Final, error) {
-	current, recent := s.getView()
+	_, recent := s.getView()
 	if final, isRecent := findRecent(recent, number); isRecent {
 		return final, nil
 	}
-	if number > current.Head {
-		return Final{}, fmt.Errorf("%w: number %d, the head is %d", ErrNotFinal, number, current.Head)
-	}
-	var final Final
-	var err error
-	if current.isStored(number) {
-		final, err = s.readFinal(number)
-	}
-	// Pruning may have deleted the block during the read.
-	if current, _ = s.getView(); !current.isStored(number) || final.Block == nil && err == nil {
-		return Final{}, fmt.Errorf("%w: number %d, the first stored number is %d", ErrPruned, number, current.First)
-	}
-	return final, err
+	return s.readFinal(number)
 }
 
 // GetCertificate returns the certificate of a final block, with the errors of GetFinal.
-func (s *Store) GetCertificate(number uint64) (*protocol.Certificate, error) {
+func (s *Store) GetCertificate(number uint64) (certificate *protocol.Certificate, err error) {
 	if number == 0 {
 		return s.Chain.GenesisCertificate(), nil
 	}
-	if record, err := s.readFinalRecord(number); err == nil {
-		return &record.Certificate, nil
+	_, recent := s.getView()
+	if final, isRecent := findRecent(recent, number); isRecent {
+		return final.Certificate, nil
 	}
-	final, err := s.GetFinal(number)
-	return final.Certificate, err
+	err = s.readStored(number, func() error {
+		record, err := s.readFinalRecord(number)
+		certificate = &record.Certificate
+		return err
+	})
+	return certificate, err
 }
 
 func findRecent(recent []Final, number uint64) (Final, bool) {
@@ -110,67 +103,21 @@ func (r *finalRecord) getResults(start, end uint32) ([]protocol.Result, error) {
 	return results, nil
 }
 
-func (s *Store) readFinal(number uint64) (Final, error) {
-	record, err := s.readFinalRecord(number)
-	if err != nil {
-		return Final{}, err
-	}
-	header := &record.Certificate.Header
-	body, err := s.GetBody(header.Height, header.Hash())
-	if err != nil {
-		return Final{}, err
-	}
-	results, err := record.getResults(0, uint32(len(body.Transfers)))
-	if err != nil {
-		return Final{}, err
-	}
-	block := &protocol.Block{Header: *header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: results}
-	return Final{Certificate: &record.Certificate, Block: NewBlock(s.Chain.ID, block, nil)}, nil
-}
-
-// readTransaction proves a stored transaction from its bucket alone. It returns nil if the block is pruned.
-func (s *Store) readTransaction(position Position) (transaction *Transaction, err error) {
-	defer func() {
-		if current, _ := s.getView(); !current.isStored(position.Number) {
-			transaction, err = nil, nil
+func (s *Store) readFinal(number uint64) (final Final, err error) {
+	err = s.readStored(number, func() error {
+		record, err := s.readFinalRecord(number)
+		if err != nil {
+			return err
 		}
-	}()
-	bucket := s.bucketCache.find(position)
-	if bucket == nil {
-		if bucket, err = s.readProvableBucket(position); err != nil {
-			return nil, err
+		header := &record.Certificate.Header
+		body, err := s.GetBody(header.Height, header.Hash())
+		if err != nil {
+			return err
 		}
-		s.bucketCache.add(bucket)
-	}
-	return bucket.proveTransaction(position), nil
-}
-
-// readProvableBucket reads and hashes the bucket that holds position.
-func (s *Store) readProvableBucket(position Position) (*provableBucket, error) {
-	record, err := s.readFinalRecord(position.Number)
-	if err != nil {
-		return nil, err
-	}
-	key, outline := getBodyKey(&record.Certificate.Header), &Body{}
-	if err := s.requireRecord(key.encode(), outline); err != nil {
-		return nil, err
-	}
-	bucket := FindBucket(outline.Descriptors, position.Index)
-	if bucket == len(outline.Descriptors) {
-		return nil, fmt.Errorf("%w: number %d has no transaction %d", ErrCorrupt, position.Number, position.Index)
-	}
-	transfers, err := s.readBucket(key, outline.Descriptors, bucket)
-	if err != nil {
-		return nil, err
-	}
-	start, end := getBucketRange(outline.Descriptors, bucket)
-	results, err := record.getResults(start, end)
-	if err != nil {
-		return nil, err
-	}
-	return &provableBucket{
-		certificate: &record.Certificate, index: uint32(bucket), start: start, transfers: transfers, results: results,
-		descriptor: protocol.DescriptorProof{Descriptor: outline.Descriptors[bucket], Path: protocol.NewDescriptorTree(outline.Descriptors).Path(bucket)},
-		tree:       protocol.NewResultTree(protocol.ComputeTransferIDs(s.Chain.ID, transfers), results),
-	}, nil
+		results, err := record.getResults(0, uint32(len(body.Transfers)))
+		block := &protocol.Block{Header: *header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: results}
+		final = Final{Certificate: &record.Certificate, Block: NewBlock(s.Chain.ID, block, nil)}
+		return err
+	})
+	return final, err
 }

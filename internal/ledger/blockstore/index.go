@@ -1,23 +1,22 @@
 package blockstore
 
 import (
-	"cmp"
 	"encoding/binary"
+	"errors"
+	"math/bits"
 	"slices"
-	"sort"
 
-	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore/runindex"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// An index maps the first 8 bytes of an ID or address to positions, so a reader checks each transaction that it finds.
-// The entries of a segment, a run of blocks, are packed into one value per page, which is a range of keys.
-// Epochs keep compaction local and let pruning delete whole ranges. A lookup scans one page in each epoch.
 const (
-	epochBlockCount = 1 << 10
-	pageBits        = 12
-	// storedEntrySize is the size of a key, a number's offset in its epoch and a transaction index.
-	storedEntrySize = 8 + 2 + 4
+	// positionIndexBits is the width of Position.Index in an index entry.
+	positionIndexBits = 24
+	// Recent blocks become a run once they reach either size. That bounds what a lookup searches block by block,
+	// and what a restart indexes again.
+	runTransferCount = 100_000
+	runBlockCount    = 256
 )
 
 // Position locates a transaction in the final chain.
@@ -26,123 +25,150 @@ type Position struct {
 	Index  uint32
 }
 
-func (p Position) isBefore(other Position) bool {
-	return p.Number < other.Number || p.Number == other.Number && p.Index < other.Index
+// End is a position after every transaction.
+var End = decodePosition(0)
+
+// encode returns the value of an index entry. Later positions have lower values.
+func (p Position) encode() uint64 {
+	return ^(p.Number<<positionIndexBits | uint64(min(p.Index, 1<<positionIndexBits-1)))
 }
 
-// indexEntry belongs to one block. A block's entries are sorted by key, then by descending index.
-type indexEntry struct {
-	key   uint64
-	index uint32
+func decodePosition(value uint64) Position {
+	return Position{^value >> positionIndexBits, uint32(^value % (1 << positionIndexBits))}
 }
 
-func getIndexKey(value [32]byte) uint64 { return binary.BigEndian.Uint64(value[:]) }
+// keyKind is the lowest bit of an index key. The others are the start of an ID or address, so a reader checks each
+// transaction that it finds.
+type keyKind uint64
 
-func getPage(key uint64) uint64 { return key >> (64 - pageBits) }
+const (
+	kindID keyKind = iota
+	kindAccount
+)
 
-func sortEntries(entries []indexEntry) []indexEntry {
-	slices.SortFunc(entries, func(a, b indexEntry) int {
-		if a.key != b.key {
-			return cmp.Compare(a.key, b.key)
-		}
-		return cmp.Compare(b.index, a.index)
-	})
-	return slices.Compact(entries)
+func getIndexKey(kind keyKind, value [32]byte) uint64 {
+	return binary.BigEndian.Uint64(value[:])&^1 | uint64(kind)
 }
 
-func newIDEntries(ids []protocol.Hash) []indexEntry {
-	entries := make([]indexEntry, len(ids))
-	for index := range ids {
-		entries[index] = indexEntry{getIndexKey(ids[index]), uint32(index)}
+// sortEntries returns the entries of lists in order. Keys are mostly hashes, so it first distributes them by their
+// leading bits.
+func sortEntries(lists ...[]runindex.Entry) []runindex.Entry {
+	count := 0
+	for _, list := range lists {
+		count += len(list)
 	}
-	return sortEntries(entries)
-}
-
-// newAccountEntries omits skipped transactions, which change no account.
-func newAccountEntries(block *protocol.Block) []indexEntry {
-	entries := make([]indexEntry, 0, 2*len(block.Transfers))
-	for index := range block.Transfers {
-		if transfer := &block.Transfers[index]; block.Results[index] != protocol.ResultSkipped {
-			entries = append(entries,
-				indexEntry{getIndexKey(transfer.Sender.Address()), uint32(index)}, indexEntry{getIndexKey(transfer.Recipient), uint32(index)})
+	groupBits := bits.Len(uint(count / 4))
+	sorted, offsets := make([]runindex.Entry, count), make([]int32, 1<<groupBits+1)
+	for _, list := range lists {
+		for _, entry := range list {
+			offsets[entry.Key>>(64-groupBits)]++
 		}
 	}
-	return sortEntries(entries)
+	for group := 1; group < len(offsets); group++ {
+		offsets[group] += offsets[group-1]
+	}
+	for _, list := range lists {
+		for _, entry := range list {
+			offset := &offsets[entry.Key>>(64-groupBits)]
+			*offset--
+			sorted[*offset] = entry
+		}
+	}
+	for group := range 1 << groupBits {
+		slices.SortFunc(sorted[offsets[group]:offsets[group+1]], runindex.CompareEntries)
+	}
+	return sorted
 }
 
-func (b *Block) getEntries(table table) []indexEntry {
-	if table == tableIDs {
-		return b.getIDEntries()
+// newEntries returns the block's sorted entries of kind. A skipped transaction changes no account, and has no account entry.
+func (b *Block) newEntries(kind keyKind) []runindex.Entry {
+	entries := make([]runindex.Entry, 0, (1+int(kind))*len(b.Transfers))
+	for index := range b.Transfers {
+		add := func(key [32]byte) {
+			entries = append(entries, runindex.Entry{Key: getIndexKey(kind, key), Value: Position{b.Header.Number, uint32(index)}.encode()})
+		}
+		if kind == kindID {
+			add(b.GetIDs()[index])
+		} else if b.Results[index] != protocol.ResultSkipped {
+			add(b.Transfers[index].Sender.Address())
+			add(b.Transfers[index].Recipient)
+		}
 	}
-	return b.getAccountEntries()
+	return slices.Compact(sortEntries(entries))
 }
 
-// encodeIndexes returns the index pages of consecutive blocks, with one segment per epoch.
-func encodeIndexes(blocks []Final) []storage.Entry {
-	var pages []storage.Entry
-	for len(blocks) > 0 {
-		count := min(len(blocks), int(epochBlockCount-blocks[0].Block.Header.Number%epochBlockCount))
-		pages = appendSegment(appendSegment(pages, tableAccounts, blocks[:count]), tableIDs, blocks[:count])
-		blocks = blocks[count:]
-	}
-	return pages
+// listUnindexed returns the parts of ranges that no run covers.
+func (s *Store) listUnindexed(ranges ...Range) []Range {
+	return subtractRanges(ranges, s.index.ListRanges()...)
 }
 
-// appendSegment appends one entry per page. Within a page, the positions of one key descend.
-func appendSegment(pages []storage.Entry, table table, blocks []Final) []storage.Entry {
-	remaining, entryCount := make([][]indexEntry, len(blocks)), 0
-	for offset, final := range blocks {
-		remaining[offset] = final.Block.getEntries(table)
-		entryCount += len(remaining[offset])
+// addRun indexes consecutive blocks.
+func (s *Store) addRun(blocks []Final) error {
+	var lists [][]runindex.Entry
+	for _, final := range blocks {
+		lists = append(lists, final.Block.getEntries[kindID](), final.Block.getEntries[kindAccount]())
 	}
-	first, buffer := blocks[0].Block.Header.Number, make([]byte, 0, entryCount*storedEntrySize)
-	for page := uint64(0); cap(buffer) > 0; page++ {
-		for offset := len(blocks) - 1; offset >= 0; offset-- {
-			entries := remaining[offset]
-			for ; len(entries) > 0 && getPage(entries[0].key) == page; entries = entries[1:] {
-				buffer = binary.BigEndian.AppendUint64(buffer, entries[0].key)
-				buffer = binary.BigEndian.AppendUint16(buffer, uint16(first%epochBlockCount)+uint16(offset))
-				buffer = binary.BigEndian.AppendUint32(buffer, entries[0].index)
+	return s.index.Add(Range{First: blocks[0].Block.Header.Number, Last: blocks[len(blocks)-1].Block.Header.Number}, sortEntries(lists...))
+}
+
+// indexNextRun indexes the oldest stored blocks without a run, and reports whether it found any. Unless isForced is set,
+// it leaves the recent blocks until they fill a run. The caller holds maintenanceMutex.
+func (s *Store) indexNextRun(isForced bool) (bool, error) {
+	damageCount := s.index.GetDamageCount()
+	current, recent := s.getView()
+	for _, numbers := range s.listUnindexed(current.listStored()...) {
+		var blocks []Final
+		isFull := false
+		for number, transferCount := numbers.First, 0; number <= numbers.Last && !isFull; number++ {
+			final, err := s.GetFinal(number)
+			if err != nil {
+				return true, ignoreMissingBlock(err)
 			}
-			remaining[offset] = entries
+			blocks, transferCount = append(blocks, final), transferCount+len(final.Block.Transfers)
+			isFull = transferCount >= runTransferCount || len(blocks) == runBlockCount
 		}
-		if len(buffer) > 0 {
-			pages = append(pages, storage.Entry{Key: makeKey(table, first/epochBlockCount, page, ^first), Value: buffer})
-			buffer = buffer[len(buffer):]
+		if _, isRecent := findRecent(s.selectUnindexed(recent), numbers.First); isForced || isFull || !isRecent {
+			// A run must not survive a crash that loses its blocks.
+			if err := s.Database.Sync(); err != nil {
+				return false, err
+			}
+			return true, s.addRun(blocks)
 		}
 	}
-	return pages
+	s.repairedDamageCount.Store(damageCount)
+	return false, nil
 }
 
-// visitRecent visits key's positions before limit, newest first. It returns false once visit has.
-func visitRecent(recent []Final, table table, key uint64, limit Position, visit func(Final, uint32) bool) bool {
-	for _, final := range slices.Backward(recent) {
-		entries := final.Block.getEntries(table)
-		entries = entries[sort.Search(len(entries), func(index int) bool { return entries[index].key >= key }):]
-		for ; len(entries) > 0 && entries[0].key == key; entries = entries[1:] {
-			if (Position{final.Block.Header.Number, entries[0].index}).isBefore(limit) && !visit(final, entries[0].index) {
-				return false
-			}
+// indexEveryBlock is indexNextRun until every stored block has a run.
+func (s *Store) indexEveryBlock() error {
+	for {
+		if wasDue, err := s.indexNextRun(true); err != nil || !wasDue {
+			return err
 		}
 	}
-	return true
 }
 
-// scanEpoch returns up to count of key's stored positions in epoch that are before limit, newest first.
-func (s *Store) scanEpoch(table table, key, epoch uint64, limit Position, count int) ([]Position, error) {
-	var positions []Position
-	start, end := makeKey(table, epoch, getPage(key), ^limit.Number), makeKey(table, epoch, getPage(key)+1)
-	err := s.Database.Scan(start, end, func(_, page []byte) bool {
-		for ; len(page) >= storedEntrySize && len(positions) < count; page = page[storedEntrySize:] {
-			if binary.BigEndian.Uint64(page) != key {
-				continue
-			}
-			position := Position{epoch*epochBlockCount + uint64(binary.BigEndian.Uint16(page[8:])), binary.BigEndian.Uint32(page[10:])}
-			if position.isBefore(limit) {
-				positions = append(positions, position)
-			}
-		}
-		return len(positions) < count
-	})
-	return positions, err
+// selectUnindexed returns the blocks of recent that follow the last run.
+func (s *Store) selectUnindexed(recent []Final) []Final {
+	ranges := s.index.ListRanges()
+	if len(ranges) == 0 || len(recent) == 0 {
+		return recent
+	}
+	first := recent[0].Block.Header.Number
+	return recent[min(uint64(len(recent)), max(first, ranges[len(ranges)-1].Last+1)-first):]
+}
+
+// mergeRuns does one step of merging. Once blocks are pruned, no run may grow to outlast much of its blocks.
+func (s *Store) mergeRuns() (bool, error) {
+	const minRunCount = 3
+	maxBlockCount := End.Number
+	if current, _ := s.getView(); current.First > 1 {
+		maxBlockCount = (current.Head + 1 - current.First) / minRunCount
+	}
+	wasDue, err := s.index.Merge(maxBlockCount)
+	if errors.Is(err, runindex.ErrDamaged) {
+		s.Logger.Error("rebuilding a part of the index", "error", err)
+		return true, nil
+	}
+	return wasDue, err
 }

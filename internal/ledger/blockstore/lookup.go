@@ -1,14 +1,14 @@
 package blockstore
 
 import (
-	"math"
+	"errors"
+	"fmt"
 	"slices"
+	"sort"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore/runindex"
 	"github.com/sitarapay/bucketchain/protocol"
 )
-
-// End is a position after every transaction.
-var End = Position{Number: math.MaxUint64}
 
 // FindRecentTransaction returns the executed or failed transaction with id if a block in memory has it, without I/O.
 func (s *Store) FindRecentTransaction(id protocol.Hash) *Transaction {
@@ -23,7 +23,7 @@ func (s *Store) FindHeadTransaction(id protocol.Hash) *Transaction {
 }
 
 func findExecuted(recent []Final, id protocol.Hash) (transaction *Transaction) {
-	visitRecent(recent, tableIDs, getIndexKey(id), End, func(final Final, index uint32) bool {
+	visitRecent(recent, getIndexKey(kindID, id), End, func(final Final, index uint32) bool {
 		if final.Block.GetIDs()[index] == id && final.Block.Results[index] != protocol.ResultSkipped {
 			transaction = final.ProveTransaction(index)
 		}
@@ -44,7 +44,7 @@ func (s *Store) HasOtherNonceUser(transfer *protocol.Transfer) (isFound bool) {
 	const maxVisitCount = 256
 	_, recent := s.getView()
 	visitCount := 0
-	visitRecent(recent, tableAccounts, getIndexKey(transfer.Sender.Address()), End, func(final Final, index uint32) bool {
+	visitRecent(recent, getIndexKey(kindAccount, transfer.Sender.Address()), End, func(final Final, index uint32) bool {
 		other := &final.Block.Transfers[index]
 		if other.Sender == transfer.Sender && other.Nonce == transfer.Nonce && final.Block.Results[index] != protocol.ResultSkipped {
 			isFound = final.Block.GetIDs()[index] != transfer.ComputeID(s.Chain.ID)
@@ -57,8 +57,9 @@ func (s *Store) HasOtherNonceUser(transfer *protocol.Transfer) (isFound bool) {
 }
 
 // FindTransaction returns the executed or failed transaction with id, or else its newest skipped one, or nil.
+// The error wraps ErrPruned or ErrCorrupt if the index names a block that is not readable.
 func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error) {
-	err = s.visitTransactions(tableIDs, getIndexKey(id), End, func(transaction *Transaction) bool {
+	err = s.visitTransactions(getIndexKey(kindID, id), 0, End, func(transaction *Transaction) bool {
 		if transaction.Proof.Transfer.ComputeID(s.Chain.ID) != id {
 			return true
 		}
@@ -75,49 +76,64 @@ func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error
 // limit, newest first. count must be positive. The page never spans a missing block: it covers the blocks from firstNumber on.
 func (s *Store) ListAccountTransactions(address protocol.Address, limit Position, count int) (page []*Transaction, firstNumber uint64, err error) {
 	firstNumber = s.GetFirstNumber(limit.Number)
-	err = s.visitTransactions(tableAccounts, getIndexKey(address), limit, func(transaction *Transaction) bool {
+	err = s.visitTransactions(getIndexKey(kindAccount, address), firstNumber, limit, func(transaction *Transaction) bool {
 		if transfer := &transaction.Proof.Transfer; transfer.Recipient == address || transfer.Sender.Address() == address {
 			page = append(page, transaction)
 		}
-		return len(page) < count && transaction.Position.Number >= firstNumber
+		return len(page) < count
 	})
 	firstNumber = max(firstNumber, s.GetFirstNumber(limit.Number)) // Pruning may have run during the lookup.
 	return slices.DeleteFunc(page, func(transaction *Transaction) bool { return transaction.Position.Number < firstNumber }), firstNumber, err
 }
 
-// visitTransactions visits the stored transactions with an index key that are before limit, newest first,
+// visitRecent visits key's positions before limit, newest first. It returns false once visit has.
+func visitRecent(recent []Final, key uint64, limit Position, visit func(Final, uint32) bool) bool {
+	for _, final := range slices.Backward(recent) {
+		entries := final.Block.getEntries[key&1]()
+		entries = entries[sort.Search(len(entries), func(index int) bool { return entries[index].Key >= key }):]
+		for ; len(entries) > 0 && entries[0].Key == key; entries = entries[1:] {
+			if entries[0].Value > limit.encode() && !visit(final, decodePosition(entries[0].Value).Index) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// visitTransactions visits the stored transactions with an index key from firstNumber on and before limit, newest first,
 // until visit returns false.
-func (s *Store) visitTransactions(table table, key uint64, limit Position, visit func(*Transaction) bool) error {
-	const batchSize = 128
+func (s *Store) visitTransactions(key, firstNumber uint64, limit Position, visit func(*Transaction) bool) error {
+	repairedCount := s.repairedDamageCount.Load()
 	current, recent := s.getView()
-	if !visitRecent(recent, table, key, limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) {
+	recent = s.selectUnindexed(recent)
+	if !visitRecent(recent, key, limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) {
 		return nil
 	}
-	firstRecent := Position{Number: current.Head + 1}
+	numbers := Range{First: max(firstNumber, current.First), Last: min(limit.Number, current.Head)}
 	if len(recent) > 0 {
-		firstRecent.Number = recent[0].Block.Header.Number
+		numbers.Last = min(numbers.Last, recent[0].Block.Header.Number-1)
 	}
-	if firstRecent.isBefore(limit) {
-		limit = firstRecent
-	}
-	for epochEnd := limit.Number/epochBlockCount + 1; epochEnd > current.First/epochBlockCount; {
-		positions, err := s.scanEpoch(table, key, epochEnd-1, limit, batchSize)
-		if err != nil {
+	const batchSize = 32
+	for previous := max(limit.encode(), Position{Number: numbers.Last + 1}.encode()); ; {
+		values, err := s.index.Find(numbers, runindex.Entry{Key: key, Value: previous + 1}, batchSize)
+		if errors.Is(err, runindex.ErrDamaged) {
+			s.Logger.Error("rebuilding a part of the index", "error", err)
+		} else if err != nil {
 			return err
 		}
-		for _, position := range positions {
-			if position.Number < current.First {
+		if s.index.GetDamageCount() != repairedCount {
+			return fmt.Errorf("%w: a part of the index is being rebuilt", ErrCorrupt)
+		}
+		for _, previous = range values {
+			if decodePosition(previous).Number < numbers.First {
 				return nil
 			}
-			transaction, err := s.readTransaction(position)
-			if err != nil || transaction != nil && !visit(transaction) {
+			if transaction, err := s.readTransaction(decodePosition(previous)); err != nil || !visit(transaction) {
 				return err
 			}
-			limit = position
 		}
-		if len(positions) < batchSize {
-			epochEnd--
+		if len(values) < batchSize {
+			return nil
 		}
 	}
-	return nil
 }

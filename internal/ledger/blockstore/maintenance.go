@@ -3,129 +3,49 @@ package blockstore
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// Indexed blocks stay in memory for clients that are still polling, up to an age and a total Block.getWeight.
 const (
-	// A segment is written once the blocks that are not indexed reach either size. A restart reads them again.
-	segmentTransferCount = 100_000
-	segmentBlockCount    = 256
-	// Indexed blocks stay in memory while they are within both sizes of the head, for clients that are still polling.
-	cachedTransferCount = 150_000
-	cachedBlockCount    = 32
-	// pruneFraction makes pruning remove this fraction of the retention at once, so that range deletions are rare.
-	pruneFraction = 16
+	maxCachedAge    = 32 * time.Second
+	maxCachedWeight = 150_000
 )
 
-// Maintain writes index segments, releases cached blocks and prunes, where each is due. Call it after final blocks.
-func (s *Store) Maintain() error {
+// Maintain does a bounded step of pruning, indexing, merging and scrubbing, where each is due.
+// Call it after final blocks, and again while it reports more work.
+func (s *Store) Maintain() (hasMoreWork bool, err error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	blocks, transferCount := s.listUnindexed(), 0
-	for _, final := range blocks {
-		transferCount += len(final.Block.Transfers)
+	if err := s.prune(); err != nil {
+		return false, err
 	}
-	if transferCount >= segmentTransferCount || len(blocks) >= segmentBlockCount || s.isIndexingDueForPruning(len(blocks)) {
-		if err := s.writeIndexes(blocks); err != nil {
-			return err
+	for _, step := range []func() (bool, error){func() (bool, error) { return s.indexNextRun(false) }, s.mergeRuns, s.scrubNextBlock} {
+		wasDue, err := step()
+		if hasMoreWork = hasMoreWork || wasDue; err != nil {
+			return false, err
 		}
 	}
-	err := s.prune()
 	s.releaseCachedBlocks()
-	return err
-}
-
-// isIndexingDueForPruning reports whether unindexedCount blocks are a large part of the retention. Only indexed blocks are pruned.
-func (s *Store) isIndexingDueForPruning(unindexedCount int) bool {
-	current, _ := s.getView()
-	return s.RetentionBlocks > 0 && uint64(unindexedCount) > s.RetentionBlocks/2 || s.isOverByteLimit(&current)
-}
-
-func (s *Store) isOverByteLimit(current *metadata) bool {
-	return s.RetentionBytes > 0 && current.StoredBytes > s.RetentionBytes
-}
-
-func (s *Store) listUnindexed() []Final {
-	current, recent := s.getView()
-	return slices.DeleteFunc(slices.Clone(recent), func(final Final) bool {
-		return final.Block.Header.Number <= current.Indexed || final.Block.Header.Number > current.Head
-	})
-}
-
-func (s *Store) writeIndexes(blocks []Final) error {
-	if len(blocks) == 0 {
-		return nil
-	}
-	return s.updateMetadata(encodeIndexes(blocks), func(next *metadata) { next.Indexed = blocks[len(blocks)-1].Block.Header.Number })
+	return hasMoreWork, nil
 }
 
 func (s *Store) releaseCachedBlocks() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	transferCount := 0
-	for offset, final := range slices.Backward(s.recent) {
-		number := final.Block.Header.Number
-		isCached := transferCount < cachedTransferCount && len(s.recent)-offset <= cachedBlockCount && number >= s.metadata.First
-		if !isCached && number <= s.metadata.Indexed {
+	current, recent := s.getView()
+	indexedCount, maxCount, weight := len(recent)-len(s.selectUnindexed(recent)), int(s.Chain.CountBlocks(maxCachedAge)), 0
+	for offset, final := range slices.Backward(recent) {
+		isCached := weight < maxCachedWeight && len(recent)-offset <= maxCount
+		if !isCached && offset < indexedCount || final.Block.Header.Number < current.First {
+			s.mutex.Lock()
 			s.recent = slices.Clone(s.recent[offset+1:])
+			s.mutex.Unlock()
 			return
 		}
-		transferCount += len(final.Block.Transfers)
+		weight += final.Block.getWeight()
 	}
-}
-
-// prune deletes the blocks beyond the retention. It keeps the head, and every block that a restart reads.
-func (s *Store) prune() error {
-	current, _ := s.getView()
-	first, end := current.First, min(s.snapshotNumber.Load(), current.Indexed, current.Head)
-	byBlocks := first
-	if s.RetentionBlocks > 0 && current.Head >= first+s.RetentionBlocks+s.RetentionBlocks/pruneFraction {
-		byBlocks = current.Head + 1 - s.RetentionBlocks
-	}
-	var excessBytes, prunedBytes, lastHeight uint64
-	if s.isOverByteLimit(&current) {
-		excessBytes = current.StoredBytes - s.RetentionBytes + s.RetentionBytes/pruneFraction
-	}
-	for ; first < end && (first < byBlocks || prunedBytes < excessBytes); first++ {
-		if current.isStored(first) {
-			record, err := s.readFinalRecord(first)
-			if err != nil {
-				return err
-			}
-			prunedBytes, lastHeight = prunedBytes+record.Size, record.Certificate.Header.Height
-		}
-	}
-	if first == current.First {
-		return nil
-	}
-	// Readers must see the new limit before the data disappears.
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.mutex.Lock()
-	s.metadata.First = first
-	s.mutex.Unlock()
-	return s.writeWithMetadata([]storage.Entry{
-		newRangeDeletion(tableBodies, lastHeight+1), newRangeDeletion(tableFinals, first),
-		newRangeDeletion(tableIDs, first/epochBlockCount), newRangeDeletion(tableAccounts, first/epochBlockCount),
-	}, func(next *metadata) {
-		next.StoredBytes -= prunedBytes
-		next.Gaps = subtractRange(next.Gaps, Range{0, first - 1})
-	})
-}
-
-func subtractRange(ranges []Range, removed Range) []Range {
-	var remaining []Range
-	for _, kept := range ranges {
-		if kept.First < removed.First {
-			remaining = append(remaining, Range{kept.First, min(kept.Last, removed.First-1)})
-		}
-		if kept.Last > removed.Last {
-			remaining = append(remaining, Range{max(kept.First, removed.Last+1), kept.Last})
-		}
-	}
-	return remaining
 }
 
 // Rebase durably moves the head forward to the block of the stored snapshot. The skipped blocks become a gap.
@@ -133,7 +53,7 @@ func subtractRange(ranges []Range, removed Range) []Range {
 func (s *Store) Rebase(certificate *protocol.Certificate) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if err := s.writeIndexes(s.listUnindexed()); err != nil {
+	if err := s.indexEveryBlock(); err != nil {
 		return err
 	}
 	header := &certificate.Header
@@ -142,8 +62,9 @@ func (s *Store) Rebase(certificate *protocol.Certificate) error {
 	entries := s.deleteAbandonedBodies(bodyKey{height: header.Height})
 	entries = append(entries, newRecordEntry(makeKey(tableFinals, header.Number), &finalRecord{Certificate: *certificate}))
 	err := s.writeWithMetadata(entries, func(next *metadata) {
-		next.Gaps = append(slices.Clone(next.Gaps), Range{next.Head + 1, header.Number})
-		next.Head, next.HeadHeight, next.Indexed = header.Number, header.Height, header.Number
+		gap := Range{First: next.Head + 1, Last: header.Number}
+		next.Head, next.HeadHeight = header.Number, header.Height
+		next.addGap(gap)
 	})
 	s.mutex.Lock()
 	s.head, s.recent = certificate, nil
@@ -155,17 +76,23 @@ func (s *Store) Rebase(certificate *protocol.Certificate) error {
 func (s *Store) Backfill(blocks []Final) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	filled := Range{blocks[0].Block.Header.Number, blocks[len(blocks)-1].Block.Header.Number}
+	filled := Range{First: blocks[0].Block.Header.Number, Last: blocks[len(blocks)-1].Block.Header.Number}
 	if !slices.ContainsFunc(s.GetGaps(), func(gap Range) bool { return gap.First <= filled.First && filled.Last <= gap.Last }) {
 		return nil
 	}
-	entries, totalSize := encodeIndexes(blocks), uint64(0)
+	for _, numbers := range s.listUnindexed(filled) {
+		if err := s.addRun(blocks[numbers.First-filled.First : numbers.Last+1-filled.First]); err != nil {
+			return err
+		}
+	}
+	var entries []storage.Entry
+	var totalSize uint64
 	for _, final := range blocks {
 		blockEntries, size := encodeFinal(final, false)
 		entries, totalSize = append(entries, blockEntries...), totalSize+size
 	}
 	return s.updateMetadata(entries, func(next *metadata) {
-		next.Gaps = subtractRange(next.Gaps, filled)
+		next.Gaps = subtractRanges(next.Gaps, filled)
 		next.StoredBytes += totalSize
 	})
 }

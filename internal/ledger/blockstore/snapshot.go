@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -20,10 +21,12 @@ const (
 	snapshotSyncSize = 4 << 20
 
 	// A snapshot is due after max(minSnapshotTransfers, accounts/snapshotAccountRatio) transfers, which bounds the
-	// replay after a restart, or after maxSnapshotBlocks blocks.
+	// replay after a restart, or after the blocks of maxSnapshotAge.
 	minSnapshotTransfers = 100_000
 	snapshotAccountRatio = 4
-	maxSnapshotBlocks    = 4096
+	maxSnapshotAge       = 4096 * time.Second
+	// blockReplayCost is the time to replay an empty block, in transfers.
+	blockReplayCost = 25
 )
 
 // Progress counts what a restart would replay on top of the stored snapshot.
@@ -37,8 +40,8 @@ func (s *Store) IsSnapshotDue(progress Progress, accountCount int) bool {
 	current, _ := s.getView()
 	isPruningBlocked := s.RetentionBlocks > 0 && progress.BlockCount > s.RetentionBlocks ||
 		s.isOverByteLimit(&current) && current.First >= s.snapshotNumber.Load()
-	return isPruningBlocked || progress.BlockCount >= maxSnapshotBlocks ||
-		progress.TransferCount >= uint64(max(minSnapshotTransfers, accountCount/snapshotAccountRatio))
+	return isPruningBlocked || progress.BlockCount >= s.Chain.CountBlocks(maxSnapshotAge) ||
+		progress.TransferCount+blockReplayCost*progress.BlockCount >= uint64(max(minSnapshotTransfers, accountCount/snapshotAccountRatio))
 }
 
 // syncingWriter syncs file after each write.
@@ -126,14 +129,19 @@ func (s *Store) LoadState(loadGenesisState func() (*state.State, error)) (*state
 		// The process ended between WriteSnapshot and Rebase.
 		return accounts, Progress{}, s.Rebase(certificate)
 	}
-	progress, err := s.replayBlocks(accounts, header.Number+1)
+	progress, err := s.replayBlocks(accounts, certificate)
 	return accounts, progress, err
 }
 
-func (s *Store) replayBlocks(accounts *state.State, first uint64) (progress Progress, err error) {
+// replayBlocks applies the blocks after head to accounts. It truncates the store before the first damaged one.
+func (s *Store) replayBlocks(accounts *state.State, head *protocol.Certificate) (progress Progress, err error) {
 	replay := accounts.NewReplay()
-	for number := first; number <= s.GetHead().Header.Number; number++ {
+	for number := head.Header.Number + 1; number <= s.metadata.Head; number++ {
 		final, err := s.GetFinal(number)
+		if err != nil && ignoreMissingBlock(err) == nil && number >= s.metadata.First {
+			return progress, errors.Join(s.truncate(head), replay.Flush())
+		}
+		head = final.Certificate
 		if err == nil {
 			err = replay.AddBlock(number, final.Block.Header.StateRoot, final.Block.Transfers)
 		}

@@ -8,11 +8,13 @@ package blockstore
 
 import (
 	"errors"
-	"fmt"
-	"slices"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore/runindex"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -20,9 +22,9 @@ import (
 var (
 	// ErrNotFinal reports a number above the store's head.
 	ErrNotFinal = errors.New("block is not final yet")
-	// ErrPruned reports a final block that is older than the retention, or that a snapshot skipped.
+	// ErrPruned reports a final block that is older than the retention, or in a gap.
 	ErrPruned = errors.New("block is not stored")
-	// ErrCorrupt reports stored data that is missing or does not decode.
+	// ErrCorrupt reports stored data that is missing or does not decode. A final block then becomes a gap.
 	ErrCorrupt = errors.New("block store is corrupt")
 )
 
@@ -31,31 +33,11 @@ type Config struct {
 	Chain      *protocol.Chain
 	Database   storage.Database
 	FileSystem storage.FileSystem
+	Logger     *slog.Logger
 	// RetentionBlocks and RetentionBytes bound the stored blocks. 0 means no limit.
 	RetentionBlocks, RetentionBytes uint64
-}
-
-// Range is an inclusive range of block numbers.
-type Range struct {
-	First, Last uint64
-}
-
-// metadata is written atomically with every change that it describes.
-type metadata struct {
-	// Head and HeadHeight belong to the last written final block.
-	Head, HeadHeight uint64
-	// Indexed is the last number whose index entries are written.
-	Indexed uint64
-	// First is the lowest number that is not pruned.
-	First uint64
-	// Gaps holds, in ascending order, the numbers that snapshots skipped and Backfill has not stored.
-	Gaps        []Range
-	StoredBytes uint64
-}
-
-func (m *metadata) isStored(number uint64) bool {
-	isInGap := func(gap Range) bool { return gap.First <= number && number <= gap.Last }
-	return number >= m.First && !slices.ContainsFunc(m.Gaps, isInGap)
+	// Archive lifts those bounds, for this and every later Open, until one has PruneArchive without Archive.
+	Archive, PruneArchive bool
 }
 
 // Store holds the blocks of one chain. Locks are taken in the order of the fields.
@@ -64,8 +46,9 @@ type Store struct {
 
 	snapshotMutex  sync.Mutex
 	snapshotNumber atomic.Uint64
-	// maintenanceMutex serializes indexing, pruning, backfilling and rebasing.
+	// maintenanceMutex serializes indexing, pruning, backfilling and rebasing, and guards scrub.
 	maintenanceMutex sync.Mutex
+	scrub            scrubProgress
 	// writeMutex serializes changes of metadata and unfinalized.
 	writeMutex  sync.Mutex
 	unfinalized []bodyKey
@@ -73,38 +56,37 @@ type Store struct {
 	mutex    sync.RWMutex
 	metadata metadata
 	head     *protocol.Certificate
-	// recent holds consecutive blocks that end at head and include every block above metadata.Indexed.
+	// recent holds consecutive blocks that end at head and include every block after the last run of index.
 	// Its elements are never overwritten, so readers may keep the slice.
 	recent []Final
 
-	bucketCache bucketCache
+	index *runindex.Index
+	// repairedDamageCount is the damage count of index when it last covered every stored block outside recent.
+	repairedDamageCount atomic.Uint64
+	outlines            *lru.Cache[uint64, *outline]
+	buckets             *lru.Cache[Position, *provableBucket]
 }
 
-// Open loads the store. Call LoadState next.
-func Open(config Config) (*Store, error) {
-	s := &Store{Config: config, metadata: metadata{First: 1}, head: config.Chain.GenesisCertificate()}
-	if _, err := s.getRecord(makeKey(tableMetadata), &s.metadata); err != nil {
-		return nil, err
+// Open loads the store, and indexes the blocks without a run. Call LoadState next.
+func Open(config Config) (_ *Store, err error) {
+	s := &Store{Config: config, head: config.Chain.GenesisCertificate()}
+	// lru.New fails only for a size below 1.
+	s.outlines, _ = lru.New[uint64, *outline](cachedOutlineCount)
+	s.buckets, _ = lru.New[Position, *provableBucket](cachedBucketCount)
+	openIndex := func() (err error) {
+		s.index, err = runindex.Open(s.FileSystem, s.Chain.ID.String())
+		return err
 	}
-	if s.metadata.Head > 0 {
-		record, err := s.readFinalRecord(s.metadata.Head)
-		if err != nil {
+	for _, load := range []func() error{s.loadMetadata, s.loadHead, s.applyRetention, s.loadUnfinalized, openIndex, s.indexEveryBlock} {
+		if err := load(); err != nil {
 			return nil, err
 		}
-		s.head = &record.Certificate
 	}
-	if s.head.Header.ChainID != config.Chain.ID {
-		return nil, fmt.Errorf("stored blocks belong to chain %s, the genesis is chain %s", s.head.Header.ChainID, config.Chain.ID)
-	}
-	for number := s.metadata.Indexed + 1; number <= s.metadata.Head; number++ {
-		final, err := s.readFinal(number)
-		if err != nil {
-			return nil, err
-		}
-		s.recent = append(s.recent, final)
-	}
-	return s, s.loadUnfinalized()
+	return s, nil
 }
+
+// Close closes the index files. No other call may be in progress or follow.
+func (s *Store) Close() error { return s.index.Close() }
 
 // GetHead returns the certificate of the last published block, without I/O.
 func (s *Store) GetHead() *protocol.Certificate {
@@ -123,7 +105,7 @@ func (s *Store) GetGaps() []Range {
 // The first range starts at 0.
 func (s *Store) ListMissing() []Range {
 	current, _ := s.getView()
-	return append([]Range{{0, current.First - 1}}, current.Gaps...)
+	return append([]Range{{Last: current.First - 1}}, current.Gaps...)
 }
 
 // GetFirstNumber returns the number after the newest missing block up to lastNumber, without I/O.
@@ -140,31 +122,4 @@ func (s *Store) GetFirstNumber(lastNumber uint64) (firstNumber uint64) {
 func (s *Store) GetStoredBytes() uint64 {
 	current, _ := s.getView()
 	return current.StoredBytes
-}
-
-func (s *Store) getView() (metadata, []Final) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.metadata, s.recent
-}
-
-// writeWithMetadata atomically writes entries and the metadata after edit, which must not modify Gaps in place.
-// The caller holds writeMutex.
-func (s *Store) writeWithMetadata(entries []storage.Entry, edit func(*metadata)) error {
-	next, _ := s.getView()
-	edit(&next)
-	if err := s.Database.Write(append(entries, newRecordEntry(makeKey(tableMetadata), &next))...); err != nil {
-		return fmt.Errorf("writing the block store: %w", err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.metadata = next
-	return nil
-}
-
-// updateMetadata is writeWithMetadata for a caller that does not hold writeMutex.
-func (s *Store) updateMetadata(entries []storage.Entry, edit func(*metadata)) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	return s.writeWithMetadata(entries, edit)
 }

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,7 +35,7 @@ type fixture struct {
 
 func newFixture(t rapid.TB, seed uint64, edit func(*Config)) *fixture {
 	f := &fixture{t: t, database: storage.NewMemoryDatabase(), fileSystem: storage.NewMemoryFileSystem(), random: rand.New(rand.NewPCG(seed, 0))}
-	f.config = Config{Chain: testNetwork.Chain, Database: f.database, FileSystem: f.fileSystem}
+	f.config = Config{Chain: testNetwork.Chain, Database: f.database, FileSystem: f.fileSystem, Logger: slog.New(slog.DiscardHandler)}
 	for index := range uint64(accountCount) {
 		f.keys = append(f.keys, protocol.DeriveTestAccountKey(index).PublicKey())
 	}
@@ -119,7 +120,13 @@ func (f *fixture) commit(transferCount int) {
 		f.writeSnapshot(f.store)
 		f.progress = Progress{}
 	}
-	f.check(f.store.Maintain())
+	f.maintain()
+}
+
+func (f *fixture) maintain() {
+	for hasMoreWork, err := true, error(nil); hasMoreWork; f.check(err) {
+		hasMoreWork, err = f.store.Maintain()
+	}
 }
 
 func (f *fixture) writeSnapshot(target *Store) {
@@ -206,20 +213,20 @@ func TestStoreMatchesModelAcrossCrashesAndPruning(t *testing.T) {
 					f.commit(f.random.IntN(8))
 				}
 			},
-			"index": func(*rapid.T) { f.check(f.store.writeIndexes(f.store.listUnindexed())) },
+			"index": func(*rapid.T) { f.check(f.store.indexEveryBlock()) },
 			"crash": func(*rapid.T) { f.crash() },
 		})
 		f.compareWithModel()
 	})
 }
 
-func TestIndexSpansEpochs(t *testing.T) {
+func TestIndexSpansRuns(t *testing.T) {
 	f := newFixture(t, 1, nil)
-	for range 2*epochBlockCount + 100 {
+	for range 8*runBlockCount + 100 {
 		f.commit(f.random.IntN(3))
 	}
-	if _, recent := f.store.getView(); len(recent) > segmentBlockCount {
-		t.Errorf("%d blocks are in memory, expected at most %d", len(recent), segmentBlockCount)
+	if _, recent := f.store.getView(); len(recent) > runBlockCount {
+		t.Errorf("%d blocks are in memory, expected at most %d", len(recent), runBlockCount)
 	}
 	f.crash()
 	f.compareWithModel()
@@ -235,10 +242,14 @@ func TestPruningBoundsEveryTable(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1, edit)
-			for range epochBlockCount + 100 {
+			for range 4*runBlockCount + 100 {
 				f.commit(1)
+				f.check(f.store.indexEveryBlock())
 			}
-			for table, limit := range map[table]int{tableFinals: 70, tableBodies: 140, tableIDs: 101, tableAccounts: 202} {
+			if ranges := f.store.index.ListRanges(); ranges[0].First < 4*runBlockCount {
+				t.Errorf("the index covers %v, expected at most the last 100 numbers", ranges)
+			}
+			for table, limit := range map[table]int{tableFinals: 70, tableBodies: 140} {
 				if count := f.countKeys(table); count == 0 || count > limit {
 					t.Errorf("table %c has %d keys, expected 1 to %d", table, count, limit)
 				}
@@ -279,10 +290,10 @@ func TestSnapshotRebaseAndBackfill(t *testing.T) {
 	target.open()
 	target.blocks = source.blocks
 	target.commit(5)
-	if _, err := target.store.GetFinal(10); !errors.Is(err, ErrPruned) || !slices.Equal(target.store.GetGaps(), []Range{{4, 30}}) {
+	if _, err := target.store.GetFinal(10); !errors.Is(err, ErrPruned) || !slices.Equal(target.store.GetGaps(), []Range{{First: 4, Last: 30}}) {
 		t.Fatalf("gaps are %v and the error is %v", target.store.GetGaps(), err)
 	}
-	for index, filled := range []Range{{10, 20}, {15, 25}, {21, 30}, {4, 9}} {
+	for index, filled := range []Range{{First: 10, Last: 20}, {First: 15, Last: 25}, {First: 21, Last: 30}, {First: 4, Last: 9}} {
 		target.check(target.store.Backfill(source.blocks[filled.First-1 : filled.Last]))
 		expected := []uint64{31, 31, 10, 1}[index]
 		page, firstNumber, err := target.store.ListAccountTransactions(target.keys[0].Address(), End, 1000)

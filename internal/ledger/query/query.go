@@ -55,7 +55,7 @@ func (s *Service) GetTransaction(id protocol.Hash) (service.Transaction, error) 
 	}
 	found, err := s.Ledger.Store.FindTransaction(id)
 	if err != nil {
-		return service.Transaction{}, err
+		return service.Transaction{}, ConvertStoreError(err)
 	}
 	if found != nil {
 		return newServiceTransaction(found), nil
@@ -97,11 +97,19 @@ func (s *Service) GetBlockCertificate(number uint64) (*protocol.Certificate, err
 }
 
 func (s *Service) convertBlockError(err error) error {
+	if errors.Is(err, blockstore.ErrNotFinal) {
+		return cmp.Or(s.CheckCurrent(), error(api.NewError(api.CodeNotFound, "%v", err)))
+	}
+	return ConvertStoreError(err)
+}
+
+// ConvertStoreError returns the *api.Error for data that the block store lacks, and any other error unchanged.
+func ConvertStoreError(err error) error {
 	switch {
 	case errors.Is(err, blockstore.ErrPruned):
 		return api.NewError(api.CodePruned, "%v", err)
-	case errors.Is(err, blockstore.ErrNotFinal):
-		return cmp.Or(s.CheckCurrent(), error(api.NewError(api.CodeNotFound, "%v", err)))
+	case errors.Is(err, blockstore.ErrCorrupt):
+		return api.NewError(api.CodeNotReady, "the node is restoring damaged data")
 	}
 	return err
 }
@@ -117,7 +125,7 @@ func (s *Service) ListAccountTransactions(address protocol.Address, cursor strin
 	}
 	found, firstNumber, err := s.Ledger.Store.ListAccountTransactions(address, end, limit+1)
 	if err != nil {
-		return service.History{}, err
+		return service.History{}, ConvertStoreError(err)
 	}
 	page := service.History{FirstNumber: firstNumber}
 	if len(found) > limit {

@@ -93,6 +93,22 @@ func (d *Directory) OpenFile(name string, size int64) (File, error) {
 	return file, nil
 }
 
+// OpenReader implements FileSystem.
+func (d *Directory) OpenReader(name string) (Reader, int64, error) {
+	info, err := os.Stat(d.GetPath(name))
+	if err != nil {
+		return nil, 0, err
+	}
+	file, err := os.Open(d.GetPath(name))
+	return file, info.Size(), err
+}
+
+// ListFiles implements FileSystem.
+func (d *Directory) ListFiles() ([]string, error) { return fs.Glob(os.DirFS(d.path), "*") }
+
+// Remove implements FileSystem.
+func (d *Directory) Remove(name string) error { return os.Remove(d.GetPath(name)) }
+
 // Rename implements FileSystem.
 func (d *Directory) Rename(oldName, newName string) error {
 	return os.Rename(d.GetPath(oldName), d.GetPath(newName))

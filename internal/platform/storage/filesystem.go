@@ -1,5 +1,7 @@
 package storage
 
+import "io"
+
 // FileSystem is one flat directory. Directory implements it on disk, and MemoryFileSystem in the simulator.
 type FileSystem interface {
 	// ReadFile returns the file's content. The error wraps fs.ErrNotExist if the file does not exist.
@@ -8,8 +10,19 @@ type FileSystem interface {
 	OpenFile(name string, size int64) (File, error)
 	// Rename atomically replaces newName with oldName.
 	Rename(oldName, newName string) error
-	// SyncDirectory makes earlier creations and renames durable.
+	// OpenReader opens a file for random reads, which still work after its removal.
+	OpenReader(name string) (reader Reader, size int64, err error)
+	// ListFiles returns the names in ascending order.
+	ListFiles() ([]string, error)
+	Remove(name string) error
+	// SyncDirectory makes earlier creations, renames and removals durable.
 	SyncDirectory() error
+}
+
+// Reader is a file that is open for concurrent reads.
+type Reader interface {
+	io.ReaderAt
+	io.Closer
 }
 
 // File is a file that is open for appending.

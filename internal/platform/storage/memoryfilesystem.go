@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -126,6 +127,27 @@ func (m *MemoryFileSystem) OpenFile(name string, size int64) (opened File, err e
 		opened = file
 	})
 	return opened, err
+}
+
+// OpenReader implements FileSystem.
+func (m *MemoryFileSystem) OpenReader(name string) (Reader, int64, error) {
+	content, err := m.ReadFile(name)
+	return struct {
+		io.ReaderAt
+		io.Closer
+	}{bytes.NewReader(content), io.NopCloser(nil)}, int64(len(content)), err
+}
+
+// ListFiles implements FileSystem.
+func (m *MemoryFileSystem) ListFiles() ([]string, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Sorted(maps.Keys(m.files)), nil
+}
+
+// Remove implements FileSystem.
+func (m *MemoryFileSystem) Remove(name string) error {
+	return m.apply(func() { delete(m.files, name) })
 }
 
 // Rename implements FileSystem. oldName must exist.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -29,9 +31,16 @@ var (
 	ProducerProfile = Profile{CacheSize: 64 << 20, MemTableSize: 32 << 20, MaxCompactions: 3}
 )
 
-// PebbleDatabase implements Database on Pebble.
+// PebbleDatabase implements Database on Pebble. It repairs a damaged table when a read or a compaction finds it.
 type PebbleDatabase struct {
 	database *pebble.DB
+	options  *pebble.Options
+	path     string
+	logger   *slog.Logger
+	// repairMutex is held for writing during a repair and Close, and for reading during a Write. It guards isClosed.
+	repairMutex     sync.RWMutex
+	isClosed        bool
+	isRepairPending atomic.Bool
 }
 
 // OpenDatabase opens or creates the database in the directory at path.
@@ -60,15 +69,33 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 		// The data is mostly hashes, keys and signatures.
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
-	database, err := pebble.Open(path, options)
-	if err != nil {
+	p := &PebbleDatabase{options: options, path: path, logger: adapter.logger}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: p.scheduleRepair,
+		DiskSlow:       func(info pebble.DiskSlowInfo) { p.logger.Warn("the disk is stalled", "detail", info.String()) },
+	}
+	options.WithFSDefaults()
+	options.EnsureDefaults()
+	p.repairMutex.Lock()
+	defer p.repairMutex.Unlock()
+	var err error
+	if p.database, err = pebble.Open(path, options); err != nil {
+		p.isClosed = true
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
-	return &PebbleDatabase{database: database}, nil
+	return p, nil
 }
 
 // Get implements Database.
-func (p *PebbleDatabase) Get(key []byte) ([]byte, error) {
+func (p *PebbleDatabase) Get(key []byte) (value []byte, err error) {
+	err = p.readWithRepair(func() (err error) {
+		value, err = p.getValue(key)
+		return err
+	})
+	return value, err
+}
+
+func (p *PebbleDatabase) getValue(key []byte) ([]byte, error) {
 	value, closer, err := p.database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -85,17 +112,21 @@ func (p *PebbleDatabase) Scan(start, end []byte, visit func(key, value []byte) b
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	iterator, err := p.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return err
-	}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err != nil || !visit(iterator.Key(), value) {
-			break
+	nextKey := bytes.Clone(start)
+	return p.readWithRepair(func() error {
+		iterator, err := p.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			return err
 		}
-	}
-	return iterator.Close() // Close returns the iterator's accumulated error.
+		for isValid := iterator.SeekGE(bytes.Clone(nextKey)); isValid; isValid = iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil || !visit(iterator.Key(), value) {
+				break
+			}
+			nextKey = append(append(nextKey[:0], iterator.Key()...), 0)
+		}
+		return iterator.Close() // Close returns the iterator's accumulated error.
+	})
 }
 
 // Write implements Database.
@@ -118,6 +149,8 @@ func (p *PebbleDatabase) Write(entries ...Entry) error {
 			return err
 		}
 	}
+	p.repairMutex.RLock()
+	defer p.repairMutex.RUnlock()
 	return batch.Commit(pebble.NoSync)
 }
 
@@ -125,7 +158,12 @@ func (p *PebbleDatabase) Write(entries ...Entry) error {
 func (p *PebbleDatabase) Sync() error { return p.database.LogData(nil, pebble.Sync) }
 
 // Close syncs and closes the database. No other call may be in progress or follow.
-func (p *PebbleDatabase) Close() error { return p.database.Close() }
+func (p *PebbleDatabase) Close() error {
+	p.repairMutex.Lock()
+	defer p.repairMutex.Unlock()
+	p.isClosed = true
+	return p.database.Close()
+}
 
 type pebbleLogger struct{ logger *slog.Logger }
 

@@ -17,7 +17,10 @@ type Entry struct {
 	Key, Value, End []byte
 }
 
-// Database is an ordered key-value store. It is safe for concurrent use.
+// RepairKey is the database key whose value changes whenever a repair may have lost other keys.
+const RepairKey = "repair"
+
+// Database is an ordered key-value store. It is safe for concurrent use. A key that a damaged file held ceases to exist.
 type Database interface {
 	// Get returns a copy of the value, or nil if the key does not exist.
 	Get(key []byte) ([]byte, error)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/query"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -96,7 +97,7 @@ func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 		hadEveryBlock := c.Ledger.Store.HasEveryBlock()
 		found, err := c.Ledger.Store.FindTransaction(entry.ID)
 		if err != nil || found != nil && found.Proof.Result != protocol.ResultSkipped {
-			return err
+			return query.ConvertStoreError(err)
 		}
 		isAbsent := hadEveryBlock && c.Ledger.Store.HasEveryBlock()
 		if code == api.CodeNonceUsed && !isAbsent && !c.Ledger.Store.HasOtherNonceUser(&entry.Transfer) {

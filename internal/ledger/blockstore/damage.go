@@ -1,0 +1,120 @@
+package blockstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// This file handles the keys that the database has lost: an old block becomes a gap, and a block that the state
+// depends on moves the head back. Peers supply either again.
+
+// readStored runs read, which reads the block of number from the database. If that block is corrupt, it becomes a gap.
+func (s *Store) readStored(number uint64, read func() error) error {
+	if err := s.checkStored(number); err != nil {
+		return err
+	}
+	err := read()
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	size := s.getStoredSize(number)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	// Pruning may have deleted the block during the read.
+	if err := s.checkStored(number); err != nil {
+		return err
+	}
+	s.Logger.Error("a stored block is damaged and will be fetched again", "number", number, "error", err)
+	return cmp.Or(s.writeWithMetadata(nil, func(next *metadata) {
+		next.addGap(Range{First: number, Last: number})
+		next.StoredBytes -= min(size, next.StoredBytes)
+	}), err)
+}
+
+func (s *Store) checkStored(number uint64) error {
+	switch current, _ := s.getView(); {
+	case number > current.Head:
+		return fmt.Errorf("%w: number %d, the head is %d", ErrNotFinal, number, current.Head)
+	case !current.isStored(number):
+		return fmt.Errorf("%w: number %d; every block from number %d on is", ErrPruned, number, s.GetFirstNumber(current.Head))
+	}
+	return nil
+}
+
+// getStoredSize returns a block's part of metadata.StoredBytes, or 0 if its record is unreadable.
+func (s *Store) getStoredSize(number uint64) uint64 {
+	record, _ := s.readFinalRecord(number)
+	return record.Size
+}
+
+func ignoreMissingBlock(err error) error {
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrPruned) {
+		return nil
+	}
+	return err
+}
+
+// loadHead sets the head to the latest block with a readable certificate.
+func (s *Store) loadHead() error {
+	for number := s.metadata.Head; number > 0; number-- {
+		if record, err := s.readFinalRecord(number); err == nil {
+			s.head = &record.Certificate
+			break
+		} else if !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+	}
+	if s.head.Header.ChainID != s.Chain.ID {
+		return fmt.Errorf("stored blocks belong to chain %s, the genesis is chain %s", s.head.Header.ChainID, s.Chain.ID)
+	}
+	if s.head.Header.Number < s.metadata.Head {
+		return s.truncate(s.head)
+	}
+	return nil
+}
+
+// truncate moves the head back. It runs before the store is shared.
+func (s *Store) truncate(head *protocol.Certificate) error {
+	header, size := &head.Header, uint64(0)
+	s.Logger.Error("a block after the state snapshot is damaged, so the later ones will be fetched again", "number", header.Number+1)
+	for number := header.Number + 1; number <= s.metadata.Head; number++ {
+		if s.metadata.isStored(number) {
+			size += s.getStoredSize(number)
+		}
+	}
+	s.head = head
+	return s.updateMetadata(nil, func(next *metadata) {
+		next.Gaps = subtractRanges(next.Gaps, Range{First: header.Number + 1, Last: next.Head})
+		next.Head, next.HeadHeight, next.First = header.Number, header.Height, min(next.First, header.Number+1)
+		next.StoredBytes -= min(size, next.StoredBytes)
+	})
+}
+
+// scrubProgress is the state of a pass that reads every stored block after a repair of the database.
+type scrubProgress struct {
+	repair     string
+	nextNumber uint64
+}
+
+// scrubNextBlock reports whether a scrub is in progress. The caller holds maintenanceMutex.
+func (s *Store) scrubNextBlock() (bool, error) {
+	current, _ := s.getView()
+	repair, err := s.Database.Get([]byte(storage.RepairKey))
+	if err != nil || string(repair) == current.ScrubbedRepair {
+		return false, err
+	}
+	if s.scrub.repair != string(repair) {
+		s.scrub = scrubProgress{repair: string(repair)}
+	}
+	number := max(s.scrub.nextNumber, current.First)
+	if number > current.Head {
+		return false, s.updateMetadata(nil, func(next *metadata) { next.ScrubbedRepair = s.scrub.repair })
+	}
+	s.scrub.nextNumber = number + 1
+	_, err = s.readFinal(number)
+	return true, ignoreMissingBlock(err)
+}

@@ -1,0 +1,90 @@
+package blockstore
+
+import (
+	"errors"
+	"math"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+)
+
+// pruneFraction makes pruning remove this fraction of the retention at once, so that range deletions are rare.
+const pruneFraction = 16
+
+// applyRetention converts layout 1, decides whether the store is an archive, and makes a gap of the pruned blocks that
+// the retention now asks for.
+func (s *Store) applyRetention() error {
+	var entries []storage.Entry
+	wasArchive := s.metadata.IsArchive
+	if s.metadata.Layout < layoutVersion {
+		s.Logger.Info("converting the index of the stored blocks", "first_number", s.metadata.First, "last_number", s.metadata.Head)
+		wasArchive = s.metadata.First == 1 && (s.isOverBlockLimit(&s.metadata) || s.isOverByteLimit(&s.metadata))
+		entries = []storage.Entry{newRangeDeletion(tableOldIDs, math.MaxUint64), newRangeDeletion(tableOldAccounts, math.MaxUint64)}
+	}
+	if wasArchive && !s.Archive && !s.PruneArchive {
+		s.Logger.Warn("the data directory is an archive and stays one; set producer.archive to confirm that, or producer.prune_archive to delete its old blocks")
+		s.Archive = true
+	}
+	if s.Archive {
+		s.RetentionBlocks, s.RetentionBytes = 0, 0
+	}
+	return s.updateMetadata(entries, func(next *metadata) {
+		next.Layout, next.IsArchive = layoutVersion, s.Archive
+		gap := Range{First: s.getFirstRetained(next), Last: next.First - 1}
+		// A store that its size has pruned stays above this size, and would prune the fetched blocks again.
+		hasSpace := s.RetentionBytes == 0 || next.StoredBytes < s.RetentionBytes-2*(s.RetentionBytes/pruneFraction)
+		if gap.First <= gap.Last && hasSpace {
+			next.First = gap.First
+			next.addGap(gap)
+		}
+	})
+}
+
+// getFirstRetained returns the first number that RetentionBlocks asks for.
+func (s *Store) getFirstRetained(current *metadata) uint64 {
+	if s.RetentionBlocks == 0 || current.Head < s.RetentionBlocks {
+		return 1
+	}
+	return current.Head + 1 - s.RetentionBlocks
+}
+
+func (s *Store) isOverBlockLimit(current *metadata) bool {
+	return s.getFirstRetained(current) > current.First+s.RetentionBlocks/pruneFraction
+}
+
+func (s *Store) isOverByteLimit(current *metadata) bool {
+	return s.RetentionBytes > 0 && current.StoredBytes > s.RetentionBytes
+}
+
+// prune deletes the blocks beyond the retention. It keeps the head, and every block that a restart reads.
+func (s *Store) prune() error {
+	current, _ := s.getView()
+	first, byBlocks, end := current.First, current.First, min(s.snapshotNumber.Load(), current.Head)
+	if s.isOverBlockLimit(&current) {
+		byBlocks = s.getFirstRetained(&current)
+	}
+	var excessBytes, prunedBytes, lastHeight uint64
+	if s.isOverByteLimit(&current) {
+		excessBytes = current.StoredBytes - s.RetentionBytes + s.RetentionBytes/pruneFraction
+	}
+	for ; first < end && (first < byBlocks || prunedBytes < excessBytes); first++ {
+		if !current.isStored(first) {
+			continue
+		}
+		if record, err := s.readFinalRecord(first); err == nil {
+			prunedBytes, lastHeight = prunedBytes+record.Size, record.Certificate.Header.Height
+		} else if !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+	}
+	if first == current.First {
+		return nil
+	}
+	// Readers must see the new limit before the data disappears.
+	if err := s.updateMetadata(nil, func(next *metadata) {
+		next.First, next.StoredBytes = first, next.StoredBytes-min(prunedBytes, next.StoredBytes)
+		next.Gaps = subtractRanges(next.Gaps, Range{Last: first - 1})
+	}); err != nil {
+		return err
+	}
+	return errors.Join(s.Database.Write(newRangeDeletion(tableBodies, lastHeight+1), newRangeDeletion(tableFinals, first)), s.index.Prune(first))
+}

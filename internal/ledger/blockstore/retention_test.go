@@ -1,0 +1,43 @@
+package blockstore
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+)
+
+func TestArchiveIsPrunedOnlyOnRequest(t *testing.T) {
+	for _, isLayout1 := range []bool{false, true} {
+		f := newFixture(t, 1, func(config *Config) { config.Archive, config.RetentionBlocks = true, 5 })
+		if f.commitBlocks(20); isLayout1 {
+			f.check(f.store.updateMetadata([]storage.Entry{{Key: makeKey(tableOldIDs, 0), Value: []byte{1}}}, func(next *metadata) { next.Layout, next.IsArchive = 0, false }))
+		}
+		f.config.Archive = false
+		for _, f.config.PruneArchive = range []bool{false, false, true} {
+			f.open()
+			if f.commitBlocks(10); f.store.HasEveryBlock() == f.config.PruneArchive || f.countKeys(tableOldIDs) > 0 {
+				t.Errorf("with PruneArchive %t, %v are missing and %d old index keys remain", f.config.PruneArchive, f.store.ListMissing(), f.countKeys(tableOldIDs))
+			}
+		}
+	}
+}
+
+func TestLongerRetentionMakesAGapOfPrunedBlocks(t *testing.T) {
+	f := newFixture(t, 1, func(config *Config) { config.RetentionBlocks = 5 })
+	f.commitBlocks(30)
+	for _, step := range []struct {
+		retentionBlocks uint64
+		isArchive       bool
+		expected        []Range
+	}{{5, false, nil}, {12, false, []Range{{First: 19, Last: 25}}}, {12, true, []Range{{First: 1, Last: 18}}}} {
+		f.config.RetentionBlocks, f.config.Archive = step.retentionBlocks, step.isArchive
+		f.open()
+		if f.maintain(); !slices.Equal(f.store.GetGaps(), step.expected) {
+			t.Fatalf("gaps are %v after %+v", f.store.GetGaps(), step)
+		}
+		f.fetchMissingBlocks()
+	}
+	f.config.RetentionBlocks = 0
+	f.compareWithModel()
+}

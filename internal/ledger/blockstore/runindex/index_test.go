@@ -1,0 +1,90 @@
+package runindex
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+)
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestIndexMatchesModelAcrossMergesAndCrashes(t *testing.T) {
+	random, fileSystem := rand.New(rand.NewPCG(1, 0)), storage.NewMemoryFileSystem()
+	index := requireValue(Open(fileSystem, "chain"))
+	// A key has many pages of values, and the last merge takes more than one step.
+	const keyCount, numberCount = 50, 40
+	valuesByKey, value := map[uint64][]uint64{}, uint64(math.MaxUint32)
+	for number := range uint64(numberCount) {
+		entries := make([]Entry, []int{0, pageEntryCount, 20_000, 20_001}[random.IntN(4)])
+		for position := range entries {
+			value--
+			entries[position] = Entry{2 * random.Uint64N(keyCount), value}
+			valuesByKey[entries[position].Key] = append(valuesByKey[entries[position].Key], value)
+		}
+		slices.SortFunc(entries, CompareEntries)
+		requireValue(0, index.Add(Range{number, number}, entries))
+		requireValue(0, fileSystem.SyncDirectory())
+		if requireValue(index.Merge(numberCount)); number%3 == 0 {
+			fileSystem.Crash(random)
+			index = requireValue(Open(fileSystem, "chain"))
+		}
+	}
+	for wasDue := true; wasDue; {
+		wasDue = requireValue(index.Merge(numberCount))
+	}
+	if names := requireValue(fileSystem.ListFiles()); len(names) != len(index.runs) || index.runs[0].entryCount <= mergeStepEntryCount {
+		t.Errorf("files are %v for %d runs, of which the first has %d entries", names, len(index.runs), index.runs[0].entryCount)
+	}
+	for key := range uint64(2 * keyCount) {
+		start, count := value+random.Uint64N(math.MaxUint32-value), 1+random.IntN(10_000)
+		expected := slices.DeleteFunc(slices.Sorted(slices.Values(valuesByKey[key])), func(value uint64) bool { return value < start })
+		if found := requireValue(index.Find(Range{0, numberCount}, Entry{key, start}, count)); !slices.Equal(found, expected[:min(count, len(expected))]) {
+			t.Fatalf("key %d has %d values from %d on, expected %d of %d", key, len(found), start, count, len(expected))
+		}
+	}
+	if ranges := requireValue(Open(fileSystem, "another chain")).ListRanges(); len(ranges) > 0 {
+		t.Errorf("another identity has the runs %v", ranges)
+	}
+}
+
+func TestMergingBoundsRunsAndRewrites(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	const addedCount = 10_000
+	for name, getSize := range map[string]func(int) int{
+		"steady": func(int) int { return 300_000 + random.IntN(10_000) },
+		"uneven": func(int) int { return 300_000 >> random.IntN(12) },
+		"daily":  func(step int) int { return int(150_000 * (1 + math.Sin(float64(step)/50))) },
+	} {
+		for _, isBackfill := range []bool{false, true} {
+			var runs []*run
+			var maxRunCount, addedEntries, rewrittenEntries int
+			for step := range addedCount {
+				position, number := len(runs), uint64(step)
+				if isBackfill {
+					position, number = 0, addedCount-number
+				}
+				runs = slices.Insert(runs, position, &run{Range: Range{256 * number, 256*number + 255}, entryCount: getSize(step)})
+				addedEntries += runs[position].entryCount
+				for inputs := selectMergeInputs(runs, math.MaxUint64); inputs != nil; inputs = selectMergeInputs(runs, math.MaxUint64) {
+					merged, start := &run{Range: Range{inputs[0].First, inputs[len(inputs)-1].Last}}, slices.Index(runs, inputs[0])
+					for _, input := range inputs {
+						merged.entryCount += input.entryCount
+					}
+					runs, rewrittenEntries = slices.Replace(runs, start, start+len(inputs), merged), rewrittenEntries+merged.entryCount
+				}
+				maxRunCount = max(maxRunCount, len(runs))
+			}
+			if maxRunCount > 30 || rewrittenEntries > 7*addedEntries {
+				t.Errorf("%s sizes, backfill %t: up to %d runs and %d rewrites of an entry", name, isBackfill, maxRunCount, rewrittenEntries/addedEntries)
+			}
+		}
+	}
+}

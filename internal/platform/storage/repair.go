@@ -1,0 +1,129 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A damaged table fails every compaction that includes it, so overwriting its keys does not suffice. A repair replaces
+// the table's key range, on every level, with the keys that are still readable (journal/damaged-tables.md).
+
+// maxRepairsPerRead ends a read on a disk that damages the repaired tables too.
+const maxRepairsPerRead = 16
+
+// readWithRepair calls read, and again after repairing each damaged table that it reports.
+func (p *PebbleDatabase) readWithRepair(read func() error) (err error) {
+	for range maxRepairsPerRead {
+		if err = read(); err == nil || pebble.ExtractDataCorruptionInfo(err) == nil {
+			break
+		}
+		p.repairTable(pebble.ExtractDataCorruptionInfo(err))
+	}
+	return err
+}
+
+// scheduleRepair must not block. A compaction whose report it drops fails and reports again.
+func (p *PebbleDatabase) scheduleRepair(damage pebble.DataCorruptionInfo) {
+	if p.isRepairPending.CompareAndSwap(false, true) {
+		go func() {
+			defer p.isRepairPending.Store(false)
+			p.repairTable(&damage)
+		}()
+	}
+}
+
+func (p *PebbleDatabase) repairTable(damage *pebble.DataCorruptionInfo) {
+	p.repairMutex.Lock()
+	defer p.repairMutex.Unlock()
+	if p.isClosed {
+		return
+	}
+	if err := p.replaceDamagedRange(damage); err != nil {
+		p.logger.Error("cannot repair a damaged database table", "file", damage.Path, "error", err)
+	}
+}
+
+func (p *PebbleDatabase) replaceDamagedRange(damage *pebble.DataCorruptionInfo) error {
+	span := pebble.KeyRange{Start: damage.Bounds.Start, End: append(slices.Clip(damage.Bounds.End.Key), 0)}
+	// The flush makes RepairKey durable before any key is lost, and puts every key into a table.
+	if err := errors.Join(p.database.Set([]byte(RepairKey), []byte(damage.Path), pebble.NoSync), p.database.Flush()); err != nil {
+		return err
+	}
+	levels, err := p.database.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End))
+	if err != nil {
+		return err
+	}
+	// The files are opened at once, because a compaction may delete them. The repair then fails, and is repeated.
+	files := map[string]vfs.File{}
+	for _, table := range slices.Concat(levels...) {
+		path := p.options.FS.PathJoin(p.path, fmt.Sprintf("%s.sst", table.BackingSSTNum))
+		if files[path], err = p.options.FS.Open(path); err != nil {
+			return err
+		}
+		defer files[path].Close()
+	}
+	if files[damage.Path] == nil {
+		return nil // An earlier repair has removed it.
+	}
+	var keys [][]byte
+	for _, file := range files {
+		keys = p.appendReadableKeys(keys, borrowedFile{file}, span)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	p.logger.Error("replacing a damaged database table", "file", damage.Path, "cause", damage.Details.Error())
+	return p.replaceRange(span, slices.CompactFunc(keys, bytes.Equal))
+}
+
+// borrowedFile ignores Close.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+// appendReadableKeys appends the keys within span that precede the first damage of a table or follow the last.
+func (p *PebbleDatabase) appendReadableKeys(keys [][]byte, file sstable.ReadableFile, span pebble.KeyRange) [][]byte {
+	iterator, err := pebble.NewExternalIter(p.options, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, [][]sstable.ReadableFile{{file}})
+	if err != nil {
+		return keys
+	}
+	defer iterator.Close()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		keys = append(keys, bytes.Clone(iterator.Key()))
+	}
+	for isValid := iterator.Error() != nil && iterator.Last(); isValid; isValid = iterator.Prev() {
+		keys = append(keys, bytes.Clone(iterator.Key()))
+	}
+	return keys
+}
+
+// replaceRange atomically replaces span with the current values of the sorted keys. It drops the unreadable ones.
+func (p *PebbleDatabase) replaceRange(span pebble.KeyRange, keys [][]byte) error {
+	path := p.options.FS.PathJoin(p.path, "repair.tmp")
+	file, err := p.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.options.MakeWriterOptions(0, p.database.TableFormat()))
+	err = writer.DeleteRange(span.Start, span.End) // Pebble ignores an empty table.
+	for _, key := range keys {
+		value, getErr := p.getValue(key)
+		if value != nil {
+			getErr = writer.Set(key, value)
+		}
+		if getErr != nil && !pebble.IsCorruptionError(getErr) {
+			return errors.Join(getErr, writer.Close())
+		}
+	}
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return err
+	}
+	_, err = p.database.IngestAndExcise(context.Background(), []string{path}, nil, nil, span)
+	return err
+}
