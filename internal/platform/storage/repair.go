@@ -16,13 +16,13 @@ import (
 // A damaged table fails every compaction that includes it, so overwriting its keys does not suffice. A repair replaces
 // the table's key range, on every level, with the keys that are still readable (journal/damaged-tables.md).
 
-// maxRepairsPerRead ends a read on a disk that damages the repaired tables too.
-const maxRepairsPerRead = 16
+// maxRepairCount ends the attempts on a disk that damages the repaired tables too.
+const maxRepairCount = 64
 
 // readWithRepair calls read, and again after repairing each damaged table that it reports.
 func (p *PebbleDatabase) readWithRepair(read func() error) (err error) {
-	for range maxRepairsPerRead {
-		if err = read(); err == nil || pebble.ExtractDataCorruptionInfo(err) == nil {
+	for range maxRepairCount {
+		if err = read(); pebble.ExtractDataCorruptionInfo(err) == nil {
 			break
 		}
 		p.repairTable(pebble.ExtractDataCorruptionInfo(err))
@@ -46,13 +46,24 @@ func (p *PebbleDatabase) repairTable(damage *pebble.DataCorruptionInfo) {
 	if p.isClosed {
 		return
 	}
-	if err := p.replaceDamagedRange(damage); err != nil {
+	span := getSpan(damage)
+	err := p.replaceDamagedRange(damage, span)
+	// A second damaged table cannot be cut at the end of the span, so the span grows to hold it.
+	for count := 0; pebble.ExtractDataCorruptionInfo(err) != nil && count < maxRepairCount; count++ {
+		other := getSpan(pebble.ExtractDataCorruptionInfo(err))
+		span = pebble.KeyRange{Start: []byte(min(string(span.Start), string(other.Start))), End: []byte(max(string(span.End), string(other.End)))}
+		err = p.replaceDamagedRange(damage, span)
+	}
+	if err != nil {
 		p.logger.Error("cannot repair a damaged database table", "file", damage.Path, "error", err)
 	}
 }
 
-func (p *PebbleDatabase) replaceDamagedRange(damage *pebble.DataCorruptionInfo) error {
-	span := pebble.KeyRange{Start: damage.Bounds.Start, End: append(slices.Clip(damage.Bounds.End.Key), 0)}
+func getSpan(damage *pebble.DataCorruptionInfo) pebble.KeyRange {
+	return pebble.KeyRange{Start: damage.Bounds.Start, End: append(slices.Clip(damage.Bounds.End.Key), 0)}
+}
+
+func (p *PebbleDatabase) replaceDamagedRange(damage *pebble.DataCorruptionInfo, span pebble.KeyRange) error {
 	// The flush makes RepairKey durable before any key is lost, and puts every key into a table.
 	if err := errors.Join(p.database.Set([]byte(RepairKey), []byte(damage.Path), pebble.NoSync), p.database.Flush()); err != nil {
 		return err

@@ -32,6 +32,11 @@ func openDamagedDatabase(t *testing.T, offset int64) (*PebbleDatabase, *vfs.MemF
 		requireNoError(t, database.Write(newTableEntry(index, 1)))
 	}
 	requireNoError(t, database.Close())
+	flipBitOfEachTable(t, fileSystem, offset)
+	return openTestDatabase(t, fileSystem), fileSystem
+}
+
+func flipBitOfEachTable(t *testing.T, fileSystem *vfs.MemFS, offset int64) {
 	names, err := fileSystem.List("database")
 	requireNoError(t, err)
 	for _, name := range names {
@@ -39,7 +44,6 @@ func openDamagedDatabase(t *testing.T, offset int64) (*PebbleDatabase, *vfs.MemF
 			data[(offset+int64(len(data)))%int64(len(data))] ^= 4
 		}
 	}
-	return openTestDatabase(t, fileSystem), fileSystem
 }
 
 func openTestDatabase(t *testing.T, fileSystem vfs.FS) *PebbleDatabase {
@@ -63,6 +67,22 @@ func countIntactKeys(t *testing.T, database Database) (count int) {
 		}
 	}
 	return count
+}
+
+func TestOverlappingDamagedTablesAreRepairedTogether(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	database := openTestDatabase(t, fileSystem)
+	for index := range 2 {
+		requireNoError(t, database.Write(newTableEntry(index, 0), newTableEntry(index+2, 0)))
+		requireNoError(t, database.database.Flush())
+	}
+	requireNoError(t, database.Close())
+	flipBitOfEachTable(t, fileSystem, -1)
+	database = openTestDatabase(t, fileSystem)
+	defer database.Close()
+	if value, err := database.Get(newTableEntry(1, 0).Key); value != nil || err != nil {
+		t.Errorf("a lost key has the value %.4x and the error %v", value, err)
+	}
 }
 
 func TestDamagedTableLosesOnlyUnreadableKeys(t *testing.T) {
