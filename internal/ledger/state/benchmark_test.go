@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,11 +25,38 @@ func runWorkloads(b *testing.B, run func(b *testing.B, s *State, load *workload,
 	for _, isSkewed := range []bool{true, false} {
 		b.Run(fmt.Sprintf("skewed=%v", isSkewed), func(b *testing.B) {
 			s, load := buildLargeState(), newWorkload(*accountCount, isSkewed)
-			for _, count := range []int{5000, 50_000} {
+			for _, count := range []int{50, 100, 500, 5000, 50_000} {
 				b.Run(fmt.Sprintf("transfers=%d", count), func(b *testing.B) { run(b, s, load, count) })
 			}
 		})
 	}
+}
+
+// sortBySenderKey orders transfers as the mempool does.
+func sortBySenderKey(transfers []protocol.Transfer) []protocol.Transfer {
+	keys := map[protocol.PublicKey]trie.Key{}
+	for i := range transfers {
+		keys[transfers[i].Sender] = transfers[i].Sender.Address().TrieKey()
+	}
+	slices.SortStableFunc(transfers, func(a, b protocol.Transfer) int { return trie.CompareKeys(keys[a.Sender], keys[b.Sender]) })
+	return transfers
+}
+
+// BenchmarkExecuteOnUncommittedParent commits each block after the execution of its child.
+func BenchmarkExecuteOnUncommittedParent(b *testing.B) {
+	runWorkloads(b, func(b *testing.B, s *State, load *workload, count int) {
+		parent := must(s.Execute(makeBlock(s.number+1, nil, 100))).Changes
+		for b.Loop() {
+			b.StopTimer()
+			block := makeBlock(s.number+2, sortBySenderKey(load.makeTransfers(count)), 100)
+			b.StartTimer()
+			execution := must(s.NewView(parent).Execute(block))
+			b.StopTimer()
+			parent = must(execution.Changes, s.Commit(parent))
+			b.StartTimer()
+		}
+		must(0, s.Commit(parent))
+	})
 }
 
 // BenchmarkExecute times Execute on a fresh block per iteration, and reports the time of Commit separately.
@@ -38,7 +66,7 @@ func BenchmarkExecute(b *testing.B) {
 		var payloadSize int
 		for b.Loop() {
 			b.StopTimer()
-			block := makeBlock(s.number+1, load.makeTransfers(count), 100)
+			block := makeBlock(s.number+1, sortBySenderKey(load.makeTransfers(count)), 100)
 			b.StartTimer()
 			execution := must(s.Execute(block))
 			b.StopTimer()
@@ -47,11 +75,13 @@ func BenchmarkExecute(b *testing.B) {
 				b.Fatal(err)
 			}
 			commitTime += time.Since(start)
-			payloadSize += len(execution.Payloads[50])
+			for _, payload := range execution.Payloads {
+				payloadSize += len(payload)
+			}
 			b.StartTimer()
 		}
 		b.ReportMetric(commitTime.Seconds()*1000/float64(b.N), "commit-ms")
-		b.ReportMetric(float64(payloadSize)/float64(b.N), "B/payload")
+		b.ReportMetric(float64(payloadSize)/float64(100*b.N), "B/payload")
 	})
 }
 

@@ -3,7 +3,7 @@ package state
 import "runtime"
 
 // keysPerWorker is the least work, in keys, that is worth one goroutine.
-const keysPerWorker = 256
+const keysPerWorker = 64
 
 func getWorkerCount(keyCount int) int {
 	if keyCount < 2*keysPerWorker {

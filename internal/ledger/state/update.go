@@ -74,7 +74,8 @@ func (u *update) load(v View, baseNumber uint64) error {
 	u.workers = resize(u.workers, getWorkerCount(keyCount))
 	// Every bucket hashes all branches above the partitions, so an average bucket should cover most of them.
 	partitionCount := min(keyCount/keysPerPartition, keyCount/max(len(u.buckets), 1))
-	partitionDepth := min(bits.Len(uint(partitionCount)), maxPartitionDepth)
+	// Several partitions for each worker even out their sizes.
+	partitionDepth := min(bits.Len(uint(max(partitionCount, 2*(len(u.workers)-1)))), maxPartitionDepth)
 
 	v.state.mutex.RLock()
 	defer v.state.mutex.RUnlock()

@@ -119,8 +119,8 @@ const lookupWidth = 128
 
 // findSlots sets slots[i], which must be zero, to the state of keys[i].
 func (r *reader) findSlots(keys []trie.Key, slots []trie.Slot) {
-	// A look-up costs a tenth of a key's execution.
-	parallel.Run(getWorkerCount(len(keys)/10), (len(keys)+lookupWidth-1)/lookupWidth, func(group int) {
+	// A look-up costs a sixteenth of a key's execution.
+	parallel.Run(getWorkerCount(len(keys)/16), (len(keys)+lookupWidth-1)/lookupWidth, func(group int) {
 		keys, slots := keys[group*lookupWidth:], slots[group*lookupWidth:]
 		var buffer [lookupWidth]nodeRef
 		refs := buffer[:min(len(keys), lookupWidth)]

@@ -2,10 +2,15 @@ package mempool
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 const benchmarkBlockSize, benchmarkAccountCount = 50_000, 200_000
@@ -24,45 +29,46 @@ func makeSkewedEntries(count int) []*Entry {
 	return entries
 }
 
-func BenchmarkSelect(b *testing.B) {
-	for _, pendingCount := range []int{50_000, 140_000} {
-		c := newChain(NewConfig(benchmarkBlockSize), benchmarkAccountCount)
-		entries := makeSkewedEntries(pendingCount)
-		c.pool.Add(entries, Forwarded)
-		for _, prefixLength := range []int{0, 1024} {
-			var prefix []protocol.Transfer
-			for _, entry := range entries[:prefixLength] {
-				prefix = append(prefix, entry.Transfer)
-			}
-			b.Run(fmt.Sprintf("pending=%d/prefix=%d", pendingCount, prefixLength), func(b *testing.B) {
-				for b.Loop() {
-					c.pool.Select(c, 1, benchmarkBlockSize-prefixLength, prefix)
-				}
-			})
-		}
-	}
-}
-
+// BenchmarkBlock reports each step's time per transfer on a state of 3 million accounts. pendingCount transfers from
+// senders with a Zipf exponent of 0.8 are pending when a block is selected.
 func BenchmarkBlock(b *testing.B) {
-	entries := makeSkewedEntries(benchmarkBlockSize)
-	transfers := make([]protocol.Transfer, len(entries))
-	for i, entry := range entries {
-		transfers[i] = entry.Transfer
-	}
-	for _, phase := range []string{"Add", "Finalize"} {
-		b.Run(phase, func(b *testing.B) {
-			for b.Loop() {
-				b.StopTimer()
-				c := newChain(NewConfig(benchmarkBlockSize), benchmarkAccountCount)
-				if phase == "Add" {
-					b.StartTimer()
-					c.pool.Add(entries, Local)
-					continue
+	leaves := make([]trie.Leaf, 3_000_000)
+	parallel.RunEach(len(leaves), hashChunkSize, func(i int) {
+		leaves[i] = trie.Leaf{Key: getAddress(i).TrieKey(), Account: trie.Account{Balance: 1 << 40}}
+	})
+	for _, size := range []struct{ limit, pendingCount int }{{500, 500}, {7500, 7500}, {50_000, 50_000}, {50_000, 125_000}} {
+		b.Run(fmt.Sprintf("limit=%d/pending=%d", size.limit, size.pendingCount), func(b *testing.B) {
+			accounts, _ := state.Build(0, leaves)
+			view, random, nonces := accounts.NewView(nil), rand.New(rand.NewPCG(1, 2)), make([]uint64, len(leaves))
+			pool, durations := New(NewConfig(60_000), view, Head{}), map[string]time.Duration{}
+			measureStep := func(name string, run func()) {
+				start := time.Now()
+				run()
+				durations[name] += time.Since(start)
+			}
+			for number := uint64(1); b.Loop(); number++ {
+				for pool.GetStats().ExecutableCount < size.pendingCount {
+					batch := make([]*Entry, 250)
+					for i := range batch {
+						sender := int(float64(len(leaves)) * math.Pow(0.05+0.95*random.Float64(), 5))
+						batch[i] = makeEntry(makeTransfer(sender, random.IntN(len(leaves)), nonces[sender]))
+						nonces[sender]++
+					}
+					measureStep("admit", func() { pool.Check(batch, Forwarded); pool.Add(batch, Forwarded) })
 				}
-				c.pool.Add(entries, Local)
-				c.apply(transfers)
-				b.StartTimer()
-				c.pool.Finalize(Head{Number: 1}, transfers)
+				var selected []*Entry
+				measureStep("select", func() { selected = pool.Select(view, number, size.limit, nil) })
+				block := state.Block{Number: number, IDs: make([]protocol.Hash, size.limit), EndIndexes: state.CutBuckets(size.limit, 1)}
+				for _, entry := range selected {
+					block.Transfers = append(block.Transfers, entry.Transfer)
+				}
+				if execution, err := accounts.Execute(block); err != nil || accounts.Commit(execution.Changes) != nil {
+					b.Fatalf("block %d was not committed: %v", number, err)
+				}
+				measureStep("finalize", func() { pool.Finalize(Head{Number: number}, block.Transfers) })
+			}
+			for name, duration := range durations {
+				b.ReportMetric(float64(duration.Nanoseconds())/float64(b.N*size.limit), name+"-ns/transfer")
 			}
 		})
 	}
