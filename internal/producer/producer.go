@@ -212,7 +212,6 @@ func (p *Producer) tick() {
 		}
 	}
 	p.certifier.Tick()
-	p.admission.Tick()
 	p.syncer.Advance()
 	p.syncer.Rebuilder.Tick()
 	p.server.Tick()

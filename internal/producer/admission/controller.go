@@ -3,8 +3,8 @@
 package admission
 
 import (
+	"cmp"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,10 +38,6 @@ type Controller struct {
 	Options
 	Pool *mempool.Pool
 
-	verifyingCount atomic.Int64
-	// submittedCount is the count of transfers submitted since the last tick.
-	submittedCount atomic.Int64
-	hasBacklog     atomic.Bool
 	// mutex guards outgoing, which holds admitted transfers that are not forwarded yet.
 	mutex    sync.Mutex
 	outgoing []protocol.Transfer
@@ -49,9 +45,8 @@ type Controller struct {
 	intake intake
 	peers  []peerState
 	sizer  blockSizer
-	// lastCommitUptime and previousCommitUptime belong to the last two final blocks.
-	lastCommitUptime, previousCommitUptime time.Duration
-	tickTime                               time.Time
+	// retryLimit bounds the blocks from a proposal timeout until the next commit. It is 0 at other times.
+	retryLimit int
 
 	admittedTransfers, refusedTransfers, droppedTransfers prometheus.Counter
 }
@@ -82,25 +77,21 @@ func New(options Options) *Controller {
 	}
 	addGauge := func(status string, getCount func() int) {
 		promauto.With(c.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "bucketchain_mempool_transfers", Help: "Pending transfers. A waiting one lacks an earlier nonce or an account.",
+			Name: "bucketchain_mempool_transfers", Help: "Pending transfers. A waiting one lacks an earlier nonce or the funds for its fee.",
 			ConstLabels: prometheus.Labels{"status": status},
 		}, func() float64 { return float64(getCount()) })
 	}
 	addGauge("executable", func() int { return c.Pool.GetStats().ExecutableCount })
 	addGauge("waiting", func() int { return c.Pool.GetStats().WaitingCount })
+	c.updateBacklog()
 	return c
 }
 
 // HandleConnect notes that producer may have missed forwarded transfers.
 func (c *Controller) HandleConnect(producer wire.Peer) { c.peers[producer].mayLackTransfers = true }
 
-// Tick samples the submission rate. It assumes that every producer receives as many submissions as this one.
-func (c *Controller) Tick() {
-	now := c.Loop.Now()
-	c.sizer.observeSubmissions(int(c.submittedCount.Swap(0))*len(c.peers), min(max(now.Sub(c.tickTime), 0), time.Minute))
-	c.tickTime = now
-	c.updateBacklog()
-}
+// GetGoingFee returns the lowest fee that is ahead of the congestion. It is safe for concurrent use.
+func (c *Controller) GetGoingFee() uint64 { return max(c.Chain.MinFee, c.Pool.GetGoingFee()) }
 
 // HandleCommit runs when a block of transferCount transfers is committed. startTime is the start of its build, or
 // zero. Under overload the next blocks shrink until they are on time, so that the mempool fills and refuses the excess.
@@ -108,28 +99,22 @@ func (c *Controller) HandleCommit(transferCount int, startTime time.Time) {
 	if !startTime.IsZero() {
 		c.sizer.observeBlock(transferCount, c.Loop.Now().Sub(startTime))
 	}
-	c.previousCommitUptime, c.lastCommitUptime = c.lastCommitUptime, c.Uptime
+	c.retryLimit = 0
 	c.updateBacklog()
 }
 
-// GetBlockLimit returns the most transfers to select in round. After a failed round, which the size may have caused,
-// no excess is included.
-func (c *Controller) GetBlockLimit(round int32) int {
-	if round > 0 {
-		return c.sizer.blockLimit
-	}
-	return c.sizer.getSelectionLimit(c.Pool.GetStats().ExecutableCount)
+// GetBlockLimit returns the most transfers to select.
+func (c *Controller) GetBlockLimit() int { return cmp.Or(c.retryLimit, c.sizer.getBlockLimit()) }
+
+// EstimateBlockSize returns an upper bound on the transfers that an honest leader would select now.
+func (c *Controller) EstimateBlockSize() int {
+	return min(c.Pool.GetStats().ExecutableCount, c.GetBlockLimit())
 }
 
-// EstimateBlockSize returns the count of transfers that an honest leader of round would select now.
-func (c *Controller) EstimateBlockSize(round int32) int {
-	return min(c.Pool.GetStats().ExecutableCount, c.GetBlockLimit(round))
-}
-
-// HandleProposalTimeout runs when the running leader of round proposed nothing valid in time. Under overload every
+// HandleProposalTimeout runs when a running leader proposed nothing valid in time. Under overload every
 // leader would otherwise propose a block that is too large to be executed in time, and no block would become final.
-func (c *Controller) HandleProposalTimeout(round int32) {
-	if size := c.EstimateBlockSize(round); size > minBlockLimit {
-		c.sizer.blockLimit = max(minBlockLimit, size/2)
+func (c *Controller) HandleProposalTimeout() {
+	if size := c.EstimateBlockSize(); size > minBlockLimit {
+		c.retryLimit = max(minBlockLimit, size/2)
 	}
 }

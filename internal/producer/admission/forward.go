@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// forwardDelay batches the transfers that are forwarded, which halves the cost of verifying them.
-	forwardDelay = 5 * time.Millisecond
+	// Admitted transfers wait for 1/forwardDelayDivisor of the block interval, at most maxForwardDelay, to be forwarded
+	// together. That halves the cost of verifying them.
+	forwardDelayDivisor = 50
+	maxForwardDelay     = 5 * time.Millisecond
 	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
 	forwardBatchSize = 2000
 	// maxResentTransfers leaves half of the receiver's queue to new transfers.
@@ -24,7 +26,9 @@ func (c *Controller) queueForwarding(transfers []protocol.Transfer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.outgoing) == 0 && len(transfers) > 0 {
-		c.Loop.Post(func() { c.Loop.After(forwardDelay, c.ForwardTransfers) })
+		c.Loop.Post(func() {
+			c.Loop.After(min(c.Chain.BlockInterval()/forwardDelayDivisor, maxForwardDelay), c.ForwardTransfers)
+		})
 	}
 	c.outgoing = append(c.outgoing, transfers...)
 }

@@ -20,11 +20,6 @@ const (
 	// maxQueuedTransfers bounds one producer's forwarded transfers that wait for verification. A dropped transfer
 	// is fetched when a proposal names it.
 	maxQueuedTransfers = 1 << 16
-	// The processors count as saturated, and submissions are refused before they cost anything, while more than
-	// maxVerifyingTransfers submitted transfers wait for a core, or an honest producer's exceed its share of
-	// backlogTransfers. That is a second of peak traffic, because a refusal also stalls the sender's later transfers.
-	maxVerifyingTransfers = 1 << 14
-	backlogTransfers      = 1 << 16
 	// badForwarderDelay is how long a producer's transfers are ignored after an invalid one.
 	badForwarderDelay = 10 * time.Second
 )
@@ -52,25 +47,13 @@ type intakeWaiter struct {
 // admit verifies transfers and adds them to the mempool. It makes the cheap checks first, and is safe for concurrent use.
 func (c *Controller) admit(transfers []protocol.Transfer, origin mempool.Origin) ([]*mempool.Entry, []error) {
 	entries := mempool.NewEntries(c.Chain.ID, transfers)
-	errs := c.Pool.Check(entries, origin)
-	indexes, batch := make([]int, 0, len(transfers)), make([]protocol.Transfer, 0, len(transfers))
-	for index, entry := range entries {
-		if errs[index] = cmp.Or(c.Chain.CheckTransferFields(&entry.Transfer), errs[index]); errs[index] == nil {
-			indexes, batch = append(indexes, index), append(batch, entry.Transfer)
-		}
-	}
-	if len(batch) == 0 {
-		return entries, errs
-	}
-	_, verifyErrs := c.Chain.VerifyTransfers(batch)
-	verified, verifiedIndexes := make([]*mempool.Entry, 0, len(batch)), indexes[:0]
-	for position, index := range indexes {
-		if errs[index] = verifyErrs[position]; errs[index] == nil {
-			verified, verifiedIndexes = append(verified, entries[index]), append(verifiedIndexes, index)
-		}
-	}
-	for position, err := range c.Pool.Add(verified, origin) {
-		errs[verifiedIndexes[position]] = err
+	errs := c.Pool.Admit(entries, origin, func(batch []protocol.Transfer) []error {
+		_, errs := c.Chain.VerifyTransfers(batch)
+		return errs
+	})
+	for index := range errs {
+		// A transfer that can never be valid gets no retryable refusal.
+		errs[index] = cmp.Or(c.Chain.CheckTransferFields(&transfers[index]), errs[index])
 	}
 	return entries, errs
 }
@@ -95,20 +78,18 @@ func (c *Controller) updateBacklog() {
 	for index := range c.peers {
 		lengths[index] = c.peers[index].queuedTransfers
 	}
-	incomingCount, honestLength := countIncomingTransfers(lengths, c.GetFaultLimit())
-	c.hasBacklog.Store(honestLength > backlogTransfers/len(c.Chain.Producers))
-	c.Pool.SetBacklog(c.sizer.getBacklogLimit(c.Uptime-c.previousCommitUptime), incomingCount)
+	c.Pool.SetBacklog(c.sizer.getBacklogLimit(), countIncomingTransfers(lengths, c.GetFaultLimit()))
 }
 
 // countIncomingTransfers sorts and sums the lengths of the producers' queues. The faultLimit longest count as
-// honestLength, the next longest, because faulty producers could otherwise stop admission.
-func countIncomingTransfers(lengths []int, faultLimit int) (count, honestLength int) {
+// the next longest, because faulty producers could otherwise stop admission.
+func countIncomingTransfers(lengths []int, faultLimit int) (count int) {
 	slices.Sort(lengths)
-	honestLength = lengths[len(lengths)-1-faultLimit]
+	honestLength := lengths[len(lengths)-1-faultLimit]
 	for _, length := range lengths {
 		count += min(length, honestLength)
 	}
-	return count, honestLength
+	return count
 }
 
 // startIntakeJobs uses more than one job only for a backlog, so that batches stay large. Unless a proposal waits for

@@ -12,28 +12,14 @@ import (
 
 // The refusals of overload are shared, so that they cost no allocation.
 var (
-	errSaturated   = api.NewError(api.CodeOverloaded, "too many transfers are waiting for signature verification")
+	errUnfunded    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrUnfunded)
 	errPoolFull    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrFull)
 	errSenderLimit = api.NewError(api.CodeSenderLimit, "%v", mempool.ErrSenderLimit)
 )
 
-// checkAdmission returns the reason to refuse every new transfer, or nil. verifyingCount submitted transfers are ahead.
-func (c *Controller) checkAdmission(verifyingCount int64) error {
-	if err := c.CheckReady(); err != nil {
-		return err
-	}
-	if verifyingCount > maxVerifyingTransfers || c.hasBacklog.Load() {
-		return errSaturated
-	}
-	return nil
-}
-
 // SubmitTransfers implements service.Producer.
 func (c *Controller) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
-	count := int64(len(transfers))
-	c.submittedCount.Add(count)
-	defer c.verifyingCount.Add(-count)
-	if refusal := c.checkAdmission(c.verifyingCount.Add(count) - count); refusal != nil {
+	if refusal := c.CheckReady(); refusal != nil {
 		return c.refuseTransfers(transfers, refusal)
 	}
 	origin := mempool.Local
@@ -73,6 +59,8 @@ func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 	switch {
 	case errors.Is(cause, mempool.ErrAlreadyPending):
 		return nil
+	case errors.Is(cause, mempool.ErrUnfunded):
+		return errUnfunded
 	case errors.Is(cause, mempool.ErrFull):
 		return errPoolFull
 	case errors.Is(cause, mempool.ErrSenderLimit):

@@ -231,7 +231,7 @@ func (s *Session) BuildIfReady() {
 		return
 	}
 	s.buildRound = ordering.NoRound
-	s.Blocks.Build(lists, s.options.Admission.GetBlockLimit(round), func() bool { return round == s.GetRound() }, func(hash protocol.Hash) {
+	s.Blocks.Build(lists, s.options.Admission.GetBlockLimit(), func() bool { return round == s.GetRound() }, func(hash protocol.Hash) {
 		s.executeActions(s.machine.ProposeValue(round, hash))
 	})
 }

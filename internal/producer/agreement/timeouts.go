@@ -36,7 +36,7 @@ func (s *Session) startTimeout(timeout ordering.StartTimeout) {
 	growth := min(max(0, int(timeout.Round)+1-max(1, s.GetFaultLimit())), 1000)
 	s.Loop.After(dueDelay+min(base+base*time.Duration(growth)/2, max(base, maxTimeout)), func() {
 		// The block's size is known only now that it is due.
-		allowance := time.Duration(s.options.Admission.EstimateBlockSize(s.GetRound())) * proposal.TimePerTransfer / divisor
+		allowance := time.Duration(s.options.Admission.EstimateBlockSize()) * proposal.TimePerTransfer / divisor
 		s.Loop.After(allowance, func() { s.expireTimeout(timeout, 0) })
 	})
 }
@@ -52,7 +52,7 @@ func (s *Session) expireTimeout(timeout ordering.StartTimeout, extension time.Du
 	}
 	leader, actions := s.GetLeader(), s.machine.ExpireTimeout(timeout)
 	if timeout.Kind == ordering.ProposeTimeout && len(actions) > 0 && !s.options.Liveness.IsSuspected(leader) {
-		s.options.Admission.HandleProposalTimeout(timeout.Round)
+		s.options.Admission.HandleProposalTimeout()
 		s.Logger.Info("no valid proposal in time", "height", s.Height, "round", timeout.Round, "leader", leader)
 	}
 	s.executeActions(actions)

@@ -3,7 +3,7 @@ package mempool
 import (
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -22,7 +22,7 @@ const (
 	originCount
 )
 
-// The errors of Check and Add. Those that overload produces are returned unwrapped, without allocation.
+// The errors of Admit and Add. Those that overload produces are returned unwrapped, without allocation.
 var (
 	// ErrAlreadyPending is a success for the submitter: the pool holds a transfer with this ID.
 	ErrAlreadyPending = errors.New("the transfer is already pending")
@@ -42,16 +42,49 @@ var (
 	ErrExpired = errors.New("the transfer has expired")
 )
 
-// Check returns what Add would return now, without changing the pool, and also applies the backlog limit to local
-// entries. Call it before verifying the signatures, so that overload and duplicates cost no verification.
-// It does not report conflicts among entries, because any of them may be forged.
-func (p *Pool) Check(entries []*Entry, origin Origin) []error {
-	errs, accounts := make([]error, len(entries)), p.lockWithSenders(p.mutex.RLocker(), entries)
-	defer p.mutex.RUnlock()
-	// used and projected hold what the pool and each sender would use after the earlier entries.
-	used, projected, currentBacklog := p.usage, map[protocol.Address]senderUsage{}, p.getBacklog()
+// Admit passes the entries that the pool would accept to verify, so that overload and duplicates cost no verification,
+// and adds those for which verify returns nil. It returns one error or nil for each entry. Forward exactly the local
+// entries with a nil error.
+func (p *Pool) Admit(entries []*Entry, origin Origin, verify func([]protocol.Transfer) []error) []error {
+	accounts, finalNumber := p.readSenders(entries)
+	errs := p.checkEntries(entries, accounts, origin)
+	var transfers []protocol.Transfer
 	for i, entry := range entries {
-		queue, transfer, applied := p.senders[entry.Sender], &entry.Transfer, currentBacklog
+		if errs[i] == nil {
+			transfers = append(slices.Grow(transfers, len(entries)-i), entry.Transfer)
+		}
+	}
+	if len(transfers) == 0 {
+		return errs
+	}
+	results := verify(transfers)
+	for i := range errs {
+		if errs[i] == nil {
+			errs[i], results = results[0], results[1:]
+		}
+	}
+	p.addEntries(entries, accounts, finalNumber, origin, errs)
+	return errs
+}
+
+// Add is Admit for verified entries. It applies only the limits of Config.
+func (p *Pool) Add(entries []*Entry, origin Origin) []error {
+	errs := make([]error, len(entries))
+	accounts, finalNumber := p.readSenders(entries)
+	p.addEntries(entries, accounts, finalNumber, origin, errs)
+	return errs
+}
+
+// checkEntries applies the backlog limit too. It does not report conflicts among entries, because any may be forged.
+func (p *Pool) checkEntries(entries []*Entry, accounts []trie.Slot, origin Origin) []error {
+	errs := make([]error, len(entries))
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	p.senders.prefetchKeys(len(entries), func(i int) protocol.Address { return entries[i].Sender })
+	// used and projected hold what the pool and each sender would use after the earlier entries.
+	used, projected, currentBacklog := p.usage, make(map[protocol.Address]senderUsage, len(entries)), p.getBacklog()
+	for i, entry := range entries {
+		queue, transfer, applied := p.senders.findValue(entry.Sender), &entry.Transfer, currentBacklog
 		sender, isProjected := projected[entry.Sender]
 		if !isProjected {
 			sender = queue.getUsage(accounts[i])
@@ -84,32 +117,43 @@ func (p *Pool) Check(entries []*Entry, origin Origin) []error {
 	return errs
 }
 
-// lockWithSenders acquires lock and returns the accounts of the entries' senders, as of the head or later.
-// It reads them before it locks, because the reads miss the CPU cache (journal/throughput.md).
-func (p *Pool) lockWithSenders(lock sync.Locker, entries []*Entry) []trie.Slot {
+// readSenders returns the accounts of the entries' senders as of finalNumber or later, without holding the lock.
+func (p *Pool) readSenders(entries []*Entry) (accounts []trie.Slot, finalNumber uint64) {
+	p.mutex.RLock()
+	finalNumber = p.head.Number
+	p.mutex.RUnlock()
+	return p.accounts.GetAccounts(listSenders(entries)), finalNumber
+}
+
+func listSenders(entries []*Entry) []protocol.Address {
 	senders := make([]protocol.Address, len(entries))
 	for i, entry := range entries {
 		senders[i] = entry.Sender
 	}
-	p.mutex.RLock()
-	finalNumber := p.head.Number
-	p.mutex.RUnlock()
-	accounts := p.accounts.GetAccounts(senders)
-	lock.Lock()
-	if p.head.Number != finalNumber {
-		// Finalize updated only the senders that had a queue.
-		accounts = p.accounts.GetAccounts(senders)
-	}
-	return accounts
+	return senders
 }
 
-// Add admits entries whose signatures have been verified, in order, and returns one error or nil for each.
-// It applies only the limits of Config, so that no verification is wasted. Forward exactly the local entries with a nil error.
-func (p *Pool) Add(entries []*Entry, origin Origin) []error {
-	errs, accounts := make([]error, len(entries)), p.lockWithSenders(&p.mutex, entries)
+func (p *Pool) prefetchIndexes(count int, getEntry func(i int) *Entry) {
+	p.byID.prefetchKeys(count, func(i int) protocol.Hash { return getEntry(i).ID })
+	p.byShortID.prefetchKeys(count, func(i int) uint64 { return getEntry(i).ShortID })
+}
+
+// addEntries adds the entries whose element of errs is nil, or sets that element. It ignores the backlog limit, so that
+// no verification is wasted. accounts and finalNumber come from readSenders.
+func (p *Pool) addEntries(entries []*Entry, accounts []trie.Slot, finalNumber uint64, origin Origin, errs []error) {
+	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.head.Number != finalNumber {
+		// Finalize updated only the senders that had a queue.
+		accounts = p.accounts.GetAccounts(listSenders(entries))
+	}
+	p.senders.prefetchKeys(len(entries), func(i int) protocol.Address { return entries[i].Sender })
+	p.prefetchIndexes(len(entries), func(i int) *Entry { return entries[i] })
 	for i, entry := range entries {
-		queue := p.senders[entry.Sender]
+		if errs[i] != nil {
+			continue
+		}
+		queue := p.senders.findValue(entry.Sender)
 		if p.updateAccount(queue, accounts[i]); queue != nil && len(queue.entries) == 0 {
 			queue = nil
 		}
@@ -123,11 +167,10 @@ func (p *Pool) Add(entries []*Entry, origin Origin) []error {
 		if queue == nil {
 			queue = p.addQueue(entry.Sender, accounts[i])
 		}
-		if p.insertEntry(queue, entry, origin); len(p.byID) > p.config.getMaxCount() {
+		if p.insertEntry(queue, entry, origin); p.byID.count > p.config.getMaxCount() {
 			p.evictCheapest()
 		}
 	}
-	return errs
 }
 
 // checkNonce returns the refusals that do not depend on the free space. queue may be nil.

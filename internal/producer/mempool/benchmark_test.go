@@ -54,7 +54,9 @@ func BenchmarkBlock(b *testing.B) {
 						batch[i] = makeEntry(makeTransfer(sender, random.IntN(len(leaves)), nonces[sender]))
 						nonces[sender]++
 					}
-					measureStep("admit", func() { pool.Check(batch, Forwarded); pool.Add(batch, Forwarded) })
+					measureStep("admit", func() {
+						pool.Admit(batch, Forwarded, func(transfers []protocol.Transfer) []error { return make([]error, len(transfers)) })
+					})
 				}
 				var selected []*Entry
 				measureStep("select", func() { selected = pool.Select(view, number, size.limit, nil) })
@@ -80,7 +82,7 @@ func BenchmarkRefusal(b *testing.B) {
 	c.pool.Add(entries, Local)
 	refused := entries[5*benchmarkBlockSize:]
 	for i := 0; b.Loop(); i++ {
-		if c.pool.Check([]*Entry{makeEntry(refused[i%len(refused)].Transfer)}, Local)[0] == nil {
+		if c.checkEntry(makeEntry(refused[i%len(refused)].Transfer), Local) == nil {
 			b.Fatal("the full pool accepts a transfer")
 		}
 	}

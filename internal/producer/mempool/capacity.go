@@ -10,7 +10,7 @@ type usage struct {
 	// unfundedCount is the part of waitingCount whose senders cannot pay.
 	waitingCount, unfundedCount int
 	countByOrigin               [originCount]int
-	// checkedCount is the count of executable transfers that the current call of Check has passed.
+	// checkedCount is the count of executable transfers that the current call of checkEntries has passed.
 	checkedCount int
 }
 
@@ -41,7 +41,7 @@ type backlog struct {
 	limit, incomingCount int
 }
 
-// SetBacklog makes Check refuse a local transfer that has limit transfers ahead of it: the executable ones that pay at
+// SetBacklog makes Admit refuse a local transfer that has limit transfers ahead of it: the executable ones that pay at
 // least as much, and incomingCount that other producers admitted and that are not verified yet.
 // It does not wait for the pool's lock.
 func (p *Pool) SetBacklog(limit, incomingCount int) {
@@ -75,7 +75,7 @@ func (p *Pool) checkCapacity(entry *Entry, origin Origin, sender *senderUsage, u
 		if fee < p.lastGoingFee {
 			waitingCapacity /= 2
 		}
-	case used.unfundedCount < waitingCapacity/2 || p.recipientCounts[getAddressPrefix(&entry.Sender)] > 0:
+	case used.unfundedCount < waitingCapacity/2 || *p.getRecipientCounter(entry.Sender) > 0:
 	case sender.Exists:
 		return ErrUnfunded
 	default:

@@ -111,3 +111,15 @@ func (c *chain) GetAccounts(addresses []protocol.Address) []trie.Slot {
 	}
 	return accounts
 }
+
+func (c *chain) checkEntry(entry *Entry, origin Origin) error {
+	entries := []*Entry{entry}
+	return c.pool.checkEntries(entries, c.GetAccounts(listSenders(entries)), origin)[0]
+}
+
+func (c *chain) countRecipients() (sum int) {
+	for _, count := range c.pool.recipientCounts {
+		sum += int(count)
+	}
+	return sum
+}

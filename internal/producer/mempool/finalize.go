@@ -61,11 +61,14 @@ func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 	for chunk := range slices.Chunk(addresses, chunkSize) {
 		queues = queues[:0]
 		p.mutex.RLock()
+		p.senders.prefetchKeys(len(chunk), func(i int) protocol.Address { return chunk[i] })
 		for _, address := range chunk {
-			if queue := p.senders[address]; queue != nil {
+			if queue := p.senders.findValue(address); queue != nil {
 				chunk[len(queues)], queues = address, append(queues, queue)
 			}
 		}
+		prefetchFirstEntries(queues)
+		p.prefetchIndexes(len(queues), func(i int) *Entry { return queues[i].entries[0].Entry })
 		p.mutex.RUnlock()
 		accounts := p.accounts.GetAccounts(chunk[:len(queues)])
 		p.mutex.Lock()
@@ -83,7 +86,21 @@ func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 	}
 }
 
-// listDueQueues returns the queues that may hold an expired or timed-out transfer. It costs about 1 ns per sender.
+// prefetchFirstEntries is like index.prefetchKeys, for the fields that releaseEntry reads.
+//
+//go:noinline
+func prefetchFirstEntries(queues []*senderQueue) (sum uint64) {
+	for _, queue := range queues {
+		sum += uint64(queue.executable.length) + uint64(queue.entries[0].origin)
+	}
+	for _, queue := range queues {
+		entry := queue.entries[0].Entry
+		sum += uint64(entry.Transfer.Recipient[0]) + entry.Transfer.Nonce + uint64(entry.ID[0]) + entry.ShortID
+	}
+	return sum
+}
+
+// listDueQueues returns the queues that may hold an expired or timed-out transfer. It costs about 4 ns per sender.
 func (p *Pool) listDueQueues() (queues []*senderQueue) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()

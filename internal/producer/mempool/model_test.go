@@ -73,7 +73,7 @@ func (m *poolModel) checkInvariants(t *rapid.T) {
 	}
 	actual, executableCount := m.pool.GetStats(), histogram.countAhead(0)
 	expected := Stats{executableCount, len(m.pending) - executableCount, len(senders), actual.EvictedCount, actual.ExpiredCount}
-	if actual != expected || len(m.pool.byShortID) != len(m.pending) || len(m.pool.recipientCounts) > executableCount || !slices.Equal(histogram, m.pool.executableCounts) {
+	if actual != expected || m.pool.byShortID.count != len(m.pending) || m.countRecipients() != executableCount || !slices.Equal(histogram, m.pool.executableCounts) {
 		t.Fatalf("stats %+v and fees %v, expected %+v and %v", actual, m.pool.executableCounts, expected, histogram)
 	}
 	if 16*len(m.pending) > 21*m.pool.config.MaxTransferCount {
@@ -109,7 +109,7 @@ func (m *poolModel) addTransfers(t *rapid.T) {
 	origin := rapid.SampledFrom([]Origin{Local, Forwarded, Priority}).Draw(t, "origin")
 	for range rapid.IntRange(5, 40).Draw(t, "count") {
 		entry := makeEntry(m.drawTransfer(t))
-		predicted, err := m.pool.Check([]*Entry{entry}, origin)[0], m.pool.Add([]*Entry{entry}, origin)[0]
+		predicted, err := m.checkEntry(entry, origin), m.pool.Add([]*Entry{entry}, origin)[0]
 		if !errors.Is(err, predicted) && (err == nil || !errors.Is(err, errors.Unwrap(predicted))) {
 			t.Fatalf("Check returned %v and Add %v", predicted, err)
 		}

@@ -6,19 +6,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// admit checks and adds entries as a producer does, and returns the results of Check and the count that it passed.
+// admit returns the results of Admit and the count of transfers that it had verified.
 func (c *chain) admit(origin Origin, entries ...*Entry) (errs []error, verifiedCount int) {
-	errs = c.pool.Check(entries, origin)
-	var verified []*Entry
-	for i, entry := range entries {
-		if errs[i] == nil {
-			verified = append(verified, entry)
-		}
-	}
-	c.pool.Add(verified, origin)
-	return errs, len(verified)
+	errs = c.pool.Admit(entries, origin, func(transfers []protocol.Transfer) []error {
+		verifiedCount = len(transfers)
+		return make([]error, len(transfers))
+	})
+	return errs, verifiedCount
 }
 
 // admitSenders submits the first nonce of count senders in one batch, and returns how many are admitted.
@@ -152,8 +150,8 @@ func TestLargeBlockLeavesOnlyTheOtherTransfersInEveryMap(t *testing.T) {
 	requireCount(t, "transfers in the block", len(c.finalize(t, blockSize)), blockSize)
 	pool, expected := c.pool, senderCount-blockSize+1
 	for name, count := range map[string]int{
-		"executable": pool.GetStats().ExecutableCount, "byID": len(pool.byID), "byShortID": len(pool.byShortID),
-		"senders": len(pool.senders), "recipientCounts": len(pool.recipientCounts),
+		"executable": pool.GetStats().ExecutableCount, "byID": pool.byID.count, "byShortID": pool.byShortID.count,
+		"senders": pool.senders.count, "recipientCounts": c.countRecipients(),
 	} {
 		requireCount(t, name, count, expected)
 	}

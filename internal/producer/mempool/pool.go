@@ -7,10 +7,12 @@ package mempool
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -53,12 +55,12 @@ type Pool struct {
 
 	mutex     sync.RWMutex
 	head      Head
-	senders   map[protocol.Address]*senderQueue
+	senders   index[protocol.Address, senderQueue]
 	summaries []queueSummary // one for each element of senders
-	byID      map[protocol.Hash]*Entry
-	byShortID map[uint64]*Entry
-	// recipientCounts holds the number of executable transfers by the getAddressPrefix of their recipient.
-	recipientCounts map[uint64]int32
+	byID      index[protocol.Hash, Entry]
+	byShortID index[uint64, Entry]
+	// recipientCounts is a counting filter of the executable transfers' recipients. Its length is a power of two.
+	recipientCounts []int32
 	nextSequence    uint64
 	// evictionIndex is the index in summaries at which evictCheapest resumes its search.
 	evictionIndex int
@@ -76,10 +78,10 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 		config:          config,
 		accounts:        accounts,
 		head:            head,
-		senders:         map[protocol.Address]*senderQueue{},
-		byID:            map[protocol.Hash]*Entry{},
-		byShortID:       map[uint64]*Entry{},
-		recipientCounts: map[uint64]int32{},
+		senders:         newIndex(func(queue *senderQueue) protocol.Address { return queue.address }),
+		byID:            newIndex(func(entry *Entry) protocol.Hash { return entry.ID }),
+		byShortID:       newIndex(func(entry *Entry) uint64 { return entry.ShortID }),
+		recipientCounts: make([]int32, 2<<bits.Len(uint(config.MaxTransferCount))),
 	}
 	p.SetBacklog(config.MaxTransferCount, 0)
 	return p
@@ -89,7 +91,7 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 func (p *Pool) Get(id protocol.Hash) *Entry {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return p.byID[id]
+	return p.byID.findValue(id)
 }
 
 // GetByShortIDs returns one entry per short ID, nil where there is none. Short IDs can collide, so the
@@ -98,9 +100,13 @@ func (p *Pool) GetByShortIDs(shortIDs []uint64) []*Entry {
 	entries := make([]*Entry, len(shortIDs))
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	for i, shortID := range shortIDs {
-		entries[i] = p.byShortID[shortID]
-	}
+	_ = parallel.RunChunks(len(shortIDs), hashChunkSize, func(start, end int) error {
+		p.byShortID.prefetchKeys(end-start, func(i int) uint64 { return shortIDs[start+i] })
+		for i := start; i < end; i++ {
+			entries[i] = p.byShortID.findValue(shortIDs[i])
+		}
+		return nil
+	})
 	return entries
 }
 
@@ -152,7 +158,7 @@ func (p *Pool) GetStats() Stats {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return Stats{
-		ExecutableCount: len(p.byID) - p.waitingCount, WaitingCount: p.waitingCount, SenderCount: len(p.senders),
+		ExecutableCount: p.byID.count - p.waitingCount, WaitingCount: p.waitingCount, SenderCount: p.senders.count,
 		EvictedCount: p.evictedCount, ExpiredCount: p.expiredCount,
 	}
 }

@@ -195,9 +195,7 @@ func TestConcurrentSubmissionsAreEachFinalOnce(t *testing.T) {
 	for i := range 2 * senderCount {
 		submitters.Go(func() {
 			for nonce := range uint64(nonceCount) {
-				if entry := makeEntry(makeTransfer(i/2, 0, nonce^uint64(i%2))); c.pool.Check([]*Entry{entry}, Local)[0] == nil {
-					c.pool.Add([]*Entry{entry}, Local)
-				}
+				c.admit(Local, makeEntry(makeTransfer(i/2, 0, nonce^uint64(i%2))))
 			}
 		})
 	}

@@ -60,6 +60,8 @@ type senderQueue struct {
 	// unfundedCount is the count of waiting entries if the sender cannot pay for the first of them, and otherwise 0.
 	unfundedCount int
 	summaryIndex  int
+	// inlineEntry is the first array of entries, which saves most senders an allocation and a cache miss.
+	inlineEntry [1]pooledEntry
 }
 
 // queueSummary repeats what scans over all queues read, so that they do not load each queue.
@@ -110,11 +112,15 @@ func (q *senderQueue) isOlderThan(account trie.Slot) bool {
 	return account.Nonce > q.account.Nonce || account.Nonce == q.account.Nonce && account.Balance > q.account.Balance
 }
 
-func getAddressPrefix(address *protocol.Address) uint64 { return binary.BigEndian.Uint64(address[:]) }
+// getRecipientCounter returns a count that is positive if an executable transfer pays address, and rarely otherwise.
+func (p *Pool) getRecipientCounter(address protocol.Address) *int32 {
+	return &p.recipientCounts[binary.LittleEndian.Uint64(address[:])&uint64(len(p.recipientCounts)-1)]
+}
 
 func (p *Pool) addQueue(address protocol.Address, account trie.Slot) *senderQueue {
 	queue := &senderQueue{address: address, account: account, executable: newRun(account), summaryIndex: len(p.summaries)}
-	p.senders[address], p.summaries = queue, append(p.summaries, newQueueSummary(queue))
+	queue.entries, p.summaries = queue.inlineEntry[:0], append(p.summaries, newQueueSummary(queue))
+	p.senders.addValue(queue)
 	return queue
 }
 
@@ -123,14 +129,12 @@ func (p *Pool) deleteQueue(queue *senderQueue) {
 	p.summaries[last].queue.summaryIndex = queue.summaryIndex
 	p.summaries[queue.summaryIndex] = p.summaries[last]
 	p.summaries = slices.Delete(p.summaries, last, last+1)
-	delete(p.senders, queue.address)
+	p.senders.deleteValue(queue)
 }
 
 func (p *Pool) insertEntry(queue *senderQueue, entry *Entry, origin Origin) {
-	p.byID[entry.ID] = entry
-	if p.byShortID[entry.ShortID] == nil {
-		p.byShortID[entry.ShortID] = entry
-	}
+	p.byID.addValue(entry)
+	p.byShortID.addValue(entry)
 	p.countByOrigin[origin]++
 	p.waitingCount++
 	p.nextSequence++
@@ -145,17 +149,15 @@ func (p *Pool) releaseEntry(entry *pooledEntry) {
 	p.markWaiting(entry)
 	p.waitingCount--
 	p.countByOrigin[entry.origin]--
-	delete(p.byID, entry.ID)
-	if p.byShortID[entry.ShortID] == entry.Entry {
-		delete(p.byShortID, entry.ShortID)
-	}
+	p.byID.deleteValue(entry.Entry)
+	p.byShortID.deleteValue(entry.Entry)
 }
 
 func (p *Pool) markExecutable(entry *pooledEntry, feeLevel uint64) {
 	switch {
 	case !entry.isExecutable:
 		p.waitingCount--
-		p.recipientCounts[getAddressPrefix(&entry.Transfer.Recipient)]++
+		*p.getRecipientCounter(entry.Transfer.Recipient)++
 	case entry.feeLevel == feeLevel:
 		return
 	default:
@@ -172,12 +174,7 @@ func (p *Pool) markWaiting(entry *pooledEntry) {
 	entry.isExecutable, entry.waitingSince = false, p.head
 	p.executableCounts.addCount(entry.feeLevel, -1)
 	p.waitingCount++
-	recipient := getAddressPrefix(&entry.Transfer.Recipient)
-	if count := p.recipientCounts[recipient]; count > 1 {
-		p.recipientCounts[recipient] = count - 1
-	} else {
-		delete(p.recipientCounts, recipient)
-	}
+	*p.getRecipientCounter(entry.Transfer.Recipient)--
 }
 
 // extendRun classifies the entries after the queue's executable run, and restores the pool's invariants for the queue.

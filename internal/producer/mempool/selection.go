@@ -56,7 +56,7 @@ func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protoc
 func (p *Pool) copyQueues() (senders []protocol.Address, queues [][]candidate) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	count := len(p.byID) - p.waitingCount
+	count := p.byID.count - p.waitingCount
 	senderCount, candidates := min(count, len(p.summaries)), make([]candidate, 0, count)
 	senders, queues = make([]protocol.Address, 0, senderCount), make([][]candidate, 0, senderCount)
 	for i := range p.summaries {
