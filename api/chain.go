@@ -26,7 +26,12 @@ type Status struct {
 	// Height and Leader describe the undecided height. Leader is nil on a checker.
 	Height uint64 `json:"height" doc:"The height that the node is working on."`
 	Leader *int   `json:"leader,omitempty" doc:"The index of the producer that leads the current round."`
+	// GoingFee is nil on a checker.
+	GoingFee *uint64 `json:"going_fee,omitempty,string" doc:"The lowest fee that is ahead of any congestion at this producer."`
 }
+
+// GoingFeeHeader repeats Status.GoingFee in every response of a producer.
+const GoingFeeHeader = "Going-Fee"
 
 // Certificate answers GET /v1/certificates/{number}.
 type Certificate struct {

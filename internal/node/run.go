@@ -183,8 +183,16 @@ func (p *process) serve(ctx context.Context) error {
 		"api_address", p.apiListener.Addr().String(), "data_directory", p.config.DataDirectory)
 	p.loop.Post(machine.Start) // before the mesh posts its first event
 	var group sync.WaitGroup
-	group.Go(func() { p.stop(p.network.Run(ctx, applyWrapper[wire.Handler](p.hooks.WrapHandler, machine))) })
-	group.Go(func() { p.stop(server.Serve(ctx, p.apiListener)) })
+	// The mesh outlives the API, so that every accepted transfer is forwarded.
+	meshContext, stopMesh := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() { p.stop(p.network.Run(meshContext, applyWrapper[wire.Handler](p.hooks.WrapHandler, machine))) })
+	group.Go(func() {
+		defer stopMesh()
+		p.stop(server.Serve(ctx, p.apiListener))
+		if flusher, hasOutput := machine.(interface{ Flush() }); hasOutput {
+			flusher.Flush()
+		}
+	})
 	if p.serveBackups != nil {
 		group.Go(func() { p.stop(p.serveBackups(ctx)) })
 	}

@@ -218,6 +218,12 @@ func (p *Producer) tick() {
 	p.publishStatus()
 }
 
+// GetGoingFee implements service.Producer.
+func (p *Producer) GetGoingFee() uint64 { return p.admission.GetGoingFee() }
+
+// Flush forwards the transfers that were accepted last. It is safe to call after the loop has stopped.
+func (p *Producer) Flush() { p.admission.ForwardTransfers() }
+
 // SubmitTransfers implements service.Producer.
 func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	return p.admission.SubmitTransfers(transfers)

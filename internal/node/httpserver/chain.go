@@ -10,7 +10,11 @@ import (
 )
 
 func (s *Server) getStatus(http.ResponseWriter, *http.Request) (response, error) {
-	return newJSONResponse(http.StatusOK, s.options.Node.GetStatus())
+	status := s.options.Node.GetStatus()
+	if s.producer != nil {
+		status.GoingFee = new(s.producer.GetGoingFee())
+	}
+	return newJSONResponse(http.StatusOK, status)
 }
 
 func (s *Server) checkReadiness(http.ResponseWriter, *http.Request) (response, error) {

@@ -113,7 +113,7 @@ func (s *Server) buildHandler() http.Handler {
 	return cors.New(cors.Options{
 		AllowedOrigins: origins,
 		AllowedHeaders: []string{"Content-Type", "Last-Event-ID"},
-		ExposedHeaders: []string{"Retry-After"},
+		ExposedHeaders: []string{"Retry-After", api.GoingFeeHeader},
 		MaxAge:         3600,
 	}).Handler(mux)
 }
@@ -137,6 +137,9 @@ func (s *Server) callHandler(route *route, writer http.ResponseWriter, request *
 			err = fmt.Errorf("panic in %s: %v\n%s", route.operation, cause, debug.Stack())
 		}
 	}()
+	if s.producer != nil {
+		writer.Header().Set(api.GoingFeeHeader, strconv.FormatUint(s.producer.GetGoingFee(), 10))
+	}
 	if route.role == api.RoleProducer && s.producer == nil || route.role == api.RoleChecker && s.checker == nil {
 		return response{}, api.NewError(api.CodeWrongRole, "only a %s serves %s", route.role, route.pattern)
 	}

@@ -171,6 +171,7 @@ func (p *Pool) addEntries(entries []*Entry, accounts []trie.Slot, finalNumber ui
 			p.evictCheapest()
 		}
 	}
+	p.goingFee.Store(max(p.lastGoingFee, p.computeGoingFee()))
 }
 
 // checkNonce returns the refusals that do not depend on the free space. queue may be nil.

@@ -44,11 +44,8 @@ func (h *feeHistogram) countAhead(fee uint64) (count int) {
 }
 
 // GetGoingFee returns the lowest fee that is ahead of the congestion, or 0 if there is none.
-func (p *Pool) GetGoingFee() uint64 {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return max(p.computeGoingFee(), p.lastGoingFee)
-}
+// It does not wait for the pool's lock.
+func (p *Pool) GetGoingFee() uint64 { return p.goingFee.Load() }
 
 // computeGoingFee returns the lowest fee that leaves a quarter of the backlog limit free.
 func (p *Pool) computeGoingFee() uint64 {

@@ -29,6 +29,7 @@ const (
 func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	p.mutex.Lock()
 	p.head, p.lastGoingFee = head, p.computeGoingFee()
+	p.goingFee.Store(p.lastGoingFee)
 	// A credit changes nothing for a sender that can pay, and Add reads the account again.
 	needsRecipients := p.unfundedCount > 0
 	p.mutex.Unlock()

@@ -52,6 +52,7 @@ type Pool struct {
 	accounts Accounts
 	// backlogLimit and incomingCount are the arguments of SetBacklog.
 	backlogLimit, incomingCount atomic.Int64
+	goingFee                    atomic.Uint64
 
 	mutex     sync.RWMutex
 	head      Head

@@ -143,6 +143,9 @@ func (n *Node) WatchChanges() <-chan struct{} {
 	return n.changed
 }
 
+// GetGoingFee implements service.Producer.
+func (p Producer) GetGoingFee() uint64 { return p.network.Chain.MinFee }
+
 // SubmitTransfers implements service.Producer. It makes only the stateless checks.
 func (p Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	ids, errs := p.network.Chain.VerifyTransfers(transfers)
