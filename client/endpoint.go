@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -66,6 +67,8 @@ type Endpoint struct {
 	// base is nil for an invalid URL.
 	base       *url.URL
 	httpClient *http.Client
+	// goingFee, if set, receives the hint of each response that has one.
+	goingFee *atomic.Uint64
 }
 
 // NewHTTPClient returns a client that keeps many idle connections to each host and follows no redirect,
@@ -135,6 +138,11 @@ func (e *Endpoint) openResponse(request *http.Request) (*http.Response, error) {
 	response, err := e.httpClient.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		failure.URL = redactURL(*request.URL)
+	}
+	if err == nil && e.goingFee != nil {
+		if fee, err := strconv.ParseUint(response.Header.Get(api.GoingFeeHeader), 10, 64); err == nil {
+			e.goingFee.Store(fee)
+		}
 	}
 	if err != nil || response.StatusCode/100 == 2 {
 		return response, err

@@ -130,8 +130,9 @@ func (s *Sender) observeAccount(account *Account) {
 		s.nonces.Recorded = min(s.nonces.Recorded, account.Nonce+uint64(len(s.byNonce)))
 	}
 	s.nonces.Next, s.nonces.IsKnown = max(s.nonces.Next, account.Nonce), true
-	if s.account == nil || account.GetCompleteNumber() > s.account.GetCompleteNumber() {
+	if s.account == nil || account.GetCompleteNumber() >= s.account.GetCompleteNumber() {
 		s.account = account
+		s.resetUnspentBalance()
 	}
 }
 

@@ -71,7 +71,7 @@ type PaymentRequest struct {
 	IsNewKey  bool
 	Recipient protocol.Address
 	Amount    uint64
-	// Fee is raised to the chain's min_fee.
+	// Fee is raised to the chain's min_fee. Zero selects the going fee, up to SenderOptions.MaxFee.
 	Fee uint64
 	// AllowHighFee permits a fee above 10 times min_fee that is at least Amount, or that the balance cannot cover with it.
 	AllowHighFee bool

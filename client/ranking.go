@@ -36,6 +36,8 @@ type endpointSet struct {
 	seed maphash.Seed
 	// failureTimes maps an Endpoint.base to the time of its latest failure.
 	failureTimes sync.Map
+	// goingFee is the unverified hint of the producer that answered last.
+	goingFee atomic.Uint64
 }
 
 func newEndpointSet(urls []string, httpClient *http.Client) (*endpointSet, error) {
@@ -85,7 +87,7 @@ func (s *endpointSet) discoverRoles(ctx context.Context, chainID protocol.Hash, 
 
 func (s *endpointSet) bindEndpoint(index int) *Endpoint {
 	bound := *s.endpoints[index]
-	bound.httpClient = s.httpClient
+	bound.httpClient, bound.goingFee = s.httpClient, &s.goingFee
 	return &bound
 }
 

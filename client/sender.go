@@ -22,6 +22,8 @@ type SenderOptions struct {
 	// The first payment then needs no read of the nonce. Without it, if producers refuse that first read,
 	// the sender gets the nonce through checkers, which takes about 5 blocks.
 	IsKeyUnused bool
+	// MaxFee bounds the going fee that a request without a fee pays under congestion. Default: 10 times min_fee, or 10.
+	MaxFee uint64
 	// OnUpdate receives a payment before its transfer is first sent, and after each change of its state, list or
 	// skipped receipt. Its calls are serialized. It must not block or call the sender.
 	OnUpdate func(Payment)
@@ -50,6 +52,8 @@ type Sender struct {
 	nonces nonceState
 	// account is the newest verified state, which also serves as a proof of funds. It may be nil.
 	account *Account
+	// unspentBalance is the balance of the last read, less what has been signed for later nonces.
+	unspentBalance uint64
 	// proofTime is when a producer last proved the account's nonce, by a state or a receipt, at proofNumber.
 	proofTime   time.Time
 	proofNumber uint64

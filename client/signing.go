@@ -82,7 +82,7 @@ func (s *Sender) matchesRequest(payment *Payment, request *PaymentRequest) bool 
 	signed := &payment.Transfer
 	memo, _ := protocol.SplitMemo(signed.Memo)
 	// The fee of a payment from before a successor genesis was raised to another min_fee.
-	hasSameFee := payment.ChainID != s.client.chain.ID || signed.Fee == s.getFee(request)
+	hasSameFee := request.Fee == 0 || payment.ChainID != s.client.chain.ID || signed.Fee == s.getFee(request)
 	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && memo == request.Memo && hasSameFee
 }
 
@@ -124,8 +124,10 @@ func (s *Sender) signPayments(requests []PaymentRequest, prepared preparation) (
 	if err != nil {
 		return nil, err
 	}
+	defaultFee := s.reserveFunds(unsigned)
 	for index, request := range requests {
 		if trackers[index] == nil {
+			request.Fee = cmp.Or(request.Fee, defaultFee)
 			trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), s.signRequest(&request))
 			trackers[index].request, trackers[index].preparation = request, prepared
 		}

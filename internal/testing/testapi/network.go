@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ const FinalityMS = 7
 type Network struct {
 	*testchain.Network
 	Producers, Hosts []*Server
+	// GoingFee is the hint that producers state.
+	GoingFee atomic.Uint64
 	// node holds the final blocks, which all servers share.
 	node *servicetest.Node
 

@@ -24,6 +24,8 @@ func (s producerService) GetTransaction(id protocol.Hash) (service.Transaction, 
 	return result, err
 }
 
+func (s producerService) GetGoingFee() uint64 { return s.network.GoingFee.Load() }
+
 func (s producerService) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	n := s.network
 	ids, errs := n.Chain.VerifyTransfers(transfers)
