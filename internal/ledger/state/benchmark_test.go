@@ -159,19 +159,21 @@ func BenchmarkSnapshot(b *testing.B) {
 
 func BenchmarkRead1000Keys(b *testing.B) {
 	s, keys, load := buildLargeState(), make([]trie.Key, 1000), newWorkload(*accountCount, false)
+	addresses := make([]protocol.Address, len(keys))
 	run := func(name string, read func()) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				for i := range keys {
-					keys[i] = makePublicKey(load.pickAccount()).Address().TrieKey()
+					addresses[i] = makePublicKey(load.pickAccount()).Address()
+					keys[i] = addresses[i].TrieKey()
 				}
 				b.StartTimer()
 				read()
 			}
 		})
 	}
-	run("GetAccounts", func() { s.GetAccounts(keys) })
+	run("GetAccounts", func() { s.NewView(nil).GetAccounts(addresses) })
 	run("GetAccount", func() {
 		for _, key := range keys {
 			s.GetAccount(key)

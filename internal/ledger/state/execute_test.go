@@ -155,11 +155,18 @@ func TestParallelBlocksMatchTheModel(t *testing.T) {
 	for number, count := range []int{3000, 400, 9000} {
 		checkBlock(t, s, accounts, makeBlock(uint64(number+1), load.makeTransfers(count), 4))
 	}
-	keys := append(slices.Collect(maps.Keys(accounts)), trie.Key{1})
-	slots, number := s.GetAccounts(keys)
-	for i, key := range keys {
-		if expected := accounts.getSlot(key); slots[i] != expected || s.GetAccount(key) != expected || number != 3 {
-			t.Fatalf("key %x at number %d is %+v, expected %+v at number 3", key, number, slots[i], expected)
+	for _, key := range append(slices.Collect(maps.Keys(accounts)), trie.Key{1}) {
+		if slot, expected := s.GetAccount(key), accounts.getSlot(key); slot != expected {
+			t.Fatalf("key %x is %+v, expected %+v", key, slot, expected)
+		}
+	}
+	addresses := make([]protocol.Address, len(leaves)+1)
+	for i := range addresses {
+		addresses[i] = makePublicKey(i).Address()
+	}
+	for i, slot := range s.NewView(nil).GetAccounts(addresses) {
+		if expected := accounts.getSlot(addresses[i].TrieKey()); slot != expected {
+			t.Fatalf("account %d is %+v, expected %+v", i, slot, expected)
 		}
 	}
 }

@@ -50,29 +50,23 @@ func (s *State) GetAccountCount() int {
 
 // GetAccount returns the state of key. On a large state, View.GetAccounts is several times faster per key.
 func (s *State) GetAccount(key trie.Key) trie.Slot {
-	slots, _ := s.GetAccounts([]trie.Key{key})
-	return slots[0]
-}
-
-// GetAccounts returns the states of keys, given in any order, all as of the returned block number.
-func (s *State) GetAccounts(keys []trie.Key) (slots []trie.Slot, number uint64) {
-	slots = make([]trie.Slot, len(keys))
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	return s.findSlot(key)
+}
+
+func (s *State) findSlot(key trie.Key) trie.Slot {
+	var slots [1]trie.Slot
 	r, _ := s.NewView(nil).newReader()
-	r.findSlots(keys, slots)
-	return slots, s.number
+	r.findSlots([]trie.Key{key}, slots[:])
+	return slots[0]
 }
 
 // Prove returns the state of key with a proof of presence or absence that trie.VerifyProof accepts.
 func (s *State) Prove(key trie.Key) AccountProof {
-	keys := []trie.Key{key}
-	var slots [1]trie.Slot
 	var writer trie.ProofWriter
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	s.tree.writeProof(&writer, s.tree.root, keys, 0)
-	r, _ := s.NewView(nil).newReader()
-	r.findSlots(keys, slots[:])
-	return AccountProof{Number: s.number, Root: s.root, Slot: slots[0], Proof: writer.AppendProof(nil)}
+	s.tree.writeProof(&writer, s.tree.root, []trie.Key{key}, 0)
+	return AccountProof{Number: s.number, Root: s.root, Slot: s.findSlot(key), Proof: writer.AppendProof(nil)}
 }

@@ -32,6 +32,27 @@ test('an implausible fee needs allowHighFee', async () => {
   assert.deepEqual([network.getBalance(0), countDistinctTransfers(network)], [979n, 1]);
 });
 
+test('a payment without a fee pays the going fee within its limits', async () => {
+  const cases = [
+    { hint: '7', expected: 7n },
+    { hint: '18446744073709551615', expected: 10n },
+    { hint: '500', maxFee: 40n, expected: 40n },
+    { hint: '7', request: { fee: 0n }, expected: 0n },
+    { hint: '7', request: { amount: 997n }, expected: 3n },
+    { hint: '-7', expected: 0n },
+  ];
+  for (const { hint, maxFee, request, expected } of cases) {
+    const network = new MockNetwork();
+    const fetchWithHint: typeof fetch = async (input, init) => {
+      const response = await network.fetch(input, init);
+      response.headers.set('Going-Fee', hint);
+      return response;
+    };
+    const payment = await (await openWallet(network, { fetch: fetchWithHint }, { maxFee })).send({ ...REQUEST, ...request });
+    assert.deepEqual([payment.state, getTransfer(payment).fee], ['final', expected]);
+  }
+});
+
 test('equal payments of two devices under different keys have different IDs, and both are paid', async () => {
   const network = new MockNetwork();
   const devices = [await openWallet(network), await openWallet(network)];

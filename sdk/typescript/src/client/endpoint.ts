@@ -81,6 +81,8 @@ export class Endpoint {
   readonly url: string;
   /** The monotonic time until which other endpoints are preferred. */
   penaltyEndMs = 0;
+  /** The unverified hint of the last response that had one, with its monotonic time. */
+  goingFee = { value: 0n, timeMs: -1 };
   private readonly timeoutMs: number;
   private readonly sendRequest: (path: string, body: object | undefined, signal: AbortSignal) => Promise<Response>;
 
@@ -113,6 +115,8 @@ export class Endpoint {
     } finally {
       deadline.cancel();
     }
+    const goingFee = response.headers.get('Going-Fee') ?? '';
+    if (/^\d{1,20}$/.test(goingFee)) this.goingFee = { value: BigInt(goingFee), timeMs: performance.now() };
     if (response.ok) {
       onAnswer?.(performance.now() - startMs);
       return bytes;

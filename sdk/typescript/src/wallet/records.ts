@@ -43,8 +43,8 @@ export const NO_REQUEUE_FLAGS = { isNewKey: false, isReceived: true, hasCachedNo
 
 /** A payment that waits to be signed. */
 const QueuedPayment = struct({ idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, isNewKey: bool });
-/** A request in canonical form. */
-export type PaymentTerms = Decoded<typeof QueuedPayment>;
+/** A request in canonical form. `needsGoingFee` is not stored. */
+export type PaymentTerms = Decoded<typeof QueuedPayment> & { needsGoingFee?: boolean };
 
 /** Open payments share one value with the nonces, so that one atomic write reserves a nonce and binds its key. */
 export const WalletState = struct({

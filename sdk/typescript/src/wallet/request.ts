@@ -17,7 +17,7 @@ export interface PaymentRequest {
   /** In the checksummed form, which starts with `bkt1`. */
   recipient: Address;
   amount: bigint;
-  /** Default: the chain's `min_fee`. */
+  /** Default: the going fee, up to the wallet's `maxFee`. That is `min_fee` unless the chain is congested. */
   fee?: bigint;
   /** Public, and at most 238 bytes. */
   memo?: string | Uint8Array;
@@ -28,17 +28,22 @@ export interface PaymentRequest {
 }
 
 /** Returns the terms of `request`, or throws `invalid_argument`. */
-export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee = chain.parameters.minFee, memo = '', allowHighFee = false, isNewKey = false }: PaymentRequest): PaymentTerms {
+export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee: namedFee, memo = '', allowHighFee = false, isNewKey = false }: PaymentRequest): PaymentTerms {
+  const fee = namedFee ?? chain.parameters.minFee;
   const keySize = typeof idempotencyKey === 'string' ? encodeText(idempotencyKey).length : 0;
   requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
   requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
-  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isNewKey };
+  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isNewKey, needsGoingFee: namedFee === undefined };
+}
+
+export function getPlausibleFeeLimit({ parameters }: Chain): bigint {
+  return MAX_FEE_MULTIPLE * (parameters.minFee || 1n);
 }
 
 /** Reports whether the fee of `terms` needs a larger amount and a current balance, because a failed transfer burns it. */
-export function hasUnconfirmedFee({ parameters }: Chain, { fee, allowHighFee }: PaymentTerms): boolean {
-  return !allowHighFee && fee > MAX_FEE_MULTIPLE * (parameters.minFee || 1n);
+export function hasUnconfirmedFee(chain: Chain, { fee, allowHighFee }: PaymentTerms): boolean {
+  return !allowHighFee && fee > getPlausibleFeeLimit(chain);
 }
 
 /** Throws unless a new payment may have `terms`. The limits do not apply to a retry, whose transfer may be of an earlier chain or release. */

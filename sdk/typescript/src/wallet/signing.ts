@@ -25,6 +25,7 @@ interface SigningOptions {
   signer: Signer;
   expiryBlocks: number;
   isKeyUnused: boolean;
+  maxFee: bigint;
   /** Reports whether a call is delivering the payment. */
   isActive: (idempotencyKey: string) => boolean;
 }
@@ -84,6 +85,7 @@ export class PaymentSigner {
     unsigned = await this.selectUnsigned(unsigned);
     requireCondition(account ?? !needsBalance, 'excessive_fee', 'no producer proves that the balance covers the fee, which a failed transfer burns: set allowHighFee to pay it');
     requireCondition(!account || account.balance >= computeCost(unsigned), 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${computeCost(unsigned)}`);
+    this.raiseToGoingFee(unsigned.filter(({ needsGoingFee }) => needsGoingFee), this.unspentBalance - computeCost(unsigned));
   }
 
   readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, isNewKey }: PaymentTerms, nonce: bigint): Promise<PaymentRecord> => {
@@ -95,6 +97,17 @@ export class PaymentSigner {
     this.unspentBalance -= amount + fee;
     return { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, isNewKey, isReceived: false, hasCachedNonce: this.hasCachedNonce };
   };
+
+  /** Raises the fees of `payments` to the newest hint, as far as `maxFee` and `spareBalance` allow. */
+  private raiseToGoingFee(payments: PaymentTerms[], spareBalance: bigint): void {
+    const { client, maxFee } = this.options;
+    const goingFee = client.producers.map((endpoint) => endpoint.goingFee).sort((left, right) => right.timeMs - left.timeMs)[0]?.value ?? 0n;
+    for (const terms of payments) {
+      const fee = [goingFee, maxFee, terms.fee + spareBalance / BigInt(payments.length)].reduce((left, right) => (left < right ? left : right));
+      if (fee > terms.fee) Object.assign(terms, { fee, allowHighFee: true });
+      terms.needsGoingFee = false;
+    }
+  }
 
   private async selectUnsigned(payments: PaymentTerms[]): Promise<PaymentTerms[]> {
     const storedPayments = await this.options.store.findPayments(payments.map(({ idempotencyKey }) => idempotencyKey));

@@ -9,7 +9,7 @@ import { watchChain } from './monitor.ts';
 import { PaymentStore } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
 import { GAP_KEY_PREFIX, type PaymentTerms } from './records.ts';
-import { parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
+import { getPlausibleFeeLimit, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
 import { PaymentSigner } from './signing.ts';
 import { submitToProducers } from './submission.ts';
 import { isWaiting, PaymentTracker } from './tracker.ts';
@@ -25,6 +25,8 @@ export interface WalletOptions {
   censorshipTimeoutMs?: number;
   /** Says that the key has never paid. If producers refuse its first read, that saves the 5 blocks of a read through checkers. */
   isKeyUnused?: boolean;
+  /** The most that a payment without a `fee` pays under congestion. Default: 10 times `min_fee`, or 10. */
+  maxFee?: bigint;
 }
 
 /** How long to wait for an outcome. Ending the wait does not cancel the payment. */
@@ -58,12 +60,13 @@ export class Wallet {
   private readonly context: WalletContext;
 
   constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
-    const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false } = options;
+    const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false, maxFee = getPlausibleFeeLimit(client.chain) } = options;
+    requireCondition(typeof maxFee === 'bigint', 'invalid_argument', `maxFee must be a bigint value, got ${typeof maxFee}`);
     requireCondition(Number.isSafeInteger(expiryBlocks) && expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${expiryBlocks}`);
     const deliveries = new Map<string, Delivery>();
     this.client = client;
     this.store = new PaymentStore(client, signer.publicKey);
-    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
+    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
     this.address = this.signer.address;
     this.context = { client, store: this.store, signer: this.signer, deliveries, censorshipTimeoutMs };
   }
