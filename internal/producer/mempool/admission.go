@@ -109,8 +109,6 @@ func (p *Pool) checkEntries(entries []*Entry, accounts []trie.Slot, origin Origi
 			}
 		case errors.Is(errs[i], ErrAlreadyPending) && sender.canAppend(transfer):
 			sender.appendTransfer(transfer)
-		default:
-			continue
 		}
 		projected[entry.Sender] = sender
 	}
@@ -141,6 +139,13 @@ func (p *Pool) prefetchIndexes(count int, getEntry func(i int) *Entry) {
 // addEntries adds the entries whose element of errs is nil, or sets that element. It ignores the backlog limit, so that
 // no verification is wasted. accounts and finalNumber come from readSenders.
 func (p *Pool) addEntries(entries []*Entry, accounts []trie.Slot, finalNumber uint64, origin Origin, errs []error) {
+	for start := 0; start < len(entries); start += chunkSize {
+		end := min(start+chunkSize, len(entries))
+		p.addChunk(entries[start:end], accounts[start:end], finalNumber, origin, errs[start:end])
+	}
+}
+
+func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint64, origin Origin, errs []error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.head.Number != finalNumber {

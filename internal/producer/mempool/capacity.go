@@ -26,7 +26,9 @@ func (q *senderQueue) getUsage(account trie.Slot) senderUsage {
 		return senderUsage{run: newRun(account)}
 	}
 	r := q.executable
-	if q.isOlderThan(account) {
+	if account.Nonce == q.account.Nonce {
+		r.Balance += max(account.Balance, q.account.Balance) - q.account.Balance
+	} else if account.Nonce > q.account.Nonce { // only between a commit and its Finalize
 		index, _ := q.findNonce(account.Nonce)
 		for r = newRun(account); index < len(q.entries) && r.canAppend(&q.entries[index].Transfer); index++ {
 			r.appendTransfer(&q.entries[index].Transfer)

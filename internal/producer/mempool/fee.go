@@ -58,16 +58,19 @@ func (p *Pool) computeGoingFee() uint64 {
 	return 0
 }
 
-// evictCheapest removes an executable transfer of the lowest level on which no other executable one depends.
+// evictCheapest removes transfers of the lowest level from the end of one executable run. It takes up to a sixteenth
+// of a long queue at once, which amortizes rebuildRun.
 func (p *Pool) evictCheapest() {
 	level := p.executableCounts[len(p.executableCounts)-1].level
 	for p.evictionIndex %= len(p.summaries); p.summaries[p.evictionIndex].feeLevel != level; {
 		p.evictionIndex = (p.evictionIndex + 1) % len(p.summaries)
 	}
 	queue := p.summaries[p.evictionIndex].queue
-	last := queue.executable.length - 1
-	p.releaseEntry(&queue.entries[last])
-	queue.entries = slices.Delete(queue.entries, last, last+1)
-	p.evictedCount++
+	start, end := queue.executable.length, queue.executable.length
+	for ; start > 0 && end-start <= len(queue.entries)/16 && queue.entries[start-1].feeLevel == level; start-- {
+		p.releaseEntry(&queue.entries[start-1])
+		p.evictedCount++
+	}
+	queue.entries = slices.Delete(queue.entries, start, end)
 	p.rebuildRun(queue)
 }

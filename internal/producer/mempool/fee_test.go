@@ -101,3 +101,14 @@ func TestGoingFeeDoesNotOverflow(t *testing.T) {
 		t.Errorf("going fee is %d, expected 2^64-1", fee)
 	}
 }
+
+func TestHigherFeesEvictTheEndOfALongCheapRun(t *testing.T) {
+	c := newChain(NewConfig(100), 1000)
+	for nonce := range uint64(200) {
+		requireError(t, c.submit(makeTransfer(0, 1, nonce)), nil)
+	}
+	requireCount(t, "transfers admitted with a higher fee", c.admitWithFee(1, 300, 1), 300)
+	if stats := c.pool.GetStats(); stats.WaitingCount > 0 || stats.ExecutableCount > 393 || stats.ExecutableCount < 393-200/16 {
+		t.Errorf("stats are %+v, expected no nonce gap and a pool within a sixteenth of the run from its maximum of 393", stats)
+	}
+}

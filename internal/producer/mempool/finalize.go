@@ -18,8 +18,8 @@ const (
 )
 
 const (
-	// chunkSize bounds the senders that one acquisition of the lock updates.
-	chunkSize = 512
+	// chunkSize bounds the transfers or senders that one acquisition of the exclusive lock handles.
+	chunkSize = 128
 	// hashChunkSize is the count of hashes that justifies one goroutine.
 	hashChunkSize = 2048
 )
