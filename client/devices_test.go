@@ -172,3 +172,14 @@ func TestEarlierOrdersReceiptNeverPassesForANewOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchedHistoryIsNotNeededAgainAfterARestart(t *testing.T) {
+	f := newFixture(t)
+	f.sendPayment(f.openDevice(), "order-1", 1)
+	restored := f.openDevice()
+	f.sendPayment(restored, "order-1", 1)
+	restored.Close()
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	f.sendPayment(f.openSender(client.SenderOptions{}), "order-2", 10)
+	f.requireReceived(11)
+}

@@ -36,7 +36,7 @@ func (s *Sender) scanHistory(ctx context.Context, needsUnrecorded bool) error {
 		}
 		s.mutex.Unlock()
 		position := &scanPosition{nonce: endNonce}
-		defer func() { s.finishScan(position.nonce, endNonce) }()
+		defer s.closeReplacedPayments()
 		countReceipts := func(next *scanPosition) uint64 { return uint64(len(next.receipts)) }
 		for err == nil && position.nonce > firstNonce {
 			var next *scanPosition
@@ -44,7 +44,7 @@ func (s *Sender) scanHistory(ctx context.Context, needsUnrecorded bool) error {
 				return s.scanPage(ctx, endpoint, position, firstNonce)
 			})
 			if next != nil {
-				if err := s.recordHistory(next.receipts); err != nil {
+				if err := s.recordHistory(next, endNonce); err != nil {
 					return err
 				}
 				position = next
@@ -77,11 +77,11 @@ func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *sca
 	return next, err
 }
 
-// recordHistory stores final transfers of the sender under their references.
-func (s *Sender) recordHistory(receipts []*Receipt) error {
+// recordHistory stores a page's transfers under their references. The scan began below endNonce.
+func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, receipt := range receipts {
+	for _, receipt := range position.receipts {
 		if holder := s.byNonce[receipt.Proof.Transfer.Nonce]; holder != nil && holder.payment.ID == receipt.ID {
 			holder.applyReceipt(receipt)
 			continue
@@ -106,17 +106,20 @@ func (s *Sender) recordHistory(receipts []*Receipt) error {
 			s.trackPayment(*reference, &payment)
 		}
 	}
+	if position.nonce <= s.nonces.Recorded {
+		s.nonces.Recorded = max(s.nonces.Recorded, endNonce)
+	}
+	if len(s.changes) > 0 { // the history may be pruned before the next payment would store this progress
+		s.changes[len(s.changes)-1].nonces = s.nonces
+	}
 	return nil
 }
 
-// finishScan follows a scan of the nonces from firstNonce to before endNonce. Only now can a payment count as
-// replaced, because another device may have paid the same order under any of those nonces.
-func (s *Sender) finishScan(firstNonce, endNonce uint64) {
+// closeReplacedPayments runs only after a whole scan, because another device may have paid the same order under any
+// of the scanned nonces.
+func (s *Sender) closeReplacedPayments() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if firstNonce <= s.nonces.Recorded {
-		s.nonces.Recorded = max(s.nonces.Recorded, endNonce)
-	}
 	for _, t := range s.byNonce {
 		next := t.payment
 		switch {

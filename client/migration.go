@@ -87,11 +87,13 @@ func (s *Sender) verifyVersion1Payment(record *paymentRecord) (*Payment, error) 
 	case payment.State == StateReplaced:
 		isProved = isGenuine(payment.Replacement)
 	case payment.State == StateExpired && account != nil:
+		// A successor may have proved the expiry.
+		if chain, err = s.client.LoadChain(account.Certificate.Header.ChainID); err != nil {
+			return nil, err
+		}
 		slot, err := chain.VerifyAccountProof(&account.Certificate.Header, &account.Proof)
 		account.Exists, account.Balance, account.Nonce = slot.Exists, slot.Balance, slot.Nonce
-		// A successor may have proved the expiry.
-		prover, proverError := s.client.LoadChain(account.Certificate.Header.ChainID)
-		isProved = err == nil && proverError == nil && prover.VerifyCertificate(account.Certificate) == nil
+		isProved = err == nil && chain.VerifyCertificate(account.Certificate) == nil
 	}
 	if !isProved {
 		return nil, fmt.Errorf("its proofs do not show the state %q", payment.State)
