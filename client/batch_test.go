@@ -20,7 +20,7 @@ func newBatch(count int) (requests []client.PaymentRequest) {
 }
 
 // The batch exceeds one request and one index record of the journal.
-func TestBatchPaysOnceAcrossCrashesADamagedIndexAndALostStore(t *testing.T) {
+func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 	t.Parallel()
 	const paymentCount = 2100
 	options := testapi.NewOptions()
@@ -52,8 +52,19 @@ func TestBatchPaysOnceAcrossCrashesADamagedIndexAndALostStore(t *testing.T) {
 	if index, _ := durable.Load(senderKey + "-index-0"); index == nil {
 		t.Fatal("the journal has no index record")
 	}
-	f.requireSuccess(errors.Join(durable.Save(senderKey+"-index-0", []byte("{")), sendBatch(durable), sendBatch(&client.MemoryStore{})))
+	f.requireSuccess(errors.Join(durable.Save(senderKey+"-index-0", []byte("{")), sendBatch(durable)))
 	f.requireReceived(paymentCount)
+}
+
+// The batch exceeds one page of the history.
+func TestBatchPaysOnlyTheRestAfterTheStoreIsLost(t *testing.T) {
+	f := newFixture(t)
+	for _, count := range []int{210, 220} {
+		f.config.Store = &client.MemoryStore{}
+		_, err := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}).SendBatch(f.ctx, newBatch(count), nil)
+		f.requireSuccess(err)
+	}
+	f.requireReceived(220)
 }
 
 func TestBatchWithABadLastRequestSignsNothing(t *testing.T) {

@@ -69,12 +69,12 @@ func (d *delivery) attemptSubmission(ctx context.Context, producer *Endpoint, at
 		result <- err
 	})
 	answerDelay, overdueError := c.answerTimer.GetDelay()*time.Duration(min(attemptCount, 8)), errUnacknowledged
-	for overdue := time.NewTimer(answerDelay); ; {
+	for overdue, progress := time.NewTimer(answerDelay), connected; ; {
 		select {
-		case <-connected:
+		case <-progress:
 			overdue.Reset(answerDelay)
 		case <-acknowledged:
-			connected, overdueError = nil, errNotFinal
+			progress, overdueError = nil, errNotFinal
 			overdue.Reset(min(c.receiptTimer.GetDelay()*time.Duration(answerCount+1), c.getWaitTimeout()) - time.Since(startTime))
 		case <-overdue.C:
 			return overdueError

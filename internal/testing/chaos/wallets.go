@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,11 +79,11 @@ func (w *wallet) tracePayment(payment client.Payment) {
 // startPayment returns a function that gives the payment's current trace.
 func (w *wallet) startPayment(ctx context.Context, recipient protocol.Address, amount uint64) (getTrace func() paymentTrace, err error) {
 	w.mutex.Lock()
-	key, trace := fmt.Sprint("payment-", len(w.payments)), &paymentTrace{startTime: time.Now()}
+	key, trace := rand.Text(), &paymentTrace{startTime: time.Now()}
 	w.payments[key] = trace
 	w.mutex.Unlock()
 	// Producers that rush blocks would otherwise pass the default expiry within seconds.
-	_, err = w.Start(ctx, client.PaymentRequest{IdempotencyKey: key, Recipient: recipient, Amount: amount, ExpiryBlocks: 1 << 20})
+	_, err = w.Start(ctx, client.PaymentRequest{IdempotencyKey: key, IsNewKey: true, Recipient: recipient, Amount: amount, ExpiryBlocks: 1 << 20})
 	return func() paymentTrace {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
