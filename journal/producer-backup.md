@@ -20,3 +20,16 @@ On a devnet of 4 producers and 4 hosts on 16 shared cores, with 3 million accoun
 
 The guess that `producer export` only needed to refuse number 0 was wrong. With too old a backup, a producer knew of number 56 only in
 memory, and exported number 1 with exit status 0. A producer that is behind now stores the highest certificate.
+
+## Rebuilding with hosts down
+
+A producer asked 3 random committee members for each bucket, connected or not. With 2 of 10 hosts down and 100 buckets, over half of
+the blocks had a bucket whose 3 hosts were all down, and waited 300 ms for the retry. It now asks 3 distinct connected hosts.
+Blocks of 1,000 transfers rebuilt per second, with 20,000 checkers on the same cores, in alternating runs of 30 s or until the head:
+
+| Run | 1 | 2 | 3 |
+|---|---|---|---|
+| Any 3 members | 4.5 | 4.7 | 4.7 |
+| 3 connected hosts | 19.6 | 17.6 | 18.6 |
+
+Blocks are still rebuilt one at a time, at two round trips each.

@@ -85,11 +85,12 @@ func (b *Rebuilder) Tick() {
 			members = slices.Concat(members, r.committees.Draw(r.backups[index].Draw).Committee(bucket))
 		}
 		var hosts []wire.Peer
-		for range askedHostCount {
-			hosts = append(hosts, wire.GetHostPeer(b.Chain, b.Chain.FindHost(members[b.Random.IntN(len(members))])))
+		for _, member := range members {
+			hosts = append(hosts, wire.GetHostPeer(b.Chain, b.Chain.FindHost(member)))
 		}
 		slices.Sort(hosts)
-		b.Network.Send(&wire.StoredBucketRequest{Height: r.header.Height, HeaderHash: r.hash, Bucket: bucket}, slices.Compact(hosts)...)
+		hosts = wire.SamplePeers(b.Network, b.Random, slices.Compact(hosts), askedHostCount)
+		b.Network.Send(&wire.StoredBucketRequest{Height: r.header.Height, HeaderHash: r.hash, Bucket: bucket}, hosts...)
 	}
 }
 
