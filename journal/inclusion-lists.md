@@ -104,6 +104,34 @@ supplies a recent one.
 A skipped result is served at once if the account proof shows the nonce unused. Otherwise it is withheld for eight
 lookups, which miss an earlier execution with probability 4e-8 at 30% faulty stake.
 
+## Requests that outlive a stall
+
+Wallets of version 0.1 ask hosts for a list 1.5 s after they send, even during a halt. Afterwards a producer gives them the receipt and they
+disconnect, but each host held up to 4,096 of their transfers for two minutes, and listed and proved them all.
+
+The wrong guess was that verifying the lists costs most. In a profile of a host the largest item was answering receipt queries.
+
+| Option | Outcome |
+|---|---|
+| Drop transfers that the host's own buckets show as final | Not built. A host with 20 checkers sees 18% of the buckets, and a wallet whose producers hide an executed transfer's receipt needs a list before it asks for one |
+| Refuse requests during and after a halt | Not built. Lists during a halt are a promise, and a refused wallet asks the next host at once |
+| Expire every transfer after a few seconds | Not built. One phone that goes offline would lose its list on an idle network |
+| Drop transfers that no client has read for 2 to 3 s, only while they exceed the host's share of one anchor's lists | Chosen. It needs no knowledge of the chain. Junk cannot trigger it for funded transfers |
+| Pause for twice a receipt query's duration, in place of 5 ms | Chosen. It caps proofs at a third of a core, and makes a full queue of queries up to three times slower |
+
+`bucketchain-chaos run fallback-storm`, one run each, on 16 cores of a shared AMD EPYC machine, with consecutive 8 s CPU profiles of one host that was not paused:
+
+| CPU time of that host | Before | Both changes |
+|---|---|---|
+| Whole run (144 and 136 s) | 51.4 s | 24.7 s |
+| Receipt proofs | 13.4 s | 1.8 s |
+| Bucket verification | 7.9 s | 8.5 s |
+| Busiest profile, share of a core | 86% | 42% |
+
+Both runs failed the scenario's latency checks. Its generator had too few descriptors and sent a median of 5 and 11 s late, so the hosts got less than the
+intended load, and less in the second run. The two changes were not measured apart on processes. On simulated time, where work is free and the pause has no effect,
+the first alone makes `TestListsStopSoonAfterAHaltExceptForClientsThatStillWait` pass: no list is proposed later than 4 s after a 10 s halt.
+
 ## Limits
 
 - The index is in memory and covers minutes. A transfer that executed before that gets a skipped receipt with an account

@@ -17,8 +17,11 @@ const (
 	producerReadRate = 32 << 20
 	hostReadRate     = 1 << 20
 	minReadCost      = 16 << 10
-	// receiptPause separates two receipt queries, which bounds their share of the CPU.
-	receiptPause = 5 * time.Millisecond
+	// The pause after a receipt query is receiptPauseFactor times its duration, so queries use at most a third of a core.
+	receiptPauseFactor = 2
+	minReceiptPause    = 5 * time.Millisecond
+	// maxReceiptPause applies when the process was suspended during a query.
+	maxReceiptPause = 500 * time.Millisecond
 )
 
 // ServerOptions are a Server's dependencies.
@@ -119,8 +122,10 @@ func (s *Server) answerNextQuery() {
 	query := s.queries[0]
 	s.isAnswering, s.queries = true, slices.Delete(s.queries, 0, 1)
 	s.Loop.Go(func() func() {
+		startTime := s.Loop.Elapsed()
 		answers, err := s.Store.ProveTransactions(query.ids, s.ReadCertificate)
 		s.logReadError(query.sender, err)
+		pause := min(max(receiptPauseFactor*(s.Loop.Elapsed()-startTime), minReceiptPause), maxReceiptPause)
 		return func() {
 			// The oldest goes first: it holds the execution, if a later block skipped the same transfer.
 			for _, answer := range slices.Backward(answers) {
@@ -130,7 +135,7 @@ func (s *Server) answerNextQuery() {
 					s.Network.Send(answer, query.sender)
 				}
 			}
-			s.Loop.After(receiptPause, func() {
+			s.Loop.After(pause, func() {
 				s.isAnswering = false
 				s.answerNextQuery()
 			})

@@ -4,7 +4,7 @@
 //     vote so that producers cannot outrun those steps (hold.go).
 //   - As the host of an author it proposes forwarded transfers and collects both quorums (author.go).
 //   - As a wallet's host it keeps submitted transfers (pending.go), forwards them until they are listed
-//     (forward.go), and then obtains their receipts from other hosts (receipts.go).
+//     (forward.go), and then obtains their receipts from other hosts (receipts.go), unless their clients have left (abandoned.go).
 //
 // Nothing is sent, signed or written while no transfer is submitted to any host.
 package inclusion
@@ -81,6 +81,7 @@ type Manager struct {
 	outbound       map[slot]*outboundState
 	nextDemandTime time.Time
 	nextLookupTime time.Time
+	nextSweepTime  time.Duration
 }
 
 // slot names one author's proposal for one anchor.
@@ -161,6 +162,7 @@ func (m *Manager) HandleFinal(number uint64) {
 
 // Tick retries lost steps. The host calls it about ten times a second.
 func (m *Manager) Tick() {
+	m.sweepAbandonedTransfers()
 	m.advanceDrafts()
 	m.retryPendingTransfers()
 }

@@ -24,6 +24,8 @@ type pendingTransfer struct {
 	list       *protocol.InclusionList
 	// minAnchor excludes the list of an earlier submission that ended as skipped.
 	minAnchor uint64
+	// idleSweepCount counts the sweeps since a client submitted or read the transfer.
+	idleSweepCount int
 
 	attemptCount    int
 	nextAttemptTime time.Time
@@ -79,8 +81,10 @@ func (t *pendingTable) notifyWatchers() {
 	t.changed = make(chan struct{})
 }
 
-func (t *pendingTable) find(id protocol.Hash) *pendingTransfer {
+// findForClient returns the pending or finished transfer with id, or nil, and notes that a client still needs it.
+func (t *pendingTable) findForClient(id protocol.Hash) *pendingTransfer {
 	if transfer := t.byID[id]; transfer != nil {
+		transfer.idleSweepCount = 0
 		return transfer
 	}
 	transfer, _ := t.finished.get(id)
@@ -92,7 +96,7 @@ func (t *pendingTable) admit(entry candidate, now time.Time) error {
 	if existing := t.byID[entry.id]; existing != nil && existing.hasConclusiveReceipt() && existing.receipt.Status == api.StatusSkipped {
 		t.remove(func(transfer *pendingTransfer) bool { return transfer == existing })
 	} else if existing != nil {
-		existing.submitTime = now
+		existing.submitTime, existing.idleSweepCount = now, 0
 		if getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate) {
 			existing.ListCandidate, existing.nextAttemptTime, existing.advanceAnchor = entry.ListCandidate, time.Time{}, 0
 		}

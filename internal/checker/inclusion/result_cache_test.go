@@ -27,11 +27,11 @@ func TestFinishedJunkEvictsOnlyJunk(t *testing.T) {
 	for sender := range 10 * limit {
 		junk = append(junk, finishTransfer(2+sender, false, api.StatusSkipped))
 	}
-	if table.find(funded) == nil || table.find(executedWithoutProof) == nil {
+	if table.findForClient(funded) == nil || table.findForClient(executedWithoutProof) == nil {
 		t.Error("junk evicted the receipt of a funded transfer")
 	}
 	for index, id := range junk {
-		if expected := index >= len(junk)-limit/unfundedResultDivisor; (table.find(id) != nil) != expected {
+		if expected := index >= len(junk)-limit/unfundedResultDivisor; (table.findForClient(id) != nil) != expected {
 			t.Fatalf("junk transfer %d of %d is cached: %t, expected %t", index, len(junk), !expected, expected)
 		}
 	}

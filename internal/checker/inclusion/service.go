@@ -41,7 +41,7 @@ func (m *Manager) SubmitForInclusion(transfer *protocol.Transfer, funds *service
 func (m *Manager) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
 	m.pending.mutex.Lock()
 	defer m.pending.mutex.Unlock()
-	if transfer := m.pending.find(id); transfer != nil {
+	if transfer := m.pending.findForClient(id); transfer != nil {
 		return transfer.list
 	}
 	return nil
@@ -51,7 +51,7 @@ func (m *Manager) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
 func (m *Manager) GetTransaction(id protocol.Hash) (service.Transaction, error) {
 	m.pending.mutex.Lock()
 	defer m.pending.mutex.Unlock()
-	switch transfer := m.pending.find(id); {
+	switch transfer := m.pending.findForClient(id); {
 	case transfer == nil:
 		return service.Transaction{}, api.NewError(api.CodeNotFound, "transaction %s was not recently submitted to this host for an inclusion list", id)
 	case transfer.hasConclusiveReceipt():
