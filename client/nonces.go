@@ -110,8 +110,13 @@ func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, erro
 			if _, err := c.requestList(ctx, host, &probe, s.getFunds(), listingTime); err != nil {
 				return nil, err
 			}
-			if _, err := c.readReceipt(ctx, host, id, min(listingTime, maxServerWait)); err != nil {
-				return nil, err
+			// Blocks may take longer than the interval. One long wait would not end at a result that precedes it.
+			for retries := (backoff{minHedgeDelay, maxRetryDelay}); ; retries.sleep(ctx, nil) {
+				if _, err := c.readReceipt(ctx, host, id, min(listingTime, maxServerWait)); err == nil {
+					break
+				} else if !errors.Is(err, errNotFinal) {
+					return nil, err
+				}
 			}
 			return c.readAccount(ctx, host, s.address, minimumNumber)
 		})
