@@ -74,6 +74,9 @@ func (e *Evidence) GuiltyCheckers() []uint32 {
 func (c *Chain) VerifyEvidence(evidence *Evidence) error {
 	switch evidence.Kind {
 	case EvidenceDoubleSeal:
+		if c.GetInstanceID(&evidence.Headers[0].Header) != c.GetInstanceID(&evidence.Headers[1].Header) {
+			return newInvalidError("the headers differ in height or parent, so they belong to different instances")
+		}
 		return c.verifyDoubleSeal(&evidence.Headers[0], &evidence.Headers[1])
 	case EvidenceDoubleVote:
 		if len(evidence.GuiltyCheckers()) == 0 {

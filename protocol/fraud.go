@@ -9,38 +9,67 @@ type FraudProof struct {
 	IsSealed bool
 	Seal     Signature
 	Proposer ProposerSignature
-	Parent   Certificate
-	Lists    []ListProposal
-	Data     BucketData
+	// Parent is nil at pipeline depth 1.
+	Parent *Header
+	Named  Certificate
+	Lists  []ListProposal
+	Data   BucketData
 }
 
 func (p *FraudProof) transcode(c *codec) {
 	p.Header.transcode(c)
-	c.codeBool(&p.IsSealed)
+	const sealedFlag, parentFlag = 1, 2
+	var flags uint8
+	if p.IsSealed {
+		flags |= sealedFlag
+	}
+	if p.Parent != nil {
+		flags |= parentFlag
+	}
+	if c.codeUint8(&flags); flags > sealedFlag|parentFlag {
+		c.fail("fraud proof flags are %d, expected 0 to 3", flags)
+	}
+	if c.isDecoding {
+		if p.IsSealed, p.Parent = flags&sealedFlag != 0, nil; flags&parentFlag != 0 {
+			p.Parent = &Header{}
+		}
+	}
 	if p.IsSealed {
 		c.codeFixed(p.Seal[:])
 	} else {
 		p.Proposer.transcode(c)
 	}
-	p.Parent.transcode(c)
+	if p.Parent != nil {
+		p.Parent.transcode(c)
+	}
+	p.Named.transcode(c)
 	codeList(c, &p.Lists, MaxListAuthorCount, 16+len(Signature{}), (*ListProposal).transcode)
 	p.Data.transcode(c)
 }
 
 // NewFraudProof returns the proof against a sealed block.
 func NewFraudProof(block *BlockContext, seal Signature, data *BucketData) *FraudProof {
-	return &FraudProof{Header: block.Header, IsSealed: true, Seal: seal, Parent: *block.Parent, Lists: block.Lists, Data: *data}
+	proof := NewProposalFraudProof(block, ProposerSignature{}, data)
+	proof.IsSealed, proof.Seal = true, seal
+	return proof
 }
 
 // NewProposalFraudProof returns the proof against a block that one producer proposed.
 func NewProposalFraudProof(block *BlockContext, proposer ProposerSignature, data *BucketData) *FraudProof {
-	return &FraudProof{Header: block.Header, Proposer: proposer, Parent: *block.Parent, Lists: block.Lists, Data: *data}
+	proof := &FraudProof{Header: block.Header, Proposer: proposer, Named: *block.Named, Lists: block.Lists, Data: *data}
+	if block.chain.GetDepth() > 1 {
+		proof.Parent = &block.Parent
+	}
+	return proof
 }
 
 // VerifyFraudProof returns the fraud that proof demonstrates, or an error if it demonstrates none.
 // It does not verify the parent certificate: the header commits to it, so its signers answer for it.
 func (c *Chain) VerifyFraudProof(proof *FraudProof) (*FraudError, error) {
-	block, err := c.NewBlockContext(&proof.Header, &proof.Parent, proof.Lists)
+	if proof.Parent != nil && c.GetDepth() == 1 {
+		return nil, newInvalidError("the proof has a parent header, but the pipeline depth is 1")
+	}
+	block, err := c.NewBlockContext(&proof.Header, proof.Parent, &proof.Named, proof.Lists)
 	if err != nil {
 		return nil, err
 	}

@@ -10,13 +10,13 @@ type Header struct {
 	// TimestampMS is the Unix time in milliseconds at which the leader started to build the block.
 	TimestampMS uint64
 	ParentHash  Hash
-	// ParentCertificateHash names one of the parent's certificates.
+	// ParentCertificateHash names a certificate of the block that Chain.GetNamedBlockHash gives.
 	ParentCertificateHash Hash
 	RegistryHash          Hash
 	StateRoot             Hash
 	TransactionCount      uint32
 	DescriptorRoot        Hash
-	// ResolvedListsHash is the hash of the list set in the named parent certificate.
+	// ResolvedListsHash is the hash of the list set in the named certificate.
 	ResolvedListsHash Hash
 }
 
@@ -38,21 +38,49 @@ func (h *Header) transcode(c *codec) {
 // Hash returns the block's identity.
 func (h *Header) Hash() Hash { return hashEncoded(tagHeader, h) }
 
+// InstanceID identifies one run of the ordering algorithm, which decides one header.
+type InstanceID struct {
+	Height uint64
+	// ParentHash is zero at pipeline depth 1, where a height has only one parent.
+	ParentHash Hash
+}
+
+// NewInstanceID returns the instance that orders a child of parentHash at height.
+func (c *Chain) NewInstanceID(height uint64, parentHash Hash) InstanceID {
+	if c.GetDepth() == 1 {
+		return InstanceID{Height: height}
+	}
+	return InstanceID{height, parentHash}
+}
+
+// GetInstanceID returns the instance that orders header.
+func (c *Chain) GetInstanceID(header *Header) InstanceID {
+	return c.NewInstanceID(header.Height, header.ParentHash)
+}
+
+// GetNamedBlockHash returns the hash of the block whose certificate a child of parent must name.
+func (c *Chain) GetNamedBlockHash(parent *Header) Hash {
+	if c.GetDepth() == 1 || parent.Number == 0 {
+		return parent.Hash()
+	}
+	return parent.ParentHash
+}
+
 // NewHeader returns the header of a child of parent with the given descriptors, one per bucket.
-func (c *Chain) NewHeader(parent *Certificate, height, timestampMS uint64, descriptors []Descriptor) Header {
+func (c *Chain) NewHeader(parent *Header, named *Certificate, height, timestampMS uint64, descriptors []Descriptor) Header {
 	last := &descriptors[len(descriptors)-1]
 	return Header{
 		ChainID:               c.ID,
 		Height:                height,
-		Number:                parent.Header.Number + 1,
+		Number:                parent.Number + 1,
 		TimestampMS:           timestampMS,
-		ParentHash:            parent.Header.Hash(),
-		ParentCertificateHash: parent.Hash(),
+		ParentHash:            parent.Hash(),
+		ParentCertificateHash: named.Hash(),
 		RegistryHash:          c.RegistryHash,
 		StateRoot:             last.StateRoot,
 		TransactionCount:      last.EndIndex,
 		DescriptorRoot:        NewDescriptorTree(descriptors).Root(),
-		ResolvedListsHash:     parent.ListSet.Hash(),
+		ResolvedListsHash:     named.ListSet.Hash(),
 	}
 }
 
@@ -103,7 +131,7 @@ func (c *Chain) VerifyProposerSignature(header *Header, proposer *ProposerSignat
 	if int(proposer.Producer) >= len(c.Producers) {
 		return newInvalidError("producer index %d is not below the producer count %d", proposer.Producer, len(c.Producers))
 	}
-	message := c.BuildProposalMessage(header.Height, proposer.Round, proposer.ValidRound, header.Hash())
+	message := c.BuildProposalMessage(c.GetInstanceID(header), proposer.Round, proposer.ValidRound, header.Hash())
 	if !c.Producers[proposer.Producer].NodeKey.Verify(message, proposer.Signature) {
 		return newInvalidError("proposal at height %d is not signed by producer %d", header.Height, proposer.Producer)
 	}

@@ -1,6 +1,8 @@
 package protocol
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+)
 
 // This file defines every signed message. Each starts with its purpose and the chain ID,
 // so that no signature is valid for another purpose or on another chain.
@@ -25,9 +27,21 @@ func buildTransferMessage(chainID, transferID Hash) []byte {
 	return BuildMessage("transfer", chainID, transferID[:])
 }
 
+func (c *Chain) encodeInstanceID(instance InstanceID) []byte {
+	if c.GetDepth() == 1 {
+		return encodeUint64(instance.Height)
+	}
+	return append(encodeUint64(instance.Height), instance.ParentHash[:]...)
+}
+
 // BuildProposalMessage returns what a leader signs with its node key. validRound is -1 for a new block.
-func (c *Chain) BuildProposalMessage(height uint64, round uint32, validRound int32, headerHash Hash) []byte {
-	return BuildMessage("proposal", c.ID, encodeUint64(height), encodeUint32(round), encodeUint32(uint32(validRound)), headerHash[:])
+func (c *Chain) BuildProposalMessage(instance InstanceID, round uint32, validRound int32, headerHash Hash) []byte {
+	return BuildMessage("proposal", c.ID, c.encodeInstanceID(instance), encodeUint32(round), encodeUint32(uint32(validRound)), headerHash[:])
+}
+
+// BuildOrderingVoteMessage returns what a producer signs with its node key. step is 2 for a prevote and 3 for a precommit.
+func (c *Chain) BuildOrderingVoteMessage(instance InstanceID, round uint32, step uint8, headerHash Hash) []byte {
+	return BuildMessage("ordering vote", c.ID, c.encodeInstanceID(instance), encodeUint32(round), []byte{step}, headerHash[:])
 }
 
 // BuildSealMessage returns what a producer signs with its seal share after the header is decided.

@@ -12,6 +12,7 @@ const (
 	MaxPayloadSizeLimit       = 4 << 20
 	MaxListAuthorCount        = 16
 	MaxListTransactionsLimit  = 64
+	MaxPipelineDepth          = 2
 )
 
 // transactionSizeBudget is the payload space reserved for one transaction: the largest transfer and two trie
@@ -32,6 +33,8 @@ type Parameters struct {
 	ListAuthorCount      uint32 `json:"list_author_count"`
 	MaxListTransactions  uint32 `json:"max_list_transactions"`
 	MinFee               uint64 `json:"min_fee,string"`
+	// PipelineDepth is the count of blocks that may be in flight. It is 0 in a spec of version 1, which allows one.
+	PipelineDepth uint32 `json:"pipeline_depth,omitzero"`
 }
 
 // NewDefaultParameters returns the parameters of a full-scale network.
@@ -63,6 +66,12 @@ func (p *Parameters) transcode(c *codec) {
 func (p *Parameters) CountBlocks(duration time.Duration) uint64 {
 	return uint64((duration + p.BlockInterval() - 1) / p.BlockInterval())
 }
+
+// GetVersion returns the version of the spec, which is that of the chain's rules.
+func (p *Parameters) GetVersion() uint8 { return 1 + uint8(min(p.PipelineDepth, 1)) }
+
+// GetDepth returns the distance from a header's number to that of the certificate that it names.
+func (p *Parameters) GetDepth() uint64 { return uint64(max(p.PipelineDepth, 1)) }
 
 // BlockInterval returns the time between honest blocks.
 func (p *Parameters) BlockInterval() time.Duration {
@@ -96,6 +105,7 @@ func (p *Parameters) Validate() error {
 		{"max_payload_size", p.MaxPayloadSize, transactionSizeBudget, MaxPayloadSizeLimit},
 		{"list_author_count", p.ListAuthorCount, 1, MaxListAuthorCount},
 		{"max_list_transactions", p.MaxListTransactions, 1, MaxListTransactionsLimit},
+		{"pipeline_depth", uint32(p.GetDepth()), 1, MaxPipelineDepth},
 	} {
 		if parameter.value < parameter.minimum || parameter.value > parameter.maximum {
 			return newInvalidError("%s is %d, expected %d to %d", parameter.name, parameter.value, parameter.minimum, parameter.maximum)

@@ -65,10 +65,20 @@ type Spec struct {
 }
 
 func (s *Spec) transcode(c *codec) {
-	c.codeVersion()
+	version := s.GetVersion()
+	c.codeUint8(&version)
+	if version != 1 && version != 2 {
+		c.fail("spec version is %d, expected 1 or 2", version)
+	}
 	c.codeString(&s.Name, maxNameSize)
 	c.codeBool(&s.IsTestNetwork)
 	s.Parameters.transcode(c)
+	if version == 2 {
+		c.codeUint32(&s.PipelineDepth)
+	}
+	if version != s.GetVersion() {
+		c.fail("pipeline_depth is %d in a spec of version %d", s.PipelineDepth, version)
+	}
 	c.codeUint64(&s.TimestampMS)
 	s.StateRoot.transcode(c)
 	c.codeUint64(&s.AccountCount)

@@ -11,9 +11,10 @@ import (
 type BlockContext struct {
 	Header     Header
 	HeaderHash Hash
-	// Parent is the certificate that the header names. Its signature is not verified here.
-	Parent *Certificate
-	// Lists are the proposals of Parent.ListSet, in its order.
+	Parent     Header
+	// Named is the certificate that the header names. Its signature is not verified here.
+	Named *Certificate
+	// Lists are the proposals of Named.ListSet, in its order.
 	Lists []ListProposal
 	// Listed are the transactions that the block must begin with.
 	Listed      []Transfer
@@ -22,19 +23,25 @@ type BlockContext struct {
 }
 
 // NewBlockContext binds the shared inputs to header. It returns ErrUncommitted if header does not commit to them.
-func (c *Chain) NewBlockContext(header *Header, parent *Certificate, lists []ListProposal) (*BlockContext, error) {
-	if parent.Hash() != header.ParentCertificateHash {
+// At pipeline depth 1 it ignores parent, because the named certificate holds that header.
+func (c *Chain) NewBlockContext(header, parent *Header, named *Certificate, lists []ListProposal) (*BlockContext, error) {
+	if c.GetDepth() == 1 {
+		parent = &named.Header
+	} else if parent == nil || parent.Hash() != header.ParentHash {
+		return nil, fmt.Errorf("%w: parent header", ErrUncommitted)
+	}
+	if named.Hash() != header.ParentCertificateHash {
 		return nil, fmt.Errorf("%w: parent certificate", ErrUncommitted)
 	}
-	if len(lists) != len(parent.ListSet) {
-		return nil, fmt.Errorf("%w: %d lists, the parent certificate has %d", ErrUncommitted, len(lists), len(parent.ListSet))
+	if len(lists) != len(named.ListSet) {
+		return nil, fmt.Errorf("%w: %d lists, the parent certificate has %d", ErrUncommitted, len(lists), len(named.ListSet))
 	}
 	for index := range lists {
-		if lists[index].Hash() != parent.ListSet[index] {
+		if lists[index].Hash() != named.ListSet[index] {
 			return nil, fmt.Errorf("%w: list %d", ErrUncommitted, index)
 		}
 	}
-	block := &BlockContext{Header: *header, HeaderHash: header.Hash(), Parent: parent, Lists: lists, chain: c}
+	block := &BlockContext{Header: *header, HeaderHash: header.Hash(), Parent: *parent, Named: named, Lists: lists, chain: c}
 	block.Listed = c.MergeLists(lists)
 	block.headerFraud = block.checkHeader()
 	return block, nil
@@ -44,18 +51,20 @@ func (c *Chain) NewBlockContext(header *Header, parent *Certificate, lists []Lis
 func (b *BlockContext) HeaderFraud() error { return b.headerFraud }
 
 func (b *BlockContext) checkHeader() error {
-	header, parent := &b.Header, &b.Parent.Header
+	header, parent := &b.Header, &b.Parent
 	switch count := uint64(header.TransactionCount); {
 	case header.ChainID != b.chain.ID || header.RegistryHash != b.chain.RegistryHash:
 		return newFraudError(FraudHeader, "chain ID %s or registry hash %s is not this chain's", header.ChainID, header.RegistryHash)
 	case header.ParentHash != parent.Hash():
 		return newFraudError(FraudHeader, "parent hash %s is not the header of the named certificate", header.ParentHash)
+	case b.Named.Header.Hash() != b.chain.GetNamedBlockHash(parent):
+		return newFraudError(FraudHeader, "the named certificate is not that of block %s", b.chain.GetNamedBlockHash(parent))
 	case header.Number != parent.Number+1 || header.Height <= parent.Height:
 		return newFraudError(FraudHeader, "number %d at height %d does not follow number %d at height %d",
 			header.Number, header.Height, parent.Number, parent.Height)
 	case header.TimestampMS <= parent.TimestampMS:
 		return newFraudError(FraudHeader, "timestamp %d is not after the parent's %d", header.TimestampMS, parent.TimestampMS)
-	case header.ResolvedListsHash != b.Parent.ListSet.Hash():
+	case header.ResolvedListsHash != b.Named.ListSet.Hash():
 		return newFraudError(FraudListed, "resolved lists are not the list set of the named parent certificate")
 	case count < uint64(len(b.Listed)):
 		return newFraudError(FraudListed, "block has %d transactions but %d are listed", count, len(b.Listed))
@@ -130,7 +139,7 @@ func VerifyBuckets(block *BlockContext, buckets []*BucketData) []BucketResult {
 
 // getStart returns the descriptor that precedes the bucket, and the listed transfers from the bucket's first index.
 func (b *BlockContext) getStart(data *BucketData) (previous Descriptor, listed []Transfer) {
-	previous = Descriptor{StateRoot: b.Parent.Header.StateRoot}
+	previous = Descriptor{StateRoot: b.Parent.StateRoot}
 	if data.Bucket > 0 {
 		previous = data.Previous.Descriptor
 	}

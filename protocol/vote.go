@@ -69,11 +69,11 @@ func (c *Chain) VerifyVoidCertificate(void *VoidCertificate) error {
 	return nil
 }
 
-// CheckSuccession checks that header names parent, and that its height follows the parent's or a voided height
-// with the same parent. void may be nil. The caller verifies the signatures of parent and void.
+// CheckSuccession checks that parent certifies the parent of header, and that the height follows the parent's or a
+// voided height with the same parent. void may be nil. It verifies neither certificate.
 func CheckSuccession(header *Header, parent *Certificate, void *VoidCertificate) error {
-	if header.ParentCertificateHash != parent.Hash() || header.ParentHash != parent.Header.Hash() {
-		return newInvalidError("header at height %d does not name this certificate of number %d", header.Height, parent.Header.Number)
+	if header.ParentHash != parent.Header.Hash() {
+		return newInvalidError("header at height %d is not a child of this block of number %d", header.Height, parent.Header.Number)
 	}
 	followsVoid := void != nil && void.Height+1 == header.Height && void.ParentHash == header.ParentHash
 	if header.Height != parent.Header.Height+1 && !followsVoid {

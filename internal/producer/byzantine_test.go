@@ -113,7 +113,7 @@ func (n *network) equivocate(leader wire.Peer) {
 		if proposal := ordering.Messages[0]; proposal.Step == 1 {
 			if receiver%2 == 1 {
 				proposal.HeaderHash = second.Hash()
-				proposal.Signature = n.NodeKeys[leader].Sign(agreement.BuildOrderingMessage(n.Chain, ordering.Height, &proposal))
+				proposal.Signature = n.NodeKeys[leader].Sign(agreement.BuildOrderingMessage(n.Chain, ordering.GetInstanceID(), &proposal))
 			}
 			sendForged(&wire.Ordering{Height: ordering.Height, Messages: []wire.OrderingMessage{proposal}}, receiver)
 		}

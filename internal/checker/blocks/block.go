@@ -36,5 +36,5 @@ type Block struct {
 func (b *Block) GetHeight() uint64 { return b.Sealed.Header.Height }
 
 func (b *Block) applyFraudProof(proof *protocol.FraudProof) {
-	b.IsInvalid, b.HasPublishedProof, b.parent = true, true, &proof.Parent
+	b.IsInvalid, b.HasPublishedProof, b.parent = true, true, &proof.Named
 }

@@ -45,7 +45,7 @@ func (t *Table) resolveInputs(block *Block) {
 		proposals[index] = t.Lists.GetCertifiedList(hash).Proposal
 	}
 	var err error
-	if block.Context, err = t.Chain.NewBlockContext(header, block.parent, proposals); err != nil {
+	if block.Context, err = t.Chain.NewBlockContext(header, nil, block.parent, proposals); err != nil {
 		panic(err) // The parent and the lists were selected by their hashes.
 	}
 }

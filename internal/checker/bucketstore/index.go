@@ -25,7 +25,7 @@ type indexEntry struct {
 }
 
 func newIndexEntry(key Key, block *protocol.BlockContext, ids []protocol.Hash) *indexEntry {
-	entry := &indexEntry{key: key, number: block.Header.Number, parentRoot: block.Parent.Header.StateRoot, prefixes: make([]uint32, len(ids))}
+	entry := &indexEntry{key: key, number: block.Header.Number, parentRoot: block.Parent.StateRoot, prefixes: make([]uint32, len(ids))}
 	for index, id := range ids {
 		entry.prefixes[index] = getPrefix(id)
 	}

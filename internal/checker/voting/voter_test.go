@@ -71,7 +71,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 		if scheduler.RunFor(time.Second); len(stub.votes) != index || len(verifiedHeights) != 2 {
 			t.Fatalf("%d justified blocks have %d votes, and the verified heights are %v", index, len(stub.votes), verifiedHeights)
 		}
-		block.Justification = &signer.Block{Sealed: block.Sealed, Parent: block.Context.Parent}
+		block.Justification = &signer.Block{Sealed: block.Sealed, Parent: block.Context.Named}
 		voter.AdvanceBlock(block)
 		if scheduler.RunFor(time.Second); len(stub.votes) != index+1 || chain.VerifyVote(block.Sealed, &stub.votes[index].Vote) != nil {
 			t.Fatalf("height %d has no valid vote among %+v", block.GetHeight(), stub.votes)

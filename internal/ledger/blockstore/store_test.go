@@ -95,7 +95,7 @@ func (f *fixture) execute(transferCount int) (Final, *state.ChangeSet) {
 		EndIndexes: state.CutBuckets(transferCount, int(chain.BucketCount)),
 	})
 	f.check(err)
-	header := chain.NewHeader(parent, parent.Header.Height+1+f.random.Uint64N(2), f.random.Uint64(), execution.Descriptors)
+	header := chain.NewHeader(&parent.Header, parent, parent.Header.Height+1+f.random.Uint64N(2), f.random.Uint64(), execution.Descriptors)
 	block := &protocol.Block{Header: header, Descriptors: execution.Descriptors, Transfers: transfers, Results: execution.Results}
 	return Final{Certificate: &protocol.Certificate{Header: header}, Block: NewBlock(chain.ID, block, nil)}, execution.Changes
 }

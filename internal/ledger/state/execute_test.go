@@ -188,8 +188,8 @@ func TestPayloadsPassVerifyBucket(t *testing.T) {
 	parent.Header.StateRoot = s.root
 	for _, count := range []int{0, 30, 400} {
 		execution := must(s.Execute(Block{1, transfers[:count], protocol.ComputeTransferIDs(chain.ID, transfers[:count]), CutBuckets(count, 100)}))
-		header := chain.NewHeader(parent, 1, 1, execution.Descriptors)
-		context := must(chain.NewBlockContext(&header, parent, nil))
+		header := chain.NewHeader(&parent.Header, parent, 1, 1, execution.Descriptors)
+		context := must(chain.NewBlockContext(&header, nil, parent, nil))
 		for index, data := range protocol.NewBucketData(execution.Descriptors, execution.Payloads) {
 			if _, err := protocol.VerifyBucket(context, &data); err != nil {
 				t.Fatalf("%d transfers, bucket %d: %v", count, index, err)

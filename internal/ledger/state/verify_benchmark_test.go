@@ -36,12 +36,12 @@ func buildSignedBuckets(bucketSize int, senderSkew float64) (*protocol.BlockCont
 	s, parent := must(Build(0, leaves)), &protocol.Certificate{}
 	parent.Header.StateRoot = s.root
 	execution := must(s.Execute(Block{1, transfers, protocol.ComputeTransferIDs(chain.ID, transfers), CutBuckets(len(transfers), 100)}))
-	header := chain.NewHeader(parent, 1, 1, execution.Descriptors)
+	header := chain.NewHeader(&parent.Header, parent, 1, 1, execution.Descriptors)
 	var buckets []*protocol.BucketData
 	for _, data := range protocol.NewBucketData(execution.Descriptors, execution.Payloads)[:hostBucketCount] {
 		buckets = append(buckets, &data)
 	}
-	return must(chain.NewBlockContext(&header, parent, nil)), buckets
+	return must(chain.NewBlockContext(&header, nil, parent, nil)), buckets
 }
 
 // BenchmarkVerifyBuckets times a host's verification of one block, with batchSize buckets per call.

@@ -56,8 +56,12 @@ func (g *Gossip) observeHeader(sealed *protocol.SealedHeader) (*observedHeader, 
 	if len(headers) == maxHeadersPerHeight {
 		return nil, headers
 	}
-	if len(headers) > 0 {
-		g.proposeEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*headers[0].sealed, *sealed}})
+	chain := g.options.Chain
+	isSameInstance := func(other *observedHeader) bool {
+		return chain.GetInstanceID(&other.sealed.Header) == chain.GetInstanceID(&sealed.Header)
+	}
+	if index := slices.IndexFunc(headers, isSameInstance); index >= 0 {
+		g.proposeEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*headers[index].sealed, *sealed}})
 	}
 	added := &observedHeader{sealed: sealed, votes: map[int][]*protocol.Vote{}}
 	g.detector.heights.Add(sealed.Header.Height, append(headers, added))

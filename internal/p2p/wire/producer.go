@@ -61,15 +61,22 @@ type OrderingMessage struct {
 	Signature  protocol.Ed25519Signature
 }
 
-// Ordering carries signed messages of one height. Any producer may forward another's.
+// Ordering carries signed messages of one instance. Any producer may forward another's.
 type Ordering struct {
-	Height   uint64
-	Messages []OrderingMessage
+	Height     uint64
+	ParentHash protocol.Hash
+	Messages   []OrderingMessage
 }
 
-// SealShare is the sender's share of the seal of the header that was decided at Height.
+// GetInstanceID returns the instance of the messages.
+func (o *Ordering) GetInstanceID() protocol.InstanceID {
+	return protocol.InstanceID{Height: o.Height, ParentHash: o.ParentHash}
+}
+
+// SealShare is the sender's share of the seal of a header. Height and ParentHash are its protocol.InstanceID.
 type SealShare struct {
 	Height     uint64
+	ParentHash protocol.Hash
 	HeaderHash protocol.Hash
 	Signature  protocol.Signature
 }

@@ -80,7 +80,7 @@ func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem
 // isOwnRecord checks the record's last message. That is this producer's, unless the record is a decision's quorum.
 func (l *Log) isOwnRecord(record *wire.Ordering) bool {
 	last := &record.Messages[len(record.Messages)-1]
-	return (len(record.Messages) > 1 || wire.Peer(last.Signer) == l.environment.Self) && isAuthentic(l.environment.Chain, record.Height, last)
+	return (len(record.Messages) > 1 || wire.Peer(last.Signer) == l.environment.Self) && isAuthentic(l.environment.Chain, record.GetInstanceID(), last)
 }
 
 func (l *Log) discard(cause error) error {

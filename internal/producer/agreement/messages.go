@@ -1,20 +1,17 @@
 package agreement
 
 import (
-	"encoding/binary"
-
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // BuildOrderingMessage returns the bytes that the signer of message signs with its node key.
-func BuildOrderingMessage(chain *protocol.Chain, height uint64, message *wire.OrderingMessage) []byte {
+func BuildOrderingMessage(chain *protocol.Chain, instanceID protocol.InstanceID, message *wire.OrderingMessage) []byte {
 	if ordering.Step(message.Step) == ordering.Propose {
-		return chain.BuildProposalMessage(height, uint32(message.Round), message.ValidRound, message.HeaderHash)
+		return chain.BuildProposalMessage(instanceID, uint32(message.Round), message.ValidRound, message.HeaderHash)
 	}
-	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, height), uint32(message.Round))
-	return protocol.BuildMessage("ordering vote", chain.ID, position, []byte{message.Step}, message.HeaderHash[:])
+	return chain.BuildOrderingVoteMessage(instanceID, uint32(message.Round), message.Step, message.HeaderHash)
 }
 
 func encodeOrderingMessages(messages ...ordering.Message) []wire.OrderingMessage {
@@ -39,6 +36,6 @@ func decodeOrderingMessages(encoded []wire.OrderingMessage) []ordering.Message {
 	return messages
 }
 
-func isAuthentic(chain *protocol.Chain, height uint64, message *wire.OrderingMessage) bool {
-	return int(message.Signer) < len(chain.Producers) && chain.Producers[message.Signer].NodeKey.Verify(BuildOrderingMessage(chain, height, message), message.Signature)
+func isAuthentic(chain *protocol.Chain, instanceID protocol.InstanceID, message *wire.OrderingMessage) bool {
+	return int(message.Signer) < len(chain.Producers) && chain.Producers[message.Signer].NodeKey.Verify(BuildOrderingMessage(chain, instanceID, message), message.Signature)
 }

@@ -169,7 +169,7 @@ func (s *Session) handleOrdering(sender wire.Peer, received *wire.Ordering) {
 				deferred = append(deferred, message)
 			} else if s.signatureCounts[sender]++; s.signatureCounts[sender] > signaturesPerProducer*len(s.Chain.Producers) {
 				break
-			} else if isAuthentic(s.Chain, s.Height, &encodeOrderingMessages(message)[0]) {
+			} else if isAuthentic(s.Chain, s.ID, &encodeOrderingMessages(message)[0]) {
 				verified = append(verified, message)
 			} else {
 				s.ReportInvalidMessage(sender, fmt.Errorf("%w: ordering signature of producer %d", protocol.ErrInvalid, message.Signer))
@@ -212,7 +212,7 @@ func (s *Session) executeActions(actions []ordering.Action) {
 func (s *Session) signAndSend(send ordering.Send) {
 	outgoing := &wire.Ordering{Height: s.Height, Messages: encodeOrderingMessages(append(slices.Clone(send.Justification), send.Message)...)}
 	own := outgoing.Messages[len(outgoing.Messages)-1:]
-	own[0].Signature = s.options.NodeKey.Sign(BuildOrderingMessage(s.Chain, s.Height, &own[0]))
+	own[0].Signature = s.options.NodeKey.Sign(BuildOrderingMessage(s.Chain, s.ID, &own[0]))
 	s.options.Log.append(outgoing, s.Loop.Guard(func() {
 		s.Network.Send(outgoing, s.Producers...)
 		s.executeActions(s.machine.Receive(decodeOrderingMessages(own)...))

@@ -15,6 +15,7 @@ type Instance struct {
 	*environment.Environment
 	// Loop is closed when the instance ends.
 	Loop   *eventloop.Scope
+	ID     protocol.InstanceID
 	Height uint64
 	// Parent is this producer's certificate of the previous block.
 	Parent     *protocol.Certificate
@@ -34,6 +35,7 @@ func New(environment *environment.Environment, parent *protocol.Certificate, voi
 	if void != nil {
 		i.Height = void.Height + 1
 	}
+	i.ID = i.Chain.NewInstanceID(i.Height, i.ParentHash)
 	return i
 }
 

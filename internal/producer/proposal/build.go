@@ -58,7 +58,7 @@ func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []b
 			Chain: s.Chain, State: s.Ledger.GetState(), Height: s.Height, Parent: &s.Parent.Header, IsOwn: true, Listed: listed,
 		})
 		if err == nil {
-			header := s.Chain.NewHeader(s.Parent, s.Height, input.timestampMS, execution.Descriptors)
+			header := s.Chain.NewHeader(&s.Parent.Header, s.Parent, s.Height, input.timestampMS, execution.Descriptors)
 			body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Parent: s.Parent, Lists: input.lists, Transfers: transfers}
 			return ledger.NewBlock(body, ids, execution), encodeShortIDs(entries), nil
 		}

@@ -72,7 +72,7 @@ func (s *Candidates) checkOutline(v *validation) (err error) {
 		return fmt.Errorf("%w: descriptors", protocol.ErrUncommitted)
 	}
 	if message.Parent != nil {
-		if v.context, err = s.Chain.NewBlockContext(header, message.Parent, message.Lists); err != nil {
+		if v.context, err = s.Chain.NewBlockContext(header, nil, message.Parent, message.Lists); err != nil {
 			return err
 		}
 	} else if !v.isSealed || len(message.Lists) > 0 {
@@ -216,7 +216,7 @@ func (s *Candidates) executeProposal(v *validation, isParentVerified bool) (*led
 	if err != nil {
 		return nil, err
 	}
-	if s.Chain.NewHeader(body.Parent, s.Height, header.TimestampMS, execution.Descriptors) != *header {
+	if s.Chain.NewHeader(&body.Parent.Header, body.Parent, s.Height, header.TimestampMS, execution.Descriptors) != *header {
 		return nil, ledger.ErrNotReproduced
 	}
 	return ledger.NewBlock(body, v.ids, execution), nil

@@ -39,7 +39,7 @@ func newAccusationHooks(b *instance) hooks {
 		receiver.Release(header.Height)
 		receiver.Fetch(header, committees, wire.Committee{Bucket: bucket}, func(data *protocol.BucketData) {
 			// The true bucket and, usually, the named parent: a receiver must re-execute to refute this.
-			proof := &protocol.FraudProof{Header: *header, IsSealed: true, Seal: block.Sealed.Seal, Parent: *b.Records.GetLatestCertificate(), Data: *data}
+			proof := &protocol.FraudProof{Header: *header, IsSealed: true, Seal: block.Sealed.Seal, Named: *b.Records.GetLatestCertificate(), Data: *data}
 			b.countAct()
 			b.Network.Send(gossip.NewFraudProofMessage(proof), append(wire.ListProducers(b.Chain), wire.ListHosts(b.Chain)...)...)
 		})

@@ -37,8 +37,8 @@ func buildBlock(t *testing.T, network *testchain.Network, leader proposal.Policy
 // listFraudKinds returns the kind of each invalid bucket.
 func listFraudKinds(t *testing.T, chain *protocol.Chain, parent *testchain.Block, execution *state.Execution) (kinds []protocol.FraudKind) {
 	t.Helper()
-	header := chain.NewHeader(parent.Certificate, parent.Header.Height+1, parent.Header.TimestampMS+1, execution.Descriptors)
-	block, err := chain.NewBlockContext(&header, parent.Certificate, parent.Lists)
+	header := chain.NewHeader(&parent.Certificate.Header, parent.Certificate, parent.Header.Height+1, parent.Header.TimestampMS+1, execution.Descriptors)
+	block, err := chain.NewBlockContext(&header, nil, parent.Certificate, parent.Lists)
 	requireNoError(t, err)
 	for _, data := range protocol.NewBucketData(execution.Descriptors, execution.Payloads) {
 		_, err := protocol.VerifyBucket(block, &data)

@@ -44,12 +44,12 @@ func newConflictingProposalHooks(b *instance) hooks {
 		}
 		twinBody, twinProposal := *body, *proposal
 		twinBody.Header = buildTwinHeader(body.Header)
-		height := body.Header.Height
+		instanceID := b.Chain.GetInstanceID(&body.Header)
 		twinProposal.HeaderHash = twinBody.Header.Hash()
-		twinProposal.Signature = b.NodeKey.Sign(b.Chain.BuildProposalMessage(height, uint32(proposal.Round), proposal.ValidRound, twinProposal.HeaderHash))
+		twinProposal.Signature = b.NodeKey.Sign(b.Chain.BuildProposalMessage(instanceID, uint32(proposal.Round), proposal.ValidRound, twinProposal.HeaderHash))
 		peers := filterPeers(wire.ListProducers(b.Chain), isShownTwin)
-		b.recordEvent(height, "")
-		b.Network.Send(&wire.Ordering{Height: height, Messages: []wire.OrderingMessage{twinProposal}}, peers...)
+		b.recordEvent(instanceID.Height, "")
+		b.Network.Send(&wire.Ordering{Height: instanceID.Height, ParentHash: instanceID.ParentHash, Messages: []wire.OrderingMessage{twinProposal}}, peers...)
 		b.Network.Send(&twinBody, peers...)
 	}
 	return hooks{send: func(message wire.Message, peers []wire.Peer, send sendFunc) {

@@ -182,7 +182,7 @@ func (a *adversary) seal(target *position, parent *protocol.Certificate, skipCou
 	execution, err := forgery.ExecuteBlock(input)
 	assertSuccess(err)
 	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.Header.TimestampMS) + uint64(target.sealCount)
-	header := a.chain.NewHeader(parent, height, timestampMS, execution.Descriptors)
+	header := a.chain.NewHeader(&parent.Header, parent, height, timestampMS, execution.Descriptors)
 	o.addBody(input.Transfers, execution)
 	o.certificates[parent.Hash()] = parent
 	sealed := &offer{

@@ -66,7 +66,7 @@ func (o *observer) replayBlock(header *protocol.Header) (testchain.Accounts, err
 	}
 	listed := o.getListedTransfers(certificate)
 	switch count := len(content.transfers); {
-	case *header != o.chain.NewHeader(certificate, header.Height, header.TimestampMS, content.Descriptors):
+	case *header != o.chain.NewHeader(&certificate.Header, certificate, header.Height, header.TimestampMS, content.Descriptors):
 		return nil, errors.New("the header does not match its parent and descriptors")
 	case header.Height <= certificate.Header.Height || header.TimestampMS <= certificate.Header.TimestampMS:
 		return nil, errors.New("the height or the timestamp is not above the parent's")

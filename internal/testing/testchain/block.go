@@ -35,6 +35,8 @@ type Block struct {
 	Lists []protocol.ListProposal
 	// Accounts is the state after the block.
 	Accounts Accounts
+	// parent is nil in the genesis block.
+	parent *Block
 }
 
 // Edits change a block before it is sealed, usually to make it invalid. Nil fields change nothing.
@@ -57,7 +59,7 @@ func (n *Network) BuildBlock(parent *Block, transfers ...protocol.Transfer) *Blo
 // BuildEditedBlock is BuildBlock with edits.
 func (n *Network) BuildEditedBlock(parent *Block, edits Edits, transfers ...protocol.Transfer) *Block {
 	chain, bucketCount := n.Chain, int(n.Chain.BucketCount)
-	block := &Block{Accounts: maps.Clone(parent.Accounts)}
+	block := &Block{Accounts: maps.Clone(parent.Accounts), parent: parent}
 	var payloads [][]byte
 	for bucket := range bucketCount {
 		start, end := bucket*len(transfers)/bucketCount, (bucket+1)*len(transfers)/bucketCount
@@ -83,12 +85,16 @@ func (n *Network) BuildEditedBlock(parent *Block, edits Edits, transfers ...prot
 	if edits.Descriptors != nil {
 		edits.Descriptors(block.Descriptors)
 	}
-	block.Header = chain.NewHeader(parent.Certificate, parent.Header.Height+1, parent.Header.TimestampMS+uint64(chain.BlockIntervalMS), block.Descriptors)
+	named := parent
+	if chain.GetDepth() > 1 && parent.parent != nil {
+		named = parent.parent
+	}
+	block.Header = chain.NewHeader(&parent.Header, named.Certificate, parent.Header.Height+1, parent.Header.TimestampMS+uint64(chain.BlockIntervalMS), block.Descriptors)
 	if edits.Header != nil {
 		edits.Header(&block.Header)
 	}
 	block.Buckets = protocol.NewBucketData(block.Descriptors, payloads)
-	block.Context = requireValue(chain.NewBlockContext(&block.Header, parent.Certificate, parent.Lists))
+	block.Context = requireValue(chain.NewBlockContext(&block.Header, &parent.Header, named.Certificate, named.Lists))
 	block.Sealed = n.Seal(block.Header)
 	n.SetLists(block)
 	return block

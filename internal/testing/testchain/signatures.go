@@ -24,7 +24,7 @@ func (n *Network) Seal(header protocol.Header) *protocol.SealedHeader {
 
 // Propose returns the producer's round 0 signature of header.
 func (n *Network) Propose(producer int, header *protocol.Header) protocol.ProposerSignature {
-	signature := n.NodeKeys[producer].Sign(n.Chain.BuildProposalMessage(header.Height, 0, -1, header.Hash()))
+	signature := n.NodeKeys[producer].Sign(n.Chain.BuildProposalMessage(n.Chain.GetInstanceID(header), 0, -1, header.Hash()))
 	return protocol.ProposerSignature{Producer: uint32(producer), ValidRound: -1, Signature: signature}
 }
 

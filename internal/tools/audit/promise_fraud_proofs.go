@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,7 +37,9 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 				return err
 			})
 			if a.checkServedData(node, "fraud proof", err) && proof.IsSealed && node.status.Role == api.RoleChecker {
-				a.report.update(func() { isServedByChecker[voidedBlock{proof.Header.Height, proof.Parent.Header.Number}] = true })
+				a.report.update(func() {
+					isServedByChecker[voidedBlock{proof.Header.Height, cmp.Or(proof.Parent, &proof.Named.Header).Number}] = true
+				})
 			}
 		}
 		return page.NextCursor
