@@ -111,14 +111,14 @@ func TestEveryQuorumOfSharesGivesOneSealAndFewerGiveNone(t *testing.T) {
 func TestHeightFollowsTheParentOrAVoidWithThatParent(t *testing.T) {
 	f := getFixture()
 	parent, header := f.blocks[1].Certificate, f.blocks[2].Header
-	requireNoError(t, protocol.CheckSuccession(&header, parent, nil))
-	requireError(t, protocol.CheckSuccession(&header, f.buildBackedCertificate(), nil), protocol.ErrInvalid)
+	requireNoError(t, f.Chain.CheckSuccession(&header, parent, nil))
+	requireError(t, f.Chain.CheckSuccession(&header, f.buildBackedCertificate(), nil), protocol.ErrInvalid)
 	void := f.Void(&header)
 	header.Height++
-	requireError(t, protocol.CheckSuccession(&header, parent, nil), protocol.ErrInvalid)
-	requireNoError(t, protocol.CheckSuccession(&header, parent, void))
+	requireError(t, f.Chain.CheckSuccession(&header, parent, nil), protocol.ErrInvalid)
+	requireNoError(t, f.Chain.CheckSuccession(&header, parent, void))
 	void.ParentHash[0] ^= 1
-	requireError(t, protocol.CheckSuccession(&header, parent, void), protocol.ErrInvalid)
+	requireError(t, f.Chain.CheckSuccession(&header, parent, void), protocol.ErrInvalid)
 }
 
 // BenchmarkVerifyCertificate measures the slowest case without backups: the fewest signers, so the most absent keys.

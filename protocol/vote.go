@@ -70,10 +70,11 @@ func (c *Chain) VerifyVoidCertificate(void *VoidCertificate) error {
 }
 
 // CheckSuccession checks that parent certifies the parent of header, and that the height follows the parent's or a
-// voided height with the same parent. void may be nil. It verifies neither certificate.
-func CheckSuccession(header *Header, parent *Certificate, void *VoidCertificate) error {
-	if header.ParentHash != parent.Header.Hash() {
-		return newInvalidError("header at height %d is not a child of this block of number %d", header.Height, parent.Header.Number)
+// voided height with the same parent. At pipeline depth 1, header must also name parent. void may be nil.
+// It verifies neither certificate.
+func (c *Chain) CheckSuccession(header *Header, parent *Certificate, void *VoidCertificate) error {
+	if header.ParentHash != parent.Header.Hash() || c.GetDepth() == 1 && header.ParentCertificateHash != parent.Hash() {
+		return newInvalidError("header at height %d does not follow this certificate of number %d", header.Height, parent.Header.Number)
 	}
 	followsVoid := void != nil && void.Height+1 == header.Height && void.ParentHash == header.ParentHash
 	if header.Height != parent.Header.Height+1 && !followsVoid {

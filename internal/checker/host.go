@@ -159,6 +159,13 @@ func (h *Host) Start() {
 	}
 	h.options.Logger.Info("recovering", "has_signing_record", h.signer.HasRecord(), "final_number", h.finality.GetHead().Header.Number)
 	h.health.Start()
+	// The database may lack these certificates. They are verified again, because a record can be imported.
+	if parent, void := h.signer.GetJustification(); parent != nil && h.options.Chain.VerifyCertificate(parent) == nil {
+		h.finality.AcceptCertificate(parent, nil)
+		if void != nil && h.options.Chain.VerifyVoidCertificate(void) == nil {
+			h.finality.AcceptVoid(void)
+		}
+	}
 	h.tick()
 }
 

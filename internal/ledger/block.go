@@ -45,8 +45,8 @@ func NewStateBlock(body *blockstore.Body, ids []protocol.Hash) state.Block {
 
 // ExecuteSealed executes a sealed or final block, which can no longer be rejected. It checks only that body is
 // the header's: the payload hashes cover every byte of the transfers, signatures included.
-func (l *Ledger) ExecuteSealed(body *blockstore.Body, ids []protocol.Hash) (*Block, error) {
-	execution, err := l.GetState().Execute(NewStateBlock(body, ids))
+func ExecuteSealed(parent state.View, body *blockstore.Body, ids []protocol.Hash) (*Block, error) {
+	execution, err := parent.Execute(NewStateBlock(body, ids))
 	if err != nil {
 		return nil, err
 	}

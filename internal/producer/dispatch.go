@@ -1,13 +1,11 @@
 package producer
 
 import (
-	"time"
+	"cmp"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
-
-// repairDelay is how long a producer may lag before it is sent what it lacks, and the time between such sends.
-const repairDelay = 150 * time.Millisecond
 
 // HandleMessage implements wire.Handler.
 func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
@@ -46,29 +44,34 @@ func (p *Producer) handleHostMessage(sender wire.Peer, message wire.Message) {
 }
 
 func (p *Producer) handleProducerMessage(sender wire.Peer, message wire.Message) {
-	height := p.session.Height
-	switch message := message.(type) {
+	switch typed := message.(type) {
 	case *wire.Heartbeat:
-		p.handleHeartbeat(sender, message)
-		return
+		p.handleHeartbeat(sender, typed)
+	case *wire.Announcement:
+		p.handleAnnouncement(sender, &typed.Certificate)
 	case *wire.Transfers:
-		p.admission.HandleForwardedTransfers(sender, message.Transfers)
-		return
+		p.admission.HandleForwardedTransfers(sender, typed.Transfers)
 	case *wire.ProposalBodyRequest:
-		block := p.session.Blocks.GetExecuted(message.HeaderHash)
-		p.node.Serve(sender, func() (wire.Message, error) { return p.agreement.Proposals.ReadBody(message, block) })
-		return
+		block := cmp.Or(p.getBase().Blocks.GetExecuted(typed.HeaderHash), p.sessions[len(p.sessions)-1].Blocks.GetExecuted(typed.HeaderHash))
+		p.node.Serve(sender, func() (wire.Message, error) { return p.agreement.Proposals.ReadBody(typed, block) })
 	case *wire.Ordering:
-		height = message.Height
+		p.handleInstanceMessage(sender, typed.GetInstanceID(), message)
 	case *wire.SealShare:
-		height = message.Height
+		p.handleInstanceMessage(sender, protocol.InstanceID{Height: typed.Height, ParentHash: typed.ParentHash}, message)
 	case *wire.ProposalBody:
-		height = message.Header.Height
+		p.handleInstanceMessage(sender, p.Chain.GetInstanceID(&typed.Header), message)
+	default:
+		for _, session := range p.sessions {
+			session.Blocks.HandleMessage(sender, message)
+		}
 	}
-	if height > p.session.Height {
-		p.early.Add(sender, height, message)
-	} else if height == p.session.Height && p.session.IsOpen() {
-		p.session.HandleMessage(sender, message)
+}
+
+func (p *Producer) handleInstanceMessage(sender wire.Peer, instanceID protocol.InstanceID, message wire.Message) {
+	if session := p.findSession(instanceID); session != nil {
+		session.HandleMessage(sender, message)
+	} else if p.isEarly(instanceID) {
+		p.early.Add(sender, instanceID.Height, message)
 	}
 }
 
@@ -82,14 +85,16 @@ func (p *Producer) HandleConnect(peer wire.Peer) {
 		p.liveness.SetConnected(peer, true)
 		p.admission.HandleConnect(peer)
 		p.node.Network.Send(p.newHeartbeat(), peer)
-		if p.session.IsOpen() {
-			p.session.Resend(peer)
+		for _, session := range p.sessions {
+			session.Resend(peer)
 		}
 	default:
 		p.certifier.SetConnected(peer, true)
 		p.announcer.handleConnect(peer)
-		if message := p.certifier.GetSealedBlock(p.session.Instance, 0); message != nil {
-			p.node.Network.Send(message, peer)
+		for _, session := range p.sessions {
+			if message := p.certifier.GetSealedBlock(session.Instance, 0); message != nil {
+				p.node.Network.Send(message, peer)
+			}
 		}
 	}
 }
@@ -101,46 +106,7 @@ func (p *Producer) HandleDisconnect(peer wire.Peer) {
 		return
 	}
 	p.liveness.SetConnected(peer, false)
-	if !p.node.Loop.IsClosed() && p.session.IsOpen() {
-		p.session.SuspectLeader()
+	if !p.node.Loop.IsClosed() && p.getBase().IsOpen() {
+		p.sessions[len(p.sessions)-1].SuspectLeader()
 	}
-}
-
-func (p *Producer) newHeartbeat() *wire.Heartbeat {
-	return &wire.Heartbeat{
-		FinalNumber: p.Ledger.Store.GetHead().Header.Number, Height: p.session.Height, HasSeal: p.session.IsSealed(),
-		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.session.Height), Missing: p.server.ListMissingBlocks(),
-	}
-}
-
-func (p *Producer) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) {
-	p.liveness.HandleHeartbeat(sender, heartbeat)
-	if p.session.IsOpen() && !p.guard.IsFinished() {
-		p.guard.Advance(p.session)
-		p.publishStatus()
-	}
-	if message := p.findRepair(heartbeat); message != nil && p.node.IsTimerDue(&p.nextRepairs[sender], repairDelay) {
-		p.node.Network.Send(message, sender)
-	}
-	p.admission.ResendTransfersIfDue(sender, heartbeat)
-}
-
-// findRepair returns the proof of progress that the sender of heartbeat lacks, or nil.
-func (p *Producer) findRepair(heartbeat *wire.Heartbeat) wire.Message {
-	session := p.session
-	finalNumber := session.Parent.Header.Number
-	switch {
-	case heartbeat.FinalNumber < finalNumber:
-		if heartbeat.FinalNumber+1 < finalNumber || p.status.GetTimeSinceHead() >= repairDelay {
-			return &wire.Final{Certificate: *session.Parent}
-		}
-	case heartbeat.FinalNumber > finalNumber:
-	case heartbeat.Height < session.Height && session.Void != nil:
-		return &wire.Void{Certificate: *session.Void}
-	case heartbeat.Height == session.Height && !heartbeat.HasSeal:
-		if message := p.certifier.GetSealedBlock(session.Instance, repairDelay); message != nil {
-			return message
-		}
-	}
-	return nil
 }

@@ -14,20 +14,34 @@ import (
 
 // handleFinal takes a peer's unverified certificate.
 func (p *Producer) handleFinal(sender wire.Peer, certificate *protocol.Certificate) {
-	number, nextNumber := certificate.Header.Number, p.backlog.GetNextNumber()
-	// The next leader's certificate is the one that its proposal will name.
-	if number == nextNumber && p.backlog.GetNext() == nil || number+1 >= nextNumber && sender == p.liveness.PredictLeader(certificate.Header.Height+1) {
+	if number, next := certificate.Header.Number, p.backlog.GetNextNumber(); number <= next && number+p.Chain.GetDepth() >= next && p.backlog.Get(number) == nil {
 		p.tracker.VerifyCertificate(sender, certificate)
 	} else {
 		p.tracker.HandleCertificate(sender, certificate)
 	}
 }
 
-func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
-	if p.liveness.PredictLeader(certificate.Header.Height+1) != p.node.Self {
-		p.node.Network.Send(&wire.Final{Certificate: *certificate}, p.node.Producers...)
+func (p *Producer) handleAnnouncement(leader wire.Peer, certificate *protocol.Certificate) {
+	number := certificate.Header.Number
+	if number <= p.announcer.latestNumbers[leader] || number+p.Chain.GetDepth() < p.backlog.GetNextNumber() {
+		p.handleFinal(leader, certificate)
+		return
 	}
+	p.announcer.latestNumbers[leader] = number
+	p.node.Verify(leader, verification.ComputeKey(certificate), func() error { return p.Chain.VerifyCertificate(certificate) }, func() {
+		p.announcer.sendToHosts(leader, certificate)
+		p.tracker.AcceptCertificate(certificate, nil)
+	})
+}
+
+// predictAnnouncer returns the leader whose header will name certificate.
+func (p *Producer) predictAnnouncer(certificate *protocol.Certificate) wire.Peer {
+	return p.liveness.PredictLeader(certificate.Header.Height + p.Chain.GetDepth())
+}
+
+func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
 	p.tracker.AcceptCertificate(certificate, nil)
+	p.node.Network.Send(&wire.Final{Certificate: *certificate}, p.predictAnnouncer(certificate))
 }
 
 // handleCertificate takes each certificate that the tracker accepted.
@@ -40,32 +54,34 @@ func (p *Producer) handleCertificate(certificate *protocol.Certificate, isNewHea
 	}
 	// Reads must count as stale before the monitor takes the new head as the end of a pause.
 	p.publishStatus()
-	p.status.ObserveHead(&certificate.Header)
-	if p.node.Loop.IsClosed() || !isFirst || certificate != p.backlog.GetNext() {
+	if p.status.ObserveHead(&certificate.Header); p.node.Loop.IsClosed() || !isFirst {
 		return
 	}
-	if certificate.Header.Height == p.session.Height {
-		p.session.MarkStage(api.StageCertificate)
-		p.certifier.Stop(p.session.Instance)
+	if session := p.findSession(p.Chain.GetInstanceID(&certificate.Header)); session != nil {
+		session.MarkStage(api.StageCertificate)
+		p.certifier.Stop(session.Instance)
+		if isNewHead && p.predictAnnouncer(certificate) == p.node.Self {
+			defer p.announcer.announce(certificate)
+		}
 	}
-	if isNewHead && p.liveness.PredictLeader(certificate.Header.Height+1) == p.node.Self {
-		p.node.Network.Send(&wire.Final{Certificate: *certificate}, p.node.Producers...)
-		p.announcer.announce(certificate)
-	}
-	p.finishInstanceIfReady()
+	p.advancePipeline()
+	p.getBase().BuildIfReady()
 }
 
-// handleSealedBlock learns a seal from a peer, and the outcome of the previous height from its attachments.
+// handleSealedBlock learns a seal from a peer, and the outcome of earlier heights from its attachments.
 func (p *Producer) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
-	sealed, isEarly := &message.Sealed, message.Sealed.Header.Height > p.session.Height
-	if message.Parent != nil && isEarly {
-		p.handleFinal(sender, message.Parent)
-	}
+	sealed := &message.Sealed
 	if message.Void != nil {
 		p.tracker.HandleVoid(sender, message.Void)
 	}
-	if isEarly && sender.IsProducer(p.Chain) {
-		p.early.Add(sender, sealed.Header.Height, &wire.SealedBlock{Sealed: *sealed})
+	if p.isEarly(p.Chain.GetInstanceID(&sealed.Header)) {
+		if sender.IsProducer(p.Chain) {
+			p.early.Add(sender, sealed.Header.Height, &wire.SealedBlock{Sealed: *sealed})
+		}
+		if message.Parent != nil {
+			p.handleFinal(sender, message.Parent)
+		}
+		return
 	}
 	p.certifier.AttachParent(sealed.Header.Hash(), message.Parent)
 	if p.certifier.IsSealNeeded(&sealed.Header) {
@@ -76,13 +92,19 @@ func (p *Producer) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock
 	}
 }
 
+// isEarly reports whether an instance is not open, but may still open.
+func (p *Producer) isEarly(instanceID protocol.InstanceID) bool {
+	return instanceID.Height > p.getBase().Height && p.findSession(instanceID) == nil
+}
+
 // acceptSeal starts to collect the votes for a verified seal.
 func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
-	session := p.session
-	if !p.certifier.IsSealNeeded(&sealed.Header) {
+	instanceID := p.Chain.GetInstanceID(&sealed.Header)
+	if p.isEarly(instanceID) || !p.certifier.IsSealNeeded(&sealed.Header) {
 		return
 	}
-	if sealed.Header.Height != session.Height || !session.IsOpen() {
+	session := p.findSession(instanceID)
+	if session == nil {
 		p.certifier.AddSeal(sealed, nil)
 		return
 	}
@@ -90,22 +112,23 @@ func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
 		session.SetSealed(sealed)
 	}
 	p.certifier.AddSeal(sealed, session.Instance)
+	p.certifier.AttachParent(sealed.Header.Hash(), p.backlog.Get(session.GetNamedNumber()))
 	if block := session.Blocks.GetValid(sealed.Header.Hash()); block != nil {
-		p.certifier.AttachBlock(block.Block)
+		p.handleValidBlock(block)
 	}
 }
 
 func (p *Producer) handleValidBlock(block *proposal.Valid) {
 	p.certifier.AttachBlock(block.Block)
-	p.finishInstanceIfReady()
+	p.advancePipeline()
 }
 
 func (p *Producer) handleList(list *protocol.ListProposal) {
 	p.gossip.ObserveListProposal(list)
-	if p.session.IsOpen() {
-		p.session.BuildIfReady()
-		p.certifier.Tick()
+	for _, session := range p.sessions {
+		session.BuildIfReady()
 	}
+	p.certifier.Tick()
 }
 
 // handleFraud receives each verified proof against a sealed header.

@@ -1,6 +1,7 @@
 package producer_test
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -21,6 +22,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
+
+var depthFlag = flag.Uint("pipeline-depth", 0, "the chain's pipeline_depth; 0 selects protocol version 1")
 
 // node is one simulated machine. producer is nil on a host.
 type node struct {
@@ -54,6 +57,7 @@ func newNetwork(t *testing.T, producerCount int, edit func(*testchain.Options)) 
 	t.Parallel()
 	options := testchain.NewOptions()
 	options.ProducerCount, options.HostCount = producerCount, 4
+	options.PipelineDepth = uint32(*depthFlag)
 	if edit != nil {
 		edit(&options)
 	}

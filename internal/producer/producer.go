@@ -29,8 +29,11 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// tickInterval is the resolution of every retry timer.
-const tickInterval = 50 * time.Millisecond
+// The resolution of every retry timer is a quarter of the block interval, within these bounds.
+const (
+	minTickInterval = 10 * time.Millisecond
+	maxTickInterval = 50 * time.Millisecond
+)
 
 var (
 	_ service.Producer = (*Producer)(nil)
@@ -58,16 +61,20 @@ type Producer struct {
 	status     *status
 	metrics    *metrics
 
-	// session belongs to the latest instance. It is closed while that instance's outcome is being written.
-	session *agreement.Session
+	// sessions holds the open instances by height. While a snapshot is being installed, it holds one closed session.
+	sessions  []*agreement.Session
+	committer committer
+	// startInstance is the first instance after the disk's last outcome.
+	startInstance *instance.Instance
 	// early holds the producers' messages of later heights.
 	early     *instance.EarlyMessages
-	pacer     pacer
 	announcer announcer
 	// nextHeartbeat is an uptime, like each producer's element of nextRepairs.
 	nextHeartbeat time.Duration
 	nextRepairs   []time.Duration
-	hasFailed     bool
+	// reportedHeight is the Height of the last heartbeat.
+	reportedHeight uint64
+	hasFailed      bool
 }
 
 // New loads the producer's blocks, state and log from disk.
@@ -98,7 +105,7 @@ func New(options Options) (*Producer, error) {
 	if err := p.createProposer(); err != nil {
 		return nil, err
 	}
-	p.status.SetRoleState(health.RoleState{Height: p.session.Height})
+	p.status.SetRoleState(health.RoleState{Height: p.startInstance.Height})
 	if alarm := p.tracker.GetAlarm(); alarm != "" {
 		p.handleAlarm(alarm)
 	}
@@ -120,7 +127,13 @@ func OpenLedger(options Options) (*ledger.Ledger, error) {
 // createFollower creates the components that follow the final chain.
 func (p *Producer) createFollower() (err error) {
 	node, options, head := p.node, &p.options, p.Ledger.Store.GetHead()
-	p.liveness, p.backlog, p.announcer = liveness.NewTable(node), blocksync.NewBacklog(node, head), announcer{Environment: node}
+	p.liveness, p.backlog = liveness.NewTable(node, options.Settings.getProposeTimeout()), blocksync.NewBacklog(node, head)
+	if previous, err := options.Records.GetCertificate(max(head.Header.Number, 1) - 1); err != nil {
+		return err
+	} else if previous != nil {
+		p.backlog.Add(previous)
+	}
+	p.announcer = announcer{Environment: node, liveness: p.liveness}
 	p.maintainer, p.server = ledger.NewMaintainer(node, p.Ledger), blocksync.NewServer(node, p.Ledger)
 	p.syncer = blocksync.NewSyncer(blocksync.Options{
 		Environment: node, Ledger: p.Ledger, Backlog: p.backlog, Rebuilder: &blocksync.Rebuilder{Environment: node},
@@ -137,7 +150,7 @@ func (p *Producer) createFollower() (err error) {
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
 	p.tracker, err = finality.Open(finality.Options{
 		Chain: p.Chain, Loop: options.Loop, Network: node.Network, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
-		OnCertificate: p.handleCertificate, OnVoid: func(*protocol.VoidCertificate) { p.finishInstanceIfReady() }, OnAlarm: p.handleAlarm, OnFatal: p.fail,
+		OnCertificate: p.handleCertificate, OnVoid: func(*protocol.VoidCertificate) { p.advancePipeline() }, OnAlarm: p.handleAlarm, OnFatal: p.fail,
 	})
 	return err
 }
@@ -168,8 +181,8 @@ func (p *Producer) createProposer() (err error) {
 	}
 	p.agreement = &agreement.Options{
 		NodeKey: options.NodeKey, Log: log, Liveness: p.liveness, Admission: p.admission, Lists: p.lists,
-		ProposeTimeout: time.Duration(settings.ProposeTimeoutMS) * time.Millisecond,
-		Sealing:        &sealing.Options{SealKey: options.SealKey, HasSentBadShare: make([]bool, len(p.Chain.Producers)), Halt: p.halt},
+		ProposeTimeout: settings.getProposeTimeout(), GetCertificate: p.backlog.Get,
+		Sealing: &sealing.Options{SealKey: options.SealKey, HasSentBadShare: make([]bool, len(p.Chain.Producers)), Halt: p.halt},
 		Proposals: &proposal.Services{
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
 			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
@@ -178,8 +191,9 @@ func (p *Producer) createProposer() (err error) {
 		},
 		OnValid: p.handleValidBlock, OnSeal: p.acceptSeal, OnLead: p.announcer.announce,
 	}
-	p.session = agreement.NewSession(instance.New(node, p.Ledger.Store.GetHead(), void), p.agreement)
-	p.guard = rejoin.NewGuard(node, log, p.liveness, p.backlog, p.session.Height)
+	p.startInstance = instance.New(node, &p.Ledger.Store.GetHead().Header, nil, void)
+	p.committer = committer{Environment: node, syncedHeight: p.startInstance.Height - 1, onSynced: p.handleOutcomeSynced}
+	p.guard = rejoin.NewGuard(node, log, p.liveness, p.backlog, p.startInstance.Height)
 	return nil
 }
 
@@ -192,23 +206,31 @@ func (p *Producer) Start() {
 		return
 	}
 	p.backlog.Add(p.tracker.GetHead())
-	p.startSession(p.session)
-	p.node.Loop.After(tickInterval, p.tick)
+	p.openSession(p.startInstance, time.Time{})
+	p.handleNewSessions()
+	p.node.Loop.After(p.getTickInterval(), p.tick)
+}
+
+func (p *Producer) getTickInterval() time.Duration {
+	return min(max(p.Chain.BlockInterval()/4, minTickInterval), maxTickInterval)
 }
 
 func (p *Producer) tick() {
-	p.node.Loop.After(tickInterval, p.tick)
-	p.node.Uptime += tickInterval
+	p.node.Loop.After(p.getTickInterval(), p.tick)
+	p.node.Uptime += p.getTickInterval()
 	if p.node.IsTimerDue(&p.nextHeartbeat, liveness.HeartbeatInterval) {
-		p.node.Network.Send(p.newHeartbeat(), p.node.Producers...)
+		p.sendHeartbeat()
 		p.metrics.suspectedProducers.Set(float64(len(p.liveness.ListSuspected())))
 		p.metrics.unresponsiveHosts.Set(float64(len(p.certifier.ListUnresponsiveHosts())))
 	}
-	if p.session.IsOpen() {
-		p.guard.Advance(p.session)
-		p.session.Tick()
+	if base := p.getBase(); base.IsOpen() {
+		p.liveness.Tick(base.Height, base.GetSizeAllowance())
+		p.guard.Advance(p.sessions)
+		for _, session := range p.sessions {
+			session.Tick()
+		}
 		if p.backlog.IsEmpty() {
-			p.announcer.pollIfOverdue(p.session)
+			p.announcer.pollIfOverdue(base.DueUptime, p.backlog.Get(base.Parent.Number))
 		}
 	}
 	p.certifier.Tick()

@@ -29,7 +29,7 @@ func (n *network) forbidEquivocation() {
 	}
 	dropMessages(n, func(_, _ wire.Peer, ordering *wire.Ordering) bool {
 		for _, message := range ordering.Messages {
-			record(fmt.Sprintf("height %d, round %d, step %d of producer %d", ordering.Height, message.Round, message.Step, message.Signer), message.HeaderHash)
+			record(fmt.Sprintf("instance %v, round %d, step %d of producer %d", ordering.GetInstanceID(), message.Round, message.Step, message.Signer), message.HeaderHash)
 		}
 		return false
 	})
@@ -162,11 +162,11 @@ func TestWipedProducerLoadsSnapshotPastLyingPeers(t *testing.T) {
 	n.runWithLoad(3, 2)
 }
 
-func TestProducerWithoutLogSitsOutUndecidedHeight(t *testing.T) {
+func TestProducerWithoutLogAbstainsWhereItMayHaveVoted(t *testing.T) {
 	n := newNetwork(t, 4, nil)
 	n.startAll()
 	n.runFor(100 * time.Millisecond)
-	height, lastSignedHeight := n.nodes[0].producer.GetStatus().Height, uint64(0)
+	height, lastSignedHeight := n.nodes[0].producer.GetStatus().Height+n.Chain.GetDepth(), uint64(0)
 	dropMessages(n, func(sender, _ wire.Peer, message *wire.Ordering) bool {
 		if sender == 0 && message.Height <= height {
 			t.Errorf("the wiped producer signed at height %d", message.Height)
@@ -181,6 +181,7 @@ func TestProducerWithoutLogSitsOutUndecidedHeight(t *testing.T) {
 	n.runFor(300 * time.Millisecond)
 	n.crash(0)
 	n.start(0)
+	n.waitForBlocks(n.Chain.GetDepth(), 3*time.Second)
 	n.waitForBlocks(2, 3*time.Second)
 	if lastSignedHeight != height+1 {
 		t.Errorf("last signed height is %d, expected %d", lastSignedHeight, height+1)

@@ -2,6 +2,7 @@ package producer
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 )
@@ -21,8 +22,8 @@ type Settings struct {
 	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks, up to 180000. Slow blocks lower the limit."`
 	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.
 	WorkerCount int `toml:"worker_count" comment:"The most concurrent signature verification jobs of one kind."`
-	// ProposeTimeoutMS is the wait for a small block after it is due. It must exceed a round trip and two disk syncs.
-	ProposeTimeoutMS uint32 `toml:"propose_timeout_ms" comment:"The wait for a due proposal before the leader changes. Large blocks get more."`
+	// ProposeTimeoutMS is the longest wait for a small block after it is due. It must exceed a round trip and two disk syncs.
+	ProposeTimeoutMS uint32 `toml:"propose_timeout_ms" comment:"The longest wait for a due proposal before the leader changes. The wait follows the measured times. Large blocks get more."`
 	// FullProposalBodies sends whole transfers in proposals in place of 8-byte short IDs. It saves a round trip
 	// when a producer lacks a transfer. It is off because the leader then sends 20 times the bytes on the critical
 	// path. Turn it on if links between producers are fast but lose forwarded transfers (journal/proposal-bodies.md).
@@ -61,4 +62,8 @@ func (s *Settings) Validate() error {
 		return fmt.Errorf("producer setting mempool_transfers is %d, expected at least 0", s.MempoolTransfers)
 	}
 	return s.Relay.Validate()
+}
+
+func (s *Settings) getProposeTimeout() time.Duration {
+	return time.Duration(s.ProposeTimeoutMS) * time.Millisecond
 }

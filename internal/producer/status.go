@@ -74,11 +74,11 @@ func (s *status) checkAdmission() error {
 }
 
 func (p *Producer) findStaleReason() string {
-	finalNumber := p.backlog.GetNextNumber() - 1
+	finalNumber := p.Ledger.Store.GetHead().Header.Number
 	switch {
 	case p.status.haltReason != "":
 		return p.status.haltReason
-	case p.backlog.IsBehind():
+	case p.backlog.IsBehind() || !p.getBase().IsOpen():
 		return fmt.Sprintf("catching up from number %d to %d", finalNumber, p.backlog.GetHighestNumber())
 	case p.guard.IsSynchronized() && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack:
 		return ""
@@ -92,20 +92,30 @@ func (p *Producer) findStaleReason() string {
 }
 
 func (p *Producer) publishStatus() {
-	session := p.session
 	snapshot := &statusSnapshot{staleReason: p.findStaleReason(), hasHalted: p.node.Loop.IsClosed()}
+	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.staleReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
-		snapshot.leader, snapshot.admissionDeadline = new(int(session.GetLeader())), p.status.snapshot.Load().admissionDeadline
+		state.IsSealed = p.getBase().IsSealed()
+		snapshot.leader, snapshot.admissionDeadline = new(int(p.getBase().GetLeader())), p.status.snapshot.Load().admissionDeadline
 	}
 	if snapshot.staleReason == "" && p.status.GetPauseReason() == "" {
 		snapshot.admissionDeadline = p.node.Loop.Elapsed() + maxAdmissionLag
 	}
-	state := health.RoleState{Height: session.Height, IsSealed: session.IsSealed(), NotReadyReason: cmp.Or(snapshot.staleReason, p.syncer.DescribeMissingHistory())}
-	if state.NotReadyReason == "" && !p.guard.IsFinished() {
-		state.NotReadyReason = fmt.Sprintf("not voting at height %d, at which it may have voted before it restarted", session.Height)
-	}
 	p.status.snapshot.Store(snapshot)
 	p.status.SetRoleState(state)
+}
+
+// findNotReadyReason covers a producer that serves current reads, but is not a full member yet.
+func (p *Producer) findNotReadyReason() string {
+	switch missing := p.syncer.DescribeMissingHistory(); {
+	case missing != "":
+		return missing
+	case !p.guard.IsFinished():
+		return fmt.Sprintf("not voting up to height %d, at which it may have voted before it restarted", p.agreement.Log.NonVotingHeight)
+	case p.liveness.IsTooSlow():
+		return "the other producers skip this producer's turns, because its machine or link is too slow"
+	}
+	return ""
 }
 
 // GetStatus implements service.Node.

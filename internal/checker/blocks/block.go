@@ -1,6 +1,8 @@
 package blocks
 
 import (
+	"time"
+
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -11,9 +13,9 @@ type Block struct {
 	Sealed     *protocol.SealedHeader
 	Hash       protocol.Hash
 	Committees *protocol.Committees
-	// Context is set once the named certificate and its lists are known. Buckets can then be verified.
+	// Context is set once the parent header, the named certificate and its lists are known. Buckets can then be verified.
 	Context *protocol.BlockContext
-	// Justification is set once the parent is verified as final and the height follows from it. The host can then sign.
+	// Justification is set once the parent's certificate and the named one are verified, and the height follows from them. The host can then sign.
 	Justification *signer.Block
 	// IsInvalid is set once the block is known to be fraudulent. No vote on it leaves the host after that.
 	// HasPublishedProof is set once a fraud proof against it is durable and has been sent to peers.
@@ -26,15 +28,17 @@ type Block struct {
 	// source is the latest peer that sent the header. pulledPeers were asked for missing inputs since the last tick.
 	source      wire.Peer
 	pulledPeers []wire.Peer
-	// parent is the certificate that the header names. It may be unverified while Justification is nil.
-	parent             *protocol.Certificate
-	parentAttemptCount int
-	stagesMS           map[string]float64
+	// named is the certificate that the header names. It may be unverified while Justification is nil.
+	named             *protocol.Certificate
+	namedAttemptCount int
+	// openTime is a value of Loop.Elapsed.
+	openTime time.Duration
+	stagesMS map[string]float64
 }
 
 // GetHeight returns the header's height.
 func (b *Block) GetHeight() uint64 { return b.Sealed.Header.Height }
 
 func (b *Block) applyFraudProof(proof *protocol.FraudProof) {
-	b.IsInvalid, b.HasPublishedProof, b.parent = true, true, &proof.Named
+	b.IsInvalid, b.HasPublishedProof, b.named = true, true, &proof.Named
 }

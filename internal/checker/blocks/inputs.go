@@ -2,14 +2,18 @@ package blocks
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maxParentAttempts limits the checks of a named parent that no producer's message prompts.
-const maxParentAttempts = 3
+// maxNamedAttempts limits the checks of a named certificate that no producer's message prompts.
+const maxNamedAttempts = 3
+
+// minRetryAge keeps a tick from requesting the inputs of a new block, which are usually on their way.
+const minRetryAge = 50 * time.Millisecond
 
 // HandleAnnouncement keeps a producer's unverified certificate, in case a header names it.
 func (t *Table) HandleAnnouncement(sender wire.Peer, certificate *protocol.Certificate) {
@@ -19,49 +23,57 @@ func (t *Table) HandleAnnouncement(sender wire.Peer, certificate *protocol.Certi
 	}
 }
 
-// resolveInputs completes the block's parent, Justification and Context from what the host has.
+// resolveInputs completes the block's named certificate, Justification and Context from what the host has.
 func (t *Table) resolveInputs(block *Block) {
 	header := &block.Sealed.Header
-	if block.Justification == nil {
-		if verified := t.Finality.FindCertificate(header.ParentCertificateHash); verified != nil {
-			block.parent = verified
-			if protocol.CheckSuccession(header, verified, t.Finality.GetVoid()) == nil {
-				block.Justification = &signer.Block{Sealed: block.Sealed, Parent: verified, Void: t.Finality.GetVoid()}
-			}
-		}
-	}
-	if block.parent == nil {
-		for _, announced := range t.announced {
-			if announced != nil && announced.Header.Number+1 == header.Number && announced.Hash() == header.ParentCertificateHash {
-				block.parent = announced
-			}
-		}
-	}
-	if block.parent == nil || block.Context != nil || len(t.Lists.FindUnknownLists(block.parent.ListSet)) > 0 {
+	if block.Justification != nil && block.Context != nil {
 		return
 	}
-	proposals := make([]protocol.ListProposal, len(block.parent.ListSet))
-	for index, hash := range block.parent.ListSet {
+	parent, void := t.Finality.FindHeader(header.ParentHash), t.Finality.GetVoid()
+	if verified := t.Finality.FindCertificate(header.ParentCertificateHash); verified != nil {
+		if block.named = verified; t.Chain.GetDepth() == 1 {
+			parent = verified
+		}
+		if parent != nil && t.Chain.CheckSuccession(header, parent, void) == nil {
+			block.Justification = &signer.Block{Sealed: block.Sealed, Parent: parent, Void: void}
+		}
+	}
+	for _, announced := range t.announced {
+		if block.named == nil && announced != nil && announced.Header.Number+t.Chain.GetDepth() == header.Number && announced.Hash() == header.ParentCertificateHash {
+			block.named = announced
+		}
+	}
+	var parentHeader *protocol.Header
+	if parent != nil {
+		parentHeader = &parent.Header
+	} else if sealedParent := t.findBlock(header.ParentHash); sealedParent != nil {
+		parentHeader = &sealedParent.Sealed.Header
+	}
+	if block.named == nil || block.Context != nil || parentHeader == nil && t.Chain.GetDepth() > 1 || len(t.Lists.FindUnknownLists(block.named.ListSet)) > 0 {
+		return
+	}
+	proposals := make([]protocol.ListProposal, len(block.named.ListSet))
+	for index, hash := range block.named.ListSet {
 		proposals[index] = t.Lists.GetCertifiedList(hash).Proposal
 	}
 	var err error
-	if block.Context, err = t.Chain.NewBlockContext(header, nil, block.parent, proposals); err != nil {
-		panic(err) // The parent and the lists were selected by their hashes.
+	if block.Context, err = t.Chain.NewBlockContext(header, parentHeader, block.named, proposals); err != nil {
+		panic(err) // All inputs were selected by their hashes.
 	}
 }
 
-// verifyParent verifies the named parent. An invalid one counts against producer, since a quorum of them sealed it.
-func (t *Table) verifyParent(block *Block, producer wire.Peer) {
-	if block.Justification == nil && block.parent != nil && t.Finality.FindCertificate(block.Sealed.Header.ParentCertificateHash) == nil {
-		t.Finality.VerifyCertificate(producer, block.parent)
+// verifyNamed verifies the named certificate. An invalid one counts against producer, since a quorum of them sealed it.
+func (t *Table) verifyNamed(block *Block, producer wire.Peer) {
+	if block.Justification == nil && block.named != nil && t.Finality.FindCertificate(block.Sealed.Header.ParentCertificateHash) == nil {
+		t.Finality.VerifyCertificate(producer, block.named)
 	}
 }
 
-// pullInputs asks peers for the parent, the void certificate and the lists that the block lacks.
+// pullInputs asks peers for the named certificate, the void certificate and the lists that the block lacks.
 func (t *Table) pullInputs(block *Block, peers ...wire.Peer) {
-	if block.parent == nil || block.Justification == nil && block.GetHeight() > t.Finality.GetDecidedHeight()+1 && block.GetHeight() > block.parent.Header.Height+1 {
+	if block.named == nil || block.Justification == nil && block.GetHeight() > max(t.Finality.GetDecidedHeight()+1, block.named.Header.Height+t.Chain.GetDepth()) {
 		t.Network.Send(&wire.SealedBlockRequest{HeaderHash: block.Hash}, t.filterPullTargets(block, peers)...)
-	} else if unknown := t.Lists.FindUnknownLists(block.parent.ListSet); block.Context == nil && len(unknown) > 0 {
+	} else if unknown := t.Lists.FindUnknownLists(block.named.ListSet); block.Context == nil && len(unknown) > 0 {
 		t.Network.Send(&wire.ListRequest{Hashes: unknown}, t.filterPullTargets(block, peers)...)
 	}
 }
@@ -84,13 +96,17 @@ func (t *Table) Tick() {
 			continue
 		}
 		block.pulledPeers = nil
-		if block.Justification != nil && block.Context != nil {
+		if block.Justification != nil && block.Context != nil || t.Loop.Elapsed() < block.openTime+minRetryAge {
 			continue
 		}
-		t.pullInputs(block, slices.Concat([]wire.Peer{block.source}, wire.SamplePeers(t.Network, t.Random, t.Producers, 1), t.SampleHosts(1))...)
-		if block.parent != nil && block.parentAttemptCount < maxParentAttempts {
-			block.parentAttemptCount++
-			t.verifyParent(block, t.Producers[t.Random.IntN(len(t.Producers))])
+		peers := slices.Concat([]wire.Peer{block.source}, wire.SamplePeers(t.Network, t.Random, t.Producers, 1), t.SampleHosts(1))
+		if parentNumber := block.Sealed.Header.Number - 1; t.Chain.GetDepth() > 1 && parentNumber > t.Finality.GetHead().Header.Number {
+			t.Network.Send(&wire.FinalRequest{Number: parentNumber}, peers...)
+		}
+		t.pullInputs(block, peers...)
+		if block.named != nil && block.namedAttemptCount < maxNamedAttempts {
+			block.namedAttemptCount++
+			t.verifyNamed(block, t.Producers[t.Random.IntN(len(t.Producers))])
 		}
 	}
 }

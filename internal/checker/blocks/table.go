@@ -3,7 +3,6 @@
 package blocks
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -17,7 +16,7 @@ import (
 )
 
 const (
-	// maxBlockCount bounds the table. Honest producers need two: the latest final block and the next.
+	// maxBlockCount bounds the table. Honest producers need three: the latest final block and the next two.
 	maxBlockCount = 6
 	// observedHeightCount is how far below the decided height a sealed header is still checked for a double seal.
 	observedHeightCount = 8
@@ -115,15 +114,15 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 		if block == nil {
 			return
 		}
-		if block.parent == nil && parent != nil && parent.Hash() == sealed.Header.ParentCertificateHash {
-			block.parent = parent
+		if block.named == nil && parent != nil && parent.Hash() == sealed.Header.ParentCertificateHash {
+			block.named = parent
 		}
 		if isProducer {
 			t.Worker.RequestVote(block, sender, message.ListSet)
 		}
 		t.advanceBlock(block)
 		if isProducer {
-			t.verifyParent(block, sender)
+			t.verifyNamed(block, sender)
 			t.pullInputs(block, sender)
 		}
 	})
@@ -132,19 +131,27 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 // HandleSealedBlockRequest sends a justified block with its certificates.
 func (t *Table) HandleSealedBlockRequest(sender wire.Peer, request *wire.SealedBlockRequest) {
 	if block := t.findBlock(request.HeaderHash); block != nil && block.Justification != nil {
-		reply := &wire.SealedBlock{Sealed: *block.Sealed, Parent: block.parent}
-		if block.GetHeight() > block.parent.Header.Height+1 {
+		reply := &wire.SealedBlock{Sealed: *block.Sealed, Parent: block.named}
+		if block.GetHeight() > block.Justification.Parent.Header.Height+1 {
 			reply.Void = block.Justification.Void
 		}
 		t.Network.Send(reply, sender)
 	}
 }
 
-// HandleSealQuery sends the highest known sealed header.
+// HandleSealQuery answers with the instance's sealed header, a header that shows that its height is decided, or none.
+// The child of a voided block belongs to another instance.
 func (t *Table) HandleSealQuery(sender wire.Peer, query *wire.SealQuery) {
-	answer := &wire.SealAnswer{Nonce: query.Nonce}
-	if headers := t.ListSealedHeaders(); len(headers) > 0 {
-		answer.Sealed = slices.MaxFunc(headers, func(a, b *protocol.SealedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	height, answer := query.Instance.Height, &wire.SealAnswer{Nonce: query.Nonce}
+	if void := t.Finality.GetVoid(); void != nil && void.Height >= height {
+		t.Network.Send(&wire.Void{Certificate: *void}, sender)
+		return
+	}
+	for _, sealed := range t.ListSealedHeaders() {
+		isDecided := sealed.Header.Height >= height+t.Chain.GetDepth() || sealed.Header.Height >= height && t.Finality.IsDecided(height)
+		if answer.Sealed == nil && t.Chain.GetInstanceID(&sealed.Header) == query.Instance || isDecided {
+			answer.Sealed = sealed
+		}
 	}
 	t.Network.Send(answer, sender)
 }
@@ -157,7 +164,7 @@ func (t *Table) HandleFraudProof(proof *protocol.FraudProof) {
 	if block := t.openBlock(sealed, producer); block != nil {
 		block.applyFraudProof(proof)
 		t.advanceBlock(block)
-		t.verifyParent(block, producer)
+		t.verifyNamed(block, producer)
 	}
 }
 
@@ -178,7 +185,7 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 		oldest := t.blocks[slices.IndexFunc(t.blocks, func(block *Block) bool { return signed == nil || block.Sealed.Header != signed.Header })]
 		t.closeBlocks(func(block *Block) bool { return block == oldest })
 	}
-	block := &Block{Sealed: sealed, Hash: hash, Committees: t.Chain.NewCommittees(sealed.Seed()), source: source, stagesMS: map[string]float64{}}
+	block := &Block{Sealed: sealed, Hash: hash, Committees: t.Chain.NewCommittees(sealed.Seed()), source: source, openTime: t.Loop.Elapsed(), stagesMS: map[string]float64{}}
 	block.RecordStage = func(stage string) { t.recordStage(block, stage) }
 	t.blocks = append(t.blocks, block)
 	block.RecordStage(api.StageSeal)

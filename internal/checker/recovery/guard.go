@@ -295,7 +295,7 @@ func (g *Guard) MaySign(header *protocol.Header) bool {
 		return true
 	}
 	isConflict := func(other protocol.SealedHeader) bool {
-		return other.Header.Height == header.Height && other.Header != *header
+		return g.Chain.GetInstanceID(&other.Header) == g.Chain.GetInstanceID(header) && other.Header != *header
 	}
 	if g.HasDoubleSeal(header.Height) ||
 		slices.ContainsFunc(g.Headers.ListSealedHeaders(), func(other *protocol.SealedHeader) bool { return isConflict(*other) }) {

@@ -28,6 +28,9 @@ type record struct {
 	NodeKey protocol.PublicKey `json:"node_key,omitzero"`
 	// Sealed is the header of the highest height with a vote or a void vote.
 	Sealed *base64Value[protocol.SealedHeader] `json:"sealed_header,omitempty"`
+	// Parent and Void justified Sealed. At pipeline depth 2 no header names them yet, so this may be their only durable copy.
+	Parent *base64Value[protocol.Certificate]     `json:"parent_certificate,omitempty"`
+	Void   *base64Value[protocol.VoidCertificate] `json:"void_certificate,omitempty"`
 	// VotedNumber is the highest number with a vote.
 	VotedNumber uint64 `json:"voted_number,omitzero"`
 	Floors
@@ -154,7 +157,7 @@ func (r *record) merge(other *record) {
 	r.Floors = Floors{max(r.MinHeight, other.MinHeight), max(r.MinNumber, other.MinNumber), max(r.MinAnchor, other.MinAnchor)}
 	switch height := other.getHeight(); {
 	case height > r.getHeight():
-		r.Sealed = other.Sealed
+		r.Sealed, r.Parent, r.Void = other.Sealed, other.Parent, other.Void
 	case height > 0 && height == r.getHeight() && other.Sealed.value.Header != r.Sealed.value.Header:
 		r.MinHeight = max(r.MinHeight, height+1)
 	}

@@ -11,7 +11,7 @@ import (
 // Block is a sealed header with the certificates that justify its height. The caller has verified their signatures.
 type Block struct {
 	Sealed *protocol.SealedHeader
-	// Parent is the certificate that the header names.
+	// Parent certifies the header's parent. At pipeline depth 1 it is the certificate that the header names.
 	Parent *protocol.Certificate
 	// Void is the void certificate of the previous height, or nil.
 	Void *protocol.VoidCertificate
@@ -28,13 +28,24 @@ func (s *Signer) GetSignedHeader() *protocol.SealedHeader {
 	return &s.record.Sealed.value
 }
 
+// GetJustification returns the certificates that were recorded with the signed header. Either may be nil.
+func (s *Signer) GetJustification() (parent *protocol.Certificate, void *protocol.VoidCertificate) {
+	if s.record.Parent != nil {
+		parent = &s.record.Parent.value
+	}
+	if s.record.Void != nil {
+		void = &s.record.Void.value
+	}
+	return parent, void
+}
+
 // recordBlock applies the signing rule: one header per height, in increasing heights.
 func (s *Signer) recordBlock(block Block, isVote bool) error {
 	if err := cmp.Or(s.checkEnabled(), s.record.checkLastNumber(block.getNumber())); err != nil {
 		return err
 	}
 	header, number := &block.Sealed.Header, block.getNumber()
-	if err := protocol.CheckSuccession(header, block.Parent, block.Void); err != nil {
+	if err := s.options.Chain.CheckSuccession(header, block.Parent, block.Void); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	recordedHeight := s.record.getHeight()
@@ -47,6 +58,11 @@ func (s *Signer) recordBlock(block Block, isVote bool) error {
 		return newRefusal("number %d is below %d", number, s.record.getMinNumber())
 	}
 	change := &record{Sealed: &base64Value[protocol.SealedHeader]{*block.Sealed}}
+	if s.options.Chain.GetDepth() > 1 && header.Height > recordedHeight {
+		if change.Parent = (&base64Value[protocol.Certificate]{*block.Parent}); header.Height > block.Parent.Header.Height+1 {
+			change.Void = &base64Value[protocol.VoidCertificate]{*block.Void}
+		}
+	}
 	if isVote {
 		change.VotedNumber = number
 	}

@@ -114,6 +114,16 @@ func (t *Tracker) FindNumber(number uint64) *protocol.Certificate {
 	return nil
 }
 
+// FindHeader returns a recently accepted certificate of the header with hash, or nil.
+func (t *Tracker) FindHeader(hash protocol.Hash) *protocol.Certificate {
+	for _, certificate := range slices.Backward(t.getRecentDecisions().Certificates) {
+		if certificate.Header.Hash() == hash {
+			return certificate
+		}
+	}
+	return nil
+}
+
 func (t *Tracker) getRecentDecisions() decisions {
 	return decisions{Certificates: append(t.recent.Values(), t.head), Voids: t.voids}
 }

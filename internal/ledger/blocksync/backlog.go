@@ -20,17 +20,18 @@ type Backlog struct {
 	environment *environment.Environment
 	// head belongs to the last block whose commit has started, and highest to the highest known number.
 	head, highest *protocol.Certificate
-	byNumber      map[uint64]*protocol.Certificate
+	// byNumber also holds the head's certificate and the one before it, which new headers name.
+	byNumber map[uint64]*protocol.Certificate
 	// behindSince is the uptime from which highest has been ahead of head without a commit.
 	behindSince time.Duration
 }
 
 // NewBacklog returns the empty backlog of a node whose last committed block has the certificate head.
 func NewBacklog(environment *environment.Environment, head *protocol.Certificate) *Backlog {
-	return &Backlog{environment: environment, head: head, highest: head, byNumber: map[uint64]*protocol.Certificate{}}
+	return &Backlog{environment: environment, head: head, highest: head, byNumber: map[uint64]*protocol.Certificate{head.Header.Number: head}}
 }
 
-// Add keeps a verified certificate, and reports whether it is the first of a number just after the head.
+// Add keeps a verified certificate, and reports whether it is the first of a number near the head.
 func (b *Backlog) Add(certificate *protocol.Certificate) bool {
 	number := certificate.Header.Number
 	if number > b.highest.Header.Number {
@@ -39,7 +40,7 @@ func (b *Backlog) Add(certificate *protocol.Certificate) bool {
 		}
 		b.highest = certificate
 	}
-	isNew := number >= b.GetNextNumber() && number < b.GetNextNumber()+backlogWindow && b.byNumber[number] == nil
+	isNew := number+protocol.MaxPipelineDepth >= b.GetNextNumber() && number < b.GetNextNumber()+backlogWindow && b.byNumber[number] == nil
 	if isNew {
 		b.byNumber[number] = certificate
 	}
@@ -50,7 +51,9 @@ func (b *Backlog) Add(certificate *protocol.Certificate) bool {
 func (b *Backlog) Advance(head *protocol.Certificate) {
 	b.Add(head)
 	b.head, b.behindSince = head, b.environment.Uptime
-	maps.DeleteFunc(b.byNumber, func(number uint64, _ *protocol.Certificate) bool { return number <= head.Header.Number })
+	maps.DeleteFunc(b.byNumber, func(number uint64, _ *protocol.Certificate) bool {
+		return number+protocol.MaxPipelineDepth <= head.Header.Number
+	})
 	b.Add(b.highest)
 }
 
@@ -63,12 +66,17 @@ func (b *Backlog) GetHighestNumber() uint64 { return b.highest.Header.Number }
 // GetNext returns the certificate of the block after the head, or nil.
 func (b *Backlog) GetNext() *protocol.Certificate { return b.byNumber[b.GetNextNumber()] }
 
+// Get returns the first certificate of a number near the head, or nil.
+func (b *Backlog) Get(number uint64) *protocol.Certificate { return b.byNumber[number] }
+
 // IsEmpty reports whether no block after the head is known to be final.
 func (b *Backlog) IsEmpty() bool { return b.GetHighestNumber() < b.GetNextNumber() }
 
 // IsBehind reports a final block that this node is not about to commit.
 func (b *Backlog) IsBehind() bool {
-	return b.GetHighestNumber() > b.GetNextNumber() || b.hasWaited(behindDelay)
+	head, highest, interval := &b.head.Header, &b.highest.Header, b.environment.Chain.BlockInterval()
+	lag := max(time.Duration(highest.Number-head.Number)*interval, time.Duration(highest.TimestampMS-head.TimestampMS)*time.Millisecond)
+	return highest.Number > b.GetNextNumber() && lag > interval+behindDelay || b.hasWaited(behindDelay)
 }
 
 // hasWaited reports whether a later block has been final for delay without a commit.

@@ -242,7 +242,7 @@ func (s *Syncer) executeNextBlock() {
 	s.fetched, s.isExecuting = s.fetched[1:], true
 	execute := func() func() {
 		body := &blockstore.Body{Header: final.Block.Header, Descriptors: final.Block.Descriptors, Transfers: final.Block.Transfers}
-		block, err := s.Ledger.ExecuteSealed(body, final.ids)
+		block, err := ledger.ExecuteSealed(s.Ledger.GetState().NewView(nil), body, final.ids)
 		return func() {
 			s.isExecuting = false
 			switch {

@@ -104,15 +104,16 @@ type ListRequest struct {
 	Hashes protocol.ListSet
 }
 
-// SealQuery asks a host for the highest sealed header that it knows, for a producer that lost its log.
+// SealQuery asks a host for a sealed header of Instance, for a producer that lost its log.
 type SealQuery struct {
-	Nonce uint64
+	Nonce    uint64
+	Instance protocol.InstanceID
 }
 
 // SealAnswer answers a SealQuery.
 type SealAnswer struct {
 	Nonce uint64
-	// Sealed is nil if the host knows no sealed header.
+	// Sealed is nil if the host knows no sealed header of the instance, and none that shows that its height is decided.
 	Sealed *protocol.SealedHeader
 }
 

@@ -27,16 +27,20 @@ func init() {
 	register[SnapshotManifest](43, Bulk, snapshotMessageSize)
 	register[SnapshotChunkRequest](44, Urgent, smallMessageSize)
 	register[SnapshotChunk](45, Bulk, snapshotMessageSize)
+	register[Announcement](46, Urgent, mediumMessageSize)
 }
 
 // Heartbeat tells the other producers that the sender is running, and how far it is. It is only a claim.
 type Heartbeat struct {
 	FinalNumber uint64
-	// Height is the undecided height.
+	// Height is the lowest height whose outcome the sender has not applied.
 	Height uint64
 	// IsVoting is false while the sender catches up or abstains at Height, so that its rounds can be skipped.
 	IsVoting bool
-	HasSeal  bool
+	// SealCount is the count of open instances, from Height on, whose seal the sender has.
+	SealCount uint8
+	// LateProducers has a bit for each producer whose rounds the sender skips because it is late.
+	LateProducers uint64
 	// Missing holds, in ascending order, the numbers up to FinalNumber whose blocks the sender does not store.
 	Missing []BlockRange
 }
@@ -79,6 +83,11 @@ type SealShare struct {
 	ParentHash protocol.Hash
 	HeaderHash protocol.Hash
 	Signature  protocol.Signature
+}
+
+// Announcement is the certificate that the sender's next header will name. Receivers help to send it to the hosts.
+type Announcement struct {
+	Certificate protocol.Certificate
 }
 
 // Transfers forwards transfers that clients submitted to the sender.

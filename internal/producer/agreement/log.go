@@ -4,20 +4,35 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
 	// LogFileName is the name of the write-ahead log in the producer's file system.
 	LogFileName = "ordering.log"
-	// logVersion starts each record. An encoded wire.Ordering follows.
-	logVersion = 1
-	// maxLogSize is the size above which the first record of a new height replaces the log.
+	// logVersion starts each record, and a logRecord in CBOR follows. Version 1 has one more byte in between.
+	logVersion = 2
+	// maxLogSize is the size above which the next write replaces the log with the records that are still needed.
 	maxLogSize = 1 << 20
 )
+
+// logRecord holds ordering messages of one instance. Version 1 has only Height and Messages.
+type logRecord struct {
+	protocol.InstanceID
+	Messages []wire.OrderingMessage
+	// FirstHeight is the lowest height whose outcome was not synced. The log may lack the messages of lower ones.
+	FirstHeight uint64
+	// NonVotingHeight is Log.NonVotingHeight.
+	NonVotingHeight uint64
+}
 
 // CreateLog creates the empty write-ahead log of a producer whose keys have never signed.
 // A producer that starts without a log assumes that it has forgotten its votes.
@@ -29,18 +44,21 @@ func CreateLog(fileSystem storage.FileSystem) error {
 	return log.Close()
 }
 
-// Log makes ordering messages durable before they are sent. Only the last height's records matter:
-// a height starts after the previous one's outcome is durable.
+// Log makes ordering messages durable before they are sent. It keeps each instance until its height's outcome is
+// synced. Its methods run on the loop.
 type Log struct {
+	// NonVotingHeight is the highest height at which this producer may have signed messages that the log lacks.
+	NonVotingHeight uint64
+
 	fileSystem  storage.FileSystem
 	environment *environment.Environment
 	// file is nil while the log is lost. The first write creates it, so a restart before then still finds none.
 	file *storage.FileLog
-	size int
-	// lastHeight is the height of the last appended record. restored holds its messages as they were on disk at start.
-	lastHeight, writtenHeight uint64
-	restored                  []wire.OrderingMessage
-
+	// size is the size of the records that were appended since the log was last replaced.
+	size        int
+	firstHeight uint64
+	// records holds the records from firstHeight on. pending holds the encodings of those that await a write.
+	records   []*logRecord
 	pending   [][]byte
 	callbacks []func()
 	isWriting bool
@@ -50,10 +68,10 @@ type Log struct {
 // counts as lost.
 func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem) (*Log, error) {
 	l := &Log{fileSystem: fileSystem, environment: environment}
-	file, records, err := storage.OpenLog(fileSystem, LogFileName)
+	file, encodings, err := storage.OpenLog(fileSystem, LogFileName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		environment.Logger.Warn("write-ahead log is missing; the undecided height gets no vote from this producer")
+		environment.Logger.Warn("write-ahead log is missing; the undecided heights get no vote from this producer")
 		return l, nil
 	case errors.Is(err, storage.ErrCorrupt):
 		return l, l.discard(err)
@@ -61,26 +79,24 @@ func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem
 		return nil, err
 	}
 	l.file = file
-	for _, record := range records {
-		messages, err := decodeLogRecord(record)
+	for _, encoded := range encodings {
+		record, err := decodeLogRecord(encoded)
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		if !l.isOwnRecord(messages) {
-			return l, errors.Join(file.Close(), l.discard(errors.New("its messages were signed on another chain or by another producer")))
-		}
-		if messages.Height != l.lastHeight {
-			l.lastHeight, l.writtenHeight, l.restored = messages.Height, messages.Height, nil
-		}
-		l.restored, l.size = append(l.restored, messages.Messages...), l.size+len(record)
+		l.records, l.size, l.NonVotingHeight = append(l.records, record), l.size+len(encoded), record.NonVotingHeight
+		l.Release(record.FirstHeight)
+	}
+	if slices.ContainsFunc(l.records, l.isForeignRecord) {
+		return l, errors.Join(file.Close(), l.discard(errors.New("its messages were signed on another chain or by another producer")))
 	}
 	return l, nil
 }
 
-// isOwnRecord checks the record's last message. That is this producer's, unless the record is a decision's quorum.
-func (l *Log) isOwnRecord(record *wire.Ordering) bool {
+// isForeignRecord checks the record's last message. That is this producer's, unless the record is a decision's quorum.
+func (l *Log) isForeignRecord(record *logRecord) bool {
 	last := &record.Messages[len(record.Messages)-1]
-	return (len(record.Messages) > 1 || wire.Peer(last.Signer) == l.environment.Self) && isAuthentic(l.environment.Chain, record.GetInstanceID(), last)
+	return len(record.Messages) == 1 && wire.Peer(last.Signer) != l.environment.Self || !isAuthentic(l.environment.Chain, record.InstanceID, last)
 }
 
 func (l *Log) discard(cause error) error {
@@ -89,11 +105,37 @@ func (l *Log) discard(cause error) error {
 	return l.fileSystem.Rename(LogFileName, LogFileName+".corrupt")
 }
 
+func decodeLogRecord(encoded []byte) (*logRecord, error) {
+	record := &logRecord{}
+	var err error
+	if len(encoded) > 2 && encoded[0] == 1 {
+		err = cbor.Unmarshal(encoded[2:], record)
+		record.FirstHeight = record.Height
+	} else if len(encoded) > 1 && encoded[0] == logVersion {
+		err = cbor.Unmarshal(encoded[1:], record)
+	}
+	if err != nil || len(record.Messages) == 0 {
+		return nil, fmt.Errorf("%w: %s has a record that is not of version 1 to %d", storage.ErrFormat, LogFileName, logVersion)
+	}
+	return record, nil
+}
+
+func (r *logRecord) encode() []byte {
+	encoded, _ := cbor.Marshal(r) // Encoding cannot fail.
+	return append([]byte{logVersion}, encoded...)
+}
+
 // IsLost reports whether the log was lost and nothing has been written since.
 func (l *Log) IsLost() bool { return l.file == nil }
 
-// GetLastHeight returns the height of the last record. The log has no messages of earlier heights.
-func (l *Log) GetLastHeight() uint64 { return l.lastHeight }
+// GetFirstHeight returns the lowest height whose messages the log has kept.
+func (l *Log) GetFirstHeight() uint64 { return l.firstHeight }
+
+// Release runs once the outcome of every height below firstHeight is synced.
+func (l *Log) Release(firstHeight uint64) {
+	l.firstHeight = max(l.firstHeight, firstHeight)
+	l.records = slices.DeleteFunc(l.records, func(record *logRecord) bool { return record.Height < l.firstHeight })
+}
 
 // Close closes the file. The loop must have stopped.
 func (l *Log) Close() error {
@@ -103,23 +145,19 @@ func (l *Log) Close() error {
 	return l.file.Close()
 }
 
-func decodeLogRecord(record []byte) (*wire.Ordering, error) {
-	if len(record) > 0 && record[0] == logVersion {
-		message, _ := wire.Decode(record[1:])
-		if messages, isOrdering := message.(*wire.Ordering); isOrdering && len(messages.Messages) > 0 {
-			return messages, nil
+func (l *Log) listMessages(instanceID protocol.InstanceID) (messages []ordering.Message) {
+	for _, record := range l.records {
+		if record.InstanceID == instanceID {
+			messages = append(messages, decodeOrderingMessages(record.Messages)...)
 		}
 	}
-	return nil, fmt.Errorf("%w: %s has a record that is not version %d", storage.ErrFormat, LogFileName, logVersion)
+	return messages
 }
 
-// append runs onDurable once messages are synced. Callbacks run in the order of the calls. Heights must not decrease.
+// append runs onDurable once messages are synced. Callbacks run in the order of the calls.
 func (l *Log) append(messages *wire.Ordering, onDurable func()) {
-	if messages.Height > l.lastHeight {
-		// Nothing of the finished height that is still pending has been sent.
-		l.lastHeight, l.restored, l.pending, l.callbacks = messages.Height, nil, nil, nil
-	}
-	l.pending, l.callbacks = append(l.pending, append([]byte{logVersion}, wire.Encode(messages)...)), append(l.callbacks, onDurable)
+	record := &logRecord{InstanceID: messages.GetInstanceID(), Messages: messages.Messages, FirstHeight: l.firstHeight, NonVotingHeight: l.NonVotingHeight}
+	l.records, l.pending, l.callbacks = append(l.records, record), append(l.pending, record.encode()), append(l.callbacks, onDurable)
 	l.flush()
 }
 
@@ -127,35 +165,37 @@ func (l *Log) flush() {
 	if l.isWriting || len(l.pending) == 0 {
 		return
 	}
-	file, records, callbacks := l.file, l.pending, l.callbacks
-	isReplaced := l.size > maxLogSize && l.lastHeight > l.writtenHeight
+	file, encodings, callbacks := l.file, l.pending, l.callbacks
+	l.isWriting, l.pending, l.callbacks = true, nil, nil
+	for _, encoded := range encodings {
+		l.size += len(encoded)
+	}
+	isReplaced := l.size > maxLogSize
 	if isReplaced {
-		l.size = 0
+		l.size, encodings = 0, nil
+		for _, record := range l.records {
+			encodings = append(encodings, record.encode())
+		}
 	}
-	for _, record := range records {
-		l.size += len(record)
-	}
-	l.isWriting, l.writtenHeight, l.pending, l.callbacks = true, l.lastHeight, nil, nil
-	l.environment.Loop.Go(func() func() {
-		var err error
+	l.environment.Write(func() (err error) {
 		switch {
 		case file == nil:
-			file, err = storage.CreateLog(l.fileSystem, LogFileName, records...)
+			file, err = storage.CreateLog(l.fileSystem, LogFileName, encodings...)
 		case isReplaced:
-			err = file.Replace(records...)
+			err = file.Replace(encodings...)
 		default:
-			err = file.Append(records...)
+			err = file.Append(encodings...)
 		}
 		if err != nil {
-			return func() { l.environment.Fail(fmt.Errorf("writing %s: %w", LogFileName, err)) }
+			return fmt.Errorf("writing %s: %w", LogFileName, err)
 		}
-		return func() {
-			l.file = file
-			for _, callback := range callbacks {
-				callback()
-			}
-			l.isWriting = false
-			l.flush()
+		return nil
+	}, func() {
+		l.file = file
+		for _, callback := range callbacks {
+			callback()
 		}
+		l.isWriting = false
+		l.flush()
 	})
 }

@@ -35,7 +35,9 @@ type Options struct {
 	Lists     *lists.Store
 	Proposals *proposal.Services
 	Sealing   *sealing.Options
-	// ProposeTimeout is the wait for a small block after it is due.
+	// GetCertificate returns this producer's certificate of a recent number, or nil.
+	GetCertificate func(number uint64) *protocol.Certificate
+	// ProposeTimeout is the longest wait for a small block after it is due.
 	ProposeTimeout time.Duration
 	// OnValid runs for each block that is executed and durable, and OnSeal for a seal that this producer combined.
 	OnValid func(*proposal.Valid)
@@ -54,13 +56,15 @@ type Session struct {
 	options *Options
 	machine *ordering.Machine
 	sealer  *sealing.Sealer
-	// dueTime is a value of Loop.Elapsed.
-	dueTime time.Duration
+	// dueTime and waitStartTime are values of Loop.Elapsed. The current round's proposal is awaited since the latter.
+	dueTime, waitStartTime time.Duration
+	lateProposalCount      int
 	// buildRound is the round whose Build action waits for the due time or for lists, or ordering.NoRound.
 	buildRound int32
 	decision   *ordering.Decide
-	// isSharing is set once this producer has started to sign its seal share.
-	isSharing bool
+	// heldSends waits for maySend.
+	heldSends []func()
+	maySend   bool
 	// seal is the combined seal of sealedHash, or nil. isSealed is set by SetSealed.
 	seal       *protocol.Signature
 	sealedHash protocol.Hash
@@ -71,38 +75,67 @@ type Session struct {
 	nextResend      time.Duration
 }
 
-// NewSession returns the session of an instance. Start must follow.
-func NewSession(instance *instance.Instance, options *Options) *Session {
+// NewSession resumes an instance from the log, with the block due after dueDelay. The session follows the others and
+// signs nothing until Activate. No callback of options runs within the call.
+func NewSession(instance *instance.Instance, options *Options, dueDelay time.Duration) *Session {
 	s := &Session{Instance: instance, options: options, buildRound: ordering.NoRound, signatureCounts: make([]int, len(instance.Chain.Producers))}
 	s.Blocks = proposal.New(instance, options.Proposals, proposal.Events{
 		OnHeader:   s.completeSeal,
 		OnValid:    options.OnValid,
-		OnValidity: func(hash protocol.Hash, isValid bool) { s.executeActions(s.machine.SetValidity(hash, isValid)) },
+		OnValidity: s.handleValidity,
 	})
 	s.sealer = sealing.New(instance, options.Sealing, func(hash protocol.Hash, seal protocol.Signature) {
 		s.seal, s.sealedHash = &seal, hash
 		s.Blocks.RequireDecided(hash)
 		s.completeSeal()
 	})
+	s.DueUptime, s.dueTime, s.nextResend = s.Uptime+dueDelay, s.Loop.Elapsed()+dueDelay, s.Uptime+dueDelay+resendInterval
+	s.Loop.After(dueDelay, s.BuildIfReady)
+	config := ordering.Config{Height: s.Height, ProducerCount: len(s.Chain.Producers), Self: int(s.Self), Passive: true}
+	machine, actions := ordering.Start(config, options.Log.listMessages(s.ID))
+	s.machine = machine
+	s.executeActions(actions)
+	s.Blocks.LoadStored()
 	return s
 }
 
-// Start resumes from the log, with the block due after dueDelay. Without isVoting, the session follows the others and
-// signs nothing until Activate.
-func (s *Session) Start(dueDelay time.Duration, isVoting bool) {
-	s.DueUptime, s.dueTime, s.nextResend = s.Uptime+dueDelay, s.Loop.Elapsed()+dueDelay, s.Uptime+dueDelay+resendInterval
-	s.Loop.After(dueDelay, s.BuildIfReady)
-	var restored []ordering.Message
-	if log := s.options.Log; log.lastHeight == s.Height {
-		restored = decodeOrderingMessages(log.restored)
-	}
-	var actions []ordering.Action
-	s.machine, actions = ordering.Start(ordering.Config{Height: s.Height, ProducerCount: len(s.Chain.Producers), Self: int(s.Self), Passive: !isVoting}, restored)
-	s.executeActions(actions)
-	s.Blocks.LoadStored()
+// Close ends the instance.
+func (s *Session) Close() {
+	s.Loop.Close()
+	s.Blocks.Release()
 }
 
-// Activate starts to vote in the middle of the instance.
+// SetSyncedHeight takes the highest height whose outcome is durable. No signature leaves before that is within one
+// pipeline depth of this instance, so that heartbeats bound the heights at which a producer has signed.
+func (s *Session) SetSyncedHeight(height uint64) {
+	if s.maySend || height+s.Chain.GetDepth() < s.Height {
+		return
+	}
+	s.maySend = true
+	for _, send := range s.heldSends {
+		s.Loop.Guard(send)()
+	}
+}
+
+// sendAfterSync logs messages, and then runs send as soon as signatures may leave.
+func (s *Session) sendAfterSync(messages *wire.Ordering, send func()) {
+	s.options.Log.append(messages, s.Loop.Guard(func() {
+		if s.maySend {
+			send()
+		} else {
+			s.heldSends = append(s.heldSends, send)
+		}
+	}))
+}
+
+func (s *Session) newOrdering(messages ...ordering.Message) *wire.Ordering {
+	return &wire.Ordering{Height: s.Height, ParentHash: s.ID.ParentHash, Messages: encodeOrderingMessages(messages...)}
+}
+
+// IsVoting reports whether Activate was called.
+func (s *Session) IsVoting() bool { return !s.machine.IsPassive() }
+
+// Activate starts to vote.
 func (s *Session) Activate() {
 	s.executeActions(s.machine.Activate())
 	s.releaseSealShare()
@@ -134,8 +167,6 @@ func (s *Session) HandleMessage(sender wire.Peer, message wire.Message) {
 		s.sealer.HandleShare(sender, message)
 	case *wire.ProposalBody:
 		s.Blocks.HandleBody(sender, message, s.GetRound())
-	default:
-		s.Blocks.HandleMessage(sender, message)
 	}
 }
 
@@ -145,15 +176,15 @@ func (s *Session) Tick() {
 	s.SuspectLeader()
 	if !s.isSealed && s.IsTimerDue(&s.nextResend, resendInterval) {
 		s.Resend(s.Producers...)
-		s.options.Lists.RequestMissing(s.Parent.ListSet)
+		s.requestInputs()
 	}
 	s.Blocks.Tick()
 }
 
 // Resend repeats the durable messages that producers may lack.
 func (s *Session) Resend(producers ...wire.Peer) {
-	if messages := s.machine.GetResends(); len(messages) > 0 {
-		s.Network.Send(&wire.Ordering{Height: s.Height, Messages: encodeOrderingMessages(messages...)}, producers...)
+	if messages := s.machine.GetResends(); len(messages) > 0 && s.maySend {
+		s.Network.Send(s.newOrdering(messages...), producers...)
 	}
 	s.sealer.Resend(producers...)
 }
@@ -192,7 +223,7 @@ func (s *Session) executeActions(actions []ordering.Action) {
 			s.signAndSend(action)
 		case ordering.Build:
 			s.buildRound = action.Round
-			s.options.Lists.RequestMissing(s.Parent.ListSet)
+			s.requestInputs()
 			s.Loop.Post(s.BuildIfReady)
 		case ordering.Validate:
 			s.Blocks.Validate(action)
@@ -208,41 +239,31 @@ func (s *Session) executeActions(actions []ordering.Action) {
 	}
 }
 
-// signAndSend keeps the order that ordering.Send demands: disk, network, own machine.
+// signAndSend keeps the order that ordering.Send demands: disk, network, own machine. A precommit of round 0 takes
+// its seal share along: a quorum of those shares is a quorum of locks in the lowest round, which fixes the decision.
+// Shares of later rounds could be combined across rounds.
 func (s *Session) signAndSend(send ordering.Send) {
-	outgoing := &wire.Ordering{Height: s.Height, Messages: encodeOrderingMessages(append(slices.Clone(send.Justification), send.Message)...)}
+	outgoing, hash := s.newOrdering(append(slices.Clone(send.Justification), send.Message)...), protocol.Hash(send.Message.Value)
 	own := outgoing.Messages[len(outgoing.Messages)-1:]
 	own[0].Signature = s.options.NodeKey.Sign(BuildOrderingMessage(s.Chain, s.ID, &own[0]))
-	s.options.Log.append(outgoing, s.Loop.Guard(func() {
+	hasShare := send.Message.Step == ordering.Precommit && send.Message.Round == 0 && hash != protocol.Hash{}
+	s.sendAfterSync(outgoing, func() {
+		if hasShare {
+			s.sealer.ReleaseShare(hash)
+		}
 		s.Network.Send(outgoing, s.Producers...)
 		s.executeActions(s.machine.Receive(decodeOrderingMessages(own)...))
-	}))
-}
-
-// BuildIfReady answers the pending Build action once the block is due and the parent's lists are known.
-func (s *Session) BuildIfReady() {
-	round := s.buildRound
-	if round != s.GetRound() || s.decision != nil || s.isSealed {
-		return
-	}
-	s.options.OnLead(s.Parent)
-	lists, missing := s.options.Lists.FindLists(s.Parent.ListSet)
-	if s.Loop.Elapsed() < s.dueTime || len(missing) > 0 {
-		return
-	}
-	s.buildRound = ordering.NoRound
-	s.Blocks.Build(lists, s.options.Admission.GetBlockLimit(), func() bool { return round == s.GetRound() }, func(hash protocol.Hash) {
-		s.executeActions(s.machine.ProposeValue(round, hash))
 	})
+	if hasShare {
+		s.sealer.PrepareShare(hash)
+	}
 }
 
-// releaseSealShare sends this producer's share once the decision is durable. A restart then decides the same header,
-// so no producer signs two shares at a height. A share from before the decision could be combined across rounds.
+// releaseSealShare sends this producer's share of the decided header once the decision is durable.
 func (s *Session) releaseSealShare() {
-	if s.decision != nil && !s.machine.IsPassive() && !s.isSharing {
-		s.isSharing = true
-		commit := &wire.Ordering{Height: s.Height, Messages: encodeOrderingMessages(s.decision.Commit...)}
-		s.options.Log.append(commit, s.Loop.Guard(s.sealer.PrepareShare(s.decision.Value)))
+	if s.decision != nil && s.IsVoting() && !s.sealer.IsReleased(s.decision.Value) {
+		s.sealer.PrepareShare(s.decision.Value)
+		s.sendAfterSync(s.newOrdering(s.decision.Commit...), func() { s.sealer.ReleaseShare(s.decision.Value) })
 	}
 }
 

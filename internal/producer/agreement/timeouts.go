@@ -5,14 +5,17 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
 	// shortTimeoutDivisor relates the other timeouts, which wait only for votes, to the propose timeout.
 	shortTimeoutDivisor = 3
 	maxTimeout          = 30 * time.Second
+	// A leader that missed its turn is skipped for missedTurnPenaltyFactor timeouts.
+	missedTurnPenaltyFactor = 20
 	// A timeout waits for this producer's own execution of a block in steps, up to maxTimeoutExtension.
-	timeoutExtensionStep = 50 * time.Millisecond
+	timeoutExtensionStep = 10 * time.Millisecond
 	maxTimeoutExtension  = 2 * time.Second
 )
 
@@ -25,20 +28,36 @@ func (s *Session) SuspectLeader() {
 }
 
 // startTimeout waits for the due time, the base duration, and an allowance for the block's size. The base duration
-// grows only once more rounds have failed than faulty leaders explain.
+// starts at the measured one and doubles with each late proposal, up to Options.ProposeTimeout. It grows beyond that
+// once more rounds have failed than faulty leaders explain.
 func (s *Session) startTimeout(timeout ordering.StartTimeout) {
 	divisor, dueDelay := time.Duration(shortTimeoutDivisor), time.Duration(0)
 	if timeout.Kind == ordering.ProposeTimeout {
 		divisor, dueDelay = 1, max(s.dueTime-s.Loop.Elapsed(), 0)
+		s.waitStartTime = s.Loop.Elapsed() + dueDelay
 		s.Loop.Post(s.SuspectLeader)
 	}
-	base := s.options.ProposeTimeout / divisor
-	growth := min(max(0, int(timeout.Round)+1-max(1, s.GetFaultLimit())), 1000)
-	s.Loop.After(dueDelay+min(base+base*time.Duration(growth)/2, max(base, maxTimeout)), func() {
+	base := min(s.options.Liveness.GetTimeout()<<min(s.lateProposalCount, 8), s.options.ProposeTimeout)
+	if growth := min(int(timeout.Round)-s.GetFaultLimit(), 1000); growth > 0 {
+		base = max(min(s.options.ProposeTimeout*time.Duration(2+growth)/2, maxTimeout), s.options.ProposeTimeout)
+	}
+	s.Loop.After(dueDelay+base/divisor, func() {
 		// The block's size is known only now that it is due.
-		allowance := time.Duration(s.options.Admission.EstimateBlockSize()) * proposal.TimePerTransfer / divisor
-		s.Loop.After(allowance, func() { s.expireTimeout(timeout, 0) })
+		s.Loop.After(s.GetSizeAllowance()/divisor, func() { s.expireTimeout(timeout, 0) })
 	})
+}
+
+// GetSizeAllowance returns the time by which the expected size of the block extends a timeout.
+func (s *Session) GetSizeAllowance() time.Duration {
+	return time.Duration(s.options.Admission.EstimateBlockSize()) * proposal.TimePerTransfer
+}
+
+func (s *Session) handleValidity(hash protocol.Hash, isValid bool) {
+	if isValid && s.waitStartTime > 0 && s.GetLeader() != s.Self {
+		s.options.Liveness.ObserveProposal(s.Loop.Elapsed() - s.waitStartTime)
+		s.waitStartTime = 0
+	}
+	s.executeActions(s.machine.SetValidity(hash, isValid))
 }
 
 // expireTimeout defers a nil vote while this producer is itself the cause of the delay.
@@ -52,6 +71,8 @@ func (s *Session) expireTimeout(timeout ordering.StartTimeout, extension time.Du
 	}
 	leader, actions := s.GetLeader(), s.machine.ExpireTimeout(timeout)
 	if timeout.Kind == ordering.ProposeTimeout && len(actions) > 0 && !s.options.Liveness.IsSuspected(leader) {
+		s.lateProposalCount++
+		s.options.Liveness.Penalize(leader, missedTurnPenaltyFactor*s.options.Liveness.GetTimeout())
 		s.options.Admission.HandleProposalTimeout()
 		s.Logger.Info("no valid proposal in time", "height", s.Height, "round", timeout.Round, "leader", leader)
 	}

@@ -52,7 +52,7 @@ type Certifier struct {
 	distributor    *relay.Distributor
 	verifier       *aggregator.Verifier
 	responsiveness *aggregator.Responsiveness
-	// height is that of the latest instance.
+	// height is that of the base instance.
 	height       uint64
 	sealedBlocks []*sealedBlock
 	// requested is the latest block for which votes were requested, or nil.
@@ -104,7 +104,7 @@ func New(options Options) *Certifier {
 	return c
 }
 
-// Advance runs when the instance of height starts. It forgets the sealed headers of old heights.
+// Advance runs when the instance of height becomes the base. It forgets the sealed headers of old heights.
 func (c *Certifier) Advance(height uint64) {
 	c.height = height
 	c.sealedBlocks = slices.DeleteFunc(c.sealedBlocks, func(block *sealedBlock) bool {
@@ -145,7 +145,7 @@ func (c *Certifier) IsSealNeeded(header *protocol.Header) bool {
 			count++
 		}
 	}
-	return count < maxSealsPerHeight && header.Height <= c.height && header.Height+keptHeightCount >= c.height
+	return count < maxSealsPerHeight && header.Height+keptHeightCount >= c.height
 }
 
 // AddSeal starts to collect the votes for a verified seal for which IsSealNeeded holds. open is its instance, or nil
@@ -164,7 +164,6 @@ func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instan
 func (c *Certifier) startAggregation(block *sealedBlock) {
 	open, startTime := block.instance, c.Loop.Now()
 	block.void = open.Void
-	c.AttachParent(block.hash, open.Parent)
 	block.aggregator = aggregator.New(aggregator.Config{
 		Verifier: c.verifier, Responsiveness: c.responsiveness, Sealed: block.sealed, Committees: block.committees,
 		DisablePrediction: c.DisableBackupPrediction,
@@ -180,9 +179,6 @@ func (c *Certifier) startAggregation(block *sealedBlock) {
 		c.Logger.Error("producers sealed two headers at one height", "height", open.Height, "first", first.hash, "second", block.hash)
 		block.aggregator.AddListSet(listSet)
 		return
-	}
-	if c.requested != nil {
-		c.requested.aggregator.Close()
 	}
 	c.requested = block
 	c.requestVotes(block, listSet)

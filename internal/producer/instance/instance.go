@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -17,9 +18,11 @@ type Instance struct {
 	Loop   *eventloop.Scope
 	ID     protocol.InstanceID
 	Height uint64
-	// Parent is this producer's certificate of the previous block.
-	Parent     *protocol.Certificate
+	// Parent is sealed, and may not be final.
+	Parent     *protocol.Header
 	ParentHash protocol.Hash
+	// ParentChanges is the parent's execution, or nil if the parent was committed when the instance started.
+	ParentChanges *state.ChangeSet
 	// Void is the void certificate of the previous height, or nil if that height is Parent's.
 	Void *protocol.VoidCertificate
 
@@ -27,10 +30,10 @@ type Instance struct {
 }
 
 // New returns the instance after parent, or after void if that is not nil.
-func New(environment *environment.Environment, parent *protocol.Certificate, void *protocol.VoidCertificate) *Instance {
+func New(environment *environment.Environment, parent *protocol.Header, changes *state.ChangeSet, void *protocol.VoidCertificate) *Instance {
 	i := &Instance{
-		Environment: environment, Loop: eventloop.NewScope(environment.Loop), Height: parent.Header.Height + 1,
-		Parent: parent, ParentHash: parent.Header.Hash(), Void: void, stageTimes: map[string]time.Time{},
+		Environment: environment, Loop: eventloop.NewScope(environment.Loop), Height: parent.Height + 1,
+		Parent: new(*parent), ParentHash: parent.Hash(), ParentChanges: changes, Void: void, stageTimes: map[string]time.Time{},
 	}
 	if void != nil {
 		i.Height = void.Height + 1
@@ -43,7 +46,12 @@ func New(environment *environment.Environment, parent *protocol.Certificate, voi
 func (i *Instance) IsOpen() bool { return !i.Loop.IsClosed() }
 
 // GetNumber returns the number of the instance's block.
-func (i *Instance) GetNumber() uint64 { return i.Parent.Header.Number + 1 }
+func (i *Instance) GetNumber() uint64 { return i.Parent.Number + 1 }
+
+// GetNamedNumber returns the number of the certificate that the instance's header names.
+func (i *Instance) GetNamedNumber() uint64 {
+	return i.GetNumber() - min(i.GetNumber(), i.Chain.GetDepth())
+}
 
 // MarkStage records that a stage of api.BlockTimings ends now, unless it has ended before.
 func (i *Instance) MarkStage(stage string) { i.MarkStageAt(stage, i.Loop.Now()) }

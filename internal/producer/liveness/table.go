@@ -1,4 +1,4 @@
-// Package liveness tracks which producers are running, from their heartbeats.
+// Package liveness tracks which producers are running and on time, from their heartbeats.
 package liveness
 
 import (
@@ -21,6 +21,12 @@ const (
 type Table struct {
 	*environment.Environment
 	peers []peerState
+	// proposalDelays holds the latest arguments of ObserveProposal, from which timeout is derived.
+	proposalDelays      []time.Duration
+	timeout, maxTimeout time.Duration
+	checkpoint          checkpoint
+	// skippedSince is the last uptime at which the other producers did not count this one as late.
+	skippedSince time.Duration
 }
 
 type peerState struct {
@@ -28,11 +34,13 @@ type peerState struct {
 	heartbeat      *wire.Heartbeat
 	lastHeard      time.Duration
 	isDisconnected bool
+	// lateUntil is the uptime until which the producer is skipped for being late.
+	lateUntil time.Duration
 }
 
-// NewTable returns a table without heartbeats.
-func NewTable(environment *environment.Environment) *Table {
-	return &Table{Environment: environment, peers: make([]peerState, len(environment.Chain.Producers))}
+// NewTable returns a table without heartbeats. maxTimeout bounds GetTimeout.
+func NewTable(environment *environment.Environment, maxTimeout time.Duration) *Table {
+	return &Table{Environment: environment, peers: make([]peerState, len(environment.Chain.Producers)), timeout: maxTimeout, maxTimeout: maxTimeout}
 }
 
 // HandleHeartbeat records a producer's heartbeat.
@@ -70,7 +78,7 @@ func (t *Table) IsSuspected(producer wire.Peer) bool {
 		return false
 	}
 	heartbeat := t.GetHeartbeat(producer)
-	return heartbeat == nil || !heartbeat.IsVoting
+	return heartbeat == nil || !heartbeat.IsVoting || t.Uptime < t.peers[producer].lateUntil
 }
 
 // ListSuspected returns the producers for which IsSuspected holds.

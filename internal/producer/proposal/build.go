@@ -23,15 +23,16 @@ const (
 // draft is the immutable input of one build.
 type draft struct {
 	timestampMS uint64
+	named       *protocol.Certificate
 	lists       []protocol.ListProposal
 	limit       int
 }
 
-// Build builds a block that resolves lists and has up to limit other transfers. If isCurrent still holds then, it
+// Build builds a block that resolves the lists of named and has up to limit other transfers. If isCurrent still holds then, it
 // sends the body and calls onBuilt. The other producers execute it while the signed proposal and the body are synced.
-func (s *Candidates) Build(lists []protocol.ListProposal, limit int, isCurrent func() bool, onBuilt func(protocol.Hash)) {
+func (s *Candidates) Build(named *protocol.Certificate, lists []protocol.ListProposal, limit int, isCurrent func() bool, onBuilt func(protocol.Hash)) {
 	startTime := s.Loop.Now()
-	input := &draft{timestampMS: max(uint64(max(0, startTime.UnixMilli())), s.Parent.Header.TimestampMS+1), lists: lists, limit: limit}
+	input := &draft{timestampMS: max(uint64(max(0, startTime.UnixMilli())), s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit}
 	s.Loop.Go(func() func() {
 		block, shortIDs, err := s.buildBlock(input)
 		return func() {
@@ -50,16 +51,16 @@ func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []b
 	listedEntries := mempool.NewEntries(s.Chain.ID, listed)
 	capacity := int(s.Chain.BucketCount)*s.Chain.BucketCapacity() - len(listed)
 	for _, limit := range []int{typicalCapacityFactor * capacity, capacity, 0} {
-		entries := s.Policy.SelectTransfers(s.Height, &s.Parent.Header, listedEntries, s.Pool.Select(s.Ledger.GetState().NewView(nil), s.GetNumber(), min(limit, input.limit), listed))
+		entries := s.Policy.SelectTransfers(s.Height, s.Parent, listedEntries, s.Pool.Select(s.getView(), s.GetNumber(), min(limit, input.limit), listed))
 		transfers, ids := splitEntries(entries)
 		var execution *state.Execution
 		execution, err = s.Policy.ExecuteBlock(BlockInput{
-			Block: state.Block{Number: s.Parent.Header.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Chain, transfers)},
-			Chain: s.Chain, State: s.Ledger.GetState(), Height: s.Height, Parent: &s.Parent.Header, IsOwn: true, Listed: listed,
+			Block: state.Block{Number: s.Parent.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Chain, transfers)},
+			Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent, IsOwn: true, Listed: listed,
 		})
 		if err == nil {
-			header := s.Chain.NewHeader(&s.Parent.Header, s.Parent, s.Height, input.timestampMS, execution.Descriptors)
-			body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Parent: s.Parent, Lists: input.lists, Transfers: transfers}
+			header := s.Chain.NewHeader(s.Parent, input.named, s.Height, input.timestampMS, execution.Descriptors)
+			body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Parent: input.named, Lists: input.lists, Transfers: transfers}
 			return ledger.NewBlock(body, ids, execution), encodeShortIDs(entries), nil
 		}
 		if errors.Is(err, state.ErrStale) {

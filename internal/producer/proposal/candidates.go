@@ -8,6 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/instance"
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
@@ -118,6 +119,20 @@ func (s *Candidates) GetValid(hash protocol.Hash) *Valid {
 	}
 	return nil
 }
+
+// GetValidatedSealed returns the sealed block if it has passed every check, and otherwise nil. A block that was rebuilt
+// from hosts lacks the certificate that it names, so it has not.
+func (s *Candidates) GetValidatedSealed() *Valid {
+	if s.sealed != nil {
+		if block := s.GetValid(s.sealed.Header.Hash()); block != nil && block.Body.Parent != nil {
+			return block
+		}
+	}
+	return nil
+}
+
+// getView returns the state after the parent. It is safe for concurrent use.
+func (s *Candidates) getView() state.View { return s.Ledger.GetState().NewView(s.ParentChanges) }
 
 // HasBody reports whether the block with hash is valid or being executed.
 func (s *Candidates) HasBody(hash protocol.Hash) bool {
@@ -253,5 +268,5 @@ func (s *Candidates) acceptCandidate(c *candidate, block *ledger.Block) {
 // acceptable, so that a producer with a slow clock keeps voting after a leader with a fast one.
 func (s *Candidates) isTimestampAcceptable(header *protocol.Header) bool {
 	limit := s.Loop.Now().Add(s.Chain.MaxClockDrift() / 2).UnixMilli()
-	return header.TimestampMS <= max(uint64(max(limit, 0)), s.Parent.Header.TimestampMS+1)
+	return header.TimestampMS <= max(uint64(max(limit, 0)), s.Parent.TimestampMS+1)
 }

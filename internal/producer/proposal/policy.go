@@ -34,7 +34,7 @@ type Policy interface {
 type BlockInput struct {
 	state.Block
 	Chain  *protocol.Chain
-	State  *state.State
+	State  state.View
 	Height uint64
 	Parent *protocol.Header
 	// IsOwn marks a block that this producer is building.

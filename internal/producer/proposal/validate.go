@@ -72,7 +72,7 @@ func (s *Candidates) checkOutline(v *validation) (err error) {
 		return fmt.Errorf("%w: descriptors", protocol.ErrUncommitted)
 	}
 	if message.Parent != nil {
-		if v.context, err = s.Chain.NewBlockContext(header, nil, message.Parent, message.Lists); err != nil {
+		if v.context, err = s.Chain.NewBlockContext(header, s.Parent, message.Parent, message.Lists); err != nil {
 			return err
 		}
 	} else if !v.isSealed || len(message.Lists) > 0 {
@@ -187,7 +187,7 @@ func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 	s.Write(func() error { return s.Ledger.Store.PutBody(v.body) }, s.Loop.Guard(finish))
 	s.Loop.Go(func() func() {
 		if v.context == nil {
-			block, err = s.Ledger.ExecuteSealed(v.body, v.ids)
+			block, err = ledger.ExecuteSealed(s.getView(), v.body, v.ids)
 		} else {
 			block, err = s.executeProposal(v, isParentVerified)
 		}
@@ -198,11 +198,11 @@ func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 // executeProposal makes every check that hosts will make, but for the timestamp. It reads only immutable fields of s.
 func (s *Candidates) executeProposal(v *validation, isParentVerified bool) (*ledger.Block, error) {
 	body, header := v.body, &v.body.Header
-	if header.ParentHash != s.ParentHash || header.TimestampMS <= s.Parent.Header.TimestampMS {
-		return nil, fmt.Errorf("%w: parent %s or timestamp %d does not follow number %d", protocol.ErrInvalid, header.ParentHash, header.TimestampMS, s.Parent.Header.Number)
+	if header.ParentHash != s.ParentHash || header.Height != s.Height {
+		return nil, fmt.Errorf("%w: parent %s or height %d is not the instance's", protocol.ErrInvalid, header.ParentHash, header.Height)
 	}
-	if err := protocol.CheckSuccession(header, body.Parent, s.Void); err != nil {
-		return nil, err
+	if header.TimestampMS <= s.Parent.TimestampMS || body.Parent.Header.Hash() != s.Chain.GetNamedBlockHash(s.Parent) {
+		return nil, fmt.Errorf("%w: timestamp %d or the named certificate does not follow number %d", protocol.ErrInvalid, header.TimestampMS, s.Parent.Number)
 	}
 	if !isParentVerified {
 		if err := s.Chain.VerifyCertificate(body.Parent); err != nil {
@@ -210,13 +210,13 @@ func (s *Candidates) executeProposal(v *validation, isParentVerified bool) (*led
 		}
 	}
 	execution, err := s.Policy.ExecuteBlock(BlockInput{
-		Block: ledger.NewStateBlock(body, v.ids), Chain: s.Chain, State: s.Ledger.GetState(), Height: s.Height, Parent: &s.Parent.Header,
+		Block: ledger.NewStateBlock(body, v.ids), Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent,
 		Listed: v.context.Listed, Unverified: v.unverified,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if s.Chain.NewHeader(&body.Parent.Header, body.Parent, s.Height, header.TimestampMS, execution.Descriptors) != *header {
+	if s.Chain.NewHeader(s.Parent, body.Parent, s.Height, header.TimestampMS, execution.Descriptors) != *header {
 		return nil, ledger.ErrNotReproduced
 	}
 	return ledger.NewBlock(body, v.ids, execution), nil

@@ -1,7 +1,7 @@
 // Package rejoin decides when a producer that has started may vote.
 //
-// Its log may be lost or old, so it may have forgotten votes at the height that the network is deciding. It votes on
-// nothing until it has found that height, and abstains at that height unless its disk is as new.
+// Its log may be lost or old, so it may have forgotten votes at the heights that the network is deciding. It votes on
+// nothing until it has found those heights, and abstains at them unless its disk is as new.
 package rejoin
 
 import (
@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// sealQueryDelay is how long after its due time a height at which this producer abstains counts as stalled.
+	// sealQueryDelay is how long after its due time an instance in which this producer abstains counts as stalled.
 	sealQueryDelay    = 750 * time.Millisecond
 	sealQueryInterval = 500 * time.Millisecond
 )
@@ -27,17 +27,17 @@ type Guard struct {
 	log      *agreement.Log
 	liveness *liveness.Table
 	backlog  *blocksync.Backlog
-	// trustedHeight is the last height at which the log counts as current, or 0 if it is lost.
-	// It is the height after the disk's, because a crash can precede the commit of a block that others finished.
+	// trustedHeight is the last height of the network at which the log counts as current, or 0 if it is lost.
+	// It is above the disk's, because a crash can precede the commit of blocks that others finished.
 	trustedHeight uint64
-	// isSynchronized reports that a quorum of producers was seen at no later height than nonVotingHeight.
-	isSynchronized  bool
-	nonVotingHeight uint64
-	isFinished      bool
-	query           *sealQuery
+	// isSynchronized reports that log.NonVotingHeight covers every forgotten vote.
+	isSynchronized, isFinished bool
+	query                      *sealQuery
+	// queryDelay is 0 once a stall has shown that the other producers need this one.
+	queryDelay time.Duration
 }
 
-// sealQuery collects the hosts that know no seal at a stalled height.
+// sealQuery collects the hosts that know no seal of a stalled instance.
 type sealQuery struct {
 	session      *agreement.Session
 	nonce        uint64
@@ -48,9 +48,9 @@ type sealQuery struct {
 
 // NewGuard returns the guard of a producer whose disk lacks the outcome of height.
 func NewGuard(environment *environment.Environment, log *agreement.Log, liveness *liveness.Table, backlog *blocksync.Backlog, height uint64) *Guard {
-	g := &Guard{Environment: environment, log: log, liveness: liveness, backlog: backlog}
+	g := &Guard{Environment: environment, log: log, liveness: liveness, backlog: backlog, queryDelay: sealQueryDelay}
 	if !log.IsLost() {
-		g.trustedHeight = height + 1
+		g.trustedHeight = height + g.Chain.GetDepth()
 	}
 	return g
 }
@@ -61,48 +61,61 @@ func (g *Guard) IsSynchronized() bool { return g.isSynchronized }
 // IsFinished reports whether this producer has passed every height at which it may have forgotten a vote.
 func (g *Guard) IsFinished() bool { return g.isFinished }
 
-// WillVote reports whether this producer votes at height once it hears from a quorum, so that its round is not skipped.
-func (g *Guard) WillVote(height uint64) bool { return g.isFinished || height <= g.trustedHeight }
+// WillVote reports whether this producer votes in session once it hears from a quorum, so that its round is not skipped.
+func (g *Guard) WillVote(session *agreement.Session) bool {
+	return g.isFinished || session.IsVoting() || !g.isSynchronized && session.Height <= g.trustedHeight
+}
 
 // HandleCatchUp runs after a block was fetched, which shows that the synchronized height was not the network's.
 func (g *Guard) HandleCatchUp() { g.isSynchronized = g.isFinished }
 
-// IsVotingAllowed reports whether this producer may sign at height, which is open.
-func (g *Guard) IsVotingAllowed(height uint64) bool {
-	if g.isSynchronized && height > g.nonVotingHeight {
-		g.isFinished, g.query = true, nil
-	}
-	return g.isFinished && height >= g.log.GetLastHeight() && g.backlog.IsEmpty()
-}
-
-// Advance takes the next step for the open session. It runs on each tick and heartbeat.
-func (g *Guard) Advance(session *agreement.Session) {
-	if g.isFinished || !g.backlog.IsEmpty() {
+// Advance activates the open sessions in which this producer may vote. sessions is ascending by height.
+// It runs when a session starts, and on each tick and heartbeat.
+func (g *Guard) Advance(sessions []*agreement.Session) {
+	base := sessions[0]
+	if !g.isSynchronized && !g.synchronize(base.Height) {
 		return
 	}
-	if !g.isSynchronized {
-		if 1+g.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.Height <= session.Height }) < g.Chain.ProducerQuorum() {
-			return
+	g.isFinished = base.Height > g.log.NonVotingHeight
+	for _, session := range sessions {
+		if session.Height > g.log.NonVotingHeight {
+			g.activate(session)
 		}
-		g.isSynchronized, g.nonVotingHeight = true, session.Height
-		if session.Height <= g.trustedHeight {
-			g.finish(session)
-		}
-		g.Logger.Info("synchronized with a quorum of producers", "height", session.Height, "is_voting", g.isFinished)
 	}
-	if !g.isFinished && !session.IsSealed() && g.Uptime >= session.DueUptime+sealQueryDelay {
-		g.querySeal(session)
+	if !g.isFinished && !base.IsVoting() && !base.IsSealed() && g.backlog.IsEmpty() && g.Uptime >= base.DueUptime+g.queryDelay {
+		g.querySeal(base)
+	}
+}
+
+// synchronize waits for a quorum that has synced no outcome from height on. A producer signs at a height only after
+// it has synced the outcome of the height one pipeline depth lower, so no height from height + depth on has a seal, and
+// no later one has a vote.
+func (g *Guard) synchronize(height uint64) bool {
+	isNotAhead := func(heartbeat *wire.Heartbeat) bool { return heartbeat.Height <= height }
+	if !g.backlog.IsEmpty() || 1+g.liveness.CountMatches(isNotAhead) < g.Chain.ProducerQuorum() {
+		return false
+	}
+	if g.isSynchronized = true; height > g.trustedHeight {
+		g.log.NonVotingHeight = max(g.log.NonVotingHeight, height+g.Chain.GetDepth())
+	}
+	g.Logger.Info("synchronized with a quorum of producers", "height", height, "is_voting", height > g.log.NonVotingHeight)
+	return true
+}
+
+func (g *Guard) activate(session *agreement.Session) {
+	if !session.IsVoting() && session.Height >= g.log.GetFirstHeight() && session.GetNumber() > g.backlog.GetHighestNumber() {
+		session.Activate()
 	}
 }
 
 // querySeal asks the hosts for a sealed header. If there is one, any producer can finish that block. If a pool
-// quorum knows none, no header of this height has a certificate, and this producer votes afresh.
+// quorum knows none, no header of this instance has a certificate, and this producer votes afresh.
 func (g *Guard) querySeal(session *agreement.Session) {
 	if g.query == nil || g.query.session != session {
 		g.query = &sealQuery{session: session, nonce: g.Random.Uint64(), hasAnswered: make([]bool, len(g.Hosts))}
 	}
 	if query := g.query; g.IsTimerDue(&query.nextSend, sealQueryInterval) {
-		g.Network.Send(&wire.SealQuery{Nonce: query.nonce}, g.FilterHosts(func(host int) bool { return !query.hasAnswered[host] })...)
+		g.Network.Send(&wire.SealQuery{Nonce: query.nonce, Instance: session.ID}, g.FilterHosts(func(host int) bool { return !query.hasAnswered[host] })...)
 	}
 }
 
@@ -118,17 +131,10 @@ func (g *Guard) HandleSealAnswer(sender wire.Peer, answer *wire.SealAnswer) *pro
 	}
 	query.hasAnswered[host] = true
 	query.checkerCount += int(g.Chain.Hosts[host].CheckerCount)
-	if query.checkerCount >= g.Chain.PoolQuorum() && !session.IsSealed() && g.backlog.IsEmpty() && session.Height >= g.log.GetLastHeight() {
+	if query.checkerCount >= g.Chain.PoolQuorum() && !session.IsSealed() {
 		g.Logger.Warn("ordering is stalled and the hosts know no seal, so this producer votes afresh", "height", session.Height)
-		g.finish(session)
+		g.query, g.queryDelay = nil, 0
+		g.activate(session)
 	}
 	return nil
-}
-
-// finish starts to vote in the middle of session.
-func (g *Guard) finish(session *agreement.Session) {
-	g.isSynchronized, g.isFinished, g.query = true, true, nil
-	if g.IsVotingAllowed(session.Height) {
-		session.Activate()
-	}
 }

@@ -5,16 +5,24 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/producer/instance"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// sealShare is a producer's first share at a height.
+// sealShare is a producer's share of one header.
 type sealShare struct {
 	protocol.SealShare
 	headerHash            protocol.Hash
 	isVerified, isInvalid bool
+}
+
+// maxSharesPerProducer covers the header of a precommit in round 0, and the decided header.
+const maxSharesPerProducer = 2
+
+// ownShare leaves once it is both signed and released.
+type ownShare struct {
+	message              wire.SealShare
+	isSigned, isReleased bool
 }
 
 // Options holds what the Sealer of every instance shares.
@@ -30,17 +38,18 @@ type Options struct {
 type Sealer struct {
 	*instance.Instance
 	*Options
-	onSeal     func(protocol.Hash, protocol.Signature)
-	byProducer []*sealShare
-	// own is this producer's share once it is sent.
-	own *wire.SealShare
+	onSeal func(protocol.Hash, protocol.Signature)
+	shares []*sealShare
+	// own holds this producer's shares by header hash, and sent the latest one that has left.
+	own  map[protocol.Hash]*ownShare
+	sent *wire.SealShare
 	// isBusy is set while shares are being combined, and once no more need to be.
 	isBusy bool
 }
 
 // New returns a Sealer that calls onSeal once, with a header hash and its verified seal.
 func New(instance *instance.Instance, options *Options, onSeal func(protocol.Hash, protocol.Signature)) *Sealer {
-	return &Sealer{Instance: instance, Options: options, onSeal: onSeal, byProducer: make([]*sealShare, len(instance.Chain.Producers))}
+	return &Sealer{Instance: instance, Options: options, onSeal: onSeal, own: map[protocol.Hash]*ownShare{}}
 }
 
 // Stop ends the combining, because the seal is known.
@@ -48,37 +57,65 @@ func (s *Sealer) Stop() { s.isBusy = true }
 
 // Resend repeats this producer's share, if it has released one.
 func (s *Sealer) Resend(producers ...wire.Peer) {
-	if s.own != nil {
-		s.Network.Send(s.own, producers...)
+	if s.sent != nil {
+		s.Network.Send(s.sent, producers...)
 	}
 }
 
-// PrepareShare starts to sign this producer's share of the header with hash. The share leaves after release is called.
-func (s *Sealer) PrepareShare(hash protocol.Hash) (release func()) {
-	share := &wire.SealShare{Height: s.Height, HeaderHash: hash}
-	send := eventloop.NewJoin(2, func() {
-		s.own = share
-		s.Network.Send(share, s.Producers...)
-		s.HandleShare(s.Self, share)
-	})
+// PrepareShare starts to sign this producer's share of the header with hash, unless it has before. It sends nothing.
+func (s *Sealer) PrepareShare(hash protocol.Hash) {
+	if s.own[hash] != nil {
+		return
+	}
+	share := &ownShare{message: wire.SealShare{Height: s.Height, ParentHash: s.ID.ParentHash, HeaderHash: hash}}
+	s.own[hash] = share
 	s.Loop.Go(func() func() {
-		share.Signature = s.SealKey.Sign(s.Chain.BuildSealMessage(hash))
-		return send
+		share.message.Signature = s.SealKey.Sign(s.Chain.BuildSealMessage(hash))
+		return func() {
+			share.isSigned = true
+			s.sendIfReady(share)
+		}
 	})
-	return send
+}
+
+// IsReleased reports whether ReleaseShare was called with hash.
+func (s *Sealer) IsReleased(hash protocol.Hash) bool {
+	return s.own[hash] != nil && s.own[hash].isReleased
+}
+
+// ReleaseShare sends this producer's share of the header with hash, once.
+func (s *Sealer) ReleaseShare(hash protocol.Hash) {
+	if s.PrepareShare(hash); !s.IsReleased(hash) {
+		s.own[hash].isReleased = true
+		s.sendIfReady(s.own[hash])
+	}
+}
+
+func (s *Sealer) sendIfReady(share *ownShare) {
+	if share.isSigned && share.isReleased {
+		s.sent = &share.message
+		s.Network.Send(s.sent, s.Producers...)
+		s.HandleShare(s.Self, s.sent)
+	}
 }
 
 // HandleShare takes a producer's unverified share.
 func (s *Sealer) HandleShare(producer wire.Peer, share *wire.SealShare) {
-	if shares := s.byProducer; shares[producer] == nil {
-		shares[producer] = &sealShare{SealShare: protocol.SealShare{Producer: int(producer), Signature: share.Signature}, headerHash: share.HeaderHash}
-		s.combineShares()
+	count := 0
+	for _, known := range s.shares {
+		if known.Producer == int(producer) {
+			if count++; count == maxSharesPerProducer || known.headerHash == share.HeaderHash {
+				return
+			}
+		}
 	}
+	s.shares = append(s.shares, &sealShare{SealShare: protocol.SealShare{Producer: int(producer), Signature: share.Signature}, headerHash: share.HeaderHash})
+	s.combineShares()
 }
 
 // selectShares returns a quorum of shares of one header, or nil. Shares of producers that have sent a bad one come last.
 func (s *Sealer) selectShares() []*sealShare {
-	usable := slices.DeleteFunc(slices.Clone(s.byProducer), func(share *sealShare) bool { return share == nil || share.isInvalid })
+	usable := slices.DeleteFunc(slices.Clone(s.shares), func(share *sealShare) bool { return share.isInvalid })
 	for _, first := range usable {
 		var trusted, suspect []*sealShare
 		for _, share := range usable {

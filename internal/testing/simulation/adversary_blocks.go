@@ -174,7 +174,7 @@ func (a *adversary) seal(target *position, parent *protocol.Certificate, skipCou
 	a.countIf(forgery.Name != "" && (forgery.Kind != protocol.FraudListed || len(listed) > 0), getForgeryCounter(forgery.Name))
 	accounts, err := state.Build(number-1, target.parent.accounts.ListLeaves())
 	assertSuccess(err)
-	input := proposal.BlockInput{Chain: a.chain, State: accounts, Height: height, Parent: &parent.Header}
+	input := proposal.BlockInput{Chain: a.chain, State: accounts.NewView(nil), Height: height, Parent: &parent.Header}
 	for _, entry := range slices.Concat(forgery.EditSelection(a.chain, a.newEntries(listed), a.newEntries(a.selectPending(target.parent, listed)))) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}

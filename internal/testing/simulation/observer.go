@@ -50,7 +50,9 @@ type block struct {
 	// shareSigners, and precommitSigners by round, are sets of producer indexes.
 	shareSigners     uint64
 	precommitSigners map[int32]uint64
-	isFromLaterRound bool
+	// firstPrevoteSigners has a bit for each producer that prevoted the header in round 0.
+	firstPrevoteSigners uint64
+	isFromLaterRound    bool
 
 	// certificates holds one certificate for each list set that allows one.
 	certificates []*protocol.Certificate

@@ -45,14 +45,9 @@ var plantedBugs = []plantedBug{
 		"poolSigners, err := certificate.Signers.checkQuorum(int(c.CheckerCount))",
 		"poolSigners, err := certificate.Signers.Indexes(), error(nil)",
 	}}},
-	{"seal_share_with_precommit", []Promise{PromiseSingleSeal}, []patch{{
+	{"seal_share_with_every_precommit", []Promise{PromiseSingleSeal}, []patch{{
 		"internal/producer/agreement/session.go",
-		"\t\t\ts.signAndSend(action)\n",
-		`s.signAndSend(action)
-		if hash := protocol.Hash(action.Message.Value); action.Message.Step == ordering.Precommit && hash != (protocol.Hash{}) {
-			s.Network.Send(&wire.SealShare{Height: s.Height, HeaderHash: hash, Signature: s.sealer.SealKey.Sign(s.Chain.BuildSealMessage(hash))}, s.Producers...)
-		}
-		`,
+		" && send.Message.Round == 0 &&", " &&",
 	}}},
 	{"list_released_when_author_equivocates", []Promise{PromiseInclusion}, []patch{{
 		"internal/checker/inclusion/member.go", "\tm.OnProposal(proposal)\n",

@@ -49,6 +49,8 @@ func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
 	for _, message := range batch.Messages {
 		if b := o.blocks[message.HeaderHash]; b != nil && ordering.Step(message.Step) == ordering.Precommit {
 			b.precommitSigners[message.Round] |= 1 << message.Signer
+		} else if b != nil && ordering.Step(message.Step) == ordering.Prevote && message.Round == 0 {
+			b.firstPrevoteSigners |= 1 << message.Signer
 		}
 		position := orderingPosition{signerHeight{wire.Peer(message.Signer), batch.Height}, message.Round, message.Step}
 		earlier, exists := o.orderingRecords[position]
@@ -63,16 +65,17 @@ func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
 	}
 }
 
-// observeSealShare checks that a share follows a decision. The signer's own precommit may be only in its log.
+// observeSealShare checks that a share follows a decision or a prevote quorum of round 0. The signer's own vote may be
+// only in its log.
 func (o *observer) observeSealShare(signer *node, b *block) {
-	isDecided := false
+	isDecided := bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) >= o.chain.ProducerQuorum()
 	for round, signers := range b.precommitSigners {
 		if bits.OnesCount64(signers|1<<signer.peer) >= o.chain.ProducerQuorum() {
 			isDecided, b.isFromLaterRound = true, b.isFromLaterRound || round > 0
 		}
 	}
 	if !isDecided {
-		o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s at height %d before a quorum precommitted it", signer.name, b.hash, b.getHeader().Height)
+		o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s at height %d before a quorum precommitted it, or prevoted it in round 0", signer.name, b.hash, b.getHeader().Height)
 	}
 	o.countIf(b.isFromLaterRound, counterLaterRound)
 	b.shareSigners |= 1 << signer.peer

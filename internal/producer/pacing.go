@@ -10,18 +10,13 @@ import (
 // trusted for pacing. It covers a one-way delay, which would otherwise be added to every interval.
 const maxPropagationDelay = 100 * time.Millisecond
 
-// pacer decides when the next block is due. It uses only this producer's clock.
-type pacer struct {
-	// startTime is when the leader started to build the previous block, or zero if this producer did not see that.
-	startTime time.Time
-}
-
-// getDueDelay returns the time until the block of next is due. It never exceeds interval, whatever the clocks do.
-func (p pacer) getDueDelay(next *instance.Instance, interval time.Duration) time.Duration {
+// getDueDelay returns the time until the block of next is due. startTime is when the leader started to build the
+// parent, or zero if this producer did not see that. The result never exceeds interval, whatever the clocks do.
+func getDueDelay(next *instance.Instance, startTime time.Time, interval time.Duration) time.Duration {
 	if next.Void != nil {
 		return 0
 	}
-	startTime, timestamp := p.startTime, time.UnixMilli(int64(next.Parent.Header.TimestampMS))
+	timestamp := time.UnixMilli(int64(next.Parent.TimestampMS))
 	if lag := startTime.Sub(timestamp); startTime.IsZero() || lag >= 0 && lag <= min(maxPropagationDelay, interval/10)+time.Millisecond {
 		startTime = timestamp
 	}

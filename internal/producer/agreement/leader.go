@@ -1,0 +1,33 @@
+package agreement
+
+import (
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// requestInputs fetches what this producer would need to build a block: the certificate to name, and its lists.
+func (s *Session) requestInputs() {
+	if named := s.options.GetCertificate(s.GetNamedNumber()); named != nil {
+		s.options.Lists.RequestMissing(named.ListSet)
+	} else {
+		s.Network.Send(&wire.FinalRequest{Number: s.GetNamedNumber()}, s.Producers...)
+	}
+}
+
+// BuildIfReady answers the pending Build action once the block is due and its inputs are known.
+func (s *Session) BuildIfReady() {
+	round, named := s.buildRound, s.options.GetCertificate(s.GetNamedNumber())
+	if round != s.GetRound() || s.decision != nil || s.isSealed || named == nil || !s.IsOpen() {
+		return
+	}
+	s.options.OnLead(named)
+	lists, missing := s.options.Lists.FindLists(named.ListSet)
+	if s.Loop.Elapsed() < s.dueTime || len(missing) > 0 {
+		return
+	}
+	s.buildRound = ordering.NoRound
+	s.Blocks.Build(named, lists, s.options.Admission.GetBlockLimit(), func() bool { return round == s.GetRound() }, func(hash protocol.Hash) {
+		s.executeActions(s.machine.ProposeValue(round, hash))
+	})
+}

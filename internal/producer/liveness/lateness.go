@@ -1,0 +1,82 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+const (
+	// A proposal is late after timeoutFactor times the median of the last sampleCount proposals, which a minority of
+	// leaders cannot move. It is never late within minTimeout, or within 1/timeoutFactor block intervals.
+	timeoutFactor = 4
+	sampleCount   = 15
+	minTimeout    = 50 * time.Millisecond
+	// A producer is skipped for penaltyFactor times as long as it was late, but for at most maxPenalty after it last was.
+	penaltyFactor = 4
+	maxPenalty    = 3 * time.Second
+	// minSkippedTime is how long the other producers skip this one before it reports that it is too slow.
+	minSkippedTime = 2 * maxPenalty
+)
+
+// checkpoint is a height that a quorum of producers had reached at an uptime.
+type checkpoint struct {
+	height uint64
+	uptime time.Duration
+}
+
+// ObserveProposal records the time from a block being due to this producer having validated it.
+func (t *Table) ObserveProposal(delay time.Duration) {
+	t.proposalDelays = append(t.proposalDelays[max(0, len(t.proposalDelays)+1-sampleCount):], delay)
+	median := slices.Sorted(slices.Values(t.proposalDelays))[len(t.proposalDelays)/2]
+	t.timeout = min(max(timeoutFactor*median, minTimeout, t.Chain.BlockInterval()/timeoutFactor), t.maxTimeout)
+}
+
+// GetTimeout returns the time after which the proposal of a small block is late.
+func (t *Table) GetTimeout() time.Duration { return t.timeout }
+
+// Tick penalizes each producer that has not reached a height one timeout after a quorum had. Such a producer would
+// start its own round late. Only its own heartbeats count against it, so no other producer can get it skipped.
+// height is this producer's, and allowance extends the timeout for large blocks.
+func (t *Table) Tick(height uint64, allowance time.Duration) {
+	isSkipping := func(heartbeat *wire.Heartbeat) bool { return heartbeat.LateProducers>>t.Self&1 == 1 }
+	if t.CountMatches(isSkipping) <= t.GetFaultLimit() {
+		t.skippedSince = t.Uptime
+	}
+	age := t.Uptime - t.checkpoint.uptime
+	if age < t.timeout+allowance {
+		return
+	}
+	heights := []uint64{height}
+	for _, producer := range t.Producers {
+		if heartbeat := t.GetHeartbeat(producer); heartbeat != nil {
+			if heights = append(heights, min(heartbeat.Height, height)); heartbeat.IsVoting && heartbeat.Height < t.checkpoint.height {
+				t.Penalize(producer, penaltyFactor*age)
+			}
+		}
+	}
+	if slices.Sort(heights); len(heights) >= t.Chain.ProducerQuorum() {
+		t.checkpoint.height = heights[len(heights)-t.Chain.ProducerQuorum()]
+	}
+	t.checkpoint.uptime = t.Uptime
+}
+
+// Penalize extends the time for which producer is skipped by duration, within the limit.
+func (t *Table) Penalize(producer wire.Peer, duration time.Duration) {
+	peer := &t.peers[producer]
+	peer.lateUntil = min(max(peer.lateUntil, t.Uptime)+duration, t.Uptime+maxPenalty)
+}
+
+// GetLateProducers returns wire.Heartbeat.LateProducers.
+func (t *Table) GetLateProducers() (producers uint64) {
+	for _, producer := range t.Producers {
+		if t.Uptime < t.peers[producer].lateUntil {
+			producers |= 1 << producer
+		}
+	}
+	return producers
+}
+
+// IsTooSlow reports whether more producers than can be faulty have skipped this one as late for minSkippedTime.
+func (t *Table) IsTooSlow() bool { return t.Uptime-t.skippedSince >= minSkippedTime }
