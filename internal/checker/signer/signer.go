@@ -18,7 +18,8 @@ import (
 )
 
 // compactionSize is the count of appended bytes after which the log is rewritten as one entry.
-const compactionSize = 1 << 20
+// It is lower for most hosts, so that they do not all do so in one block.
+const compactionSize = 768 << 10
 
 // ErrRefused is wrapped by the error of every request that the signing rules forbid.
 var ErrRefused = errors.New("signing refused")
@@ -162,7 +163,7 @@ func (s *Signer) AfterSync(callback func()) {
 // startWrite writes the queued changes with one sync. A compaction that is due starts right after the previous
 // write, so it usually has no waiter.
 func (s *Signer) startWrite() {
-	needsCompaction := s.appendedSize > compactionSize
+	needsCompaction := s.appendedSize > compactionSize-s.options.Host%64<<12
 	if s.inFlight != nil || s.isStopped || len(s.queued.entries) == 0 && !needsCompaction {
 		return
 	}

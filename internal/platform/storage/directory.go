@@ -90,7 +90,7 @@ func (d *Directory) OpenFile(name string, size int64) (File, error) {
 	if err := errors.Join(err, file.Truncate(size)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return dataFile{file}, nil
 }
 
 // OpenReader implements FileSystem.

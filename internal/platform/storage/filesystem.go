@@ -28,7 +28,7 @@ type Reader interface {
 // File is a file that is open for appending.
 type File interface {
 	Write(data []byte) (int, error)
-	// WriteAt overwrites synced bytes within one sector. A crash before the next Sync keeps all of data or none.
+	// WriteAt writes at offset. A crash before the next Sync tears data only if it is not within one sector.
 	WriteAt(data []byte, offset int64) (int, error)
 	// Sync makes the file's content and size durable.
 	Sync() error

@@ -10,16 +10,20 @@ import (
 // ErrCorrupt means that a log is damaged in a part that was synced, which a crash cannot cause.
 var ErrCorrupt = errors.New("log is corrupt")
 
+// maxSpareSize bounds the space that is reserved at once. It exceeds the size at which the users of a log replace it.
+const maxSpareSize = 896 << 10
+
 // FileLog implements Log on a FileSystem.
 type FileLog struct {
 	fileSystem FileSystem
 	name       string
 
-	mutex   sync.Mutex // Held across write and sync, so that only the last frame can be torn.
-	file    File
-	marker  frameMarker
-	size    int
-	failure error
+	mutex  sync.Mutex // Held across write and sync, so that only the last frame can be torn.
+	file   File
+	marker frameMarker
+	// size is the end of the last frame, and reservedSize that of the file.
+	size, reservedSize int
+	failure            error
 }
 
 // CreateLog durably creates the log name with the records. The error wraps fs.ErrExist if the log exists.
@@ -45,34 +49,42 @@ func OpenLog(fileSystem FileSystem, name string) (*FileLog, [][]byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("open log %s: %w", name, err)
 	}
-	marker, records, validSize, err := decodeLog(content)
+	records, err := decodeLog(content)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open log %s: %w", name, err)
 	}
-	log := &FileLog{fileSystem: fileSystem, name: name, marker: marker, size: validSize}
-	if isLogVersion1(content) {
-		if err := log.Replace(records...); err != nil {
-			return nil, nil, err
-		}
-		return log, records, nil
-	}
-	if log.file, err = fileSystem.OpenFile(name, int64(validSize)); err != nil {
-		return nil, nil, fmt.Errorf("open log %s: %w", name, err)
-	}
 	// A process that was killed before its sync leaves readable records that a power loss would still remove.
-	if err := errors.Join(log.appendAndSync(nil), fileSystem.SyncDirectory()); err != nil {
-		return nil, nil, fmt.Errorf("sync log %s: %w", name, errors.Join(err, log.file.Close()))
+	log := &FileLog{fileSystem: fileSystem, name: name}
+	if err := log.Replace(records...); err != nil {
+		return nil, nil, err
 	}
 	return log, records, nil
 }
 
-func (l *FileLog) appendAndSync(frame []byte) error {
-	if err := writeAndSync(l.file, frame); err != nil {
+func (l *FileLog) getSpareSize() int { return min(3*l.size, maxSpareSize) }
+
+// writeAndSync writes data at offset, and records the new sizes in the header once it is durable.
+func (l *FileLog) writeAndSync(data []byte, offset, size, reservedSize int) error {
+	if _, err := l.file.WriteAt(data, int64(offset)); err != nil {
 		return err
 	}
-	l.size += len(frame)
-	_, err := l.file.WriteAt(encodeSyncedSize(l.size), int64(syncedSizeOffset))
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	l.size, l.reservedSize = size, reservedSize
+	_, err := l.file.WriteAt(encodeSizes(size, reservedSize), int64(syncedSizeOffset))
 	return err
+}
+
+func (l *FileLog) appendAndSync(frame []byte) error {
+	if l.size+len(frame)+len(logTrailer) > l.reservedSize {
+		// The header must name the new trailer before a frame overwrites the old one.
+		space := encodeReservedSpace(len(frame) + l.getSpareSize())
+		if err := errors.Join(l.writeAndSync(space, l.reservedSize, l.size, l.reservedSize+len(space)), l.file.Sync()); err != nil {
+			return err
+		}
+	}
+	return l.writeAndSync(frame, l.size, l.size+len(frame), l.reservedSize)
 }
 
 // Append implements Log. A crash keeps all the records of one call or none.
@@ -95,7 +107,7 @@ func (l *FileLog) Replace(records ...[]byte) error {
 	if l.failure != nil {
 		return l.failure
 	}
-	marker, content := encodeLog(records)
+	marker, content, size := encodeLog(records, l.getSpareSize())
 	file, err := replaceFile(l.fileSystem, l.name, content)
 	if err != nil {
 		l.failure = fmt.Errorf("replace log %s: %w", l.name, err)
@@ -104,7 +116,7 @@ func (l *FileLog) Replace(records ...[]byte) error {
 	if l.file != nil {
 		_ = l.file.Close() // The file is unlinked, so its content no longer matters.
 	}
-	l.file, l.marker, l.size = file, marker, len(content)
+	l.file, l.marker, l.size, l.reservedSize = file, marker, size, len(content)
 	return nil
 }
 

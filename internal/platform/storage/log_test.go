@@ -58,23 +58,22 @@ func TestCrashAtAnyOperationKeepsAcknowledgedRecords(t *testing.T) {
 
 func TestTornTailIsRemovedAndEarlierDamageIsAnError(t *testing.T) {
 	expected := [][]byte{[]byte("first"), []byte("second")}
-	marker, content := encodeLog(expected[:1])
-	content = appendFrame(content, marker, expected[1:])
-	syncedSize := len(content)
-	content = appendFrame(content, marker, [][]byte{[]byte("third")})
-	for offset := range content {
+	marker, content, size := encodeLog(expected[:1], 99)
+	syncedSize := len(appendFrame(content[:size], marker, expected[1:]))
+	beforeTear := bytes.Clone(content)
+	for offset := range appendFrame(content[:syncedSize], marker, [][]byte{[]byte("third")}) {
 		damaged := bytes.Clone(content)
 		damaged[offset] ^= 1
 		if offset < syncedSize {
-			if _, _, _, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrFormat) {
+			if _, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrFormat) {
 				t.Fatalf("damage at offset %d: error = %v", offset, err)
 			}
 			continue
 		}
-		for _, torn := range [][]byte{damaged, content[:offset], append(bytes.Clone(content[:offset]), make([]byte, 99)...)} {
-			_, records, size, err := decodeLog(torn)
-			if err != nil || size != syncedSize || !areRecordsEqual(records, expected) {
-				t.Fatalf("tear at offset %d: records = %q, size = %d, error = %v", offset, records, size, err)
+		for _, torn := range [][]byte{damaged, slices.Concat(content[:offset], beforeTear[offset:])} {
+			records, err := decodeLog(torn)
+			if err != nil || !areRecordsEqual(records, expected) {
+				t.Fatalf("tear at offset %d: records = %q, error = %v", offset, records, err)
 			}
 		}
 	}
@@ -97,8 +96,14 @@ func TestDamageToAnyAcknowledgedFrameIsCorruption(t *testing.T) {
 	for offset := range content {
 		flipped := bytes.Clone(content)
 		flipped[offset] ^= 3 // also turns version 2 into 1
-		for _, damaged := range append(listDamagedTails(content, offset), flipped) {
-			if _, records, _, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) {
+		versions := listDamagedTails(content, offset)
+		if isUnused := offset >= log.size && offset < len(content)-len(logTrailer); !isUnused {
+			versions = append(versions, flipped)
+		} else if records, err := decodeLog(flipped); err != nil || len(records) != 2 {
+			t.Fatalf("damage to reserved space at offset %d: records = %q, error = %v", offset, records, err)
+		}
+		for _, damaged := range versions {
+			if records, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("damage at offset %d: records = %q, error = %v", offset, records, err)
 			}
 		}
@@ -111,7 +116,7 @@ func TestVersion1LogIsMigratedUnlessDamageExceedsItsLastFrame(t *testing.T) {
 	syncedSize := len(content)
 	content = appendFrame(content, marker, [][]byte{[]byte("torn")})
 	for offset := range syncedSize {
-		if _, _, _, err := decodeLog(listDamagedTails(content, offset)[0]); !errors.Is(err, ErrCorrupt) {
+		if _, err := decodeLog(listDamagedTails(content, offset)[0]); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("zeros from offset %d: error = %v", offset, err)
 		}
 	}
@@ -183,15 +188,16 @@ func TestDirectoryRefusesSecondOpenAndOtherRole(t *testing.T) {
 }
 
 func FuzzDecodeLog(f *testing.F) {
-	marker, content := encodeLog([][]byte{{1, 2}, nil})
-	f.Add(appendFrame(content, marker, [][]byte{{3}}))
+	marker, content, size := encodeLog([][]byte{{1, 2}, nil}, 99)
+	f.Add(appendFrame(content[:size], marker, [][]byte{{3}})[:len(content)])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		_, records, size, err := decodeLog(content)
+		records, err := decodeLog(content)
 		if err != nil {
 			return
 		}
-		if _, again, _, err := decodeLog(content[:size]); err != nil || !areRecordsEqual(records, again) {
-			t.Fatalf("the truncated log has records %x and error %v, expected %x", again, err, records)
+		_, replaced, _ := encodeLog(records, 0)
+		if again, err := decodeLog(replaced); err != nil || !areRecordsEqual(records, again) {
+			t.Fatalf("the replaced log has records %x and error %v, expected %x", again, err, records)
 		}
 	})
 }

@@ -9,9 +9,9 @@ import (
 	"slices"
 )
 
-// A log file is a header, one frame written by Replace, and one frame per Append:
+// A log file is a header, one frame written by Replace, one frame per Append, and reserved space:
 //
-//	header = logMagic | version (1) | synced size (8) | CRC-32C of the synced size (4)
+//	header = logMagic | version (1) | synced size (8) | reserved size (8) | CRC-32C of both sizes (4)
 //	frame  = marker (8) | CRC-32C of the other fields (4) | body size (8) | body
 //	body   = { record size (8) | record }
 //
@@ -20,12 +20,16 @@ import (
 // A missing or invalid frame is corrupt if it starts below the synced size or another marker follows, and is
 // otherwise torn. The marker is random per file, so that record content cannot imitate it.
 //
+// Reserved space is zeros and then logTrailer, which ends at the reserved size. Frames overwrite it, so that their
+// sync writes no file system metadata (journal/pipeline.md).
+//
 // The header of version 1 ends after the version.
 const (
 	logMagic         = "bucketchain log\n"
+	logTrailer       = "end of log\n"
 	logVersion       = 2
 	syncedSizeOffset = len(logMagic) + 1
-	logHeaderSize    = syncedSizeOffset + 8 + 4
+	logHeaderSize    = syncedSizeOffset + 16 + 4
 	markerSize       = 8
 	checksumEnd      = markerSize + 4
 	frameHeaderSize  = checksumEnd + 8
@@ -39,16 +43,23 @@ func computeChecksum(frame []byte) uint32 {
 	return crc32.Update(crc32.Checksum(frame[:markerSize], checksumTable), checksumTable, frame[checksumEnd:])
 }
 
-func encodeLog(records [][]byte) (marker frameMarker, content []byte) {
+// encodeLog returns a log with spareSize bytes of reserved space, and the size of the part before that.
+func encodeLog(records [][]byte, spareSize int) (marker frameMarker, content []byte, size int) {
 	_, _ = rand.Read(marker[:]) // Read never fails.
 	content = appendFrame(make([]byte, logHeaderSize), marker, records)
-	copy(content, slices.Concat([]byte(logMagic), []byte{logVersion}, encodeSyncedSize(len(content))))
-	return marker, content
+	size = len(content)
+	content = append(content, encodeReservedSpace(spareSize)...)
+	copy(content, slices.Concat([]byte(logMagic), []byte{logVersion}, encodeSizes(size, len(content))))
+	return marker, content, size
 }
 
-func encodeSyncedSize(size int) []byte {
-	field := binary.BigEndian.AppendUint64(nil, uint64(size))
-	return binary.BigEndian.AppendUint32(field, crc32.Checksum(field, checksumTable))
+func encodeReservedSpace(spareSize int) []byte {
+	return append(make([]byte, spareSize, spareSize+len(logTrailer)), logTrailer...)
+}
+
+func encodeSizes(syncedSize, reservedSize int) []byte {
+	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(syncedSize)), uint64(reservedSize))
+	return binary.BigEndian.AppendUint32(fields, crc32.Checksum(fields, checksumTable))
 }
 
 // decodeLogHeader returns the offset of the first frame and a size up to which frames cannot be torn.
@@ -63,8 +74,12 @@ func decodeLogHeader(content []byte) (firstOffset, syncedSize int, err error) {
 		return 0, 0, fmt.Errorf("%w: log version %d, expected at most %d", ErrFormat, version, logVersion)
 	}
 	syncedSize = int(binary.BigEndian.Uint64(content[syncedSizeOffset:]))
-	if !bytes.HasPrefix(content[syncedSizeOffset:], encodeSyncedSize(syncedSize)) {
+	reservedSize := int(binary.BigEndian.Uint64(content[syncedSizeOffset+8:]))
+	if !bytes.HasPrefix(content[syncedSizeOffset:], encodeSizes(syncedSize, reservedSize)) {
 		return 0, 0, fmt.Errorf("%w: invalid checksum of the synced size", ErrCorrupt)
+	}
+	if reservedSize < 0 || reservedSize > len(content) || !bytes.HasSuffix(content[:reservedSize], []byte(logTrailer)) {
+		return 0, 0, fmt.Errorf("%w: missing trailer before offset %d", ErrCorrupt, reservedSize)
 	}
 	return logHeaderSize, syncedSize, nil
 }
@@ -86,13 +101,13 @@ func appendFrame(buffer []byte, marker frameMarker, records [][]byte) []byte {
 	return buffer
 }
 
-// decodeLog returns the records, which alias content, and the size of content without a torn last frame.
-func decodeLog(content []byte) (marker frameMarker, records [][]byte, validSize int, err error) {
+// decodeLog returns the records, which alias content, without those of a torn last frame.
+func decodeLog(content []byte) (records [][]byte, err error) {
 	offset, syncedSize, err := decodeLogHeader(content)
 	if err != nil {
-		return marker, nil, 0, err
+		return nil, err
 	}
-	marker = frameMarker(content[offset:])
+	marker := frameMarker(content[offset:])
 	for {
 		frameRecords, frameSize := decodeFrame(content[offset:], marker)
 		if frameSize == 0 {
@@ -101,9 +116,9 @@ func decodeLog(content []byte) (marker frameMarker, records [][]byte, validSize 
 		records, offset = append(records, frameRecords...), offset+frameSize
 	}
 	if tail := content[offset:]; offset < syncedSize || bytes.LastIndex(tail, marker[:]) > 0 || isLogVersion1(content) && !isWithinOneFrame(tail, marker) {
-		return marker, nil, 0, fmt.Errorf("%w: missing or invalid frame at offset %d of %d", ErrCorrupt, offset, max(syncedSize, len(content)))
+		return nil, fmt.Errorf("%w: missing or invalid frame at offset %d of %d", ErrCorrupt, offset, max(syncedSize, len(content)))
 	}
-	return marker, records, offset, nil
+	return records, nil
 }
 
 // isWithinOneFrame reports whether tail is too short for a frame, or starts with a frame header that covers all of it.

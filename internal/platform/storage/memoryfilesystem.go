@@ -24,11 +24,25 @@ type MemoryFileSystem struct {
 }
 
 type memoryFile struct {
-	owner      *MemoryFileSystem
-	content    []byte
-	syncedSize int
-	// syncedPrefix holds the start of the file as of the last sync, as far as WriteAt has changed it since.
-	syncedPrefix []byte
+	owner *MemoryFileSystem
+	// content is synced with the unsynced writes applied.
+	content, synced []byte
+	unsynced        []memoryWrite
+}
+
+type memoryWrite struct {
+	offset int
+	data   []byte
+}
+
+func (w memoryWrite) apply(content []byte) []byte {
+	content = append(content, make([]byte, max(0, w.offset+len(w.data)-len(content)))...)
+	copy(content[w.offset:], w.data)
+	return content
+}
+
+func (m *MemoryFileSystem) newSyncedFile(content []byte) *memoryFile {
+	return &memoryFile{owner: m, content: bytes.Clone(content), synced: bytes.Clone(content)}
 }
 
 // faultInjector fails every operation after a set number have succeeded.
@@ -57,8 +71,8 @@ func (m *MemoryFileSystem) FailAfter(operationCount int) {
 	m.faults = faultInjector{isEnabled: true, remainingCount: operationCount}
 }
 
-// Crash simulates a power loss. Unsynced directory changes and overwrites may be lost, and each file keeps a random prefix of its
-// unsynced bytes, possibly with one of them damaged. Files that were open no longer affect the file system.
+// Crash simulates a power loss. Unsynced directory changes and writes to a log's header may be lost. Any other
+// unsynced write keeps a random prefix, possibly with one byte damaged. Files that were open no longer affect the file system.
 func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -68,16 +82,18 @@ func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 	}
 	m.files = map[string]*memoryFile{}
 	for _, name := range slices.Sorted(maps.Keys(survivors)) {
-		file := survivors[name]
-		keptSize := random.IntN(len(file.content) - file.syncedSize + 1)
-		content := bytes.Clone(file.content[:file.syncedSize+keptSize])
-		if !keepsChanges {
-			copy(content[:file.syncedSize], file.syncedPrefix)
+		content := bytes.Clone(survivors[name].synced)
+		for _, write := range survivors[name].unsynced {
+			if write.offset > 0 && write.offset+len(write.data) <= logHeaderSize {
+				if !keepsChanges {
+					continue
+				}
+			} else if write.data = write.data[:random.IntN(len(write.data)+1)]; len(write.data) > 0 && random.IntN(2) == 0 {
+				write.data[random.IntN(len(write.data))] ^= 0xff
+			}
+			content = write.apply(content)
 		}
-		if keptSize > 0 && random.IntN(2) == 0 {
-			content[file.syncedSize+random.IntN(keptSize)] ^= 0xff
-		}
-		m.files[name] = &memoryFile{owner: m, content: content, syncedSize: len(content)}
+		m.files[name] = m.newSyncedFile(content)
 	}
 	m.syncedFiles, m.faults = maps.Clone(m.files), faultInjector{}
 }
@@ -88,7 +104,7 @@ func (m *MemoryFileSystem) Clone() *MemoryFileSystem {
 	defer m.mutex.Unlock()
 	clone := NewMemoryFileSystem()
 	for name, file := range m.files {
-		clone.files[name] = &memoryFile{owner: clone, content: bytes.Clone(file.content), syncedSize: len(file.content)}
+		clone.files[name] = clone.newSyncedFile(file.content)
 	}
 	clone.syncedFiles = maps.Clone(clone.files)
 	return clone
@@ -123,7 +139,7 @@ func (m *MemoryFileSystem) OpenFile(name string, size int64) (opened File, err e
 			m.files[name] = &memoryFile{owner: m}
 		}
 		file := m.files[name]
-		file.content, file.syncedSize = file.content[:size], min(file.syncedSize, int(size))
+		file.content, file.synced, file.unsynced = file.content[:size], file.synced[:min(len(file.synced), int(size))], nil
 		opened = file
 	})
 	return opened, err
@@ -163,25 +179,23 @@ func (m *MemoryFileSystem) SyncDirectory() error {
 	return m.apply(func() { m.syncedFiles = maps.Clone(m.files) })
 }
 
-func (f *memoryFile) Write(data []byte) (int, error) {
-	if err := f.owner.apply(func() { f.content = append(f.content, data...) }); err != nil {
-		return 0, err
-	}
-	return len(data), nil
-}
+func (f *memoryFile) Write(data []byte) (int, error) { return f.WriteAt(data, int64(len(f.content))) }
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.owner.apply(func() {
-		if end := int(offset) + len(data); end > len(f.syncedPrefix) {
-			f.syncedPrefix = append(f.syncedPrefix, f.content[len(f.syncedPrefix):end]...)
-		}
-		count = copy(f.content[offset:], data)
+		write := memoryWrite{int(offset), bytes.Clone(data)}
+		f.content, f.unsynced, count = write.apply(f.content), append(f.unsynced, write), len(data)
 	})
 	return count, err
 }
 
 func (f *memoryFile) Sync() error {
-	return f.owner.apply(func() { f.syncedSize, f.syncedPrefix = len(f.content), nil })
+	return f.owner.apply(func() {
+		for _, write := range f.unsynced {
+			f.synced = write.apply(f.synced)
+		}
+		f.unsynced = nil
+	})
 }
 
 func (f *memoryFile) Close() error { return nil }

@@ -21,7 +21,8 @@ const (
 	// logVersion starts each record, and a logRecord in CBOR follows. Version 1 has one more byte in between.
 	logVersion = 2
 	// maxLogSize is the size above which the next write replaces the log with the records that are still needed.
-	maxLogSize = 1 << 20
+	// It is lower for each further producer, so that they do not all do so at one height.
+	maxLogSize = 768 << 10
 )
 
 // logRecord holds ordering messages of one instance. Version 1 has only Height and Messages.
@@ -170,7 +171,7 @@ func (l *Log) flush() {
 	for _, encoded := range encodings {
 		l.size += len(encoded)
 	}
-	isReplaced := l.size > maxLogSize
+	isReplaced := l.size > maxLogSize-int(l.environment.Self)<<13
 	if isReplaced {
 		l.size, encodings = 0, nil
 		for _, record := range l.records {

@@ -86,6 +86,14 @@ func (f *faultyFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
+func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.injector.getStorageError(DiskFull); err != nil {
+		written, _ := f.File.WriteAt(data[:len(data)/2], offset) // the injected error takes precedence
+		return written, err
+	}
+	return f.File.WriteAt(data, offset)
+}
+
 func (f *faultyFile) Sync() error {
 	if err := f.injector.getStorageError(SyncFails); err != nil {
 		return err

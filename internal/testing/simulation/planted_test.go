@@ -37,8 +37,7 @@ var plantedBugs = []plantedBug{
 	// Several unsynced frames can also leave a log corrupt, and too many lost records halt finality.
 	{"log_append_without_fsync", []Promise{PromiseSingleVote, PromiseSingleSeal, PromiseInclusion, PromiseProgress}, []patch{{
 		"internal/platform/storage/log.go",
-		"if err := l.appendAndSync(appendFrame(nil, l.marker, records));",
-		"if _, err := l.file.Write(appendFrame(nil, l.marker, records));",
+		"if err := l.file.Sync(); err", "if err := error(nil); err",
 	}}},
 	{"no_pool_quorum", []Promise{PromiseQuorums, PromiseSingleChain}, []patch{{
 		"protocol/certificate.go",
