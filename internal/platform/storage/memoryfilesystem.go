@@ -82,7 +82,8 @@ func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 	}
 	m.files = map[string]*memoryFile{}
 	for _, name := range slices.Sorted(maps.Keys(survivors)) {
-		content := bytes.Clone(survivors[name].synced)
+		// One draw for each file keeps the caller's later draws independent of the count of writes.
+		content, random := bytes.Clone(survivors[name].synced), rand.New(rand.NewPCG(random.Uint64(), 0))
 		for _, write := range survivors[name].unsynced {
 			if write.offset > 0 && write.offset+len(write.data) <= logHeaderSize {
 				if !keepsChanges {

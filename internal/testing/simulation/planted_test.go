@@ -78,7 +78,7 @@ var plantedBugs = []plantedBug{
 	{"any_parent_certificate_accepted", []Promise{PromiseInclusion}, []patch{{
 		"internal/checker/blocks/inputs.go", "verified := t.Finality.FindCertificate(header.ParentCertificateHash);",
 		`verified := func() *protocol.Certificate {
-			if block.parent != nil && block.parent.Header == t.Finality.GetHead().Header { return block.parent }
+			if block.named != nil && block.named.Header == t.Finality.GetHead().Header { return block.named }
 			return t.Finality.FindCertificate(header.ParentCertificateHash)
 		}();`,
 	}}},
