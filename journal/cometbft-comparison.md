@@ -123,3 +123,19 @@ the load, or 4 s at the peak. Every transaction of both systems committed. The s
 
 Three earlier rounds ran beside the reverted commit 7796928 (`throughput.md`). In them CometBFT had a p99 of 120, 73 and 79 at 5,000/s and of 222, 173 and 210 at
 20,000/s, and committed 31,474, 34,166 and 33,959 of 42,000/s. Two trials of the generator gave a p99 of 96 at 5,000/s, and 30,610 of 45,000/s.
+
+## Tuning the payment application
+
+`experiments/cometbft` gives CometBFT signed transfers and verified receipts. At 30,000/s, 58% of a validator's CPU time was
+`buildReceipts`: every resent transfer rebuilt all proofs of its block, so a delay amplified itself.
+
+8 validators with `GOMAXPROCS=4 --gossip-sleep 1ms --accounts 100000` and the generator shared 16 cores of an AMD EPYC virtual machine, whose disk
+and other 16 cores were busy with other work. Each network ran `load --duration 8s` at the three rates in turn. Three alternating rounds:
+
+| Version | `result_ms` p50 at 5,000/s | p99 at 5,000/s | p99 at 20,000/s | Final per second, of 30,000 |
+|---|---|---|---|---|
+| First | 119, 146, 109 | 176, 220, 164 | 2,865, 908, 968 | 5,440, 3,621, 6,324 |
+| Trees kept, and only the needed proofs built | 171, 106, 116 | 333, 169, 210 | 428, 499, 616 | 9,681, 7,408, 8,774 |
+| Also two ABCI transactions a block (kept) | 85, 95, 97 | 140, 541, 146 | 323, 3,346, 442 | 25,986, 19,731, 8,503 |
+
+The kept version's second round is an outlier whose cause was not found. Not tried: the libp2p transport, Pebble, and proposals of IDs only.
