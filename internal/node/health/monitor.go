@@ -134,6 +134,10 @@ func (m *Monitor) tick() {
 	if now >= m.nextSurveyTime {
 		m.nextSurveyTime, reachability = now+surveyInterval, surveyPeers(&m.options)
 	}
+	// A paused peer's connection can outlast the stall timeout, so the first log line may not have named it.
+	if reachability.hosts.weight < m.reachability.hosts.weight || reachability.producers.weight < m.reachability.producers.weight {
+		m.nextLogTime = min(m.nextLogTime, now)
+	}
 	m.mutex.Lock()
 	if now-m.tickTime > pauseThreshold {
 		if m.resumeTime = now; m.age.getAge(now) > m.age.maxLag {

@@ -144,6 +144,7 @@ func TestStallIsReportedOnTimeWhateverTheTimestampsAndClocks(t *testing.T) {
 func TestStallNamesTheMissingNodesInTheDetailAndTheLog(t *testing.T) {
 	f := newFixture(time.Second, 0)
 	f.runChain(2*time.Second, time.Second)
+	f.RunFor(5500 * time.Millisecond)
 	f.missing = append(wire.ListHosts(testChain)[1:], 3)
 	f.SetRoleState(health.RoleState{Height: 3, IsSealed: true})
 	f.RunFor(6 * time.Second)
