@@ -63,6 +63,9 @@ func (b *Block) getWeight() int { return len(b.Transfers) + len(b.Descriptors) }
 func (b *Block) PrepareLookups() {
 	b.getEntries[kindID]()
 	b.getDescriptorTree()
+	for _, getResultTree := range b.getResultTrees {
+		getResultTree()
+	}
 }
 
 // FindBucket returns the bucket that holds the transaction at index, or len(descriptors) if there is none.

@@ -99,14 +99,18 @@ func (s *Store) GetBody(height uint64, headerHash protocol.Hash) (*Body, error) 
 		return nil, err
 	}
 	body.Transfers = make([]protocol.Transfer, 0, body.Header.TransactionCount)
-	for bucket := range body.Descriptors {
-		transfers, err := s.readBucket(key, body.Descriptors, bucket)
-		if err != nil {
-			return nil, err
+	// One scan costs far less than a Get for each bucket, when blocks are small.
+	err := s.Database.Scan(key.encodeBucket(0), key.encodeBucket(len(body.Descriptors)), func(_, value []byte) bool {
+		var transfers protocol.TransferList
+		if transfers.UnmarshalBinary(value) == nil {
+			body.Transfers = append(body.Transfers, transfers...)
 		}
-		body.Transfers = append(body.Transfers, transfers...)
+		return true
+	})
+	if _, count := getBucketRange(body.Descriptors, len(body.Descriptors)-1); err == nil && len(body.Transfers) != int(count) {
+		err = fmt.Errorf("%w: height %d has %d of %d transfers", ErrCorrupt, height, len(body.Transfers), count)
 	}
-	return body, nil
+	return body, err
 }
 
 func (s *Store) readBucket(key bodyKey, descriptors []protocol.Descriptor, bucket int) ([]protocol.Transfer, error) {

@@ -41,3 +41,19 @@ func TestLongerRetentionMakesAGapOfPrunedBlocks(t *testing.T) {
 	f.config.RetentionBlocks = 0
 	f.compareWithModel()
 }
+
+func TestSnapshotIsDueAfterTheSameTimeAtAnyInterval(t *testing.T) {
+	for _, intervalMS := range []uint64{1000, 20} {
+		chain := *testNetwork.Chain
+		chain.BlockIntervalMS = uint32(intervalMS)
+		store := newFixture(t, 1, func(config *Config) { config.Chain = &chain }).store
+		for _, test := range []struct{ accountCount, rate, expectedSeconds uint64 }{{30_000_000, 0, 4096}, {3_000_000, 75_000, 30}} {
+			for _, seconds := range []uint64{test.expectedSeconds - 1, test.expectedSeconds} {
+				progress := Progress{BlockCount: seconds * 1000 / intervalMS, TransferCount: seconds * test.rate}
+				if isDue := store.IsSnapshotDue(progress, int(test.accountCount)); isDue != (seconds == test.expectedSeconds) {
+					t.Errorf("%+v with %d ms blocks: isDue is %t after %d s", test, intervalMS, isDue, seconds)
+				}
+			}
+		}
+	}
+}

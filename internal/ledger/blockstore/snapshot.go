@@ -25,7 +25,9 @@ const (
 	minSnapshotTransfers = 100_000
 	snapshotAccountRatio = 4
 	maxSnapshotAge       = 4096 * time.Second
-	// blockReplayCost is the time to replay an empty block, in transfers.
+	// minSnapshotAgePerAccount limits the snapshots of a busy chain to 5 MB/s.
+	minSnapshotAgePerAccount = 10 * time.Microsecond
+	// blockReplayCost is the count of transfers that the replay of a block itself counts as.
 	blockReplayCost = 25
 )
 
@@ -40,8 +42,9 @@ func (s *Store) IsSnapshotDue(progress Progress, accountCount int) bool {
 	current, _ := s.getView()
 	isPruningBlocked := s.RetentionBlocks > 0 && progress.BlockCount > s.RetentionBlocks ||
 		s.isOverByteLimit(&current) && current.First >= s.snapshotNumber.Load()
-	return isPruningBlocked || progress.BlockCount >= s.Chain.CountBlocks(maxSnapshotAge) ||
-		progress.TransferCount+blockReplayCost*progress.BlockCount >= uint64(max(minSnapshotTransfers, accountCount/snapshotAccountRatio))
+	age := time.Duration(progress.BlockCount) * s.Chain.BlockInterval()
+	isReplayLong := progress.TransferCount+blockReplayCost*progress.BlockCount >= uint64(max(minSnapshotTransfers, accountCount/snapshotAccountRatio))
+	return isPruningBlocked || age >= maxSnapshotAge || isReplayLong && age >= time.Duration(accountCount)*minSnapshotAgePerAccount
 }
 
 // syncingWriter syncs file after each write.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -12,7 +13,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/http/httptest"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -67,14 +69,14 @@ func newTransfer(index uint64) protocol.Transfer {
 	return transfer
 }
 
-func newFinal(number uint64) blockstore.Final {
-	block := &protocol.Block{Header: protocol.Header{ChainID: network.Chain.ID, Height: number, Number: number, TransactionCount: uint32(*blockSize)}}
-	for _, end := range state.CutBuckets(int(*blockSize), bucketCount) {
+func newFinal(number, size uint64) blockstore.Final {
+	block := &protocol.Block{Header: protocol.Header{ChainID: network.Chain.ID, Height: number, Number: number, TransactionCount: uint32(size)}}
+	for _, end := range state.CutBuckets(int(size), bucketCount) {
 		block.Descriptors = append(block.Descriptors, protocol.Descriptor{EndIndex: end})
 	}
-	block.Transfers, block.Results = make([]protocol.Transfer, *blockSize), make([]protocol.Result, *blockSize)
-	for index := range *blockSize {
-		block.Transfers[index], block.Results[index] = newTransfer((number-1)**blockSize+index), protocol.ResultExecuted
+	block.Transfers, block.Results = make([]protocol.Transfer, size), make([]protocol.Result, size)
+	for index := range size {
+		block.Transfers[index], block.Results[index] = newTransfer((number-1)*size+index), protocol.ResultExecuted
 	}
 	return blockstore.Final{
 		Certificate: &protocol.Certificate{Header: block.Header, Signers: protocol.NewBitmap(checkerCount)},
@@ -106,7 +108,7 @@ func loadBlocks(stored *ledger.Ledger) {
 	startCPU, startBytes := getUsage()
 	for number := first; number <= last; number++ {
 		var final blockstore.Final
-		measure("make", func() error { final = newFinal(number); return nil })
+		measure("make", func() error { final = newFinal(number, *blockSize); return nil })
 		block := final.Block
 		measure("PutBody", func() error {
 			return store.PutBody(&blockstore.Body{Header: block.Header, Descriptors: block.Descriptors, Transfers: block.Transfers, Parent: store.GetHead()})
@@ -126,6 +128,80 @@ func loadBlocks(stored *ledger.Ledger) {
 	}
 }
 
+// acceptingProducer accepts every transfer without a check.
+type acceptingProducer struct{ servicetest.Producer }
+
+func (acceptingProducer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
+	return protocol.ComputeTransferIDs(network.Chain.ID, transfers), make([]error, len(transfers))
+}
+
+func startServer(b *testing.B, stored *ledger.Ledger, isPending func(protocol.Hash) bool) (address string, _ *Service) {
+	node := struct {
+		*Service
+		acceptingProducer
+	}{
+		&Service{Chain: network.Chain, Ledger: stored, IsPending: isPending, CheckCurrent: func() error { return nil }},
+		acceptingProducer{servicetest.Producer{Node: servicetest.NewNode(network, api.RoleProducer, records.NewDefaultRetention())}},
+	}
+	server := requireValue(httpserver.New(httpserver.Options{Chain: network.Chain, Node: node, Settings: httpserver.NewDefaultSettings()}))
+	listener, result := requireValue(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
+	go func() { result <- server.Serve(b.Context(), listener) }()
+	b.Cleanup(func() { requireValue(0, <-result) })
+	return listener.Addr().String(), node.Service
+}
+
+func checkResponse(b *testing.B, reader *bufio.Reader, expectedStatus int) {
+	response, err := http.ReadResponse(reader, nil)
+	requireValue(0, err)
+	requireValue(io.Copy(io.Discard, response.Body))
+	if response.Body.Close(); response.StatusCode != expectedStatus {
+		b.Errorf("status is %d, expected %d", response.StatusCode, expectedStatus)
+	}
+}
+
+// BenchmarkPublish measures the time from a block's publication until the last client has its receipts. An eighth of
+// the block's transfers wait on this node, each request on a new connection.
+func BenchmarkPublish(b *testing.B) {
+	for _, load := range []struct{ blockSize, batchSize int }{{500, 1}, {5000, 1}, {7500, 100}, {75_000, 1000}} {
+		b.Run(fmt.Sprintf("block=%d/batch=%d", load.blockSize, load.batchSize), func(b *testing.B) {
+			store := requireValue(blockstore.Open(blockstore.Config{Chain: network.Chain, Database: storage.NewMemoryDatabase(), FileSystem: storage.NewMemoryFileSystem()}))
+			var pending, clients sync.WaitGroup
+			address, node := startServer(b, &ledger.Ledger{Store: store}, func(protocol.Hash) bool { pending.Done(); return true })
+			var delays []time.Duration
+			var cpuTime time.Duration
+			requestCount := load.blockSize / 8 / load.batchSize
+			for number := uint64(1); b.Loop(); number++ {
+				final := newFinal(number, uint64(load.blockSize))
+				startCPU, _ := getUsage()
+				for request := range requestCount {
+					var submission api.SubmitRequest
+					for index := range load.batchSize {
+						submission.Transactions = append(submission.Transactions, protocol.Encode(&final.Block.Transfers[8*(index*requestCount+request)]))
+					}
+					body, connection := requireValue(json.Marshal(submission)), requireValue(net.Dial("tcp", address))
+					pending.Add(load.batchSize)
+					clients.Go(func() {
+						defer connection.Close()
+						requireValue(fmt.Fprintf(connection, "POST /v1/transactions?wait=final HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
+						checkResponse(b, bufio.NewReaderSize(connection, 8<<10), http.StatusOK)
+					})
+				}
+				final.Block.PrepareLookups()
+				pending.Wait()
+				start := time.Now()
+				store.Publish(final)
+				node.HandlePublished(final)
+				clients.Wait()
+				endCPU, _ := getUsage()
+				delays, cpuTime = append(delays, time.Since(start)), cpuTime+endCPU-startCPU
+			}
+			slices.Sort(delays)
+			b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "median-ms")
+			b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N*requestCount*load.batchSize), "cpu-us/transfer")
+		})
+	}
+}
+
 // BenchmarkHistory fills a store with synthetic blocks and reads it over loopback HTTP. The CPU time includes the clients.
 func BenchmarkHistory(b *testing.B) {
 	logger := slog.New(slog.DiscardHandler)
@@ -138,16 +214,7 @@ func BenchmarkHistory(b *testing.B) {
 	stored := &ledger.Ledger{Store: store, Records: requireValue(records.Open(database, network.Chain, records.NewDefaultRetention()))}
 	loadBlocks(stored)
 
-	type otherMethods struct{ servicetest.Producer }
-	node := struct {
-		*Service
-		otherMethods
-	}{
-		&Service{Chain: network.Chain, Ledger: stored, IsPending: func(protocol.Hash) bool { return false }, CheckCurrent: func() error { return nil }},
-		otherMethods{servicetest.Producer{Node: servicetest.NewNode(network, api.RoleProducer, records.NewDefaultRetention())}},
-	}
-	server := httptest.NewServer(requireValue(httpserver.New(httpserver.Options{Chain: network.Chain, Node: node, Settings: httpserver.NewDefaultSettings()})))
-	defer server.Close()
+	address, _ := startServer(b, stored, func(protocol.Hash) bool { return false })
 	getPath := func(index uint64) string {
 		return "transactions/" + new(newTransfer(index)).ComputeID(network.Chain.ID).String()
 	}
@@ -168,16 +235,11 @@ func BenchmarkHistory(b *testing.B) {
 			startCPU, _ := getUsage()
 			b.SetParallelism(4)
 			b.RunParallel(func(iterations *testing.PB) {
-				connection := requireValue(net.Dial("tcp", server.Listener.Addr().String()))
+				connection := requireValue(net.Dial("tcp", address))
 				defer connection.Close()
 				for reader := bufio.NewReaderSize(connection, 1<<16); iterations.Next(); {
 					requireValue(fmt.Fprintf(connection, "GET /v1/%s HTTP/1.1\r\nHost: node\r\n\r\n", read.getPath()))
-					response, err := http.ReadResponse(reader, nil)
-					requireValue(0, err)
-					requireValue(io.Copy(io.Discard, response.Body))
-					if response.Body.Close(); response.StatusCode != read.expectedStatus {
-						b.Errorf("status is %d, expected %d", response.StatusCode, read.expectedStatus)
-					}
+					checkResponse(b, reader, read.expectedStatus)
 				}
 			})
 			endCPU, _ := getUsage()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,8 @@ type Profile struct {
 	CacheSize      int64
 	MemTableSize   uint64
 	MaxCompactions int
+	// SplitKeys, in ascending order, are the keys that no table spans.
+	SplitKeys []string
 	// MaxOpenFiles is 0 for 1,000.
 	MaxOpenFiles int
 }
@@ -27,8 +30,9 @@ type Profile struct {
 var (
 	// HostProfile uses at most about 20 MB.
 	HostProfile = Profile{CacheSize: 4 << 20, MemTableSize: 4 << 20, MaxCompactions: 1}
-	// ProducerProfile uses at most about 200 MB.
-	ProducerProfile = Profile{CacheSize: 64 << 20, MemTableSize: 32 << 20, MaxCompactions: 3}
+	// ProducerProfile uses at most about 200 MB. It keeps bodies, final records, certificates and votes in their own tables:
+	// their keys ascend, so those tables overlap no other, and compactions move them without a rewrite.
+	ProducerProfile = Profile{CacheSize: 64 << 20, MemTableSize: 32 << 20, MaxCompactions: 3, SplitKeys: []string{"pc", "pg", "rc", "rd", "rv", "rw"}}
 )
 
 // PebbleDatabase implements Database on Pebble. It repairs a damaged table when a read or a compaction finds it.
@@ -63,6 +67,13 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       1000, // A write stall would stop finality; slower reads do not.
 		CompactionConcurrencyRange:  func() (int, int) { return 1, profile.MaxCompactions },
+	}
+	options.TargetFileSizes[0] = int64(profile.MemTableSize / 2)
+	options.Experimental.SpanPolicyFunc = func(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
+		if index := slices.IndexFunc(profile.SplitKeys, func(key string) bool { return key > string(start) }); index >= 0 {
+			end = []byte(profile.SplitKeys[index])
+		}
+		return policy, end, nil
 	}
 	for index := range options.Levels {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
