@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -27,6 +28,8 @@ const (
 // ErrMalformed reports bytes that are not a message.
 var ErrMalformed = errors.New("malformed peer message")
 
+const maxListLength = 1 << 18
+
 type messageType struct {
 	code       byte
 	priority   Priority
@@ -39,10 +42,11 @@ var (
 	typesByCode   = map[byte]*messageType{}
 	typesByStruct = map[reflect.Type]*messageType{}
 	decodeMode    = newDecodeMode()
+	encodeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
 func newDecodeMode() cbor.DecMode {
-	mode, err := cbor.DecOptions{MaxArrayElements: 1 << 18, MaxNestedLevels: 8, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden}.DecMode()
+	mode, err := cbor.DecOptions{MaxArrayElements: maxListLength, MaxNestedLevels: 8, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden}.DecMode()
 	if err != nil {
 		panic(err)
 	}
@@ -73,14 +77,21 @@ func GetPriority(message Message) Priority { return typesByStruct[reflect.TypeOf
 
 // Encode returns the bytes of message. It panics if the type is not registered.
 func Encode(message Message) []byte {
-	buffer := bytes.NewBuffer([]byte{typesByStruct[reflect.TypeOf(message)].code})
+	buffer := encodeBuffers.Get().(*bytes.Buffer)
+	buffer.Reset()
+	buffer.WriteByte(typesByStruct[reflect.TypeOf(message)].code)
 	if err := cbor.MarshalToBuffer(message, buffer); err != nil {
 		panic(fmt.Sprintf("encoding %T: %v", message, err))
 	}
-	return buffer.Bytes()
+	if buffer.Cap() > mediumMessageSize {
+		return buffer.Bytes()
+	}
+	defer encodeBuffers.Put(buffer)
+	return bytes.Clone(buffer.Bytes())
 }
 
-// Decode parses one message. Every protocol value in it has passed protocol.Decode. Pointer fields may be nil.
+// Decode parses one message, which does not alias data.
+// Every protocol value in it has passed protocol.Decode. Pointer fields may be nil.
 func Decode(data []byte) (Message, error) {
 	if len(data) == 0 || typesByCode[data[0]] == nil {
 		return nil, fmt.Errorf("%w: unknown type", ErrMalformed)

@@ -41,7 +41,10 @@ func TestEveryMessageTypeRoundTripsAndNoPrefixDecodes(t *testing.T) {
 		message := wire.Message(reflect.New(messageType).Interface())
 		for range 50 {
 			encoded := wire.Encode(message)
-			if decoded, err := wire.Decode(encoded); err != nil || !bytes.Equal(wire.Encode(decoded), encoded) {
+			frame := bytes.Clone(encoded)
+			decoded, err := wire.Decode(frame)
+			clear(frame) // The transport reuses it.
+			if err != nil || !bytes.Equal(wire.Encode(decoded), encoded) {
 				t.Fatalf("%s %x does not round-trip: %v", messageType.Name(), encoded, err)
 			}
 			if _, err := wire.Decode(encoded[:random.IntN(len(encoded))]); !errors.Is(err, wire.ErrMalformed) {

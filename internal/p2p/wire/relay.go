@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"fmt"
-
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -25,15 +23,6 @@ const MaxShardCount = 255
 
 // ShardList has at most MaxShardCount elements, because 9 bytes of input can decode to a whole Shard.
 type ShardList []Shard
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (l *ShardList) UnmarshalCBOR(data []byte) error {
-	const emptyArray, arrayWithOneByteLength, null = 0x80, 0x98, 0xf6
-	if initial := data[0]; initial != null && (initial < emptyArray || initial > arrayWithOneByteLength) {
-		return fmt.Errorf("expected an array of at most %d shards", MaxShardCount)
-	}
-	return decodeMode.Unmarshal(data, (*[]Shard)(l))
-}
 
 // Shard is one Reed-Solomon shard of an encoded protocol.BucketData. With a code of 1 of 1 it is all the bytes.
 type Shard struct {

@@ -40,8 +40,10 @@ func newShapeChecker(valueType reflect.Type) shapeChecker {
 		return newStructChecker(valueType)
 	case kind == reflect.Slice && valueType.Elem().Kind() == reflect.Uint8:
 		return allowNull(newByteStringChecker(0))
+	case valueType == reflect.TypeFor[ShardList]():
+		return allowNull(newListChecker(newShapeChecker(valueType.Elem()), MaxShardCount))
 	case kind == reflect.Slice:
-		return allowNull(newListChecker(newShapeChecker(valueType.Elem())))
+		return allowNull(newListChecker(newShapeChecker(valueType.Elem()), maxListLength))
 	case kind == reflect.Array && valueType.Elem().Kind() == reflect.Uint8:
 		return func(data []byte) ([]byte, error) { return checkFixedString(data, majorBytes, valueType.Len()) }
 	case kind >= reflect.Bool && kind <= reflect.Uint64:
@@ -83,9 +85,12 @@ func newStructChecker(structType reflect.Type) shapeChecker {
 	}
 }
 
-func newListChecker(checkElement shapeChecker) shapeChecker {
+func newListChecker(checkElement shapeChecker, maxCount int) shapeChecker {
 	return func(data []byte) ([]byte, error) {
 		count, data, err := readCount(data, majorArray)
+		if count > maxCount {
+			return nil, fmt.Errorf("list has %d elements, maximum is %d", count, maxCount)
+		}
 		for ; count > 0 && err == nil; count-- {
 			data, err = checkElement(data)
 		}
