@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
@@ -22,6 +23,7 @@ const (
 	chunkKeepalive
 	chunkProbe      // The body is another instance's ID.
 	chunkProbeReply // The body is the signature of an instanceProof.
+	chunkClose      // The sender is shutting down, and the receiver closes the connection.
 )
 
 const (
@@ -58,6 +60,8 @@ func (q *sendQueue) pushFrame(priority wire.Priority, frame []byte) bool {
 	return true
 }
 
+func (q *sendQueue) isEmpty() bool { return len(q.control) == 0 && q.sizes == [priorityCount]int{} }
+
 // popBatch appends chunks to batch, in priority order, until it reaches batchSize or the queue is empty.
 func (q *sendQueue) popBatch(batch []byte) []byte {
 	batch, q.control = append(batch, q.control...), q.control[:0]
@@ -78,15 +82,19 @@ func (q *sendQueue) popBatch(batch []byte) []byte {
 	return batch
 }
 
+var chunkBuffers = sync.Pool{New: func() any { return new([maxChunkSize]byte) }}
+
 // chunkReader reassembles frames. It allocates at most one chunk ahead of the bytes received.
 type chunkReader struct {
 	stream io.Reader
 	header [chunkHeaderSize]byte
 	frames [priorityCount]partialFrame
+	buffer *[maxChunkSize]byte // From chunkBuffers, or nil between chunks.
 }
 
-// readChunk reads one chunk. For an end chunk, body is the whole frame.
+// readChunk reads one chunk. For an end chunk, body is the whole frame. body is valid until the next call.
 func (r *chunkReader) readChunk() (kind chunkKind, body []byte, err error) {
+	r.releaseBuffer()
 	if _, err := io.ReadFull(r.stream, r.header[:]); err != nil {
 		return 0, nil, err
 	}
@@ -94,12 +102,14 @@ func (r *chunkReader) readChunk() (kind chunkKind, body []byte, err error) {
 	if !isChunkSizeValid(kind, size) {
 		return 0, nil, fmt.Errorf("%w: kind %d with size %d", errMalformedChunk, kind, size)
 	}
-	body = make([]byte, size)
+	r.buffer = chunkBuffers.Get().(*[maxChunkSize]byte)
+	body = r.buffer[:size]
 	if _, err := io.ReadFull(r.stream, body); err != nil {
 		return 0, nil, err
 	}
 	switch kind {
 	case chunkUrgentPart, chunkBulkPart:
+		r.buffer = nil // The frame owns it.
 		return kind, nil, r.frames[kind-chunkUrgentPart].addPart(body)
 	case chunkUrgentEnd, chunkBulkEnd:
 		body = r.frames[kind].complete(body)
@@ -113,7 +123,7 @@ func isChunkSizeValid(kind chunkKind, size int) bool {
 		return size <= maxChunkSize
 	case chunkUrgentPart, chunkBulkPart:
 		return size == maxChunkSize
-	case chunkKeepalive:
+	case chunkKeepalive, chunkClose:
 		return size == 0
 	case chunkProbe:
 		return size == len(instanceID{})
@@ -121,6 +131,13 @@ func isChunkSizeValid(kind chunkKind, size int) bool {
 		return size == ed25519.SignatureSize
 	}
 	return false
+}
+
+func (r *chunkReader) releaseBuffer() {
+	if r.buffer != nil {
+		chunkBuffers.Put(r.buffer)
+		r.buffer = nil
+	}
 }
 
 // release returns the size of the incomplete frames to the shared budget.

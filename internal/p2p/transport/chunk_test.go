@@ -30,7 +30,7 @@ func TestInterleavedFramesReassembleInOrderPerPriority(t *testing.T) {
 		reader := createChunkReader(stream)
 		for kind, body, err := reader.readChunk(); err == nil; kind, body, err = reader.readChunk() {
 			if kind <= chunkBulkEnd {
-				received[kind] = append(received[kind], body)
+				received[kind] = append(received[kind], slices.Clone(body))
 			}
 		}
 		for priority := range priorityCount {
@@ -77,7 +77,9 @@ func TestUnfinishedFramesAreBoundedAndDoNotDisplaceLaterOnes(t *testing.T) {
 		for range 600 {
 			heldSize += unfinishedSize
 			startFrame(unfinishedSize, func(error) { heldSize -= unfinishedSize })
-			startFrame(4<<20, func(error) { t.Fatal("the honest sender was disconnected") }).discard()
+			honest := startFrame(4<<20, func(error) { t.Fatal("the honest sender was disconnected") })
+			honest.parts = nil // They alias one buffer, which must not enter chunkBuffers.
+			honest.discard()
 			if heldSize > maxReassemblySize || budget.size != heldSize {
 				t.Fatalf("unfinished frames hold %d bytes, and budget.size is %d", heldSize, budget.size)
 			}

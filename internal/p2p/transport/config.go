@@ -24,7 +24,7 @@ type Config struct {
 	Directory *membership.Directory
 	// Addresses maps node keys to the host:port to dial. A node without an address must dial this one.
 	Addresses map[protocol.PublicKey]string
-	// Listener accepts the peers' connections. Run closes it.
+	// Listener accepts the peers' TCP connections. Run closes it.
 	Listener net.Listener
 	// Logger receives connection events.
 	Logger *slog.Logger

@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	errReplaced  = errors.New("replaced by a newer connection")
-	errQueueFull = fmt.Errorf("urgent send queue exceeds %d bytes", maxQueueSize)
+	errReplaced    = errors.New("replaced by a newer connection")
+	errPeerStopped = errors.New("the peer is shutting down")
+	errQueueFull   = fmt.Errorf("urgent send queue exceeds %d bytes", maxQueueSize)
 )
 
 const (
@@ -28,18 +29,19 @@ const (
 var batchBuffers = sync.Pool{New: func() any { return new(batchBuffer) }}
 
 type batchBuffer struct {
-	plaintext  [batchSize + maxChunkSize + chunkHeaderSize]byte
+	plaintext  [batchSize + maxChunkSize + 2*chunkHeaderSize]byte
 	ciphertext [batchSize + maxChunkSize + 1024]byte
 }
 
-// connection is an authenticated stream. It has one reading goroutine, and a writing goroutine only while it has
-// queued data.
+// connection is an authenticated stream. It has one reading goroutine. While it has queued data it also has one
+// writer: its own goroutine if the peer is a producer, otherwise Mesh.hostWriters.
 type connection struct {
-	mesh   *Mesh
-	peer   wire.Peer
-	timing linkTiming
-	socket *batchingSocket
-	stream *tls.Conn
+	mesh       *Mesh
+	peer       wire.Peer
+	isProducer bool
+	timing     linkTiming
+	socket     *batchingSocket
+	stream     *tls.Conn
 
 	// Constant once the connection is installed.
 	instance        instanceID
@@ -50,6 +52,8 @@ type connection struct {
 	done         chan struct{} // Closed after Handler.HandleDisconnect.
 	probeMutex   sync.Mutex
 	probeReplies chan [ed25519.SignatureSize]byte
+
+	writeDeadline lazyDeadline // Only the current writer accesses it.
 
 	mutex          sync.Mutex
 	queue          sendQueue
@@ -63,7 +67,8 @@ type connection struct {
 func newConnection(mesh *Mesh, peer wire.Peer, socket *batchingSocket, stream *tls.Conn) *connection {
 	return &connection{
 		mesh: mesh, peer: peer, timing: mesh.config.getLinkTiming(mesh.self, peer), socket: socket, stream: stream,
-		done: make(chan struct{}), probeReplies: make(chan [ed25519.SignatureSize]byte, 1), isWriting: true,
+		isProducer: mesh.config.Directory.IsProducer(peer),
+		done:       make(chan struct{}), probeReplies: make(chan [ed25519.SignatureSize]byte, 1), isWriting: true,
 	}
 }
 
@@ -71,7 +76,7 @@ func newConnection(mesh *Mesh, peer wire.Peer, socket *batchingSocket, stream *t
 func (c *connection) startWriting() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isWriting, c.lastWriteAt = false, time.Now()
+	c.socket.isEstablished, c.isWriting, c.lastWriteAt = true, false, time.Now()
 	c.keepaliveTimer = time.AfterFunc(c.timing.keepaliveInterval, c.sendKeepalive)
 	c.wakeWriter()
 }
@@ -111,39 +116,48 @@ func (c *connection) enqueueControl(kind chunkKind, body []byte) {
 
 // wakeWriter requires c.mutex.
 func (c *connection) wakeWriter() {
-	if !c.isWriting && c.closeCause == nil {
-		c.isWriting = true
-		go c.writeQueue()
+	if c.isWriting || c.closeCause != nil {
+		return
 	}
+	c.isWriting = true
+	if !c.isProducer {
+		c.mesh.hostWriters.scheduleWrite(c)
+		return
+	}
+	go func() {
+		for hasMore := true; hasMore; {
+			hasMore = c.writeBatch(func() {})
+		}
+	}()
 }
 
-func (c *connection) writeQueue() {
-	buffer := batchBuffers.Get().(*batchBuffer)
+// writeBatch writes the next batch, and calls onBlock before it waits for the peer. If it reports more data,
+// the caller remains the connection's writer and must call it again.
+func (c *connection) writeBatch(onBlock func()) (hasMore bool) {
+	buffer, now := batchBuffers.Get().(*batchBuffer), time.Now()
 	defer batchBuffers.Put(buffer)
-	for {
-		c.mutex.Lock()
-		batch := c.queue.popBatch(buffer.plaintext[:0])
-		if len(batch) == 0 {
-			isFlushed := c.isFlushing
-			c.isWriting = isFlushed // No writer may start after the end of the stream.
-			c.mutex.Unlock()
-			if isFlushed {
-				_ = c.stream.CloseWrite() // If it fails, so does the reader.
-			}
-			return
-		}
-		now := time.Now()
-		c.lastWriteAt = now
-		c.mutex.Unlock()
-		err := c.socket.SetWriteDeadline(now.Add(writeTimeout))
-		if err == nil {
-			err = c.socket.writeBatch(buffer.ciphertext[:0], func() error { return c.writeRecords(batch) })
-		}
-		if err != nil {
-			c.close(err)
-			return
-		}
+	c.mutex.Lock()
+	batch := c.queue.popBatch(buffer.plaintext[:0])
+	isLast := c.isFlushing && c.queue.isEmpty()
+	c.lastWriteAt = now
+	c.mutex.Unlock()
+	if isLast {
+		batch = appendChunk(batch, chunkClose, nil)
 	}
+	err := c.writeDeadline.extend(now, writeTimeout, c.socket.SetWriteDeadline)
+	if err == nil {
+		err = c.socket.writeBatch(buffer.ciphertext[:0], func() error { return c.writeRecords(batch) }, onBlock)
+	}
+	if err != nil {
+		c.close(err)
+	}
+	if err != nil || isLast {
+		return false // isWriting stays set, so no other writer starts.
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isWriting = c.isFlushing || !c.queue.isEmpty()
+	return c.isWriting
 }
 
 func (c *connection) writeRecords(batch []byte) error {
@@ -190,13 +204,14 @@ func (c *connection) getCloseCause() error {
 // readFrames delivers frames to the handler until an error occurs.
 func (c *connection) readFrames() error {
 	empty := partialFrame{maxSize: MaxFrameSize}
-	if !c.mesh.config.Directory.IsProducer(c.peer) {
+	if !c.isProducer {
 		empty = partialFrame{maxSize: wire.MaxHostMessageSize, budget: &c.mesh.reassembly, evict: c.close}
 	}
 	reader := chunkReader{stream: c.stream, frames: [priorityCount]partialFrame{empty, empty}}
 	defer reader.release()
+	var readDeadline lazyDeadline
 	for {
-		if err := c.socket.SetReadDeadline(time.Now().Add(c.timing.readTimeout)); err != nil {
+		if err := readDeadline.extend(time.Now(), c.timing.readTimeout, c.socket.SetReadDeadline); err != nil {
 			return err
 		}
 		kind, body, err := reader.readChunk()
@@ -208,6 +223,8 @@ func (c *connection) readFrames() error {
 			if err := c.mesh.handler.HandleFrame(c.peer, body); err != nil {
 				return err
 			}
+		case chunkClose:
+			return errPeerStopped
 		case chunkProbe:
 			c.enqueueControl(chunkProbeReply, c.mesh.signChallenge(instanceID(body)))
 		case chunkProbeReply:

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -94,11 +95,15 @@ func (m *Mesh) establish(socket net.Conn, expectedPeer wire.Peer) error {
 }
 
 func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connection, error) {
-	tuneSocket(socket)
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	tuneSocket(raw)
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: socket, mesh: m}
+	batching := &batchingSocket{Conn: socket, raw: raw, mesh: m}
 	createStream := tls.Client
 	if expectedPeer == anyPeer {
 		createStream = tls.Server

@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,7 +95,7 @@ func (n *testNode) HandleDisconnect(peer wire.Peer) {
 	n.events <- testEvent{kind: "disconnect", peer: peer}
 }
 func (n *testNode) HandleFrame(peer wire.Peer, frame []byte) error {
-	n.events <- testEvent{kind: "frame", peer: peer, frame: frame}
+	n.events <- testEvent{kind: "frame", peer: peer, frame: slices.Clone(frame)}
 	return nil
 }
 
@@ -140,46 +142,37 @@ func expectDelivery(t testing.TB, sender, receiver *testNode) {
 	}
 }
 
-// gatedListener's connections discard traffic while isCut is set.
-type gatedListener struct {
-	net.Listener
-	mutex sync.Mutex
-	isCut bool
+// gate is a TCP proxy that discards traffic while isCut is set.
+type gate struct {
+	address string
+	isCut   atomic.Bool
 }
 
-func (l *gatedListener) setCut(isCut bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isCut = isCut
+func startGate(t testing.TB, targetAddress string) *gate {
+	listener := listen(t, "127.0.0.1:0")
+	g := &gate{address: listener.Addr().String()}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			target, err := net.Dial("tcp", targetAddress)
+			if err != nil {
+				_ = client.Close()
+				continue
+			}
+			go g.forwardBytes(client, target)
+			go g.forwardBytes(target, client)
+		}
+	}()
+	return g
 }
 
-func (l *gatedListener) getCut() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.isCut
-}
-
-func (l *gatedListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	return &gatedSocket{Conn: socket, listener: l}, err
-}
-
-type gatedSocket struct {
-	net.Conn
-	listener *gatedListener
-}
-
-func (s *gatedSocket) Read(buffer []byte) (int, error) {
-	for {
-		if size, err := s.Conn.Read(buffer); err != nil || !s.listener.getCut() {
-			return size, err
+func (g *gate) forwardBytes(source, destination net.Conn) {
+	buffer := make([]byte, 4096)
+	for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
+		if !g.isCut.Load() {
+			_, _ = destination.Write(buffer[:size])
 		}
 	}
-}
-
-func (s *gatedSocket) Write(data []byte) (int, error) {
-	if s.listener.getCut() {
-		return len(data), nil
+	if _ = source.Close(); !g.isCut.Load() {
+		_ = destination.Close()
 	}
-	return s.Conn.Write(data)
 }

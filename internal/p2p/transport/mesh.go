@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,7 @@ var ErrDuplicateInstance = errors.New("another running process has this node's t
 // HandleDisconnect, and so on. Calls for different peers are concurrent.
 type Handler interface {
 	HandleConnect(peer wire.Peer)
-	// HandleFrame owns frame. Blocking applies backpressure to the peer, and an error closes its connection.
+	// HandleFrame must not retain frame. Blocking applies backpressure to the peer, and an error closes its connection.
 	HandleFrame(peer wire.Peer, frame []byte) error
 	HandleDisconnect(peer wire.Peer)
 }
@@ -47,7 +48,8 @@ type Mesh struct {
 	taskMutex sync.RWMutex // Orders tasks.Go before tasks.Wait.
 	tasks     sync.WaitGroup
 
-	reassembly reassemblyBudget
+	hostWriters writerPool
+	reassembly  reassemblyBudget
 
 	sentBytes, receivedBytes, droppedFrames, connections atomic.Uint64
 }
@@ -70,6 +72,7 @@ func NewMesh(config Config) (*Mesh, error) {
 		return nil, fmt.Errorf("node key %x is not that of a member", key[:])
 	}
 	mesh := &Mesh{config: config, self: self, links: make([]link, config.Directory.CountMembers())}
+	mesh.hostWriters.maxWorkerCount = (runtime.GOMAXPROCS(0) + 1) / 2
 	_, _ = rand.Read(mesh.instance[:]) // Read never fails.
 	var err error
 	mesh.tlsConfig, err = mesh.createTLSConfig()

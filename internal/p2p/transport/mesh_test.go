@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -120,12 +121,11 @@ func TestStoppingNodeDeliversItsQueuedFrames(t *testing.T) {
 }
 
 // startGatedPair connects node 0 to node 1 through the returned gate.
-func startGatedPair(t *testing.T) (configs []Config, first, second *testNode, gate *gatedListener) {
+func startGatedPair(t *testing.T) (configs []Config, first, second *testNode, gate *gate) {
 	configs = createConfigs(t, 2)
-	gate = &gatedListener{Listener: configs[1].Listener}
+	gate = startGate(t, configs[1].Listener.Addr().String())
 	gatedConfig := configs[1]
-	gatedConfig.Listener = gate
-	gatedConfig.removeAddress(0)
+	gatedConfig.Addresses, configs[0].Addresses = nil, map[protocol.PublicKey]string{gatedConfig.Key.PublicKey(): gate.address}
 	first, second = startNode(t, configs[0]), startNode(t, gatedConfig)
 	expectConnection(t, first, second)
 	return configs, first, second, gate
@@ -134,17 +134,17 @@ func startGatedPair(t *testing.T) (configs []Config, first, second *testNode, ga
 func TestSilentLinkIsDetectedAndReconnectsAfterHealing(t *testing.T) {
 	t.Parallel()
 	_, first, second, gate := startGatedPair(t)
-	gate.setCut(true)
+	gate.isCut.Store(true)
 	second.expectEvent(t, "disconnect", 0)
 	first.expectEvent(t, "disconnect", 1)
-	gate.setCut(false)
+	gate.isCut.Store(false)
 	expectConnection(t, first, second)
 }
 
 func TestRestartBehindHalfOpenConnectionIsNotDuplicate(t *testing.T) {
 	t.Parallel()
 	configs, first, _, gate := startGatedPair(t)
-	gate.setCut(true)
+	gate.isCut.Store(true)
 	configs[1].Listener = listen(t, "127.0.0.1:0")
 	restarted := startNode(t, configs[1])
 	first.expectEvent(t, "disconnect", 1)
@@ -241,6 +241,24 @@ func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 		expectDelivery(t, sender, healthy)
 	}
 	sender.expectEvent(t, "disconnect", 2)
+}
+
+func TestFullSocketsOccupyNoWriterOfOtherHosts(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The pool has one worker.
+	TestSlowPeerHasBoundedQueueAndBlocksNoOther(t)
+}
+
+func TestTLSReaderCannotWriteToAnEstablishedSocket(t *testing.T) {
+	configs := createConfigs(t, 2)
+	first, second := startNode(t, configs[0]), startNode(t, configs[1])
+	expectConnection(t, first, second)
+	for socket := first.links[1].current.Load().socket; ; { // A concurrent batch accepts the write.
+		if _, err := socket.Write(nil); errors.Is(err, errUnbatchedWrite) {
+			return
+		} else if !socket.isEstablished {
+			t.Fatal("isEstablished is false after the handshake")
+		}
+	}
 }
 
 func TestPeerThatDoesNotReadCannotPreventAStop(t *testing.T) {

@@ -33,6 +33,7 @@ type partialFrame struct {
 	chargedSize int
 }
 
+// addPart takes ownership of part, which has maxChunkSize bytes.
 func (f *partialFrame) addPart(part []byte) error {
 	if f.parts = append(f.parts, part); len(f.parts)*maxChunkSize >= f.maxSize {
 		return fmt.Errorf("%w: frame exceeds %d bytes", errMalformedChunk, f.maxSize)
@@ -53,6 +54,9 @@ func (f *partialFrame) complete(end []byte) []byte {
 }
 
 func (f *partialFrame) discard() {
+	for _, part := range f.parts {
+		chunkBuffers.Put((*[maxChunkSize]byte)(part))
+	}
 	if f.parts = nil; f.budget != nil {
 		f.budget.mutex.Lock()
 		defer f.budget.mutex.Unlock()

@@ -3,8 +3,11 @@ package transport
 import (
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,27 +26,41 @@ func setSocketOption(raw syscall.RawConn, level, option, value int) error {
 	return errors.Join(err, optionErr)
 }
 
-// tuneSocket disables TCP keepalives, which the mesh's own make redundant, and applies maxUnsentSize.
-func tuneSocket(socket net.Conn) {
-	tcpSocket, isTCP := socket.(*net.TCPConn)
-	if !isTCP {
-		return
+// tuneSocket disables TCP keepalives, which the mesh's own make redundant, and sets the other options.
+func tuneSocket(raw syscall.RawConn) {
+	// The options affect only performance, and some kernels reject them.
+	_ = setSocketOption(raw, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
+	_ = setSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+	_ = raw.Control(selectCongestionControl)
+}
+
+// lazyDeadline keeps a socket deadline between 7/8 of a timeout and the whole timeout ahead, since each change
+// modifies a runtime timer.
+type lazyDeadline struct{ setAt time.Time }
+
+func (d *lazyDeadline) extend(now time.Time, timeout time.Duration, setDeadline func(time.Time) error) error {
+	if now.Sub(d.setAt) < timeout/8 {
+		return nil
 	}
-	// Both options affect only performance, and some sandboxed kernels reject them.
-	_ = tcpSocket.SetKeepAlive(false)
-	if raw, err := tcpSocket.SyscallConn(); err == nil {
-		_ = setSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
-	}
+	d.setAt = now
+	return setDeadline(now.Add(timeout))
 }
 
 // batchingSocket is the socket under TLS. It counts bytes, and joins the TLS records of one batch into one system call.
 type batchingSocket struct {
 	net.Conn
+	raw  syscall.RawConn
 	mesh *Mesh
 
 	mutex sync.Mutex // The TLS reader also writes, to send alerts and key updates.
 	batch []byte     // Not nil during writeBatch.
+	// isEstablished is set after the handshake, before any concurrent use.
+	isEstablished bool
 }
+
+// errUnbatchedWrite keeps the TLS reader from waiting for a full socket while it holds the stream's write lock, which
+// would let one peer block a worker of writerPool. No honest peer requests a key update.
+var errUnbatchedWrite = errors.New("TLS alert or key update after the handshake")
 
 func (s *batchingSocket) Read(buffer []byte) (int, error) {
 	size, err := s.Conn.Read(buffer)
@@ -55,6 +72,9 @@ func (s *batchingSocket) Write(data []byte) (int, error) {
 	s.mesh.sentBytes.Add(uint64(len(data)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.batch == nil && s.isEstablished {
+		return 0, errUnbatchedWrite
+	}
 	if s.batch == nil {
 		return s.Conn.Write(data)
 	}
@@ -63,16 +83,32 @@ func (s *batchingSocket) Write(data []byte) (int, error) {
 }
 
 // writeBatch collects everything that write writes in buffer, which must not be nil, and sends it.
-func (s *batchingSocket) writeBatch(buffer []byte, write func() error) error {
+// It calls onBlock whenever the socket is full.
+func (s *batchingSocket) writeBatch(buffer []byte, write func() error, onBlock func()) error {
 	s.mutex.Lock()
 	s.batch = buffer[:0]
 	s.mutex.Unlock()
 	err := write()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err == nil {
-		_, err = s.Conn.Write(s.batch)
-	}
+	unsent := s.batch
 	s.batch = nil
-	return err
+	s.mutex.Unlock()
+	waitErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
+		for len(unsent) > 0 && err == nil {
+			// The socket is non-blocking. A raw call neither wakes the runtime's monitor nor hands the processor to another thread.
+			size, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&unsent[0])), uintptr(len(unsent)))
+			switch errno {
+			case 0:
+				unsent = unsent[size:]
+			case unix.EAGAIN:
+				onBlock()
+				return false
+			case unix.EINTR:
+			default:
+				err = os.NewSyscallError("write", errno)
+			}
+		}
+		return true
+	})
+	return errors.Join(err, waitErr)
 }
