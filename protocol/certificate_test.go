@@ -1,10 +1,12 @@
 package protocol_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -121,39 +123,74 @@ func TestHeightFollowsTheParentOrAVoidWithThatParent(t *testing.T) {
 	requireError(t, f.Chain.CheckSuccession(&header, parent, void), protocol.ErrInvalid)
 }
 
-// BenchmarkVerifyCertificate measures the slowest case without backups: the fewest signers, so the most absent keys.
-func BenchmarkVerifyCertificate(b *testing.B) {
-	network, sealed := getFullNetwork()
-	var signers []uint32
-	for bucket := range uint32(100) {
-		signers = append(signers, network.Chain.NewCommittees(sealed.Seed()).Draw(0).Committee(bucket)[:134]...)
-	}
-	encoded := protocol.Encode(network.Certify(sealed, nil, signers))
-	for b.Loop() {
-		var certificate protocol.Certificate
-		requireNoError(b, protocol.Decode(encoded, &certificate))
-		requireNoError(b, network.Chain.VerifyCertificate(&certificate))
-	}
-	b.ReportMetric(float64(len(encoded)), "bytes")
-}
-
-// BenchmarkHostBlock times the steps of a host between a sealed header and its vote, other than its buckets.
-func BenchmarkHostBlock(b *testing.B) {
-	network, sealed := getFullNetwork()
-	for _, step := range []struct {
-		name string
-		run  func()
-	}{
-		{"seal", func() { requireNoError(b, network.Chain.VerifySeal(sealed)) }},
-		{"draw", func() { network.Chain.NewCommittees(sealed.Seed()).Draw(0) }},
-		{"vote", func() {
-			network.Vote(sealed, nil, 0, []uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
-		}},
-	} {
-		b.Run(step.name, func(b *testing.B) {
-			for b.Loop() {
-				step.run()
+// BenchmarkBlock times the cryptography of one block in the order in which nodes perform it. Each iteration has
+// a new header, so a step profits only from what an earlier step of the same block has cached.
+func BenchmarkBlock(b *testing.B) {
+	const blockCount = 100 // Building them evicts the first ones from every cache.
+	network, template := getFullNetwork()
+	chain, random := network.Chain, rand.New(rand.NewPCG(1, 2))
+	for _, signerKind := range []string{"hosts", "checkers"} {
+		var certificates []*protocol.Certificate
+		for height := range uint64(blockCount) {
+			header := template.Header
+			header.Height += height
+			sealed := network.Seal(header)
+			var signers []uint32
+			if signerKind == "hosts" { // 85% of 1,000 hosts, each with all of its checkers.
+				for _, host := range random.Perm(1000)[:850] {
+					for offset := range 20 {
+						signers = append(signers, uint32(20*host+offset))
+					}
+				}
+			} else { // The fewest signers, without long runs.
+				draw := chain.NewCommittees(sealed.Seed()).Draw(0)
+				for bucket := range uint32(100) {
+					signers = append(signers, draw.Committee(bucket)[:134]...)
+				}
+			}
+			certificates = append(certificates, network.Certify(sealed, nil, signers))
+		}
+		ownCheckers := certificates[0].Signers.Indexes()[:20]
+		b.Run("signers="+signerKind, func(b *testing.B) {
+			totals := map[string]time.Duration{}
+			timeStep := func(name string, step func()) {
+				start := time.Now()
+				step()
+				totals[name] += time.Since(start)
+			}
+			for index := 0; b.Loop(); index++ {
+				certificate := certificates[index%blockCount]
+				sealed := certificate.SealedHeader()
+				timeStep("seal", func() { requireNoError(b, chain.VerifySeal(sealed)) })
+				timeStep("draw", func() { chain.NewCommittees(sealed.Seed()).Draw(0) })
+				timeStep("vote", func() { network.Vote(sealed, nil, 0, ownCheckers) })
+				timeStep("certificate", func() { requireNoError(b, chain.VerifyCertificate(certificate)) })
+			}
+			for name, total := range totals {
+				b.ReportMetric(total.Seconds()*1000/float64(b.N), name+"-ms")
 			}
 		})
+	}
+}
+
+func BenchmarkCombineSealShares(b *testing.B) {
+	network, _ := getFullNetwork()
+	var shares []protocol.SealShare
+	for producer, key := range network.SealKeys {
+		shares = append(shares, protocol.SealShare{Producer: producer, Signature: key.Sign([]byte("seal"))})
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for b.Loop() {
+		random.Shuffle(len(shares), func(i, j int) { shares[i], shares[j] = shares[j], shares[i] })
+		_, err := network.Chain.Scheme.CombineSealShares(shares[:network.Chain.ProducerQuorum()])
+		requireNoError(b, err)
+	}
+}
+
+func BenchmarkOpenGenesis(b *testing.B) {
+	network, _ := getFullNetwork()
+	for b.Loop() {
+		_, err := network.Genesis.Open()
+		requireNoError(b, err)
 	}
 }

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
-	"pgregory.net/rapid"
 )
 
 func TestBucketOneShortOfItsQuorumPreventsTheCertificate(t *testing.T) {

@@ -7,14 +7,16 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/bls"
-	"golang.org/x/sync/errgroup"
 )
 
 // blsBlock is a sealed header with one real vote per host, in a random order.
@@ -63,12 +65,13 @@ func makeBLSBlock(t testing.TB, hostCount, checkersPerHost, bucketCount int) *bl
 	return &blsBlock{chain, sealed, votes}
 }
 
-// corruptVotes gives 30% of every committee's one-checker hosts another host's signature, which decodes
-// but does not verify. Every bucket keeps a quorum, so no backup is needed.
+// corruptVotes gives up to 30% of the hosts another host's signature, which decodes but does not verify.
+// Every bucket keeps a quorum, so no backup is needed.
 func (b *blsBlock) corruptVotes() *blsBlock {
 	draw, votes := b.chain.NewCommittees(b.sealed.Seed()).Draw(0), slices.Clone(b.votes)
 	for index, vote := range b.votes {
-		if _, position := draw.Locate(vote.Checkers[0]); position%10 < 3 {
+		_, position := draw.Locate(vote.Checkers[0])
+		if isSingle := len(vote.Checkers) == 1; isSingle && position%10 < 3 || !isSingle && position%9 < 2 {
 			corrupted := *vote
 			corrupted.Signature = b.votes[(index*index+1)%len(votes)].Signature
 			votes[index] = &corrupted
@@ -96,9 +99,7 @@ func (b *blsBlock) aggregate(t testing.TB, verifier *Verifier, arrivalTime time.
 		aggregator.AddListSet(nil)
 	})
 	for index, vote := range b.votes {
-		for time.Since(start) < arrivalTime*time.Duration(index)/time.Duration(len(b.votes)) {
-			runtime.Gosched()
-		}
+		time.Sleep(arrivalTime*time.Duration(index)/time.Duration(len(b.votes)) - time.Since(start))
 		loop.Post(func() {
 			if err := aggregator.AddVote(b.chain.FindHost(vote.Checkers[0]), vote); err != nil {
 				t.Error(err)
@@ -129,6 +130,12 @@ func TestRealSignaturesYieldAValidCertificateDespiteInvalidOnes(t *testing.T) {
 	}
 }
 
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func BenchmarkCertificate(b *testing.B) {
 	separate, summed := makeBLSBlock(b, 20_000, 1, 100), makeBLSBlock(b, 1000, 20, 100)
 	corrupted := separate.corruptVotes()
@@ -141,7 +148,8 @@ func BenchmarkCertificate(b *testing.B) {
 		{name: "hosts=20000/burst", block: separate},
 		{name: "hosts=20000/spread=200ms", block: separate, arrivalTime: 200 * time.Millisecond},
 		{name: "hosts=1000/burst", block: summed},
-		{name: "hosts=1000/spread=100ms", block: summed, arrivalTime: 100 * time.Millisecond},
+		{name: "hosts=1000/spread=20ms", block: summed, arrivalTime: 20 * time.Millisecond},
+		{name: "hosts=1000/invalid=22%/unknown", block: summed.corruptVotes(), forgetSuspects: true},
 		{name: "hosts=20000/invalid=30%/known", block: corrupted},
 		{name: "hosts=20000/invalid=30%/unknown", block: corrupted, forgetSuspects: true},
 	} {
@@ -149,15 +157,18 @@ func BenchmarkCertificate(b *testing.B) {
 			block := condition.block
 			verifier := startVerifier(b, block.chain)
 			// Each run finds only the invalid votes that precede its certificate.
-			for range 2 {
+			for index := 0; index < 2 && !condition.forgetSuspects; index++ {
 				block.aggregate(b, verifier, 0)
 			}
 			var totals, tails []time.Duration
+			var cpuTime time.Duration
 			for b.Loop() {
 				if condition.forgetSuspects {
 					verifier = startVerifier(b, block.chain)
 				}
+				cpuTime -= getCPUTime()
 				certificate, total, tail := block.aggregate(b, verifier, condition.arrivalTime)
+				cpuTime += getCPUTime()
 				if err := block.chain.VerifyCertificate(certificate); err != nil {
 					b.Fatal(err)
 				}
@@ -165,6 +176,7 @@ func BenchmarkCertificate(b *testing.B) {
 			}
 			slices.Sort(totals)
 			slices.Sort(tails)
+			b.ReportMetric(cpuTime.Seconds()*1000/float64(b.N), "cpu-ms")
 			b.ReportMetric(totals[len(totals)/2].Seconds()*1000, "median-ms")
 			b.ReportMetric(slices.Max(totals).Seconds()*1000, "max-ms")
 			b.ReportMetric(tails[len(tails)/2].Seconds()*1000, "after-last-needed-ms")
