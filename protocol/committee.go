@@ -3,6 +3,8 @@ package protocol
 import (
 	"encoding/binary"
 	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 // shuffleIndexes returns an unbiased Fisher-Yates permutation of 0 to count-1.
@@ -38,6 +40,27 @@ type Draw struct {
 	bucketCount int
 }
 
+type drawKey struct {
+	shuffleKey                Hash
+	checkerCount, bucketCount uint32
+}
+
+// recentDraws spares a certificate's verification the shuffles that the node made for its block.
+// New fails only for a size below 1.
+var recentDraws, _ = lru.New[drawKey, *Draw](8)
+
+func getDraw(key drawKey) *Draw {
+	draw, isCached := recentDraws.Get(key)
+	if !isCached {
+		draw = &Draw{order: shuffleIndexes(key.shuffleKey, int(key.checkerCount)), positions: make([]uint32, key.checkerCount), bucketCount: int(key.bucketCount)}
+		for position, checker := range draw.order {
+			draw.positions[checker] = uint32(position)
+		}
+		recentDraws.Add(key, draw)
+	}
+	return draw
+}
+
 func (d *Draw) getStart(bucket uint32) int { return int(bucket) * len(d.order) / d.bucketCount }
 
 // Committee returns the bucket's checkers in position order. The caller must not modify them.
@@ -64,12 +87,7 @@ func (c *Chain) NewCommittees(seed Hash) *Committees {
 	committees := &Committees{Seed: seed, draws: make([]func() *Draw, c.MaxDraws)}
 	for index := range committees.draws {
 		committees.draws[index] = sync.OnceValue(func() *Draw {
-			order := shuffleIndexes(hashTagged(tagDraw, seed[:], encodeUint32(uint32(index))), int(c.CheckerCount))
-			positions := make([]uint32, len(order))
-			for position, checker := range order {
-				positions[checker] = uint32(position)
-			}
-			return &Draw{order: order, positions: positions, bucketCount: int(c.BucketCount)}
+			return getDraw(drawKey{hashTagged(tagDraw, seed[:], encodeUint32(uint32(index))), c.CheckerCount, c.BucketCount})
 		})
 	}
 	return committees

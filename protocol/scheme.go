@@ -26,6 +26,10 @@ type SealShare struct {
 type Scheme interface {
 	// DecodeSignature decompresses a signature.
 	DecodeSignature(signature Signature) (Point, error)
+	// ComputeHint returns bytes that spare the receivers of signature most of the cost of decoding it, or nil.
+	ComputeHint(signature Signature) []byte
+	// DecodeHinted returns the same result as DecodeSignature. hint is untrusted and may be nil.
+	DecodeHinted(signature Signature, hint []byte) (Point, error)
 	// EncodeSignature compresses a signature.
 	EncodeSignature(point Point) Signature
 	// Aggregate sums one or more signatures.
@@ -91,7 +95,19 @@ func newBLSScheme(spec *Spec, checkerKeys []byte) (*blsScheme, error) {
 }
 
 func (s *blsScheme) DecodeSignature(signature Signature) (Point, error) {
+	return s.DecodeHinted(signature, nil)
+}
+
+func (s *blsScheme) ComputeHint(signature Signature) []byte {
 	point, err := bls.ParsePoint(signature)
+	if err != nil {
+		return nil
+	}
+	return point.GetHint()
+}
+
+func (s *blsScheme) DecodeHinted(signature Signature, hint []byte) (Point, error) {
+	point, err := bls.ParseHintedPoint(signature, hint)
 	if err != nil {
 		return nil, newInvalidError("signature: %v", err)
 	}

@@ -17,10 +17,8 @@ const (
 	SignatureSize = 96
 )
 
-var (
-	signatureDomain  = []byte("BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
-	possessionDomain = []byte("BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
-)
+// flagBits are the compression, infinity and sign bits of an encoded point's first byte.
+const flagBits = 0xe0
 
 var negatedGenerator = new(blst.P1).SubAssign(blst.P1Generator()).ToAffine()
 
@@ -71,22 +69,24 @@ func (k *SecretKey) PublicKey() *PublicKey {
 
 // Sign returns the compressed signature of message.
 func (k *SecretKey) Sign(message []byte) [SignatureSize]byte {
-	return k.signInDomain(message, signatureDomain)
+	return k.signPoint(hashMessage(message))
 }
 
 // ProvePossession returns the proof of possession, which prevents rogue-key attacks on aggregates.
 func (k *SecretKey) ProvePossession() [SignatureSize]byte {
-	return k.signInDomain(k.PublicKey().point.Compress(), possessionDomain)
+	return k.signPoint(k.PublicKey().hashForPossession())
 }
 
-func (k *SecretKey) signInDomain(message, domain []byte) [SignatureSize]byte {
-	return [SignatureSize]byte(new(blst.P2Affine).Sign(&k.scalar, message, domain).Compress())
+// signPoint takes constant time in the key.
+func (k *SecretKey) signPoint(hash *blst.P2Affine) [SignatureSize]byte {
+	var signature blst.P2
+	signature.FromAffine(hash)
+	return [SignatureSize]byte(signature.MultAssign(&k.scalar).Compress())
 }
 
 // ParsePublicKey decodes an uncompressed key that is on the curve and is not the point at infinity.
 // It omits the subgroup check, which Validate and VerifyPossession make when a genesis is verified.
 func ParsePublicKey(data []byte) (*PublicKey, error) {
-	const flagBits = 0xe0 // compression, infinity and sign
 	var key PublicKey
 	if len(data) != PublicKeySize || data[0]&flagBits != 0 || key.point.Deserialize(data) == nil {
 		return nil, ErrInvalidPoint
@@ -103,7 +103,7 @@ func (k *PublicKey) Validate() bool { return k.point.KeyValidate() }
 // VerifyPossession reports whether the key is valid and proof is its proof of possession.
 func (k *PublicKey) VerifyPossession(proof [SignatureSize]byte) bool {
 	point, err := ParsePoint(proof)
-	return err == nil && k.Validate() && point.verifyInDomain(possessionDomain, []*PublicKey{k}, [][]byte{k.point.Compress()})
+	return err == nil && k.Validate() && point.verifyHashes([]*PublicKey{k}, []*blst.P2Affine{k.hashForPossession()})
 }
 
 // Verify reports whether signature is the key's signature of message.
@@ -121,6 +121,21 @@ func ParsePoint(signature [SignatureSize]byte) (*Point, error) {
 	return &point, nil
 }
 
+// GetHint returns the y coordinate, with which ParseHintedPoint needs no square root.
+func (p *Point) GetHint() []byte { return p.point.Serialize()[SignatureSize:] }
+
+// ParseHintedPoint returns the same result as ParsePoint for any hint, and is faster with the point's own.
+func ParseHintedPoint(signature [SignatureSize]byte, hint []byte) (*Point, error) {
+	var point Point
+	var uncompressed [2 * SignatureSize]byte
+	copy(uncompressed[copy(uncompressed[:], signature[:]):], hint)
+	uncompressed[0] &^= flagBits
+	if point.point.Deserialize(uncompressed[:]) != nil && point.Bytes() == signature {
+		return &point, nil
+	}
+	return ParsePoint(signature)
+}
+
 // SumPoints aggregates one or more signatures.
 func SumPoints(points []*Point) *Point {
 	affines := make(blst.P2Affines, len(points))
@@ -136,22 +151,26 @@ func (p *Point) Bytes() [SignatureSize]byte { return [SignatureSize]byte(p.point
 // Verify reports whether the point is the aggregate of each key's signature of the message with the same index.
 // It rejects a point outside the subgroup, the point at infinity and a key at infinity. It uses one core.
 func (p *Point) Verify(keys []*PublicKey, messages [][]byte) bool {
-	return p.verifyInDomain(signatureDomain, keys, messages)
+	hashes := make([]*blst.P2Affine, len(messages))
+	for index, message := range messages {
+		hashes[index] = hashMessage(message)
+	}
+	return p.verifyHashes(keys, hashes)
 }
 
-func (p *Point) verifyInDomain(domain []byte, keys []*PublicKey, messages [][]byte) bool {
-	const success = 0
+func (p *Point) verifyHashes(keys []*PublicKey, hashes []*blst.P2Affine) bool {
 	if len(keys) == 0 || !p.point.SigValidate(true) {
 		return false
 	}
-	pairing := blst.PairingCtx(true, domain)
+	pairing := blst.PairingCtx(true, nil)
 	for index, key := range keys {
-		if blst.PairingAggregatePkInG1(pairing, &key.point, false, nil, false, messages[index]) != success {
+		if key.point == (blst.P1Affine{}) {
 			return false
 		}
+		blst.PairingRawAggregate(pairing, hashes[index], &key.point)
 	}
 	// As one more pair, the signature shares the Miller loop of the keys. The product of all pairings must be one.
 	blst.PairingRawAggregate(pairing, &p.point, negatedGenerator)
-	blst.PairingCommit(pairing)
-	return blst.PairingFinalVerify(pairing)
+	one := blst.Fp12One()
+	return blst.Fp12FinalVerify(blst.PairingAsFp12(pairing), &one)
 }

@@ -3,6 +3,8 @@ package bls
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/big"
+	"slices"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -30,40 +32,59 @@ func DealShares(entropy [32]byte, threshold, shareCount int) (*PublicKey, []*Sec
 
 // CombineSignatures interpolates the group's signature from a threshold of shares with distinct indexes.
 func CombineSignatures(indexes []int, shares []*Point) *Point {
-	var sum blst.P2
+	terms := make([]*blst.P2, len(shares))
 	for position, share := range shares {
-		var term blst.P2
-		term.FromAffine(&share.point)
-		sum.AddAssign(term.MultAssign(computeLagrangeCoefficient(indexes, position)))
+		terms[position] = new(blst.P2).AddAssign(&share.point)
 	}
-	return &Point{point: *sum.ToAffine()}
+	return &Point{point: *interpolate(new(blst.P2), indexes, terms).ToAffine()}
 }
 
 // CombinePublicKeys interpolates the group's key from a threshold of share keys with distinct indexes.
 func CombinePublicKeys(indexes []int, shares []*PublicKey) *PublicKey {
-	var sum blst.P1
+	terms := make([]*blst.P1, len(shares))
 	for position, share := range shares {
-		var term blst.P1
-		term.FromAffine(&share.point)
-		sum.AddAssign(term.MultAssign(computeLagrangeCoefficient(indexes, position)))
+		terms[position] = new(blst.P1).AddAssign(&share.point)
 	}
-	return &PublicKey{point: *sum.ToAffine()}
+	return &PublicKey{point: *interpolate(new(blst.P1), indexes, terms).ToAffine()}
 }
 
-// computeLagrangeCoefficient returns the weight at x = 0 of the share indexes[position].
-func computeLagrangeCoefficient(indexes []int, position int) *blst.Scalar {
-	own := newShareCoordinate(indexes[position])
-	numerator, denominator := newShareCoordinate(0), newShareCoordinate(0)
-	for otherPosition, index := range indexes {
-		if otherPosition != position {
-			other := newShareCoordinate(index)
-			difference, _ := other.Sub(own)
-			numerator.MulAssign(other)
-			denominator.MulAssign(difference)
+// groupElement is *blst.P1 or *blst.P2.
+type groupElement[E any] interface {
+	AddAssign(point any) E
+	SubAssign(point any) E
+	MultAssign(scalar any, bitCount ...int) E
+}
+
+// interpolate returns, in sum, the value at x = 0. It modifies shares. The Lagrange coefficients are fractions of
+// small integers, so only the division by their common denominator is a full-size multiplication.
+func interpolate[E groupElement[E]](sum E, indexes []int, shares []E) E {
+	coefficients, denominator := make([]*big.Rat, len(shares)), big.NewRat(1, 1)
+	for position := range shares {
+		coefficient := big.NewRat(1, 1)
+		for _, other := range indexes {
+			if other != indexes[position] {
+				coefficient.Mul(coefficient, big.NewRat(int64(other+1), int64(other-indexes[position])))
+			}
+		}
+		coefficients[position] = coefficient
+		denominator.Mul(denominator, new(big.Rat).SetInt(new(big.Rat).Mul(coefficient, denominator).Denom()))
+	}
+	for position, share := range shares {
+		numerator := coefficients[position].Mul(coefficients[position], denominator).Num()
+		if share.MultAssign(encodeLittleEndian(numerator), numerator.BitLen()); numerator.Sign() > 0 {
+			sum.AddAssign(share)
+		} else {
+			sum.SubAssign(share)
 		}
 	}
-	numerator.MulAssign(denominator.Inverse())
-	return numerator
+	return sum.MultAssign(new(blst.Scalar).FromLEndian(encodeLittleEndian(denominator.Num())).Inverse())
+}
+
+// encodeLittleEndian returns the absolute value in at least SecretKeySize bytes.
+func encodeLittleEndian(value *big.Int) []byte {
+	encoded := value.FillBytes(make([]byte, max(SecretKeySize, (value.BitLen()+7)/8)))
+	slices.Reverse(encoded)
+	return encoded
 }
 
 func newShareCoordinate(index int) *blst.Scalar {

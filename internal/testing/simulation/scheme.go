@@ -101,6 +101,12 @@ func (s *linearScheme) DecodeSignature(signature protocol.Signature) (protocol.P
 	return value, nil
 }
 
+func (s *linearScheme) ComputeHint(protocol.Signature) []byte { return nil }
+
+func (s *linearScheme) DecodeHinted(signature protocol.Signature, _ []byte) (protocol.Point, error) {
+	return s.DecodeSignature(signature)
+}
+
 func (s *linearScheme) EncodeSignature(point protocol.Point) protocol.Signature {
 	return encodeScalar(point.(scalar))
 }
