@@ -12,6 +12,11 @@ import (
 // maxBufferedVotes is the number of votes per host that wait for AddListSet.
 const maxBufferedVotes = 4
 
+type hintedVote struct {
+	*protocol.Vote
+	hint []byte
+}
+
 // Config describes the block that an Aggregator certifies.
 type Config struct {
 	// Verifier and Responsiveness are shared by all heights.
@@ -44,7 +49,7 @@ type Aggregator struct {
 
 	tallies []*listSetTally
 	// buffered holds each host's latest votes for list sets that have not been added.
-	buffered [][]*protocol.Vote
+	buffered [][]hintedVote
 	// hasVoted marks the hosts that have sent a first-draw vote, for any list set.
 	hasVoted []bool
 	// votedCheckerCount is the number of checkers that those hosts run.
@@ -60,7 +65,7 @@ func New(config Config) *Aggregator {
 	return &Aggregator{
 		config: config, chain: chain, headerHash: config.Sealed.Header.Hash(), isOpen: true,
 		startTime: config.Verifier.loop.Now(), firstDraw: config.Committees.Draw(0),
-		buffered: make([][]*protocol.Vote, len(chain.Hosts)), hasVoted: make([]bool, len(chain.Hosts)),
+		buffered: make([][]hintedVote, len(chain.Hosts)), hasVoted: make([]bool, len(chain.Hosts)),
 	}
 }
 
@@ -77,7 +82,7 @@ func (a *Aggregator) AddListSet(listSet protocol.ListSet) {
 	tally := newListSetTally(a, listSet)
 	a.tallies = append(a.tallies, tally)
 	for host := range a.buffered {
-		a.buffered[host] = slices.DeleteFunc(a.buffered[host], func(vote *protocol.Vote) bool {
+		a.buffered[host] = slices.DeleteFunc(a.buffered[host], func(vote hintedVote) bool {
 			if vote.ListSetHash == hash {
 				tally.addVote(host, vote)
 			}
@@ -111,7 +116,16 @@ func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []wire.Committee {
 //
 // Keep calling it after the certificate, until Close: late votes show which hosts are responsive.
 func (a *Aggregator) AddVote(host int, vote *protocol.Vote) error {
-	if err := checkOwnership(a.chain, host, vote); err != nil {
+	return a.AddHintedVote(host, vote, nil)
+}
+
+// AddHintedVote is AddVote with the untrusted wire.Vote.Hint, which saves most of the cost of a vote.
+func (a *Aggregator) AddHintedVote(host int, signed *protocol.Vote, hint []byte) error {
+	if len(hint) > len(signed.Signature) {
+		return fmt.Errorf("%w: hint has %d bytes, maximum is %d", protocol.ErrInvalid, len(hint), len(signed.Signature))
+	}
+	vote := hintedVote{signed, hint}
+	if err := checkOwnership(a.chain, host, signed); err != nil {
 		return err
 	}
 	if vote.HeaderHash != a.headerHash {
@@ -128,7 +142,7 @@ func (a *Aggregator) AddVote(host int, vote *protocol.Vote) error {
 		return nil
 	}
 	// A cumulative vote must not push the host's other votes out of the buffer.
-	buffered := slices.DeleteFunc(a.buffered[host], func(old *protocol.Vote) bool {
+	buffered := slices.DeleteFunc(a.buffered[host], func(old hintedVote) bool {
 		return old.Draw == 0 && vote.Draw == 0 && old.ListSetHash == vote.ListSetHash && len(old.Checkers) <= len(vote.Checkers)
 	})
 	a.buffered[host] = append(slices.Delete(buffered, 0, max(0, len(buffered)+1-maxBufferedVotes)), vote)

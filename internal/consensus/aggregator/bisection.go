@@ -14,6 +14,7 @@ type hostVote struct {
 	slot      *hostSlot
 	checkers  []uint32
 	signature protocol.Signature
+	hint      []byte
 	// point is the decoded signature, or nil. Only the one job that holds the vote accesses it.
 	point protocol.Point
 }
@@ -40,7 +41,7 @@ func verifyVotes(scheme protocol.Scheme, message []byte, votes []*hostVote) *bat
 	for _, vote := range votes {
 		if vote.point == nil {
 			result.decodedCount++
-			point, err := scheme.DecodeSignature(vote.signature)
+			point, err := scheme.DecodeHinted(vote.signature, vote.hint)
 			if err != nil {
 				result.invalid = append(result.invalid, vote)
 				continue

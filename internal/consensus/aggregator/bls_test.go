@@ -24,6 +24,7 @@ type blsBlock struct {
 	chain  *protocol.Chain
 	sealed *protocol.SealedHeader
 	votes  []*protocol.Vote
+	hints  map[protocol.Signature][]byte
 }
 
 func runInParallel(count int, work func(index int)) {
@@ -62,7 +63,11 @@ func makeBLSBlock(t testing.TB, hostCount, checkersPerHost, bucketCount int) *bl
 		signature := (&protocol.BLSCheckerKeys{Keys: keys}).Sign(message, checkers)
 		votes[index] = &protocol.Vote{HeaderHash: header.Hash(), ListSetHash: protocol.ListSet{}.Hash(), Checkers: checkers, Signature: signature}
 	})
-	return &blsBlock{chain, sealed, votes}
+	hints := map[protocol.Signature][]byte{}
+	for _, vote := range votes {
+		hints[vote.Signature] = chain.Scheme.ComputeHint(vote.Signature)
+	}
+	return &blsBlock{chain, sealed, votes, hints}
 }
 
 // corruptVotes gives up to 30% of the hosts another host's signature, which decodes but does not verify.
@@ -77,7 +82,7 @@ func (b *blsBlock) corruptVotes() *blsBlock {
 			votes[index] = &corrupted
 		}
 	}
-	return &blsBlock{b.chain, b.sealed, votes}
+	return &blsBlock{b.chain, b.sealed, votes, b.hints}
 }
 
 // aggregate posts the votes to loop, spread evenly over arrivalTime. It returns the certificate, the time
@@ -101,7 +106,7 @@ func (b *blsBlock) aggregate(t testing.TB, verifier *Verifier, arrivalTime time.
 	for index, vote := range b.votes {
 		time.Sleep(arrivalTime*time.Duration(index)/time.Duration(len(b.votes)) - time.Since(start))
 		loop.Post(func() {
-			if err := aggregator.AddVote(b.chain.FindHost(vote.Checkers[0]), vote); err != nil {
+			if err := aggregator.AddHintedVote(b.chain.FindHost(vote.Checkers[0]), vote, b.hints[vote.Signature]); err != nil {
 				t.Error(err)
 			}
 			if completeTime.IsZero() && !aggregator.isStopped && aggregator.tallies[0].isComplete(getClaimed) {

@@ -29,7 +29,7 @@ func (c *Collector) AddSignature(host int, checkers []uint32, signature protocol
 		return err
 	}
 	if !c.group.isClosed {
-		c.group.addVote(host, checkers, signature)
+		c.group.addVote(host, checkers, signature, nil)
 		c.advance()
 	}
 	return nil

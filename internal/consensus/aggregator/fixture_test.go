@@ -31,6 +31,10 @@ func (linearScheme) DecodeSignature(signature protocol.Signature) (protocol.Poin
 	return binary.BigEndian.Uint64(signature[:]), nil
 }
 
+func (s linearScheme) DecodeHinted(signature protocol.Signature, _ []byte) (protocol.Point, error) {
+	return s.DecodeSignature(signature)
+}
+
 func (linearScheme) EncodeSignature(point protocol.Point) (signature protocol.Signature) {
 	binary.BigEndian.PutUint64(signature[:], point.(uint64))
 	return signature

@@ -9,8 +9,8 @@ import (
 // A verification costs as much as decoding about 50 signatures, so batches should not be much smaller
 // than that. Larger ones add to the latency after the last needed vote.
 const (
-	minBatchSize = 32
-	maxBatchSize = 256
+	minBatchSize = 64
+	maxBatchSize = 128
 )
 
 // hostSlot holds one host's votes in one group: at most three, however many it sends.
@@ -60,7 +60,7 @@ func newGroup(verifier *Verifier, message []byte, draw *protocol.Draw, onChange 
 // addVote replaces the host's vote if checkers, which must be the host's own, are more than before.
 // Complete votes are verified as soon as they fill a batch. The others wait for flush, so that a
 // cumulative vote that is replaced in the meantime costs no cryptography.
-func (g *group) addVote(host int, checkers []uint32, signature protocol.Signature) {
+func (g *group) addVote(host int, checkers []uint32, signature protocol.Signature, hint []byte) {
 	slot := g.slots[host]
 	if slot == nil {
 		slot = &hostSlot{group: g, host: host}
@@ -69,7 +69,7 @@ func (g *group) addVote(host int, checkers []uint32, signature protocol.Signatur
 	if slot.isRejected || len(checkers) <= max(slot.pending.getSize(), slot.active.getSize()) {
 		return
 	}
-	g.setPending(slot, &hostVote{slot: slot, checkers: checkers, signature: signature})
+	g.setPending(slot, &hostVote{slot: slot, checkers: checkers, signature: signature, hint: hint})
 	if slot.claimed == slot.pending && slot.active == nil && len(checkers) == int(g.verifier.chain.Hosts[host].CheckerCount) {
 		if g.completeSlots = append(g.completeSlots, slot); len(g.completeSlots) == maxBatchSize {
 			g.submit(g.completeSlots, jobEarly)

@@ -45,13 +45,13 @@ func (t *listSetTally) buildMessage(draw uint32) []byte {
 	return a.chain.BuildVoteMessage(a.headerHash, a.config.Committees.Seed, t.hash, draw)
 }
 
-func (t *listSetTally) addVote(host int, vote *protocol.Vote) {
+func (t *listSetTally) addVote(host int, vote hintedVote) {
 	target := t.first
 	if vote.Draw > 0 {
-		target = t.admitBackupVote(host, vote)
+		target = t.admitBackupVote(host, vote.Vote)
 	}
 	if target != nil {
-		target.addVote(host, vote.Checkers, vote.Signature)
+		target.addVote(host, vote.Checkers, vote.Signature, vote.hint)
 		t.advance()
 	}
 }
