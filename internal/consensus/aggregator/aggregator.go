@@ -42,6 +42,7 @@ type Aggregator struct {
 	chain      *protocol.Chain
 	headerHash protocol.Hash
 	startTime  time.Time
+	sequence   uint64 // From Responsiveness.assignSequence.
 	firstDraw  *protocol.Draw
 
 	// descriptors is nil until SetDescriptors.
@@ -54,16 +55,15 @@ type Aggregator struct {
 	hasVoted []bool
 	// votedCheckerCount is the number of checkers that those hosts run.
 	votedCheckerCount int
-	// cancelObservation is not nil while the timer that reports absent hosts to Responsiveness runs.
-	cancelObservation func()
-	isStopped, isOpen bool
+	// isObserved is set once absent hosts have been reported to Responsiveness. Later votes are not timely.
+	isObserved, isStopped bool
 }
 
 // New starts the aggregation. Call it when the seal is known: backup timers scale with the time since then.
 func New(config Config) *Aggregator {
 	chain := config.Verifier.chain
 	return &Aggregator{
-		config: config, chain: chain, headerHash: config.Sealed.Header.Hash(), isOpen: true,
+		config: config, chain: chain, headerHash: config.Sealed.Header.Hash(), sequence: config.Responsiveness.assignSequence(),
 		startTime: config.Verifier.loop.Now(), firstDraw: config.Committees.Draw(0),
 		buffered: make([][]hintedVote, len(chain.Hosts)), hasVoted: make([]bool, len(chain.Hosts)),
 	}
@@ -76,7 +76,7 @@ func (a *Aggregator) SetDescriptors(descriptors []protocol.Descriptor) { a.descr
 // earlier. Adding a set again has no effect. The caller bounds the number of sets.
 func (a *Aggregator) AddListSet(listSet protocol.ListSet) {
 	hash := listSet.Hash()
-	if a.isStopped || !a.isOpen || a.findTally(hash) != nil {
+	if a.isStopped || a.findTally(hash) != nil {
 		return
 	}
 	tally := newListSetTally(a, listSet)
@@ -114,7 +114,7 @@ func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []wire.Committee {
 // makes it a suspect. A first-draw vote replaces the host's earlier one if it has more checkers. A backup
 // vote must be for one bucket. The error wraps protocol.ErrInvalid and covers everything but the signature.
 //
-// Keep calling it after the certificate, until Close: late votes show which hosts are responsive.
+// Keep calling it after the certificate: late votes show which hosts are responsive.
 func (a *Aggregator) AddVote(host int, vote *protocol.Vote) error {
 	return a.AddHintedVote(host, vote, nil)
 }
@@ -131,10 +131,10 @@ func (a *Aggregator) AddHintedVote(host int, signed *protocol.Vote, hint []byte)
 	if vote.HeaderHash != a.headerHash {
 		return fmt.Errorf("%w: vote is for header %s, expected %s", protocol.ErrInvalid, vote.HeaderHash, a.headerHash)
 	}
-	if vote.Draw == 0 && !a.hasVoted[host] && a.isOpen {
+	if vote.Draw == 0 && !a.hasVoted[host] {
 		a.observeHost(host)
 	}
-	if a.isStopped || !a.isOpen {
+	if a.isStopped {
 		return nil
 	}
 	if tally := a.findTally(vote.ListSetHash); tally != nil {
@@ -175,14 +175,8 @@ func (a *Aggregator) Stop() {
 	a.isStopped, a.tallies, a.buffered = true, nil, nil
 }
 
-// Close ends all activity. Call it when the next header is sealed, or when the height is voided.
-func (a *Aggregator) Close() {
-	a.Stop()
-	a.isOpen = false
-	if a.cancelObservation != nil {
-		a.cancelObservation()
-	}
-}
+// Close is Stop, for the next seal or a voided height.
+func (a *Aggregator) Close() { a.Stop() }
 
 func (a *Aggregator) findTally(listSetHash protocol.Hash) *listSetTally {
 	for _, tally := range a.tallies {
@@ -195,20 +189,18 @@ func (a *Aggregator) findTally(listSetHash protocol.Hash) *listSetTally {
 
 // observeHost records the host's first vote. A host is absent if it has not voted two timer intervals after
 // hosts with a pool quorum have. Without that slack the slowest third would always count as absent.
+// The timer outlives the aggregation, because several short blocks may be sealed within that time.
 func (a *Aggregator) observeHost(host int) {
-	isTimely := a.cancelObservation != nil || a.votedCheckerCount < a.chain.PoolQuorum()
-	a.hasVoted[host] = true
-	if !isTimely {
+	if a.hasVoted[host] = true; a.isObserved {
 		return
 	}
-	a.config.Responsiveness.isAbsent[host] = false
+	loop, hadQuorum := a.config.Verifier.loop, a.votedCheckerCount >= a.chain.PoolQuorum()
+	a.config.Responsiveness.recordVote(host, a.sequence)
 	a.votedCheckerCount += int(a.chain.Hosts[host].CheckerCount)
-	if a.cancelObservation == nil && a.votedCheckerCount >= a.chain.PoolQuorum() {
-		a.cancelObservation = a.config.Verifier.loop.After(2*a.getTimerInterval(), func() {
-			a.cancelObservation = nil
-			for host, hasVoted := range a.hasVoted {
-				a.config.Responsiveness.isAbsent[host] = !hasVoted
-			}
+	if !hadQuorum && a.votedCheckerCount >= a.chain.PoolQuorum() {
+		loop.After(2*a.getTimerInterval(), func() {
+			a.isObserved = true
+			a.config.Responsiveness.recordDeadline(a.sequence)
 		})
 	}
 }

@@ -93,6 +93,8 @@ type fixture struct {
 	responsiveness *Responsiveness
 
 	disablePrediction bool
+	// hasShortBlocks makes hosts answer five times as fast, and the next seal follow a certificate by 10 ms.
+	hasShortBlocks bool
 	// onRequest, if not nil, receives the timer's backup requests.
 	onRequest func([]wire.Committee)
 

@@ -40,6 +40,9 @@ func (f *fixture) runBlock(fault hostFault) (outcome blockOutcome) {
 	aggregator, start := f.aggregator, f.scheduler.Elapsed()
 	send := func(host int, vote *protocol.Vote) {
 		delay := f.scheduler.DrawDuration(60*time.Millisecond, 100*time.Millisecond)
+		if f.hasShortBlocks {
+			delay /= 5
+		}
 		if isFaultyHost(host) {
 			switch fault {
 			case faultDisconnected, faultSilent:
@@ -79,7 +82,11 @@ func (f *fixture) runBlock(fault hostFault) (outcome blockOutcome) {
 		f.t.Fatalf("no certificate with fault %q", fault)
 	}
 	outcome.latency, outcome.backupCount = f.scheduler.Elapsed()-start, len(f.certificate.Backups)
-	f.scheduler.RunFor(max(0, time.Second-outcome.latency))
+	if f.hasShortBlocks {
+		f.scheduler.RunFor(10 * time.Millisecond)
+	} else {
+		f.scheduler.RunFor(max(0, time.Second-outcome.latency))
+	}
 	return outcome
 }
 
@@ -137,6 +144,40 @@ func TestEveryBlockIsCertifiedWithThirtyPercentOfStakeFaulty(t *testing.T) {
 				t.Fatalf("expected at most %v, and backups only with a fault", condition.limit)
 			}
 		})
+	}
+}
+
+func TestAbsentHostsArePredictedWhenABlockTakes30Milliseconds(t *testing.T) {
+	f := newFixture(t, 1, 1000, 20, 100)
+	f.hasShortBlocks = true
+	for _, fault := range []hostFault{faultNone, faultSilent, faultNone, faultSlow, faultNone} {
+		var latencies []time.Duration
+		for block := range 8 {
+			outcome, limit := f.runBlock(fault), 80*time.Millisecond
+			if block >= 2 {
+				limit = 30 * time.Millisecond
+			}
+			if latencies = append(latencies, outcome.latency.Round(time.Millisecond)); outcome.latency > limit || block >= 2 && (outcome.requestCount == 0) != (fault == faultNone) {
+				t.Errorf("fault %q, block %d: %v with %d backups, expected at most %v, and backups only with a fault", fault, block, outcome.latency, outcome.requestCount, limit)
+			}
+		}
+		t.Log(fault, latencies)
+	}
+}
+
+func TestNextSealDoesNotCancelTheRecordOfAbsentHosts(t *testing.T) {
+	f := newFixture(t, 1, 10, 20, 1)
+	for range 10 {
+		f.sealBlock()
+		for host := range 8 {
+			f.addVote(f.makeCompleteVote(host))
+		}
+		f.scheduler.RunFor(10 * time.Millisecond)
+	}
+	for host := range 10 {
+		if isResponsive := f.responsiveness.IsResponsive(host); isResponsive != (host < 8) {
+			t.Errorf("host %d: IsResponsive is %v", host, isResponsive)
+		}
 	}
 }
 

@@ -1,14 +1,17 @@
 package aggregator
 
-// Responsiveness remembers, across heights, which hosts are expected to vote in time: those that are
-// connected and were not absent from the latest observed block. Aggregators record the absences.
+// Responsiveness remembers, across heights, which hosts are expected to vote in time: those that are connected, and
+// voted in time on the latest block whose deadline has passed, or on a later one. Aggregators record both events.
 type Responsiveness struct {
-	isDisconnected, isAbsent []bool
+	isDisconnected []bool
+	// votedSequences holds the latest block on which each host voted in time.
+	votedSequences                  []uint64
+	latestSequence, expiredSequence uint64
 }
 
 // NewResponsiveness returns a record in which all of hostCount hosts are responsive.
 func NewResponsiveness(hostCount int) *Responsiveness {
-	return &Responsiveness{isDisconnected: make([]bool, hostCount), isAbsent: make([]bool, hostCount)}
+	return &Responsiveness{isDisconnected: make([]bool, hostCount), votedSequences: make([]uint64, hostCount)}
 }
 
 // SetConnected records the state of the connection to host.
@@ -18,5 +21,19 @@ func (r *Responsiveness) SetConnected(host int, isConnected bool) {
 
 // IsResponsive reports whether host is expected to vote in time.
 func (r *Responsiveness) IsResponsive(host int) bool {
-	return !r.isDisconnected[host] && !r.isAbsent[host]
+	return !r.isDisconnected[host] && r.votedSequences[host] >= r.expiredSequence
+}
+
+// assignSequence numbers the blocks in the order of their seals.
+func (r *Responsiveness) assignSequence() uint64 {
+	r.latestSequence++
+	return r.latestSequence
+}
+
+func (r *Responsiveness) recordVote(host int, sequence uint64) {
+	r.votedSequences[host] = max(r.votedSequences[host], sequence)
+}
+
+func (r *Responsiveness) recordDeadline(sequence uint64) {
+	r.expiredSequence = max(r.expiredSequence, sequence)
 }
