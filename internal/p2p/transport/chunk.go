@@ -30,6 +30,8 @@ const (
 	chunkHeaderSize = 3
 	maxChunkSize    = 32 << 10
 	maxControlSize  = 1 << 10
+	// maxUnpooledSize keeps a burst of votes from taking one full-size buffer for each connection.
+	maxUnpooledSize = 512
 )
 
 var errMalformedChunk = errors.New("malformed chunk")
@@ -102,8 +104,12 @@ func (r *chunkReader) readChunk() (kind chunkKind, body []byte, err error) {
 	if !isChunkSizeValid(kind, size) {
 		return 0, nil, fmt.Errorf("%w: kind %d with size %d", errMalformedChunk, kind, size)
 	}
-	r.buffer = chunkBuffers.Get().(*[maxChunkSize]byte)
-	body = r.buffer[:size]
+	if size <= maxUnpooledSize {
+		body = make([]byte, size)
+	} else {
+		r.buffer = chunkBuffers.Get().(*[maxChunkSize]byte)
+		body = r.buffer[:size]
+	}
 	if _, err := io.ReadFull(r.stream, body); err != nil {
 		return 0, nil, err
 	}

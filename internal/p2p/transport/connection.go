@@ -126,12 +126,12 @@ func (c *connection) wakeWriter() {
 	}
 	go func() {
 		for hasMore := true; hasMore; {
-			hasMore = c.writeBatch(func() {})
+			hasMore = c.writeBatch(nil)
 		}
 	}()
 }
 
-// writeBatch writes the next batch, and calls onBlock before it waits for the peer. If it reports more data,
+// writeBatch writes the next batch, and calls onBlock, if not nil, before it waits for the peer. If it reports more data,
 // the caller remains the connection's writer and must call it again.
 func (c *connection) writeBatch(onBlock func()) (hasMore bool) {
 	buffer, now := batchBuffers.Get().(*batchBuffer), time.Now()

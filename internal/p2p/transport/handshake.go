@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -103,7 +105,7 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connectio
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: socket, raw: raw, mesh: m}
+	batching := &batchingSocket{Conn: socket, mesh: m, reader: newSocketCall(unix.SYS_READ, raw.Read), writer: newSocketCall(unix.SYS_WRITE, raw.Write)}
 	createStream := tls.Client
 	if expectedPeer == anyPeer {
 		createStream = tls.Server

@@ -2,12 +2,11 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
-	"os"
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,8 +48,8 @@ func (d *lazyDeadline) extend(now time.Time, timeout time.Duration, setDeadline 
 // batchingSocket is the socket under TLS. It counts bytes, and joins the TLS records of one batch into one system call.
 type batchingSocket struct {
 	net.Conn
-	raw  syscall.RawConn
-	mesh *Mesh
+	reader, writer *socketCall
+	mesh           *Mesh
 
 	mutex sync.Mutex // The TLS reader also writes, to send alerts and key updates.
 	batch []byte     // Not nil during writeBatch.
@@ -63,7 +62,10 @@ type batchingSocket struct {
 var errUnbatchedWrite = errors.New("TLS alert or key update after the handshake")
 
 func (s *batchingSocket) Read(buffer []byte) (int, error) {
-	size, err := s.Conn.Read(buffer)
+	size, err := s.reader.transferBytes(buffer, nil)
+	if size == 0 && err == nil && len(buffer) > 0 {
+		return 0, io.EOF
+	}
 	s.mesh.receivedBytes.Add(uint64(size))
 	return size, err
 }
@@ -93,22 +95,8 @@ func (s *batchingSocket) writeBatch(buffer []byte, write func() error, onBlock f
 	unsent := s.batch
 	s.batch = nil
 	s.mutex.Unlock()
-	waitErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
-		for len(unsent) > 0 && err == nil {
-			// The socket is non-blocking. A raw call neither wakes the runtime's monitor nor hands the processor to another thread.
-			size, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&unsent[0])), uintptr(len(unsent)))
-			switch errno {
-			case 0:
-				unsent = unsent[size:]
-			case unix.EAGAIN:
-				onBlock()
-				return false
-			case unix.EINTR:
-			default:
-				err = os.NewSyscallError("write", errno)
-			}
-		}
-		return true
-	})
-	return errors.Join(err, waitErr)
+	for size := 0; len(unsent) > 0 && err == nil; unsent = unsent[size:] {
+		size, err = s.writer.transferBytes(unsent, onBlock)
+	}
+	return err
 }
