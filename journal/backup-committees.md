@@ -49,3 +49,20 @@ is kept for hosts that do; its gain is not measured.
 
 On real machines (journal/relay.md), with 30% of 240 hosts stopped, the median block took 264 ms with prediction and 292 ms without: a much
 smaller gain than in this model, where a backup's relay takes as long as the first draw. A large bucket now gets more time before its backup.
+
+## Blocks of 30 ms
+
+The next seal used to cancel the timer that records absent hosts. That mattered only for blocks that finish without waiting for a backup: they
+left paused hosts responsive, and so eligible as relays. The timer now outlives its block, and a timely vote on any later block outweighs it.
+
+`devnet --producers 8 --hosts 20 --checkers 400 --buckets 20 --accounts 100000 --block-interval 30ms` with `GOMAXPROCS=2` and `bench --rate 2000 --duration 30s` shared
+16 cores of a busy machine, which made about 14 blocks a second. Six hosts got SIGSTOP at second 13. One run each, so small differences are noise.
+
+| Version | Receipt p99 of each 10 s, ms | Longest block gap, ms |
+|---|---|---|
+| Before | 165, 290, 223 | 230 |
+| The lasting timer, with the faster transport and certificates, without hints | 150, 216, 206 | 133 |
+| The same with a minimum interval of 10 ms | 155, 202, 247 | 149 |
+
+On simulated time, with 1,000 hosts that answer in 12 to 20 ms, the block in which 30% stop takes 70 ms and later ones 23 to 29. A minimum interval of 10 ms
+makes that 55 ms. It showed no gain above, and jitter would more often start needless backups, so the minimum stays at 25 ms.

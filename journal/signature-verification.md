@@ -55,6 +55,25 @@ decompressions, for 240,000 transfers from the load generator's senders (exponen
   the 6,600 absent checkers of a certificate, which is half of that benchmark's time. A node with idle cores now waits that long
   when it verifies another producer's certificate. Vote batches were already spread over the workers.
 
+## BLS with short blocks
+
+At ten blocks a second, the seal and the certificate were a third of a host's CPU time. `go test ./protocol -run '^$' -bench Block -cpu 1` uses a new
+header in each iteration, so a cache helps only as it does in a node. Each row adds one change, and has three alternating runs of `VerifyCertificate`, in ms.
+They include the seal, which a host does not verify again.
+
+| Change | 850 whole hosts signed | The fewest signers, without runs |
+|---|---|---|
+| Before | 6.2, 4.9, 5.7 | 6.4, 5.7, 7.6 |
+| Prefix sums of the registry | 3.8, 3.9, 4.6 | 5.6, 7.4, 8.1 |
+| Hashed messages cached, also by `Sign` | 2.9, 3.5, 3.5 | 5.0, 5.1, 5.0 |
+| Draws cached | 2.4, 3.0, 3.3 | 4.5, 5.1, 6.1 |
+
+Prefix sums take 1.9 MB, and opening a genesis takes 42 to 54 ms in place of 27 to 32. A seal's first verification stays at 1.3 to 1.7 ms, which is
+the sum of its primitives.
+
+Lagrange coefficients at the points 1 to 8 are fractions of small integers. Multiplying by the numerators, and dividing once, took the combination
+of six shares from 2.0, 1.5 and 2.0 ms to 0.57, 0.77 and 0.77.
+
 ## Not built
 
 | Option | Reason |
@@ -63,4 +82,5 @@ decompressions, for 240,000 transfers from the load generator's senders (exponen
 | Sending the x coordinates with a transfer, in place of the square roots | 64 more bytes per transfer, and the library cannot make a point from coordinates |
 | 64-bit random coefficients | Saves a sixth of the additions, and weakens the check |
 | Skipping the payload hash in `VerifyBuckets`, which the relay has checked | Saves 1.2 µs per transfer, but the function would no longer be safe on any input |
-| A cache of hashed BLS messages | 0.27 ms of a 1.7 ms check, and it would flatter every benchmark that repeats a message |
+| One multi-pairing for a certificate and its seal | Hosts already cache the seal, so the rest is one multi-pairing. A light client would save one final exponentiation and pay for two random multiplications |
+| Precomputed Miller lines | The Go binding does not expose them |

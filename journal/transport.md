@@ -24,7 +24,7 @@ on more than one machine.
 
 These choices keep it there; they were not measured separately:
 
-- One goroutine per connection reads. A writer goroutine exists only while data is queued, and write buffers are pooled.
+- One goroutine per connection reads. A writer exists only while data is queued, and write buffers are pooled.
 - TLS records hold at most 8 KB, because `crypto/tls` keeps a read buffer that fits the largest record for ever. Dynamic
   record sizing is off, and the records of one batch go out in one system call.
 - X25519 only, and no session tickets.
@@ -37,8 +37,45 @@ the handshakes.
 
 A full bulk queue drops frames, which pulls repair. A full urgent queue closes the connection, so that the loss is visible.
 
-Linux resets the congestion window of an idle connection and has no socket option against it. Operators should set
-`net.ipv4.tcp_slow_start_after_idle=0`. It matters once a message exceeds 14 KB, so not for 5 KB shards.
+## One node with 990 connections
+
+With short blocks, ordering took 75 ms in place of 30 on 990 hosts: the leader's broadcast started 990 goroutines, behind which its
+links to other producers waited.
+
+`GOMAXPROCS=8 go test ./internal/p2p/transport -run '^$' -bench ProducerRound -benchtime 100x` sends 3 KB to 990 hosts, receives
+their votes, and meanwhile makes three round trips to a producer. `HostRound`, with `GOMAXPROCS=1`, exchanges 146 shards of 1 KB. The peers
+are child processes on loopback. All shared 16 cores of an AMD EPYC virtual machine whose other cores were busy. Each row adds one
+change, and has three alternating runs, in ms.
+
+| Change | Three round trips, p50 | p99 | Producer CPU | Host CPU |
+|---|---|---|---|---|
+| One writer goroutine for each connection | 7.1, 5.1, 4.6 | 37, 12, 12 | 59, 59, 56 | 7.7, 8.1, 7.4 |
+| Hosts' links share writers on half of the cores | 2.8, 2.2, 2.7 | 18, 11, 14 | 54, 59, 56 | 7.7, 8.0, 7.6 |
+| Raw write calls | 2.9, 2.0, 2.0 | 15, 12, 13 | 53, 55, 56 | 7.7, 7.8, 7.6 |
+| Lazy deadlines and pooled read buffers | 2.4, 2.3, 2.2 | 12, 14, 9 | 53, 52, 54 | 7.1, 7.6, 7.1 |
+| Raw read calls, in a prototype of `socketCall` | 2.1, 2.1, 2.1 | 9, 9, 12 | 55, 54, 54 | 7.2, 6.2, 7.0 |
+
+**Wrong guess:** that goroutines, timers and the codec were a large part of a message. The kernel is 46% of the host's profile and 58% of the
+producer's, and no function of the rest stands out. A message sent and one received cost a host about 47 µs, of which about 22 are the
+kernel's. A large gain therefore needs fewer messages. No run had a tunnelled network, where a producer's packets also queue behind the broadcast.
+
+| Codec, encode and decode (`BenchmarkCodec`, best of three) | Before | Pooled buffer, shard lists decoded once |
+|---|---|---|
+| Vote | 2.0 µs, 10 allocations | 1.7 µs, 5 |
+| 1 KB shard | 3.0 µs, 11 | 2.2 µs, 6 |
+| 100 KB shard | 34 µs, 12 | 23 µs, 6 |
+
+A hand-written codec in place of CBOR could save only those 2 µs, and was not built. Decoded shards that alias their frame would save a copy,
+but let a peer pin a 6 MiB frame with one small shard.
+
+A shared writer must never wait for a peer. It starts its replacement when a socket is full. The TLS reader may not write after the handshake:
+its answer to a key update would hold the stream's write lock on a full socket.
+
+## Slow start after idle
+
+Linux resets the congestion window of an idle connection, so every block paid for slow start. **Wrong guess:** that only the sysctl
+`net.ipv4.tcp_slow_start_after_idle` prevents it. The kernel skips the reset for BBR, which any process may select for a socket once
+`tcp_bbr` is loaded. Keepalives within each retransmission timeout would also work, but cost five packets a second on each of 1,000 links.
 
 ## Unfinished frames
 

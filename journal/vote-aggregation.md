@@ -60,3 +60,23 @@ Batch size, with 20,000 separate votes (9 runs each, medians):
 A wrong guess: the last votes were always split among all workers. With 15 backup committees completing together, that made
 four times as many verifications and no more parallelism. Splitting only among idle workers cut the simulated block from 115
 to 104 ms (`backup-committees.md`).
+
+## Hints
+
+**Wrong guess:** that decompression cannot be avoided. A vote can carry its signature's y coordinate, 96 bytes outside the signed encoding. The receiver checks
+that the point is on the curve and compresses to the signature, and otherwise takes the square root, so a false hint changes no result.
+
+`BenchmarkCertificate` with `-benchtime 11x` on 8 cores of a busy AMD EPYC virtual machine. Each row adds one change, and has three alternating runs, in ms.
+
+| Change | 1,000 votes over 20 ms: last needed vote to certificate | 1,000 at once: CPU | 20,000 at once | 1,000, of which 22% are invalid for the first time |
+|---|---|---|---|---|
+| Before | 14.9, 13.7, 12.8 | 97, 89, 89 | 153, 147, 139 | 548, 544, 539 |
+| Prefix sums and caches (`signature-verification.md`) | 9.7, 11.3, 10.4 | 74, 86, 82 | 163, 157, 148 | 441, 484, 457 |
+| Hints | 2.9, 2.8, 3.2 | 25, 24, 24 | 70, 65, 69 | 472, 424, 440 |
+| Batches of 64 to 128, in place of 32 to 256 | 2.3, 2.1, 2.4 | 23, 21, 22 | 81, 81, 77 | 266, 247, 257 |
+
+The benchmark repeats one block, so from the second row on it omits one hash to the curve and one shuffle, 0.7 ms of CPU time. The roofline after the last
+vote is one verification, about 1.3 ms. Smaller batches give every worker a bisection, and cost 20,000 separate hosts 12 ms.
+
+30% of 20,000 separate votes invalid for the first time took 5.5, 5.3 and 6.5 s before, and 4.7, 4.5 and 5.3 s after (the slower of two iterations each). That remains about one pairing for each vote.
+Dividing the bisection among the producers would need them to exchange suspects, and was not built.

@@ -6,8 +6,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// A verification costs as much as decoding about 50 signatures, so batches should not be much smaller
-// than that. Larger ones add to the latency after the last needed vote.
+// Smaller batches cost more verifications. Larger ones add to the latency after the last needed vote, and leave
+// workers idle during a bisection (journal/vote-aggregation.md).
 const (
 	minBatchSize = 64
 	maxBatchSize = 128
