@@ -77,6 +77,18 @@ Linux resets the congestion window of an idle connection, so every block paid fo
 `net.ipv4.tcp_slow_start_after_idle` prevents it. The kernel skips the reset for BBR, which any process may select for a socket once
 `tcp_bbr` is loaded. Keepalives within each retransmission timeout would also work, but cost five packets a second on each of 1,000 links.
 
+4 producers and 8 hosts ran in one network namespace, with every mesh packet delayed by 40 ms in a TUN device with a 1,500-byte MTU. The chain had
+2,000 checkers, 10 buckets and 1 s blocks, under `bench --rate 1000 --duration 30s`. The three networks ran side by side, three times. Finality in ms;
+the p99 is the slowest of about 31 blocks.
+
+| Sockets | System settings | p50 | p99 |
+|---|---|---|---|
+| Default | CUBIC, slow start after idle | 675, 684, 671 | 738, 776, 905 |
+| Default | BBR, no slow start after idle | 438, 439, 452 | 640, 698, 754 |
+| Select BBR | CUBIC, slow start after idle | 450, 435, 453 | 772, 791, 814 |
+
+The last row's binary also had most of the other changes of this page, and faster certificates, which are worth a few ms. Its slowest block is 8 to 21% slower than tuned; the cause was not found.
+
 ## Unfinished frames
 
 Hosts share 256 MiB for frames in reassembly. **Wrong guess:** that the sender whose chunk exceeds the budget is the one to disconnect.

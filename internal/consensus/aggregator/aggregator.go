@@ -119,7 +119,7 @@ func (a *Aggregator) AddVote(host int, vote *protocol.Vote) error {
 	return a.AddHintedVote(host, vote, nil)
 }
 
-// AddHintedVote is AddVote with the untrusted wire.Vote.Hint, which saves most of the cost of a vote.
+// AddHintedVote is AddVote with the sender's untrusted protocol.Scheme.ComputeHint, which saves most of the cost of a vote.
 func (a *Aggregator) AddHintedVote(host int, signed *protocol.Vote, hint []byte) error {
 	if len(hint) > len(signed.Signature) {
 		return fmt.Errorf("%w: hint has %d bytes, maximum is %d", protocol.ErrInvalid, len(hint), len(signed.Signature))
