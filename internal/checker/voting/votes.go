@@ -196,7 +196,7 @@ func (s *session) signVote(ballot *ballot, committee wire.Committee, checkers []
 		if s.block.IsInvalid {
 			return
 		}
-		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote}
+		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.Chain.Scheme.ComputeHint(vote.Signature)}
 		s.Network.Send(message, s.Producers...)
 		s.sentVotes.Inc()
 		s.unsavedVotes = append(s.unsavedVotes, vote)

@@ -115,12 +115,8 @@ func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []wire.Committee {
 // vote must be for one bucket. The error wraps protocol.ErrInvalid and covers everything but the signature.
 //
 // Keep calling it after the certificate: late votes show which hosts are responsive.
-func (a *Aggregator) AddVote(host int, vote *protocol.Vote) error {
-	return a.AddHintedVote(host, vote, nil)
-}
-
-// AddHintedVote is AddVote with the sender's untrusted protocol.Scheme.ComputeHint, which saves most of the cost of a vote.
-func (a *Aggregator) AddHintedVote(host int, signed *protocol.Vote, hint []byte) error {
+// hint is the sender's untrusted protocol.Scheme.ComputeHint, or nil.
+func (a *Aggregator) AddVote(host int, signed *protocol.Vote, hint []byte) error {
 	if len(hint) > len(signed.Signature) {
 		return fmt.Errorf("%w: hint has %d bytes, maximum is %d", protocol.ErrInvalid, len(hint), len(signed.Signature))
 	}
@@ -174,9 +170,6 @@ func (a *Aggregator) Stop() {
 	}
 	a.isStopped, a.tallies, a.buffered = true, nil, nil
 }
-
-// Close is Stop, for the next seal or a voided height.
-func (a *Aggregator) Close() { a.Stop() }
 
 func (a *Aggregator) findTally(listSetHash protocol.Hash) *listSetTally {
 	for _, tally := range a.tallies {

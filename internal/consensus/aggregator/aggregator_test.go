@@ -148,7 +148,7 @@ func TestMalformedVotesAreRefused(t *testing.T) {
 		"draw beyond max_draws":  f.makeVote(nil, 64, []uint32{3}),
 		"another header":         otherHeader,
 	} {
-		if err := f.aggregator.AddVote(1, vote); !errors.Is(err, protocol.ErrInvalid) {
+		if err := f.aggregator.AddVote(1, vote, nil); !errors.Is(err, protocol.ErrInvalid) {
 			t.Errorf("%s: error %v, expected ErrInvalid", name, err)
 		}
 	}
@@ -175,7 +175,7 @@ func TestClosedAggregatorReportsNothing(t *testing.T) {
 	for host := range 1000 {
 		f.addVote(f.makeCompleteVote(host))
 	}
-	f.aggregator.Close()
+	f.aggregator.Stop()
 	if f.waitForCertificate() || f.verifier.runningCount != 0 {
 		t.Fatal("certificate or running job after Close")
 	}

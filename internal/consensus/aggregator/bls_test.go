@@ -96,7 +96,7 @@ func (b *blsBlock) aggregate(t testing.TB, verifier *Verifier, arrivalTime time.
 			Verifier: verifier, Responsiveness: NewResponsiveness(len(b.votes)), Sealed: b.sealed, Committees: b.chain.NewCommittees(b.sealed.Seed()),
 			OnCertificate: func(result *protocol.Certificate) {
 				certificate, total, tail = result, time.Since(start), time.Since(completeTime)
-				aggregator.Close()
+				aggregator.Stop()
 				close(isDone)
 			},
 			RequestBackups: func(protocol.ListSet, []wire.Committee) {},
@@ -106,7 +106,7 @@ func (b *blsBlock) aggregate(t testing.TB, verifier *Verifier, arrivalTime time.
 	for index, vote := range b.votes {
 		time.Sleep(arrivalTime*time.Duration(index)/time.Duration(len(b.votes)) - time.Since(start))
 		loop.Post(func() {
-			if err := aggregator.AddHintedVote(b.chain.FindHost(vote.Checkers[0]), vote, b.hints[vote.Signature]); err != nil {
+			if err := aggregator.AddVote(b.chain.FindHost(vote.Checkers[0]), vote, b.hints[vote.Signature]); err != nil {
 				t.Error(err)
 			}
 			if completeTime.IsZero() && !aggregator.isStopped && aggregator.tallies[0].isComplete(getClaimed) {

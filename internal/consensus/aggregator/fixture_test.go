@@ -113,7 +113,7 @@ func newFixture(t testing.TB, seed uint64, hostCount, checkersPerHost, bucketCou
 // sealBlock starts a new height that tracks the empty list set. Every certificate is verified.
 func (f *fixture) sealBlock() {
 	if f.aggregator != nil {
-		f.aggregator.Close()
+		f.aggregator.Stop()
 	}
 	sealed := &protocol.SealedHeader{Header: protocol.Header{ChainID: f.chain.ID, Number: 1, Height: f.scheduler.Random().Uint64()}}
 	binary.BigEndian.PutUint64(sealed.Seal[:], sealed.Header.Height)
@@ -167,7 +167,7 @@ func (f *fixture) makeBackupVotes(request wire.Committee) []*protocol.Vote {
 }
 
 func (f *fixture) addVote(vote *protocol.Vote) {
-	if err := f.aggregator.AddVote(f.chain.FindHost(vote.Checkers[0]), vote); err != nil {
+	if err := f.aggregator.AddVote(f.chain.FindHost(vote.Checkers[0]), vote, nil); err != nil {
 		f.t.Fatal(err)
 	}
 }

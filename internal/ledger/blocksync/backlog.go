@@ -49,8 +49,8 @@ func (b *Backlog) Add(certificate *protocol.Certificate) bool {
 
 // Advance runs when the commit of head starts.
 func (b *Backlog) Advance(head *protocol.Certificate) {
-	b.Add(head)
 	b.head, b.behindSince = head, b.environment.Uptime
+	b.Add(head) // After a snapshot, head is outside the previous window.
 	maps.DeleteFunc(b.byNumber, func(number uint64, _ *protocol.Certificate) bool {
 		return number+protocol.MaxPipelineDepth <= head.Header.Number
 	})

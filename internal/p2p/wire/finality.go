@@ -68,6 +68,8 @@ type Vote struct {
 	// Bucket is unused in draw 0.
 	Bucket uint32
 	Vote   protocol.Vote
+	// Hint is protocol.Scheme.ComputeHint of the signature, or nil.
+	Hint []byte
 }
 
 // VoidVote goes from a host to every producer. All of the host's checkers sign it.

@@ -112,7 +112,7 @@ func (c *Certifier) Advance(height uint64) {
 		if isOld {
 			c.writeVotes(block)
 			if block.aggregator != nil {
-				block.aggregator.Close()
+				block.aggregator.Stop()
 			}
 		}
 		return isOld

@@ -76,7 +76,7 @@ func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
 		c.Gossip.ObserveVote(block.sealed, vote)
 	}
 	if block.aggregator != nil {
-		if err := block.aggregator.AddVote(host, vote); err != nil {
+		if err := block.aggregator.AddVote(host, vote, message.Hint); err != nil {
 			c.ReportInvalidMessage(sender, err)
 		}
 	}
