@@ -103,7 +103,7 @@ func (n *scriptedNetwork) request(block *testchain.Block, message *wire.SealedBl
 
 // announce asks for votes over the block's list set.
 func (n *scriptedNetwork) announce(block *testchain.Block, hosts ...*hostMachine) {
-	n.request(block, &wire.SealedBlock{Sealed: *block.Sealed, Parent: block.Context.Named, ListSet: block.Certificate.ListSet}, hosts...)
+	n.request(block, &wire.SealedBlock{Sealed: *block.Sealed, Named: block.Context.Named, ListSet: block.Certificate.ListSet}, hosts...)
 }
 
 func (n *scriptedNetwork) finalize(block *testchain.Block) {

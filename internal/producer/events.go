@@ -78,16 +78,16 @@ func (p *Producer) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock
 		if sender.IsProducer(p.Chain) {
 			p.early.Add(sender, sealed.Header.Height, &wire.SealedBlock{Sealed: *sealed})
 		}
-		if message.Parent != nil {
-			p.handleFinal(sender, message.Parent)
+		if message.Named != nil {
+			p.handleFinal(sender, message.Named)
 		}
 		return
 	}
-	p.certifier.AttachParent(sealed.Header.Hash(), message.Parent)
+	p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
 	if p.certifier.IsSealNeeded(&sealed.Header) {
 		p.node.Verify(sender, verification.ComputeKey(sealed), func() error { return p.Chain.VerifySeal(sealed) }, func() {
 			p.acceptSeal(sealed)
-			p.certifier.AttachParent(sealed.Header.Hash(), message.Parent)
+			p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
 		})
 	}
 }
@@ -112,7 +112,7 @@ func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
 		session.SetSealed(sealed)
 	}
 	p.certifier.AddSeal(sealed, session.Instance)
-	p.certifier.AttachParent(sealed.Header.Hash(), p.backlog.Get(session.GetNamedNumber()))
+	p.certifier.AttachNamed(sealed.Header.Hash(), p.backlog.Get(session.GetNamedNumber()))
 	if block := session.Blocks.GetValid(sealed.Header.Hash()); block != nil {
 		p.handleValidBlock(block)
 	}

@@ -98,13 +98,13 @@ func (t *Table) ListSealedHeaders() []*protocol.SealedHeader {
 
 // HandleSealedBlock opens the block of an unverified message.
 func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
-	sealed, parent, isProducer := &message.Sealed, message.Parent, sender.IsProducer(t.Chain)
+	sealed, named, isProducer := &message.Sealed, message.Named, sender.IsProducer(t.Chain)
 	if decidedHeight := t.Finality.GetDecidedHeight(); decidedHeight >= observedHeightCount && sealed.Header.Height <= decidedHeight-observedHeightCount {
 		return
 	}
 	// The certificates are verified concurrently with the seal. They are useful even if the seal is invalid.
-	if parent != nil && parent.Header.Number > t.Finality.GetHead().Header.Number {
-		t.Finality.VerifyCertificate(sender, parent)
+	if named != nil && named.Header.Number > t.Finality.GetHead().Header.Number {
+		t.Finality.VerifyCertificate(sender, named)
 	}
 	if message.Void != nil {
 		t.Finality.HandleVoid(sender, message.Void)
@@ -114,8 +114,8 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 		if block == nil {
 			return
 		}
-		if block.named == nil && parent != nil && parent.Hash() == sealed.Header.ParentCertificateHash {
-			block.named = parent
+		if block.named == nil && named != nil && named.Hash() == sealed.Header.ParentCertificateHash {
+			block.named = named
 		}
 		if isProducer {
 			t.Worker.RequestVote(block, sender, message.ListSet)
@@ -131,7 +131,7 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 // HandleSealedBlockRequest sends a justified block with its certificates.
 func (t *Table) HandleSealedBlockRequest(sender wire.Peer, request *wire.SealedBlockRequest) {
 	if block := t.findBlock(request.HeaderHash); block != nil && block.Justification != nil {
-		reply := &wire.SealedBlock{Sealed: *block.Sealed, Parent: block.named}
+		reply := &wire.SealedBlock{Sealed: *block.Sealed, Named: block.named}
 		if block.GetHeight() > block.Justification.Parent.Header.Height+1 {
 			reply.Void = block.Justification.Void
 		}

@@ -15,10 +15,10 @@ import (
 type Body struct {
 	Header      protocol.Header
 	Descriptors []protocol.Descriptor
-	// Parent is the certificate that the header names, and Lists are its proposals.
+	// Named is the certificate that the header names, and Lists are its proposals.
 	// They are absent from a block that was obtained after its seal.
-	Parent *protocol.Certificate
-	Lists  []protocol.ListProposal
+	Named *protocol.Certificate `cbor:"Parent"`
+	Lists []protocol.ListProposal
 	// Transfers are stored by bucket, so that an old receipt reads one bucket.
 	Transfers []protocol.Transfer `cbor:"-"`
 }

@@ -111,7 +111,7 @@ func loadBlocks(stored *ledger.Ledger) {
 		measure("make", func() error { final = newFinal(number, *blockSize); return nil })
 		block := final.Block
 		measure("PutBody", func() error {
-			return store.PutBody(&blockstore.Body{Header: block.Header, Descriptors: block.Descriptors, Transfers: block.Transfers, Parent: store.GetHead()})
+			return store.PutBody(&blockstore.Body{Header: block.Header, Descriptors: block.Descriptors, Transfers: block.Transfers, Named: store.GetHead()})
 		})
 		store.Publish(final)
 		measure("PutCertificate", func() error { return stored.Records.PutCertificate(final.Certificate) })

@@ -37,13 +37,13 @@ func init() {
 type SealedBlock struct {
 	Sealed  protocol.SealedHeader
 	ListSet protocol.ListSet
-	// Parent is the certificate that the header names. It is nil if the receiver probably has it.
-	Parent *protocol.Certificate
+	// Named is the certificate that the header names. It is nil if the receiver probably has it.
+	Named *protocol.Certificate
 	// Void is the void certificate of the previous height, if that height was voided.
 	Void *protocol.VoidCertificate
 }
 
-// SealedBlockRequest asks for the SealedBlock of a header, with Parent set.
+// SealedBlockRequest asks for the SealedBlock of a header, with Named set.
 type SealedBlockRequest struct {
 	HeaderHash protocol.Hash
 }

@@ -3,7 +3,7 @@ package wire
 import "github.com/sitarapay/bucketchain/protocol"
 
 const (
-	// blockMessageSize fits the largest block with its descriptors, lists and parent certificate.
+	// blockMessageSize fits the largest block with its descriptors, lists and named certificate.
 	blockMessageSize = 64 << 20
 	// snapshotMessageSize fits the largest snapshot manifest or chunk.
 	snapshotMessageSize = 10 << 20
@@ -99,10 +99,10 @@ type Transfers struct {
 type ProposalBody struct {
 	Header      protocol.Header
 	Descriptors []protocol.Descriptor
-	// Parent is the certificate that the header names, and Lists are the proposals of its list set.
+	// Named is the certificate that the header names, and Lists are the proposals of its list set.
 	// A producer that rebuilt a sealed block from hosts may lack both.
-	Parent *protocol.Certificate
-	Lists  []protocol.ListProposal
+	Named *protocol.Certificate
+	Lists []protocol.ListProposal
 	// BuildTimeUS is the time in microseconds from the start of building to sending, for pacing.
 	BuildTimeUS uint32
 	// ShortIDs holds the big-endian mempool.ComputeShortID of each transfer. If it is empty, Transfers holds them all.

@@ -77,10 +77,10 @@ type sealedBlock struct {
 	instance   *instance.Instance
 	aggregator *aggregator.Aggregator
 	voidVotes  *aggregator.Collector
-	// parent is the certificate that the header names, and void that of the previous height. Either may be nil.
-	parent *protocol.Certificate
-	void   *protocol.VoidCertificate
-	votes  voteRecord
+	// named is the certificate that the header names, and void that of the previous height. Either may be nil.
+	named *protocol.Certificate
+	void  *protocol.VoidCertificate
+	votes voteRecord
 	voteRequest
 }
 
@@ -184,10 +184,10 @@ func (c *Certifier) startAggregation(block *sealedBlock) {
 	c.requestVotes(block, listSet)
 }
 
-// AttachParent keeps parent, which may be nil, if the sealed header with hash names it.
-func (c *Certifier) AttachParent(hash protocol.Hash, parent *protocol.Certificate) {
-	if block := c.findSealedBlock(hash); block != nil && block.parent == nil && parent != nil && parent.Hash() == block.sealed.Header.ParentCertificateHash {
-		block.parent = parent
+// AttachNamed keeps named, which may be nil, if the sealed header with hash names it.
+func (c *Certifier) AttachNamed(hash protocol.Hash, named *protocol.Certificate) {
+	if block := c.findSealedBlock(hash); block != nil && block.named == nil && named != nil && named.Hash() == block.sealed.Header.ParentCertificateHash {
+		block.named = named
 	}
 }
 

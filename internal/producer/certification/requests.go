@@ -34,10 +34,10 @@ func (r *voteRequest) isRequested() bool { return len(r.listSets) > 0 }
 
 func (r *voteRequest) getListSet() protocol.ListSet { return r.listSets[len(r.listSets)-1] }
 
-func (b *sealedBlock) newMessage(withParent bool) *wire.SealedBlock {
+func (b *sealedBlock) newMessage(withNamed bool) *wire.SealedBlock {
 	message := &wire.SealedBlock{Sealed: *b.sealed, ListSet: b.getListSet(), Void: b.void}
-	if withParent {
-		message.Parent = b.parent
+	if withNamed {
+		message.Named = b.named
 	}
 	return message
 }
@@ -68,7 +68,7 @@ func (c *Certifier) AttachBlock(executed *ledger.Block) {
 		return
 	}
 	block.buckets = executed.Buckets
-	c.AttachParent(block.hash, executed.Body.Parent)
+	c.AttachNamed(block.hash, executed.Body.Named)
 	block.votes.setRoots(executed.Body.Descriptors)
 	block.aggregator.SetDescriptors(executed.Body.Descriptors)
 	c.distributor.Distribute(header, block.committees, block.buckets)

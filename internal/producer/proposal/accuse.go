@@ -41,7 +41,7 @@ func (s *Candidates) findFraud(c *candidate, v *validation, cause error) {
 	})
 }
 
-// findInvalidBucket returns the bucket count if no bucket is at fault, as when the parent certificate is forged.
+// findInvalidBucket returns the bucket count if no bucket is at fault, as when the named certificate is forged.
 func (s *Candidates) findInvalidBucket(v *validation, cause error) (bucket int, payloads [][]byte) {
 	header, descriptors := &v.message.Header, v.message.Descriptors
 	bucket, payloads = len(descriptors), make([][]byte, len(descriptors))

@@ -60,7 +60,7 @@ func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []b
 		})
 		if err == nil {
 			header := s.Chain.NewHeader(s.Parent, input.named, s.Height, input.timestampMS, execution.Descriptors)
-			body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Parent: input.named, Lists: input.lists, Transfers: transfers}
+			body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Named: input.named, Lists: input.lists, Transfers: transfers}
 			return ledger.NewBlock(body, ids, execution), encodeShortIDs(entries), nil
 		}
 		if errors.Is(err, state.ErrStale) {
@@ -83,7 +83,7 @@ func encodeShortIDs(entries []*mempool.Entry) []byte {
 
 // newBodyMessage returns body with whole transfers.
 func newBodyMessage(body *blockstore.Body) *wire.ProposalBody {
-	return &wire.ProposalBody{Header: body.Header, Descriptors: body.Descriptors, Parent: body.Parent, Lists: body.Lists, Transfers: body.Transfers}
+	return &wire.ProposalBody{Header: body.Header, Descriptors: body.Descriptors, Named: body.Named, Lists: body.Lists, Transfers: body.Transfers}
 }
 
 func (s *Candidates) sendOwnBlock(block *ledger.Block, shortIDs []byte, startTime time.Time) protocol.Hash {

@@ -124,7 +124,7 @@ func (s *Candidates) GetValid(hash protocol.Hash) *Valid {
 // from hosts lacks the certificate that it names, so it has not.
 func (s *Candidates) GetValidatedSealed() *Valid {
 	if s.sealed != nil {
-		if block := s.GetValid(s.sealed.Header.Hash()); block != nil && block.Body.Parent != nil {
+		if block := s.GetValid(s.sealed.Header.Hash()); block != nil && block.Body.Named != nil {
 			return block
 		}
 	}

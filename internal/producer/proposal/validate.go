@@ -20,9 +20,9 @@ const maxIntakeWait = 50 * time.Millisecond
 type validation struct {
 	source  wire.Peer
 	message *wire.ProposalBody
-	// isSealed allows a body without its parent certificate: a sealed block only needs its payloads.
+	// isSealed allows a body without its named certificate: a sealed block only needs its payloads.
 	isSealed bool
-	// context is nil if the body has no parent certificate, or is not the header's.
+	// context is nil if the body has no named certificate, or is not the header's.
 	context *protocol.BlockContext
 	// entries is parallel to the block's transfers. missing holds the indexes of its nil elements.
 	entries             []*mempool.Entry
@@ -59,24 +59,24 @@ func (s *Candidates) runValidationStep(c *candidate, v *validation, step func() 
 			return func() { s.obtainMissingTransfers(c, v) }
 		}
 		message := v.message
-		v.body = &blockstore.Body{Header: message.Header, Descriptors: message.Descriptors, Parent: message.Parent, Lists: message.Lists}
+		v.body = &blockstore.Body{Header: message.Header, Descriptors: message.Descriptors, Named: message.Named, Lists: message.Lists}
 		v.body.Transfers, v.ids = splitEntries(v.entries)
 		return func() { s.executeAndStore(c, v) }
 	})
 }
 
-// checkOutline checks everything but the transfers, the parent's signatures and the header's place in the chain.
+// checkOutline checks everything but the transfers, the named certificate's signatures and the header's position in the chain.
 func (s *Candidates) checkOutline(v *validation) (err error) {
 	message, header := v.message, &v.message.Header
 	if len(message.Descriptors) != int(s.Chain.BucketCount) || protocol.NewDescriptorTree(message.Descriptors).Root() != header.DescriptorRoot {
 		return fmt.Errorf("%w: descriptors", protocol.ErrUncommitted)
 	}
-	if message.Parent != nil {
-		if v.context, err = s.Chain.NewBlockContext(header, s.Parent, message.Parent, message.Lists); err != nil {
+	if message.Named != nil {
+		if v.context, err = s.Chain.NewBlockContext(header, s.Parent, message.Named, message.Lists); err != nil {
 			return err
 		}
 	} else if !v.isSealed || len(message.Lists) > 0 {
-		return fmt.Errorf("%w: the parent certificate is absent", protocol.ErrUncommitted)
+		return fmt.Errorf("%w: the named certificate is absent", protocol.ErrUncommitted)
 	}
 	if bucket := findBrokenJoin(header, message.Descriptors); bucket >= 0 {
 		return fmt.Errorf("%w: bucket %d does not join its neighbors", protocol.ErrInvalid, bucket)
@@ -121,7 +121,7 @@ func (s *Candidates) resolveTransfers(v *validation) {
 	}
 	v.entries, v.missing = s.Pool.GetByShortIDs(shortIDs), nil
 	if v.context != nil {
-		// A pool quorum verified the listed transfers before the parent certificate could name them.
+		// A pool quorum verified the listed transfers before a certificate could name them.
 		for index, entry := range mempool.NewEntries(s.Chain.ID, v.context.Listed) {
 			if index < len(shortIDs) && entry.ShortID == shortIDs[index] {
 				v.entries[index] = entry
@@ -183,29 +183,29 @@ func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 			s.acceptCandidate(c, block)
 		}
 	})
-	isParentVerified := s.IsCertificateVerified(v.body.Header.ParentCertificateHash)
+	isNamedVerified := s.IsCertificateVerified(v.body.Header.ParentCertificateHash)
 	s.Write(func() error { return s.Ledger.Store.PutBody(v.body) }, s.Loop.Guard(finish))
 	s.Loop.Go(func() func() {
 		if v.context == nil {
 			block, err = ledger.ExecuteSealed(s.getView(), v.body, v.ids)
 		} else {
-			block, err = s.executeProposal(v, isParentVerified)
+			block, err = s.executeProposal(v, isNamedVerified)
 		}
 		return finish
 	})
 }
 
 // executeProposal makes every check that hosts will make, but for the timestamp. It reads only immutable fields of s.
-func (s *Candidates) executeProposal(v *validation, isParentVerified bool) (*ledger.Block, error) {
+func (s *Candidates) executeProposal(v *validation, isNamedVerified bool) (*ledger.Block, error) {
 	body, header := v.body, &v.body.Header
 	if header.ParentHash != s.ParentHash || header.Height != s.Height {
 		return nil, fmt.Errorf("%w: parent %s or height %d is not the instance's", protocol.ErrInvalid, header.ParentHash, header.Height)
 	}
-	if header.TimestampMS <= s.Parent.TimestampMS || body.Parent.Header.Hash() != s.Chain.GetNamedBlockHash(s.Parent) {
+	if header.TimestampMS <= s.Parent.TimestampMS || body.Named.Header.Hash() != s.Chain.GetNamedBlockHash(s.Parent) {
 		return nil, fmt.Errorf("%w: timestamp %d or the named certificate does not follow number %d", protocol.ErrInvalid, header.TimestampMS, s.Parent.Number)
 	}
-	if !isParentVerified {
-		if err := s.Chain.VerifyCertificate(body.Parent); err != nil {
+	if !isNamedVerified {
+		if err := s.Chain.VerifyCertificate(body.Named); err != nil {
 			return nil, err
 		}
 	}
@@ -216,7 +216,7 @@ func (s *Candidates) executeProposal(v *validation, isParentVerified bool) (*led
 	if err != nil {
 		return nil, err
 	}
-	if s.Chain.NewHeader(s.Parent, body.Parent, s.Height, header.TimestampMS, execution.Descriptors) != *header {
+	if s.Chain.NewHeader(s.Parent, body.Named, s.Height, header.TimestampMS, execution.Descriptors) != *header {
 		return nil, ledger.ErrNotReproduced
 	}
 	return ledger.NewBlock(body, v.ids, execution), nil

@@ -115,7 +115,7 @@ func (a *adversary) sendOffer(o *offer) {
 }
 
 func (o *offer) newMessage(set protocol.ListSet) *wire.SealedBlock {
-	return &wire.SealedBlock{Sealed: *o.sealed, ListSet: set, Parent: o.parent, Void: o.void}
+	return &wire.SealedBlock{Sealed: *o.sealed, ListSet: set, Named: o.parent, Void: o.void}
 }
 
 // chooseListSet returns the certified lists that votes on o should cover. A censor omits some, or names a wrong anchor.

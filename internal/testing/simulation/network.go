@@ -115,7 +115,7 @@ func describeMessage(message wire.Message) string {
 	switch m := message.(type) {
 	case *wire.SealedBlock:
 		header := &m.Sealed.Header
-		fields = fmt.Sprintf("height=%d number=%d hash=%.6s lists=%.6s parent=%t void=%t", header.Height, header.Number, header.Hash(), m.ListSet, m.Parent != nil, m.Void != nil)
+		fields = fmt.Sprintf("height=%d number=%d hash=%.6s lists=%.6s named=%t void=%t", header.Height, header.Number, header.Hash(), m.ListSet, m.Named != nil, m.Void != nil)
 	case *wire.Vote:
 		fields = fmt.Sprintf("height=%d hash=%.6s set=%.6s draw=%d checkers=%d", m.Height, m.Vote.HeaderHash, m.Vote.ListSetHash, m.Vote.Draw, len(m.Vote.Checkers))
 	case *wire.BackupRequest:

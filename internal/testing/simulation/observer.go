@@ -141,8 +141,8 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.ProposalBody:
 		o.addHeader(&m.Header)
-		if m.Parent != nil {
-			o.certificates[m.Parent.Hash()] = m.Parent
+		if m.Named != nil {
+			o.certificates[m.Named.Hash()] = m.Named
 		}
 	case *wire.Ordering:
 		o.observeOrdering(sender, m)
