@@ -49,7 +49,25 @@ hosts stopped, with up to 4 backup draws, took 241 and 258 ms.
 The first certificate in a process misses the budget: 204 to 293 ms. One hash to the curve and one pairing take 150 ms cold
 and 39 ms warm. A warm-up in `open` would only move that time, so there is none.
 
-Hermes interprets, and is 10 to 20 times slower. Not tried: WebAssembly or native code, which the package excludes.
+Hermes interprets, and is 10 to 20 times slower.
+
+## Native and WebAssembly libraries
+
+The target for the first certificate in Node.js became 50 ms. docs/phone-client.md has the final figures.
+
+| Step | First certificate |
+|---|---|
+| noble, one core | 226 to 386 ms |
+| mcl as WebAssembly, one core | 84 to 137 ms |
+| blst, one core | 63 to 98 ms |
+| blst, with a flat shuffle loop and one-shot hashes, one core | 51 to 68 ms |
+
+Wrong guess: that WebAssembly would meet the target, and so be a portable default. Node.js uses blst instead.
+With blst the committee shuffle is the largest part. In nine alternating runs on 16 cores its rewrite took the median from 49 to 35 ms.
+Node's own SHA-256 in that loop gave 32 ms, within the noise, so hashing is not pluggable.
+
+No Hermes with native modules was available. With a library that does nothing, a certificate takes 94 ms in Hermes 0.12, and 326 ms with 30%
+silent (one run each). So native BLS alone cannot bring it well under 100 ms there: the shuffle would have to be native too.
 
 ## Never paying twice
 

@@ -2,14 +2,15 @@ import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { test } from 'node:test';
 import { decodeBase64, decodeText, encodeBase64, encodeText } from '../src/bytes.ts';
-import { hasErrorCode } from '../src/errors.ts';
-import { decode, encode } from '../src/index.ts';
-import type { Codec } from '../src/protocol/codec.ts';
+import { getElement, hasErrorCode } from '../src/errors.ts';
+import { decode, encode, sampleDraw } from '../src/index.ts';
+import { u32, type Codec } from '../src/protocol/codec.ts';
+import { hashTagged } from '../src/protocol/hashes.ts';
 import { AccountProof, Certificate, Evidence, FraudProof, InclusionList, Receipt, Transfer, VoidCertificate } from '../src/protocol/structures.ts';
 import { deriveTrieKey, hashAccounts, verifyMultiproof } from '../src/protocol/trie.ts';
 import { buildTrieProof } from './support/proofs.ts';
 import { getTestAddress } from './support/test-chain.ts';
-import { vectors } from './support/vectors.ts';
+import { vectorChain, vectors } from './support/vectors.ts';
 
 const generateBytes = (seed: string, outputLength: number) => Uint8Array.from(createHash('shake256', { outputLength }).update(seed).digest());
 
@@ -55,5 +56,24 @@ test('a mutated encoding is either canonical or a typed error', () => {
         if (!hasErrorCode(error, 'invalid_encoding')) throw error;
       }
     }
+  }
+});
+
+test('the shuffle of a full pool equals a naive one, also when it rejects a word', () => {
+  const parameters = { ...vectorChain.parameters, checkerCount: 20_000, bucketCount: 1 };
+  for (let draw = 0, hasRejectedWord = false; !hasRejectedWord; draw++) {
+    const key = hashTagged('drawKey', vectors.seed, encode(u32, draw));
+    const words = Array.from({ length: 2501 }, (_, index) => hashTagged('generatorBlock', key, encode(u32, index)).match(/.{8}/g) ?? []).flat().map((digits) => parseInt(digits, 16));
+    const expected = Array.from({ length: parameters.checkerCount }, (_, index) => index);
+    for (let bound = expected.length, wordIndex = 0; bound > 1; wordIndex++) {
+      const word = getElement(words, wordIndex);
+      if (word >= 2 ** 32 - (2 ** 32 % bound)) {
+        hasRejectedWord = true;
+        continue;
+      }
+      [expected[word % bound], expected[bound - 1]] = [getElement(expected, bound - 1), getElement(expected, word % bound)];
+      bound--;
+    }
+    assert.deepEqual([...sampleDraw(parameters, vectors.seed, draw)(0)], expected);
   }
 });

@@ -1,6 +1,5 @@
 import { sha256 } from '@noble/hashes/sha2.js';
 import { concatBytes, hexToBytes, type Hex } from '../bytes.ts';
-import { getElement } from '../errors.ts';
 import { encode, u32, u64 } from './codec.ts';
 import { hashTagged, TAGS } from './hashes.ts';
 import type { Parameters } from './structures.ts';
@@ -13,32 +12,29 @@ export const computeQuorum = (memberCount: number): number => Math.floor((2 * me
 /** Returns the seed of a block's committees. */
 export const deriveSeed = (seal: Uint8Array): Hex => hashTagged('seed', seal);
 
-function createWordGenerator(key: Hex): () => number {
-  const input = concatBytes(Uint8Array.of(TAGS.generatorBlock), hexToBytes(key), new Uint8Array(4));
-  const block = new Uint8Array(32);
-  const inputView = new DataView(input.buffer);
-  const blockView = new DataView(block.buffer);
-  let wordIndex = 0;
-  return () => {
-    if (wordIndex % 8 === 0) {
-      inputView.setUint32(33, wordIndex / 8);
-      sha256.create().update(input).digestInto(block);
-    }
-    return blockView.getUint32(4 * (wordIndex++ % 8));
-  };
-}
-
-/** The shuffle settles indexes from the end, so it stops at `firstIndex`. Lower indexes of the result are unspecified. */
+/**
+ * The shuffle settles indexes from the end, so it stops at `firstIndex`. Lower indexes of the result are unspecified.
+ * Its loops are flat, because they run interpreted for the first certificate, and always in Hermes.
+ */
 function shuffleCheckers(key: Hex, checkerCount: number, firstIndex: number): Uint32Array {
-  const generateWord = createWordGenerator(key);
-  const order = new Uint32Array(checkerCount).map((_, index) => index);
-  for (let last = checkerCount - 1; last >= Math.max(firstIndex, 1); last--) {
-    const bound = last + 1;
-    let word = generateWord();
-    while (word >= WORD_RANGE - (WORD_RANGE % bound)) word = generateWord();
-    const checker = getElement(order, word % bound);
-    order[word % bound] = getElement(order, last);
-    order[last] = checker;
+  const input = concatBytes(Uint8Array.of(TAGS.generatorBlock), hexToBytes(key), new Uint8Array(4));
+  const inputView = new DataView(input.buffer);
+  const block = new Uint8Array(32);
+  const blockView = new DataView(block.buffer);
+  const order = new Uint32Array(checkerCount);
+  for (let index = 0; index < checkerCount; index++) order[index] = index;
+  for (let last = checkerCount - 1, blockIndex = 0; last >= firstIndex && last > 0; blockIndex++) {
+    inputView.setUint32(33, blockIndex);
+    block.set(sha256(input));
+    for (let offset = 0; offset < block.length && last > 0; offset += 4) {
+      const word = blockView.getUint32(offset);
+      const index = word % (last + 1);
+      // A word in the last, incomplete multiple of the bound would bias the index.
+      if (word - index + last >= WORD_RANGE) continue;
+      const checker = order[index] ?? 0;
+      order[index] = order[last] ?? 0;
+      order[last--] = checker;
+    }
   }
   return order;
 }
