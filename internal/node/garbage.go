@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -83,20 +84,26 @@ func (p collectionPolicy) computeRuntimePercent(heap heapSample) int {
 
 // collectBetweenBlocks applies a collectionPolicy after each final block, until ctx is cancelled.
 func (p *process) collectBetweenBlocks(ctx context.Context) {
-	interval, previous := p.Chain.BlockInterval(), readHeapSample()
+	interval, previous, runtimePercent := p.Chain.BlockInterval(), readHeapSample(), 0
+	// Nodes allocate alike. Each collects early by a random part of its headroom, so that a quorum is never collecting at once.
+	advance := rand.Float64()
 	for {
-		waitForFinalBlock(ctx, p.records, stallIntervalCount*interval)
+		waitForFinalBlock(ctx, p.records, stallIntervalCount*max(interval, time.Second))
 		if timing.Sleep(ctx, interval/idleDelayDivisor); ctx.Err() != nil {
 			return
 		}
 		heap := readHeapSample()
 		policy := collectionPolicy{percent: p.config.GCPercent, blockAllocation: heap.allocated - previous.allocated}
 		previous = heap
-		if policy.isCollectionDue(heap) {
+		if heap.used += uint64(advance * float64(policy.getHeadroom(heap))); policy.isCollectionDue(heap) {
 			runtime.GC()
-			heap = readHeapSample()
+			heap, advance = readHeapSample(), rand.Float64()/4
 		}
-		debug.SetGCPercent(policy.computeRuntimePercent(heap))
+		// Each change stops the world.
+		if percent := policy.computeRuntimePercent(heap); percent > runtimePercent*9/8 || percent < runtimePercent*7/8 {
+			runtimePercent = percent
+			debug.SetGCPercent(percent)
+		}
 	}
 }
 

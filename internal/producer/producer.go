@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
@@ -79,7 +80,7 @@ type Producer struct {
 
 // New loads the producer's blocks, state and log from disk.
 func New(options Options) (*Producer, error) {
-	chain := options.Chain
+	chain := verification.CacheSeals(options.Chain)
 	if options.Index < 0 || options.Index >= len(chain.Producers) || options.NodeKey.PublicKey() != chain.Producers[options.Index].NodeKey {
 		return nil, fmt.Errorf("node key is not that of producer %d of %d in the genesis", options.Index, len(chain.Producers))
 	}

@@ -1,6 +1,8 @@
 package finality
 
 import (
+	"time"
+
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -8,6 +10,12 @@ import (
 
 // maxQueuedJobCount is the count of queued jobs from which peers' certificates of decided heights are dropped.
 const maxQueuedJobCount = 256
+
+// Heads are synced once for each syncInterval on average, so that short blocks do not delay the signing record's syncs.
+const (
+	syncInterval = 200 * time.Millisecond
+	syncBurst    = 4
+)
 
 // job accesses storage outside the loop. Jobs run in order, so each sees what was accepted before it.
 type job struct {
@@ -27,7 +35,7 @@ func (t *Tracker) startJobs() {
 		return
 	}
 	batch, head := t.jobs, t.head
-	needsSync := t.options.OnSynced != nil && head != t.syncedHead
+	needsSync := t.options.OnSynced != nil && head != t.syncedHead && t.reserveSync()
 	t.jobs, t.isJobRunning = nil, true
 	t.options.Loop.Go(func() func() {
 		conflict, err := t.runJobs(batch, needsSync)
@@ -52,6 +60,21 @@ func (t *Tracker) startJobs() {
 			t.startJobs()
 		}
 	})
+}
+
+// reserveSync reports whether a sync may start now. Otherwise it schedules an empty job that tries again.
+func (t *Tracker) reserveSync() bool {
+	if t.syncLimiter.AllowN(time.Unix(0, 0).Add(t.options.Loop.Elapsed()), 1) {
+		return true
+	}
+	if !t.isSyncScheduled {
+		t.isSyncScheduled = true
+		t.options.Loop.After(syncInterval, func() {
+			t.isSyncScheduled = false
+			t.enqueueJob(job{work: func() (*alarm, error) { return nil, nil }})
+		})
+	}
+	return false
 }
 
 // verifyIfNeeded runs isNeeded and verify outside the loop, within sender's share of the queue, and then accept on it.

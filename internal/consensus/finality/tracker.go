@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
@@ -54,15 +55,17 @@ type Tracker struct {
 	voids []*protocol.VoidCertificate
 	alarm alarm
 
-	jobs         []job
-	isJobRunning bool
-	syncedHead   *protocol.Certificate
+	jobs                          []job
+	isJobRunning, isSyncScheduled bool
+	syncLimiter                   *rate.Limiter
+	syncedHead                    *protocol.Certificate
 }
 
 // Open restores the head, the void certificates after it and the alarm. The caller checks GetAlarm before it signs.
 func Open(options Options) (*Tracker, error) {
 	head := options.Records.GetLatestCertificate()
 	t := &Tracker{options: options, head: head, syncedHead: head, recent: verification.NewCache[protocol.Hash, *protocol.Certificate](recentCount)}
+	t.syncLimiter = rate.NewLimiter(rate.Every(syncInterval), syncBurst)
 	t.recent.Add(head.Hash(), head)
 	for {
 		void, err := options.Records.GetVoidCertificate(t.GetDecidedHeight() + 1)
