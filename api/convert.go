@@ -65,7 +65,7 @@ func NewFraudProof(proof *protocol.FraudProof, fraud *protocol.FraudError) Fraud
 func NewEvidence(evidence *protocol.Evidence) Evidence {
 	height := evidence.Headers[0].Header.Height
 	if evidence.Kind == protocol.EvidenceDoubleList {
-		height = evidence.Lists[0].Anchor
+		height = evidence.Lists[0].Slot
 	}
 	return Evidence{Kind: evidence.Kind.String(), Height: height, Checkers: evidence.GuiltyCheckers(), Evidence: protocol.Encode(evidence)}
 }
@@ -74,7 +74,7 @@ func NewEvidence(evidence *protocol.Evidence) Evidence {
 func NewInclusionList(chainID protocol.Hash, list *protocol.InclusionList) InclusionList {
 	proposal := &list.Proposal
 	return InclusionList{
-		Hash: proposal.Hash(), Anchor: proposal.Anchor, Deadline: proposal.Deadline(), Author: proposal.Author,
+		Hash: proposal.Hash(), Slot: proposal.Slot, Anchor: list.Anchor, Deadline: list.Deadline(), Author: proposal.Author,
 		TransactionIDs: protocol.ComputeTransferIDs(chainID, proposal.Transfers), List: protocol.Encode(list),
 	}
 }

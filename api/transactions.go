@@ -72,7 +72,8 @@ type InclusionRequest struct {
 // InclusionList answers POST /v1/inclusion-lists and is an element of GET /v1/inclusion-lists.
 type InclusionList struct {
 	Hash           protocol.Hash   `json:"hash"`
-	Anchor         uint64          `json:"anchor"`
+	Slot           uint64          `json:"slot" doc:"The final block number that drew the author."`
+	Anchor         uint64          `json:"anchor" doc:"The final block number that the confirmations name."`
 	Deadline       uint64          `json:"deadline" doc:"The last block number that can hold the transactions."`
 	Author         uint32          `json:"author"`
 	TransactionIDs []protocol.Hash `json:"transaction_ids"`

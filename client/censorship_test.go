@@ -19,7 +19,7 @@ func (f *fixture) requireListedThenFinal(sender *client.Sender) client.Payment {
 	request.IsNewKey = true
 	payment, err := sender.Send(f.ctx, request)
 	f.requireSuccess(err)
-	if !f.hasUpdate(matchState(client.StateListed)) || payment.Receipt.Certificate.Header.Number > payment.List.Proposal.Deadline() {
+	if !f.hasUpdate(matchState(client.StateListed)) || payment.Receipt.Certificate.Header.Number > payment.List.Deadline() {
 		f.t.Fatalf("the payment was not listed, or missed its deadline: %+v", payment)
 	}
 	f.requireReceived(5)
@@ -108,7 +108,7 @@ func TestFalseInclusionListsAreRejected(t *testing.T) {
 			*list = *f.ConfirmList(f.ProposeList(1, 0, f.NewTransfer(3, 4, 1, 0)))
 		},
 		"no quorum": func(f *fixture, list *protocol.InclusionList) {
-			list.Quorum = f.SignQuorum(f.Chain.BuildConfirmationMessage(list.Proposal.Hash()), f.ListCheckers()[:f.Chain.PoolQuorum()-1])
+			list.Quorum = f.SignQuorum(f.Chain.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), f.ListCheckers()[:f.Chain.PoolQuorum()-1])
 		},
 		"acknowledgements": func(f *fixture, list *protocol.InclusionList) { list.Quorum = f.CertifyList(list.Proposal).Quorum },
 	} {

@@ -125,7 +125,7 @@ func TestDeliverListsATransferThatBlocksPassBy(t *testing.T) {
 		OnList:  func(verified *protocol.InclusionList) { list = verified },
 		OnError: func(err error) { codes = append(codes, client.GetErrorCode(err)) },
 	})
-	if err != nil || list == nil || receipt.Certificate.Header.Number > list.Proposal.Deadline() || !slices.Contains(codes, api.CodeOverloaded) {
+	if err != nil || list == nil || receipt.Certificate.Header.Number > list.Deadline() || !slices.Contains(codes, api.CodeOverloaded) {
 		t.Fatalf("list is %v, codes are %q: %v", list, codes, err)
 	}
 }

@@ -96,7 +96,7 @@ func (d *delivery) listTransfer(outgoing *outgoingTransfer, host *Endpoint) erro
 		return err
 	}
 	outgoing.onList(list)
-	deadline := list.Proposal.Deadline()
+	deadline := list.Deadline()
 	// The host needs time to fetch the bucket after the deadline's block is final.
 	for isLastTry := false; !isLastTry && outgoing.scope.Err() == nil; {
 		isLastTry = c.getLatestNumber() > deadline
@@ -105,7 +105,7 @@ func (d *delivery) listTransfer(outgoing *outgoingTransfer, host *Endpoint) erro
 		receipt, err := c.readReceipt(ctx, host, outgoing.id, waitTimeout)
 		cancel()
 		if err == nil {
-			if outgoing.onReceipt(receipt); receipt.Certificate.Header.Number >= deadline {
+			if outgoing.onReceipt(receipt); receipt.Certificate.Header.Number >= list.Proposal.GetFirstNumber() {
 				return nil
 			}
 		}

@@ -116,7 +116,7 @@ func (p *Payment) selectOpenState(isHalted bool) State {
 	switch {
 	case isHalted:
 		return StateHalted
-	case p.List == nil || p.SkippedReceipt != nil && p.SkippedReceipt.Certificate.Header.Number >= p.List.Proposal.Deadline():
+	case p.List == nil || p.SkippedReceipt != nil && p.SkippedReceipt.Certificate.Header.Number >= p.List.Proposal.GetFirstNumber():
 		return StatePending
 	}
 	return StateListed

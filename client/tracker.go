@@ -122,7 +122,7 @@ func (t *tracker) applyReceipt(receipt *Receipt) {
 }
 
 func (t *tracker) applyList(list *protocol.InclusionList) {
-	if next := t.payment; next.List == nil || list.Proposal.Deadline() > next.List.Proposal.Deadline() {
+	if next := t.payment; next.List == nil || list.Deadline() > next.List.Deadline() {
 		next.List = list
 		next.State = next.selectOpenState(next.State == StateHalted)
 		t.setPayment(next)

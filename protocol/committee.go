@@ -96,8 +96,8 @@ func (c *Chain) NewCommittees(seed Hash) *Committees {
 // Draw returns the draw with an index below max_draws.
 func (c *Committees) Draw(index uint32) *Draw { return c.draws[index]() }
 
-// SampleAuthors returns the distinct checkers that may propose an inclusion list for anchor.
-func (c *Chain) SampleAuthors(anchor uint64) []uint32 {
-	order := shuffleIndexes(hashTagged(tagAuthors, c.ID[:], encodeUint64(anchor)), int(c.CheckerCount))
-	return append([]uint32(nil), order[:min(c.ListAuthorCount, c.CheckerCount)]...)
+// SampleAuthors returns the distinct checkers that may propose an inclusion list for slot.
+func (c *Chain) SampleAuthors(slot uint64) []uint32 {
+	order := shuffleIndexes(hashTagged(tagAuthors, c.ID[:], encodeUint64(slot)), int(c.CheckerCount))
+	return append([]uint32(nil), order[:min(c.GetAuthorCount(), c.CheckerCount)]...)
 }

@@ -5,8 +5,11 @@
 // receipts, inclusion lists and fraud proofs. Decoding checks only form; a decoded value is not yet verified.
 package protocol
 
-// Version is the version of the encodings and rules. Headers and genesis data carry it.
+// Version is the format version of headers and genesis files. Parameters.GetVersion gives that of a chain's rules.
 const Version = 1
+
+// MaxRulesVersion is the highest value of Parameters.GetVersion.
+const MaxRulesVersion = 2
 
 // Quorum returns the smallest count that is more than two thirds of memberCount.
 func Quorum(memberCount int) int { return 2*memberCount/3 + 1 }

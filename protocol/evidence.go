@@ -15,7 +15,7 @@ const (
 	EvidenceDoubleSeal EvidenceKind = iota + 1
 	// EvidenceDoubleVote is one checker's votes for two headers at one height.
 	EvidenceDoubleVote
-	// EvidenceDoubleList is one author's two proposals for one anchor.
+	// EvidenceDoubleList is one author's two proposals for one slot.
 	EvidenceDoubleList
 )
 
@@ -88,8 +88,8 @@ func (c *Chain) VerifyEvidence(evidence *Evidence) error {
 			c.VerifyVote(&evidence.Headers[1], &evidence.Votes[1]))
 	case EvidenceDoubleList:
 		first, second := &evidence.Lists[0], &evidence.Lists[1]
-		if first.Anchor != second.Anchor || first.Author != second.Author || first.Hash() == second.Hash() {
-			return newInvalidError("the lists are not two proposals of one author for one anchor")
+		if first.Slot != second.Slot || first.Author != second.Author || first.Hash() == second.Hash() {
+			return newInvalidError("the lists are not two proposals of one author for one slot")
 		}
 		return errors.Join(c.verifyAuthorSignature(first), c.verifyAuthorSignature(second))
 	}

@@ -43,7 +43,7 @@ func (p *FraudProof) transcode(c *codec) {
 		p.Parent.transcode(c)
 	}
 	p.Named.transcode(c)
-	codeList(c, &p.Lists, MaxListAuthorCount, 16+len(Signature{}), (*ListProposal).transcode)
+	codeList(c, &p.Lists, MaxListSetSize, 16+len(Signature{}), (*ListProposal).transcode)
 	p.Data.transcode(c)
 }
 

@@ -7,28 +7,18 @@ import (
 	"slices"
 )
 
-// Offsets from a list's anchor, in block numbers.
-const (
-	// ListCutoffOffset names the number after whose vote a host confirms no more lists of the anchor.
-	ListCutoffOffset = 2
-	// ListVoteOffset names the number whose votes cover the anchor's list set.
-	ListVoteOffset = 3
-	// ListDeadlineOffset names the number that must begin with the listed transactions.
-	ListDeadlineOffset = 4
-)
-
-// ListProposal is an author's list of transfers for one anchor. It binds nobody until a pool quorum confirms it.
+// ListProposal is an author's list of transfers for one slot. It binds nobody until a pool quorum confirms it.
 type ListProposal struct {
-	// Anchor is the latest final number that the author knew.
-	Anchor uint64
-	// Author is the pool index of one of SampleAuthors(Anchor).
+	// Slot is the final number that drew the author.
+	Slot uint64
+	// Author is the pool index of one of SampleAuthors(Slot).
 	Author    uint32
 	Transfers []Transfer
 	Signature Signature
 }
 
 func (p *ListProposal) transcode(c *codec) {
-	c.codeUint64(&p.Anchor)
+	c.codeUint64(&p.Slot)
 	c.codeUint32(&p.Author)
 	codeList(c, &p.Transfers, MaxListTransactionsLimit, MinTransferSize, (*Transfer).transcode)
 	c.codeFixed(p.Signature[:])
@@ -37,16 +27,16 @@ func (p *ListProposal) transcode(c *codec) {
 // Hash returns the hash of the full bytes, signatures included.
 func (p *ListProposal) Hash() Hash { return hashEncoded(tagListProposal, p) }
 
-// Deadline returns the number of the last block that can hold the listed transactions.
-func (p *ListProposal) Deadline() uint64 { return p.Anchor + ListDeadlineOffset }
+// GetFirstNumber returns the lowest number that can resolve the list. An earlier skipped result is another list's.
+func (p *ListProposal) GetFirstNumber() uint64 { return p.Slot + ListDeadlineOffset }
 
 // VerifyListProposal makes every check that precedes an acknowledgement, apart from uniqueness and timing.
 func (c *Chain) VerifyListProposal(proposal *ListProposal) error {
-	if count := len(proposal.Transfers); count == 0 || count > int(c.MaxListTransactions) {
-		return newInvalidError("list has %d transactions, expected 1 to %d", count, c.MaxListTransactions)
+	if count := len(proposal.Transfers); count == 0 || count > c.GetListLengthLimit() {
+		return newInvalidError("list has %d transactions, expected 1 to %d", count, c.GetListLengthLimit())
 	}
-	if !slices.Contains(c.SampleAuthors(proposal.Anchor), proposal.Author) {
-		return newInvalidError("checker %d is not an author for anchor %d", proposal.Author, proposal.Anchor)
+	if !slices.Contains(c.SampleAuthors(proposal.Slot), proposal.Author) {
+		return newInvalidError("checker %d is not an author for slot %d", proposal.Author, proposal.Slot)
 	}
 	if err := c.verifyAuthorSignature(proposal); err != nil {
 		return err
@@ -68,7 +58,7 @@ func (c *Chain) verifyAuthorSignature(proposal *ListProposal) error {
 	return c.VerifyCheckerSignature(proposal.Signature, author)
 }
 
-// CertifiedList is a proposal with a pool quorum of acknowledgements, so its author has no other for the anchor.
+// CertifiedList is a proposal with a pool quorum of acknowledgements, so its author has no other for the slot.
 type CertifiedList struct {
 	Proposal ListProposal
 	Quorum   QuorumSignature
@@ -84,21 +74,45 @@ func (c *Chain) VerifyCertifiedList(list *CertifiedList) error {
 	return c.VerifyQuorumSignature(c.BuildAcknowledgementMessage(list.Proposal.Hash()), &list.Quorum)
 }
 
-// InclusionList is a proposal with a pool quorum of confirmations. Its transactions are in the final block
-// with the number Proposal.Deadline, or no block with that number becomes final.
+// InclusionList is a proposal with a pool quorum of confirmations. Its transactions are in a final block
+// up to the number Deadline, which may be final already, or no block with that number becomes final.
 type InclusionList struct {
 	Proposal ListProposal
 	Quorum   QuorumSignature
+	// Anchor is the final number that the confirmations name. In version 1 it is Proposal.Slot.
+	Anchor uint64
 }
 
+// transcode omits an anchor that equals the slot, so the list must end its encoding.
 func (l *InclusionList) transcode(c *codec) {
 	l.Proposal.transcode(c)
 	l.Quorum.transcode(c)
+	if c.isDecoding && len(c.data) == 0 {
+		l.Anchor = l.Proposal.Slot
+	} else if c.isDecoding || l.Anchor != l.Proposal.Slot {
+		if c.codeUint64(&l.Anchor); l.Anchor <= l.Proposal.Slot {
+			c.fail("anchor is %d, expected none or one above the slot %d", l.Anchor, l.Proposal.Slot)
+		}
+	}
 }
+
+// Deadline returns the number of the last block that can hold the listed transactions.
+func (l *InclusionList) Deadline() uint64 { return l.Anchor + ListDeadlineOffset }
 
 // VerifyInclusionList checks the confirmations.
 func (c *Chain) VerifyInclusionList(list *InclusionList) error {
-	return c.VerifyQuorumSignature(c.BuildConfirmationMessage(list.Proposal.Hash()), &list.Quorum)
+	if err := c.CheckAnchor(list.Proposal.Slot, list.Anchor); err != nil {
+		return err
+	}
+	return c.VerifyQuorumSignature(c.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), &list.Quorum)
+}
+
+// CheckAnchor checks that a list of slot can have anchor.
+func (c *Chain) CheckAnchor(slot, anchor uint64) error {
+	if anchor < slot || anchor > slot && c.GetVersion() == 1 {
+		return newInvalidError("a list of slot %d cannot have anchor %d in version %d", slot, anchor, c.GetVersion())
+	}
+	return nil
 }
 
 // ListSet holds the hashes of the certified proposals that a block's votes cover, in ascending order.
@@ -111,15 +125,15 @@ func NewListSet(hashes ...Hash) ListSet {
 
 func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
 
-func (s *ListSet) transcode(c *codec) { c.codeHashes((*[]Hash)(s), MaxListAuthorCount) }
+func (s *ListSet) transcode(c *codec) { c.codeHashes((*[]Hash)(s), MaxListSetSize) }
 
 // Hash returns the hash that votes and headers hold.
 func (s ListSet) Hash() Hash { return hashEncoded(tagListSet, &s) }
 
-// CheckListSet checks that set is strictly ascending and has at most list_author_count elements.
+// CheckListSet checks that set is strictly ascending and has at most GetListSetLimit elements.
 func (c *Chain) CheckListSet(set ListSet) error {
-	if len(set) > int(c.ListAuthorCount) || !slices.Equal(set, NewListSet(set...)) {
-		return newInvalidError("list set of %d hashes is not strictly ascending or exceeds list_author_count %d", len(set), c.ListAuthorCount)
+	if len(set) > c.GetListSetLimit() || !slices.Equal(set, NewListSet(set...)) {
+		return newInvalidError("list set of %d hashes is not strictly ascending or exceeds the limit of %d", len(set), c.GetListSetLimit())
 	}
 	return nil
 }

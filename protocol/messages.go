@@ -67,12 +67,15 @@ func (c *Chain) BuildListMessage(proposal *ListProposal) []byte {
 	return BuildMessage("list", c.ID, contentHash[:])
 }
 
-// BuildAcknowledgementMessage returns what a checker signs for one proposal per author and anchor.
+// BuildAcknowledgementMessage returns what a checker signs for one proposal per author and slot.
 func (c *Chain) BuildAcknowledgementMessage(proposalHash Hash) []byte {
 	return BuildMessage("acknowledge", c.ID, proposalHash[:])
 }
 
-// BuildConfirmationMessage returns what a checker signs once it will enforce a certified proposal.
-func (c *Chain) BuildConfirmationMessage(proposalHash Hash) []byte {
-	return BuildMessage("confirm", c.ID, proposalHash[:])
+// BuildConfirmationMessage returns what a checker signs once it will enforce a certified proposal by the deadline of anchor.
+func (c *Chain) BuildConfirmationMessage(proposalHash Hash, anchor uint64) []byte {
+	if c.GetVersion() == 1 {
+		return BuildMessage("confirm", c.ID, proposalHash[:])
+	}
+	return BuildMessage("confirm", c.ID, proposalHash[:], encodeUint64(anchor))
 }

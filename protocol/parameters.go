@@ -111,7 +111,12 @@ func (p *Parameters) Validate() error {
 			return newInvalidError("%s is %d, expected %d to %d", parameter.name, parameter.value, parameter.minimum, parameter.maximum)
 		}
 	}
-	if listed, capacity := int(p.ListAuthorCount*p.MaxListTransactions), int(p.BucketCount)*p.BucketCapacity(); listed > capacity {
+	// Version 2 shortens its lists to fit.
+	listed := p.GetListSetLimit()
+	if p.GetVersion() == 1 {
+		listed *= int(p.MaxListTransactions)
+	}
+	if capacity := int(p.BucketCount) * p.BucketCapacity(); listed > capacity {
 		return newInvalidError("%d listed transactions do not fit in bucket_count %d payloads of max_payload_size %d", listed, p.BucketCount, p.MaxPayloadSize)
 	}
 	return nil

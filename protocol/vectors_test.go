@@ -71,7 +71,7 @@ func verifyVector(chain *protocol.Chain, test vector) (string, error) {
 		slot, err := chain.VerifyAccountProof(&context.Header, value)
 		return fmt.Sprintf("exists=%t balance=%d nonce=%d", slot.Exists, slot.Balance, slot.Nonce), err
 	case *protocol.InclusionList:
-		return fmt.Sprint("deadline=", value.Proposal.Deadline()), chain.VerifyInclusionList(value)
+		return fmt.Sprint("deadline=", value.Deadline()), chain.VerifyInclusionList(value)
 	case *protocol.VoidCertificate:
 		return fmt.Sprint("height=", value.Height), chain.VerifyVoidCertificate(value)
 	case *protocol.Evidence:
@@ -222,8 +222,8 @@ func (f *fixture) buildProofVectors() []vector {
 func (f *fixture) buildAccusationVectors() []vector {
 	all, cases := f.ListCheckers(), f.buildFraudCases()
 	invalid, honest := cases[0].block, f.blocks[4]
-	acknowledged, short := protocol.InclusionList(*f.CertifyList(f.lists[0])), f.ConfirmList(f.lists[0])
-	short.Quorum = f.SignQuorum(f.Chain.BuildConfirmationMessage(f.lists[0].Hash()), all[:40])
+	acknowledged, short := protocol.InclusionList{Proposal: f.lists[0], Quorum: f.CertifyList(f.lists[0]).Quorum}, f.ConfirmList(f.lists[0])
+	short.Quorum = f.SignQuorum(f.Chain.BuildConfirmationMessage(f.lists[0].Hash(), 0), all[:40])
 	otherVoid := f.Void(&invalid.Header)
 	otherVoid.ParentHash[0] ^= 1
 	wrongSeal, wrongProposer := invalid.BuildFraudProof(3), f.Propose(1, &invalid.Header)

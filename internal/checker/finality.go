@@ -22,8 +22,8 @@ func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bo
 		h.health.ObserveHead(header)
 		h.voter.HandleFinal(header.Number)
 		h.closeDecidedBlocks()
-		h.lists.HandleFinal(header.Number)
 	}
+	h.lists.HandleCertificate(certificate)
 	h.advance()
 }
 

@@ -127,7 +127,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	})
 	verifiedBuckets := e.NewCounter("verified_buckets", "Buckets that passed verification.")
 	h.voter = voting.New(voting.Options{
-		Environment: e, Signer: h.signer, Records: records, Lists: h.lists, Replies: h.replies, NewBudget: newBudget,
+		Environment: e, Signer: h.signer, Records: records, Lists: h.lists.Store, Replies: h.replies, NewBudget: newBudget,
 		IsDecided: h.finality.IsDecided, GetHoldDelay: h.lists.GetHoldDelay, PublishFraudProof: h.gossip.PublishFraudProof,
 		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) },
 		Verification: bucketverification.Options{
@@ -139,10 +139,10 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		},
 	}, finalNumber)
 	h.blocks = blocks.NewTable(blocks.Options{
-		Environment: e, Finality: h.finality, Gossip: h.gossip, Records: records, Lists: h.lists, Worker: h.voter, GetSignedHeader: h.signer.GetSignedHeader,
+		Environment: e, Finality: h.finality, Gossip: h.gossip, Records: records, Lists: h.lists.Store, Worker: h.voter, GetSignedHeader: h.signer.GetSignedHeader,
 	})
 	h.recovery = recovery.NewGuard(recovery.Options{
-		Environment: e, Finality: h.finality, Signer: h.signer, Lists: h.lists, Headers: h.blocks, GetTimeSinceHead: h.health.GetTimeSinceHead,
+		Environment: e, Finality: h.finality, Signer: h.signer, Lists: h.lists.Store, Headers: h.blocks, GetTimeSinceHead: h.health.GetTimeSinceHead,
 		HasDoubleSeal: func(height uint64) bool {
 			return records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: height}) != nil
 		},

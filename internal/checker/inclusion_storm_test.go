@@ -14,56 +14,60 @@ import (
 
 // Wallets ask hosts for lists during a halt, and disconnect once a producer gives them the receipt.
 func TestListsStopSoonAfterAHaltExceptForClientsThatStillWait(t *testing.T) {
-	n := newFullNetwork(t, nil, func(options *testchain.Options) {
-		options.HostCount, options.ListAuthorCount, options.MaxListTransactions = 4, 4, 8
-	})
-	n.isDropped = func(entry envelope) bool { _, isVote := entry.message.(*wire.Vote); return isVote }
-	for index := range uint64(320) {
-		transfer := n.NewTransfer(index%8, 100, 1, index/8)
-		_, errs := n.producers[0].SubmitTransfers([]protocol.Transfer{transfer})
-		_, err := n.hosts[index%4].SubmitForInclusion(&transfer, nil, "wallet")
-		n.check(errors.Join(errs[0], err))
-	}
-	// This transfer ranks last. Its client reads only after a notification, as a waiting HTTP request does.
-	host, awaited := n.hosts[0], n.NewTransfer(0, 100, 1, 40)
-	id, err := host.SubmitForInclusion(&awaited, nil, "wallet")
-	n.check(err)
-	var transaction service.Transaction
-	changed := host.WatchChanges()
-	n.scheduler.After(10*time.Second, func() { n.isDropped = nil })
-	n.scheduler.RunUntil(14*time.Second, func() bool {
-		select {
-		case <-changed:
-			changed = host.WatchChanges()
-			transaction, err = host.GetTransaction(id)
-			n.check(err)
-		default:
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newFullNetwork(t, nil, func(options *testchain.Options) {
+			options.HostCount, options.ListAuthorCount, options.MaxListTransactions = 4, 4, 8
+		})
+		n.isDropped = func(entry envelope) bool { _, isVote := entry.message.(*wire.Vote); return isVote }
+		for index := range uint64(320) {
+			transfer := n.NewTransfer(index%8, 100, 1, index/8)
+			_, errs := n.producers[0].SubmitTransfers([]protocol.Transfer{transfer})
+			_, err := n.hosts[index%4].SubmitForInclusion(&transfer, nil, "wallet")
+			n.check(errors.Join(errs[0], err))
 		}
-		return false
-	})
-	n.sent = nil
-	n.scheduler.RunFor(4 * time.Second)
-	if transaction.Status != api.StatusExecuted {
-		t.Errorf("the awaited transfer is %s 4 s after the halt", transaction.Status)
-	}
-	for _, entry := range n.sent {
-		switch entry.message.(type) {
-		case *wire.ListForward, *wire.ListProposal:
-			t.Fatalf("peer %d sent a %T over 4 s after the halt", entry.sender, entry.message)
+		// This transfer ranks last. Its client reads only after a notification, as a waiting HTTP request does.
+		host, awaited := n.hosts[0], n.NewTransfer(0, 100, 1, 40)
+		id, err := host.SubmitForInclusion(&awaited, nil, "wallet")
+		n.check(err)
+		var transaction service.Transaction
+		changed := host.WatchChanges()
+		n.scheduler.After(10*time.Second, func() { n.isDropped = nil })
+		n.scheduler.RunUntil(14*time.Second, func() bool {
+			select {
+			case <-changed:
+				changed = host.WatchChanges()
+				transaction, err = host.GetTransaction(id)
+				n.check(err)
+			default:
+			}
+			return false
+		})
+		n.sent = nil
+		n.scheduler.RunFor(4 * time.Second)
+		if transaction.Status != api.StatusExecuted {
+			t.Errorf("the awaited transfer is %s 4 s after the halt", transaction.Status)
 		}
-	}
+		for _, entry := range n.sent {
+			switch entry.message.(type) {
+			case *wire.ListForward, *wire.ListProposal:
+				t.Fatalf("peer %d sent a %T over 4 s after the halt", entry.sender, entry.message)
+			}
+		}
+	})
 }
 
 func TestSingleTransferGetsItsListAndReceiptWithoutAWaitingClient(t *testing.T) {
-	n := newFullNetwork(t, &censorPolicy{}, nil)
-	host, transfer := n.hosts[0], n.NewTransfer(3, 4, 7, 0)
-	n.isDropped = func(entry envelope) bool { _, isProposal := entry.message.(*wire.ListProposal); return isProposal }
-	id, err := host.SubmitForInclusion(&transfer, nil, "wallet")
-	n.check(err)
-	n.scheduler.RunFor(5 * time.Second)
-	n.isDropped = nil
-	n.scheduler.RunFor(7 * time.Second)
-	if transaction, err := host.GetTransaction(id); transaction.Status != api.StatusExecuted {
-		t.Fatalf("the transfer is %q, with error %v", transaction.Status, err)
-	}
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newFullNetwork(t, &censorPolicy{}, nil)
+		host, transfer := n.hosts[0], n.NewTransfer(3, 4, 7, 0)
+		n.isDropped = func(entry envelope) bool { _, isProposal := entry.message.(*wire.ListProposal); return isProposal }
+		id, err := host.SubmitForInclusion(&transfer, nil, "wallet")
+		n.check(err)
+		n.scheduler.RunFor(5 * time.Second)
+		n.isDropped = nil
+		n.scheduler.RunFor(7 * time.Second)
+		if transaction, err := host.GetTransaction(id); transaction.Status != api.StatusExecuted {
+			t.Fatalf("the transfer is %q, with error %v", transaction.Status, err)
+		}
+	})
 }

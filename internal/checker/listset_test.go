@@ -6,16 +6,32 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// confirmList sends every host a certified list of anchor, and returns its proposal.
-func (n *scriptedNetwork) confirmList(anchor uint64) protocol.ListProposal {
-	proposal := n.ProposeList(anchor, 0, n.NewTransfer(10, 11, 5, 0))
-	n.send(0, &wire.CertifiedList{List: *n.CertifyList(proposal)})
-	n.scheduler.RunFor(50 * time.Millisecond)
+// confirmList sends every host a certified list of slot with a request for that anchor, and returns its proposal.
+func (n *scriptedNetwork) confirmList(slot uint64) protocol.ListProposal {
+	proposal := n.ProposeList(slot, 0, n.NewTransfer(10, 11, 5, 0))
+	n.requestConfirmations(proposal, slot)
 	return proposal
 }
+
+func (n *scriptedNetwork) requestConfirmations(proposal protocol.ListProposal, anchor uint64, hosts ...*hostMachine) {
+	if len(hosts) == 0 {
+		hosts = n.hosts
+	}
+	n.send(0, &wire.CertifiedList{List: *n.CertifyList(proposal)}, hosts...)
+	author := n.hosts[n.Chain.FindHost(proposal.Author)].peer
+	for _, host := range hosts {
+		host.loop.Post(func() {
+			host.HandleMessage(author, &wire.ConfirmationRequest{ProposalHash: proposal.Hash(), Anchor: anchor})
+		})
+	}
+	n.scheduler.RunFor(n.Chain.GetDueDelay() + 50*time.Millisecond)
+}
+
+func useVersion1(options *testchain.Options) { options.PipelineDepth = 0 }
 
 func (n *scriptedNetwork) advanceAtHonestPace(count int) {
 	for range count {
@@ -38,7 +54,7 @@ func (n *scriptedNetwork) countSignatures(proposal *protocol.ListProposal, isCon
 }
 
 func TestVotesOnTheThirdNumberMustCoverConfirmedLists(t *testing.T) {
-	n := newScriptedNetwork(t, nil)
+	n := newScriptedNetwork(t, useVersion1)
 	proposal := n.confirmList(1)
 	if count := n.countSignatures(&proposal, true); count != 9 {
 		t.Fatalf("%d hosts confirmed, expected 9", count)
@@ -52,8 +68,8 @@ func TestVotesOnTheThirdNumberMustCoverConfirmedLists(t *testing.T) {
 	n.announce(block)
 	n.checkVoteCount(block, 0, n.hosts...)
 	for _, host := range n.hosts {
-		if answers := listSent[wire.CertifiedList](n.network, host, 1); len(answers) != 1 || answers[0].List.Proposal.Hash() != proposal.Hash() {
-			t.Fatalf("the producer got %d lists, expected the missing one", len(answers))
+		if answers := listSent[wire.MissingLists](n.network, host, 1); len(answers) != 1 || !slices.Equal(answers[0].Hashes, protocol.ListSet{proposal.Hash()}) {
+			t.Fatalf("the producer got %d answers, expected one with the missing list", len(answers))
 		}
 	}
 	// Neither an unknown list nor one of another anchor may be in the set.
@@ -64,7 +80,7 @@ func TestVotesOnTheThirdNumberMustCoverConfirmedLists(t *testing.T) {
 		n.checkVoteCount(block, 0, n.hosts...)
 	}
 	// A list that arrives after the cutoff gets no confirmation, but a set may hold it.
-	n.send(0, &wire.CertifiedList{List: *n.CertifyList(late)})
+	n.requestConfirmations(late, 1)
 	n.scheduler.RunFor(settleTime)
 	n.checkVoteCount(block, 1, n.hosts...)
 	if count := n.countSignatures(&late, true); count != 0 {
@@ -88,11 +104,11 @@ func TestOmittedListedTransferIsFraud(t *testing.T) {
 }
 
 func TestHoldDelaysRushedBlocksOnlyWhileListsAreInUse(t *testing.T) {
-	n := newScriptedNetwork(t, nil)
+	n := newScriptedNetwork(t, useVersion1)
 	n.checkVoteCount(n.advance(3), 1, n.hosts...)
 	anchor, anchorTime := n.head.Header.Number, n.scheduler.Elapsed()
 	n.finalize(n.buildValidBlock())
-	n.hosts[9].endpoint.Send(&wire.ListDemand{FinalNumber: anchor + 1}, wire.ListHosts(n.Chain)...)
+	n.hosts[9].endpoint.Send(&wire.ListDemand{}, wire.ListHosts(n.Chain)...)
 	n.scheduler.RunFor(10 * time.Millisecond)
 	rushed := n.buildValidBlock()
 	n.announce(rushed, n.hosts[:9]...)
@@ -107,7 +123,7 @@ func TestHoldDelaysRushedBlocksOnlyWhileListsAreInUse(t *testing.T) {
 	n.checkVoteCount(rushed, 1, n.hosts[:9]...)
 	// The vote is the cutoff, although the block is not final.
 	late := n.ProposeList(anchor, 1, n.NewTransfer(12, 13, 5, 0))
-	n.send(0, &wire.CertifiedList{List: *n.CertifyList(late)}, n.hosts[:9]...)
+	n.requestConfirmations(late, anchor, n.hosts[:9]...)
 	n.scheduler.RunFor(settleTime)
 	if count := n.countSignatures(&late, true); count != 0 {
 		t.Fatalf("%d hosts confirmed after their vote", count)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,10 +59,23 @@ type network struct {
 	isDropped func(envelope) bool
 }
 
+const depthPrefix = "pipeline_depth="
+
+// runAtEachDepth runs test on version 1, whose pipeline_depth is 0, and on version 2. newNetwork reads the subtest's name.
+func runAtEachDepth(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	for depth := range protocol.MaxPipelineDepth + 1 {
+		t.Run(fmt.Sprint(depthPrefix, depth), test)
+	}
+}
+
 // newNetwork returns 4 producers and 10 hosts of 12 checkers, none of them started. edit may be nil.
 func newNetwork(t *testing.T, edit func(*testchain.Options)) *network {
 	options := testchain.NewOptions()
 	options.HostCount, options.CheckerCount = 10, 120
+	if _, suffix, hasDepth := strings.Cut(t.Name(), depthPrefix); hasDepth {
+		options.PipelineDepth = uint32(suffix[0] - '0')
+	}
 	if edit != nil {
 		edit(&options)
 	}

@@ -232,7 +232,7 @@ func (n *network) list(transfer protocol.Transfer) (protocol.Hash, uint64) {
 	id, err := host.SubmitForInclusion(&transfer, nil, "wallet")
 	n.check(err)
 	n.waitUntil(6*time.Second, "an inclusion list", func() bool { return host.GetInclusionList(id) != nil })
-	return id, host.GetInclusionList(id).Proposal.Deadline()
+	return id, host.GetInclusionList(id).Deadline()
 }
 
 func TestListedTransferExecutesEarlyAndKeepsThatReceipt(t *testing.T) {
@@ -265,10 +265,11 @@ func TestVotesAreRequestedAgainWithMissingList(t *testing.T) {
 		return isHidden && receiver.IsProducer(n.Chain)
 	})
 	id, deadline := n.list(n.newTransfer(0, 1, 5))
-	n.waitForBlocks(deadline-2-n.getFinalNumber(), 4*time.Second)
+	lastNumber := deadline - n.Chain.GetDepth() - 1
+	n.waitForBlocks(lastNumber-n.getFinalNumber(), 4*time.Second)
 	isHidden, policy.isIgnoringLists = false, true
 	n.runFor(3 * time.Second)
-	if n.getFinalNumber() != deadline-2 {
+	if n.getFinalNumber() != lastNumber {
 		t.Fatalf("number %d is final although lists are ignored, the deadline is %d", n.getFinalNumber(), deadline)
 	}
 	policy.isIgnoringLists = false
@@ -287,7 +288,7 @@ func TestFloodingHostCostsAtMostOneVerification(t *testing.T) {
 		},
 		"valid confirmations of unknown lists": func(n *network, index byte) wire.Message {
 			hash := protocol.Hash{index}
-			return &wire.ListConfirmed{ProposalHash: hash, Quorum: n.SignQuorum(n.Chain.BuildConfirmationMessage(hash), n.ListCheckers())}
+			return &wire.ListConfirmed{ProposalHash: hash, Quorum: n.SignQuorum(n.Chain.BuildConfirmationMessage(hash, 0), n.ListCheckers())}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -46,6 +46,7 @@ func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
 
 // handleCertificate takes each certificate that the tracker accepted.
 func (p *Producer) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
+	p.lists.HandleCertificate(certificate)
 	isFirst := p.backlog.Add(certificate)
 	if isNewHead && p.backlog.IsBehind() { // An export must not pass the stored state off as the last final one.
 		p.node.Write(func() error {
@@ -119,6 +120,9 @@ func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
 }
 
 func (p *Producer) handleValidBlock(block *proposal.Valid) {
+	if named := block.Body.Named; named != nil {
+		p.lists.AddListSet(named.ListSet)
+	}
 	p.certifier.AttachBlock(block.Block)
 	p.advancePipeline()
 }

@@ -35,7 +35,7 @@ func (t *Table) resolveInputs(block *Block) {
 			parent = verified
 		}
 		if parent != nil && t.Chain.CheckSuccession(header, parent, void) == nil {
-			block.Justification = &signer.Block{Sealed: block.Sealed, Parent: parent, Void: void}
+			block.Justification = &signer.Block{Sealed: block.Sealed, Parent: parent, Void: void, ResolvedLists: verified.ListSet}
 		}
 	}
 	for _, announced := range t.announced {

@@ -24,7 +24,7 @@ const (
 	headerFanout = 3
 )
 
-// Lists supplies verified certified lists. inclusion.Manager implements it.
+// Lists supplies verified certified lists. liststore.Store implements it.
 type Lists interface {
 	GetCertifiedList(hash protocol.Hash) *protocol.CertifiedList
 	FindUnknownLists(set protocol.ListSet) protocol.ListSet

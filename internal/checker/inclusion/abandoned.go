@@ -6,19 +6,20 @@ const (
 	// A transfer is abandoned once no client has submitted or read it during abandonedSweepCount sweeps.
 	sweepInterval       = time.Second
 	abandonedSweepCount = 3
-	// minAbandonedLimit is the least count of abandoned transfers of each class that a host keeps.
-	minAbandonedLimit = 8
+	// A host keeps the abandoned transfers of each class that fill this fraction of its share, and at least minAbandonedLimit.
+	abandonedShareDivisor = 3
+	minAbandonedLimit     = 8
 )
 
 // sweepAbandonedTransfers drops the abandoned transfers of each class that has more of them than this host's share of
-// one anchor's lists. After a stall most wallets get their receipt from a producer and disconnect, and lists and proofs
+// the open slots' lists. After a stall most wallets get their receipt from a producer and disconnect, and lists and proofs
 // for them would slow every host. A client that repeats its request starts again (journal/inclusion-lists.md).
-func (m *Manager) sweepAbandonedTransfers() {
-	table, now := m.pending, m.Loop.Elapsed()
-	if now < m.nextSweepTime {
+func (s *Service) sweepAbandonedTransfers() {
+	table, now := s.pending, s.Loop.Elapsed()
+	if now < s.nextSweepTime {
 		return
 	}
-	m.nextSweepTime = now + sweepInterval
+	s.nextSweepTime = now + sweepInterval
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	var counts [classCount]int
@@ -27,7 +28,7 @@ func (m *Manager) sweepAbandonedTransfers() {
 			counts[getClass(&transfer.ListCandidate)]++
 		}
 	}
-	limit := max(int(m.Chain.ListAuthorCount*m.Chain.MaxListTransactions)/(forwardFanout*len(m.Hosts)), minAbandonedLimit)
+	limit := max(int(s.Chain.ListAuthorCount)*s.Chain.GetListLengthLimit()/(abandonedShareDivisor*len(s.Hosts)), minAbandonedLimit)
 	table.remove(func(transfer *pendingTransfer) bool {
 		return transfer.idleSweepCount >= abandonedSweepCount && counts[getClass(&transfer.ListCandidate)] > limit
 	})

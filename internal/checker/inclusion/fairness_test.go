@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
@@ -67,7 +66,7 @@ func TestFullTableAdmitsFundedTransfersAndOtherClients(t *testing.T) {
 	admit := func(entry *candidate, expected api.ErrorCode) {
 		t.Helper()
 		refusal := &api.Error{}
-		if err := table.admit(*entry, time.Time{}); err != nil && !errors.As(err, &refusal) || refusal.Code != expected || len(table.byID) > 32 {
+		if err := table.admit(*entry, 0); err != nil && !errors.As(err, &refusal) || refusal.Code != expected || len(table.byID) > 32 {
 			t.Fatalf("error is %v, expected %q; the table holds %d transfers", err, expected, len(table.byID))
 		}
 	}

@@ -3,63 +3,47 @@ package inclusion
 import (
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	// demandInterval is how often a host with unlisted transfers broadcasts a wire.ListDemand.
-	demandInterval = 2 * time.Second
-	// holdLifetime is how long the hold stays enabled after the last sign of demand.
-	holdLifetime = 30 * time.Second
-	// learnedCount is the count of final numbers whose time is kept. A vote on n needs that of n-2.
-	learnedCount = protocol.ListCutoffOffset + 2
-)
+// holdLifetime is how long the hold stays enabled after the last sign of demand.
+const holdLifetime = 30 * time.Second
 
-// hold delays the vote on a+2 until 1.5 block intervals after the host learned that a was final.
+// hold limits the host's votes to 4/3 of the honest rate, measured over Chain.GetHoldSpan numbers.
 // It protects only the liveness of lists, so it applies while they are in demand (journal/inclusion-lists.md).
+// Its times are monotonic.
 type hold struct {
+	*environment.Environment
+	isAlwaysEnabled bool
+	// startNumber was final before the host started, so it holds no vote.
+	startNumber uint64
 	// learned is ascending.
 	learned      []learnedNumber
-	enabledUntil time.Time
+	enabledUntil time.Duration
 }
 
 type learnedNumber struct {
 	number uint64
-	time   time.Time
+	time   time.Duration
 }
 
-func (h *hold) recordFinal(number uint64, now time.Time) {
-	h.learned = append(h.learned, learnedNumber{number, now})
-	h.learned = h.learned[max(0, len(h.learned)-learnedCount):]
+func (h *hold) recordFinal(number uint64) {
+	h.learned = append(h.learned[max(0, len(h.learned)-int(h.Chain.GetHoldSpan())):], learnedNumber{number, h.Loop.Elapsed()})
 }
 
-func (m *Manager) enableHold() {
-	m.hold.enabledUntil = m.Loop.Now().Add(holdLifetime + protocol.ListDeadlineOffset*m.Chain.BlockInterval())
+func (h *hold) enable() {
+	h.enabledUntil = h.Loop.Elapsed() + holdLifetime + protocol.ListDeadlineOffset*h.Chain.BlockInterval()
 }
 
-// isAnchorOld reports whether half of the current anchor's hold has passed. Its cutoff may then be only one rushed
-// block away, which can be too short for two quorums.
-func (m *Manager) isAnchorOld() bool {
-	learned := m.hold.learned
-	return len(learned) > 0 && m.Loop.Now().Sub(learned[len(learned)-1].time) > m.getHoldDuration()/2
-}
-
-func (m *Manager) getHoldDuration() time.Duration { return m.Chain.BlockInterval() * 3 / 2 }
-
-// GetHoldDelay returns how much longer the host must wait before it votes on number, whose parent it knows to be final.
-func (m *Manager) GetHoldDelay(number uint64) time.Duration {
-	now := m.Loop.Now()
-	if number <= protocol.ListCutoffOffset || !m.AlwaysHold && !now.Before(m.hold.enabledUntil) {
+func (h *hold) getDelay(number uint64) time.Duration {
+	now, span := h.Loop.Elapsed(), h.Chain.GetHoldSpan()
+	if number <= h.startNumber+span || !h.isAlwaysEnabled && now >= h.enabledUntil {
 		return 0
 	}
-	duration := m.getHoldDuration()
-	for _, learned := range m.hold.learned {
-		if learned.number >= number-protocol.ListCutoffOffset {
-			// A clock that stepped back must not lengthen the hold.
-			if elapsed := now.Sub(learned.time); elapsed >= 0 {
-				return max(duration-elapsed, 0)
-			}
-			break
+	for _, learned := range h.learned {
+		if learned.number >= number-span {
+			return max(learned.time+time.Duration(span)*h.Chain.BlockInterval()*3/4-now, 0)
 		}
 	}
 	return 0

@@ -4,31 +4,40 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
-	// retainedAnchorCount bounds the anchors in lists on a host that is behind.
-	retainedAnchorCount = 8
-	// producerCopyCount is the expected count of confirming hosts that pass a list to the producers. Any other
-	// confirmer passes it when a producer asks for a list set without it.
-	producerCopyCount = 16
+	// producerCopyCount is the most hosts, in expectation, that pass a new certified list to a producer. A list that
+	// 3.3% of the stake has, which can deny a quorum, stays hidden with probability 0.02%.
+	producerCopyCount = 256
+	// maxConfirmationCount bounds the anchors for which a host confirms one list.
+	maxConfirmationCount = 6
 )
 
-// proposalState holds the verified proposals of one slot.
+// member acknowledges proposals and confirms certified lists.
+type member struct {
+	*shared
+	proposals map[proposalKey]*proposalState
+	lists     map[protocol.Hash]*listState
+	deferred  deferredQueue
+}
+
+// proposalState holds the verified proposals of one author and slot.
 type proposalState struct {
 	// hashes has a second element only for a double list. The host acknowledges the first.
 	hashes          []protocol.Hash
 	acknowledgement signatureState
 }
 
-// listState is a verified certified list.
+// listState belongs to a certified list that arrived in this process.
 type listState struct {
-	certified    *protocol.CertifiedList
-	confirmation signatureState
-	isConfirmed  bool
+	isDue bool
+	// confirmations is keyed by anchor.
+	confirmations map[uint64]*signatureState
 }
 
 // signatureState is this host's signature for an author.
@@ -37,31 +46,40 @@ type signatureState struct {
 	message   *wire.ListSignature
 }
 
-// GetCertifiedList returns the verified list with a proposal hash, or nil.
-func (m *Manager) GetCertifiedList(hash protocol.Hash) *protocol.CertifiedList {
-	if state := m.lists[hash]; state != nil {
-		return state.certified
+func newMember(s *shared) *member {
+	return &member{
+		shared: s, proposals: map[proposalKey]*proposalState{}, lists: map[protocol.Hash]*listState{},
+		deferred: deferredQueue{Environment: s.Environment, counts: map[wire.Peer]int{}},
 	}
-	return nil
 }
 
-// FindUnknownLists returns the hashes for which GetCertifiedList returns nil.
-func (m *Manager) FindUnknownLists(set protocol.ListSet) protocol.ListSet {
-	return slices.DeleteFunc(slices.Clone(set), func(hash protocol.Hash) bool { return m.lists[hash] != nil })
+func (m *member) hasProposal(key proposalKey) bool { return m.proposals[key] != nil }
+
+func (m *member) handleFinal() {
+	maps.DeleteFunc(m.proposals, func(key proposalKey, _ *proposalState) bool { return m.isPastCutoff(key.slot) })
+	m.deferred.replay()
 }
 
-func (m *Manager) handleProposal(sender wire.Peer, message *wire.ListProposal) {
+func (m *member) forgetExpiredLists([]*protocol.CertifiedList) {
+	maps.DeleteFunc(m.lists, func(hash protocol.Hash, _ *listState) bool { return m.store.GetCertifiedList(hash) == nil })
+}
+
+func (m *member) handleProposal(sender wire.Peer, message *wire.ListProposal) {
+	m.deferred.add(deferredRequest{
+		sender:            sender,
+		isReady:           func() bool { return message.Proposal.Slot <= m.finalNumber },
+		fetchDependencies: func() { m.fetchCertificate(sender, message.Proposal.Slot) },
+		handle:            func() { m.verifyProposal(sender, message) },
+	})
+}
+
+func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 	proposal := &message.Proposal
-	if proposal.Anchor > m.finalNumber {
-		m.deferMessage(sender, message)
-		m.compareFinalNumber(sender, proposal.Anchor)
-		return
-	}
-	if m.isClosed(proposal.Anchor) {
+	if m.isPastCutoff(proposal.Slot) {
 		return
 	}
 	hash := proposal.Hash()
-	switch state := m.proposals[slot{proposal.Anchor, proposal.Author}]; {
+	switch state := m.proposals[proposalKey{proposal.Slot, proposal.Author}]; {
 	case state != nil && state.hashes[0] == hash:
 		if sender == m.getAuthorPeer(proposal.Author) {
 			m.acknowledgeProposal(proposal, state)
@@ -80,8 +98,8 @@ func (m *Manager) handleProposal(sender wire.Peer, message *wire.ListProposal) {
 }
 
 // addProposal records a verified proposal. It returns nil unless the proposal is new.
-func (m *Manager) addProposal(proposal *protocol.ListProposal, hash protocol.Hash) *proposalState {
-	key := slot{proposal.Anchor, proposal.Author}
+func (m *member) addProposal(proposal *protocol.ListProposal, hash protocol.Hash) *proposalState {
+	key := proposalKey{proposal.Slot, proposal.Author}
 	state := m.proposals[key]
 	if state == nil {
 		state = &proposalState{}
@@ -90,112 +108,95 @@ func (m *Manager) addProposal(proposal *protocol.ListProposal, hash protocol.Has
 		return nil
 	}
 	m.OnProposal(proposal)
-	if m.isClosed(key.anchor) || key.anchor > m.finalNumber+retainedAnchorCount {
+	if m.hold.enable(); m.isPastCutoff(key.slot) || key.slot > m.finalNumber {
 		return nil
 	}
-	m.enableHold()
 	state.hashes, m.proposals[key] = append(state.hashes, hash), state
 	return state
 }
 
-func (m *Manager) acknowledgeProposal(proposal *protocol.ListProposal, state *proposalState) {
-	m.sendSignature(&state.acknowledgement, proposal, false, func(done func(protocol.Signature)) error {
+func (m *member) acknowledgeProposal(proposal *protocol.ListProposal, state *proposalState) {
+	m.sendSignature(&state.acknowledgement, proposal, &wire.ListSignature{ProposalHash: state.hashes[0]}, func(done func(protocol.Signature)) error {
 		return m.Signer.SignAcknowledgement(proposal, done)
 	})
 }
 
-// sendSignature signs once, and repeats the signature on later calls. It reports whether it started to sign.
-func (m *Manager) sendSignature(state *signatureState, proposal *protocol.ListProposal, isConfirmation bool, sign func(done func(protocol.Signature)) error) bool {
+// sendSignature signs once to complete message, and repeats that signature on later calls.
+func (m *member) sendSignature(state *signatureState, proposal *protocol.ListProposal, message *wire.ListSignature, sign func(done func(protocol.Signature)) error) {
 	author := m.getAuthorPeer(proposal.Author)
 	if state.isStarted {
-		if state.message != nil && m.Replies.Allow(author) {
-			m.send(state.message, author)
+		if state.message != nil {
+			m.reply(state.message, author)
 		}
-		return false
+		return
 	}
 	err := sign(func(signature protocol.Signature) {
-		state.message = &wire.ListSignature{ProposalHash: proposal.Hash(), IsConfirmation: isConfirmation, Signature: signature}
-		m.send(state.message, author)
+		message.Signature, state.message = signature, message
+		m.send(message, author)
 	})
-	if err != nil {
-		m.Logger.Debug("not signing a list", "anchor", proposal.Anchor, "author", proposal.Author, "reason", err)
+	if state.isStarted = err == nil; err != nil {
+		m.Logger.Debug("not signing a list", "slot", proposal.Slot, "author", proposal.Author, "reason", err)
 	}
-	state.isStarted = err == nil
-	return state.isStarted
 }
 
-func (m *Manager) handleCertifiedList(sender wire.Peer, list *protocol.CertifiedList) {
-	if m.isExpired(list.Proposal.Anchor) {
-		return
+// acceptList makes a new certified list due once honest producers have had time to put it in their list sets.
+func (m *member) acceptList(sender wire.Peer, list *liststore.List) {
+	state := &listState{confirmations: map[uint64]*signatureState{}}
+	m.lists[list.Hash] = state
+	m.addProposal(&list.Proposal, list.Hash)
+	m.postponeDemand() // The acknowledging pool quorum has enabled the hold.
+	if !sender.IsProducer(m.Chain) && m.Random.IntN(int(m.Chain.CheckerCount)) < producerCopyCount*len(m.Signer.ListCheckers()) {
+		m.Network.Send(&wire.CertifiedList{List: *list.CertifiedList}, wire.SamplePeers(m.Network, m.Random, m.Producers, 1)...)
 	}
-	hash := list.Proposal.Hash()
-	if state := m.lists[hash]; state != nil {
-		if sender == m.getAuthorPeer(list.Proposal.Author) {
-			m.confirmList(state)
+	m.Loop.After(m.Chain.GetDueDelay(), func() {
+		if state.isDue = true; m.store.GetResolvedNumber(list.Hash) == 0 {
+			_, _ = m.Signer.RequireList(list.CertifiedList) // A late list is neither required nor confirmed.
 		}
+		m.deferred.replay()
+	})
+	m.OnCertifiedList()
+}
+
+func (m *member) handleConfirmationRequest(sender wire.Peer, request *wire.ConfirmationRequest) {
+	hash, anchor := request.ProposalHash, request.Anchor
+	m.deferred.add(deferredRequest{
+		sender: sender,
+		isReady: func() bool {
+			// The acknowledgements prove that the slot is final.
+			return m.lists[hash] != nil && m.lists[hash].isDue && anchor <= max(m.finalNumber, m.store.GetCertifiedList(hash).Proposal.Slot)
+		},
+		fetchDependencies: func() {
+			m.fetchList(sender, hash)
+			m.fetchCertificate(sender, anchor)
+		},
+		handle: func() { m.confirmList(sender, hash, anchor) },
+	})
+}
+
+func (m *member) confirmList(sender wire.Peer, hash protocol.Hash, anchor uint64) {
+	list, confirmations := m.store.GetCertifiedList(hash), m.lists[hash].confirmations
+	if sender != m.getAuthorPeer(list.Proposal.Author) || m.Chain.CheckAnchor(list.Proposal.Slot, anchor) != nil {
 		return
 	}
-	m.Verify(sender, verification.ComputeKey(list), func() error { return m.Chain.VerifyCertifiedList(list) }, func() {
-		if m.lists[hash] != nil || m.isExpired(list.Proposal.Anchor) {
+	if confirmations[anchor] == nil {
+		if len(confirmations) == maxConfirmationCount {
 			return
 		}
-		state := &listState{certified: list}
-		m.lists[hash] = state
-		maps.DeleteFunc(m.lists, func(_ protocol.Hash, other *listState) bool {
-			return other.certified.Proposal.Anchor+retainedAnchorCount <= list.Proposal.Anchor
-		})
-		m.addProposal(&list.Proposal, hash)
-		m.confirmList(state)
-		m.replayDeferred()
-		m.OnCertifiedList()
+		confirmations[anchor] = &signatureState{}
+	}
+	message := &wire.ListSignature{ProposalHash: hash, IsConfirmation: true, Anchor: anchor}
+	m.sendSignature(confirmations[anchor], &list.Proposal, message, func(done func(protocol.Signature)) error {
+		if number := m.store.GetResolvedNumber(hash); number != 0 {
+			return m.Signer.SignResolvedConfirmation(hash, number, anchor, done)
+		}
+		return m.Signer.SignConfirmation(list, anchor, done)
 	})
 }
 
-func (m *Manager) confirmList(state *listState) {
-	list := state.certified
-	if m.isClosed(list.Proposal.Anchor) {
-		return
-	}
-	isFirst := m.sendSignature(&state.confirmation, &list.Proposal, true, func(done func(protocol.Signature)) error {
-		return m.Signer.SignConfirmation(list, done)
-	})
-	if isFirst && m.Random.IntN(len(m.Hosts)) < producerCopyCount {
-		m.Network.Send(&wire.CertifiedList{List: *list}, m.Producers...)
-	}
-}
-
-func (m *Manager) handleListRequest(sender wire.Peer, request *wire.ListRequest) {
+func (m *member) handleListRequest(sender wire.Peer, request *wire.ListRequest) {
 	for _, hash := range request.Hashes {
-		if list := m.GetCertifiedList(hash); list != nil && m.Replies.Allow(sender) {
-			m.Network.Send(&wire.CertifiedList{List: *list}, sender)
+		if list := m.store.GetCertifiedList(hash); list != nil {
+			m.reply(&wire.CertifiedList{List: *list}, sender)
 		}
 	}
-}
-
-func (m *Manager) handleListConfirmed(sender wire.Peer, message *wire.ListConfirmed) {
-	state := m.lists[message.ProposalHash]
-	if state == nil {
-		m.deferMessage(sender, message)
-		if m.Replies.Allow(sender) {
-			m.Network.Send(&wire.ListRequest{Hashes: protocol.ListSet{message.ProposalHash}}, sender)
-		}
-		return
-	}
-	if state.isConfirmed {
-		return
-	}
-	list := &protocol.InclusionList{Proposal: state.certified.Proposal, Quorum: message.Quorum}
-	m.Verify(sender, verification.ComputeKey(list), func() error { return m.Chain.VerifyInclusionList(list) }, func() {
-		if state.isConfirmed {
-			return
-		}
-		state.isConfirmed = true
-		m.Write(func() error { return m.Records.PutInclusionList(list) }, nil)
-		for _, id := range protocol.ComputeTransferIDs(m.Chain.ID, list.Proposal.Transfers) {
-			if earlier := m.listed[id]; earlier == nil || earlier.Proposal.Anchor < list.Proposal.Anchor {
-				m.listed[id] = list
-			}
-		}
-		m.retryPendingTransfers()
-	})
 }

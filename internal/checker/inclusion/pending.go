@@ -20,17 +20,14 @@ const (
 // pendingTransfer is a submitted transfer. The table's mutex guards it.
 type pendingTransfer struct {
 	candidate
-	submitTime time.Time
+	submitTime time.Duration
 	list       *protocol.InclusionList
-	// minAnchor excludes the list of an earlier submission that ended as skipped.
-	minAnchor uint64
+	// skippedNumber is that of an earlier submission's result. A list that could be resolved there does not count.
+	skippedNumber uint64
 	// idleSweepCount counts the sweeps since a client submitted or read the transfer.
 	idleSweepCount int
-
-	attemptCount    int
-	nextAttemptTime time.Time
-	// attemptAnchor is the current anchor of the latest attempt, and advanceAnchor the latest next anchor.
-	attemptAnchor, advanceAnchor uint64
+	// forwardCount counts the authors to which the transfer has gone.
+	forwardCount int
 
 	// receipt has a nil Proof until one is found.
 	receipt service.Transaction
@@ -81,6 +78,24 @@ func (t *pendingTable) notifyWatchers() {
 	t.changed = make(chan struct{})
 }
 
+// offerList passes a new inclusion list to its pending transfers. It takes the mutex.
+func (t *pendingTable) offerList(list *protocol.InclusionList, ids []protocol.Hash) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range ids {
+		t.assignList(t.byID[id], list)
+	}
+}
+
+// assignList keeps the list with the earliest deadline, so the receipt meets that of every list that any host has
+// served for this submission. Either argument may be nil.
+func (t *pendingTable) assignList(transfer *pendingTransfer, list *protocol.InclusionList) {
+	if transfer != nil && list != nil && list.Proposal.GetFirstNumber() > transfer.skippedNumber && (transfer.list == nil || list.Anchor < transfer.list.Anchor) {
+		transfer.list = list
+		t.notifyWatchers()
+	}
+}
+
 // findForClient returns the pending or finished transfer with id, or nil, and notes that a client still needs it.
 func (t *pendingTable) findForClient(id protocol.Hash) *pendingTransfer {
 	if transfer := t.byID[id]; transfer != nil {
@@ -92,13 +107,13 @@ func (t *pendingTable) findForClient(id protocol.Hash) *pendingTransfer {
 }
 
 // admit adds a verified candidate, or refreshes the transfer that has its ID. A skipped one starts again.
-func (t *pendingTable) admit(entry candidate, now time.Time) error {
+func (t *pendingTable) admit(entry candidate, now time.Duration) error {
 	if existing := t.byID[entry.id]; existing != nil && existing.hasConclusiveReceipt() && existing.receipt.Status == api.StatusSkipped {
 		t.remove(func(transfer *pendingTransfer) bool { return transfer == existing })
 	} else if existing != nil {
 		existing.submitTime, existing.idleSweepCount = now, 0
 		if getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate) {
-			existing.ListCandidate, existing.nextAttemptTime, existing.advanceAnchor = entry.ListCandidate, time.Time{}, 0
+			existing.ListCandidate = entry.ListCandidate
 		}
 		return nil
 	}
@@ -108,7 +123,7 @@ func (t *pendingTable) admit(entry candidate, now time.Time) error {
 			return nil
 		}
 		if earlier.receipt.Proof != nil {
-			added.minAnchor = earlier.list.Proposal.Anchor + 1
+			added.skippedNumber = earlier.receipt.Certificate.Header.Number
 		}
 	}
 	if limit := max(t.limit/senderShareDivisor, minSenderLimit); t.senderCounts[entry.Transfer.Sender] >= limit {

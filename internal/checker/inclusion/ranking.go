@@ -2,16 +2,11 @@ package inclusion
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
-
-// maxFundedNonceGap is how far a funded transfer's nonce may be above the proven one.
-const maxFundedNonceGap = 1 << 16
 
 // The classes of candidates, in order of preference.
 const (
@@ -35,8 +30,8 @@ func getClass(candidate *wire.ListCandidate) int {
 	return classUnfunded
 }
 
-// rankCandidates returns the indexes of candidates, which are in order of arrival, in order of preference: funded
-// ones first, and within a class one per sender and source at a time. A sender's transfers stay in nonce order.
+// rankCandidates returns the indexes of candidates in order of preference: funded ones first, within a class one
+// per sender and source at a time, and then the lower index. A sender's transfers stay in nonce order.
 func rankCandidates(candidates []*candidate) []int {
 	type senderKey struct {
 		class  int
@@ -73,31 +68,4 @@ func rankCandidates(candidates []*candidate) []int {
 	}
 	sortByRound()
 	return order
-}
-
-// verifyFunds checks the candidate's funds proof, if it has one, and removes a valid one that does not cover the
-// transfer. It is safe for concurrent use and may block.
-func (m *Manager) verifyFunds(candidate *wire.ListCandidate) error {
-	certificate, proof, transfer := candidate.FundsCertificate, candidate.FundsProof, &candidate.Transfer
-	candidate.FundsCertificate, candidate.FundsProof = nil, nil
-	if proof == nil {
-		return nil
-	}
-	if certificate == nil {
-		return errors.New("the funds proof has no certificate")
-	}
-	if proof.Address != transfer.Sender.Address() {
-		return fmt.Errorf("the funds proof is of account %s, the sender is %s", proof.Address, transfer.Sender.Address())
-	}
-	account, err := m.Chain.VerifyAccountProof(&certificate.Header, proof)
-	if err != nil {
-		return err
-	}
-	if certificate, err = m.resolveCertificate(certificate); err != nil {
-		return err
-	}
-	if account.Balance >= transfer.Amount+transfer.Fee && transfer.Nonce >= account.Nonce && transfer.Nonce-account.Nonce <= maxFundedNonceGap {
-		candidate.FundsCertificate, candidate.FundsProof = certificate, proof
-	}
-	return nil
 }

@@ -24,28 +24,44 @@ const (
 	maxLookupsPerNumber = 3
 	// maxLookupsAfterDeadline is the count of lookups after which the host gives up.
 	maxLookupsAfterDeadline = 50
-	// maxSkippedLookups is the count of lookups for an earlier execution before a skipped result is served.
+	// maxSkippedLookups is the count of lookups for an earlier result before a skipped result is served.
 	// They all miss an existing one with probability 4e-8.
 	maxSkippedLookups = 8
 )
 
-// hasConclusiveReceipt reports whether the receipt may be served. A skipped result is withheld while an executed or
-// failed one may exist in an earlier block.
+// receiptFinder obtains the receipts and account proofs of listed transfers from the hosts that verified their buckets.
+type receiptFinder struct {
+	*shared
+	pending        *pendingTable
+	nextLookupTime time.Duration
+	// lookupNumber is the final number at the latest call of lookUpReceipts that was due.
+	lookupNumber uint64
+}
+
+// hasConclusiveReceipt reports whether the receipt may be served. A skipped result is withheld while an earlier block
+// may have an executed or failed one, or if it is after the deadline, since an earlier one then exists.
 func (p *pendingTransfer) hasConclusiveReceipt() bool {
-	return p.receipt.Proof != nil && (p.receipt.Status != api.StatusSkipped || p.isNonceUnused || p.skippedLookupCount > maxSkippedLookups)
+	return p.receipt.Proof != nil && (p.receipt.Status != api.StatusSkipped || p.skippedLookupCount > maxSkippedLookups ||
+		p.isNonceUnused && p.receipt.Certificate.Header.Number <= p.list.Deadline())
 }
 
 // lookUpReceipts asks for the results of listed transfers. The caller holds the table's mutex.
-func (m *Manager) lookUpReceipts() {
-	table, now := m.pending, m.Loop.Now()
-	if len(table.transfers) == 0 || !isDue(m.nextLookupTime, now, lookupInterval) {
+func (r *receiptFinder) lookUpReceipts() {
+	table, now := r.pending, r.Loop.Elapsed()
+	if len(table.transfers) == 0 || now < r.nextLookupTime {
 		return
 	}
+	for _, transfer := range table.transfers {
+		if transfer.list != nil && r.lookupNumber < min(r.finalNumber, transfer.list.Deadline()) {
+			transfer.lookupCount = 0
+		}
+	}
+	r.lookupNumber = r.finalNumber
 	table.remove(func(transfer *pendingTransfer) bool {
 		return transfer.list != nil && (transfer.hasConclusiveReceipt() && transfer.hasAccount || transfer.lookupCount >= maxLookupsAfterDeadline)
 	})
 	isPastDeadline := func(transfer *pendingTransfer) bool {
-		return m.finalNumber >= transfer.list.Proposal.Deadline() || transfer.receipt.Status == api.StatusSkipped
+		return r.finalNumber >= transfer.list.Deadline() || transfer.receipt.Status == api.StatusSkipped
 	}
 	due := slices.DeleteFunc(slices.Clone(table.transfers), func(transfer *pendingTransfer) bool {
 		return transfer.list == nil || !isPastDeadline(transfer) && transfer.lookupCount >= maxLookupsPerNumber
@@ -75,20 +91,20 @@ func (m *Manager) lookUpReceipts() {
 	if hasChanged {
 		table.notifyWatchers()
 	}
-	m.nextLookupTime = now.Add(lookupInterval)
-	m.QueryOwnBuckets(query)
-	m.Network.Send(query, m.sampleLookupHosts()...)
+	r.nextLookupTime = now + lookupInterval
+	r.QueryOwnBuckets(query)
+	r.Network.Send(query, r.sampleLookupHosts()...)
 }
 
-func (m *Manager) sampleLookupHosts() []wire.Peer {
+func (r *receiptFinder) sampleLookupHosts() []wire.Peer {
 	var peers []wire.Peer
 	var checkerCount uint32
-	for peer := range wire.ShufflePeers(m.Network, m.Random, m.Hosts) {
-		if len(peers) >= minLookupHostCount && checkerCount >= checkersPerBucket*m.Chain.BucketCount {
+	for peer := range wire.ShufflePeers(r.Network, r.Random, r.Hosts) {
+		if len(peers) >= minLookupHostCount && checkerCount >= checkersPerBucket*r.Chain.BucketCount {
 			break
 		}
-		if !m.Verifications.IsBanned(peer) {
-			peers, checkerCount = append(peers, peer), checkerCount+m.Chain.Hosts[peer.HostIndex(m.Chain)].CheckerCount
+		if !r.Verifications.IsBanned(peer) {
+			peers, checkerCount = append(peers, peer), checkerCount+r.Chain.Hosts[peer.HostIndex(r.Chain)].CheckerCount
 		}
 	}
 	return peers
@@ -103,19 +119,19 @@ type provenBlock struct {
 	slots        []trie.Slot
 }
 
-func (m *Manager) handleReceiptAnswer(sender wire.Peer, answer *wire.ReceiptAnswer) {
+func (r *receiptFinder) handleAnswer(sender wire.Peer, answer *wire.ReceiptAnswer) {
 	if len(answer.Transactions) > 2*wire.MaxReceiptQuerySize || len(answer.Accounts) > 2*len(answer.Transactions) {
 		return
 	}
 	block, isParty := &provenBlock{}, map[protocol.Address]bool{}
-	m.pending.mutex.Lock()
+	r.pending.mutex.Lock()
 	for _, proof := range answer.Transactions {
-		if id := proof.Transfer.ComputeID(m.Chain.ID); m.pending.byID[id] != nil {
+		if id := proof.Transfer.ComputeID(r.Chain.ID); r.pending.byID[id] != nil {
 			block.ids, block.transactions = append(block.ids, id), append(block.transactions, proof)
 			isParty[proof.Transfer.Sender.Address()], isParty[proof.Transfer.Recipient] = true, true
 		}
 	}
-	m.pending.mutex.Unlock()
+	r.pending.mutex.Unlock()
 	for _, proof := range answer.Accounts {
 		if isParty[proof.Address] && proof.IsAfterBucket {
 			block.accounts = append(block.accounts, proof)
@@ -123,29 +139,29 @@ func (m *Manager) handleReceiptAnswer(sender wire.Peer, answer *wire.ReceiptAnsw
 	}
 	if len(block.ids) > 0 {
 		certificate := answer.Certificate // a copy, so that keeping it does not keep the answer
-		m.Verify(sender, verification.Key{}, func() error { return m.verifyBlock(block, &certificate) }, func() { m.storeProofs(block) })
+		r.Verify(sender, verification.Key{}, func() error { return r.verifyBlock(block, &certificate) }, func() { r.storeProofs(block) })
 	}
 }
 
 // verifyBlock runs outside the loop.
-func (m *Manager) verifyBlock(block *provenBlock, certificate *protocol.Certificate) (err error) {
+func (r *receiptFinder) verifyBlock(block *provenBlock, certificate *protocol.Certificate) (err error) {
 	for index := range block.transactions {
-		if _, err := m.Chain.VerifyTransactionProof(&certificate.Header, &block.transactions[index]); err != nil {
+		if _, err := r.Chain.VerifyTransactionProof(&certificate.Header, &block.transactions[index]); err != nil {
 			return fmt.Errorf("receipt answer: %w", err)
 		}
 	}
 	block.slots = make([]trie.Slot, len(block.accounts))
 	for index := range block.accounts {
-		if block.slots[index], err = m.Chain.VerifyAccountProof(&certificate.Header, &block.accounts[index]); err != nil {
+		if block.slots[index], err = r.Chain.VerifyAccountProof(&certificate.Header, &block.accounts[index]); err != nil {
 			return fmt.Errorf("receipt answer: %w", err)
 		}
 	}
-	block.certificate, err = m.resolveCertificate(certificate)
+	block.certificate, err = r.funds.resolveCertificate(certificate)
 	return err
 }
 
-func (m *Manager) storeProofs(block *provenBlock) {
-	table, number := m.pending, block.certificate.Header.Number
+func (r *receiptFinder) storeProofs(block *provenBlock) {
+	table, number := r.pending, block.certificate.Header.Number
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	type accountKey struct {
@@ -167,12 +183,12 @@ func (m *Manager) storeProofs(block *provenBlock) {
 	hasChanged := false
 	for index, proof := range block.transactions {
 		transfer, isSkipped := table.byID[block.ids[index]], proof.Result == protocol.ResultSkipped
-		// A skipped result below the deadline comes from an earlier list, and the current one may still execute.
-		if transfer == nil || isSkipped && (transfer.list == nil || number < transfer.list.Proposal.Deadline()) {
+		// A skipped result that precedes the list comes from another, and the current one may still execute.
+		if transfer == nil || isSkipped && (transfer.list == nil || number < transfer.list.Proposal.GetFirstNumber()) {
 			continue
 		}
 		wasConclusive := transfer.hasConclusiveReceipt()
-		if transfer.receipt.Proof == nil || !isSkipped && transfer.receipt.Status == api.StatusSkipped {
+		if transfer.receipt.Proof == nil || transfer.receipt.Status == api.StatusSkipped && (!isSkipped || number < transfer.receipt.Certificate.Header.Number) {
 			transfer.receipt = service.Transaction{Status: api.TransactionStatus(proof.Result.String()), Certificate: block.certificate, Proof: &proof}
 			wasConclusive = false
 		}

@@ -2,7 +2,6 @@ package inclusion
 
 import (
 	"testing"
-	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/service"
@@ -14,7 +13,7 @@ func TestFinishedJunkEvictsOnlyJunk(t *testing.T) {
 	table := newPendingTable(limit)
 	finishTransfer := func(sender int, isFunded bool, status api.TransactionStatus) protocol.Hash {
 		entry := newCandidate(sender, 0, "client", isFunded)
-		if err := table.admit(*entry, time.Time{}); err != nil {
+		if err := table.admit(*entry, 0); err != nil {
 			t.Fatal(err)
 		}
 		transfer := table.byID[entry.id]

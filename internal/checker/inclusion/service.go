@@ -1,18 +1,66 @@
 package inclusion
 
 import (
+	"time"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// Every method in this file is safe for concurrent use.
+const (
+	// wakeDelay batches submissions, which bounds the passes over the table during a flood.
+	wakeDelay = 5 * time.Millisecond
+	// unlistedLifetime is how long a transfer is retried after its last submission.
+	unlistedLifetime = 2 * time.Minute
+)
+
+// Service takes wallets' transfers to their lists and receipts. Its exported methods are safe for concurrent use.
+type Service struct {
+	*shared
+	pending       *pendingTable
+	forwarder     *forwarder
+	receipts      *receiptFinder
+	nextSweepTime time.Duration
+}
+
+func newService(s *shared, hasProposal func(proposalKey) bool) *Service {
+	pending := newPendingTable(s.MaxPendingTransfers)
+	return &Service{
+		shared: s, pending: pending, receipts: &receiptFinder{shared: s, pending: pending},
+		forwarder: &forwarder{shared: s, hasProposal: hasProposal, outbound: map[proposalKey]*outboundState{}},
+	}
+}
+
+func (s *Service) wakeForSubmissions() {
+	s.Loop.After(wakeDelay, func() {
+		s.pending.mutex.Lock()
+		s.pending.isWakePosted = false
+		s.pending.mutex.Unlock()
+		s.advanceTransfers()
+	})
+}
+
+// advanceTransfers takes the next step for every submitted transfer.
+func (s *Service) advanceTransfers() {
+	table, now := s.pending, s.Loop.Elapsed()
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.remove(func(transfer *pendingTransfer) bool {
+		if transfer.list == nil {
+			table.assignList(transfer, s.listed[transfer.id])
+		}
+		return transfer.list == nil && now-transfer.submitTime > unlistedLifetime
+	})
+	s.forwarder.forwardTransfers(table)
+	s.receipts.lookUpReceipts()
+}
 
 // SubmitForInclusion implements service.Checker. It verifies on the calling goroutine.
 // Submitting a transfer again after it was skipped lists it again.
-func (m *Manager) SubmitForInclusion(transfer *protocol.Transfer, funds *service.Account, client string) (protocol.Hash, error) {
-	ids, errs := m.Chain.VerifyTransfers([]protocol.Transfer{*transfer})
+func (s *Service) SubmitForInclusion(transfer *protocol.Transfer, funds *service.Account, client string) (protocol.Hash, error) {
+	ids, errs := s.Chain.VerifyTransfers([]protocol.Transfer{*transfer})
 	if errs[0] != nil {
 		return ids[0], api.NewError(api.CodeInvalidTransfer, "%v", errs[0])
 	}
@@ -21,37 +69,37 @@ func (m *Manager) SubmitForInclusion(transfer *protocol.Transfer, funds *service
 		proof := funds.Proof
 		entry.FundsCertificate, entry.FundsProof = funds.Certificate, &proof
 	}
-	if err := m.verifyFunds(&entry.ListCandidate); err != nil {
+	if err := s.funds.verifyFunds(&entry.ListCandidate); err != nil {
 		return entry.id, api.NewError(api.CodeBadRequest, "proof of funds: %v", err)
 	}
-	table := m.pending
+	table := s.pending
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if err := table.admit(entry, m.Loop.Now()); err != nil {
+	if err := table.admit(entry, s.Loop.Elapsed()); err != nil {
 		return entry.id, err
 	}
 	if !table.isWakePosted {
 		table.isWakePosted = true
-		m.Loop.Post(m.wakeForSubmissions)
+		s.Loop.Post(s.wakeForSubmissions)
 	}
 	return entry.id, nil
 }
 
 // GetInclusionList implements service.Checker.
-func (m *Manager) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
-	m.pending.mutex.Lock()
-	defer m.pending.mutex.Unlock()
-	if transfer := m.pending.findForClient(id); transfer != nil {
+func (s *Service) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
+	s.pending.mutex.Lock()
+	defer s.pending.mutex.Unlock()
+	if transfer := s.pending.findForClient(id); transfer != nil {
 		return transfer.list
 	}
 	return nil
 }
 
 // GetTransaction implements service.Node for the transfers that were submitted to this host.
-func (m *Manager) GetTransaction(id protocol.Hash) (service.Transaction, error) {
-	m.pending.mutex.Lock()
-	defer m.pending.mutex.Unlock()
-	switch transfer := m.pending.findForClient(id); {
+func (s *Service) GetTransaction(id protocol.Hash) (service.Transaction, error) {
+	s.pending.mutex.Lock()
+	defer s.pending.mutex.Unlock()
+	switch transfer := s.pending.findForClient(id); {
 	case transfer == nil:
 		return service.Transaction{}, api.NewError(api.CodeNotFound, "transaction %s was not recently submitted to this host for an inclusion list", id)
 	case transfer.hasConclusiveReceipt():
@@ -63,10 +111,10 @@ func (m *Manager) GetTransaction(id protocol.Hash) (service.Transaction, error) 
 }
 
 // GetAccount returns the newest known proof of a sender or recipient of a transfer that this host listed.
-func (m *Manager) GetAccount(address protocol.Address) (service.Account, error) {
-	m.pending.mutex.Lock()
-	defer m.pending.mutex.Unlock()
-	account, exists := m.pending.accounts.get(address)
+func (s *Service) GetAccount(address protocol.Address) (service.Account, error) {
+	s.pending.mutex.Lock()
+	defer s.pending.mutex.Unlock()
+	account, exists := s.pending.accounts.get(address)
 	if !exists {
 		return account, api.NewError(api.CodeNotFound, "account %s is not party to a final transfer that this host recently listed", address)
 	}
@@ -74,18 +122,18 @@ func (m *Manager) GetAccount(address protocol.Address) (service.Account, error) 
 }
 
 // WatchChanges implements service.Checker.
-func (m *Manager) WatchChanges() <-chan struct{} {
-	m.pending.mutex.Lock()
-	defer m.pending.mutex.Unlock()
-	return m.pending.changed
+func (s *Service) WatchChanges() <-chan struct{} {
+	s.pending.mutex.Lock()
+	defer s.pending.mutex.Unlock()
+	return s.pending.changed
 }
 
 // CountUnlisted returns the count of submitted transfers that await an inclusion list.
-func (m *Manager) CountUnlisted() int {
-	m.pending.mutex.Lock()
-	defer m.pending.mutex.Unlock()
+func (s *Service) CountUnlisted() int {
+	s.pending.mutex.Lock()
+	defer s.pending.mutex.Unlock()
 	count := 0
-	for _, transfer := range m.pending.transfers {
+	for _, transfer := range s.pending.transfers {
 		if transfer.list == nil {
 			count++
 		}

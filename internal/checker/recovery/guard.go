@@ -23,6 +23,8 @@ const (
 	minTrustDelay = time.Second
 	// maxQueryRoundCount is the count of query rounds, about 4 s, after which phaseQuerying counts as stalled.
 	maxQueryRoundCount = 5
+	// A forgotten confirmation has an anchor below Guard.number, so it binds only votes up to excludedNumberCount later.
+	excludedNumberCount = 2
 )
 
 type phase int
@@ -105,7 +107,7 @@ func (g *Guard) GetNotReadyReason() string {
 	case phaseAwaitingHeight:
 		return fmt.Sprintf("%s: waiting for a final block at height %d or above", state, g.uncertainHeight)
 	case phaseAwaitingNumber:
-		return fmt.Sprintf("%s: waiting for number %d to be final", state, g.number+protocol.ListVoteOffset-1)
+		return fmt.Sprintf("%s: waiting for number %d to be final", state, g.number+excludedNumberCount)
 	}
 	return ""
 }
@@ -155,8 +157,8 @@ func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 		}
 	}
 	for _, list := range g.Signer.ListConfirmed() {
-		if anchor := list.Proposal.Anchor; anchor+protocol.ListVoteOffset > g.Finality.GetHead().Header.Number {
-			answer.Confirmed = append(answer.Confirmed, wire.ListReference{Anchor: anchor, Hash: list.Proposal.Hash()})
+		if slot := list.Proposal.Slot; g.Chain.GetLastListVoteNumber(slot) > g.Finality.GetHead().Header.Number {
+			answer.Confirmed = append(answer.Confirmed, wire.ListReference{Slot: slot, Hash: list.Proposal.Hash()})
 		}
 	}
 	g.Network.Send(answer, sender)
@@ -181,7 +183,7 @@ func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
 		g.Headers.HandleSealedBlock(sender, &wire.SealedBlock{Sealed: sealed})
 	}
 	if unknown := g.Lists.FindUnknownLists(g.listOpenHashes(answer)); len(unknown) > 0 && g.Signer.HasRecord() {
-		g.Network.Send(&wire.ListRequest{Hashes: unknown[:min(len(unknown), protocol.MaxListAuthorCount)]}, sender)
+		g.Network.Send(&wire.ListRequest{Hashes: unknown[:min(len(unknown), protocol.MaxListSetSize)]}, sender)
 	}
 }
 
@@ -190,11 +192,11 @@ func (g *Guard) isProven(answer *wire.RecoveryAnswer) bool {
 	return answer != nil && g.Finality.IsDecided(answer.DecidedHeight) && answer.SignedHeight <= g.Finality.GetDecidedHeight()+1
 }
 
-// listOpenHashes returns the answer's confirmed lists whose list set is not final yet.
+// listOpenHashes returns the answer's confirmed lists whose last list set is not final yet.
 func (g *Guard) listOpenHashes(answer *wire.RecoveryAnswer) protocol.ListSet {
 	var hashes protocol.ListSet
 	for _, reference := range answer.Confirmed {
-		if reference.Anchor+protocol.ListVoteOffset > g.Finality.GetHead().Header.Number {
+		if g.Chain.GetLastListVoteNumber(reference.Slot) > g.Finality.GetHead().Header.Number {
 			hashes = append(hashes, reference.Hash)
 		}
 	}
@@ -228,9 +230,8 @@ func (g *Guard) Advance() {
 	if g.phase == phaseAwaitingHeight && final.Height >= g.uncertainHeight {
 		g.phase, g.number = phaseAwaitingNumber, final.Number
 	}
-	// A forgotten confirmation has an anchor below g.number, so it binds only votes up to two numbers later.
-	if g.phase == phaseAwaitingNumber && final.Number >= g.number+protocol.ListVoteOffset-1 {
-		g.Signer.Enable(signer.Floors{MinHeight: final.Height + 1, MinNumber: final.Number + 1, MinAnchor: g.number + 1}, nil)
+	if g.phase == phaseAwaitingNumber && final.Number >= g.number+excludedNumberCount {
+		g.Signer.Enable(signer.Floors{MinHeight: final.Height + 1, MinNumber: final.Number + 1, MinSlot: g.number + 1}, nil)
 		g.Logger.Info("recovered", "final_number", final.Number)
 		g.phase, g.answers = phaseRecovered, nil
 	}
@@ -260,7 +261,7 @@ func (g *Guard) isStalled() bool {
 }
 
 // trustRecord enables signing if a pool quorum, this host included, has answered. The record may be old, so the host
-// takes over the lists that those hosts confirmed, and signs for no anchor that it may have seen before.
+// takes over the lists that those hosts confirmed, and signs for no slot that it may have seen before.
 func (g *Guard) trustRecord() {
 	stake, height := g.tallyAnswers(g.hasConfirmedLists)
 	if stake+len(g.Signer.ListCheckers()) < g.Chain.PoolQuorum() {
@@ -280,7 +281,7 @@ func (g *Guard) trustRecord() {
 		height = max(height, signed.Header.Height)
 	}
 	g.phase, g.number, g.uncertainHeight = phaseTrusting, g.Finality.GetHead().Header.Number, max(height, g.Finality.GetDecidedHeight())+1
-	g.Signer.Enable(signer.Floors{MinHeight: g.Finality.GetDecidedHeight() + 1, MinAnchor: g.Finality.GetHead().Header.Number + 1}, lists)
+	g.Signer.Enable(signer.Floors{MinHeight: g.Finality.GetDecidedHeight() + 1, MinSlot: g.Finality.GetHead().Header.Number + 1}, lists)
 	g.Logger.Info("finality is stalled and a pool quorum has answered, so the signing record is trusted", "final_number", g.Finality.GetHead().Header.Number)
 }
 

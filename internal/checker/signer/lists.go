@@ -2,11 +2,12 @@ package signer
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// ListConfirmed returns the certified lists that votes must still cover.
+// ListConfirmed returns the recorded lists that votes must still cover.
 func (s *Signer) ListConfirmed() []*protocol.CertifiedList {
 	lists := make([]*protocol.CertifiedList, len(s.record.Confirmed))
 	for index, entry := range s.record.Confirmed {
@@ -15,42 +16,44 @@ func (s *Signer) ListConfirmed() []*protocol.CertifiedList {
 	return lists
 }
 
-// CheckAnchor returns an error unless proposals of anchor may be authored, acknowledged and confirmed.
-func (s *Signer) CheckAnchor(anchor uint64) error {
-	if err := cmp.Or(s.checkEnabled(), s.record.checkLastNumber(anchor+1)); err != nil {
+// CheckSlot returns an error unless proposals of slot may be authored and acknowledged, and may become due.
+func (s *Signer) CheckSlot(slot uint64) error {
+	if err := s.checkAnchor(slot); err != nil {
 		return err
 	}
-	if !s.record.isAnchorOpen(anchor) {
-		return newRefusal("anchor %d is closed: the lowest anchor is %d and number %d has a vote", anchor, s.record.MinAnchor, s.record.VotedNumber)
+	if !s.record.isSlotOpen(s.options.Chain, slot) {
+		return newRefusal("slot %d is closed: the lowest slot is %d and number %d has a vote", slot, s.record.MinSlot, s.record.VotedNumber)
 	}
 	return nil
 }
 
-// newAnchorChange returns the floors that follow from anchor being final. They keep the record bounded on a host
-// that handles lists but does not vote.
-func newAnchorChange(anchor uint64) *record {
-	return &record{Floors: Floors{MinNumber: anchor, MinAnchor: max(anchor, 1) - 1}}
+func (s *Signer) checkAnchor(anchor uint64) error {
+	return cmp.Or(s.checkEnabled(), s.record.checkLastNumber(anchor+1))
 }
 
-// recordProposal allows one proposal per author and anchor.
+// newSlotChange returns the floor that follows from slot being final. It keeps the record bounded on a host that
+// handles lists but does not vote.
+func newSlotChange(slot uint64) *record { return &record{Floors: Floors{MinNumber: slot}} }
+
+// recordProposal allows one proposal per author and slot.
 func (s *Signer) recordProposal(proposal *protocol.ListProposal) error {
-	if err := s.CheckAnchor(proposal.Anchor); err != nil {
+	if err := s.CheckSlot(proposal.Slot); err != nil {
 		return err
 	}
 	unsigned := *proposal
 	unsigned.Signature = protocol.Signature{}
-	entry := acknowledgement{Anchor: proposal.Anchor, Author: proposal.Author, ContentHash: unsigned.Hash()}
-	if existing := s.record.findAcknowledgement(entry.Anchor, entry.Author); existing == nil {
-		change := newAnchorChange(entry.Anchor)
+	entry := acknowledgement{Slot: proposal.Slot, Author: proposal.Author, ContentHash: unsigned.Hash()}
+	if existing := s.record.findAcknowledgement(entry.Slot, entry.Author); existing == nil {
+		change := newSlotChange(entry.Slot)
 		change.Acknowledgements = []acknowledgement{entry}
 		s.apply(change)
 	} else if *existing != entry {
-		return newRefusal("another proposal of author %d is recorded for anchor %d", entry.Author, entry.Anchor)
+		return newRefusal("another proposal of author %d is recorded for slot %d", entry.Author, entry.Slot)
 	}
 	return nil
 }
 
-// SignProposal signs as proposal.Author, a checker of this host. The caller knows that the anchor is final.
+// SignProposal signs as proposal.Author, a checker of this host. The caller knows that the slot is final.
 func (s *Signer) SignProposal(proposal *protocol.ListProposal, done func(protocol.Signature)) error {
 	if err := s.recordProposal(proposal); err != nil {
 		return err
@@ -60,7 +63,7 @@ func (s *Signer) SignProposal(proposal *protocol.ListProposal, done func(protoco
 }
 
 // SignAcknowledgement signs for all of the host's checkers. The caller has verified proposal, and knows that its
-// anchor is final.
+// slot is final.
 func (s *Signer) SignAcknowledgement(proposal *protocol.ListProposal, done func(protocol.Signature)) error {
 	if err := s.recordProposal(proposal); err != nil {
 		return err
@@ -69,18 +72,71 @@ func (s *Signer) SignAcknowledgement(proposal *protocol.ListProposal, done func(
 	return nil
 }
 
-// SignConfirmation stores list and signs for all of the host's checkers. From then on SignVote enforces the list.
-// The caller has verified list.
-func (s *Signer) SignConfirmation(list *protocol.CertifiedList, done func(protocol.Signature)) error {
-	if err := s.CheckAnchor(list.Proposal.Anchor); err != nil {
+// RequireList makes a verified list due: SignVote enforces it from the first anchor that no earlier vote concerns,
+// until a restart. It returns that anchor.
+func (s *Signer) RequireList(list *protocol.CertifiedList) (firstAnchor uint64, err error) {
+	entry := newRequiredList(list)
+	if due := findList(s.dueLists, entry.Hash); due != nil {
+		return due.getFirstAnchor(), nil
+	}
+	if err := s.CheckSlot(entry.getSlot()); err != nil {
+		return 0, err
+	}
+	if s.record.VotedNumber > entry.getSlot()+1 {
+		entry.FirstAnchor = s.record.VotedNumber - 1
+	}
+	s.dueLists = append(s.dueLists, entry)
+	s.merge(newSlotChange(entry.getSlot()))
+	return entry.getFirstAnchor(), nil
+}
+
+// SignConfirmation makes list due, stores it, and signs for all of the host's checkers. The caller has verified
+// list, and knows that anchor is final.
+func (s *Signer) SignConfirmation(list *protocol.CertifiedList, anchor uint64, done func(protocol.Signature)) error {
+	firstAnchor, err := s.RequireList(list)
+	if err := cmp.Or(err, s.checkAnchor(anchor)); err != nil {
 		return err
 	}
-	entry := newConfirmedList(list)
-	if !s.record.hasConfirmed(entry.Hash) {
-		change := newAnchorChange(entry.getAnchor())
-		change.Confirmed = []confirmedList{entry}
+	if anchor < firstAnchor {
+		return newRefusal("anchor %d is below the list's first anchor %d", anchor, firstAnchor)
+	}
+	hash := list.Proposal.Hash()
+	if findList(s.record.Confirmed, hash) == nil {
+		change := newSlotChange(list.Proposal.Slot)
+		change.Confirmed = []requiredList{*findList(s.dueLists, hash)}
 		s.apply(change)
 	}
-	s.sign(s.options.Chain.BuildConfirmationMessage(entry.Hash), s.checkers, done)
+	s.sign(s.options.Chain.BuildConfirmationMessage(hash, anchor), s.checkers, done)
 	return nil
+}
+
+// SignResolvedConfirmation confirms a list that the final block with number has resolved. That needs no record.
+func (s *Signer) SignResolvedConfirmation(hash protocol.Hash, number, anchor uint64, done func(protocol.Signature)) error {
+	if err := s.checkAnchor(anchor); err != nil {
+		return err
+	}
+	if number > anchor+protocol.ListDeadlineOffset {
+		return newRefusal("the list is resolved in number %d, after the deadline of anchor %d", number, anchor)
+	}
+	s.sign(s.options.Chain.BuildConfirmationMessage(hash, anchor), s.checkers, done)
+	return nil
+}
+
+// ReleaseLists stops enforcing the lists that a final block has resolved. A restart may undo that.
+func (s *Signer) ReleaseLists(resolved protocol.ListSet) {
+	isResolved := func(entry requiredList) bool { return slices.Contains(resolved, entry.Hash) }
+	s.dueLists, s.record.Confirmed = slices.DeleteFunc(s.dueLists, isResolved), slices.DeleteFunc(s.record.Confirmed, isResolved)
+}
+
+// FindMissingLists returns the lists that votes on block must cover and that set lacks.
+func (s *Signer) FindMissingLists(block Block, set protocol.ListSet) protocol.ListSet {
+	var missing []protocol.Hash
+	chain, number := s.options.Chain, block.getNumber()
+	for _, entry := range slices.Concat(s.dueLists, s.record.Confirmed) {
+		isRequired := number >= chain.GetListVoteNumber(entry.getFirstAnchor()) && chain.IsListAllowed(entry.getSlot(), number)
+		if isRequired && !slices.Contains(set, entry.Hash) && !slices.Contains(block.ResolvedLists, entry.Hash) {
+			missing = append(missing, entry.Hash)
+		}
+	}
+	return protocol.NewListSet(missing...)
 }

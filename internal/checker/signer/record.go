@@ -12,11 +12,11 @@ import (
 // recordVersion is the version of the JSON form, which the log and exports share.
 const recordVersion = 1
 
-// Floors are the lowest height, number and anchor that may still be signed.
+// Floors are the lowest height, number and slot that may still be signed.
 type Floors struct {
 	MinHeight uint64 `json:"min_height,omitzero"`
 	MinNumber uint64 `json:"min_number,omitzero"`
-	MinAnchor uint64 `json:"min_anchor,omitzero"`
+	MinSlot   uint64 `json:"min_anchor,omitzero"`
 }
 
 // record restricts what a host may sign. merge only adds restrictions, so the same operation applies a change,
@@ -35,25 +35,27 @@ type record struct {
 	VotedNumber uint64 `json:"voted_number,omitzero"`
 	Floors
 	Acknowledgements []acknowledgement `json:"acknowledgements,omitempty"`
-	Confirmed        []confirmedList   `json:"confirmed_lists,omitempty"`
+	Confirmed        []requiredList    `json:"confirmed_lists,omitempty"`
 	// LastNumber, if not nil, is the highest number that the host's stop statement allows.
 	LastNumber *uint64 `json:"last_number,omitempty"`
 	// Alarm, if not empty, is the reason for which the host never signs again on this chain.
 	Alarm string `json:"alarm,omitempty"`
 }
 
-// acknowledgement is the one proposal that the host authored or acknowledged for an author and anchor.
+// acknowledgement is the one proposal that the host authored or acknowledged for an author and slot.
 type acknowledgement struct {
-	Anchor uint64 `json:"anchor"`
+	Slot   uint64 `json:"anchor"`
 	Author uint32 `json:"author"`
 	// ContentHash is the hash of the proposal with a zero signature.
 	ContentHash protocol.Hash `json:"content_hash"`
 }
 
-// confirmedList is a certified list that the votes on its anchor's list set must cover.
-type confirmedList struct {
+// requiredList is a certified list that list sets must hold from its first anchor on, until it is resolved or its window ends.
+type requiredList struct {
 	Hash protocol.Hash                       `json:"hash"`
 	List base64Value[protocol.CertifiedList] `json:"list"`
+	// FirstAnchor is 0 if that is the list's slot.
+	FirstAnchor uint64 `json:"first_anchor,omitzero"`
 }
 
 // base64Value holds a protocol value whose JSON form is the base64 of its canonical bytes. *T is a protocol.Encodable.
@@ -72,11 +74,13 @@ func (v *base64Value[T]) UnmarshalJSON(text []byte) error {
 	return protocol.Decode(data, any(&v.value).(protocol.Encodable))
 }
 
-func newConfirmedList(list *protocol.CertifiedList) confirmedList {
-	return confirmedList{Hash: list.Proposal.Hash(), List: base64Value[protocol.CertifiedList]{*list}}
+func newRequiredList(list *protocol.CertifiedList) requiredList {
+	return requiredList{Hash: list.Proposal.Hash(), List: base64Value[protocol.CertifiedList]{*list}}
 }
 
-func (c *confirmedList) getAnchor() uint64 { return c.List.value.Proposal.Anchor }
+func (l *requiredList) getSlot() uint64 { return l.List.value.Proposal.Slot }
+
+func (l *requiredList) getFirstAnchor() uint64 { return max(l.getSlot(), l.FirstAnchor) }
 
 func (r *record) encode() []byte {
 	versioned := *r
@@ -120,26 +124,29 @@ func (r *record) getHeight() uint64 {
 // getMinNumber returns the lowest number that may get a vote.
 func (r *record) getMinNumber() uint64 { return max(r.MinNumber, r.VotedNumber) }
 
-// isAnchorOpen reports whether proposals of anchor may still be authored, acknowledged and confirmed.
-func (r *record) isAnchorOpen(anchor uint64) bool {
-	return anchor >= r.MinAnchor && r.VotedNumber < anchor+protocol.ListCutoffOffset
+// isSlotOpen reports whether a list of slot could still get a first anchor within its window.
+func (r *record) isSlotOpen(chain *protocol.Chain, slot uint64) bool {
+	return slot >= r.MinSlot && r.VotedNumber <= slot+chain.GetListWindow() && r.MinNumber <= chain.GetLastListVoteNumber(slot)
 }
 
-func (r *record) findAcknowledgement(anchor uint64, author uint32) *acknowledgement {
+func (r *record) findAcknowledgement(slot uint64, author uint32) *acknowledgement {
 	for index := range r.Acknowledgements {
-		if entry := &r.Acknowledgements[index]; entry.Anchor == anchor && entry.Author == author {
+		if entry := &r.Acknowledgements[index]; entry.Slot == slot && entry.Author == author {
 			return entry
 		}
 	}
 	return nil
 }
 
-func (r *record) hasConfirmed(hash protocol.Hash) bool {
-	return slices.ContainsFunc(r.Confirmed, func(entry confirmedList) bool { return entry.Hash == hash })
+func findList(lists []requiredList, hash protocol.Hash) *requiredList {
+	if index := slices.IndexFunc(lists, func(entry requiredList) bool { return entry.Hash == hash }); index >= 0 {
+		return &lists[index]
+	}
+	return nil
 }
 
 // merge makes r refuse everything that r or other refuses. Where the two name different headers for one height,
-// or different proposals for one author and anchor, the result signs neither.
+// or different proposals for one author and slot, the result signs neither.
 func (r *record) merge(other *record) {
 	if other.ChainID != (protocol.Hash{}) {
 		r.ChainID = other.ChainID
@@ -154,7 +161,7 @@ func (r *record) merge(other *record) {
 		r.LastNumber = other.LastNumber
 	}
 	r.VotedNumber = max(r.VotedNumber, other.VotedNumber)
-	r.Floors = Floors{max(r.MinHeight, other.MinHeight), max(r.MinNumber, other.MinNumber), max(r.MinAnchor, other.MinAnchor)}
+	r.Floors = Floors{max(r.MinHeight, other.MinHeight), max(r.MinNumber, other.MinNumber), max(r.MinSlot, other.MinSlot)}
 	switch height := other.getHeight(); {
 	case height > r.getHeight():
 		r.Sealed, r.Parent, r.Void = other.Sealed, other.Parent, other.Void
@@ -162,24 +169,27 @@ func (r *record) merge(other *record) {
 		r.MinHeight = max(r.MinHeight, height+1)
 	}
 	for _, entry := range other.Acknowledgements {
-		if existing := r.findAcknowledgement(entry.Anchor, entry.Author); existing == nil {
+		if existing := r.findAcknowledgement(entry.Slot, entry.Author); existing == nil {
 			r.Acknowledgements = append(r.Acknowledgements, entry)
 		} else if *existing != entry {
-			r.MinAnchor = max(r.MinAnchor, entry.Anchor+1)
+			r.MinSlot = max(r.MinSlot, entry.Slot+1)
 		}
 	}
 	for _, entry := range other.Confirmed {
-		if !r.hasConfirmed(entry.Hash) {
+		if existing := findList(r.Confirmed, entry.Hash); existing == nil {
 			r.Confirmed = append(r.Confirmed, entry)
+		} else {
+			existing.FirstAnchor = min(existing.FirstAnchor, entry.FirstAnchor)
 		}
 	}
-	r.prune()
 }
 
 // prune drops the entries that the floors have made redundant, which bounds the record's size.
-func (r *record) prune() {
-	r.Acknowledgements = slices.DeleteFunc(r.Acknowledgements, func(entry acknowledgement) bool { return !r.isAnchorOpen(entry.Anchor) })
-	r.Confirmed = slices.DeleteFunc(r.Confirmed, func(entry confirmedList) bool {
-		return entry.getAnchor()+protocol.ListVoteOffset < r.getMinNumber()
-	})
+func (r *record) prune(chain *protocol.Chain) {
+	r.Acknowledgements = slices.DeleteFunc(r.Acknowledgements, func(entry acknowledgement) bool { return !r.isSlotOpen(chain, entry.Slot) })
+	r.Confirmed = r.pruneLists(chain, r.Confirmed)
+}
+
+func (r *record) pruneLists(chain *protocol.Chain, lists []requiredList) []requiredList {
+	return slices.DeleteFunc(lists, func(entry requiredList) bool { return chain.GetLastListVoteNumber(entry.getSlot()) < r.getMinNumber() })
 }

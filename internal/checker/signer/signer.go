@@ -49,6 +49,8 @@ type Signer struct {
 	hasRecord bool
 	isEnabled bool
 	isStopped bool
+	// dueLists holds the lists that became due in this process. Only their first anchors prove what no vote has omitted.
+	dueLists []requiredList
 
 	// queued collects changes while inFlight is being written.
 	queued       batch
@@ -106,7 +108,7 @@ func (s *Signer) ListCheckers() []uint32 { return s.checkers }
 func (s *Signer) Enable(floors Floors, lists []*protocol.CertifiedList) {
 	change := &record{Floors: floors}
 	for _, list := range lists {
-		change.Confirmed = append(change.Confirmed, newConfirmedList(list))
+		change.Confirmed = append(change.Confirmed, newRequiredList(list))
 	}
 	s.isEnabled = true
 	s.apply(change)
@@ -140,9 +142,16 @@ func newRefusal(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, arguments...))
 }
 
+// merge applies change in memory only.
+func (s *Signer) merge(change *record) {
+	s.record.merge(change)
+	s.record.prune(s.options.Chain)
+	s.dueLists = s.record.pruneLists(s.options.Chain, s.dueLists)
+}
+
 // apply merges change into the record and starts to make it durable.
 func (s *Signer) apply(change *record) {
-	s.record.merge(change)
+	s.merge(change)
 	s.queued.entries = append(s.queued.entries, change.encode())
 	s.startWrite()
 }

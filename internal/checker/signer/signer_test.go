@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -19,15 +20,20 @@ import (
 
 const fixtureLength = 7
 
-// chainFixture has two headers for each height from 1, and two certified lists of one author for each anchor from 0.
+// chainFixture has two headers for each height from 1, and two certified lists of one author for each slot from 0.
 type chainFixture struct {
 	*testchain.Network
 	blocks [fixtureLength + 1][2]signer.Block
 	lists  [fixtureLength][2]*protocol.CertifiedList
 }
 
-var getFixture = sync.OnceValue(func() *chainFixture {
-	f := &chainFixture{Network: testchain.New(testchain.NewOptions())}
+// getFixtures is indexed by pipeline_depth, where 0 is version 1.
+var getFixtures = sync.OnceValue(func() []*chainFixture { return []*chainFixture{newFixture(0), newFixture(1), newFixture(2)} })
+
+func newFixture(pipelineDepth uint32) *chainFixture {
+	options := testchain.NewOptions()
+	options.PipelineDepth = pipelineDepth
+	f := &chainFixture{Network: testchain.New(options)}
 	parent := f.GenesisBlock
 	for number := range uint64(fixtureLength) {
 		var block *testchain.Block
@@ -40,7 +46,7 @@ var getFixture = sync.OnceValue(func() *chainFixture {
 		parent = block
 	}
 	return f
-})
+}
 
 type failer interface {
 	Helper()
@@ -64,8 +70,10 @@ type zeroKeys struct{}
 
 func (zeroKeys) Sign([]byte, []uint32) protocol.Signature { return protocol.Signature{} }
 
-func newHarness(t failer) *harness {
-	h := &harness{chainFixture: getFixture(), t: t, scheduler: looptest.NewScheduler(1), fileSystem: storage.NewMemoryFileSystem()}
+func newHarness(t failer) *harness { return newHarnessAtDepth(t, 0) }
+
+func newHarnessAtDepth(t failer, pipelineDepth int) *harness {
+	h := &harness{chainFixture: getFixtures()[pipelineDepth], t: t, scheduler: looptest.NewScheduler(1), fileSystem: storage.NewMemoryFileSystem()}
 	h.options = signer.Options{Chain: h.Chain, Keys: zeroKeys{}, OnFatal: func(err error) { h.fatalErr = err }}
 	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.Hosts[0].NodeKey))
 	h.restart()
@@ -117,20 +125,21 @@ func ignoreSignature(protocol.Signature) {}
 func TestReleasedSignaturesNeverConflict(t *testing.T) {
 	releasedCount := 0
 	rapid.Check(t, func(t *rapid.T) {
-		h := newHarness(t)
+		pipelineDepth := rapid.IntRange(0, 2).Draw(t, "pipelineDepth")
+		h, window := newHarnessAtDepth(t, pipelineDepth), []int{1, 3, 3}[pipelineDepth]
 		headers, acknowledged := map[int]int{}, map[int]int{}
-		// coveredSets holds the released votes' list sets by number, and confirmed the released confirmations.
-		coveredSets, confirmed := map[int][]int{}, map[int]bool{}
+		// coveredSets holds the released votes' list sets by number, and promised the lists that confirmations put in them.
+		coveredSets, promised := map[int][]protocol.ListSet{}, map[int]protocol.ListSet{}
 		release := func(signed map[int]int, key, variant int) {
 			if earlier, exists := signed[key]; exists && earlier != variant {
 				t.Fatalf("both variants of %d were signed", key)
 			}
 			signed[key] = variant
 			releasedCount++
-			for anchor := range confirmed {
-				for _, size := range coveredSets[anchor+protocol.ListVoteOffset] {
-					if size == 0 {
-						t.Fatalf("a vote omits the confirmed list of anchor %d", anchor)
+			for number, hashes := range promised {
+				for _, set := range coveredSets[number] {
+					if slices.ContainsFunc(hashes, func(hash protocol.Hash) bool { return !slices.Contains(set, hash) }) {
+						t.Fatalf("a vote on number %d omits a confirmed list", number)
 					}
 				}
 			}
@@ -138,24 +147,28 @@ func TestReleasedSignaturesNeverConflict(t *testing.T) {
 		base := 1
 		for range 60 {
 			height, variant := min(base+rapid.IntRange(0, 1).Draw(t, "offset"), fixtureLength), rapid.IntRange(0, 1).Draw(t, "variant")
-			anchor := max(height-rapid.IntRange(1, 3).Draw(t, "age"), 0)
+			slot := max(height-rapid.IntRange(1, 2+window).Draw(t, "age"), 0)
 			switch rapid.IntRange(0, 7).Draw(t, "operation") {
 			case 0, 1:
 				var set protocol.ListSet
-				if height >= protocol.ListVoteOffset && rapid.Bool().Draw(t, "hasList") {
-					set = protocol.ListSet{h.lists[height-protocol.ListVoteOffset][0].Proposal.Hash()}
+				for _, lists := range h.lists {
+					if rapid.Bool().Draw(t, "hasList") {
+						set = append(set, lists[0].Proposal.Hash())
+					}
 				}
 				_ = h.SignVote(h.blocks[height][variant], set, 0, []uint32{0}, func(protocol.Vote) {
-					coveredSets[height] = append(coveredSets[height], len(set))
+					coveredSets[height] = append(coveredSets[height], set)
 					release(headers, height, variant)
 				})
 			case 2:
 				_ = h.SignVoid(h.blocks[height][variant], func(protocol.Signature) { release(headers, height, variant) })
 			case 3:
-				_ = h.SignAcknowledgement(&h.lists[anchor][variant].Proposal, func(protocol.Signature) { release(acknowledged, anchor, variant) })
+				_ = h.SignAcknowledgement(&h.lists[slot][variant].Proposal, func(protocol.Signature) { release(acknowledged, slot, variant) })
 			case 4:
-				_ = h.SignConfirmation(h.lists[anchor][0], func(protocol.Signature) {
-					confirmed[anchor] = true
+				anchor := slot + rapid.IntRange(0, 2*(window-1)).Draw(t, "anchorOffset")
+				_ = h.SignConfirmation(h.lists[slot][0], uint64(anchor), func(protocol.Signature) {
+					number := min(anchor, slot+window-1) + 4 - max(pipelineDepth, 1)
+					promised[number] = append(promised[number], h.lists[slot][0].Proposal.Hash())
 					release(map[int]int{}, anchor, 0)
 				})
 			case 5:
@@ -190,7 +203,7 @@ func TestIdenticalRequestIsRepeatedAndAConflictRefused(t *testing.T) {
 	h.checkRefused(h.vote(1, 0))
 	h.checkRefused(h.SignVoid(h.blocks[2][1], ignoreSignature))
 	h.checkRefused(h.SignProposal(&h.lists[1][1].Proposal, ignoreSignature))
-	h.checkRefused(h.SignConfirmation(h.lists[0][0], ignoreSignature))
+	h.checkRefused(h.SignConfirmation(h.lists[0][0], 0, ignoreSignature))
 	h.checkRefused(h.ReserveVote(signer.Block{Sealed: h.blocks[4][0].Sealed, Parent: h.blocks[3][0].Parent}))
 }
 
@@ -198,14 +211,51 @@ func TestNothingIsSignedBeforeEnableOrBelowTheFloors(t *testing.T) {
 	h := newHarness(t)
 	h.check(h.open())
 	h.checkRefused(h.vote(1, 0))
-	h.checkRefused(h.CheckAnchor(0))
-	h.Enable(signer.Floors{MinHeight: 2, MinNumber: 3, MinAnchor: 3}, nil)
+	h.checkRefused(h.CheckSlot(0))
+	h.Enable(signer.Floors{MinHeight: 2, MinNumber: 3, MinSlot: 3}, nil)
 	h.settle()
 	h.restart()
 	h.checkRefused(h.vote(2, 0))
 	h.checkRefused(h.SignVoid(h.blocks[2][0], ignoreSignature))
-	h.checkRefused(h.CheckAnchor(2))
+	h.checkRefused(h.CheckSlot(2))
 	h.check(h.vote(3, 0))
+}
+
+func TestDueListIsRequiredFromItsFirstAnchorUntilItIsResolvedOrItsWindowEnds(t *testing.T) {
+	for depth := 1; depth <= 2; depth++ {
+		h := newHarnessAtDepth(t, depth)
+		list := h.lists[0][0]
+		set := protocol.ListSet{list.Proposal.Hash()}
+		checkRequiredNumbers := func(resolved protocol.ListSet, expected ...int) {
+			t.Helper()
+			var numbers []int
+			for number := 1; number <= fixtureLength; number++ {
+				block := h.blocks[number][0]
+				if block.ResolvedLists = resolved; len(h.FindMissingLists(block, nil)) > 0 {
+					numbers = append(numbers, number)
+				}
+			}
+			if !slices.Equal(numbers, expected) {
+				t.Fatalf("depth %d: the votes on %v require the list, expected %v", depth, numbers, expected)
+			}
+		}
+		h.check(h.vote(2, 0))
+		h.checkRefused(h.SignConfirmation(list, 0, ignoreSignature))
+		checkRequiredNumbers(nil, 5-depth, 6-depth)
+		h.restart()
+		checkRequiredNumbers(nil)
+		h.check(h.SignConfirmation(list, 1, ignoreSignature))
+		h.settle()
+		h.restart()
+		checkRequiredNumbers(set)
+		checkRequiredNumbers(nil, 5-depth, 6-depth)
+		h.ReleaseLists(set)
+		checkRequiredNumbers(nil)
+		h.check(h.vote(4, 0))
+		h.checkRefused(h.SignConfirmation(list, 3, ignoreSignature))
+		h.checkRefused(h.SignResolvedConfirmation(set[0], 6, 1, ignoreSignature))
+		h.check(h.SignResolvedConfirmation(set[0], 6, 2, ignoreSignature))
+	}
 }
 
 func TestSignerStopsForGoodAfterAFailedWrite(t *testing.T) {
@@ -223,15 +273,15 @@ func TestLogStaysBoundedOnAHostThatNeverVotes(t *testing.T) {
 	h := newHarness(t)
 	list := *h.lists[0][0]
 	list.Proposal.Transfers = make([]protocol.Transfer, protocol.MaxListTransactionsLimit)
-	for list.Proposal.Anchor = 0; list.Proposal.Anchor < 300; list.Proposal.Anchor++ {
+	for list.Proposal.Slot = 0; list.Proposal.Slot < 300; list.Proposal.Slot++ {
 		h.check(h.SignAcknowledgement(&list.Proposal, ignoreSignature))
-		h.check(h.SignConfirmation(&list, ignoreSignature))
+		h.check(h.SignConfirmation(&list, list.Proposal.Slot, ignoreSignature))
 		h.settle()
 	}
 	content, err := h.fileSystem.ReadFile(signer.FileName)
 	h.check(err)
 	h.restart()
-	if len(content) > 1200_000 || len(h.ListConfirmed()) != protocol.ListVoteOffset+1 {
+	if len(content) > 1200_000 || len(h.ListConfirmed()) != 4 {
 		t.Fatalf("the log has %d bytes and %d confirmed lists", len(content), len(h.ListConfirmed()))
 	}
 }

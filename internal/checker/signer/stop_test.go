@@ -28,5 +28,5 @@ func TestLastNumberCoversEveryVoteAndNeverRises(t *testing.T) {
 	h.check(h.vote(3, 0))
 	h.checkRefused(h.vote(4, 0))
 	h.checkRefused(h.SignVoid(h.blocks[4][0], ignoreSignature))
-	h.checkRefused(h.SignConfirmation(h.lists[3][0], ignoreSignature))
+	h.checkRefused(h.SignConfirmation(h.lists[3][0], 3, ignoreSignature))
 }

@@ -74,6 +74,7 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int
 		return err
 	}
 	stored.merge(imported)
+	stored.prune(chain)
 	if log != nil {
 		return errors.Join(log.Replace(stored.encode()), log.Close())
 	}
@@ -130,6 +131,7 @@ func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, 
 	}
 	if err = stored.checkOwner(chain, host); err == nil {
 		stored.merge(owner)
+		stored.prune(chain)
 		err = log.Replace(stored.encode())
 	}
 	if err != nil {

@@ -27,7 +27,7 @@ func TestImportNeverLowersARecord(t *testing.T) {
 	h.check(h.vote(1, 0))
 	old := h.export()
 	h.restart()
-	h.check(h.SignConfirmation(h.lists[1][0], ignoreSignature))
+	h.check(h.SignConfirmation(h.lists[1][0], 1, ignoreSignature))
 	h.check(h.vote(3, 0))
 	h.importAndRestart(old)
 	current := h.export()
@@ -107,7 +107,7 @@ func FuzzImportRecord(f *testing.F) {
 	f.Add(h.export())
 	h.restart()
 	h.check(h.SignAcknowledgement(&h.lists[1][0].Proposal, ignoreSignature))
-	h.check(h.SignConfirmation(h.lists[1][0], ignoreSignature))
+	h.check(h.SignConfirmation(h.lists[1][0], 1, ignoreSignature))
 	h.check(h.vote(2, 1))
 	f.Add(h.export())
 	f.Fuzz(func(t *testing.T, exported []byte) {

@@ -3,7 +3,6 @@ package signer
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -15,6 +14,8 @@ type Block struct {
 	Parent *protocol.Certificate
 	// Void is the void certificate of the previous height, or nil.
 	Void *protocol.VoidCertificate
+	// ResolvedLists is the list set of the certificate that the header names.
+	ResolvedLists protocol.ListSet
 }
 
 // getNumber returns the block's number. The header's own field may be fraudulent.
@@ -76,10 +77,10 @@ func (s *Signer) recordBlock(block Block, isVote bool) error {
 func (s *Signer) ReserveVote(block Block) error { return s.recordBlock(block, true) }
 
 // SignVote signs for checkers, which are ascending pool indexes of this host that have verified their bucket of draw.
-// It refuses a set that lacks a confirmed list.
+// It refuses a set that lacks a required list.
 func (s *Signer) SignVote(block Block, set protocol.ListSet, draw uint32, checkers []uint32, done func(protocol.Vote)) error {
-	if missing := s.FindMissingLists(block.getNumber(), set); len(missing) > 0 {
-		return newRefusal("the list set of number %d lacks %d confirmed lists", block.getNumber(), len(missing))
+	if missing := s.FindMissingLists(block, set); len(missing) > 0 {
+		return newRefusal("the list set of number %d lacks %d required lists", block.getNumber(), len(missing))
 	}
 	if err := s.recordBlock(block, true); err != nil {
 		return err
@@ -101,15 +102,4 @@ func (s *Signer) SignVoid(block Block, done func(protocol.Signature)) error {
 	header := &block.Sealed.Header
 	s.sign(s.options.Chain.BuildVoidMessage(header.Height, header.Hash(), header.ParentHash), s.checkers, done)
 	return nil
-}
-
-// FindMissingLists returns the confirmed lists that votes on number must cover and that set lacks.
-func (s *Signer) FindMissingLists(number uint64, set protocol.ListSet) []*protocol.CertifiedList {
-	var missing []*protocol.CertifiedList
-	for _, entry := range s.record.Confirmed {
-		if entry.getAnchor()+protocol.ListVoteOffset == number && !slices.Contains(set, entry.Hash) {
-			missing = append(missing, &entry.List.value)
-		}
-	}
-	return missing
 }

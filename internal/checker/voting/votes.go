@@ -94,7 +94,7 @@ func (s *session) signVotes() {
 }
 
 // reserveVote starts the record's sync as soon as the header alone permits a vote, and reports whether it does.
-// The hold comes first because the reservation also ends confirmations for the anchor two numbers back.
+// The hold comes first because the reservation raises the first anchor of every list that is not due yet.
 func (s *session) reserveVote() bool {
 	if s.isReserved {
 		return true
@@ -123,28 +123,27 @@ func (s *session) isTimestampAhead() bool {
 	return s.block.Sealed.Header.TimestampMS > uint64(max(s.Loop.Now().Add(s.Chain.MaxClockDrift()).UnixMilli(), 0))
 }
 
-// acceptListSet reports whether the host has every list of the set, all are of the block's anchor, and none that it
-// confirmed is missing. Otherwise it asks the requesting producers for the lists, or sends them the missing ones.
+// acceptListSet reports whether the host has every list of the set, all are within their window, and none that it
+// requires is missing. Otherwise it asks the requesting producers for the lists, or names the missing ones.
 func (s *session) acceptListSet(ballot *ballot) bool {
 	if ballot.isAccepted {
 		return true
 	}
 	number := s.block.Justification.Parent.Header.Number + 1
-	unknown, missing := s.Lists.FindUnknownLists(ballot.set), s.Signer.FindMissingLists(number, ballot.set)
+	unknown, missing := s.Lists.FindUnknownLists(ballot.set), s.Signer.FindMissingLists(*s.block.Justification, ballot.set)
 	for _, producer := range ballot.unanswered {
 		if len(unknown)+len(missing) == 0 || !s.Replies.Allow(producer) {
 			continue
 		}
-		for _, list := range missing {
-			s.Network.Send(&wire.CertifiedList{List: *list}, producer)
-		}
-		if len(missing) == 0 {
+		if len(missing) > 0 {
+			s.Network.Send(&wire.MissingLists{Number: number, Hashes: missing}, producer)
+		} else {
 			s.Network.Send(&wire.ListRequest{Hashes: unknown}, producer)
 		}
 	}
 	ballot.unanswered = nil
 	ballot.isAccepted = len(unknown)+len(missing) == 0 && !slices.ContainsFunc(ballot.set, func(hash protocol.Hash) bool {
-		return s.Lists.GetCertifiedList(hash).Proposal.Anchor+protocol.ListVoteOffset != number
+		return !s.Chain.IsListAllowed(s.Lists.GetCertifiedList(hash).Proposal.Slot, number)
 	})
 	return ballot.isAccepted
 }

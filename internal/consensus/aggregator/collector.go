@@ -35,6 +35,15 @@ func (c *Collector) AddSignature(host int, checkers []uint32, signature protocol
 	return nil
 }
 
+// AddHostSignature is AddSignature for all checkers of host.
+func (c *Collector) AddHostSignature(host int, signature protocol.Signature) {
+	var checkers []uint32
+	for checker, end := c.group.verifier.chain.CheckerRange(host); checker < end; checker++ {
+		checkers = append(checkers, checker)
+	}
+	_ = c.AddSignature(host, checkers, signature) // The checkers are the host's.
+}
+
 // HasSignatureOf reports whether host has sent a signature, so that a repeated request can skip it.
 func (c *Collector) HasSignatureOf(host int) bool { return c.group.slots[host] != nil }
 

@@ -21,7 +21,7 @@ const (
 	tableBodies      table = 'b' // height, header hash -> outline; height, header hash, bucket -> transfers
 	tableFinals      table = 'f' // number -> finalRecord
 	tableOldIDs      table = 'i' // the ID index of layout 1
-	tableLists       table = 'l' // anchor, author -> certified list
+	tableLists       table = 'l' // slot, author -> certified list
 	tableMetadata    table = 'm'
 	tableVoid        table = 'v'
 )

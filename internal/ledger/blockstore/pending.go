@@ -28,7 +28,7 @@ func (s *Store) GetVoid() (*protocol.VoidCertificate, error) {
 }
 
 func makeListKey(list *protocol.CertifiedList) []byte {
-	return makeKey(tableLists, list.Proposal.Anchor, uint64(list.Proposal.Author))
+	return makeKey(tableLists, list.Proposal.Slot, uint64(list.Proposal.Author))
 }
 
 // PutList stores a certified list, unsynced. The next final block's sync covers it.
@@ -48,7 +48,7 @@ func (s *Store) DeleteLists(lists []*protocol.CertifiedList) error {
 	return s.Database.Write(entries...)
 }
 
-// GetLists returns the stored lists, by anchor and author.
+// GetLists returns the stored lists, by slot and author.
 func (s *Store) GetLists() (lists []*protocol.CertifiedList, err error) {
 	scanErr := s.Database.Scan(makeKey(tableLists), makeKey(tableLists, math.MaxUint64), func(_, value []byte) bool {
 		list := &protocol.CertifiedList{}

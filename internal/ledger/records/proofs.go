@@ -28,14 +28,14 @@ func GetFraudProofKey(proof *protocol.FraudProof) wire.RecordKey {
 	return wire.RecordKey{Kind: wire.KindProposalFraud, Height: proof.Header.Height, Signer: proof.Proposer.Producer}
 }
 
-// GetEvidenceKey returns the key of evidence: its height or anchor, and the host of its first guilty checker.
+// GetEvidenceKey returns the key of evidence: its height or slot, and the host of its first guilty checker.
 func GetEvidenceKey(chain *protocol.Chain, evidence *protocol.Evidence) wire.RecordKey {
 	key := wire.RecordKey{Kind: wire.KindDoubleSeal, Height: evidence.Headers[0].Header.Height}
 	switch evidence.Kind {
 	case protocol.EvidenceDoubleVote:
 		key.Kind = wire.KindDoubleVote
 	case protocol.EvidenceDoubleList:
-		key.Kind, key.Height = wire.KindDoubleList, evidence.Lists[0].Anchor
+		key.Kind, key.Height = wire.KindDoubleList, evidence.Lists[0].Slot
 	}
 	if guilty := evidence.GuiltyCheckers(); len(guilty) > 0 {
 		key.Signer = uint32(chain.FindHost(guilty[0]))
@@ -59,7 +59,7 @@ func (s *Store) PutEvidence(evidence *protocol.Evidence) (isNew bool, err error)
 
 // PutInclusionList stores the first inclusion list of each proposal.
 func (s *Store) PutInclusionList(list *protocol.InclusionList) error {
-	key := wire.RecordKey{Kind: wire.KindInclusionList, Height: list.Proposal.Anchor, Hash: list.Proposal.Hash()}
+	key := wire.RecordKey{Kind: wire.KindInclusionList, Height: list.Proposal.Slot, Hash: list.Proposal.Hash()}
 	_, err := s.putRecord(&Metadata{Key: key}, list, s.retention.InclusionListSize)
 	return err
 }

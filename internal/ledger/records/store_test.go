@@ -39,7 +39,7 @@ func newProof(height uint64, isSealed bool, producer uint32) *protocol.FraudProo
 }
 
 func newDoubleList(anchor uint64, author uint32) *protocol.Evidence {
-	return &protocol.Evidence{Kind: protocol.EvidenceDoubleList, Lists: [2]protocol.ListProposal{{Anchor: anchor, Author: author}, {}}}
+	return &protocol.Evidence{Kind: protocol.EvidenceDoubleList, Lists: [2]protocol.ListProposal{{Slot: anchor, Author: author}, {}}}
 }
 
 var fraud = &protocol.FraudError{Kind: protocol.FraudJoin, Detail: "detail"}
@@ -117,7 +117,7 @@ func TestPruningBoundsTheDatabase(t *testing.T) {
 	for number := uint64(1); number <= lastNumber; number++ {
 		requireSuccess(store.PutVotes(newCertificate(number).SealedHeader(), nil, []protocol.Vote{{Checkers: []uint32{1}}}))
 		requireSuccess(store.PutVoidCertificate(&protocol.VoidCertificate{Height: number}))
-		requireSuccess(store.PutInclusionList(&protocol.InclusionList{Proposal: protocol.ListProposal{Anchor: number}}))
+		requireSuccess(store.PutInclusionList(&protocol.InclusionList{Proposal: protocol.ListProposal{Slot: number}}))
 		requireSuccess(store.PutCertificate(newCertificate(number)))
 	}
 	keyCount := 0

@@ -11,7 +11,7 @@ import (
 const (
 	// observedHeightCount and observedListCount bound what the detector remembers.
 	observedHeightCount = 16
-	observedListCount   = 8 * protocol.MaxListAuthorCount
+	observedListCount   = protocol.MaxListSetSize
 	// maxVotesPerHeader bounds the votes that are remembered for one host, height and header.
 	maxVotesPerHeader = 3
 	// maxHeadersPerHeight bounds the sealed headers whose votes are compared at one height.
@@ -25,7 +25,7 @@ type observedHeader struct {
 }
 
 type listKey struct {
-	anchor uint64
+	slot   uint64
 	author uint32
 }
 
@@ -97,9 +97,9 @@ func (g *Gossip) ObserveVote(sealed *protocol.SealedHeader, vote *protocol.Vote)
 }
 
 // ObserveListProposal detects a double list. The caller has verified the author's signature of the first proposal
-// that it passes for an author and anchor, and does not modify proposal later.
+// that it passes for an author and slot, and does not modify proposal later.
 func (g *Gossip) ObserveListProposal(proposal *protocol.ListProposal) {
-	key := listKey{proposal.Anchor, proposal.Author}
+	key := listKey{proposal.Slot, proposal.Author}
 	first, exists := g.detector.lists.Get(key)
 	if !exists {
 		g.detector.lists.Add(key, proposal)

@@ -9,11 +9,14 @@ const (
 	// MaxAnswerHeaderCount is the most sealed headers in one RecoveryAnswer.
 	MaxAnswerHeaderCount = 16
 	// MaxAnswerListCount is the most confirmed lists in one RecoveryAnswer.
-	MaxAnswerListCount = 8 * protocol.MaxListAuthorCount
+	MaxAnswerListCount = 2 * protocol.MaxListSetSize
 )
 
 // proposalMessageSize fits the largest list proposal.
 const proposalMessageSize = smallMessageSize + protocol.MaxListTransactionsLimit*protocol.MaxTransferSize
+
+// listSetMessageSize fits the largest list set.
+const listSetMessageSize = smallMessageSize + protocol.MaxListSetSize*len(protocol.Hash{})
 
 // The codes 60 to 89 belong to this file.
 func init() {
@@ -26,6 +29,9 @@ func init() {
 	register[ListConfirmed](66, Urgent, mediumMessageSize)
 	register[ReceiptQuery](67, Urgent, 4*smallMessageSize)
 	register[ReceiptAnswer](68, Bulk, 4*mediumMessageSize)
+	register[ConfirmationRequest](69, Urgent, smallMessageSize)
+	register[ListNotice](70, Urgent, smallMessageSize)
+	register[MissingLists](71, Urgent, listSetMessageSize)
 }
 
 // RecoveryQuery asks a host what it has signed. A host sends it after every start.
@@ -58,21 +64,18 @@ type RecoveryAnswer struct {
 
 // ListReference names a certified list.
 type ListReference struct {
-	Anchor uint64
-	Hash   protocol.Hash
+	Slot uint64
+	Hash protocol.Hash
 }
 
 // ListDemand tells every host that the sender has transfers to list, which enables the vote hold.
-type ListDemand struct {
-	// FinalNumber is the sender's latest final number.
-	FinalNumber uint64
-}
+type ListDemand struct{}
 
 // ListForward asks an author's host to propose transfers.
 type ListForward struct {
-	// Anchor is the sender's latest final number, or the next one.
-	Anchor uint64
-	// Author is the pool index of one of the anchor's authors.
+	// Slot is open at the sender, or will be soon.
+	Slot uint64
+	// Author is the pool index of one of the slot's authors.
 	Author     uint32
 	Candidates []ListCandidate
 }
@@ -92,8 +95,9 @@ type ListProposal struct {
 // ListSignature goes to an author's host. All of the sender's checkers sign it.
 type ListSignature struct {
 	ProposalHash protocol.Hash
-	// IsConfirmation selects the confirmation message in place of the acknowledgement message.
+	// IsConfirmation selects the confirmation message for Anchor in place of the acknowledgement message.
 	IsConfirmation bool
+	Anchor         uint64
 	Signature      protocol.Signature
 }
 
@@ -101,7 +105,25 @@ type ListSignature struct {
 // The author's host sends it to every node, after the CertifiedList.
 type ListConfirmed struct {
 	ProposalHash protocol.Hash
+	Anchor       uint64
 	Quorum       protocol.QuorumSignature
+}
+
+// ConfirmationRequest goes from an author's host to every host, after the CertifiedList.
+type ConfirmationRequest struct {
+	ProposalHash protocol.Hash
+	Anchor       uint64
+}
+
+// ListNotice tells a host that a producer has a certified list.
+type ListNotice struct {
+	Hash protocol.Hash
+}
+
+// MissingLists answers a request for votes on Number whose list set lacks lists that the host requires.
+type MissingLists struct {
+	Number uint64
+	Hashes protocol.ListSet
 }
 
 // ReceiptQuery asks a host for the transactions with these IDs in the final buckets that it verified.

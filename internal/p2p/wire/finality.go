@@ -25,7 +25,7 @@ func init() {
 	register[FinalRequest](7, Urgent, smallMessageSize)
 	register[Void](8, Urgent, mediumMessageSize)
 	register[CertifiedList](9, Urgent, mediumMessageSize)
-	register[ListRequest](10, Urgent, smallMessageSize)
+	register[ListRequest](10, Urgent, listSetMessageSize)
 	register[SealQuery](11, Urgent, smallMessageSize)
 	register[SealAnswer](12, Urgent, smallMessageSize)
 	register[StoredBucketRequest](13, Urgent, smallMessageSize)
@@ -95,8 +95,7 @@ type Void struct {
 	Certificate protocol.VoidCertificate
 }
 
-// CertifiedList carries a certified proposal to hosts and producers. It also answers a ListRequest, and a
-// SealedBlock whose ListSet lacks a proposal that the host confirmed.
+// CertifiedList carries a certified proposal to hosts and producers. It also answers a ListRequest.
 type CertifiedList struct {
 	List protocol.CertifiedList
 }

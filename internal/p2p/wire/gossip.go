@@ -36,7 +36,7 @@ func (k RecordKind) IsEvidence() bool { return k >= KindDoubleSeal && k <= KindD
 type RecordKey struct {
 	_    struct{} `cbor:",toarray"`
 	Kind RecordKind
-	// Height is the anchor for KindDoubleList and KindInclusionList.
+	// Height is the slot for KindDoubleList and KindInclusionList.
 	Height uint64
 	// Signer is the producer index for KindProposalFraud, the host index for KindDoubleVote and KindDoubleList, else 0.
 	Signer uint32

@@ -39,8 +39,8 @@ type Options struct {
 	WorkerCount             int
 	DisableBackupPrediction bool
 	Relay                   relay.Settings
-	// GetListSet returns the set that the votes on a number must cover.
-	GetListSet func(number uint64) protocol.ListSet
+	// GetListSet returns the set that the votes on header should cover, and those of its lists that a host has asked for.
+	GetListSet func(header, parent *protocol.Header) (set, required protocol.ListSet)
 	// OnCertificate and OnVoid receive the outcome that this producer aggregated.
 	OnCertificate func(*protocol.Certificate)
 	OnVoid        func(*protocol.VoidCertificate)
@@ -174,7 +174,7 @@ func (c *Certifier) startAggregation(block *sealedBlock) {
 		},
 		RequestBackups: func(listSet protocol.ListSet, requests []wire.Committee) { c.requestBackups(block, listSet, requests) },
 	})
-	listSet := c.GetListSet(open.GetNumber())
+	listSet, _ := c.GetListSet(&block.sealed.Header, open.Parent)
 	if first := c.findRequested(open); first != nil {
 		c.Logger.Error("producers sealed two headers at one height", "height", open.Height, "first", first.hash, "second", block.hash)
 		block.aggregator.AddListSet(listSet)

@@ -13,10 +13,10 @@ const (
 	// A vote request is repeated after twice the previous block's voting time, within these bounds, then with backoff.
 	minRepeatInterval = 300 * time.Millisecond
 	maxRepeatInterval = time.Second
-	// listSetInterval is the least time between vote requests with different list sets.
+	// listSetInterval is the least time between vote requests with different list sets. It doubles with each set.
 	listSetInterval = 100 * time.Millisecond
-	// maxListSets bounds the sets that are tallied for one block. Honest sets only grow, by at least one list.
-	maxListSets = protocol.MaxListAuthorCount + 2
+	// maxListSets bounds the sets that are tallied for one block.
+	maxListSets = 8
 )
 
 // voteRequest is what this producer has asked of the hosts for one sealed header.
@@ -50,7 +50,7 @@ func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 		block.listSets = block.listSets[1:]
 	}
 	block.repeatInterval = min(max(2*c.votingTime, minRepeatInterval), maxRepeatInterval)
-	block.nextRepeat, block.nextListSet = c.Uptime+block.repeatInterval, c.Uptime+listSetInterval
+	block.nextRepeat, block.nextListSet = c.Uptime+block.repeatInterval, c.Uptime+min(listSetInterval<<(len(block.listSets)-1), maxRepeatInterval)
 	// Hosts send each vote to every producer, so for the usual, empty set one honest producer's request is enough.
 	isShared, producerCount := len(listSet) == 0, len(c.Chain.Producers)
 	c.Network.Send(block.newMessage(false), c.FilterHosts(func(host int) bool {
@@ -104,7 +104,10 @@ func (c *Certifier) repeatVoteRequestIfDue(block *sealedBlock) {
 	if block.instance == nil || !block.isRequested() {
 		return
 	}
-	if listSet := c.GetListSet(block.instance.GetNumber()); c.Uptime >= block.nextListSet && !slices.Equal(listSet, block.getListSet()) {
+	// Each set costs every host a signature, so a new list changes it only after a refusal or a timeout.
+	listSet, required := c.GetListSet(&block.sealed.Header, block.instance.Parent)
+	isMissing := func(hash protocol.Hash) bool { return !slices.Contains(block.getListSet(), hash) }
+	if c.Uptime >= block.nextListSet && slices.ContainsFunc(required, isMissing) || c.Uptime >= block.nextRepeat && slices.ContainsFunc(listSet, isMissing) {
 		c.requestVotes(block, listSet)
 	}
 	if c.Uptime < block.nextRepeat {

@@ -125,13 +125,5 @@ func (c *Certifier) handleVoidVote(sender wire.Peer, vote *wire.VoidVote) {
 			c.OnVoid(&protocol.VoidCertificate{Height: header.Height, HeaderHash: block.hash, ParentHash: header.ParentHash, Quorum: quorum})
 		})
 	}
-	host := sender.HostIndex(c.Chain)
-	first, end := c.Chain.CheckerRange(host)
-	checkers := make([]uint32, end-first)
-	for offset := range checkers {
-		checkers[offset] = first + uint32(offset)
-	}
-	if err := block.voidVotes.AddSignature(host, checkers, vote.Signature); err != nil {
-		c.ReportInvalidMessage(sender, err)
-	}
+	block.voidVotes.AddHostSignature(sender.HostIndex(c.Chain), vote.Signature)
 }

@@ -1,12 +1,13 @@
-// Package lists holds the certified inclusion lists that a producer knows, and derives each block's list set from them.
+// Package lists spreads and stores the certified lists that a producer learns, and chooses each block's list set.
 package lists
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -14,21 +15,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	// Lists are kept from futureAnchorCount anchors after the head until pastAnchorCount anchors before it.
-	futureAnchorCount = 2
-	pastAnchorCount   = protocol.ListDeadlineOffset + 1
-	// listRequestHostCount is the count of hosts that are asked for missing lists, besides the producers.
-	listRequestHostCount = 3
-)
-
-// certifiedList is a verified list. An author has at most one for an anchor.
-type certifiedList struct {
-	*protocol.CertifiedList
-	hash protocol.Hash
-	// isConfirmed reports that the records hold its inclusion list.
-	isConfirmed bool
-}
+// listRequestHostCount is the count of hosts that are asked for missing lists, besides the producers.
+const listRequestHostCount = 3
 
 // Options holds a Store's dependencies.
 type Options struct {
@@ -41,24 +29,36 @@ type Options struct {
 	OnList func(*protocol.ListProposal)
 }
 
-// Store holds the lists of recent anchors. Its methods run on the loop.
+// Store holds the lists of recent slots. Its methods run on the loop.
 type Store struct {
 	Options
-	lists       []*certifiedList
-	finalNumber uint64
-	// earlyConfirmations holds each peer's latest confirmation of a list that may still be in verification.
-	earlyConfirmations map[wire.Peer]*wire.ListConfirmed
-	listCount          prometheus.Gauge
+	*liststore.Store
+	headNumber uint64
+	// isNew marks the lists that some hosts may still lack.
+	isNew map[protocol.Hash]bool
+	// isRequired marks the known lists without which a host has refused to vote on an open number.
+	isRequired map[requirement]bool
+	listCount  prometheus.Gauge
+}
+
+type requirement struct {
+	number uint64
+	hash   protocol.Hash
 }
 
 // Open loads the stored lists.
 func Open(options Options) (*Store, error) {
-	s := &Store{Options: options, listCount: options.NewGauge("certified_lists", "Certified inclusion lists of recent anchors.")}
-	s.earlyConfirmations = map[wire.Peer]*wire.ListConfirmed{}
-	stored, err := s.Ledger.Store.GetLists()
-	for _, list := range stored {
-		s.lists = append(s.lists, &certifiedList{CertifiedList: list, hash: list.Proposal.Hash()})
+	s := &Store{
+		Options: options, isNew: map[protocol.Hash]bool{}, isRequired: map[requirement]bool{},
+		listCount: options.NewGauge("certified_lists", "Certified inclusion lists of recent slots."),
 	}
+	stored, err := s.Ledger.Store.GetLists()
+	s.Store = liststore.New(liststore.Options{
+		Environment: s.Environment, Records: s.Ledger.Records, OnList: s.acceptList,
+		OnExpired: func(expired []*protocol.CertifiedList) {
+			s.Write(func() error { return s.Ledger.Store.DeleteLists(expired) }, nil)
+		},
+	}, stored)
 	return s, err
 }
 
@@ -66,131 +66,97 @@ func Open(options Options) (*Store, error) {
 func (s *Store) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.CertifiedList:
-		s.handleList(sender, &message.List)
+		s.HandleList(sender, &message.List)
 	case *wire.ListRequest:
 		s.serveLists(sender, message)
 	case *wire.ListConfirmed:
-		s.handleListConfirmed(sender, message)
+		s.HandleConfirmation(sender, message)
+	case *wire.MissingLists:
+		s.handleMissingLists(sender, message)
 	default:
 		return false
 	}
 	return true
 }
 
-func (s *Store) isListNeeded(proposal *protocol.ListProposal) bool {
-	isKnown := slices.ContainsFunc(s.lists, func(list *certifiedList) bool {
-		return list.Proposal.Anchor == proposal.Anchor && list.Proposal.Author == proposal.Author
-	})
-	return !isKnown && proposal.Anchor <= s.finalNumber+futureAnchorCount && proposal.Anchor+pastAnchorCount >= s.finalNumber
-}
-
-func (s *Store) handleList(sender wire.Peer, list *protocol.CertifiedList) {
-	if !s.isListNeeded(&list.Proposal) {
-		return
-	}
-	s.Verify(sender, verification.ComputeKey(list), func() error { return s.Chain.VerifyCertifiedList(list) }, func() {
-		if s.isListNeeded(&list.Proposal) {
-			s.acceptList(sender, list)
-		}
-		if early := s.earlyConfirmations[sender]; early != nil {
-			delete(s.earlyConfirmations, sender)
-			s.handleListConfirmed(sender, early)
-		}
-	})
-}
-
-// acceptList admits the list's transfers at once, so that they usually execute blocks before their deadline.
-// A list from a host goes to the other producers, so that all of them ask for votes over one set.
-func (s *Store) acceptList(sender wire.Peer, list *protocol.CertifiedList) {
-	s.lists = append(s.lists, &certifiedList{CertifiedList: list, hash: list.Proposal.Hash()})
-	s.listCount.Set(float64(len(s.lists)))
+// acceptList admits the list's transfers at once, so that they usually execute before any block resolves it.
+// The due delay has three equal parts: the author's broadcast, the fetches of hosts that it missed, and the way of a
+// vote request. So no host lacks a list of a requested set, and none requires another (journal/inclusion-lists.md).
+func (s *Store) acceptList(sender wire.Peer, list *liststore.List) {
 	if !sender.IsProducer(s.Chain) {
-		s.Network.Send(&wire.CertifiedList{List: *list}, s.Producers...)
+		s.Network.Send(&wire.CertifiedList{List: *list.CertifiedList}, s.Producers...)
+	}
+	if delay := s.Chain.GetDueDelay(); delay > 0 {
+		s.isNew[list.Hash] = true
+		s.Loop.After(delay/3, func() {
+			s.Network.Send(&wire.ListNotice{Hash: list.Hash}, s.FilterHosts(func(host int) bool { return host%len(s.Chain.Producers) == int(s.Self) })...)
+		})
+		s.Loop.After(delay*2/3, func() { delete(s.isNew, list.Hash) })
 	}
 	s.Write(func() error {
 		// The acknowledging pool quorum verified the transfers.
 		s.Pool.Add(mempool.NewEntries(s.Chain.ID, list.Proposal.Transfers), mempool.Forwarded)
-		return s.Ledger.Store.PutList(list)
+		return s.Ledger.Store.PutList(list.CertifiedList)
 	}, nil)
 	s.OnList(&list.Proposal)
 }
 
-// handleListConfirmed records an inclusion list for clients and auditors. Producers act on certified lists alone.
-func (s *Store) handleListConfirmed(sender wire.Peer, message *wire.ListConfirmed) {
-	list := s.findList(message.ProposalHash)
-	if list == nil {
-		s.earlyConfirmations[sender] = message
-	}
-	if list == nil || list.isConfirmed {
+func (s *Store) handleMissingLists(sender wire.Peer, message *wire.MissingLists) {
+	if message.Number <= s.headNumber || message.Number > s.headNumber+s.Chain.GetDepth() {
 		return
 	}
-	confirmed := &protocol.InclusionList{Proposal: list.Proposal, Quorum: message.Quorum}
-	s.Verify(sender, verification.ComputeKey(confirmed), func() error { return s.Chain.VerifyInclusionList(confirmed) }, func() {
-		list.isConfirmed = true
-		s.Write(func() error { return s.Ledger.Records.PutInclusionList(confirmed) }, nil)
-	})
-}
-
-// GetListSet returns the set that the votes on number must cover, as far as this producer knows.
-func (s *Store) GetListSet(number uint64) protocol.ListSet {
-	var hashes []protocol.Hash
-	for _, list := range s.lists {
-		if list.Proposal.Anchor+protocol.ListVoteOffset == number && s.IsHonored(&list.Proposal) {
-			hashes = append(hashes, list.hash)
+	for _, hash := range message.Hashes {
+		if s.GetCertifiedList(hash) != nil {
+			s.isRequired[requirement{message.Number, hash}] = true
 		}
 	}
-	return protocol.NewListSet(hashes...)
+	s.RequestUnknownLists(message.Hashes, sender)
 }
 
-func (s *Store) findList(hash protocol.Hash) *certifiedList {
-	for _, list := range s.lists {
-		if list.hash == hash {
-			return list
+// GetListSet returns the set over which to request votes on header, and those of its lists that a host has asked
+// for. A host that has missed a block asks for lists that are resolved already.
+func (s *Store) GetListSet(header, parent *protocol.Header) (set, required protocol.ListSet) {
+	number, resolving := parent.Number+1, slices.Concat(s.FindListSet(header.ResolvedListsHash), s.FindListSet(parent.ResolvedListsHash))
+	for _, list := range s.GetLists() {
+		switch {
+		case !s.Chain.IsListAllowed(list.Proposal.Slot, number) || !s.IsHonored(&list.Proposal):
+		case s.isRequired[requirement{number, list.Hash}]:
+			required = append(required, list.Hash)
+		case !s.isNew[list.Hash] && s.GetResolvedNumber(list.Hash) == 0 && !slices.Contains(resolving, list.Hash):
+			set = append(set, list.Hash)
 		}
 	}
-	return nil
+	return protocol.NewListSet(append(set, required...)...), required
 }
 
 // FindLists returns the known proposals of set, in its order, and the hashes of the others.
 func (s *Store) FindLists(set protocol.ListSet) (proposals []protocol.ListProposal, missing protocol.ListSet) {
 	for _, hash := range set {
-		if list := s.findList(hash); list != nil {
+		if list := s.GetCertifiedList(hash); list != nil {
 			proposals = append(proposals, list.Proposal)
-		} else {
-			missing = append(missing, hash)
 		}
 	}
-	return proposals, missing
+	return proposals, s.FindUnknownLists(set)
 }
 
 // RequestMissing fetches the unknown lists of set.
 func (s *Store) RequestMissing(set protocol.ListSet) {
-	if _, missing := s.FindLists(set); len(missing) > 0 {
-		s.Network.Send(&wire.ListRequest{Hashes: missing}, append(s.SampleHosts(listRequestHostCount), s.Producers...)...)
+	if len(set) > 0 {
+		s.RequestUnknownLists(set, append(s.SampleHosts(listRequestHostCount), s.Producers...)...)
 	}
 }
 
 func (s *Store) serveLists(sender wire.Peer, request *wire.ListRequest) {
-	for _, hash := range protocol.NewListSet(request.Hashes[:min(len(request.Hashes), protocol.MaxListAuthorCount)]...) {
-		if list := s.findList(hash); list != nil {
-			s.Serve(sender, func() (wire.Message, error) { return &wire.CertifiedList{List: *list.CertifiedList}, nil })
+	for _, hash := range protocol.NewListSet(request.Hashes...) {
+		if list := s.GetCertifiedList(hash); list != nil {
+			s.Serve(sender, func() (wire.Message, error) { return &wire.CertifiedList{List: *list}, nil })
 		}
 	}
 }
 
-// Advance forgets the lists that no block after finalNumber needs.
-func (s *Store) Advance(finalNumber uint64) {
-	s.finalNumber = finalNumber
-	var released []*protocol.CertifiedList
-	s.lists = slices.DeleteFunc(s.lists, func(list *certifiedList) bool {
-		isOld := list.Proposal.Anchor+pastAnchorCount < finalNumber
-		if isOld {
-			released = append(released, list.CertifiedList)
-		}
-		return isOld
-	})
-	if len(released) > 0 {
-		s.listCount.Set(float64(len(s.lists)))
-		s.Write(func() error { return s.Ledger.Store.DeleteLists(released) }, nil)
-	}
+// Advance runs when headNumber becomes the latest executed final number.
+func (s *Store) Advance(headNumber uint64) {
+	s.headNumber = headNumber
+	maps.DeleteFunc(s.isRequired, func(key requirement, _ bool) bool { return key.number <= headNumber })
+	s.listCount.Set(float64(len(s.GetLists())))
 }

@@ -82,7 +82,7 @@ func (s *Candidates) checkOutline(v *validation) (err error) {
 		return fmt.Errorf("%w: bucket %d does not join its neighbors", protocol.ErrInvalid, bucket)
 	}
 	count := int(header.TransactionCount)
-	if count > protocol.MaxBlockTransactionsLimit+protocol.MaxListAuthorCount*protocol.MaxListTransactionsLimit {
+	if count > protocol.MaxBlockTransactionsLimit+protocol.MaxListedCount {
 		return fmt.Errorf("%w: %d transactions", protocol.ErrInvalid, count)
 	}
 	if len(message.ShortIDs) != shortIDSize*count && (len(message.ShortIDs) > 0 || len(message.Transfers) != count) {

@@ -27,12 +27,12 @@ func init() {
 	}{
 		{SplitLists, "shows each of its certified lists to a tenth of the hosts and to no producer", (*author).proposeSplitList},
 		{LateLists, "shows each of its certified lists to the hosts around the time when they stop confirming", (*author).proposeLateList},
-		{ConflictingLists, "proposes two lists for each anchor, in another order to a few hosts", (*author).proposeConflictingLists},
+		{ConflictingLists, "proposes two lists for each slot, in another order to a few hosts", (*author).proposeConflictingLists},
 		{JunkLists, "fills each of its lists with the largest transfers from unfunded keys", (*author).proposeJunkList},
 	} {
 		register(entry.name, api.RoleChecker, entry.summary, func(b *instance) hooks {
 			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1), hosts: wire.ListHosts(b.Chain), checkers: listCheckers(b.Chain, b.Self)}
-			return hooks{receive: a.receiveMessage, tick: func() { a.proposeForNewAnchor(entry.propose) }}
+			return hooks{receive: a.receiveMessage, tick: func() { a.proposeForNewSlot(entry.propose) }}
 		})
 	}
 }
@@ -47,13 +47,13 @@ func NewJunkTransfer(chain *protocol.Chain, keyIndex uint64) protocol.Transfer {
 }
 
 // author proposes lists in place of the host's state machine. It collects no confirmations, because hosts
-// enforce what they have confirmed whether or not a quorum did.
+// enforce a certified list without them.
 type author struct {
 	*instance
 	verifier    *aggregator.Verifier
 	hosts       []wire.Peer
 	checkers    []uint32
-	anchor      uint64
+	slot        uint64
 	collections []collection
 }
 
@@ -69,44 +69,44 @@ func (a *author) receiveMessage(sender wire.Peer, message wire.Message) bool {
 	case *wire.ListSignature:
 		index := slices.IndexFunc(a.collections, func(c collection) bool { return c.hash == message.ProposalHash })
 		if index >= 0 && !message.IsConfirmation && !sender.IsProducer(a.Chain) {
-			_ = a.collections[index].collector.AddSignature(sender.HostIndex(a.Chain), listCheckers(a.Chain, sender), message.Signature) // the checkers are the host's
+			a.collections[index].collector.AddHostSignature(sender.HostIndex(a.Chain), message.Signature)
 		}
 		return index >= 0
 	}
 	return false
 }
 
-func (a *author) proposeForNewAnchor(propose func(*author, uint64, uint32)) {
-	anchor := a.Records.GetLatestCertificate().Header.Number
-	if anchor == a.anchor {
+func (a *author) proposeForNewSlot(propose func(*author, uint64, uint32)) {
+	slot := a.Records.GetLatestCertificate().Header.Number
+	if slot == a.slot {
 		return
 	}
-	for _, old := range a.collections {
-		old.collector.Close()
-	}
-	a.anchor, a.collections = anchor, nil
-	for _, checker := range a.Chain.SampleAuthors(anchor) {
+	a.slot = slot
+	for _, checker := range a.Chain.SampleAuthors(slot) {
 		if slices.Contains(a.checkers, checker) {
-			propose(a, anchor, checker)
+			propose(a, slot, checker)
 		}
 	}
 }
 
 // newProposal returns a signed list of junk transfers. onCertified runs once a pool quorum has acknowledged it.
-func (a *author) newProposal(anchor uint64, checker, transferCount uint32, onCertified func(*wire.CertifiedList)) *wire.ListProposal {
+func (a *author) newProposal(slot uint64, checker, transferCount uint32, onCertified func(*wire.CertifiedList)) *wire.ListProposal {
 	transfers := make([]protocol.Transfer, transferCount)
 	for index := range transfers {
 		transfers[index] = NewJunkTransfer(a.Chain, a.Random.Uint64())
 	}
-	proposal := a.NewListProposal(anchor, checker, transfers...)
+	proposal := a.NewListProposal(slot, checker, transfers...)
 	hash := proposal.Proposal.Hash()
 	message := a.Chain.BuildAcknowledgementMessage(hash)
 	collector := aggregator.NewCollector(a.verifier, message, func(quorum protocol.QuorumSignature) {
-		a.recordEvent(anchor, "certified")
+		a.recordEvent(slot, "certified")
 		onCertified(&wire.CertifiedList{List: protocol.CertifiedList{Proposal: proposal.Proposal, Quorum: quorum}})
 	})
-	_ = collector.AddSignature(a.Self.HostIndex(a.Chain), a.checkers, a.signMessage(message)) // the checkers are the host's
-	a.collections = append(a.collections, collection{hash, collector})
+	collector.AddHostSignature(a.Self.HostIndex(a.Chain), a.signMessage(message))
+	if a.collections = append(a.collections, collection{hash, collector}); len(a.collections) > 2*protocol.MaxListAuthorCount {
+		a.collections[0].collector.Close()
+		a.collections = a.collections[1:]
+	}
 	return proposal
 }
 
@@ -114,35 +114,36 @@ func (a *author) sendToTenth(list *wire.CertifiedList) {
 	a.Network.Send(list, filterPeers(a.hosts, func(wire.Peer) bool { return a.Random.IntN(10) == 0 })...)
 }
 
-func (a *author) proposeSplitList(anchor uint64, checker uint32) {
-	a.Network.Send(a.newProposal(anchor, checker, 1, a.sendToTenth), a.hosts...)
+func (a *author) proposeSplitList(slot uint64, checker uint32) {
+	a.Network.Send(a.newProposal(slot, checker, 1, a.sendToTenth), a.hosts...)
 }
 
-func (a *author) proposeLateList(anchor uint64, checker uint32) {
-	// Hosts vote on the cutoff number about two block intervals after the anchor.
-	interval, start := a.Chain.BlockInterval(), a.Loop.Now()
-	a.Network.Send(a.newProposal(anchor, checker, 1, func(list *wire.CertifiedList) {
+func (a *author) proposeLateList(slot uint64, checker uint32) {
+	// A list no longer becomes due at a host that has voted on the number after the slot plus the window.
+	interval := a.Chain.BlockInterval()
+	start := a.Loop.Now().Add(time.Duration(a.Chain.GetListWindow()) * interval)
+	a.Network.Send(a.newProposal(slot, checker, 1, func(list *wire.CertifiedList) {
 		for _, host := range a.hosts {
-			delay := start.Add(interval*3/2 + time.Duration(a.Random.Int64N(int64(interval)))).Sub(a.Loop.Now())
+			delay := start.Add(interval/2 + time.Duration(a.Random.Int64N(int64(interval)))).Sub(a.Loop.Now())
 			a.Loop.After(max(delay, 0), func() { a.Network.Send(list, host) })
 		}
 	}), a.hosts...)
 }
 
-func (a *author) proposeConflictingLists(anchor uint64, checker uint32) {
-	first, second := a.newProposal(anchor, checker, 1, a.sendToTenth), a.newProposal(anchor, checker, 1, a.sendToTenth)
+func (a *author) proposeConflictingLists(slot uint64, checker uint32) {
+	first, second := a.newProposal(slot, checker, 1, a.sendToTenth), a.newProposal(slot, checker, 1, a.sendToTenth)
 	// The size of the minority varies, so that sometimes one list is certified and sometimes neither.
 	minority := filterPeers(a.hosts, func(peer wire.Peer) bool {
-		return int(peer) >= int(a.hosts[0])+len(a.hosts)-len(a.hosts)*int(anchor%2)/3-1
+		return int(peer) >= int(a.hosts[0])+len(a.hosts)-len(a.hosts)*int(slot%2)/3-1
 	})
-	a.recordEvent(anchor, "proposed")
+	a.recordEvent(slot, "proposed")
 	a.Network.Send(second, minority...)
 	a.Network.Send(first, a.hosts...)
 	a.Network.Send(second, a.hosts...)
 }
 
-func (a *author) proposeJunkList(anchor uint64, checker uint32) {
-	a.Network.Send(a.newProposal(anchor, checker, a.Chain.MaxListTransactions, func(list *wire.CertifiedList) {
+func (a *author) proposeJunkList(slot uint64, checker uint32) {
+	a.Network.Send(a.newProposal(slot, checker, a.Chain.MaxListTransactions, func(list *wire.CertifiedList) {
 		a.Network.Send(list, append(wire.ListProducers(a.Chain), a.hosts...)...)
 	}), a.hosts...)
 }

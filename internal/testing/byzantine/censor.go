@@ -69,16 +69,16 @@ func init() {
 
 func newIgnoreListsHooks(b *instance) hooks {
 	var mutex sync.Mutex
-	var anchor uint64
+	var haltedNumber uint64
 	var endTime time.Time
-	return hooks{PolicyHooks: PolicyHooks{IsListIgnored: func(list *protocol.ListProposal) bool {
+	return hooks{PolicyHooks: PolicyHooks{IsListIgnored: func(*protocol.ListProposal) bool {
 		mutex.Lock()
 		defer mutex.Unlock()
-		// A block can be final without a list that few hosts confirmed. The halt then starts with a later anchor.
-		now := b.Loop.Now()
-		if endTime.IsZero() || list.Anchor > anchor && now.Before(endTime.Add(-b.Chain.BlockInterval())) {
-			anchor, endTime = list.Anchor, now.Add(b.Duration)
-			b.recordEvent(anchor+protocol.ListVoteOffset, "")
+		// A block can be final without a list that is not due at enough hosts. The halt then starts with a later one.
+		now, number := b.Loop.Now(), b.Records.GetLatestCertificate().Header.Number+1
+		if endTime.IsZero() || number > haltedNumber && now.Before(endTime) {
+			haltedNumber, endTime = number, now.Add(b.Duration)
+			b.recordEvent(number, "")
 		}
 		return now.Before(endTime)
 	}}}

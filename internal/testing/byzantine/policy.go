@@ -50,7 +50,7 @@ func (p Policy) GetBlockInterval(chain *protocol.Chain) time.Duration {
 
 // IsListHonored implements proposal.Policy.
 func (p Policy) IsListHonored(list *protocol.ListProposal) bool {
-	for _, active := range p.ListHooks(list.Anchor) {
+	for _, active := range p.ListHooks(list.Slot) {
 		if active.IsListIgnored != nil && active.IsListIgnored(list) {
 			return false
 		}

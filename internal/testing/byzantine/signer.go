@@ -48,24 +48,22 @@ func (s *Signer) SendVoidVote(header *protocol.Header, producers ...wire.Peer) {
 	s.Network.Send(&wire.VoidVote{Height: header.Height, HeaderHash: header.Hash(), ParentHash: header.ParentHash, Signature: signature}, producers...)
 }
 
-// SignList acknowledges a list proposal and confirms a certified list. It ignores any other message.
-func (s *Signer) SignList(message wire.Message) {
-	sendSignature := func(proposal *protocol.ListProposal, isConfirmation bool, buildMessage func(protocol.Hash) []byte) {
-		hash := proposal.Hash()
-		answer := &wire.ListSignature{ProposalHash: hash, IsConfirmation: isConfirmation, Signature: s.signMessage(buildMessage(hash))}
-		s.Network.Send(answer, GetCheckerPeer(s.Chain, proposal.Author))
-	}
+// SignList answers sender's request for an acknowledgement or a confirmation. It ignores any other message.
+func (s *Signer) SignList(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.ListProposal:
-		sendSignature(&message.Proposal, false, s.Chain.BuildAcknowledgementMessage)
-	case *wire.CertifiedList:
-		sendSignature(&message.List.Proposal, true, s.Chain.BuildConfirmationMessage)
+		hash := message.Proposal.Hash()
+		answer := &wire.ListSignature{ProposalHash: hash, Signature: s.signMessage(s.Chain.BuildAcknowledgementMessage(hash))}
+		s.Network.Send(answer, GetCheckerPeer(s.Chain, message.Proposal.Author))
+	case *wire.ConfirmationRequest:
+		signature := s.signMessage(s.Chain.BuildConfirmationMessage(message.ProposalHash, message.Anchor))
+		s.Network.Send(&wire.ListSignature{ProposalHash: message.ProposalHash, IsConfirmation: true, Anchor: message.Anchor, Signature: signature}, sender)
 	}
 }
 
-// NewListProposal signs transfers as the list of the checker author, however many it has signed for anchor.
-func (s *Signer) NewListProposal(anchor uint64, author uint32, transfers ...protocol.Transfer) *wire.ListProposal {
-	proposal := protocol.ListProposal{Anchor: anchor, Author: author, Transfers: transfers}
+// NewListProposal signs transfers as the list of the checker author, however many it has signed for slot.
+func (s *Signer) NewListProposal(slot uint64, author uint32, transfers ...protocol.Transfer) *wire.ListProposal {
+	proposal := protocol.ListProposal{Slot: slot, Author: author, Transfers: transfers}
 	proposal.Signature = s.CheckerKeys.Sign(s.Chain.BuildListMessage(&proposal), []uint32{author})
 	return &wire.ListProposal{Proposal: proposal}
 }

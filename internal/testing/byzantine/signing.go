@@ -78,7 +78,7 @@ func (s *blindSigner) receiveMessage(sender wire.Peer, message wire.Message) boo
 			}
 		}
 	default:
-		s.SignList(message)
+		s.SignList(sender, message)
 	}
 	return false
 }

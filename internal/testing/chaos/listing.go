@@ -65,5 +65,5 @@ func (r *Run) expectListedResult(ctx context.Context, name string, peer wire.Pee
 }
 
 func (r *Run) expectResultByDeadline(name string, receipt *client.Receipt, list *protocol.InclusionList) {
-	r.ExpectAtMost(name+".blocks_from_anchor_to_receipt", float64(receipt.Certificate.Header.Number)-float64(list.Proposal.Anchor), protocol.ListDeadlineOffset)
+	r.ExpectAtMost(name+".blocks_from_anchor_to_receipt", float64(receipt.Certificate.Header.Number)-float64(list.Anchor), protocol.ListDeadlineOffset)
 }

@@ -93,7 +93,7 @@ func (r *Run) payWhileListsAreIgnored(ctx context.Context, wallets []*wallet) er
 	resumed, earliestDeadline := blocks[index], uint64(math.MaxUint64)
 	for _, trace := range traces {
 		if trace.firstList != nil {
-			earliestDeadline = min(earliestDeadline, trace.firstList.Proposal.Deadline())
+			earliestDeadline = min(earliestDeadline, trace.firstList.Deadline())
 		}
 	}
 	halt := resumed.Time.Sub(time.UnixMilli(int64(resumed.Header.TimestampMS)))

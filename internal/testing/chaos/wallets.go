@@ -168,7 +168,7 @@ func (r *Run) expectListedPayments(prefix string, traces ...paymentTrace) (listD
 		if trace.State == client.StateFinal && trace.firstList != nil {
 			executedCount++
 			listDelay, receiptDelay = max(listDelay, trace.listTime.Sub(trace.startTime)), max(receiptDelay, trace.endTime.Sub(trace.startTime))
-			blockCount = max(blockCount, max(trace.Receipt.Certificate.Header.Number, trace.firstList.Proposal.Anchor)-trace.firstList.Proposal.Anchor)
+			blockCount = max(blockCount, max(trace.Receipt.Certificate.Header.Number, trace.firstList.Anchor)-trace.firstList.Anchor)
 		}
 	}
 	r.ExpectCount(prefix+".listed_and_executed_count", executedCount, len(traces))

@@ -118,17 +118,17 @@ func (o *offer) newMessage(set protocol.ListSet) *wire.SealedBlock {
 	return &wire.SealedBlock{Sealed: *o.sealed, ListSet: set, Named: o.parent, Void: o.void}
 }
 
-// chooseListSet returns the certified lists that votes on o should cover. A censor omits some, or names a wrong anchor.
+// chooseListSet returns the certified lists that votes on o should cover. A censor omits some, or names one outside its window.
 func (a *adversary) chooseListSet(o *offer) protocol.ListSet {
 	isCensoring := a.scheduler.Elapsed() < o.complyTime && a.isAttacking()
 	var hashes []protocol.Hash
 	for _, l := range a.observer.certifiedLists {
-		isDue := l.proposal.Anchor+protocol.ListVoteOffset == o.getHeader().Number
+		isDue := a.chain.IsListAllowed(l.proposal.Slot, o.getHeader().Number)
 		if isDue && (!isCensoring || a.drawChance(0.2)) || isCensoring && a.drawChance(0.02) && len(hashes) == 0 {
 			hashes = append(hashes, l.hash)
 		}
 	}
-	return protocol.NewListSet(hashes[:min(len(hashes), int(a.chain.ListAuthorCount))]...)
+	return protocol.NewListSet(hashes[:min(len(hashes), a.chain.GetListSetLimit())]...)
 }
 
 // sendBuckets sends whole buckets, each as the only shard of a 1-of-1 code.

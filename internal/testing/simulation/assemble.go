@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -123,7 +124,7 @@ func (o *observer) acceptCertificate(b *block, certificate *protocol.Certificate
 	o.count(counterFinalBlock)
 	o.finalBlocks = append(o.finalBlocks, b)
 	for _, l := range o.certifiedLists {
-		if l.proposal.Deadline() == o.getFinalNumber() {
+		if l.isBinding && l.anchor+protocol.ListDeadlineOffset == o.getFinalNumber() {
 			o.checkInclusion(l)
 		}
 	}
@@ -155,9 +156,9 @@ func (o *observer) observeVoidVote(host *node, b *block) {
 	}
 }
 
-// observeListSignature follows an acknowledgement or a confirmation. An author acknowledges its own proposal before
+// observeAcknowledgement follows an acknowledgement. An author acknowledges its own proposal before
 // it sends it, so the proposal may still be unknown.
-func (o *observer) observeListSignature(hash protocol.Hash) {
+func (o *observer) observeAcknowledgement(hash protocol.Hash) {
 	l := o.lists[hash]
 	if l == nil {
 		return
@@ -176,15 +177,25 @@ func (o *observer) observeListSignature(hash protocol.Hash) {
 			o.dishonestHosts.handleCertifiedList(l)
 		}
 	}
-	if !l.isBinding && o.assembleQuorumSignature(o.chain.BuildConfirmationMessage(hash)) != nil {
-		o.writeTrace("inclusion list: anchor %d, hash %.6s", l.proposal.Anchor, hash)
+}
+
+// observeConfirmation takes the signed fields of a confirmation, which lack the anchor in version 1.
+func (o *observer) observeConfirmation(host *node, fields []byte) {
+	l := o.lists[protocol.Hash(fields)]
+	anchor := l.proposal.Slot
+	if encoded := fields[len(l.hash):]; len(encoded) > 0 {
+		anchor = binary.BigEndian.Uint64(encoded)
+	}
+	l.confirmers |= 1 << host.peer
+	if (!l.isBinding || anchor < l.anchor) && o.assembleQuorumSignature(o.chain.BuildConfirmationMessage(l.hash, anchor)) != nil {
+		o.writeTrace("inclusion list: slot %d, anchor %d, hash %.6s", l.proposal.Slot, anchor, l.hash)
 		o.count(counterInclusionList)
-		l.isBinding = true
+		l.isBinding, l.anchor = true, anchor
 		o.checkInclusion(l)
 	}
 }
 
-// hasSameSlot reports whether the two proposals have one author and anchor.
+// hasSameSlot reports whether the two proposals have one author and slot.
 func (l *list) hasSameSlot(other *list) bool {
-	return l.proposal.Anchor == other.proposal.Anchor && l.proposal.Author == other.proposal.Author
+	return l.proposal.Slot == other.proposal.Slot && l.proposal.Author == other.proposal.Author
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -14,8 +13,8 @@ import (
 type dishonestHosts struct {
 	*simulation
 	signers []*byzantine.Signer
-	// nextAnchor is the lowest anchor for which dishonest authors have not proposed.
-	nextAnchor uint64
+	// nextSlot is the lowest slot for which dishonest authors have not proposed.
+	nextSlot uint64
 }
 
 func startDishonestHosts(s *simulation) *dishonestHosts {
@@ -69,13 +68,13 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 		answer := &wire.RecoveryAnswer{Nonce: m.Nonce}
 		if d.WithholdsAfterHealing && d.drawChance(0.3) {
 			answer.SignedHeight, answer.DecidedHeight = choose[uint64](d.random, 0, 1000), choose[uint64](d.random, 0, 1000)
-			answer.Confirmed = []wire.ListReference{{Anchor: d.observer.getFinalNumber()}}
+			answer.Confirmed = []wire.ListReference{{Slot: d.observer.getFinalNumber()}}
 		}
 		signer.Network.Send(answer, sender)
 	case *wire.SealQuery:
 		signer.Network.Send(&wire.SealAnswer{Nonce: m.Nonce}, sender)
 	default:
-		signer.SignList(message)
+		signer.SignList(sender, message)
 	}
 }
 
@@ -93,28 +92,29 @@ func (d *dishonestHosts) sendVote(signer *byzantine.Signer, producer wire.Peer, 
 	}
 }
 
-// proposeLists makes each dishonest author of the latest anchor send two proposals: to different hosts, or the second
+// proposeLists makes each dishonest author of the latest slot send two proposals: to different hosts, or the second
 // one later, when the first may be confirmed.
 func (d *dishonestHosts) proposeLists() {
-	anchor := d.observer.getFinalNumber()
-	if d.isHealed || anchor < d.nextAnchor {
+	slot := d.observer.getFinalNumber()
+	if d.isHealed || slot < d.nextSlot {
 		return
 	}
-	d.nextAnchor = anchor + 1
-	for _, author := range d.chain.SampleAuthors(anchor) {
-		index := slices.IndexFunc(d.signers, func(signer *byzantine.Signer) bool { return signer.Self == byzantine.GetCheckerPeer(d.chain, author) })
-		if index < 0 || d.drawChance(0.5) {
+	d.nextSlot = slot + 1
+	for _, author := range d.chain.SampleAuthors(slot) {
+		signer := d.findSigner(author)
+		if signer == nil || d.drawChance(0.5) {
 			continue
 		}
 		for _, delay := range []time.Duration{0, d.scheduler.DrawDuration(0, choose(d.random, 0, 2*d.chain.BlockInterval()))} {
-			proposal := d.signers[index].NewListProposal(anchor, author, d.workload.drawTransfer())
+			proposal := signer.NewListProposal(slot, author, d.workload.drawTransfer())
 			receivers := filterPeers(wire.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.6, 1)))
-			d.scheduler.After(delay, func() { d.signers[index].Network.Send(proposal, receivers...) })
+			d.scheduler.After(delay, func() { signer.Network.Send(proposal, receivers...) })
 		}
 	}
 }
 
 // handleCertifiedList shows a certified list to some hosts only, or late, to split the confirmations at the cutoff.
+// A dishonest author also requests confirmations at any time, for anchors that have passed or are not final.
 func (d *dishonestHosts) handleCertifiedList(l *list) {
 	if len(d.signers) == 0 || !d.observer.dishonestCheckers.Has(l.proposal.Author) && d.drawChance(0.7) {
 		return
@@ -125,4 +125,24 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 			d.signers[0].Network.Send(&wire.CertifiedList{List: *l.certified}, receivers...)
 		})
 	}
+	author := d.findSigner(l.proposal.Author)
+	for count := 0; author != nil && count < 4; count++ {
+		d.scheduler.After(d.chain.GetDueDelay()+d.scheduler.DrawDuration(0, choose[time.Duration](d.random, 1, 5)*d.chain.BlockInterval()), func() {
+			anchor := max(d.observer.getFinalNumber()+choose[uint64](d.random, 0, 1, 2, 3, 4, 10), l.proposal.Slot+4) - 4
+			if d.chain.CheckAnchor(l.proposal.Slot, anchor) != nil {
+				anchor = l.proposal.Slot
+			}
+			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: anchor}, wire.ListHosts(d.chain)...)
+		})
+	}
+}
+
+// findSigner returns the dishonest host that runs checker, or nil.
+func (d *dishonestHosts) findSigner(checker uint32) *byzantine.Signer {
+	for _, signer := range d.signers {
+		if signer.Self == byzantine.GetCheckerPeer(d.chain, checker) {
+			return signer
+		}
+	}
+	return nil
 }

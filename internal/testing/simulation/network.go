@@ -127,9 +127,9 @@ func describeMessage(message wire.Message) string {
 	case *wire.Final:
 		fields = fmt.Sprintf("number=%d lists=%.6s", m.Certificate.Header.Number, m.Certificate.ListSet)
 	case *wire.ListProposal:
-		fields = fmt.Sprintf("anchor=%d author=%d hash=%.6s", m.Proposal.Anchor, m.Proposal.Author, m.Proposal.Hash())
+		fields = fmt.Sprintf("slot=%d author=%d hash=%.6s", m.Proposal.Slot, m.Proposal.Author, m.Proposal.Hash())
 	case *wire.CertifiedList:
-		fields = fmt.Sprintf("anchor=%d author=%d hash=%.6s", m.List.Proposal.Anchor, m.List.Proposal.Author, m.List.Proposal.Hash())
+		fields = fmt.Sprintf("slot=%d author=%d hash=%.6s", m.List.Proposal.Slot, m.List.Proposal.Author, m.List.Proposal.Hash())
 	case *wire.RecoveryAnswer:
 		fields = fmt.Sprintf("recovering=%t signed=%d decided=%d headers=%d lists=%d", m.IsRecovering, m.SignedHeight, m.DecidedHeight, len(m.Headers), len(m.Confirmed))
 	case *wire.ProposalBody:

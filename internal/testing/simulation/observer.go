@@ -81,6 +81,8 @@ type list struct {
 	// certified is nil until a pool quorum acknowledged the proposal. isBinding reports a pool quorum of confirmations.
 	certified                 *protocol.CertifiedList
 	isAcknowledged, isBinding bool
+	// anchor is the lowest one with that quorum. confirmers has a bit for each peer that confirmed any anchor.
+	anchor, confirmers uint64
 }
 
 func newObserver(s *simulation) *observer {
@@ -197,8 +199,10 @@ func (k observedKeys) Sign(message []byte, checkers []uint32) protocol.Signature
 		o.observeVote(k.node, o.blocks[protocol.Hash(fields)], protocol.Hash(fields[64:]), binary.BigEndian.Uint32(fields[96:]), checkers)
 	case "void":
 		o.observeVoidVote(k.node, o.blocks[protocol.Hash(fields[8:])])
-	case "acknowledge", "confirm":
-		o.observeListSignature(protocol.Hash(fields))
+	case "acknowledge":
+		o.observeAcknowledgement(protocol.Hash(fields))
+	case "confirm":
+		o.observeConfirmation(k.node, fields)
 	}
 	return encodeScalar(o.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: checkers}))
 }

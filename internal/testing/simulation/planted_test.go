@@ -50,17 +50,7 @@ var plantedBugs = []plantedBug{
 	}}},
 	{"list_released_when_author_equivocates", []Promise{PromiseInclusion}, []patch{{
 		"internal/checker/inclusion/member.go", "\tm.OnProposal(proposal)\n",
-		"m.OnProposal(proposal)\nif len(state.hashes) > 0 { m.Signer.ReleaseList(state.hashes[0]) }\n",
-	}, {
-		"internal/checker/signer/lists.go", "// CheckAnchor returns",
-		`func (s *Signer) ReleaseList(hash protocol.Hash) {
-			var kept []confirmedList
-			for _, entry := range s.record.Confirmed {
-				if entry.Hash != hash { kept = append(kept, entry) }
-			}
-			s.record.Confirmed = kept
-		}
-		// CheckAnchor returns`,
+		"m.OnProposal(proposal)\nif len(state.hashes) > 0 { m.Signer.ReleaseLists(state.hashes[:1]) }\n",
 	}}},
 	{"first_list_set_is_binding", []Promise{PromiseProgress}, []patch{{
 		"internal/checker/voting/votes.go", "\t\topened = &ballot{set: set,",

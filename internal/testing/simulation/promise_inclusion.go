@@ -8,17 +8,17 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// checkInclusion: the final block with a binding list's deadline holds each of its transfers.
-// It runs when the list becomes binding and when that block becomes final, in either order.
+// checkInclusion: each transfer of a binding list is in a final block from its slot plus 4 to its anchor plus 4.
+// It runs when the list becomes binding and when the last becomes final, in either order.
 func (o *observer) checkInclusion(l *list) {
-	anchor, deadline := l.proposal.Anchor, l.proposal.Anchor+4
+	anchor, deadline := l.anchor, l.anchor+4
 	if !l.isBinding || deadline > o.getFinalNumber() {
 		return
 	}
 	final := o.finalBlocks[deadline]
 	for _, transfer := range l.proposal.Transfers {
 		switch id := transfer.ComputeID(o.chain.ID); {
-		case len(o.listResults(final, id)) > 0:
+		case slices.ContainsFunc(o.finalBlocks[l.proposal.Slot+4:deadline+1], func(b *block) bool { return len(o.listResults(b, id)) > 0 }):
 		case o.isForgottenBeyondAssumption(l):
 			o.count(counterForgottenList)
 		default:
@@ -29,7 +29,7 @@ func (o *observer) checkInclusion(l *list) {
 	o.countIf(final.getHeader().Height-o.finalBlocks[anchor].getHeader().Height > deadline-anchor, counterListWithVoid)
 	o.countIf(slices.ContainsFunc(o.finalBlocks[anchor+1:deadline+1], func(b *block) bool { return b.isFromLaterRound }), counterListWithLaterRound)
 	o.countIf(slices.ContainsFunc(o.certifiedLists, func(other *list) bool {
-		return other.isBinding && other.proposal.Anchor > anchor && other.proposal.Anchor < deadline
+		return other.isBinding && other.anchor > anchor && other.anchor < deadline
 	}), counterOverlappingAnchors)
 }
 
@@ -52,9 +52,8 @@ func (o *observer) recordForgottenLists(n *node, restored disk) {
 	if err != nil {
 		return // A host without a record recovers without trusting one, so no omission is excused.
 	}
-	first, _ := o.chain.CheckerRange(n.peer.HostIndex(o.chain))
 	for _, l := range o.certifiedLists {
-		if o.getSigners(o.chain.BuildConfirmationMessage(l.hash)).Has(first) && !bytes.Contains(exported, []byte(`"hash": "`+l.hash.String())) {
+		if l.confirmers&(1<<n.peer) != 0 && !bytes.Contains(exported, []byte(`"hash": "`+l.hash.String())) {
 			n.forgottenLists = append(n.forgottenLists, l.hash)
 		}
 	}
@@ -72,9 +71,9 @@ func (o *observer) listResults(b *block, id protocol.Hash) (results []protocol.R
 	return results
 }
 
-// checkSingleList: an author has one certified list per anchor, which is what bounds a list set.
+// checkSingleList: an author has one certified list per slot, which is what bounds a list set.
 func (o *observer) checkSingleList(l *list) {
 	if index := slices.IndexFunc(o.certifiedLists, l.hasSameSlot); index >= 0 {
-		o.reportViolation(PromiseInclusion, "lists %s and %s of author %d are both certified for anchor %d", o.certifiedLists[index].hash, l.hash, l.proposal.Author, l.proposal.Anchor)
+		o.reportViolation(PromiseInclusion, "lists %s and %s of author %d are both certified for slot %d", o.certifiedLists[index].hash, l.hash, l.proposal.Author, l.proposal.Slot)
 	}
 }

@@ -121,7 +121,7 @@ func (n *Network) appendBlock(transfers []protocol.Transfer) *testchain.Block {
 	number := parent.Header.Number + 1
 	var due []protocol.ListProposal
 	for _, list := range n.lists {
-		if list.Proposal.Deadline() == number {
+		if list.Deadline() == number {
 			due = append(due, list.Proposal)
 		}
 	}

@@ -86,7 +86,7 @@ func (s checkerService) SubmitForInclusion(transfer *protocol.Transfer, _ *servi
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	id, anchor := transfer.ComputeID(n.Chain.ID), n.node.GetLatestBlock().Header.Number
-	if list := n.lists[id]; list == nil || list.Proposal.Deadline() <= anchor && n.findResult(id).Status == api.StatusSkipped {
+	if list := n.lists[id]; list == nil || list.Deadline() <= anchor && n.findResult(id).Status == api.StatusSkipped {
 		n.lists[id] = n.ConfirmList(n.ProposeList(anchor, 0, *transfer))
 	}
 	return id, nil

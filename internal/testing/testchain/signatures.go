@@ -81,9 +81,9 @@ func (n *Network) Void(header *protocol.Header) *protocol.VoidCertificate {
 	return void
 }
 
-// ProposeList returns the signed proposal of the anchor's author with the index authorIndex in SampleAuthors.
-func (n *Network) ProposeList(anchor uint64, authorIndex int, transfers ...protocol.Transfer) protocol.ListProposal {
-	proposal := protocol.ListProposal{Anchor: anchor, Author: n.Chain.SampleAuthors(anchor)[authorIndex], Transfers: transfers}
+// ProposeList returns the signed proposal of the slot's author with the index authorIndex in SampleAuthors.
+func (n *Network) ProposeList(slot uint64, authorIndex int, transfers ...protocol.Transfer) protocol.ListProposal {
+	proposal := protocol.ListProposal{Slot: slot, Author: n.Chain.SampleAuthors(slot)[authorIndex], Transfers: transfers}
 	proposal.Signature = n.PoolKeys.Sign(n.Chain.BuildListMessage(&proposal), []uint32{proposal.Author})
 	return proposal
 }
@@ -93,7 +93,12 @@ func (n *Network) CertifyList(proposal protocol.ListProposal) *protocol.Certifie
 	return &protocol.CertifiedList{Proposal: proposal, Quorum: n.SignQuorum(n.Chain.BuildAcknowledgementMessage(proposal.Hash()), n.ListCheckers())}
 }
 
-// ConfirmList returns proposal confirmed by every checker.
+// ConfirmList returns proposal confirmed by every checker, with its slot as the anchor.
 func (n *Network) ConfirmList(proposal protocol.ListProposal) *protocol.InclusionList {
-	return &protocol.InclusionList{Proposal: proposal, Quorum: n.SignQuorum(n.Chain.BuildConfirmationMessage(proposal.Hash()), n.ListCheckers())}
+	return n.ConfirmListAt(proposal, proposal.Slot)
+}
+
+// ConfirmListAt returns proposal confirmed by every checker for anchor.
+func (n *Network) ConfirmListAt(proposal protocol.ListProposal, anchor uint64) *protocol.InclusionList {
+	return &protocol.InclusionList{Proposal: proposal, Anchor: anchor, Quorum: n.SignQuorum(n.Chain.BuildConfirmationMessage(proposal.Hash(), anchor), n.ListCheckers())}
 }

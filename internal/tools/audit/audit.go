@@ -54,7 +54,7 @@ type auditor struct {
 	occurrences map[protocol.Hash]*occurrence
 	ledger      *ledger
 	// lists holds the proposals of verified inclusion lists, by hash.
-	lists map[protocol.Hash]*protocol.ListProposal
+	lists map[protocol.Hash]*protocol.InclusionList
 }
 
 // Run audits the chain up to the latest final block. The network may keep running. Violations are in the report,

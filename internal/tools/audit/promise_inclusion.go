@@ -11,7 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// collectLists sets lists to one verified inclusion list for each proposal that a history or a sampled node has.
+// collectLists sets lists to the verified inclusion list with the lowest anchor for each proposal that a history or a sampled node has.
 func (a *auditor) collectLists(ctx context.Context) error {
 	var verified verifiedSet[protocol.InclusionList, *protocol.InclusionList]
 	parallel.Run(maxRequestCount, len(a.history.lists), func(index int) {
@@ -31,9 +31,11 @@ func (a *auditor) collectLists(ctx context.Context) error {
 	if completeCount == 0 {
 		return fmt.Errorf("%w: no node lists its inclusion lists", ErrUnavailable)
 	}
-	a.lists = map[protocol.Hash]*protocol.ListProposal{}
+	a.lists = map[protocol.Hash]*protocol.InclusionList{}
 	for _, list := range verified.values {
-		a.lists[list.Proposal.Hash()] = &list.Proposal
+		if hash := list.Proposal.Hash(); a.lists[hash] == nil || list.Anchor < a.lists[hash].Anchor {
+			a.lists[hash] = list
+		}
 		for _, id := range protocol.ComputeTransferIDs(a.Chain.ID, list.Proposal.Transfers) {
 			a.trackTransfer(id)
 		}
@@ -42,7 +44,7 @@ func (a *auditor) collectLists(ctx context.Context) error {
 	return nil
 }
 
-// checkListedTransfers checks that a listed transfer has its last result by the deadline, or is skipped in the deadline's block.
+// checkListedTransfers checks that a listed transfer has its last result by the deadline, or is skipped in a block that can resolve the list.
 func (a *auditor) checkListedTransfers() {
 	for _, list := range a.lists {
 		deadline := list.Deadline()
@@ -50,9 +52,10 @@ func (a *auditor) checkListedTransfers() {
 			a.report.PendingListCount++
 			continue
 		}
-		for _, id := range protocol.ComputeTransferIDs(a.Chain.ID, list.Transfers) {
+		for _, id := range protocol.ComputeTransferIDs(a.Chain.ID, list.Proposal.Transfers) {
 			found := a.occurrences[id]
-			a.report.check(PromiseInclusion, found.result != 0 && found.number <= deadline || slices.Contains(found.skippedNumbers, deadline),
+			isSkipped := slices.ContainsFunc(found.skippedNumbers, func(number uint64) bool { return list.Proposal.GetFirstNumber() <= number && number <= deadline })
+			a.report.check(PromiseInclusion, found.result != 0 && found.number <= deadline || isSkipped,
 				"transfer %s was listed at anchor %d, but number %d is final without it", id, list.Anchor, deadline)
 		}
 	}

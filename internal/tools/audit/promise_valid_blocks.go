@@ -24,7 +24,7 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 	header, number := &block.Header, block.Header.Number
 	a.report.check(PromiseValidBlocks, block.statelessErr == nil, "number %d: %v", number, block.statelessErr)
 	// The API serves no unconfirmed list, so the listed prefix is known only by its largest length.
-	maxListedCount := int(a.Chain.ListAuthorCount * a.Chain.MaxListTransactions)
+	maxListedCount := a.Chain.GetListSetLimit() * a.Chain.GetListLengthLimit()
 	if header.ResolvedListsHash == protocol.ListSet(nil).Hash() {
 		maxListedCount = 0
 	}

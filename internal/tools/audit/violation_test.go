@@ -162,7 +162,8 @@ func TestLyingServerIsAViolation(t *testing.T) {
 		}, []string{PromiseServedData}},
 		{"unconfirmed list", func(f *fixture) {
 			f.extend()
-			f.nodes[firstHost].AddInclusionList((*protocol.InclusionList)(network.CertifyList(network.ProposeList(0, 0, payment))))
+			certified := network.CertifyList(network.ProposeList(0, 0, payment))
+			f.nodes[firstHost].AddInclusionList(&protocol.InclusionList{Proposal: certified.Proposal, Quorum: certified.Quorum})
 		}, []string{PromiseServedData}},
 		{"altered transfer", func(f *fixture) { serveBlockCopy(f, func(transfer *protocol.Transfer) { transfer.Amount++ }) }, []string{PromiseServedData}},
 		{"altered signature", func(f *fixture) { serveBlockCopy(f, func(transfer *protocol.Transfer) { transfer.Signature[0]++ }) }, []string{PromiseServedData}},

@@ -71,10 +71,12 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 	fmt.Fprintf(writer, "Nodes         %d producers, %d hosts with %d checkers, at most %d on one host\n", s.ProducerCount, s.HostCount, s.Parameters.CheckerCount, s.LargestHostCheckerCount)
 	fmt.Fprintf(writer, "Timestamp     %s\n", time.UnixMilli(int64(s.TimestampMS)).UTC().Format(time.RFC3339))
 	fmt.Fprintf(writer, "Blocks        every %s; buckets: %d, draws: %d\n", s.Parameters.BlockInterval(), s.Parameters.BucketCount, s.Parameters.MaxDraws)
+	fmt.Fprintf(writer, "Protocol      version %d, pipeline depth %d\n", s.Parameters.GetVersion(), s.Parameters.GetDepth())
 	// Operators approve the genesis from this text, so it has every parameter.
 	fmt.Fprintf(writer, "Limits        %d transactions a block, %d bytes a bucket, clock drift %s; min_fee %d\n",
 		s.Parameters.MaxBlockTransactions, s.Parameters.MaxPayloadSize, s.Parameters.MaxClockDrift(), s.Parameters.MinFee)
-	fmt.Fprintf(writer, "Lists         %d authors, %d transactions each\n", s.Parameters.ListAuthorCount, s.Parameters.MaxListTransactions)
+	fmt.Fprintf(writer, "Lists         %d authors, %d transactions each (max_list_transactions %d)\n",
+		s.Parameters.ListAuthorCount, s.Parameters.GetListLengthLimit(), s.Parameters.MaxListTransactions)
 	fmt.Fprintf(writer, "Accounts      %d, total supply %d\n", s.AccountCount, s.TotalSupply)
 	fmt.Fprintf(writer, "Capture time  %s, with %.0f%% dishonest stake\n", formatYears(s.YearsToCapture), 100*s.DishonestFraction)
 	if s.Predecessor != (protocol.Predecessor{}) {

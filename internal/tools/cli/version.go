@@ -19,7 +19,7 @@ func newVersionCommand() *cobra.Command {
 			Version         string `json:"version"`
 			ProtocolVersion int    `json:"protocol_version"`
 			GoVersion       string `json:"go_version"`
-		}{ProtocolVersion: protocol.Version, GoVersion: runtime.Version()}
+		}{ProtocolVersion: protocol.MaxRulesVersion, GoVersion: runtime.Version()}
 		if build, ok := debug.ReadBuildInfo(); ok {
 			result.Version = build.Main.Version
 		}

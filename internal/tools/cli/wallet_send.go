@@ -180,7 +180,7 @@ func (j *sendJob) completeRequest(output *Output, sender *client.Sender) client.
 func reportUpdate(output *Output, payment *client.Payment) {
 	switch {
 	case payment.State == client.StateListed:
-		output.PrintProgress("Payment %q is on a verified inclusion list: it lands by block %d, or finality halts.", payment.IdempotencyKey, payment.List.Proposal.Deadline())
+		output.PrintProgress("Payment %q is on a verified inclusion list: it lands by block %d, or finality halts.", payment.IdempotencyKey, payment.List.Deadline())
 	case payment.State == client.StateHalted:
 		output.PrintProgress("Payment %q waits: no new block is final.", payment.IdempotencyKey)
 	case payment.State == client.StatePending && payment.SkippedReceipt != nil:

@@ -14,12 +14,13 @@ import (
 func AddParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
 	flags.Uint32Var(&parameters.BucketCount, "buckets", parameters.BucketCount, "buckets per block, each with its own committee")
 	flags.Var((*millisecondsFlag)(&parameters.BlockIntervalMS), "block-interval", "time between blocks")
+	flags.Uint32Var(&parameters.PipelineDepth, "pipeline-depth", parameters.PipelineDepth, "blocks in flight, 1 or 2; 0 creates a chain of protocol version 1")
 	flags.Uint32Var(&parameters.MaxDraws, "max-draws", parameters.MaxDraws, "committee draws per block; 1 turns backup committees off")
 	flags.Uint32Var(&parameters.MaxBlockTransactions, "max-block-transactions", parameters.MaxBlockTransactions, "transactions per block, besides listed ones")
 	flags.Uint32Var(&parameters.MaxPayloadSize, "max-payload-size", parameters.MaxPayloadSize, "bytes per bucket payload")
 	flags.Var((*millisecondsFlag)(&parameters.MaxClockDriftMS), "max-clock-drift", "how far a block's timestamp may be ahead of a host's clock")
-	flags.Uint32Var(&parameters.ListAuthorCount, "list-authors", parameters.ListAuthorCount, "inclusion list authors per anchor")
-	flags.Uint32Var(&parameters.MaxListTransactions, "max-list-transactions", parameters.MaxListTransactions, "transactions per inclusion list")
+	flags.Uint32Var(&parameters.ListAuthorCount, "list-authors", parameters.ListAuthorCount, "inclusion list authors that may propose at a time")
+	flags.Uint32Var(&parameters.MaxListTransactions, "max-list-transactions", parameters.MaxListTransactions, "most transactions per inclusion list")
 	flags.Uint64Var(&parameters.MinFee, "min-fee", parameters.MinFee, "lowest fee of a transfer")
 }
 

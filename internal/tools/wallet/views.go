@@ -33,7 +33,7 @@ type ListView struct {
 func NewPaymentView(lightClient *client.Client, payment *client.Payment) (view *PaymentView, err error) {
 	view = &PaymentView{IdempotencyKey: payment.IdempotencyKey, ID: payment.ID, State: payment.State, Expiry: payment.Transfer.Expiry}
 	if list := payment.List; list != nil {
-		view.InclusionList = &ListView{Anchor: list.Proposal.Anchor, Deadline: list.Proposal.Deadline(), List: protocol.Encode(list)}
+		view.InclusionList = &ListView{Anchor: list.Anchor, Deadline: list.Deadline(), List: protocol.Encode(list)}
 	}
 	if payment.Receipt == nil {
 		return view, nil

@@ -1,0 +1,127 @@
+package inclusion
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// demandInterval is the time after the host's last wire.ListDemand or any certified list until it sends another.
+	demandInterval = 2 * time.Second
+	// cachedSlotCount exceeds the count of slots for which a host accepts forwards.
+	cachedSlotCount = 4 * protocol.MaxListAuthorCount
+)
+
+// proposalKey names one author's proposal for one slot.
+type proposalKey struct {
+	slot   uint64
+	author uint32
+}
+
+// shared is the state that all roles use.
+type shared struct {
+	Options
+	finalNumber uint64
+	store       *liststore.Store
+	hold        *hold
+	funds       *fundsVerifier
+	authorCache *lru.Cache[uint64, []uint32]
+	// listed maps a transaction ID to its inclusion list with the highest deadline, until that has passed.
+	listed         map[protocol.Hash]*protocol.InclusionList
+	nextDemandTime time.Duration
+	// deliver handles a message as if sender had just sent it.
+	deliver func(sender wire.Peer, message wire.Message) bool
+}
+
+func newShared(options Options) *shared {
+	finalNumber := options.Finality.GetHead().Header.Number
+	return &shared{
+		Options: options, finalNumber: finalNumber, funds: newFundsVerifier(options.Chain, options.Finality),
+		hold:        &hold{Environment: options.Environment, isAlwaysEnabled: options.AlwaysHold, startNumber: finalNumber},
+		authorCache: verification.NewCache[uint64, []uint32](cachedSlotCount), listed: map[protocol.Hash]*protocol.InclusionList{},
+	}
+}
+
+func (s *shared) setFinalNumber(number uint64) {
+	s.finalNumber = number
+	s.hold.recordFinal(number)
+	maps.DeleteFunc(s.listed, func(_ protocol.Hash, list *protocol.InclusionList) bool { return list.Deadline() < number })
+}
+
+func (s *shared) markListed(list *protocol.InclusionList, ids []protocol.Hash) {
+	for _, id := range ids {
+		if earlier := s.listed[id]; earlier == nil || earlier.Anchor < list.Anchor {
+			s.listed[id] = list
+		}
+	}
+}
+
+// getFirstOpenSlot returns the lowest slot whose authors may still propose.
+func (s *shared) getFirstOpenSlot() uint64 {
+	return s.finalNumber - min(s.finalNumber, s.Chain.GetOpenSlotCount()-1)
+}
+
+// isPastCutoff reports whether a pool quorum has voted beyond the window of slot, so that it acknowledges no more proposals.
+func (s *shared) isPastCutoff(slot uint64) bool {
+	return slot < s.finalNumber && s.finalNumber-slot > s.Chain.GetListWindow()
+}
+
+func (s *shared) getAuthors(slot uint64) []uint32 {
+	authors, exists := s.authorCache.Get(slot)
+	if !exists {
+		authors = s.Chain.SampleAuthors(slot)
+		s.authorCache.Add(slot, authors)
+	}
+	return authors
+}
+
+func (s *shared) getAuthorPeer(author uint32) wire.Peer {
+	return wire.GetHostPeer(s.Chain, s.Chain.FindHost(author))
+}
+
+// send is Network.Send, and also delivers to this host if it is among peers.
+func (s *shared) send(message wire.Message, peers ...wire.Peer) {
+	s.Network.Send(message, peers...)
+	if slices.Contains(peers, s.Self) {
+		s.Loop.Post(func() { s.deliver(s.Self, message) })
+	}
+}
+
+// reply sends message within the budget of peer, whose own message has prompted it.
+func (s *shared) reply(message wire.Message, peer wire.Peer) {
+	if s.Replies.Allow(peer) {
+		s.send(message, peer)
+	}
+}
+
+// fetchList asks peer for a certified list that it has named, unless the host has it.
+func (s *shared) fetchList(peer wire.Peer, hash protocol.Hash) {
+	if s.store.GetCertifiedList(hash) == nil {
+		s.reply(&wire.ListRequest{Hashes: protocol.ListSet{hash}}, peer)
+	}
+}
+
+// fetchCertificate asks peer for its latest certificate, unless the host knows number to be final.
+func (s *shared) fetchCertificate(peer wire.Peer, number uint64) {
+	if number > s.finalNumber {
+		s.reply(&wire.FinalRequest{}, peer)
+	}
+}
+
+// announceDemand enables the hold on every host.
+func (s *shared) announceDemand() {
+	if s.Loop.Elapsed() >= s.nextDemandTime {
+		s.postponeDemand()
+		s.send(&wire.ListDemand{}, s.Hosts...)
+	}
+}
+
+func (s *shared) postponeDemand() { s.nextDemandTime = s.Loop.Elapsed() + demandInterval }
