@@ -28,7 +28,7 @@ func forEachFlippedByte(original []byte, visit func(offset int, data []byte)) {
 }
 
 func TestFlippingAnyByteFailsVerification(t *testing.T) {
-	file, chain := readVectorFile(t)
+	file, chain := readVectorFile(t, vectorChains[0].path)
 	names := []string{"from test account 0", "with backups", "with lists", "executed with a memo", "after a bucket", "confirmed", "double vote", "minted money"}
 	for _, name := range names {
 		test := file.Cases[slices.IndexFunc(file.Cases, func(test vector) bool { return test.Name == name && test.IsValid })]
@@ -52,7 +52,7 @@ func TestTruncatedEncodingsAreMalformed(t *testing.T) {
 
 // FuzzDecode checks that every accepted encoding is canonical and that verifying it never panics.
 func FuzzDecode(f *testing.F) {
-	file, chain := readVectorFile(f)
+	file, chain := readVectorFile(f, vectorChains[0].path)
 	for _, test := range file.Cases {
 		f.Add(test.Data)
 	}

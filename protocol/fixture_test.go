@@ -11,7 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// fixture is a small chain of four blocks. The third one's certificate has two lists, which the fourth resolves.
+// fixture is a small chain of four blocks. The fourth resolves two lists.
 type fixture struct {
 	*testchain.Network
 	blocks []*testchain.Block
@@ -20,8 +20,11 @@ type fixture struct {
 	transfers []protocol.Transfer
 }
 
-var getFixture = sync.OnceValue(func() *fixture {
+var getFixture = sync.OnceValue(func() *fixture { return newFixture(0, 1000) })
+
+func newFixture(pipelineDepth, intervalMS uint32) *fixture {
 	options := testchain.NewOptions()
+	options.PipelineDepth, options.BlockIntervalMS = pipelineDepth, intervalMS
 	options.CheckerCount, options.BucketCount, options.MinFee, options.MaxBlockTransactions = 61, 5, 1, 16
 	f := &fixture{Network: testchain.New(options)}
 	f.blocks = []*testchain.Block{f.GenesisBlock}
@@ -38,14 +41,14 @@ var getFixture = sync.OnceValue(func() *fixture {
 		f.ProposeList(0, 0, f.NewTransfer(6, 7, 1, 0), f.NewTransfer(0, 5, 10, 0), f.NewTransfer(999, 1, 1, 0)),
 		f.ProposeList(0, 1, f.NewTransfer(6, 7, 1, 1), f.NewTransfer(6, 7, 1, 0)),
 	}
-	f.SetLists(f.blocks[3], f.lists...)
+	f.SetLists(f.blocks[4-f.Chain.GetDepth()], f.lists...)
 	f.transfers = f.Chain.MergeLists(f.lists)
 	for sender := range uint64(6) {
 		f.transfers = append(f.transfers, f.NewTransfer(10+sender, 200+sender%2, 50, 0))
 	}
 	f.blocks = append(f.blocks, f.BuildBlock(f.blocks[3], f.transfers...))
 	return f
-})
+}
 
 // excludeMembers returns every checker of network but the first count members of committee.
 func excludeMembers(network *testchain.Network, committee []uint32, count int) []uint32 {

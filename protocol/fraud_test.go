@@ -74,10 +74,19 @@ func (f *fixture) buildFraudCases() []fraudCase {
 		{"skipped number", protocol.FraudHeader, 0, editHeader(func(h *protocol.Header) { h.Number++ })},
 		{"height of the parent", protocol.FraudHeader, 0, editHeader(func(h *protocol.Header) { h.Height-- })},
 		{"timestamp of the parent", protocol.FraudHeader, 0, editHeader(func(h *protocol.Header) { h.TimestampMS = f.blocks[3].Header.TimestampMS })},
-		{"another parent hash", protocol.FraudHeader, 0, editHeader(func(h *protocol.Header) { h.ParentHash[0] ^= 1 })},
+		f.buildWrongParentCase(),
 		{"another registry", protocol.FraudHeader, 0, editHeader(func(h *protocol.Header) { h.RegistryHash[0] ^= 1 })},
 		{"too many transactions", protocol.FraudHeader, 0, editHeader(func(h *protocol.Header) { h.TransactionCount = 4 + 16 + 1 })},
 	}
+}
+
+// buildWrongParentCase returns a block whose named certificate does not fit its parent.
+func (f *fixture) buildWrongParentCase() fraudCase {
+	if f.Chain.GetDepth() == 1 {
+		edits := testchain.Edits{Header: func(h *protocol.Header) { h.ParentHash[0] ^= 1 }}
+		return fraudCase{"another parent hash", protocol.FraudHeader, 0, f.BuildEditedBlock(f.blocks[3], edits, f.transfers...)}
+	}
+	return fraudCase{"names its parent's certificate", protocol.FraudHeader, 0, f.BuildEditedBlock(f.blocks[3], testchain.Edits{Named: f.blocks[3]})}
 }
 
 func TestEveryBucketOfAnHonestBlockIsValid(t *testing.T) {

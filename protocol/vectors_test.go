@@ -17,9 +17,13 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const vectorsPath = "testdata/vectors.json"
+// vectorChains is indexed by pipeline_depth, where 0 is version 1.
+var vectorChains = []struct {
+	path       string
+	intervalMS uint32
+}{{"testdata/vectors.json", 1000}, {"testdata/vectors_depth_1.json", 30}, {"testdata/vectors_depth_2.json", 100}}
 
-var shouldUpdateVectors = flag.Bool("update", false, "rewrite "+vectorsPath)
+var shouldUpdateVectors = flag.Bool("update", false, "rewrite the vectors in testdata")
 
 // vectorFile is the committed set of examples that every implementation runs. Byte slices are base64.
 type vectorFile struct {
@@ -29,7 +33,7 @@ type vectorFile struct {
 	// Committees holds the committees of the first two draws of Seed, by draw and bucket.
 	Seed       protocol.Hash `json:"seed"`
 	Committees [][][]uint32  `json:"committees"`
-	// Authors are those of anchor 7.
+	// Authors are those of slot 7.
 	Authors []uint32 `json:"authors_of_anchor_7"`
 	Cases   []vector `json:"cases"`
 }
@@ -248,6 +252,7 @@ func (f *fixture) buildAccusationVectors() []vector {
 		newVector("inclusion_list", "confirmed", true, f.ConfirmList(f.lists[0])),
 		newVector("inclusion_list", "only acknowledged", false, &acknowledged),
 		newVector("inclusion_list", "one short of a pool quorum", false, short),
+		newVector("inclusion_list", "confirmed for a later anchor", f.Chain.GetVersion() == 2, f.ConfirmListAt(f.lists[0], 9)),
 		newVector("void_certificate", "every checker", true, f.Void(&invalid.Header)),
 		newVector("void_certificate", "another parent", false, otherVoid),
 		newVector("evidence", "double seal", true, &protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: headers}),
@@ -274,9 +279,55 @@ func (f *fixture) buildAccusationVectors() []vector {
 	return vectors
 }
 
+// buildWindowVectors returns the cases of version 2's lists.
+func (f *fixture) buildWindowVectors() []vector {
+	certifySet := func(name string, isValid bool, size int) vector {
+		set := make(protocol.ListSet, size)
+		for index := range set {
+			set[index][0] = byte(index)
+		}
+		return newVector("certificate", name, isValid, f.Certify(f.blocks[1].Sealed, set, f.ListCheckers()))
+	}
+	moveAnchor := func(name string, anchor uint64) vector {
+		list := f.ConfirmListAt(f.lists[0], 9)
+		list.Anchor = anchor
+		return newVector("inclusion_list", name, false, list)
+	}
+	hash, unanchored := f.lists[0].Hash(), f.ConfirmList(f.lists[0])
+	unanchored.Quorum = f.SignQuorum(protocol.BuildMessage("confirm", f.Chain.ID, hash[:]), f.ListCheckers())
+	return []vector{
+		certifySet("full list set", true, f.Chain.GetListSetLimit()),
+		certifySet("list set above the limit", false, f.Chain.GetListSetLimit()+1),
+		moveAnchor("another anchor", 8),
+		moveAnchor("anchor removed", 0),
+		newVector("inclusion_list", "anchor below the slot", false, f.ConfirmListAt(f.ProposeList(3, 0, f.transfers[0]), 2)),
+		newVector("inclusion_list", "message of version 1", false, unanchored),
+		{Type: "inclusion_list", Name: "slot repeated as the anchor", Data: append(protocol.Encode(f.ConfirmList(f.lists[0])), make([]byte, 8)...)},
+	}
+}
+
+// buildDepthVectors returns the cases that depend on the pipeline depth.
+func (f *fixture) buildDepthVectors() []vector {
+	isPipelined, invalid := f.Chain.GetDepth() == 2, f.buildFraudCases()[0]
+	setParent := func(name string, isValid bool, proof *protocol.FraudProof, parent *protocol.Header) vector {
+		proof.Parent = parent
+		return newVector("fraud_proof", name, isValid, proof)
+	}
+	otherParent := f.BuildBlock(f.blocks[2], f.NewTransfer(9, 1, 1, 0))
+	headers, voters := [2]protocol.SealedHeader{*f.blocks[4].Sealed, *f.BuildBlock(otherParent).Sealed}, f.ListCheckers()[:3]
+	votes := [2]protocol.Vote{f.Vote(&headers[0], nil, 0, voters), f.Vote(&headers[1], nil, 0, voters)}
+	return []vector{
+		setParent("with the parent header", isPipelined, invalid.block.BuildFraudProof(invalid.bucket), &f.blocks[3].Header),
+		setParent("without the parent header", !isPipelined, invalid.block.BuildFraudProof(invalid.bucket), nil),
+		setParent("valid bucket with a false parent header", false, f.blocks[4].BuildFraudProof(0), &otherParent.Header),
+		newVector("evidence", "seals of one height on two parents", !isPipelined, &protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: headers}),
+		newVector("evidence", "votes at one height on two parents", true, &protocol.Evidence{Kind: protocol.EvidenceDoubleVote, Headers: headers, Votes: votes}),
+	}
+}
+
 func (f *fixture) buildSuccessorVectors() []vector {
 	options := testchain.NewOptions()
-	options.Name, options.CheckerCount = "successor", 8
+	options.Name, options.CheckerCount, options.PipelineDepth = "successor", 8, f.Chain.PipelineDepth
 	succeed := func(name string, isValid bool, seen *testchain.Block, change func(*protocol.LightGenesis)) vector {
 		genesis := testchain.NewSuccessor(options, f.blocks[2]).Genesis.Light()
 		change(genesis)
@@ -299,9 +350,13 @@ func (f *fixture) buildSuccessorVectors() []vector {
 
 func (f *fixture) buildVectorFile() vectorFile {
 	file := vectorFile{
-		Version: protocol.Version, ChainID: f.Chain.ID, LightGenesis: protocol.Encode(f.Genesis.Light()),
+		Version: int(f.Chain.GetVersion()), ChainID: f.Chain.ID, LightGenesis: protocol.Encode(f.Genesis.Light()),
 		Seed: f.blocks[1].Sealed.Seed(), Committees: make([][][]uint32, 2), Authors: f.Chain.SampleAuthors(7),
-		Cases: slices.Concat(f.buildTransferVectors(), f.buildCertificateVectors(), f.buildProofVectors(), f.buildAccusationVectors(), f.buildSuccessorVectors()),
+	}
+	if f.Chain.GetVersion() == 1 {
+		file.Cases = slices.Concat(f.buildTransferVectors(), f.buildCertificateVectors(), f.buildProofVectors(), f.buildAccusationVectors(), f.buildSuccessorVectors())
+	} else {
+		file.Cases = slices.Concat(f.buildWindowVectors(), f.buildDepthVectors(), f.buildAccusationVectors(), f.buildSuccessorVectors()[:1])
 	}
 	for draw := range file.Committees {
 		for bucket := range f.Chain.BucketCount {
@@ -316,8 +371,8 @@ func (f *fixture) buildVectorFile() vectorFile {
 	return file
 }
 
-func readVectorFile(t testing.TB) (vectorFile, *protocol.Chain) {
-	data, err := os.ReadFile(vectorsPath)
+func readVectorFile(t testing.TB, path string) (vectorFile, *protocol.Chain) {
+	data, err := os.ReadFile(path)
 	requireNoError(t, err)
 	var file vectorFile
 	requireNoError(t, json.Unmarshal(data, &file))
@@ -329,24 +384,28 @@ func readVectorFile(t testing.TB) (vectorFile, *protocol.Chain) {
 }
 
 func TestEncodingsMatchTheCommittedVectors(t *testing.T) {
-	built, err := json.MarshalIndent(getFixture().buildVectorFile(), "", " ")
-	requireNoError(t, err)
-	if *shouldUpdateVectors {
-		requireNoError(t, os.WriteFile(vectorsPath, built, 0o644))
-	}
-	committed, err := os.ReadFile(vectorsPath)
-	requireNoError(t, err)
-	if !bytes.Equal(built, committed) {
-		t.Fatalf("%s differs from the built vectors; if only cases were added, run the test with -update", vectorsPath)
+	for depth, chain := range vectorChains {
+		built, err := json.MarshalIndent(newFixture(uint32(depth), chain.intervalMS).buildVectorFile(), "", " ")
+		requireNoError(t, err)
+		if *shouldUpdateVectors {
+			requireNoError(t, os.WriteFile(chain.path, built, 0o644))
+		}
+		committed, err := os.ReadFile(chain.path)
+		requireNoError(t, err)
+		if !bytes.Equal(built, committed) {
+			t.Errorf("%s differs from the built vectors; if only cases were added, run the test with -update", chain.path)
+		}
 	}
 }
 
 func TestCommittedVectorsVerifyAsLabelled(t *testing.T) {
-	file, chain := readVectorFile(t)
-	for _, test := range file.Cases {
-		value, err := verifyVector(chain, test)
-		if (err == nil) != test.IsValid || test.IsValid && value != test.Value {
-			t.Errorf("%s %q: value %q and error %v, expected valid=%t and value %q", test.Type, test.Name, value, err, test.IsValid, test.Value)
+	for _, entry := range vectorChains {
+		file, chain := readVectorFile(t, entry.path)
+		for _, test := range file.Cases {
+			value, err := verifyVector(chain, test)
+			if (err == nil) != test.IsValid || test.IsValid && value != test.Value {
+				t.Errorf("%s: %s %q: value %q and error %v, expected valid=%t and value %q", entry.path, test.Type, test.Name, value, err, test.IsValid, test.Value)
+			}
 		}
 	}
 }

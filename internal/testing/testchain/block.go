@@ -1,6 +1,7 @@
 package testchain
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -49,6 +50,8 @@ type Edits struct {
 	Accounts    func(bucket int, accounts Accounts)
 	Descriptors func(descriptors []protocol.Descriptor)
 	Header      func(header *protocol.Header)
+	// Named is the block whose certificate the header names.
+	Named *Block
 }
 
 // BuildBlock returns the child of parent that holds transfers, cut evenly. It does not add listed transfers.
@@ -89,6 +92,7 @@ func (n *Network) BuildEditedBlock(parent *Block, edits Edits, transfers ...prot
 	if chain.GetDepth() > 1 && parent.parent != nil {
 		named = parent.parent
 	}
+	named = cmp.Or(edits.Named, named)
 	block.Header = chain.NewHeader(&parent.Header, named.Certificate, parent.Header.Height+1, parent.Header.TimestampMS+uint64(chain.BlockIntervalMS), block.Descriptors)
 	if edits.Header != nil {
 		edits.Header(&block.Header)
