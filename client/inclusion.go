@@ -61,7 +61,11 @@ func (d *delivery) watchChain(ctx context.Context) {
 				return isDue
 			})
 		}
-		polls.sleep(ctx, nil)
+		if remaining := time.Until(listTime); remaining > 0 && remaining < polls.step {
+			timing.Sleep(ctx, remaining)
+		} else {
+			polls.sleep(ctx, nil)
+		}
 	}
 }
 
