@@ -24,7 +24,7 @@ func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 	t.Parallel()
 	const paymentCount = 2100
 	options := testapi.NewOptions()
-	options.MaxBlockTransactions = 2 * paymentCount
+	options.MaxBlockTransactions = 64 // each receipt of the test network hashes its whole bucket
 	durable, requests := &client.MemoryStore{}, newBatch(paymentCount)
 	f := startFixture(t, testchain.New(options), durable)
 	sendBatch := func(store client.Store) error {

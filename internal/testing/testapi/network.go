@@ -139,7 +139,7 @@ func (n *Network) appendBlock(transfers []protocol.Transfer) *testchain.Block {
 		consumeNonce(&transfers[index])
 	}
 	for _, transfer := range slices.SortedFunc(maps.Values(n.pending), func(a, b protocol.Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) }) {
-		if consumeNonce(&transfer) {
+		if len(transfers) < int(n.Chain.MaxBlockTransactions) && consumeNonce(&transfer) {
 			transfers = append(transfers, transfer)
 		}
 	}
