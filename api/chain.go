@@ -9,6 +9,7 @@ type Role string
 const (
 	RoleProducer Role = "producer"
 	RoleChecker  Role = "checker"
+	RoleGateway  Role = "gateway"
 )
 
 // Status answers GET /v1/status.

@@ -40,6 +40,8 @@ type TransactionList struct {
 	Certificates []Certificate       `json:"certificates" doc:"One certificate for each number in results."`
 	NextCursor   string              `json:"next_cursor,omitempty" doc:"The cursor parameter of the next page of an account's transactions."`
 	FirstNumber  uint64              `json:"first_number,omitempty" doc:"The oldest block that this page of an account's transactions and its next pages cover. 1 is the whole chain."`
+	LastNumber   uint64              `json:"last_number,omitempty" doc:"The newest block that this page and its next pages cover. Only a first page with the parameter after has it."`
+	AccountProof []byte              `json:"account_proof,omitempty" doc:"An encoded proof of the account after the block last_number, whose certificate is in certificates."`
 }
 
 // Transaction answers GET /v1/transactions/{id}.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -114,9 +115,9 @@ func TestRefusalsHaveStableCodes(t *testing.T) {
 	n.checkErrorCode(err, api.CodeNotFound)
 	_, err = n.nodes[0].producer.GetBlock(100)
 	n.checkErrorCode(err, api.CodeNotFound)
-	_, err = n.nodes[0].producer.ListAccountTransactions(protocol.Address{}, "100-0", 1)
+	_, err = n.nodes[0].producer.ListAccountTransactions(service.HistoryQuery{Cursor: "100-0", Limit: 1})
 	n.checkErrorCode(err, api.CodeNotReady)
-	_, err = n.nodes[0].producer.ListAccountTransactions(protocol.Address{}, "1-2x", 1)
+	_, err = n.nodes[0].producer.ListAccountTransactions(service.HistoryQuery{Cursor: "1-2x", Limit: 1})
 	n.checkErrorCode(err, api.CodeBadRequest)
 }
 
@@ -130,7 +131,7 @@ func TestAccountHistoryIsPagedNewestFirst(t *testing.T) {
 		expected = append(ids, expected...)
 	}
 	for cursor := ""; len(listed) == 0 || cursor != ""; {
-		page, err := n.nodes[0].producer.ListAccountTransactions(testchain.GetAddress(1), cursor, 2)
+		page, err := n.nodes[0].producer.ListAccountTransactions(service.HistoryQuery{Address: testchain.GetAddress(1), Cursor: cursor, Limit: 2})
 		n.check(err)
 		for _, transaction := range page.Transactions {
 			id, err := n.Chain.VerifyTransactionProof(&transaction.Certificate.Header, transaction.Proof)
@@ -141,6 +142,14 @@ func TestAccountHistoryIsPagedNewestFirst(t *testing.T) {
 	}
 	if !slices.Equal(listed, expected) {
 		t.Errorf("history is %v, expected %v", listed, expected)
+	}
+	for count, id := range expected {
+		transaction, err := n.nodes[0].producer.GetTransaction(id)
+		n.check(err)
+		page, err := n.nodes[0].producer.ListAccountTransactions(service.HistoryQuery{Address: testchain.GetAddress(1), Limit: 9, After: &transaction.Certificate.Header.Number})
+		if n.check(err); len(page.Transactions) != count || page.Account.Certificate.Header.Number != n.nodes[0].producer.GetStatus().FinalNumber {
+			t.Errorf("the page after number %d has %d transactions, expected %d and the head's account", transaction.Certificate.Header.Number, len(page.Transactions), count)
+		}
 	}
 }
 

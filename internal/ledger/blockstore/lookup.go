@@ -72,11 +72,12 @@ func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error
 	return found, err
 }
 
-// ListAccountTransactions returns up to count executed or failed transactions from or to address that are before
-// limit, newest first. count must be positive. The page never spans a missing block: it covers the blocks from firstNumber on.
-func (s *Store) ListAccountTransactions(address protocol.Address, limit Position, count int) (page []*Transaction, firstNumber uint64, err error) {
+// ListAccountTransactions returns up to count executed or failed transactions from or to address that are above the
+// number after and before limit, newest first. count must be positive. The page never spans a missing block: every block
+// from firstNumber on is stored.
+func (s *Store) ListAccountTransactions(address protocol.Address, after uint64, limit Position, count int) (page []*Transaction, firstNumber uint64, err error) {
 	firstNumber = s.GetFirstNumber(limit.Number)
-	err = s.visitTransactions(getIndexKey(kindAccount, address), firstNumber, limit, func(transaction *Transaction) bool {
+	err = s.visitTransactions(getIndexKey(kindAccount, address), max(firstNumber, min(after, End.Number)+1), limit, func(transaction *Transaction) bool {
 		if transfer := &transaction.Proof.Transfer; transfer.Recipient == address || transfer.Sender.Address() == address {
 			page = append(page, transaction)
 		}
@@ -106,7 +107,8 @@ func (s *Store) visitTransactions(key, firstNumber uint64, limit Position, visit
 	repairedCount := s.repairedDamageCount.Load()
 	current, recent := s.getView()
 	recent = s.selectUnindexed(recent)
-	if !visitRecent(recent, key, limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) {
+	start := sort.Search(len(recent), func(index int) bool { return recent[index].Block.Header.Number >= firstNumber })
+	if !visitRecent(recent[start:], key, limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) || start > 0 {
 		return nil
 	}
 	numbers := Range{First: max(firstNumber, current.First), Last: min(limit.Number, current.Head)}

@@ -184,7 +184,7 @@ func (f *fixture) compareWithModel() {
 func (f *fixture) compareHistory(address protocol.Address, expected []Position) {
 	var listed []Position
 	for limit := End; ; limit = listed[len(listed)-1] {
-		page, _, err := f.store.ListAccountTransactions(address, limit, 1+f.random.IntN(200))
+		page, _, err := f.store.ListAccountTransactions(address, 0, limit, 1+f.random.IntN(200))
 		f.check(err)
 		if len(page) == 0 {
 			break
@@ -296,7 +296,7 @@ func TestSnapshotRebaseAndBackfill(t *testing.T) {
 	for index, filled := range []Range{{First: 10, Last: 20}, {First: 15, Last: 25}, {First: 21, Last: 30}, {First: 4, Last: 9}} {
 		target.check(target.store.Backfill(source.blocks[filled.First-1 : filled.Last]))
 		expected := []uint64{31, 31, 10, 1}[index]
-		page, firstNumber, err := target.store.ListAccountTransactions(target.keys[0].Address(), End, 1000)
+		page, firstNumber, err := target.store.ListAccountTransactions(target.keys[0].Address(), 0, End, 1000)
 		if target.check(err); firstNumber != expected || len(page) > 0 && page[len(page)-1].Position.Number < expected {
 			t.Errorf("after backfilling %v, %d transactions cover the blocks from %d on, expected from %d", filled, len(page), firstNumber, expected)
 		}

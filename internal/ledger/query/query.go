@@ -30,6 +30,7 @@ type Service struct {
 	CheckCurrent func() error
 
 	service.Waiters
+	service.Subscribers
 }
 
 // HandlePublished completes the watches of a block that has just become the head.
@@ -37,6 +38,7 @@ func (s *Service) HandlePublished(final blockstore.Final) {
 	s.CompleteWatches(final.Block.GetIDs(), final.Block.Results, func(index int) service.Transaction {
 		return newServiceTransaction(final.ProveTransaction(uint32(index)))
 	})
+	s.NotifySubscribers(final.Block.Transfers)
 }
 
 func newServiceTransaction(transaction *blockstore.Transaction) service.Transaction {
@@ -115,19 +117,27 @@ func ConvertStoreError(err error) error {
 }
 
 // ListAccountTransactions implements service.Producer. A cursor is the position of the previous page's last transaction.
-func (s *Service) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
-	end, err := s.parseCursor(cursor)
+func (s *Service) ListAccountTransactions(query service.HistoryQuery) (page service.History, _ error) {
+	limit, after := query.Limit, *cmp.Or(query.After, new(uint64))
+	end, err := s.parseCursor(query.Cursor)
 	if err == nil && limit < 1 {
 		err = api.NewError(api.CodeBadRequest, "limit is %d, minimum is 1", limit)
 	}
 	if err != nil {
 		return service.History{}, err
 	}
-	found, firstNumber, err := s.Ledger.Store.ListAccountTransactions(address, end, limit+1)
+	if query.After != nil && query.Cursor == "" {
+		account, err := s.GetAccount(query.Address)
+		if err != nil {
+			return service.History{}, err
+		}
+		page.Account, end = &account, blockstore.Position{Number: account.Certificate.Header.Number + 1}
+	}
+	found, firstNumber, err := s.Ledger.Store.ListAccountTransactions(query.Address, after, end, limit+1)
 	if err != nil {
 		return service.History{}, ConvertStoreError(err)
 	}
-	page := service.History{FirstNumber: firstNumber}
+	page.FirstNumber = firstNumber
 	if len(found) > limit {
 		found, page.NextCursor = found[:limit], fmt.Sprintf(cursorFormat, found[limit-1].Position.Number, found[limit-1].Position.Index)
 	}

@@ -34,25 +34,3 @@ func (s *Server) getAccount(_ http.ResponseWriter, request *http.Request) (respo
 		Certificate: s.encodeCertificate(account.Certificate).Certificate, Proof: protocol.Encode(&account.Proof),
 	})
 }
-
-func (s *Server) listAccountTransactions(_ http.ResponseWriter, request *http.Request) (response, error) {
-	address, err := parsePathAddress(request)
-	if err != nil {
-		return response{}, err
-	}
-	limit, err := parsePageLimit(request)
-	if err != nil {
-		return response{}, err
-	}
-	page, err := s.producer.ListAccountTransactions(address, request.URL.Query().Get("cursor"), limit)
-	if err != nil {
-		return response{}, err
-	}
-	list := s.newResultList(len(page.Transactions))
-	list.NextCursor, list.FirstNumber = page.NextCursor, page.FirstNumber
-	for index, transaction := range page.Transactions {
-		list.Results[index].ID = transaction.Proof.Transfer.ComputeID(s.options.Chain.ID)
-		list.setResult(index, transaction)
-	}
-	return newJSONResponse(http.StatusOK, list.TransactionList)
-}

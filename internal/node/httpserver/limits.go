@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -27,12 +28,13 @@ const (
 
 // The refusals are shared, so that overload costs no formatting.
 var (
-	errBusy            = api.NewError(api.CodeOverloaded, "no worker was free within %s", queueTimeout)
-	errTooManyRequests = api.NewError(api.CodeOverloaded, "requests in progress have reached max_connections")
-	errTooManyWaiters  = api.NewError(api.CodeOverloaded, "max_waiters, or this client's share of it, is reached")
-	errTooManyStreams  = api.NewError(api.CodeOverloaded, "max_event_streams, or this client's share of it, is reached")
-	errQueueFull       = api.NewError(api.CodeOverloaded, "max_queued_transfers is reached")
-	errNoMemory        = api.NewError(api.CodeOverloaded, "the memory for request and response bodies is in use")
+	errBusy                 = api.NewError(api.CodeOverloaded, "no worker was free within %s", queueTimeout)
+	errTooManyRequests      = api.NewError(api.CodeOverloaded, "requests in progress have reached max_connections")
+	errTooManyWaiters       = api.NewError(api.CodeOverloaded, "max_waiters, or this client's share of it, is reached")
+	errTooManySubscriptions = api.NewError(api.CodeOverloaded, "subscriptions have reached their share of max_connections")
+	errTooManyStreams       = api.NewError(api.CodeOverloaded, "max_event_streams, or this client's share of it, is reached")
+	errQueueFull            = api.NewError(api.CodeOverloaded, "max_queued_transfers is reached")
+	errNoMemory             = api.NewError(api.CodeOverloaded, "the memory for request and response bodies is in use")
 )
 
 // workerPool is a semaphore whose capacity is a count of cores. Requests get a slot in order of arrival.
@@ -65,4 +67,16 @@ func (p workerPool) run(ctx context.Context, work func() error) error {
 	}
 	defer p.release()
 	return work()
+}
+
+// runBulkRead calls read on a bulk worker, with memory reserved for its response.
+func (s *Server) runBulkRead(request *http.Request, read func() error) error {
+	return s.bulkReads.run(request.Context(), func() error {
+		release, err := s.reserveResponseMemory(request, bulkResponseSize)
+		if err != nil {
+			return err
+		}
+		defer release()
+		return read()
+	})
 }

@@ -27,7 +27,7 @@ var parameterDescriptions = map[string]string{
 	"order":   "\"newest\" returns a single page of the newest records, newest first.",
 	"format":  "\"binary\" returns the canonical encoding of the block.",
 	"from":    "The first block number.",
-	"after":   "The event ID to resume after, unless the Last-Event-ID header is set. 0 replays every retained event.",
+	"after":   "The block number or event ID to resume after. For events, the Last-Event-ID header overrides it, and 0 replays every retained event.",
 }
 
 func (s *Server) getOpenAPI(http.ResponseWriter, *http.Request) (response, error) {

@@ -45,7 +45,7 @@ func (s *Server) listRoutes() []route {
 			handle: s.getAccount, pool: s.lookups, output: api.Account{}},
 		{pattern: "GET /v1/accounts/{address}/transactions", operation: "list_account_transactions", role: api.RoleProducer,
 			summary: "An account's final transactions with their proofs, newest first",
-			handle:  s.listAccountTransactions, pool: s.bulkReads, query: []string{"cursor", "limit"}, output: api.TransactionList{}},
+			handle:  s.listAccountTransactions, query: []string{"cursor", "limit", "after", "wait", "timeout"}, output: api.TransactionList{}},
 		{pattern: "GET /v1/blocks/{number}", operation: "get_block", summary: "A final block", role: api.RoleProducer,
 			handle: s.getBlock, pool: s.bulkReads, query: []string{"format"}, output: api.Block{}, otherContentType: contentTypeBinary},
 		{pattern: "GET /v1/votes/{height}", operation: "get_votes", summary: "The signed votes that the node sent or received at a height",
@@ -143,18 +143,17 @@ func (s *Server) callHandler(route *route, writer http.ResponseWriter, request *
 	if route.role == api.RoleProducer && s.producer == nil || route.role == api.RoleChecker && s.checker == nil {
 		return response{}, api.NewError(api.CodeWrongRole, "only a %s serves %s", route.role, route.pattern)
 	}
-	if route.pool != nil {
-		if err := route.pool.acquire(request.Context()); err != nil {
-			return response{}, err
-		}
-		defer route.pool.release()
+	if route.pool == nil {
+		return route.handle(writer, request)
+	}
+	handle := func() (err error) {
+		answer, err = route.handle(writer, request)
+		return err
 	}
 	if route.pool == s.bulkReads {
-		release, err := s.reserveResponseMemory(request, bulkResponseSize)
-		if err != nil {
-			return response{}, err
-		}
-		defer release()
+		err = s.runBulkRead(request, handle)
+	} else {
+		err = route.pool.run(request.Context(), handle)
 	}
-	return route.handle(writer, request)
+	return answer, err
 }

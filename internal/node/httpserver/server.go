@@ -54,8 +54,8 @@ type Server struct {
 	lookups, bulkReads, verifications, accusations workerPool
 	submissions                                    *submissionQueue
 	// requests also bounds HTTP/2 streams, which the connection limit does not.
-	requests                      *semaphore.Weighted
-	connections, waiters, streams *fairSemaphore
+	requests                                     *semaphore.Weighted
+	connections, waiters, subscriptions, streams *fairSemaphore
 	// Fraud proofs have their own memory, so that slow uploads of them cannot block transfers.
 	requestMemory, fraudProofMemory, responseMemory *fairSemaphore
 
@@ -89,6 +89,7 @@ func New(options Options) (*Server, error) {
 		connections:      newFairSemaphore(settings.MaxConnections),
 		requests:         semaphore.NewWeighted(int64(settings.MaxConnections)),
 		waiters:          newFairSemaphore(settings.MaxWaiters),
+		subscriptions:    newFairSemaphore(settings.MaxConnections - settings.MaxConnections/16), // The rest is for payments and reads.
 		streams:          newFairSemaphore(settings.MaxEventStreams),
 		requestMemory:    newFairSemaphore(requestMemorySize),
 		fraudProofMemory: newFairSemaphore(fraudProofMemorySize),

@@ -31,8 +31,12 @@ func (l *resultList) setResult(index int, transaction service.Transaction) {
 		return
 	}
 	result.Number, result.Proof = transaction.Certificate.Header.Number, protocol.Encode(transaction.Proof)
-	if !slices.ContainsFunc(l.Certificates, func(certificate api.Certificate) bool { return certificate.Number == result.Number }) {
-		l.Certificates = append(l.Certificates, *l.server.encodeCertificate(transaction.Certificate))
+	l.addCertificate(transaction.Certificate)
+}
+
+func (l *resultList) addCertificate(certificate *protocol.Certificate) {
+	if !slices.ContainsFunc(l.Certificates, func(listed api.Certificate) bool { return listed.Number == certificate.Header.Number }) {
+		l.Certificates = append(l.Certificates, *l.server.encodeCertificate(certificate))
 	}
 }
 

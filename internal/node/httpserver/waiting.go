@@ -14,6 +14,11 @@ import (
 // waitForSignal reports whether signal is closed before timeout elapses, the client leaves or the server stops.
 // It fails if it has to wait and weight more waiters are too many.
 func (s *Server) waitForSignal(request *http.Request, timeout time.Duration, weight int64, signal <-chan struct{}) (bool, error) {
+	return s.waitWithin(s.waiters, errTooManyWaiters, request, timeout, weight, signal)
+}
+
+// waitWithin is waitForSignal with another limit, and the error that reports it.
+func (s *Server) waitWithin(limit *fairSemaphore, refusal error, request *http.Request, timeout time.Duration, weight int64, signal <-chan struct{}) (bool, error) {
 	select {
 	case <-signal:
 		return true, nil
@@ -23,10 +28,10 @@ func (s *Server) waitForSignal(request *http.Request, timeout time.Duration, wei
 		return false, nil
 	}
 	client := identifyClient(request.RemoteAddr)
-	if !s.waiters.tryAcquire(client, weight) {
-		return false, errTooManyWaiters
+	if !limit.tryAcquire(client, weight) {
+		return false, refusal
 	}
-	defer s.waiters.release(client, weight)
+	defer limit.release(client, weight)
 	select {
 	case <-signal:
 		return true, nil

@@ -27,6 +27,16 @@ type Account struct {
 	Proof       protocol.AccountProof
 }
 
+// HistoryQuery selects one page of the final transactions from or to Address.
+type HistoryQuery struct {
+	Address protocol.Address
+	// Cursor is empty for the first page.
+	Cursor string
+	Limit  int
+	// After, if not nil, excludes the blocks up to that number.
+	After *uint64
+}
+
 // History is one page of an account's final transactions, newest first.
 type History struct {
 	Transactions []Transaction
@@ -34,6 +44,8 @@ type History struct {
 	NextCursor string
 	// FirstNumber is the oldest block that this page and the next ones cover.
 	FirstNumber uint64
+	// Account is set on the first page of a query with After. Its block is the newest that the page covers.
+	Account *Account
 }
 
 // Node is the part that both roles implement.
@@ -58,12 +70,13 @@ type Producer interface {
 	// WatchTransactions collects the results of ids, which must not be empty, from the blocks that become final
 	// after the call. It ignores skipped results unless acceptsSkipped is set. The caller must stop the watch.
 	WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) Watch
+	// WatchAccount returns a channel that is closed by the next final block with a transaction from or to address.
+	// The caller must call stop.
+	WatchAccount(address protocol.Address) (changed <-chan struct{}, stop func())
 	GetBlock(number uint64) (*protocol.Block, error)
 	// GetBlockCertificate returns the certificate that is stored with a block, without reading its transfers.
 	GetBlockCertificate(number uint64) (*protocol.Certificate, error)
-	// ListAccountTransactions returns up to limit final transactions from or to address, newest first.
-	// cursor is empty for the first page.
-	ListAccountTransactions(address protocol.Address, cursor string, limit int) (History, error)
+	ListAccountTransactions(query HistoryQuery) (History, error)
 }
 
 // Checker is a host's service.

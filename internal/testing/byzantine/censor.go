@@ -159,9 +159,9 @@ func (w censoringWatch) Stop() []service.Transaction {
 	return transactions
 }
 
-func (s *censoringService) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
-	if err := s.checkRead(address); err != nil {
+func (s *censoringService) ListAccountTransactions(query service.HistoryQuery) (service.History, error) {
+	if err := s.checkRead(query.Address); err != nil {
 		return service.History{}, err
 	}
-	return s.Producer.ListAccountTransactions(address, cursor, limit)
+	return s.Producer.ListAccountTransactions(query)
 }

@@ -17,6 +17,7 @@ import (
 // Node implements service.Node. It serves whatever it is given, valid or not, and panics if its store fails.
 type Node struct {
 	service.Waiters
+	service.Subscribers
 	Records *records.Store
 	network *testchain.Network
 
@@ -75,6 +76,7 @@ func (n *Node) Finalize(blocks ...*testchain.Block) {
 			}
 		})
 		n.CompleteWatches(ids, block.Results, func(index int) service.Transaction { return newTransaction(block, index) })
+		n.NotifySubscribers(block.Transfers)
 	}
 }
 
@@ -182,12 +184,20 @@ func (p Producer) GetBlockCertificate(number uint64) (*protocol.Certificate, err
 }
 
 // ListAccountTransactions implements service.Producer. The cursor is the count of older transactions.
-func (p Producer) ListAccountTransactions(address protocol.Address, cursor string, limit int) (service.History, error) {
+func (p Producer) ListAccountTransactions(query service.HistoryQuery) (service.History, error) {
+	address, cursor, limit := query.Address, query.Cursor, query.Limit
 	var page []service.Transaction
 	var nextCursor string
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	for _, block := range p.blocks {
+	var account *service.Account
+	blocks, latest := p.blocks, p.blocks[len(p.blocks)-1]
+	if query.After != nil {
+		if blocks = blocks[min(*query.After, latest.Header.Number)+1:]; cursor == "" {
+			account = &service.Account{Certificate: latest.Certificate, Proof: *latest.ProveAccount(address)}
+		}
+	}
+	for _, block := range blocks {
 		for index, transfer := range block.Transfers {
 			if transfer.Sender.Address() == address || transfer.Recipient == address {
 				page = append(page, newTransaction(block, index))
@@ -201,7 +211,7 @@ func (p Producer) ListAccountTransactions(address protocol.Address, cursor strin
 		page, nextCursor = page[len(page)-limit:], strconv.Itoa(len(page)-limit)
 	}
 	slices.Reverse(page)
-	return service.History{Transactions: page, NextCursor: nextCursor, FirstNumber: 1}, nil
+	return service.History{Transactions: page, NextCursor: nextCursor, FirstNumber: 1, Account: account}, nil
 }
 
 // SubmitForInclusion implements service.Checker. It only makes the stateless checks.
