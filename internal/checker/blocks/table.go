@@ -179,7 +179,8 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 		existing.source = source
 		return existing
 	}
-	if len(t.blocks) == maxBlockCount {
+	isFull := len(t.blocks) == maxBlockCount
+	if isFull {
 		// The oldest is evicted, unless it is the only header of its height that this host may still sign.
 		signed := t.GetSignedHeader()
 		oldest := t.blocks[slices.IndexFunc(t.blocks, func(block *Block) bool { return signed == nil || block.Sealed.Header != signed.Header })]
@@ -193,7 +194,9 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 		block.applyFraudProof(proof)
 	}
 	t.Worker.OpenBlock(block)
-	t.Network.Send(&wire.SealedBlock{Sealed: *sealed}, t.SampleHosts(headerFanout)...)
+	if !isFull { // An evicted header counts as new again, so hosts with full tables would pass it on without end.
+		t.Network.Send(&wire.SealedBlock{Sealed: *sealed}, t.SampleHosts(headerFanout)...)
+	}
 	return block
 }
 
