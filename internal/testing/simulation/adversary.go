@@ -29,9 +29,11 @@ type adversary struct {
 // offer is a sealed block that the adversary shows to hosts.
 type offer struct {
 	*block
-	parent  *protocol.Certificate
+	named   *protocol.Certificate
 	void    *protocol.VoidCertificate
 	buckets []protocol.BucketData
+	// child is the position after the block, on the state that honest execution of its transfers gives.
+	child *position
 	// Before revealTime only the peers in audience see the offer, and it lacks a bucket if withholdsData is set.
 	audience      []bool
 	revealTime    time.Duration
@@ -115,7 +117,7 @@ func (a *adversary) sendOffer(o *offer) {
 }
 
 func (o *offer) newMessage(set protocol.ListSet) *wire.SealedBlock {
-	return &wire.SealedBlock{Sealed: *o.sealed, ListSet: set, Named: o.parent, Void: o.void}
+	return &wire.SealedBlock{Sealed: *o.sealed, ListSet: set, Named: o.named, Void: o.void}
 }
 
 // chooseListSet returns the certified lists that votes on o should cover. A censor omits some, or names one outside its window.

@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -19,7 +20,8 @@ const maxSealsPerPosition = 4
 
 // position is a parent with the height at which a child may follow it.
 type position struct {
-	parent *block
+	parent   *block
+	accounts testchain.Accounts
 	// void is the void certificate of the previous height, or nil if that height is the parent's.
 	void      *protocol.VoidCertificate
 	sealCount int
@@ -36,7 +38,14 @@ func (a *adversary) getLatestPosition() *position { return a.positions[len(a.pos
 
 // addPosition follows a new certificate or void certificate, which a dishonest quorum may hide or exploit at once.
 func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
-	next := &position{parent: parent, void: void}
+	next := &position{parent: parent, accounts: parent.accounts, void: void}
+	for _, o := range a.offers {
+		if o.block == parent && void == nil {
+			next = o.child
+		} else if o.getHeader().ParentHash == parent.hash && void == nil {
+			a.scheduleEarlyChild(o)
+		}
+	}
 	a.positions = append(a.positions, next)
 	receivers := slices.DeleteFunc(wire.ListHosts(a.chain), a.isRewound)
 	delay := a.chain.BlockInterval()
@@ -56,13 +65,29 @@ func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
 	a.scheduler.After(delay, func() { a.sealAt(next) })
 }
 
-// sealAt seals the first headers of a position.
+// scheduleEarlyChild sometimes seals a child of o before o is final. It needs the certificate of the parent of o.
+func (a *adversary) scheduleEarlyChild(o *offer) {
+	if a.chain.GetDepth() > 1 && a.isAttacking() && len(a.observer.getNamedBlock(o.block).certificates) > 0 && a.drawChance(0.5) {
+		a.scheduler.After(a.scheduler.DrawDuration(0, a.MaxNetworkDelay), func() { a.sealAt(o.child) })
+	}
+}
+
+// sealAt seals the first headers of a position, unless it has some.
 func (a *adversary) sealAt(target *position) {
+	if target.sealCount > 0 && a.chain.GetDepth() > 1 {
+		return
+	}
 	if !a.isAttacking() {
 		a.sealChild(target, nil)
 		return
 	}
 	if a.attackRate > 0 && a.drawChance(0.7) && a.sealWithForgedParent(target) {
+		return
+	}
+	if a.chain.GetDepth() > 1 && a.drawChance(a.fraudRate/4) {
+		named := choose(a.random, a.observer.finalBlocks[max(0, len(a.observer.finalBlocks)-3):]...)
+		a.countIf(named != a.observer.getNamedBlock(target.parent), counterWrongNamedBlock)
+		a.seal(target, named.certificates[0], 0, nil)
 		return
 	}
 	if a.HidesSeals && !a.isHealed && a.drawChance(a.attackRate/2) {
@@ -80,11 +105,11 @@ func (a *adversary) sealAt(target *position) {
 	switch a.random.IntN(5) {
 	case 0:
 		a.count(counterSkippedHeight)
-		a.seal(target, a.chooseParentCertificate(target), 1, a.drawForgery(0.3))
+		a.seal(target, a.chooseNamedCertificate(target), 1, a.drawForgery(0.3))
 	case 1:
 		// A sibling of an earlier block, at this height, which a void certificate of another parent must not justify.
 		earlier := a.positions[max(0, len(a.positions)-2-a.random.IntN(2))]
-		a.seal(&position{parent: earlier.parent, void: target.void}, a.chooseParentCertificate(earlier), 0, nil)
+		a.seal(&position{parent: earlier.parent, accounts: earlier.accounts, void: target.void}, a.chooseNamedCertificate(earlier), 0, nil)
 	case 2:
 		a.scheduler.After(a.scheduler.DrawDuration(0, time.Second), func() { a.sealSibling(target) })
 	default:
@@ -137,18 +162,18 @@ func (a *adversary) sealSibling(target *position) *offer {
 }
 
 func (a *adversary) sealChild(target *position, forgery *byzantine.Forgery) *offer {
-	return a.seal(target, a.chooseParentCertificate(target), 0, forgery)
+	return a.seal(target, a.chooseNamedCertificate(target), 0, forgery)
 }
 
-// chooseParentCertificate returns the valid certificate with the fewest lists.
-func (a *adversary) chooseParentCertificate(target *position) *protocol.Certificate {
-	return slices.MinFunc(target.parent.certificates, func(x, y *protocol.Certificate) int { return len(x.ListSet) - len(y.ListSet) })
+// chooseNamedCertificate returns the valid certificate with the fewest lists.
+func (a *adversary) chooseNamedCertificate(target *position) *protocol.Certificate {
+	return slices.MinFunc(a.observer.getNamedBlock(target.parent).certificates, func(x, y *protocol.Certificate) int { return len(x.ListSet) - len(y.ListSet) })
 }
 
-// sealWithForgedParent seals a child that names the parent's header with an empty list set, if that drops a list.
+// sealWithForgedParent seals a child that names a certificate forged to have an empty list set, if that drops a list.
 // An honest child follows later, so that the run goes on if no host signs the first.
 func (a *adversary) sealWithForgedParent(target *position) bool {
-	forged := *a.chooseParentCertificate(target)
+	forged := *a.chooseNamedCertificate(target)
 	if len(forged.ListSet) == 0 {
 		return false
 	}
@@ -161,34 +186,40 @@ func (a *adversary) sealWithForgedParent(target *position) bool {
 
 // seal builds, seals and offers a block skipCount heights above target, which is valid if forgery is nil.
 // It returns nil if target has enough seals.
-func (a *adversary) seal(target *position, parent *protocol.Certificate, skipCount uint64, forgery *byzantine.Forgery) *offer {
+func (a *adversary) seal(target *position, named *protocol.Certificate, skipCount uint64, forgery *byzantine.Forgery) *offer {
 	if target.sealCount++; target.sealCount > maxSealsPerPosition {
 		return nil
 	}
-	o, height, number := a.observer, target.getHeight()+skipCount, parent.Header.Number+1
-	listed := o.getListedTransfers(parent)
+	parent := target.parent.getHeader()
+	o, height, number := a.observer, target.getHeight()+skipCount, parent.Number+1
+	listed := o.getListedTransfers(named)
 	if len(listed) > 0 && a.isAttacking() && a.censors && a.drawChance(0.3) {
 		forgery = &byzantine.Forgeries[len(byzantine.Forgeries)-1]
 	}
 	forgery = cmp.Or(forgery, &byzantine.Forgery{})
 	a.countIf(forgery.Name != "" && (forgery.Kind != protocol.FraudListed || len(listed) > 0), getForgeryCounter(forgery.Name))
-	accounts, err := state.Build(number-1, target.parent.accounts.ListLeaves())
+	accounts, err := state.Build(number-1, target.accounts.ListLeaves())
 	assertSuccess(err)
-	input := proposal.BlockInput{Chain: a.chain, State: accounts.NewView(nil), Height: height, Parent: &parent.Header}
-	for _, entry := range slices.Concat(forgery.EditSelection(a.chain, a.newEntries(listed), a.newEntries(a.selectPending(target.parent, listed)))) {
+	input := proposal.BlockInput{Chain: a.chain, State: accounts.NewView(nil), Height: height, Parent: parent}
+	for _, entry := range slices.Concat(forgery.EditSelection(a.chain, a.newEntries(listed), a.newEntries(a.selectPending(target, listed)))) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}
 	input.Number, input.EndIndexes = number, state.CutBuckets(len(input.Transfers), int(a.chain.BucketCount))
 	execution, err := forgery.ExecuteBlock(input)
 	assertSuccess(err)
-	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.Header.TimestampMS) + uint64(target.sealCount)
-	header := a.chain.NewHeader(&parent.Header, parent, height, timestampMS, execution.Descriptors)
+	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.TimestampMS) + uint64(target.sealCount)
+	header := a.chain.NewHeader(parent, named, height, timestampMS, execution.Descriptors)
 	o.addBody(input.Transfers, execution)
-	o.certificates[parent.Hash()] = parent
+	o.certificates[named.Hash()] = named
 	sealed := &offer{
-		block: o.addHeader(&header), parent: parent, void: target.void, buckets: protocol.NewBucketData(execution.Descriptors, execution.Payloads),
+		block: o.addHeader(&header), named: named, void: target.void, buckets: protocol.NewBucketData(execution.Descriptors, execution.Payloads),
 		audience: make([]bool, a.getPeerCount()),
 	}
+	sealed.child = &position{parent: sealed.block, accounts: maps.Clone(target.accounts)}
+	for index := range input.Transfers {
+		applyTransfer(sealed.child.accounts, &input.Transfers[index], number)
+	}
+	a.scheduleEarlyChild(sealed)
 	if a.censors {
 		sealed.complyTime = a.scheduler.Elapsed() + a.scheduler.DrawDuration(0, time.Second)
 	}
@@ -207,8 +238,8 @@ func (a *adversary) newEntries(transfers []protocol.Transfer) (entries []*mempoo
 }
 
 // selectPending returns some of the wallets' transfers that can follow listed. A censor includes none.
-func (a *adversary) selectPending(parent *block, listed []protocol.Transfer) (pending []protocol.Transfer) {
-	accounts, number := maps.Clone(parent.accounts), parent.getHeader().Number+1
+func (a *adversary) selectPending(target *position, listed []protocol.Transfer) (pending []protocol.Transfer) {
+	accounts, number := maps.Clone(target.accounts), target.parent.getHeader().Number+1
 	for index := range listed {
 		applyTransfer(accounts, &listed[index], number)
 	}

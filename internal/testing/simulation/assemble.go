@@ -149,6 +149,7 @@ func (o *observer) observeVoidVote(host *node, b *block) {
 	o.writeTrace("void: height %d, hash %.6s", header.Height, b.hash)
 	o.checkHeightUndecided(b)
 	o.count(counterVoid)
+	o.countIf(slices.ContainsFunc(o.sealedBlocks, func(child *block) bool { return child.getHeader().ParentHash == b.hash }), counterDiscardedChild)
 	o.countIf(o.voids[header.Height-1] != nil, counterConsecutiveVoids)
 	o.voids[header.Height] = &protocol.VoidCertificate{Height: header.Height, HeaderHash: b.hash, ParentHash: header.ParentHash, Quorum: *quorum}
 	if o.adversary != nil {

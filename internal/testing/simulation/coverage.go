@@ -9,8 +9,13 @@ type Coverage map[Counter]int
 // counterForgottenList counts listed transfers that were omitted outside the stake assumption. It is too rare to require.
 const counterForgottenList Counter = "listed_transfer_lost_to_old_disks"
 
-// allCounters holds every Counter that newCounter returned.
-var allCounters []Counter
+// allCounters holds every Counter that newCounter returned, and pipelineCounters those that need pipeline depth 2.
+var allCounters, pipelineCounters []Counter
+
+func newPipelineCounter(name Counter) Counter {
+	pipelineCounters = append(pipelineCounters, name)
+	return name
+}
 
 func newCounter(name Counter) Counter {
 	allCounters = append(allCounters, name)
@@ -56,6 +61,16 @@ var (
 	counterSnapshotChunk        = newCounter("snapshot_chunk_served")
 	counterStoredBucket         = newCounter("stored_bucket_served")
 	counterProgress             = newCounter("progress_checked")
+)
+
+var (
+	counterPipelinedSeal       = newPipelineCounter("seal_before_parent_is_final")
+	counterDiscardedChild      = newPipelineCounter("void_parent_with_sealed_child")
+	counterReorderedHeight     = newPipelineCounter("producers_seal_height_of_discarded_child")
+	counterDiscardedChildFraud = newPipelineCounter("fraud_proof_against_discarded_child")
+	counterWrongNamedBlock     = newPipelineCounter("seal_naming_certificate_of_wrong_block")
+	counterPipelinedCrash      = newPipelineCounter("producer_crash_with_two_heights_open")
+	counterPipelinedLogLoss    = newPipelineCounter("log_loss_with_two_heights_open")
 )
 
 func (s *simulation) count(counter Counter) { s.result.Coverage[counter]++ }

@@ -246,9 +246,11 @@ func (s *simulation) injectOldDisk() {
 }
 
 func (s *simulation) replaceDisk(n *node, replacement disk, counter Counter) {
+	s.countIf(counter == counterEmptyDisk && n.hasTwoOpenHeights(), counterPipelinedLogLoss)
 	n.crash(true)
 	s.writeTrace("%s gets an %s", n.name, counter)
 	s.count(counter)
 	n.disk = replacement
+	n.diskGeneration++
 	s.scheduleRestart(n)
 }

@@ -14,6 +14,8 @@ import (
 // This file is a second implementation of block validity, from docs/protocol.md. It shares only hashing and
 // encoding with the production code.
 
+var errInvalidParent = errors.New("the parent is invalid")
+
 // bucketFault is the first invalid bucket of a block. A later bucket may be valid on the state that it claims.
 type bucketFault struct {
 	bucket uint32
@@ -41,7 +43,7 @@ func applyTransfer(accounts testchain.Accounts, transfer *protocol.Transfer, num
 }
 
 // findFault returns nil if b is a valid child of a valid block. It does not check the height's succession, or the
-// signatures of the named parent certificate.
+// signatures of the named certificate.
 func (o *observer) findFault(b *block) error {
 	if b.fault == nil && b.accounts == nil {
 		b.accounts, b.fault = o.replayBlock(b.getHeader())
@@ -49,7 +51,7 @@ func (o *observer) findFault(b *block) error {
 	return b.fault
 }
 
-// getListedTransfers returns the transfers that a child of certificate must begin with.
+// getListedTransfers returns the transfers that a block naming certificate must begin with.
 func (o *observer) getListedTransfers(certificate *protocol.Certificate) []protocol.Transfer {
 	var proposals []protocol.ListProposal
 	for _, hash := range certificate.ListSet {
@@ -58,17 +60,27 @@ func (o *observer) getListedTransfers(certificate *protocol.Certificate) []proto
 	return o.chain.MergeLists(proposals)
 }
 
+// getNamedBlock returns the block whose certificate a child of parent must name.
+func (o *observer) getNamedBlock(parent *block) *block {
+	if o.Parameters.PipelineDepth == 2 && parent.getHeader().Number > 0 {
+		return o.blocks[parent.getHeader().ParentHash]
+	}
+	return parent
+}
+
 func (o *observer) replayBlock(header *protocol.Header) (testchain.Accounts, error) {
 	certificate, content := o.certificates[header.ParentCertificateHash], o.bodies[header.DescriptorRoot]
-	parent := o.blocks[certificate.Header.Hash()]
+	parent := o.blocks[header.ParentHash]
 	if err := o.findFault(parent); err != nil {
-		return nil, errors.New("the parent is invalid")
+		return nil, errInvalidParent
 	}
 	listed := o.getListedTransfers(certificate)
 	switch count := len(content.transfers); {
-	case *header != o.chain.NewHeader(&certificate.Header, certificate, header.Height, header.TimestampMS, content.Descriptors):
+	case *header != o.chain.NewHeader(parent.getHeader(), certificate, header.Height, header.TimestampMS, content.Descriptors):
 		return nil, errors.New("the header does not match its parent and descriptors")
-	case header.Height <= certificate.Header.Height || header.TimestampMS <= certificate.Header.TimestampMS:
+	case certificate.Header != *o.getNamedBlock(parent).getHeader():
+		return nil, errors.New("the header names the certificate of a wrong block")
+	case header.Height <= parent.getHeader().Height || header.TimestampMS <= parent.getHeader().TimestampMS:
 		return nil, errors.New("the height or the timestamp is not above the parent's")
 	case count < len(listed) || count > len(listed)+int(o.chain.MaxBlockTransactions):
 		return nil, fmt.Errorf("%d transactions with %d listed", count, len(listed))

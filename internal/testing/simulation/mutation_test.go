@@ -61,7 +61,7 @@ func TestMutatedMessagesStopNoNode(t *testing.T) {
 	}
 	for offset := range *mutationSeedCountFlag {
 		seed := *firstSeedFlag + offset
-		if violation := Run(seed, Options{BlockInterval: *blockIntervalFlag, setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
+		if violation := Run(seed, Options{BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
 			t.Errorf("seed %d: %v", seed, violation)
 		}
 	}

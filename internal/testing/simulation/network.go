@@ -135,7 +135,7 @@ func describeMessage(message wire.Message) string {
 	case *wire.ProposalBody:
 		fields = fmt.Sprintf("height=%d hash=%.6s transactions=%d", m.Header.Height, m.Header.Hash(), m.Header.TransactionCount)
 	case *wire.Ordering:
-		fields = fmt.Sprint("height=", m.Height)
+		fields = fmt.Sprintf("height=%d parent=%.6s", m.Height, m.ParentHash)
 		for _, vote := range m.Messages {
 			fields += fmt.Sprintf(" (round=%d step=%d signer=%d %.6s)", vote.Round, vote.Step, vote.Signer, vote.HeaderHash)
 		}

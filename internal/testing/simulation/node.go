@@ -61,6 +61,8 @@ type process struct {
 	// finalNumber is the highest that the process has reported.
 	finalNumber uint64
 	hasVoted    bool
+	// orderingHeight is the highest height of a producer's own ordering messages.
+	orderingHeight uint64
 	// retentionBlocks is a producer's setting.
 	retentionBlocks uint64
 	// snapshotNumber is the highest number whose snapshot chunks a producer has requested.
@@ -82,6 +84,8 @@ type node struct {
 	isDiskFailing bool
 	// hasLostDisk and hasOldDisk report an earlier restart with an empty or an old disk.
 	hasLostDisk, hasOldDisk bool
+	// diskGeneration is the count of those restarts.
+	diskGeneration int
 	// forgottenLists holds the proposal hashes of the confirmations that a restored signing record lacked.
 	forgottenLists []protocol.Hash
 }
@@ -218,6 +222,7 @@ func (n *node) crash(isPowerLoss bool) {
 		return
 	}
 	s.writeTrace("%s crashes, power loss %t", n.name, isPowerLoss)
+	s.countIf(n.hasTwoOpenHeights(), counterPipelinedCrash)
 	s.network.Detach(n.peer)
 	n.process = nil
 	if !isPowerLoss && !n.isDiskFailing {

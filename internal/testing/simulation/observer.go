@@ -38,6 +38,7 @@ type observer struct {
 	checkedCertificates map[protocol.Hash]bool
 	signedHeaders       map[signerHeight]*block
 	orderingRecords     map[orderingPosition]protocol.Hash
+	participations      map[signerInstance]*participation
 }
 
 // block is what the observer knows of one header.
@@ -91,6 +92,7 @@ func newObserver(s *simulation) *observer {
 		blocks: map[protocol.Hash]*block{}, bodies: map[protocol.Hash]*body{}, certificates: map[protocol.Hash]*protocol.Certificate{},
 		listSets: map[protocol.Hash]protocol.ListSet{}, lists: map[protocol.Hash]*list{}, voids: map[uint64]*protocol.VoidCertificate{},
 		checkedCertificates: map[protocol.Hash]bool{}, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{},
+		participations: map[signerInstance]*participation{},
 	}
 	for checker := range s.chain.CheckerCount {
 		if s.IsHostDishonest[s.chain.FindHost(checker)] {
@@ -148,6 +150,14 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 		}
 	case *wire.Ordering:
 		o.observeOrdering(sender, m)
+	case *wire.SealShare:
+		if sender != nil {
+			o.observeSealShare(sender, o.blocks[m.HeaderHash])
+		}
+	case *wire.SealQuery:
+		if sender != nil {
+			o.getParticipation(sender, m.Instance).hasQueried = true
+		}
 	case *wire.SealedBlock:
 		o.listSets[m.ListSet.Hash()] = m.ListSet
 	case *wire.BackupRequest:
@@ -155,6 +165,10 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 	case *wire.ListProposal:
 		o.addList(&m.Proposal)
 	case *wire.Final:
+		if sender != nil {
+			o.checkAnnouncedCertificate(sender, &m.Certificate)
+		}
+	case *wire.Announcement:
 		if sender != nil {
 			o.checkAnnouncedCertificate(sender, &m.Certificate)
 		}
@@ -213,7 +227,7 @@ type observedSealKey struct{ node *node }
 func (k observedSealKey) Sign(message []byte) [bls.SignatureSize]byte {
 	o := k.node.simulation.observer
 	_, fields := splitMessage(message)
-	o.observeSealShare(k.node, o.blocks[protocol.Hash(fields)])
+	o.checkShareQuorum(k.node, o.blocks[protocol.Hash(fields)])
 	return o.scheme.signShare(int(k.node.peer), message)
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -15,6 +16,7 @@ func (o *observer) observeFraudProof(sender *node, key wire.RecordKey) {
 	if b := o.blocks[key.Hash]; key.Kind == wire.KindSealedFraud && !b.hasFraudProof {
 		o.checkAccusation(sender, b)
 		o.count(counterSealedFraudProof)
+		o.countIf(errors.Is(o.findFault(b), errInvalidParent), counterDiscardedChildFraud)
 		b.hasFraudProof = true
 	}
 }
@@ -34,7 +36,7 @@ func (s *simulation) checkFraudProofsPublished() {
 	}
 	for _, b := range s.observer.sealedBlocks {
 		fault := s.observer.findFault(b)
-		if fault == nil {
+		if fault == nil || errors.Is(fault, errInvalidParent) { // The child of a voided block needs no proof.
 			continue
 		}
 		// A proof is an unsynced write, so it can be lost if every node that stored it loses power.

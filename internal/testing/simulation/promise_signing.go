@@ -1,10 +1,17 @@
 package simulation
 
 import (
+	"bytes"
 	"math/bits"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 type signerHeight struct {
@@ -12,8 +19,20 @@ type signerHeight struct {
 	height uint64
 }
 
+type signerInstance struct {
+	signer wire.Peer
+	protocol.InstanceID
+}
+
+// participation is what one honest producer has sent in one instance.
+type participation struct {
+	// diskGeneration is node.diskGeneration at its first message.
+	diskGeneration int
+	hasQueried     bool
+}
+
 type orderingPosition struct {
-	signerHeight
+	signerInstance
 	round int32
 	step  uint8
 }
@@ -52,8 +71,11 @@ func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
 		} else if b != nil && ordering.Step(message.Step) == ordering.Prevote && message.Round == 0 {
 			b.firstPrevoteSigners |= 1 << message.Signer
 		}
-		position := orderingPosition{signerHeight{wire.Peer(message.Signer), batch.Height}, message.Round, message.Step}
+		position := orderingPosition{signerInstance{wire.Peer(message.Signer), batch.GetInstanceID()}, message.Round, message.Step}
 		earlier, exists := o.orderingRecords[position]
+		if sender != nil && sender.peer == position.signer && (!exists || earlier != message.HeaderHash) {
+			o.checkAbstention(sender, batch.GetInstanceID())
+		}
 		if !exists {
 			o.orderingRecords[position] = message.HeaderHash
 		} else if earlier != message.HeaderHash {
@@ -65,9 +87,25 @@ func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
 	}
 }
 
-// observeSealShare checks that a share follows a decision or a prevote quorum of round 0. The signer's own vote may be
+func (o *observer) getParticipation(producer *node, instanceID protocol.InstanceID) *participation {
+	key := signerInstance{producer.peer, instanceID}
+	if o.participations[key] == nil {
+		o.participations[key] = &participation{diskGeneration: producer.diskGeneration}
+	}
+	return o.participations[key]
+}
+
+// checkAbstention: a producer that lost its log signs again in an instance only after a seal query for it.
+func (o *observer) checkAbstention(signer *node, instanceID protocol.InstanceID) {
+	signer.process.orderingHeight = max(signer.process.orderingHeight, instanceID.Height)
+	if earlier := o.getParticipation(signer, instanceID); earlier.diskGeneration != signer.diskGeneration && !earlier.hasQueried && o.HasCorrectQuorum && !signer.hasOldDisk {
+		o.reportViolation(PromiseSingleSeal, "%s lost its log, and signs again at height %d without a seal query", signer.name, instanceID.Height)
+	}
+}
+
+// checkShareQuorum checks that a share follows a decision or a prevote quorum of round 0. The signer's own vote may be
 // only in its log.
-func (o *observer) observeSealShare(signer *node, b *block) {
+func (o *observer) checkShareQuorum(signer *node, b *block) {
 	isDecided := bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) >= o.chain.ProducerQuorum()
 	for round, signers := range b.precommitSigners {
 		if bits.OnesCount64(signers|1<<signer.peer) >= o.chain.ProducerQuorum() {
@@ -78,6 +116,29 @@ func (o *observer) observeSealShare(signer *node, b *block) {
 		o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s at height %d before a quorum precommitted it, or prevoted it in round 0", signer.name, b.hash, b.getHeader().Height)
 	}
 	o.countIf(b.isFromLaterRound, counterLaterRound)
+}
+
+// hasLoggedLock reports whether the producer's log holds its precommit of b in round 0, or a precommit quorum of b.
+func (o *observer) hasLoggedLock(producer *node, b *block) bool {
+	_, records, err := storage.OpenLog(producer.disk.files.Clone(), agreement.LogFileName)
+	return err == nil && slices.ContainsFunc(records, func(encoded []byte) bool {
+		var record wire.Ordering
+		if !bytes.Contains(encoded, b.hash[:]) {
+			return false
+		}
+		assertSuccess(cbor.Unmarshal(encoded[1:], &record))
+		precommits := slices.DeleteFunc(record.Messages, func(message wire.OrderingMessage) bool {
+			return ordering.Step(message.Step) != ordering.Precommit || message.HeaderHash != b.hash
+		})
+		return len(precommits) >= o.chain.ProducerQuorum() || len(precommits) == 1 && precommits[0].Round == 0
+	})
+}
+
+// observeSealShare checks that a share leaves an honest producer only after the record that justifies it, and counts it.
+func (o *observer) observeSealShare(signer *node, b *block) {
+	if b.shareSigners>>signer.peer&1 == 0 && !o.hasLoggedLock(signer, b) {
+		o.reportViolation(PromiseSingleSeal, "%s sends a seal share of %s at height %d before it logged the precommit or the decision", signer.name, b.hash, b.getHeader().Height)
+	}
 	b.shareSigners |= 1 << signer.peer
 	for producer, isDishonest := range o.IsProducerDishonest {
 		if isDishonest {
@@ -89,19 +150,24 @@ func (o *observer) observeSealShare(signer *node, b *block) {
 	}
 }
 
-// markSealed checks that a height has one seal while at most a third of producers is faulty.
+// markSealed checks that an instance has one seal while at most a third of producers is faulty.
 func (o *observer) markSealed(b *block) {
 	if b.isSealed {
 		return
 	}
 	height := b.getHeader().Height
 	for _, other := range o.sealedBlocks {
-		if other.getHeader().Height == height {
+		switch {
+		case other.getHeader().Height != height:
+		case o.chain.GetDepth() > 1 && other.getHeader().ParentHash != b.getHeader().ParentHash:
+			o.countIf(!o.hasAdversary(), counterReorderedHeight)
+		default:
 			if o.count(counterDoubleSeal); o.isProgressRequired() {
 				o.reportViolation(PromiseSingleSeal, "headers %s and %s are both sealed at height %d", other.hash, b.hash, height)
 			}
 		}
 	}
+	o.countIf(b.getHeader().Number > o.getFinalNumber()+1, counterPipelinedSeal)
 	if err := o.findFault(b); err != nil && o.Mode == modeHonestQuorum {
 		o.reportViolation(PromiseValidBlocks, "an honest quorum seals an invalid block at height %d: %v", height, err)
 	}

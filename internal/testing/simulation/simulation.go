@@ -2,7 +2,7 @@
 // under seeded faults and dishonest nodes, and checks every promise. A seed determines the whole run.
 //
 //	scenario.go, genesis.go, scheme.go     what a seed fixes, and the stand-in for BLS
-//	node.go, network.go, faults.go         processes, disks, links and their faults
+//	node.go, network.go, faults*.go        processes, disks, links and their faults
 //	workload.go                            clients
 //	dishonest_*.go, adversary*.go          dishonest hosts and producers
 //	observer.go, assemble.go, ledger.go    every honest signature, what can be built from them, and a naive ledger
@@ -92,6 +92,8 @@ type Options struct {
 	Trace io.Writer
 	// BlockInterval replaces the seed's. The faults and the workload keep their durations.
 	BlockInterval time.Duration
+	// PipelineDepth is the chain's pipeline_depth. 0 selects protocol version 1.
+	PipelineDepth uint32
 	// setUp runs before the first event.
 	setUp func(*simulation)
 }
@@ -105,7 +107,7 @@ func Run(seed uint64, options Options) (result Result) {
 		}
 		result, result.Elapsed = s.result, s.scheduler.Elapsed()
 	}()
-	s.start(seed, options.BlockInterval)
+	s.start(seed, options)
 	if options.setUp != nil {
 		options.setUp(s)
 	}
@@ -118,9 +120,14 @@ func Run(seed uint64, options Options) (result Result) {
 	return result
 }
 
-func (s *simulation) start(seed uint64, blockInterval time.Duration) {
+func (s *simulation) start(seed uint64, options Options) {
 	s.random = s.scheduler.Random()
 	s.scenario = drawScenario(s.random)
+	s.Parameters.PipelineDepth = options.PipelineDepth
+	blockInterval := options.BlockInterval
+	if blockInterval == 0 && options.PipelineDepth > 0 { // Instances overlap only if finality takes longer than the interval.
+		blockInterval = s.Parameters.BlockInterval() / choose[time.Duration](s.random, 1, 1, 2, 8)
+	}
 	if intervalMS := uint32(blockInterval.Milliseconds()); intervalMS > 0 {
 		s.MaxFaultPhaseBlocks = s.MaxFaultPhaseBlocks * uint64(s.Parameters.BlockIntervalMS) / uint64(intervalMS)
 		s.Parameters.BlockIntervalMS = intervalMS
@@ -137,6 +144,7 @@ func (s *simulation) start(seed uint64, blockInterval time.Duration) {
 	}
 	s.workload = startWorkload(s)
 	s.scheduleFault()
+	s.schedulePipelineFaults()
 	s.result.Coverage["mode_"+Counter(s.Mode)]++
 	s.countIf(s.ProducerCount == 8 && !s.hasAdversary(), counterEightProducers)
 }

@@ -26,11 +26,12 @@ var (
 	seedCountFlag     = flag.Uint64("seeds", defaultSeedCount, "the count of seeds that TestSeeds runs")
 	maxFailureFlag    = flag.Int("max-failures", 10, "TestSeeds stops after this many failed seeds")
 	traceFlag         = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
+	depthFlag         = flag.Uint("pipeline-depth", 0, "the chain's pipeline_depth; 0 selects protocol version 1")
 	blockIntervalFlag = flag.Duration("block-interval", 0, "the block interval of every seed (default: each seed draws one)")
 )
 
 func runSeed(seed uint64, trace io.Writer) Result {
-	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag})
+	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag)})
 }
 
 func TestMain(m *testing.M) {
@@ -125,10 +126,27 @@ func TestSeeds(t *testing.T) {
 	if t.Failed() || total.seedCount < defaultSeedCount {
 		return
 	}
-	for _, counter := range allCounters {
+	requiredCounters := allCounters
+	if *depthFlag == 2 {
+		requiredCounters = slices.Concat(allCounters, pipelineCounters)
+	}
+	for _, counter := range requiredCounters {
 		if total.coverage[counter] == 0 {
 			t.Errorf("no seed reached the state %s", counter)
 		}
+	}
+}
+
+// TestSeeds covers version 2 only with -pipeline-depth. These few seeds are part of every run.
+func TestVersion2Seeds(t *testing.T) {
+	for seed := range uint64(48) {
+		depth := uint32(1 + min(seed%3, 1))
+		t.Run(fmt.Sprintf("depth=%d/seed=%d", depth, seed), func(t *testing.T) {
+			t.Parallel()
+			if violation := Run(seed, Options{PipelineDepth: depth}).Violation; violation != nil {
+				t.Error(violation)
+			}
+		})
 	}
 }
 
