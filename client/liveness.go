@@ -4,22 +4,18 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // ErrHalted is wrapped when no endpoint has proved a new block for Config.HaltTimeout on the monotonic clock:
 // the network has halted, or the endpoints hide newer blocks.
 var ErrHalted = errors.New("no recent block is final")
 
-func getAgeMS(header *protocol.Header) int64 {
-	return time.Now().UnixMilli() - int64(header.TimestampMS)
-}
+func getAgeMS(timestampMS uint64) int64 { return time.Now().UnixMilli() - int64(timestampMS) }
 
-// isRecent reports whether the timestamp of header agrees with the local clock. A disagreement in either direction
+// isRecent reports whether a block timestamp agrees with the local clock. A disagreement in either direction
 // proves nothing, because either clock may be wrong: waitForProgress decides then.
-func (c *Client) isRecent(header *protocol.Header) bool {
-	ageMS := getAgeMS(header) - c.clockOffsetMS.Load()
+func (c *Client) isRecent(timestampMS uint64) bool {
+	ageMS := getAgeMS(timestampMS) - c.clockOffsetMS.Load()
 	return ageMS >= -(c.chain.BlockInterval()+time.Second).Milliseconds() && ageMS <= c.config.HaltTimeout.Milliseconds()/2
 }
 
@@ -32,7 +28,7 @@ func (c *Client) waitForProgress(ctx context.Context) bool {
 	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.config.HaltTimeout {
 		polls.sleep(ctx, nil)
 		if latest, err := c.RefreshLatestCertificate(ctx); err == nil && latest.Header.Number > number {
-			c.clockOffsetMS.Store(getAgeMS(&latest.Header))
+			c.clockOffsetMS.Store(getAgeMS(latest.Header.TimestampMS))
 			return true
 		}
 	}

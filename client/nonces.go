@@ -72,7 +72,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 		if readContext.Err() == nil && !errors.Is(readError, ErrOlderBlock) {
 			prepared.refusal = readError
 		}
-		if !c.isRecent(&c.GetLatestCertificate().Header) {
+		if !c.isRecent(c.GetLatestCertificate().Header.TimestampMS) {
 			if _, err := c.RefreshLatestCertificate(ctx); err != nil {
 				return fmt.Errorf("reading the latest block: %w", err)
 			}

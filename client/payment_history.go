@@ -27,7 +27,7 @@ type PaymentPage struct {
 func (p *PaymentPage) IsTruncated() bool { return p.NextCursor == "" && p.FirstNumber > 1 }
 
 // ListPayments returns up to limit verified transactions from or to address. cursor is empty for the first page.
-// Each element is proved, but no proof shows that an endpoint left none out: GetAccount gives the true balance.
+// Each element is proved, but no proof shows that an endpoint left none out: GetStatement has such a proof.
 // The page IsTruncated only if no producer that answers has an older history.
 func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
 	getCoverage := func(page *PaymentPage) uint64 { return math.MaxUint64 - page.FirstNumber }
@@ -49,15 +49,20 @@ func (c *Client) readPaymentPage(ctx context.Context, endpoint *Endpoint, addres
 	if err != nil {
 		return nil, err
 	}
+	page, err := c.verifyPaymentPage(list, address, limit)
+	return page, endpoint.wrapError(err)
+}
+
+func (c *Client) verifyPaymentPage(list *api.TransactionList, address protocol.Address, limit int) (*PaymentPage, error) {
 	if len(list.Results) > limit {
-		return nil, fmt.Errorf("%s: %w: %d transactions, limit is %d", endpoint.URL, ErrBadResponse, len(list.Results), limit)
+		return nil, fmt.Errorf("%w: %d transactions, limit is %d", ErrBadResponse, len(list.Results), limit)
 	}
 	receipts, err := c.verifier.VerifyResults(list)
 	if err == nil {
 		err = checkPaymentPage(address, receipts)
 	}
 	if err != nil {
-		return nil, endpoint.wrapError(err)
+		return nil, err
 	}
 	return &PaymentPage{Receipts: receipts, NextCursor: list.NextCursor, FirstNumber: list.FirstNumber}, nil
 }

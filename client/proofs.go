@@ -88,7 +88,7 @@ func (v *Verifier) VerifyReceipt(encoded []byte) (*Receipt, error) {
 // VerifyResults returns a receipt for each result that claims to be final, and nil for the others.
 // It checks the result's ID and status against its proof. The caller must check that the IDs are the expected ones.
 func (v *Verifier) VerifyResults(list *api.TransactionList) ([]*Receipt, error) {
-	if len(list.Certificates) > len(list.Results) {
+	if len(list.Certificates) > len(list.Results)+min(len(list.AccountProof), 1) {
 		return nil, fmt.Errorf("%w: %d certificates for %d results", ErrBadResponse, len(list.Certificates), len(list.Results))
 	}
 	certificates := make(map[uint64]*protocol.Certificate, len(list.Certificates))

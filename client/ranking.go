@@ -74,7 +74,10 @@ func (s *endpointSet) discoverRoles(ctx context.Context, chainID protocol.Hash, 
 				status, err := s.bindEndpoint(index).GetStatus(ctx)
 				if err != nil || status.ChainID != chainID {
 					s.recordFailure(s.endpoints[index])
-				} else if s.roles[index].Store(status.Role); status.Role == api.RoleProducer {
+				} else if status.Role == api.RoleChecker {
+					s.roles[index].Store(api.RoleChecker)
+				} else {
+					s.roles[index].Store(api.RoleProducer) // A gateway serves every route of a producer.
 					time.AfterFunc(extraDelay, endWait)
 				}
 				return nil

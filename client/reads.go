@@ -22,7 +22,7 @@ var ErrOlderBlock = errors.New("the answer is older than the latest verified blo
 // within Config.HaltTimeout, or ctx ends first, it returns the state together with an error that wraps ErrHalted.
 func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Account, error) {
 	account, err := c.requestAccount(ctx, address)
-	if err != nil || c.isRecent(&account.Certificate.Header) {
+	if err != nil || c.isRecent(account.Certificate.Header.TimestampMS) {
 		return account, err
 	}
 	if c.waitForProgress(ctx) {
@@ -46,7 +46,7 @@ func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (
 				case err != nil:
 				case account.Proof.IsAfterBucket:
 					return nil, endpoint.wrapError(fmt.Errorf("the proof is of the state after bucket %d, expected the state after a block", account.Proof.Bucket))
-				case !c.isRecent(&account.Certificate.Header):
+				case !c.isRecent(account.Certificate.Header.TimestampMS):
 					err = ErrHalted
 				}
 				return account, err

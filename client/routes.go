@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -77,6 +78,13 @@ func (e *Endpoint) GetAccount(ctx context.Context, address protocol.Address) (*a
 // ListAccountTransactions calls GET /v1/accounts/{address}/transactions. A limit of 0 selects the server's default.
 func (e *Endpoint) ListAccountTransactions(ctx context.Context, address protocol.Address, cursor string, limit int) (*api.TransactionList, error) {
 	return requestJSON[api.TransactionList](ctx, e, "/v1/accounts/"+address.Hex()+"/transactions"+formatPageQuery(cursor, limit), nil, maxPageSize)
+}
+
+// ListAccountTransactionsAfter is ListAccountTransactions for the blocks above number. Its first page also proves the account,
+// and a positive waitTimeout makes the server wait that long for a transaction.
+func (e *Endpoint) ListAccountTransactionsAfter(ctx context.Context, address protocol.Address, number uint64, cursor string, limit int, waitTimeout time.Duration) (*api.TransactionList, error) {
+	query := strings.ReplaceAll(formatPageQuery(cursor, limit)+formatWaitQuery(waitTimeout), "?", "&")
+	return requestJSON[api.TransactionList](ctx, e, fmt.Sprintf("/v1/accounts/%s/transactions?after=%d%s", address.Hex(), number, query), nil, maxPageSize)
 }
 
 // GetBlock calls GET /v1/blocks/{number}?format=binary.

@@ -20,7 +20,8 @@ import (
 func newWalletCommand() *cobra.Command {
 	group := newGroupCommand("wallet", "Pay, and verify balances and receipts, with the light client",
 		newWalletNewCommand(), newWalletRestoreCommand(), newWalletPhraseCommand(), newWalletAddressCommand(), newWalletBalanceCommand(),
-		newWalletSendCommand(), newWalletSendBatchCommand(), newWalletVerifyCommand(), newWalletHistoryCommand())
+		newWalletSendCommand(), newWalletSendBatchCommand(), newWalletVerifyCommand(), newWalletHistoryCommand(),
+		newWalletStatementCommand(), newWalletWatchCommand())
 	group.PersistentPreRunE = rejectEmptyFlags
 	return group
 }
@@ -132,6 +133,7 @@ func addFlagHint(err error) error {
 		protocol.ErrNoChecksum:       "ask the recipient for its bkt1 address, or convert a verified one with 'bucketchain wallet address HEX'",
 		client.ErrHighFee:            "pass --allow-high-fee to pay it",
 		client.ErrIncompleteHistory:  "add an archive to --endpoints, or pass --new-id if no other wallet can have paid it",
+		client.ErrUnexplainedBalance: "add an archive to --endpoints; a statement of an account that the genesis funded also needs accounts.bin beside --genesis",
 		client.ErrMissingPredecessor: "pass its genesis file as --predecessor-genesis, or another --state-dir for an unrelated network",
 	} {
 		if errors.Is(err, refusal) {

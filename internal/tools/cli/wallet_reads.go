@@ -7,8 +7,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+	"github.com/sitarapay/bucketchain/protocol"
 )
+
+// openAccountClient returns the address that a read command names, and an online client.
+func openAccountClient(command *cobra.Command, network *walletNetworkFlags, key *keyFlags, arguments []string) (protocol.Address, *client.Client, error) {
+	address, err := key.getAddress(arguments)
+	if err != nil {
+		return address, nil, err
+	}
+	lightClient, err := network.openClient(command.Context(), false)
+	return address, lightClient, err
+}
 
 func newWalletBalanceCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -20,11 +32,7 @@ func newWalletBalanceCommand() *cobra.Command {
 	}
 	output, network, key := NewOutput(command), addWalletNetworkFlags(command), addAccountFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		address, err := key.getAddress(arguments)
-		if err != nil {
-			return err
-		}
-		lightClient, err := network.openClient(command.Context(), false)
+		address, lightClient, err := openAccountClient(command, network, key, arguments)
 		if err != nil {
 			return err
 		}
@@ -52,11 +60,7 @@ func newWalletHistoryCommand() *cobra.Command {
 		if *limit < 1 || *limit > api.MaxBatchSize {
 			return fmt.Errorf("--limit is %d, expected 1 to %d", *limit, api.MaxBatchSize)
 		}
-		address, err := key.getAddress(arguments)
-		if err != nil {
-			return err
-		}
-		lightClient, err := network.openClient(command.Context(), false)
+		address, lightClient, err := openAccountClient(command, network, key, arguments)
 		if err != nil {
 			return err
 		}

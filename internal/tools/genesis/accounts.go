@@ -141,6 +141,18 @@ func readOrDeriveState(ctx context.Context, chain *protocol.Chain, path string) 
 	return loaded, nil
 }
 
+// FindAccount returns the genesis state of address, which may be empty, from the accounts file at path.
+func FindAccount(chain *protocol.Chain, path string, address protocol.Address) (account trie.Account, _ error) {
+	key := address.TrieKey()
+	err := ScanState(path, &chain.GenesisCertificate().Header, func(leaf trie.Leaf) error {
+		if leaf.Key == key {
+			account = leaf.Account
+		}
+		return nil
+	})
+	return account, err
+}
+
 // VerifyAccounts checks the accounts file at path against the state root, account count and total supply of spec.
 func VerifyAccounts(spec *protocol.Spec, path string) error {
 	var count, supply, carry uint64

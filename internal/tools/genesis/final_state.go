@@ -40,7 +40,7 @@ func WriteFinalState(directory string, chain *protocol.Chain, snapshot io.Writer
 	if err := durablefile.Create(filepath.Join(directory, stateFileName), durablefile.Public, snapshot); err != nil {
 		return summary, err
 	}
-	if err := scanFinalState(directory, &certificate.Header, func(trie.Leaf) error { summary.AccountCount++; return nil }); err != nil {
+	if err := ScanState(filepath.Join(directory, stateFileName), &certificate.Header, func(trie.Leaf) error { summary.AccountCount++; return nil }); err != nil {
 		return summary, err
 	}
 	return summary, durablefile.Create(filepath.Join(directory, certificateFileName), durablefile.Public, bytes.NewReader(protocol.Encode(certificate)))
@@ -62,15 +62,15 @@ func ReadFinalState(directory string, chain *protocol.Chain) ([]trie.Leaf, *prot
 		return nil, nil, fmt.Errorf("%s is not a certificate of chain %s: %w", certificatePath, chain.ID, err)
 	}
 	var leaves []trie.Leaf
-	err = scanFinalState(directory, &certificate.Header, func(leaf trie.Leaf) error {
+	err = ScanState(filepath.Join(directory, stateFileName), &certificate.Header, func(leaf trie.Leaf) error {
 		leaves = append(leaves, leaf)
 		return nil
 	})
 	return leaves, certificate, err
 }
 
-func scanFinalState(directory string, header *protocol.Header, visit func(trie.Leaf) error) error {
-	path := filepath.Join(directory, stateFileName)
+// ScanState passes each account of the snapshot file at path to visit. They are those of header only if it returns nil.
+func ScanState(path string, header *protocol.Header, visit func(trie.Leaf) error) error {
 	manifest, err := scanAccountsFile(path, visit)
 	if err == nil && manifest.Root != header.StateRoot {
 		return fmt.Errorf("%s has state root %x, expected %s of the final number %d", path, manifest.Root, header.StateRoot, header.Number)

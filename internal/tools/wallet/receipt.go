@@ -36,13 +36,13 @@ func NewTransactionView(receipt *client.Receipt) TransactionView {
 	return TransactionView{
 		ID: receipt.ID, Result: receipt.Proof.Result.String(), Sender: transfer.Sender.Address().String(), Recipient: transfer.Recipient.String(),
 		Amount: transfer.Amount, Fee: transfer.Fee, Nonce: transfer.Nonce, Memo: memo, Reference: reference,
-		Number: header.Number, BlockHash: header.Hash(), BlockTime: getBlockTime(header), Bucket: receipt.Proof.Bucket, Receipt: receipt.Encode(),
+		Number: header.Number, BlockHash: header.Hash(), BlockTime: convertTimestamp(header.TimestampMS), Bucket: receipt.Proof.Bucket, Receipt: receipt.Encode(),
 	}
 }
 
-func getBlockTime(header *protocol.Header) time.Time {
+func convertTimestamp(timestampMS uint64) time.Time {
 	const lastFormattableMS = 253_402_300_799_999 // the end of the year 9999
-	return time.UnixMilli(int64(min(header.TimestampMS, lastFormattableMS))).UTC()
+	return time.UnixMilli(int64(min(timestampMS, lastFormattableMS))).UTC()
 }
 
 // CommitteeView describes the committee that a certificate names for one bucket.

@@ -74,7 +74,7 @@ type BalanceView struct {
 // NewBalanceView returns the view of account.
 func NewBalanceView(account *client.Account, isStale bool) *BalanceView {
 	header := &account.Certificate.Header
-	return &BalanceView{account.Address.String(), account.Exists, account.Balance, account.Nonce, header.Number, getBlockTime(header), isStale}
+	return &BalanceView{account.Address.String(), account.Exists, account.Balance, account.Nonce, header.Number, convertTimestamp(header.TimestampMS), isStale}
 }
 
 // WriteText prints the balance for people.

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// maxCheckpointCount bounds the stored checkpoints of one account.
+const maxCheckpointCount = 256
+
+// Checkpoint is an account's proved state after a block. It holds no proof, so take one only from trusted storage.
+type Checkpoint struct {
+	ChainID     protocol.Hash    `json:"chain_id"`
+	Address     protocol.Address `json:"address"`
+	Number      uint64           `json:"number"`
+	TimestampMS uint64           `json:"timestamp_ms"`
+	Balance     uint64           `json:"balance,string"`
+	Nonce       uint64           `json:"nonce,string"`
+}
+
+// GetCheckpoint returns the checkpoint of a result of Client.GetAccount.
+func (a *Account) GetCheckpoint() Checkpoint {
+	header := &a.Certificate.Header
+	return Checkpoint{header.ChainID, a.Address, header.Number, header.TimestampMS, a.Balance, a.Nonce}
+}
+
+// rebaseCheckpoint moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay.
+func (c *Client) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoint) (_ Checkpoint, err error) {
+	if checkpoint.Address != address {
+		return checkpoint, fmt.Errorf("the checkpoint is of account %s, expected %s", checkpoint.Address, address)
+	}
+	if checkpoint.ChainID != c.chain.ID {
+		_, err = c.LoadChain(checkpoint.ChainID)
+		checkpoint.ChainID, checkpoint.Number = c.chain.ID, 0
+	}
+	return checkpoint, err
+}
+
+// saveCheckpoint returns the account's stored checkpoints, oldest first. A full record loses the one that is nearest to its predecessor.
+func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint) (checkpoints []Checkpoint, _ error) {
+	key := "checkpoints-" + latest.Address.Hex()
+	unlock, err := c.config.Store.Lock(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if stored, err := loadRecord[[]Checkpoint](c.config.Store, key, recordVersion); err != nil {
+		return nil, err
+	} else if stored != nil {
+		checkpoints = *stored
+	}
+	if slices.ContainsFunc(checkpoints, func(other Checkpoint) bool { return other.Balance == latest.Balance && other.Nonce == latest.Nonce }) {
+		return checkpoints, nil
+	}
+	if len(checkpoints) >= maxCheckpointCount {
+		gaps := make([]uint64, len(checkpoints)-1)
+		for index := range gaps {
+			gaps[index] = checkpoints[index+1].TimestampMS - checkpoints[index].TimestampMS
+		}
+		index := slices.Index(gaps, slices.Min(gaps)) + 1
+		checkpoints = slices.Delete(checkpoints, index, index+1)
+	}
+	checkpoints = append(checkpoints, latest)
+	return checkpoints, saveRecord(c.config.Store, key, checkpoints)
+}

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// ErrUnexplainedBalance is wrapped by the error for verified transfers that do not lead from a checkpoint to the proved
+// balance and nonce: the endpoint has pruned or omitted some, or the genesis funded the account.
+var ErrUnexplainedBalance = errors.New("the transfers do not explain the account")
+
+// Statement holds an account's executed and failed transfers in a range, oldest first.
+type Statement struct {
+	// Start and End are the two states that prove the entries complete. They enclose the range.
+	Start, End                     Checkpoint
+	OpeningBalance, ClosingBalance uint64
+	Entries                        []StatementEntry
+	// IsComplete is false only if a failed transfer, in or after the range, burned a balance below its fee.
+	// That can hide earlier credits which total less than that fee.
+	IsComplete bool
+}
+
+// StatementEntry is a transfer with its effect on the account.
+type StatementEntry struct {
+	*Receipt
+	// Credit and Debit are the amounts that moved, and PaidFee is what the account burned. A transfer to itself has all three.
+	Credit, Debit, PaidFee uint64
+	// Balance is the balance after the transfer.
+	Balance uint64
+	// isFeeUnderpaid marks a failed transfer that burned less than its fee.
+	isFeeUnderpaid bool
+}
+
+// ListIncoming returns the executed transfers from other accounts.
+func (s *Statement) ListIncoming() []StatementEntry {
+	return slices.DeleteFunc(slices.Clone(s.Entries), func(entry StatementEntry) bool { return entry.Credit <= entry.Debit })
+}
+
+// replayReceipts applies an account's distinct receipts, newest first, to start. The nonces enumerate the outgoing
+// transfers and every amount is at least 1, so an omitted transfer leaves a difference from end.
+func replayReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
+	statement := &Statement{Start: start, End: end, OpeningBalance: start.Balance, ClosingBalance: end.Balance, IsComplete: true}
+	balance, nonce := start.Balance, start.Nonce
+	for _, receipt := range slices.Backward(receipts) {
+		entry, transfer, amount := StatementEntry{Receipt: receipt}, &receipt.Proof.Transfer, uint64(0)
+		switch number := receipt.Certificate.Header.Number; {
+		case number <= start.Number || number > end.Number:
+			return nil, fmt.Errorf("%w: transfer %s is of number %d, expected %d to %d", protocol.ErrInvalid, receipt.ID, number, start.Number+1, end.Number)
+		case receipt.Proof.Result == protocol.ResultSkipped:
+			continue
+		case receipt.Proof.Result == protocol.ResultExecuted:
+			amount = transfer.Amount
+		}
+		if transfer.Sender.Address() == start.Address {
+			if transfer.Nonce != nonce || amount > 0 && balance < amount+transfer.Fee {
+				return nil, fmt.Errorf("%w: transfer %s cannot follow balance %d and nonce %d", ErrUnexplainedBalance, receipt.ID, balance, nonce)
+			}
+			entry.Debit, entry.PaidFee, entry.isFeeUnderpaid, nonce = amount, min(transfer.Fee, balance), balance < transfer.Fee, nonce+1
+		}
+		if transfer.Recipient == start.Address {
+			entry.Credit = amount
+		}
+		balance += entry.Credit - entry.Debit - entry.PaidFee
+		entry.Balance = balance
+		statement.Entries, statement.IsComplete = append(statement.Entries, entry), statement.IsComplete && !entry.isFeeUnderpaid
+	}
+	if balance != end.Balance || nonce != end.Nonce {
+		return nil, fmt.Errorf("%w: those after number %d give balance %d and nonce %d, expected %d and %d", ErrUnexplainedBalance, start.Number, balance, nonce, end.Balance, end.Nonce)
+	}
+	return statement, nil
+}
+
+// StatementOptions select a range of blocks. A zero field sets no bound.
+type StatementOptions struct {
+	// FromTime is inclusive and ToTime is exclusive. Both are compared with block timestamps.
+	FromTime, ToTime time.Time
+	// FromNumber and ToNumber are inclusive.
+	FromNumber, ToNumber uint64
+	// Start adds a checkpoint to the stored ones, such as the state of an account that the genesis funded.
+	Start *Checkpoint
+}
+
+func (o *StatementOptions) isBeforeRange(number, timestampMS uint64) bool {
+	return number < o.FromNumber || time.UnixMilli(int64(timestampMS)).Before(o.FromTime)
+}
+
+func (o *StatementOptions) isAfterRange(number, timestampMS uint64) bool {
+	return o.ToNumber != 0 && number > o.ToNumber || !o.ToTime.IsZero() && !time.UnixMilli(int64(timestampMS)).Before(o.ToTime)
+}
+
+// GetStatement returns the account's transfers in a range, proved complete. The proof reads every transfer up to the latest
+// block, from the last checkpoint before the range or else from an empty account. Each call stores a checkpoint, even if it fails.
+// As for GetAccount, a statement whose End is not recent comes with an error that wraps ErrHalted.
+func (c *Client) GetStatement(ctx context.Context, address protocol.Address, options StatementOptions) (*Statement, error) {
+	account, haltError := c.GetAccount(ctx, address)
+	if account == nil {
+		return nil, haltError
+	}
+	checkpoints, err := c.saveCheckpoint(ctx, account.GetCheckpoint())
+	if err != nil {
+		return nil, err
+	}
+	if options.Start != nil {
+		checkpoints = append(checkpoints, *options.Start)
+	}
+	start := Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.chain.TimestampMS}
+	for _, checkpoint := range checkpoints {
+		if checkpoint, err = c.rebaseCheckpoint(address, checkpoint); err != nil {
+			return nil, err
+		}
+		if checkpoint.Number >= start.Number && (checkpoint.Number == 0 || options.isBeforeRange(checkpoint.Number, checkpoint.TimestampMS)) {
+			start = checkpoint
+		}
+	}
+	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber())
+	if oldest := checkpoints[0]; errors.Is(err, ErrUnexplainedBalance) && oldest.Number > start.Number {
+		err = fmt.Errorf("%w\na range from number %d on can start at a stored checkpoint", err, oldest.Number+1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	statement.selectRange(&options)
+	if options.isAfterRange(statement.End.Number+1, statement.End.TimestampMS) {
+		haltError = nil
+	}
+	return statement, haltError
+}
+
+func (s *Statement) selectRange(options *StatementOptions) {
+	entries := s.Entries
+	s.Entries, s.ClosingBalance, s.IsComplete = nil, s.OpeningBalance, true
+	for _, entry := range entries {
+		header := &entry.Certificate.Header
+		if options.isBeforeRange(header.Number, header.TimestampMS) {
+			s.OpeningBalance, s.ClosingBalance = entry.Balance, entry.Balance
+			continue
+		}
+		if s.IsComplete = s.IsComplete && !entry.isFeeUnderpaid; !options.isAfterRange(header.Number, header.TimestampMS) {
+			s.Entries, s.ClosingBalance = append(s.Entries, entry), entry.Balance
+		}
+	}
+}

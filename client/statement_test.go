@@ -1,0 +1,243 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// merchantIndex is a test account that the genesis does not fund.
+const merchantIndex = 1000
+
+var merchant = testchain.GetAddress(merchantIndex)
+
+func (f *fixture) signMerchantTransfer(recipient, amount, fee, nonce uint64) protocol.Transfer {
+	transfer := f.NewTransfer(merchantIndex, recipient, amount, nonce)
+	transfer.Fee = fee
+	transfer.Sign(f.Chain.ID, protocol.DeriveTestAccountKey(merchantIndex))
+	return transfer
+}
+
+func editHistory(edit func(*api.TransactionList)) testapi.Behavior {
+	return testapi.RestrictToPaths(testapi.EditResponse(edit), "/v1/accounts/"+merchant.Hex()+"/")
+}
+
+func omitResult(list *api.TransactionList, index int) {
+	list.Results = slices.Delete(list.Results, index, index+1)
+	list.Certificates = slices.DeleteFunc(list.Certificates, func(certificate api.Certificate) bool {
+		return certificate.Number != list.LastNumber && !slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Number == certificate.Number })
+	})
+}
+
+// requireBalances compares the opening balance and the balance after each entry.
+func (f *fixture) requireBalances(options client.StatementOptions, isComplete bool, expected ...uint64) {
+	f.t.Helper()
+	statement, err := f.openClient().GetStatement(f.ctx, merchant, options)
+	f.requireSuccess(err)
+	balances := []uint64{statement.OpeningBalance}
+	for _, entry := range statement.Entries {
+		balances = append(balances, entry.Balance)
+	}
+	if !slices.Equal(balances, expected) || statement.ClosingBalance != expected[len(expected)-1] || statement.IsComplete != isComplete {
+		f.t.Fatalf("balances are %v, closing balance is %d, IsComplete is %t", balances, statement.ClosingBalance, statement.IsComplete)
+	}
+}
+
+func TestStatementSelectsARangeOfTheProvedHistory(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 100, 0))
+	f.SetClockOffset(200 * time.Millisecond)
+	middle := f.AddBlock(f.signMerchantTransfer(1, 30, 2, 0), f.signMerchantTransfer(1, 500, 3, 1), f.NewTransfer(2, merchantIndex, 2*protocol.TestAccountBalance, 0)).Header
+	f.SetClockOffset(400 * time.Millisecond)
+	f.AddBlock(f.signMerchantTransfer(merchantIndex, 10, 1, 2), f.signMerchantTransfer(1, 1, 1, 9))
+	middleTime := time.UnixMilli(int64(middle.TimestampMS))
+	f.requireBalances(client.StatementOptions{}, true, 0, 100, 68, 65, 65, 64)
+	f.requireBalances(client.StatementOptions{FromNumber: middle.Number, ToNumber: middle.Number}, true, 100, 68, 65, 65)
+	f.requireBalances(client.StatementOptions{FromTime: middleTime}, true, 100, 68, 65, 65, 64)
+	f.requireBalances(client.StatementOptions{ToTime: middleTime}, true, 0, 100)
+}
+
+func TestFalseStatementsAreRejectedAndAnHonestEndpointIsFound(t *testing.T) {
+	f := newFixture(t)
+	first := f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0))
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 1), f.signMerchantTransfer(1, 5, 0, 0))
+	for name, forge := range map[string]func(*api.TransactionList){
+		"omitted credit":           func(list *api.TransactionList) { omitResult(list, 1) },
+		"omitted credit and debit": func(list *api.TransactionList) { omitResult(list, 0); omitResult(list, 0) },
+		"repeated credit":          func(list *api.TransactionList) { list.Results[2] = list.Results[1] },
+		"no account proof":         func(list *api.TransactionList) { list.AccountProof = nil },
+		"older account": func(list *api.TransactionList) {
+			list.Results, list.Certificates = list.Results[2:], []api.Certificate{api.NewCertificate(first.Certificate)}
+			list.LastNumber, list.AccountProof = first.Header.Number, protocol.Encode(first.ProveAccount(merchant))
+		},
+		"another account": func(list *api.TransactionList) {
+			latest := f.GetLatestBlock()
+			list.Results, list.Certificates = nil, []api.Certificate{api.NewCertificate(latest.Certificate)}
+			list.LastNumber, list.AccountProof = latest.Header.Number, protocol.Encode(latest.ProveAccount(testchain.GetAddress(merchantIndex+1)))
+		},
+	} {
+		testapi.SetBehavior(editHistory(forge), f.Producers...)
+		if statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{}); statement != nil || err == nil {
+			t.Fatalf("%s: the statement is %+v", name, statement)
+		}
+		testapi.SetBehavior(nil, f.Producers[1])
+		f.requireBalances(client.StatementOptions{}, true, 0, 5, 10, 5)
+	}
+}
+
+func TestStatementSpansPagesAndRejectsATransferOnTwoOfThem(t *testing.T) {
+	f := newFixture(t)
+	transfers, expected := []protocol.Transfer{}, []uint64{0}
+	for nonce := range uint64(101) {
+		transfers, expected = append(transfers, f.NewTransfer(0, merchantIndex, 1, nonce)), append(expected, nonce+1)
+	}
+	block := f.AddBlock(transfers...)
+	f.requireBalances(client.StatementOptions{}, true, expected...)
+	testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
+		if list.NextCursor == "" {
+			list.Results[0].ID, list.Results[0].Proof = transfers[1].ComputeID(f.Chain.ID), protocol.Encode(&block.BuildReceipt(1).Proof)
+		}
+	}), f.Producers...)
+	if _, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{}); !client.IsWrongAnswer(err) {
+		t.Fatalf("error is %v", err)
+	}
+}
+
+func TestUnderpaidFeeLeavesOnlyTheEarlierTransfersUnproved(t *testing.T) {
+	f := newFixture(t)
+	credit := f.AddBlock(f.NewTransfer(0, merchantIndex, 4, 0))
+	failure := f.AddBlock(f.signMerchantTransfer(1, 1, 9, 0))
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 1))
+	testapi.SetBehavior(editHistory(func(list *api.TransactionList) { omitResult(list, 2) }), f.Producers[:2]...)
+	f.requireBalances(client.StatementOptions{ToNumber: credit.Header.Number}, false, 0, 4)
+	f.requireBalances(client.StatementOptions{FromNumber: failure.Header.Number + 1}, true, 0, 7)
+}
+
+func TestStatementOfAPrunedHistoryStartsAtAStoredCheckpoint(t *testing.T) {
+	f := newFixture(t)
+	pruned := f.AddBlock(f.NewTransfer(0, merchantIndex, 4, 0)).Header.Number
+	testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
+		if last := len(list.Results) - 1; list.Results[last].Number == pruned {
+			omitResult(list, last)
+		}
+	}), f.Producers...)
+	if _, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{}); !errors.Is(err, client.ErrUnexplainedBalance) {
+		t.Fatalf("error is %v", err)
+	}
+	f.requireBalances(client.StatementOptions{FromNumber: f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 1)).Header.Number}, true, 4, 11)
+}
+
+// startWatch runs a new process's watch from the store. It returns the incoming amounts and the reported errors.
+func (f *fixture) startWatch() (amounts chan uint64, errs chan error, stop func()) {
+	amounts, errs = make(chan uint64, 100), make(chan error, 1000)
+	ctx, cancel := context.WithCancel(f.ctx)
+	lightClient, started := f.openClient(), make(chan struct{})
+	markStarted := sync.OnceFunc(func() { close(started) })
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		defer markStarted()
+		defer close(amounts)
+		errs <- lightClient.WatchPayments(ctx, merchant, client.WatchOptions{
+			PollTimeout: 100 * time.Millisecond,
+			OnError:     func(err error) { errs <- err; markStarted() },
+			OnUpdate: func(statement *client.Statement) error {
+				for _, entry := range statement.ListIncoming() {
+					amounts <- entry.Credit
+				}
+				markStarted()
+				return nil
+			},
+		})
+	})
+	stop = func() { cancel(); watch.Wait() }
+	f.t.Cleanup(stop)
+	<-started
+	return amounts, errs, stop
+}
+
+func (f *fixture) requireAmounts(amounts chan uint64, expected ...uint64) {
+	f.t.Helper()
+	for _, amount := range expected {
+		if actual := <-amounts; actual != amount {
+			f.t.Fatalf("the next payment has amount %d, expected %d", actual, amount)
+		}
+	}
+}
+
+func TestWatchResumesOnAnotherEndpointWithoutAGapOrADuplicate(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 50, 0))
+	f.config.Endpoints = f.ListURLs()[:1]
+	amounts, _, stop := f.startWatch()
+	f.AddBlock(f.signMerchantTransfer(merchantIndex, 9, 0, 0), f.NewTransfer(2, merchantIndex, 2*protocol.TestAccountBalance, 0), f.NewTransfer(0, merchantIndex, 1, 1))
+	f.requireAmounts(amounts, 1)
+	stop()
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 2, 2))
+	f.config.Endpoints = f.ListURLs()[1:2]
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(status *api.Status) { status.Role = api.RoleGateway }), "/v1/status"), f.Producers...)
+	amounts, _, _ = f.startWatch()
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 3, 3))
+	f.requireAmounts(amounts, 2, 3)
+}
+
+func TestWatchNeverPassesAPaymentThatEndpointsHide(t *testing.T) {
+	for name, hide := range map[string]func(older *testchain.Block) testapi.Behavior{
+		"omission": func(*testchain.Block) testapi.Behavior {
+			return editHistory(func(list *api.TransactionList) { omitResult(list, len(list.Results)-1) })
+		},
+		"lag": func(older *testchain.Block) testapi.Behavior {
+			return editHistory(func(list *api.TransactionList) {
+				*list = api.TransactionList{LastNumber: older.Header.Number, AccountProof: protocol.Encode(older.ProveAccount(merchant)), Certificates: []api.Certificate{api.NewCertificate(older.Certificate)}}
+			})
+		},
+		"closed connection": func(*testchain.Block) testapi.Behavior {
+			return func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, _, stop := f.startWatch()
+			stop()
+			f.SetClockOffset(-time.Hour)
+			testapi.SetBehavior(hide(f.AddBlock()), f.Producers...)
+			f.SetClockOffset(0)
+			f.AddBlock(f.NewTransfer(0, merchantIndex, 1, 0), f.NewTransfer(0, merchantIndex, 2, 1))
+			amounts, errs, _ := f.startWatch()
+			if err := <-errs; len(amounts) > 0 || f.ctx.Err() != nil {
+				t.Fatalf("%d payments passed, and the error is %v", len(amounts), err)
+			}
+			testapi.SetBehavior(nil, f.Producers[2])
+			f.requireAmounts(amounts, 1, 2)
+		})
+	}
+}
+
+func TestWatchContinuesOnASuccessorOnlyWithoutAGap(t *testing.T) {
+	t.Parallel()
+	for _, hasGap := range []bool{false, true} {
+		f := startFixture(t, testchain.New(testapi.NewOptions()), &client.MemoryStore{})
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 50, 0))
+		_, _, stop := f.startWatch()
+		if stop(); hasGap {
+			f.AddBlock(f.NewTransfer(1, merchantIndex, 1, 0))
+		}
+		f.SetHalted(true)
+		successor := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), f.GetLatestBlock()), f.config.Store)
+		successor.AddBlock(successor.NewTransfer(0, merchantIndex, 2, 1))
+		if amounts, errs, _ := successor.startWatch(); !hasGap {
+			f.requireAmounts(amounts, 2)
+		} else if err := <-errs; !errors.Is(err, client.ErrUnexplainedBalance) || len(amounts) > 0 {
+			t.Fatalf("%d payments passed, and the error is %v", len(amounts), err)
+		}
+	}
+}

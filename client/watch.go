@@ -1,0 +1,123 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// defaultPollTimeout is below the idle timeouts of common proxies.
+const defaultPollTimeout = 25 * time.Second
+
+// WatchOptions configure WatchPayments. OnUpdate is required.
+type WatchOptions struct {
+	// Start is the End of the last update that the caller has stored. Storing both in one transaction counts each payment
+	// exactly once. If Start is nil, the client's Store keeps the position, at first the latest block, and saves it after
+	// OnUpdate returns, so a crash can repeat the last update's entries.
+	Start *Checkpoint
+	// OnUpdate receives consecutive statements, also empty ones. Its error ends the watch.
+	OnUpdate func(*Statement) error
+	// OnError receives the cause each time that no endpoint proves a recent statement. The watch continues.
+	OnError func(error)
+	// PollTimeout is the duration of a long poll, and so of the delay that one silent or lagging endpoint can cause.
+	// Default 25 s, at most 30 s.
+	PollTimeout time.Duration
+}
+
+// WatchPayments passes each final transfer of address to options.OnUpdate, in order and without a gap or a duplicate,
+// whichever endpoints serve it. It returns when ctx ends, after a conflict, or with an error of OnUpdate or the Store.
+func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, options WatchOptions) error {
+	if options.OnUpdate == nil || options.PollTimeout < 0 || options.PollTimeout > maxServerWait {
+		return fmt.Errorf("WatchOptions needs OnUpdate, and a PollTimeout of at most %s", maxServerWait)
+	}
+	if options.OnError == nil {
+		options.OnError = func(error) {}
+	}
+	if options.Start == nil {
+		return c.watchFromStore(ctx, address, options)
+	}
+	position, err := c.rebaseCheckpoint(address, *options.Start)
+	if err != nil {
+		return err
+	}
+	// source is the endpoint whose last answer was complete and recent. Only it gets a long poll.
+	var source *Endpoint
+	for retries := newWatchBackoff(); ctx.Err() == nil && c.alarm.Err() == nil; {
+		var statement *Statement
+		if source == nil {
+			if statement, source, err = c.requestStatement(ctx, position, 0); err != nil && ctx.Err() == nil {
+				options.OnError(err)
+			}
+		} else if statement, err = c.pollStatement(ctx, source, position, cmp.Or(options.PollTimeout, defaultPollTimeout)); err != nil {
+			c.endpoints.recordFailure(source)
+		} else {
+			retries = newWatchBackoff()
+		}
+		if err != nil {
+			source = nil
+			retries.sleep(ctx, nil)
+			continue
+		}
+		if err := options.OnUpdate(statement); err != nil {
+			return err
+		}
+		if position = statement.End; len(statement.Entries) == 0 && !c.isRecent(position.TimestampMS) && (!c.waitForProgress(ctx) || !c.isRecent(position.TimestampMS)) && ctx.Err() == nil {
+			options.OnError(fmt.Errorf("%w: no endpoint serves the transfers after number %d", ErrHalted, position.Number))
+		}
+	}
+	return cmp.Or(context.Cause(c.alarm), ctx.Err())
+}
+
+func newWatchBackoff() backoff { return backoff{minRetryDelay / 4, maxRetryDelay} }
+
+// pollStatement fails for every answer that another endpoint may improve.
+func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint, timeout time.Duration) (*Statement, error) {
+	startTime := time.Now()
+	pollContext, cancel := context.WithTimeout(ctx, timeout+requestTimeout/4)
+	defer cancel()
+	reader, err := c.openStatement(pollContext, endpoint, start, timeout)
+	if err != nil {
+		return nil, err
+	}
+	statement, err := c.finishStatement(ctx, reader)
+	if err == nil && (!statement.IsComplete || !c.isRecent(statement.End.TimestampMS) || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
+		err = errors.New("the answer is unproved, old or early")
+	}
+	return statement, err
+}
+
+// watchFromStore runs a watch whose position is in the client's store.
+func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, options WatchOptions) error {
+	store, key, onUpdate := c.config.Store, "watch-"+address.Hex(), options.OnUpdate
+	lockContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	unlock, err := store.Lock(lockContext, key)
+	if err != nil {
+		return fmt.Errorf("a store has one watch of an account at a time: %w", err)
+	}
+	defer unlock()
+	options.Start, err = loadRecord[Checkpoint](store, key, recordVersion)
+	for retries := newWatchBackoff(); options.Start == nil && err == nil; {
+		if account, readError := c.GetAccount(ctx, address); account != nil {
+			options.Start = new(account.GetCheckpoint())
+			err = saveRecord(store, key, options.Start)
+		} else if err = cmp.Or(context.Cause(c.alarm), ctx.Err()); err == nil {
+			options.OnError(readError)
+			retries.sleep(ctx, readError)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	options.OnUpdate = func(statement *Statement) error {
+		if err := onUpdate(statement); err != nil {
+			return err
+		}
+		return saveRecord(store, key, statement.End)
+	}
+	return c.WatchPayments(ctx, address, options)
+}
