@@ -182,7 +182,10 @@ func (p *Producer) createProposer() (err error) {
 	}
 	p.agreement = &agreement.Options{
 		NodeKey: options.NodeKey, Log: log, Liveness: p.liveness, Admission: p.admission, Lists: p.lists,
-		ProposeTimeout: settings.getProposeTimeout(), GetCertificate: p.backlog.Get,
+		ProposeTimeout: settings.getProposeTimeout(),
+		GetCertificate: func(number uint64) *protocol.Certificate {
+			return cmp.Or(p.backlog.Get(number), p.tracker.FindNumber(number))
+		},
 		Sealing: &sealing.Options{SealKey: options.SealKey, HasSentBadShare: make([]bool, len(p.Chain.Producers)), Halt: p.halt},
 		Proposals: &proposal.Services{
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),

@@ -17,7 +17,7 @@ const minRetryAge = 50 * time.Millisecond
 
 // HandleAnnouncement keeps a producer's unverified certificate, in case a header names it.
 func (t *Table) HandleAnnouncement(sender wire.Peer, certificate *protocol.Certificate) {
-	if sender.IsProducer(t.Chain) && certificate.Header.Number >= t.Finality.GetHead().Header.Number {
+	if sender.IsProducer(t.Chain) && certificate.Header.Number+t.Chain.GetDepth() > t.Finality.GetHead().Header.Number {
 		t.announced[sender] = certificate
 		t.Advance()
 	}

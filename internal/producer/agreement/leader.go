@@ -6,12 +6,15 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// askedHostCount is the count of hosts that are asked at once for the certificate to name.
+const askedHostCount = 3
+
 // requestInputs fetches what this producer would need to build a block: the certificate to name, and its lists.
 func (s *Session) requestInputs() {
 	if named := s.options.GetCertificate(s.GetNamedNumber()); named != nil {
 		s.options.Lists.RequestMissing(named.ListSet)
-	} else {
-		s.Network.Send(&wire.FinalRequest{Number: s.GetNamedNumber()}, s.Producers...)
+	} else { // After a snapshot, only hosts may have it.
+		s.Network.Send(&wire.FinalRequest{Number: s.GetNamedNumber()}, append(s.SampleHosts(askedHostCount), s.Producers...)...)
 	}
 }
 

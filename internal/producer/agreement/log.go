@@ -132,6 +132,14 @@ func (l *Log) IsLost() bool { return l.file == nil }
 // GetFirstHeight returns the lowest height whose messages the log has kept.
 func (l *Log) GetFirstHeight() uint64 { return l.firstHeight }
 
+// GetLastHeight returns the highest height of a kept message, or 0.
+func (l *Log) GetLastHeight() (height uint64) {
+	for _, record := range l.records {
+		height = max(height, record.Height)
+	}
+	return height
+}
+
 // Release runs once the outcome of every height below firstHeight is synced.
 func (l *Log) Release(firstHeight uint64) {
 	l.firstHeight = max(l.firstHeight, firstHeight)
@@ -171,7 +179,8 @@ func (l *Log) flush() {
 	for _, encoded := range encodings {
 		l.size += len(encoded)
 	}
-	isReplaced := l.size > maxLogSize-int(l.environment.Self)<<13
+	// A log without records would lose its first height and NonVotingHeight.
+	isReplaced := l.size > maxLogSize-int(l.environment.Self)<<13 && len(l.records) > 0
 	if isReplaced {
 		l.size, encodings = 0, nil
 		for _, record := range l.records {

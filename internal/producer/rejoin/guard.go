@@ -49,8 +49,8 @@ type sealQuery struct {
 // NewGuard returns the guard of a producer whose disk lacks the outcome of height.
 func NewGuard(environment *environment.Environment, log *agreement.Log, liveness *liveness.Table, backlog *blocksync.Backlog, height uint64) *Guard {
 	g := &Guard{Environment: environment, log: log, liveness: liveness, backlog: backlog, queryDelay: sealQueryDelay}
-	if !log.IsLost() {
-		g.trustedHeight = height + g.Chain.GetDepth()
+	if !log.IsLost() { // An earlier start may have fetched blocks, which does not make an old log current.
+		g.trustedHeight = min(height, log.GetLastHeight()+1) + g.Chain.GetDepth()
 	}
 	return g
 }

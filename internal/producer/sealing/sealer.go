@@ -40,9 +40,9 @@ type Sealer struct {
 	*Options
 	onSeal func(protocol.Hash, protocol.Signature)
 	shares []*sealShare
-	// own holds this producer's shares by header hash, and sent the latest one that has left.
-	own  map[protocol.Hash]*ownShare
-	sent *wire.SealShare
+	// own holds this producer's shares by header hash, and released the latest one that may leave.
+	own      map[protocol.Hash]*ownShare
+	released *ownShare
 	// isBusy is set while shares are being combined, and once no more need to be.
 	isBusy bool
 }
@@ -57,8 +57,8 @@ func (s *Sealer) Stop() { s.isBusy = true }
 
 // Resend repeats this producer's share, if it has released one.
 func (s *Sealer) Resend(producers ...wire.Peer) {
-	if s.sent != nil {
-		s.Network.Send(s.sent, producers...)
+	if s.released != nil && s.released.isSigned {
+		s.Network.Send(&s.released.message, producers...)
 	}
 }
 
@@ -86,16 +86,16 @@ func (s *Sealer) IsReleased(hash protocol.Hash) bool {
 // ReleaseShare sends this producer's share of the header with hash, once.
 func (s *Sealer) ReleaseShare(hash protocol.Hash) {
 	if s.PrepareShare(hash); !s.IsReleased(hash) {
-		s.own[hash].isReleased = true
-		s.sendIfReady(s.own[hash])
+		s.released = s.own[hash]
+		s.released.isReleased = true
+		s.sendIfReady(s.released)
 	}
 }
 
 func (s *Sealer) sendIfReady(share *ownShare) {
 	if share.isSigned && share.isReleased {
-		s.sent = &share.message
-		s.Network.Send(s.sent, s.Producers...)
-		s.HandleShare(s.Self, s.sent)
+		s.Network.Send(&share.message, s.Producers...)
+		s.HandleShare(s.Self, &share.message)
 	}
 }
 

@@ -1,0 +1,104 @@
+package agreement
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"io/fs"
+	"log/slog"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openTestLog(t *testing.T, chain *protocol.Chain, fileSystem storage.FileSystem, scheduler *looptest.Scheduler) *Log {
+	t.Helper()
+	log, err := OpenLog(environment.New(scheduler.NewLoop(), environment.Options{Chain: chain, Logger: slog.New(slog.DiscardHandler)}), fileSystem)
+	if requireSuccess(t, err); log.IsLost() {
+		t.Fatal("the log counts as lost")
+	}
+	return log
+}
+
+func TestLogOfTheFirstReleaseKeepsItsLastInstance(t *testing.T) {
+	archive, err := zip.OpenReader("../../../cmd/bucketchain/testdata/release-0.1.0.zip")
+	requireSuccess(t, err)
+	defer archive.Close()
+	var genesis protocol.Genesis
+	content, err := fs.ReadFile(archive, "network/genesis.json")
+	requireSuccess(t, err)
+	requireSuccess(t, json.Unmarshal(content, &genesis))
+	content, err = fs.ReadFile(archive, "network/producer-0/data/"+LogFileName)
+	requireSuccess(t, err)
+	chain, fileSystem := protocol.NewChain(genesis.Spec, nil, nil), storage.NewMemoryFileSystem()
+	file, err := fileSystem.OpenFile(LogFileName, 0)
+	requireSuccess(t, err)
+	_, err = file.Write(content)
+	requireSuccess(t, err)
+
+	for range 2 { // The first call rewrites the file.
+		log := openTestLog(t, chain, fileSystem, looptest.NewScheduler(1))
+		instanceID := protocol.InstanceID{Height: log.GetLastHeight()}
+		var steps []ordering.Step
+		for _, message := range encodeOrderingMessages(log.listMessages(instanceID)...) {
+			if isAuthentic(chain, instanceID, &message) {
+				steps = append(steps, ordering.Step(message.Step))
+			}
+		}
+		// A precommit follows its prevote quorum, and the decision repeats the precommit.
+		expected := []ordering.Step{ordering.Propose, ordering.Prevote, ordering.Prevote, ordering.Precommit, ordering.Precommit}
+		if instanceID.Height != 38 || log.GetFirstHeight() != 38 || !slices.Equal(steps, expected) {
+			t.Fatalf("heights are %d to %d with the steps %v, expected only 38 with %v", log.GetFirstHeight(), instanceID.Height, steps, expected)
+		}
+	}
+}
+
+func TestReplacedLogKeepsOpenInstancesAndBounds(t *testing.T) {
+	options := testchain.NewOptions()
+	options.PipelineDepth = 2
+	network, fileSystem, scheduler := testchain.New(options), storage.NewMemoryFileSystem(), looptest.NewScheduler(1)
+	requireSuccess(t, CreateLog(fileSystem))
+	log := openTestLog(t, network.Chain, fileSystem, scheduler)
+	appendPrevote := func(instanceID protocol.InstanceID) {
+		message := wire.OrderingMessage{Step: uint8(ordering.Prevote)}
+		message.Signature = network.NodeKeys[0].Sign(BuildOrderingMessage(network.Chain, instanceID, &message))
+		log.append(&wire.Ordering{Height: instanceID.Height, ParentHash: instanceID.ParentHash, Messages: []wire.OrderingMessage{message}}, func() {})
+		log.size = maxLogSize
+	}
+	log.NonVotingHeight = 9
+	log.Release(5)
+	instances := []protocol.InstanceID{{Height: 5}, {Height: 6, ParentHash: protocol.Hash{1}}, {Height: 6}}
+	for _, instanceID := range instances {
+		appendPrevote(instanceID)
+	}
+	scheduler.RunFor(time.Second)
+	reopened := openTestLog(t, network.Chain, fileSystem.Clone(), scheduler)
+	for _, instanceID := range instances {
+		if messages := reopened.listMessages(instanceID); len(messages) != 1 || !reflect.DeepEqual(messages, log.listMessages(instanceID)) {
+			t.Errorf("instance %v has the messages %v, expected its prevote", instanceID, messages)
+		}
+	}
+	// The outcome of the last pending record is synced before that record is written.
+	appendPrevote(instances[0])
+	appendPrevote(instances[0])
+	log.Release(7)
+	scheduler.RunFor(time.Second)
+	if reopened = openTestLog(t, network.Chain, fileSystem, scheduler); reopened.NonVotingHeight != 9 || reopened.GetFirstHeight() < 5 {
+		t.Errorf("NonVotingHeight is %d and the first height %d, expected 9 and at least 5", reopened.NonVotingHeight, reopened.GetFirstHeight())
+	}
+}
