@@ -28,8 +28,12 @@ func forEachFlippedByte(original []byte, visit func(offset int, data []byte)) {
 }
 
 func TestFlippingAnyByteFailsVerification(t *testing.T) {
-	file, chain := readVectorFile(t, vectorChains[0].path)
-	names := []string{"from test account 0", "with backups", "with lists", "executed with a memo", "after a bucket", "confirmed", "double vote", "minted money"}
+	checkFlippedBytes(t, vectorChains[0].path, "from test account 0", "with backups", "with lists", "executed with a memo", "after a bucket", "confirmed", "double vote", "minted money")
+	checkFlippedBytes(t, vectorChains[2].path, "confirmed for a later anchor", "names its parent's certificate", "proposal")
+}
+
+func checkFlippedBytes(t *testing.T, path string, names ...string) {
+	file, chain := readVectorFile(t, path)
 	for _, name := range names {
 		test := file.Cases[slices.IndexFunc(file.Cases, func(test vector) bool { return test.Name == name && test.IsValid })]
 		t.Run(name, func(t *testing.T) {
@@ -44,22 +48,45 @@ func TestFlippingAnyByteFailsVerification(t *testing.T) {
 }
 
 func TestTruncatedEncodingsAreMalformed(t *testing.T) {
-	encoded := protocol.Encode(getFixture().blocks[4].BuildFraudProof(1))
-	for size := range encoded {
-		requireError(t, protocol.Decode(encoded[:size], &protocol.FraudProof{}), protocol.ErrMalformed)
+	for _, f := range []*fixture{getFixture(), newFixture(2, 1000)} {
+		encoded := protocol.Encode(f.blocks[4].BuildFraudProof(1))
+		for size := range encoded {
+			requireError(t, protocol.Decode(encoded[:size], &protocol.FraudProof{}), protocol.ErrMalformed)
+		}
 	}
+}
+
+func TestSpecHasOneEncodingForEachPipelineDepth(t *testing.T) {
+	spec, encodings := getFixture().Chain.Spec, map[string]bool{}
+	for spec.PipelineDepth = range uint32(protocol.MaxPipelineDepth + 1) {
+		var decoded protocol.Spec
+		encoded := protocol.Encode(&spec)
+		if err := protocol.Decode(encoded, &decoded); err != nil || decoded.Parameters != spec.Parameters || encoded[0] != spec.GetVersion() || encodings[string(encoded)] {
+			t.Errorf("pipeline_depth %d decodes to %+v with version %d: %v", spec.PipelineDepth, decoded.Parameters, encoded[0], err)
+		}
+		encodings[string(encoded)] = true
+	}
+	spec.PipelineDepth = 0x7a7a7a7a
+	requireError(t, spec.Validate(), protocol.ErrInvalid)
+	withDepth0 := bytes.Replace(protocol.Encode(&spec), []byte("zzzz"), make([]byte, 4), 1)
+	requireError(t, protocol.Decode(withDepth0, &protocol.Spec{}), protocol.ErrMalformed)
 }
 
 // FuzzDecode checks that every accepted encoding is canonical and that verifying it never panics.
 func FuzzDecode(f *testing.F) {
-	file, chain := readVectorFile(f, vectorChains[0].path)
-	for _, test := range file.Cases {
-		f.Add(test.Data)
+	var chains []*protocol.Chain
+	for index, source := range vectorChains {
+		file, chain := readVectorFile(f, source.path)
+		chains = append(chains, chain)
+		for _, test := range file.Cases {
+			f.Add(uint8(index), test.Data)
+		}
 	}
 	block := getFixture().blocks[4]
-	f.Add(protocol.Encode(&block.Block))
-	f.Add(block.Buckets[1].Payload)
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Add(uint8(0), protocol.Encode(&block.Block))
+	f.Add(uint8(0), block.Buckets[1].Payload)
+	f.Fuzz(func(t *testing.T, chainIndex uint8, data []byte) {
+		chain := chains[int(chainIndex)%len(chains)]
 		for typeName, value := range newEncodables() {
 			if protocol.Decode(data, value) != nil {
 				continue

@@ -81,6 +81,9 @@ func TestHostDoesNotVoidASecondHeaderOfAHeight(t *testing.T) {
 func TestRecoveringHostPublishesFraudButSignsNothing(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	n.wipeHosts(n.hosts...)
+	if n.Chain.GetDepth() > 1 { // The named certificate does not hold the parent header.
+		n.finalize(n.head)
+	}
 	invalid := n.buildInvalidBlock()
 	n.announce(invalid)
 	n.checkVoidVotes(invalid, false, n.hosts...)
@@ -130,6 +133,8 @@ func TestBrokenStakeAssumptionStopsSigningForGood(t *testing.T) {
 			block := n.buildValidBlock()
 			n.announce(block)
 			n.checkVoteCount(block, 0, n.hosts...)
+			// A host that signed the invalid block refuses its sibling even without an alarm, but not the next height.
+			n.checkVoteCount(n.announceAfterVoid(n.buildInvalidBlock()), 0, n.hosts...)
 			for _, host := range n.hosts {
 				if status := host.GetStatus(); status.Ready || !strings.Contains(status.Detail, "alarm") || status.FinalHash != finalHash || n.getMetric(host, "alarm") != 1 {
 					t.Errorf("status is %+v", status)

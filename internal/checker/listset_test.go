@@ -94,11 +94,11 @@ func TestVotesOnTheThirdNumberMustCoverConfirmedLists(t *testing.T) {
 func TestOmittedListedTransferIsFraud(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	proposal := n.confirmList(1)
-	n.advanceAtHonestPace(2)
+	n.advanceAtHonestPace(3 - int(n.Chain.GetDepth()))
 	block := n.buildValidBlock()
 	n.SetLists(block, proposal)
 	n.finalize(block)
-	censored := n.BuildBlock(block, n.NewTransfer(15, 16, 1, 0))
+	censored := n.BuildBlock(n.advance(int(n.Chain.GetDepth())-1), n.NewTransfer(15, 16, 1, 0))
 	n.announce(censored)
 	n.checkVoidVotes(censored, true, n.hosts...)
 }

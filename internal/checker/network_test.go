@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -59,6 +60,8 @@ type network struct {
 	isDropped func(envelope) bool
 }
 
+var depthFlag = flag.Uint("pipeline-depth", 0, "the pipeline_depth of the tests that set none; 0 selects protocol version 1")
+
 const depthPrefix = "pipeline_depth="
 
 // runAtEachDepth runs test on version 1, whose pipeline_depth is 0, and on version 2. newNetwork reads the subtest's name.
@@ -73,6 +76,7 @@ func runAtEachDepth(t *testing.T, test func(*testing.T)) {
 func newNetwork(t *testing.T, edit func(*testchain.Options)) *network {
 	options := testchain.NewOptions()
 	options.HostCount, options.CheckerCount = 10, 120
+	options.PipelineDepth = uint32(*depthFlag)
 	if _, suffix, hasDepth := strings.Cut(t.Name(), depthPrefix); hasDepth {
 		options.PipelineDepth = uint32(suffix[0] - '0')
 	}

@@ -85,9 +85,11 @@ func TestHostRefusesAHeaderThatBreaksTheSigningRule(t *testing.T) {
 			block.Sealed = &protocol.SealedHeader{Header: block.Header, Seal: n.head.Sealed.Seal}
 			return block
 		},
-		"named parent certificate without a quorum": func(n *scriptedNetwork) *testchain.Block {
-			n.head.Certificate = n.Certify(n.head.Sealed, nil, n.ListCheckers()[:60])
-			return n.buildValidBlock()
+		"named certificate without a quorum": func(n *scriptedNetwork) *testchain.Block {
+			named := *n.head
+			named.Certificate = n.Certify(named.Sealed, nil, n.ListCheckers()[:60])
+			n.advance(int(n.Chain.GetDepth()) - 1)
+			return n.buildBlock(1, testchain.Edits{Named: &named})
 		},
 		"skipped height": func(n *scriptedNetwork) *testchain.Block {
 			return n.buildBlock(1, testchain.Edits{Header: func(header *protocol.Header) { header.Height++ }})
@@ -100,7 +102,6 @@ func TestHostRefusesAHeaderThatBreaksTheSigningRule(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newScriptedNetwork(t, nil)
-			certificate := n.head.Certificate
 			block := build(n)
 			for range 4 {
 				n.announce(block)
@@ -108,7 +109,6 @@ func TestHostRefusesAHeaderThatBreaksTheSigningRule(t *testing.T) {
 			n.checkVoteCount(block, 0, n.hosts...)
 			// The refused header has not used up the height, and the producers are heard again.
 			n.scheduler.RunFor(time.Second)
-			n.head.Certificate = certificate
 			n.checkVoteCount(n.advance(1), 1, n.hosts...)
 		})
 	}

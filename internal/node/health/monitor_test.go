@@ -93,6 +93,7 @@ func TestOnlyACurrentHeadMakesANodeReady(t *testing.T) {
 		"a current block after a halt":      {0, []step{{20_000, 19_800, true}}},
 		"queued blocks":                     {0, []step{{12_000, 0, false}, {12_100, 1000, false}, {12_200, 2000, false}, {12_500, 12_000, true}}},
 		"a second partition":                {0, []step{{12_000, 1000, false}, {30_000, 2000, false}, {30_100, 30_000, true}}},
+		"timestamps that step back":         {0, []step{{1000, 1000, true}, {2000, -58_000, false}, {3000, -57_000, false}, {4000, -56_000, false}, {5000, -55_000, true}, {6000, -54_000, true}}},
 		"a restart during a halt":           {0, []step{{200, -12_000, false}}},
 		"a reconnection during a halt":      {0, []step{{1000, 1000, true}, {14_000, 2000, false}}},
 		"a long catch-up during a halt":     {0, longCatchUp},
@@ -137,6 +138,21 @@ func TestStallIsReportedOnTimeWhateverTheTimestampsAndClocks(t *testing.T) {
 			if f.IsStalled() {
 				t.Errorf("interval %s: stalled after a new block", interval)
 			}
+		}
+	}
+}
+
+func TestLocalClockStepNeitherEndsReadinessNorHidesQueuedBlocks(t *testing.T) {
+	for _, clockStep := range []time.Duration{time.Minute, -30 * time.Second} {
+		f := newFixture(time.Second, 0)
+		f.runChain(2*time.Second, time.Second)
+		f.loop.ClockOffset = clockStep
+		if f.runChain(time.Second, time.Second); !f.getStatus().Ready {
+			t.Errorf("clock step %s: the status after a current block is %+v", clockStep, f.getStatus())
+		}
+		f.RunFor(12 * time.Second)
+		if f.addHead(4 * time.Second); f.getStatus().Ready {
+			t.Errorf("clock step %s: ready after a queued block", clockStep)
 		}
 	}
 }

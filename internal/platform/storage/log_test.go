@@ -70,9 +70,9 @@ func TestTornTailIsRemovedAndEarlierDamageIsAnError(t *testing.T) {
 			}
 			continue
 		}
-		for _, torn := range [][]byte{damaged, slices.Concat(content[:offset], beforeTear[offset:])} {
+		for _, torn := range [][]byte{damaged, slices.Concat(content[:offset], beforeTear[offset:]), slices.Concat(beforeTear[:offset], content[offset:])} {
 			records, err := decodeLog(torn)
-			if err != nil || !areRecordsEqual(records, expected) {
+			if err != nil || !areRecordsEqual(records, expected) && !bytes.Equal(torn, content) {
 				t.Fatalf("tear at offset %d: records = %q, error = %v", offset, records, err)
 			}
 		}
