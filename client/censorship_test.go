@@ -16,7 +16,8 @@ import (
 func (f *fixture) requireListedThenFinal(sender *client.Sender) client.Payment {
 	f.t.Helper()
 	request := newRequest("order", 5)
-	request.IsNewKey = true
+	// Without its history, only a sender with used nonces needs to state that the order is unpaid.
+	request.IsNewKey = f.GetLatestBlock().Accounts[protocol.DeriveTestAccountKey(0).PublicKey().Address().TrieKey()].Nonce > 0
 	payment, err := sender.Send(f.ctx, request)
 	f.requireSuccess(err)
 	if !f.hasUpdate(matchState(client.StateListed)) || payment.Receipt.Certificate.Header.Number > payment.List.Deadline() {
