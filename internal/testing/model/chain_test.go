@@ -14,6 +14,8 @@ const (
 
 	doubleSignature = "double signature"
 	fork            = "fork"
+	invalidParent   = "final block with an invalid parent"
+	secondOutcome   = "two outcomes at one height"
 )
 
 func TestSigningVoidAndRestartRules(t *testing.T) {
@@ -30,6 +32,7 @@ func TestSigningVoidAndRestartRules(t *testing.T) {
 		{"half quorum", fork, false, newChainModel(chainRules{heightCount: 3, hasHalfQuorum: true})},
 		{"void vote outside the record", fork, false, newChainModel(chainRules{heightCount: 3, isVoidUnrecorded: true})},
 		{"void vote on any parent", fork, false, newChainModel(chainRules{heightCount: 3, voidsOnAnyParent: true})},
+		{"vote before the parent's certificate", invalidParent, false, newChainModel(chainRules{heightCount: 3, acceptsUncertifiedParent: true})},
 		{"floor without increment", doubleSignature, false, newChainModel(chainRules{heightCount: 3, emptyRestartCount: 1, hasLowFloor: true})},
 		{"void votes unreported", doubleSignature, false, newChainModel(chainRules{heightCount: 3, emptyRestartCount: 1, isVoidUnreported: true})},
 		{"recovering responder counts", doubleSignature, false, newChainModel(chainRules{heightCount: 3, emptyRestartCount: 2, countsRecoveringHosts: true})},
@@ -43,6 +46,7 @@ type chainRules struct {
 
 	ignoresRecord, ignoresSuccession, hasHalfQuorum      bool
 	isVoidUnrecorded, voidsOnAnyParent                   bool
+	acceptsUncertifiedParent                             bool
 	hasLowFloor, isVoidUnreported, countsRecoveringHosts bool
 }
 
@@ -83,7 +87,7 @@ func newChainModel(rules chainRules) *chainModel {
 	blocks := []block{{isValid: true, name: "G"}}
 	for height := 1; height <= rules.heightCount; height++ {
 		for id, parent := range slices.Clone(blocks) {
-			if !parent.isValid {
+			if !parent.isValid && !rules.acceptsUncertifiedParent {
 				continue
 			}
 			for _, variant := range "ABX" {
@@ -130,8 +134,11 @@ func (m *chainModel) listCertified(state *chainState) (final, voided []blockID) 
 }
 
 func (m *chainModel) expandState(state chainState, emit emitFunc[chainState]) {
-	final, voided := m.listCertified(&state)
-	for _, parent := range final {
+	parents, voided := m.listCertified(&state)
+	for index := 0; m.acceptsUncertifiedParent && index < hostCount; index++ {
+		parents = append(parents, state.hosts[index].votes[getHighestHeight(state.hosts[index].voteMask)])
+	}
+	for _, parent := range parents {
 		for _, id := range m.blocks[parent].children {
 			height := m.blocks[id].height
 			isSuccessor := m.ignoresSuccession || height == m.blocks[parent].height+1 || slices.ContainsFunc(voided, func(void blockID) bool {
@@ -233,8 +240,17 @@ func (m *chainModel) listViolations(state chainState) (violations []string) {
 		violations = append(violations, doubleSignature)
 	}
 	var finalByNumber [maxHeight + 1]blockID
-	final, _ := m.listCertified(&state)
+	var outcomeCounts [maxHeight + 1]int
+	final, voided := m.listCertified(&state)
+	for _, id := range append(voided, final...) {
+		if outcomeCounts[m.blocks[id].height]++; outcomeCounts[m.blocks[id].height] == 2 {
+			violations = append(violations, secondOutcome)
+		}
+	}
 	for _, id := range final {
+		if !m.blocks[m.blocks[id].parent].isValid {
+			violations = append(violations, invalidParent)
+		}
 		number := m.blocks[id].number
 		if other := finalByNumber[number]; other != 0 && other != id {
 			return append(violations, fork)

@@ -11,9 +11,7 @@ import (
 // The model has one anchor, number 0, whose author proposes two lists.
 const (
 	// cutoffNumber is the number whose vote ends a host's acknowledgements and confirmations.
-	cutoffNumber = 2
-	// setNumber is the number whose certificate carries the anchor's list set, which deadlineNumber resolves.
-	setNumber      = 3
+	cutoffNumber   = 2
 	deadlineNumber = 4
 
 	omission = "listed transfer omitted"
@@ -25,7 +23,12 @@ func TestInclusionListRules(t *testing.T) {
 		{name: "1 empty disk", model: listModel{emptyRestartCount: 1}},
 		{name: "3 empty disks", isDeep: true, model: listModel{emptyRestartCount: 3}},
 		{name: "set of one list", model: listModel{hasUnitCapacity: true}},
+		{name: "depth 2", model: listModel{isPipelined: true}},
+		{name: "depth 2, 3 empty disks", isDeep: true, model: listModel{isPipelined: true, emptyRestartCount: 3}},
+		{name: "depth 2, set of one list", model: listModel{isPipelined: true, hasUnitCapacity: true}},
 
+		{"depth 2, late cutoff", omission, false, listModel{isPipelined: true, cutoffDelay: 1}},
+		{"depth 2, unverified named set", omission, false, listModel{isPipelined: true, acceptsAnyParentSet: true}},
 		{"no cutoff", omission, false, listModel{ignoresCutoff: true}},
 		{"no deadline rule", omission, false, listModel{ignoresDeadline: true}},
 		{"unverified parent set", omission, false, listModel{acceptsAnyParentSet: true}},
@@ -37,11 +40,21 @@ func TestInclusionListRules(t *testing.T) {
 // listModel holds the bounds of the search, followed by the mutations.
 type listModel struct {
 	emptyRestartCount uint8
+	isPipelined       bool
 	// hasUnitCapacity limits a list set to one list, as a list_author_count of 1 does, and checks for deadlock.
 	// Safety is checked without the limit, so it does not depend on it.
 	hasUnitCapacity bool
 
 	ignoresCutoff, ignoresDeadline, acceptsAnyParentSet, hasLowFloor, confirmsUncertified bool
+	cutoffDelay                                                                           uint8
+}
+
+// getNamedNumber returns the number whose certificate carries the list set that number resolves.
+func (m listModel) getNamedNumber(number uint8) uint8 {
+	if m.isPipelined && number > 1 {
+		return number - 2
+	}
+	return number - 1
 }
 
 // listSet is a bit mask of the author's two lists.
@@ -86,7 +99,7 @@ func (s *listState) getCertifiedSets(number uint8) uint8 {
 	return s.getQuorumMask(func(host listHost) uint8 { return host.votes[number] })
 }
 
-func (s *listState) getResolvedLists(lastNumber int) (lists listSet) {
+func (s *listState) getResolvedLists(lastNumber uint8) (lists listSet) {
 	for _, set := range s.resolved[:lastNumber+1] {
 		lists |= set
 	}
@@ -94,6 +107,7 @@ func (s *listState) getResolvedLists(lastNumber int) (lists listSet) {
 }
 
 func (m listModel) isSetAllowed(state *listState, host listHost, number uint8, set listSet) bool {
+	setNumber := m.getNamedNumber(deadlineNumber)
 	if number != setNumber {
 		return set == 0
 	}
@@ -104,7 +118,7 @@ func (m listModel) isSetAllowed(state *listState, host listHost, number uint8, s
 }
 
 func (m listModel) expandState(state listState, emit emitFunc[listState]) {
-	if parentSets := state.getCertifiedSets(state.sealedNumber); state.sealedNumber < deadlineNumber && parentSets != 0 {
+	if parentSets := state.getCertifiedSets(m.getNamedNumber(state.sealedNumber + 1)); state.sealedNumber < deadlineNumber && parentSets != 0 {
 		for set := range listSetCount {
 			if parentSets>>set&1 == 1 || m.acceptsAnyParentSet && set == 0 {
 				next, number := state, state.sealedNumber+1
@@ -124,7 +138,7 @@ func (m listModel) expandState(state listState, emit emitFunc[listState]) {
 
 func (m listModel) emitListSignatures(state *listState, index int, emit emitFunc[listState]) {
 	host := state.hosts[index]
-	if max(host.highestNumber, host.floor) >= cutoffNumber && !m.ignoresCutoff {
+	if max(host.highestNumber, host.floor) >= cutoffNumber+m.cutoffDelay && !m.ignoresCutoff {
 		return
 	}
 	for _, list := range [...]listSet{0b01, 0b10} {
@@ -166,8 +180,8 @@ func (m listModel) emitEmptyRestart(state listState, index int, emit emitFunc[li
 		if isRecovering := peer.floor > 0 && peer.highestNumber == 0; isRecovering {
 			return
 		}
-		// The peer's number may be final, and a forgotten list of that anchor binds the vote setNumber numbers later.
-		floor = max(floor, peer.highestNumber+setNumber)
+		// The peer's number may be final, and a forgotten list of that anchor binds a vote up to 3 numbers later.
+		floor = max(floor, peer.highestNumber+deadlineNumber-1)
 	}
 	if m.hasLowFloor {
 		floor--
@@ -190,7 +204,7 @@ func (listModel) canonicalizeState(state listState) listState {
 }
 
 func (m listModel) listViolations(state listState) (violations []string) {
-	if m.hasUnitCapacity && state.sealedNumber >= setNumber && state.getCertifiedSets(setNumber) == 0 && !m.hasCommonSet(&state) {
+	if setNumber := m.getNamedNumber(deadlineNumber); m.hasUnitCapacity && state.sealedNumber >= setNumber && state.getCertifiedSets(setNumber) == 0 && !m.hasCommonSet(&state) {
 		violations = append(violations, deadlock)
 	}
 	listed := state.getQuorumMask(func(host listHost) uint8 { return host.confirmed })
@@ -203,7 +217,7 @@ func (m listModel) listViolations(state listState) (violations []string) {
 // hasCommonSet reports whether all honest hosts accept one set, which finality needs if the dishonest host is silent.
 func (m listModel) hasCommonSet(state *listState) bool {
 	for set := range listSetCount {
-		if !slices.ContainsFunc(state.hosts[:], func(host listHost) bool { return !m.isSetAllowed(state, host, setNumber, set) }) {
+		if !slices.ContainsFunc(state.hosts[:], func(host listHost) bool { return !m.isSetAllowed(state, host, m.getNamedNumber(deadlineNumber), set) }) {
 			return true
 		}
 	}
