@@ -40,18 +40,22 @@ type testCase[M any] struct {
 func checkCases[S comparable, M stateMachine[S]](t *testing.T, initial S, cases []testCase[M]) {
 	t.Parallel()
 	for _, c := range cases {
-		t.Run(c.name, func(t *testing.T) {
-			if c.isDeep && !*isDeep {
-				t.Skip("requires -deep")
-			}
-			t.Parallel()
-			result := exploreStates(c.model, initial, c.expectedViolation)
-			t.Logf("%d states\n%s", result.stateCount, strings.Join(result.trace, "\n"))
-			if result.violation != c.expectedViolation {
-				t.Errorf("violation is %q, expected %q", result.violation, c.expectedViolation)
-			}
-		})
+		checkCase(t, initial, c)
 	}
+}
+
+func checkCase[S comparable, M stateMachine[S]](t *testing.T, initial S, c testCase[M]) {
+	t.Run(c.name, func(t *testing.T) {
+		if c.isDeep && !*isDeep {
+			t.Skip("requires -deep")
+		}
+		t.Parallel()
+		result := exploreStates(c.model, initial, c.expectedViolation)
+		t.Logf("%d states\n%s", result.stateCount, strings.Join(result.trace, "\n"))
+		if result.violation != c.expectedViolation {
+			t.Errorf("violation is %q, expected %q", result.violation, c.expectedViolation)
+		}
+	})
 }
 
 type searchResult struct {

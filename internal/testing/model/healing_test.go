@@ -15,6 +15,7 @@ type stepFunc[S any] func(next S, action string, actor int, subject string)
 // healingModel is a model that is also checked for deadlock: a state from which no execution completes after healing.
 // Healing ends the faults, silences the dishonest nodes and drops every message that no honest node can resend.
 type healingModel[S comparable] interface {
+	getInitialState() S
 	// emitSteps must have no cycle among healed states.
 	emitSteps(state S, emit stepFunc[S])
 	canonicalizeState(state S) S
@@ -31,13 +32,12 @@ type deadlockChecker[S comparable] struct {
 	completions sync.Map
 }
 
-func checkHealingCases[S comparable, M healingModel[S]](t *testing.T, initial S, cases []testCase[M]) {
-	var converted []testCase[*deadlockChecker[S]]
+func checkHealingCases[S comparable, M healingModel[S]](t *testing.T, cases []testCase[M]) {
+	t.Parallel()
 	for _, c := range cases {
 		checker := &deadlockChecker[S]{healingModel: c.model, isEnabled: c.expectedViolation == "" || c.expectedViolation == deadlock}
-		converted = append(converted, testCase[*deadlockChecker[S]]{c.name, c.expectedViolation, c.isDeep, checker})
+		checkCase(t, c.model.getInitialState(), testCase[*deadlockChecker[S]]{c.name, c.expectedViolation, c.isDeep, checker})
 	}
-	checkCases(t, initial, converted)
 }
 
 func (c *deadlockChecker[S]) expandState(state S, emit emitFunc[S]) {

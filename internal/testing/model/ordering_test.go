@@ -14,36 +14,24 @@ const (
 
 func TestOrderingAndSealShareRules(t *testing.T) {
 	// The fields are producerCount, dishonestCount, lostLogCount, roundCount and variant.
-	checkHealingCases(t, instanceState{}, []testCase[instanceModel]{
+	checkHealingCases(t, []testCase[instanceModel]{
 		{"2 rounds", "", false, instanceModel{8, 2, 0, 2, roundZeroShare}},
 		{"5 rounds", "", true, instanceModel{8, 2, 0, 5, roundZeroShare}},
 		{"5 rounds, 3 dishonest", "", true, instanceModel{8, 3, 0, 5, roundZeroShare}},
-		// This is a limit, not a mutation.
+		{"2 rounds, 1 lost log", "", false, instanceModel{8, 2, 1, 2, roundZeroShare}},
+		// These are limits, not mutations.
+		{"2 lost logs", doubleSeal, false, instanceModel{8, 2, 2, 1, roundZeroShare}},
+		{"4 producers, 1 lost log", doubleSeal, false, instanceModel{4, 1, 1, 1, roundZeroShare}},
 		{"4 dishonest", doubleSeal, false, instanceModel{8, 4, 0, 1, roundZeroShare}},
 
 		{"first share only", deadlock, false, instanceModel{8, 2, 0, 2, firstShareOnly}},
+		{"abstains forever", deadlock, false, instanceModel{8, 2, 1, 2, abstainsForever}},
 		{"parent hash unsigned", deadlock, false, instanceModel{8, 2, 0, 2, parentHashUnsigned}},
 		{"share in every round", revokedSeal, true, instanceModel{8, 2, 0, 4, shareInEveryRound}},
 		{"share with prevote", revokedSeal, false, instanceModel{8, 2, 0, 2, shareWithPrevote}},
 		{"share before sync", doubleSeal, false, instanceModel{8, 2, 0, 2, shareBeforeSync}},
 		{"lock not restored", doubleSeal, false, instanceModel{8, 2, 0, 2, lockNotRestored}},
 		{"seal not forwarded", deadlock, false, instanceModel{8, 2, 0, 2, sealNotForwarded}},
-	})
-}
-
-func TestOrderingRulesWithOneLostLog(t *testing.T) {
-	checkHealingCases(t, instanceState{producers: [8]instanceProducer{{mayLoseLog: true}}}, []testCase[instanceModel]{
-		{"2 rounds", "", false, instanceModel{8, 2, 1, 2, roundZeroShare}},
-		// This is a limit, not a mutation.
-		{"4 producers", doubleSeal, false, instanceModel{4, 1, 1, 1, roundZeroShare}},
-
-		{"abstains forever", deadlock, false, instanceModel{8, 2, 1, 2, abstainsForever}},
-	})
-}
-
-func TestTwoLostLogsAndTwoDishonestProducersExceedTheLimit(t *testing.T) {
-	checkHealingCases(t, instanceState{producers: [8]instanceProducer{{mayLoseLog: true}, {mayLoseLog: true}}}, []testCase[instanceModel]{
-		{"1 round", doubleSeal, false, instanceModel{8, 2, 2, 1, roundZeroShare}},
 	})
 }
 
@@ -113,6 +101,16 @@ func (m instanceModel) hasQuorum(state *instanceState, header, first, end uint8)
 func (m instanceModel) isSealed(state *instanceState, header uint8) bool {
 	shareCount := countMatches(state.producers[:], func(p instanceProducer) bool { return p.shares>>header&1 == 1 })
 	return shareCount >= int(m.getHonestQuorum(state.isHealed))
+}
+
+func (m instanceModel) getInitialState() (state instanceState) {
+	for index := range m.lostLogCount {
+		state.producers[index].mayLoseLog = true
+	}
+	if m.variant == parentHashUnsigned {
+		state.voteCounts[1][1] = m.getHonestQuorum(false)
+	}
+	return state
 }
 
 func (m instanceModel) emitSteps(state instanceState, emit stepFunc[instanceState]) {

@@ -16,7 +16,7 @@ const (
 
 func TestPipelineRules(t *testing.T) {
 	// The fields are producerCount, dishonestCount, heightCount, lostDiskCount, oldRecordCount, isBroadcastAtomic and variant.
-	checkHealingCases(t, pipelineState{}, []testCase[*pipelineModel]{
+	checkHealingCases(t, []testCase[*pipelineModel]{
 		{"3 heights", "", false, newPipelineModel(pipelineConfig{8, 2, 3, 0, 0, false, currentRules})},
 		{"4 heights", "", true, newPipelineModel(pipelineConfig{8, 2, 4, 0, 0, false, currentRules})},
 		{"3 heights, 1 old record", "", true, newPipelineModel(pipelineConfig{8, 2, 3, 0, 1, false, currentRules})},
@@ -129,6 +129,8 @@ func (m *pipelineModel) addInstance(height uint8, parentName string, ancestors u
 	}
 	return index
 }
+
+func (*pipelineModel) getInitialState() pipelineState { return pipelineState{} }
 
 func (m *pipelineModel) getHonestCount() int { return m.producerCount - m.dishonestCount }
 
