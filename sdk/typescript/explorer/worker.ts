@@ -24,7 +24,7 @@ function getSession() {
 const calls: Calls = {
   async getNodeClaims() {
     const status = await node.requestJson('/v1/status');
-    return { chainId: parseHash(String(getField(status, 'chain_id')), 'chain_id'), name: String(getField(status, 'name')).slice(0, 64), isProducer: getField(status, 'role') === 'producer' };
+    return { chainId: parseHash(String(getField(status, 'chain_id')), 'chain_id'), name: String(getField(status, 'name')).slice(0, 64), isProducer: getField(status, 'role') !== 'checker' };
   },
 
   async start(genesisHash, isProducer) {

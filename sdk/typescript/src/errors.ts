@@ -8,6 +8,7 @@ export type ErrorCode =
   | 'idempotency_conflict'
   | 'excessive_fee'
   | 'incomplete_history'
+  | 'unexplained_balance'
   | 'too_many_payments'
   | 'stale'
   | 'unavailable'

@@ -2,8 +2,8 @@ import assert from 'node:assert/strict';
 import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, test } from 'node:test';
-import { penalizeEndpoint } from '../src/client/failover.ts';
-import { Block, createSigner, decode, generateSeed, MemoryStorage, verifyBlockBody, Wallet, type PaymentState } from '../src/index.ts';
+import { listEndpoints, penalizeEndpoint } from '../src/client/failover.ts';
+import { Block, createSigner, decode, generateSeed, getCheckpoint, MemoryStorage, verifyBlockBody, Wallet, type PaymentState, type Statement } from '../src/index.ts';
 import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY, runCommand } from './support/devnet.ts';
 import { buildRefusal } from './support/mock-network.ts';
 import { forwardRequest, startServer } from './support/server.ts';
@@ -34,6 +34,20 @@ test('a new key receives concurrent payments, spends them, and lists both with p
   assert.equal(verifyBlockBody(client.chain, receipt.block, body).flatMap(({ transactions }) => transactions).length, 1);
   const altered = { ...body, transactions: body.transactions.map(({ transfer }) => ({ transfer, result: 'failed' as const })) };
   assert.throws(() => verifyBlockBody(client.chain, receipt.block, altered), { code: 'invalid_proof' });
+});
+
+test('a watch gets each payment once although its producer is paused, and a statement proves the same payments', async () => {
+  const [client, payer] = [await devnet.openClient({ requestTimeoutMs: 1000 }), new Wallet(await devnet.openClient(), getTestSigner(20))];
+  const [recipient, controller, amounts] = [getTestAddress(1000), new AbortController(), [] as bigint[]];
+  const onUpdate = ({ incoming }: Statement) => amounts.push(...incoming.map(({ credit }) => credit)) === 3 && controller.abort();
+  const watch = client.watchPayments(recipient, { start: getCheckpoint(await client.getAccount(recipient)), onUpdate, pollTimeoutMs: 1000, signal: controller.signal });
+  const sendAmount = (amount: bigint) => payer.send({ idempotencyKey: `order ${amount}`, recipient, amount });
+  await sendAmount(1n);
+  await devnet.pauseNodes(devnet.producers.filter(({ api_url }) => api_url === listEndpoints(client.producers)[0]?.url), async () => {
+    for (const amount of [2n, 3n]) await sendAmount(amount);
+    await watch;
+  });
+  assert.deepEqual([amounts, (await client.getStatement(recipient)).entries.map(({ balance }) => balance)], [[1n, 2n, 3n], [1n, 3n, 6n]]);
 });
 
 test('overspending and a nonce taken by another device are proven failures', async () => {

@@ -34,7 +34,11 @@ export async function verifyTransactionAnswer(verifier: Verifier, json: unknown,
 
 /** Returns the account that `endpoint` proves, or throws `stale` if that is of a block before `minNumber`. */
 export async function readAccount(verifier: Verifier, endpoint: Endpoint, address: Address, minNumber: bigint, options?: RequestOptions): Promise<VerifiedAccount> {
-  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}`, options);
+  return verifyAccountAnswer(verifier, await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}`, options), address, minNumber);
+}
+
+/** Verifies the `proof` and `certificate` properties of an answer, as `readAccount` does. */
+export async function verifyAccountAnswer(verifier: Verifier, json: unknown, address: Address, minNumber: bigint): Promise<VerifiedAccount> {
   const proof = decodeField(AccountProof, json, 'proof');
   requireValid(proof.address === address, `the proof is of account ${proof.address}, expected ${address}`);
   const account = verifyAccountProof(verifier.chain, await verifyCertificateAnswer(verifier, json), proof);

@@ -25,7 +25,7 @@ export class EndpointError extends BucketchainError {
 
 /** Reports whether `error` is one endpoint's fault, so that another endpoint may succeed. */
 export function isEndpointFault(error: unknown): error is BucketchainError {
-  return hasErrorCode(error, 'unavailable', 'invalid_encoding', 'invalid_proof', 'stale', 'wrong_chain');
+  return hasErrorCode(error, 'unavailable', 'invalid_encoding', 'invalid_proof', 'stale', 'wrong_chain', 'unexplained_balance');
 }
 
 /** Returns a property of untrusted JSON, or undefined. */

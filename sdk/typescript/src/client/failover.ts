@@ -26,13 +26,13 @@ export function listEndpoints(...pools: EndpointPool[]): Endpoint[] {
   return sortEndpoints(pools.flatMap((pool) => sortEndpoints(pool).slice(0, MAX_ATTEMPT_COUNT)));
 }
 
-/** No endpoint gave a valid answer. The code is `stale` if one was valid but too old, else `wrong_chain` if one was of another genesis, else `unavailable`. */
+/** No endpoint gave a valid answer. The code is the most specific one among the failures, or else `unavailable`. */
 export class FailoverError extends BucketchainError {
   /** Every endpoint refused in a way that neither load nor a slow chain causes. */
   readonly isDenied: boolean;
 
   constructor(failures: BucketchainError[]) {
-    const code = (['stale', 'wrong_chain'] as const).find((candidate) => failures.some((failure) => failure.code === candidate)) ?? 'unavailable';
+    const code = (['unexplained_balance', 'stale', 'wrong_chain'] as const).find((candidate) => failures.some((failure) => failure.code === candidate)) ?? 'unavailable';
     super(code, `no endpoint gave a valid answer: ${failures.map(({ message }) => message).join('; ') || 'none is configured for this request'}`);
     this.isDenied = failures.every((failure) => failure instanceof EndpointError && failure.isDenial);
   }

@@ -6,6 +6,7 @@ import type { Chain } from '../protocol/chain.ts';
 import { Reader } from '../protocol/codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference } from '../protocol/reference.ts';
+import type { Statement } from '../protocol/statement.ts';
 import { Receipt, type Header } from '../protocol/structures.ts';
 import { readAccount, readLatestBlock, verifyCertificateAnswer, verifyReceipt, verifyTransactionAnswer } from './answers.ts';
 import { bootstrapVerifier } from './bootstrap.ts';
@@ -15,9 +16,11 @@ import { GenesisCache } from './genesis-cache.ts';
 import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type HistoryPage } from './history.ts';
 import { Lineage, type GenesisSource } from './lineage.ts';
 import { Liveness } from './liveness.ts';
+import { getStatement, type StatementOptions } from './statements.ts';
 import { StoredValue, type KeyValueStorage } from './storage.ts';
 import { HedgeTimer, sleep } from './timers.ts';
 import { Checkpoint, type ConflictError, type Verifier } from './verifier.ts';
+import { watchPayments, type WatchOptions } from './watch.ts';
 
 /** How often a read is repeated while endpoints lag behind the latest verified block. */
 const STALE_RETRY_COUNT = 3;
@@ -89,7 +92,7 @@ export class LightClient {
   readonly answerTimer: HedgeTimer;
   readonly receiptTimer: HedgeTimer;
   readonly historyTimer = new HedgeTimer(1000, 300);
-  private readonly lineage: Lineage;
+  readonly lineage: Lineage;
 
   private constructor(verifier: Verifier, lineage: Lineage, producers: EndpointPool, checkers: EndpointPool, options: ClientOptions & { storagePrefix: string }) {
     this.chain = verifier.chain;
@@ -165,11 +168,15 @@ export class LightClient {
   /** Returns the current state of an account. With `minNumber` it accepts any state from that block on, such as a checker's. */
   async getAccount(address: string, { minNumber, signal }: { minNumber?: bigint; signal?: AbortSignal } = {}): Promise<VerifiedAccount> {
     const canonicalAddress = parseAddress(address);
-    const readFrom = (pools: EndpointPool[], number: bigint) => this.requestUntilFresh(pools, (endpoint, options) => readAccount(this.verifier, endpoint, canonicalAddress, number, options), { signal });
+    const readFrom = (pools: EndpointPool[], number: bigint) => this.requestUntilFresh(pools, async (endpoint, options) => {
+      const answer = await readAccount(this.verifier, endpoint, canonicalAddress, number, options);
+      requireValid(minNumber !== undefined || !answer.proof.afterBucket, 'the account proof is of the state after a bucket, expected the state after a block');
+      return answer;
+    }, { signal });
     if (minNumber !== undefined) return readFrom([this.producers, this.checkers], minNumber);
     // A checker proves an account only as of the last transfer that it listed.
     const account = await readFrom([this.producers], this.latestHeader.number);
-    if (account.number === account.block.header.number && this.liveness.hasRecentTimestamp(account.block.header)) return account;
+    if (this.liveness.hasRecentTimestamp(account.block.header)) return account;
     const { number } = (await this.getLatestBlock(signal)).header;
     return account.number >= number ? account : readFrom([this.producers], number);
   }
@@ -201,6 +208,19 @@ export class LightClient {
       const isBetter = !best || !page.isTruncated || page.receipts.length > best.receipts.length || (page.receipts.length === best.receipts.length && (page.firstNumber ?? Infinity) < (best.firstNumber ?? Infinity));
       return (best = isBetter ? page : (best ?? page));
     }, { isSufficient: ({ isTruncated }) => !isTruncated, hedgeTimer: this.historyTimer, signal });
+  }
+
+  /**
+   * Returns the transfers of `address` in a range, proved complete. The proof reads every transfer up to the latest block, from the
+   * last checkpoint before the range or else from an empty account. Each call stores a checkpoint, even if it throws `unexplained_balance`.
+   */
+  async getStatement(address: string, options: StatementOptions = {}): Promise<Statement> {
+    return getStatement(this, parseAddress(address), options);
+  }
+
+  /** Passes each final transfer of `address` to `onUpdate`, in order and without a gap or a duplicate, until `signal` aborts. */
+  async watchPayments(address: string, options: WatchOptions): Promise<void> {
+    return watchPayments(this, parseAddress(address), options);
   }
 
   /** Verifies a receipt of any result, as bytes or base64, offline. It may be of a predecessor chain. A merchant calls `verifyPayment` instead. */

@@ -38,7 +38,7 @@ export class Lineage {
   }
 
   /** Returns each step from `chain` back to `ancestorId`, or throws an error with `code`. */
-  private async listSuccessions(chain: Chain, ancestorId: Hex, code: ErrorCode): Promise<{ predecessor: Chain; successor: Chain }[]> {
+  async listSuccessions(chain: Chain, ancestorId: Hex, code: ErrorCode): Promise<{ predecessor: Chain; successor: Chain }[]> {
     const successions = [];
     for (let successor = chain; successor.id !== ancestorId; ) {
       const id = successor.spec.predecessorChainId;

@@ -31,7 +31,7 @@ export class Liveness {
   }
 
   /** Reports whether `header` can be the head by its timestamp. That only decides whether more endpoints are asked. */
-  hasRecentTimestamp(header: Header): boolean {
+  hasRecentTimestamp(header: Pick<Header, 'timestampMs'>): boolean {
     const offsetMs = Number(header.timestampMs) - Date.now();
     const measuredOffsetMs = performance.now() < this.clockOffset.expiryMs ? this.clockOffset.offsetMs : 0;
     return Math.min(Math.abs(offsetMs), Math.abs(offsetMs - measuredOffsetMs)) <= this.maxHeadAgeMs;

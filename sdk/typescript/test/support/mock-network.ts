@@ -31,12 +31,13 @@ export const buildRefusal = (status: number, code: string): Response => Response
 export const neverRespond: Behavior = ({ signal }) => new Promise((_, reject) => signal?.addEventListener('abort', () => reject(new Error('aborted'))));
 
 /** Returns the body of POST /v1/transactions or of a history page. */
-export function buildTransactionList(receipts: Receipt[], nextCursor?: string, firstNumber = 0): Response {
+export function buildTransactionList(receipts: Receipt[], nextCursor?: string, firstNumber = 0, account?: { certificate: Certificate; proof: AccountProof }): Response {
   return Response.json({
     results: receipts.map(({ certificate, proof }) => ({ number: Number(certificate.header.number), proof: encodeField(TransactionProof, proof) })),
-    certificates: receipts.map(({ certificate }) => ({ certificate: encodeField(Certificate, certificate) })),
+    certificates: [...receipts, ...(account ? [account] : [])].map(({ certificate }) => ({ number: Number(certificate.header.number), certificate: encodeField(Certificate, certificate) })),
     next_cursor: nextCursor,
     first_number: firstNumber,
+    ...(account && { last_number: Number(account.certificate.header.number), account_proof: encodeField(AccountProof, account.proof) }),
   });
 }
 
@@ -146,9 +147,16 @@ export class MockNetwork {
     const address = parseAddress(argument);
     if (isChecker && (subroute ?? !this.listedSenders.has(address))) return buildRefusal(404, 'not_found');
     if (!subroute) return this.buildAccountAnswer(this.latestBlock, address);
-    const receipts = this.listReceipts((other) => other.recipient === address || deriveAddress(other.senderKey) === address).reverse();
+    return this.buildHistoryAnswer(address, query);
+  }
+
+  /** Returns a page of the history up to `block`, after `editReceipts` has changed that history. */
+  buildHistoryAnswer(address: Hex, query: URLSearchParams, editReceipts = (receipts: Receipt[]) => receipts, block = this.latestBlock): Response {
+    const isInRange = ({ certificate: { header } }: Receipt) => header.number > Number(query.get('after')) && header.number <= block.certificate.header.number;
+    const receipts = editReceipts(this.listReceipts((other) => other.recipient === address || deriveAddress(other.senderKey) === address).filter(isInRange).reverse());
     const start = Number(query.get('cursor'));
     const end = start + Number(query.get('limit'));
-    return buildTransactionList(receipts.slice(start, end), end < receipts.length ? String(end) : undefined);
+    const account = query.has('after') && start === 0 ? { certificate: block.certificate, proof: this.testChain.proveAccount(block, address) } : undefined;
+    return buildTransactionList(receipts.slice(start, end), end < receipts.length ? String(end) : undefined, 0, account);
   }
 }

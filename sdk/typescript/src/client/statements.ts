@@ -1,0 +1,101 @@
+import { requireCondition, requireValid } from '../errors.ts';
+import { convertAddressToHex, type Address } from '../protocol/address.ts';
+import { list } from '../protocol/codec.ts';
+import type { VerifiedReceipt } from '../protocol/receipt.ts';
+import { AccountCheckpoint, getCheckpoint, isBeforeRange, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
+import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
+import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
+import { requestWithFailover } from './failover.ts';
+import { MAX_HISTORY_PAGE_LENGTH } from './history.ts';
+import type { LightClient } from './light-client.ts';
+import { StoredValue } from './storage.ts';
+import { sleep } from './timers.ts';
+
+/** Bounds the stored checkpoints of one account. */
+const MAX_CHECKPOINT_COUNT = 256;
+
+/** The options of `LightClient.getStatement`. */
+export interface StatementOptions extends StatementRange {
+  /** Adds a checkpoint to the stored ones, such as the state of an account that the genesis funded. */
+  start?: AccountCheckpoint;
+  signal?: AbortSignal;
+}
+
+interface StatementRequest extends RequestOptions, StatementRange {
+  minNumber?: bigint;
+  waitMs?: number;
+}
+
+/** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
+export async function readStatement({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, ...options }: StatementRequest): Promise<Statement> {
+  const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
+  let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, extraTimeoutMs: waitMs });
+  const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
+  const end = getCheckpoint(await verifyAccountAnswer(verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
+  const receipts: VerifiedReceipt[] = [];
+  for (let lastPosition = 1n << 128n; ; ) {
+    const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
+    for (const unverified of page) {
+      const receipt = await verifyReceipt(verifier, unverified);
+      const position = (receipt.block.header.number << 64n) | (BigInt(receipt.bucket) << 32n) | BigInt(unverified.proof.index);
+      requireValid(position < lastPosition && [receipt.sender, receipt.transfer.recipient].includes(start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
+      if (position >> 64n !== lastPosition >> 64n) await sleep(0);
+      lastPosition = position;
+      receipts.push(receipt);
+    }
+    const cursor = getField(json, 'next_cursor');
+    if (typeof cursor !== 'string' || page.length < MAX_HISTORY_PAGE_LENGTH) return replayReceipts(start, end, receipts.reverse(), options);
+    // encodeURIComponent throws for a lone surrogate.
+    requireValid(/^[ -~]+$/.test(cursor), 'next_cursor is not printable ASCII');
+    json = await endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, options);
+  }
+}
+
+/** Returns the first complete statement whose end satisfies `isSufficient`, or else the best one, with the endpoint that served it. */
+export function requestStatement(client: LightClient, start: AccountCheckpoint, request: StatementRequest, isSufficient: (end: AccountCheckpoint) => boolean): Promise<{ statement: Statement; endpoint: Endpoint }> {
+  let best: { statement: Statement; endpoint: Endpoint } | undefined;
+  const getScore = ({ isComplete, entries, end }: Statement) => (BigInt(entries.length) << 65n) | (BigInt(isComplete) << 64n) | end.number;
+  client.verifier.checkConflict();
+  return requestWithFailover([client.producers], async (endpoint, options) => {
+    const statement = await readStatement(client, endpoint, start, { ...request, ...options });
+    return (best = best && getScore(best.statement) >= getScore(statement) ? best : { statement, endpoint });
+  }, { isSufficient: ({ statement }) => statement.isComplete && isSufficient(statement.end), hedgeTimer: client.historyTimer, signal: request.signal });
+}
+
+/** Moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay. */
+export async function rebaseCheckpoint({ chain, lineage }: LightClient, address: Address, checkpoint: AccountCheckpoint): Promise<AccountCheckpoint> {
+  const hasNumbers = [checkpoint.number, checkpoint.balance, checkpoint.nonce].every((value) => typeof value === 'bigint');
+  requireCondition(checkpoint.address === address && hasNumbers, 'invalid_argument', `start must be a checkpoint of ${address}, with bigint fields`);
+  await lineage.listSuccessions(chain, checkpoint.chainId, 'wrong_chain');
+  return checkpoint.chainId === chain.id ? checkpoint : { ...checkpoint, chainId: chain.id, number: 0n };
+}
+
+/** Returns the account's stored checkpoints, oldest first. A full list loses the one that is nearest to its predecessor. */
+function saveCheckpoint({ storage, storagePrefix }: LightClient, latest: AccountCheckpoint): Promise<AccountCheckpoint[]> {
+  const stored = new StoredValue(storage, `${storagePrefix}checkpoints/${convertAddressToHex(latest.address)}`, list(AccountCheckpoint, MAX_CHECKPOINT_COUNT));
+  return stored.runExclusive(async () => {
+    const older = (await stored.read()) ?? [];
+    if (older.some(({ balance, nonce }) => balance === latest.balance && nonce === latest.nonce)) return older;
+    const gaps = older.map(({ timestampMs }, index) => Number(timestampMs) - Number(older[index - 1]?.timestampMs ?? -Infinity));
+    const droppedIndex = older.length < MAX_CHECKPOINT_COUNT ? -1 : gaps.indexOf(Math.min(...gaps));
+    const checkpoints = [...older.filter((_, index) => index !== droppedIndex), latest];
+    await stored.write(checkpoints);
+    return checkpoints;
+  });
+}
+
+/** Implements `LightClient.getStatement`. */
+export async function getStatement(client: LightClient, address: Address, { start: supplied, ...options }: StatementOptions): Promise<Statement> {
+  for (const name of ['fromTimeMs', 'toTimeMs', 'fromNumber', 'toNumber'] as const) {
+    const value = options[name] ?? 0;
+    requireCondition(typeof value === 'bigint' || Number.isFinite(value), 'invalid_argument', `${name} must be a finite number, got ${value}`);
+  }
+  const { chain } = client;
+  const account = await client.getAccount(address, { signal: options.signal });
+  let start: AccountCheckpoint = { chainId: chain.id, address, number: 0n, timestampMs: chain.spec.timestampMs, balance: 0n, nonce: 0n };
+  for (const known of (await saveCheckpoint(client, getCheckpoint(account))).concat(supplied ?? [])) {
+    const checkpoint = await rebaseCheckpoint(client, address, known);
+    if (checkpoint.number >= start.number && (checkpoint.number === 0n || isBeforeRange(checkpoint, options))) start = checkpoint;
+  }
+  return (await requestStatement(client, start, { ...options, minNumber: account.number > start.number ? account.number : start.number }, () => true)).statement;
+}

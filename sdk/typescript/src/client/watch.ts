@@ -1,0 +1,78 @@
+import { BucketchainError, requireCondition } from '../errors.ts';
+import { convertAddressToHex, type Address } from '../protocol/address.ts';
+import { AccountCheckpoint, getCheckpoint, type Statement } from '../protocol/statement.ts';
+import { isEndpointFault, type Endpoint } from './endpoint.ts';
+import { penalizeEndpoint } from './failover.ts';
+import type { LightClient } from './light-client.ts';
+import { readStatement, rebaseCheckpoint, requestStatement } from './statements.ts';
+import { MemoryStorage, StoredValue } from './storage.ts';
+import { Backoff } from './timers.ts';
+
+/** The options of `LightClient.watchPayments`. */
+export interface WatchOptions {
+  /**
+   * The `end` of the last update that the app has stored. Storing both in one transaction counts each payment exactly once. Without it,
+   * the client's storage keeps the position, at first the latest block, and saves it after `onUpdate`, so a crash can repeat the last update's entries.
+   */
+  start?: AccountCheckpoint;
+  /** Receives consecutive statements, also empty ones. The watch awaits it, and ends with its error. */
+  onUpdate: (statement: Statement) => unknown;
+  /** Receives the cause each time that no endpoint proves a recent statement. The watch continues. */
+  onError?: (error: BucketchainError) => void;
+  /** The duration of a long poll, and so of the delay that one silent or lagging endpoint can cause. Default 25,000, at most 30,000. */
+  pollTimeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+/** Returns undefined, and penalizes the endpoint, for every answer that another endpoint may improve. */
+async function pollStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, waitMs: number, signal?: AbortSignal): Promise<Statement | undefined> {
+  const startMs = performance.now();
+  try {
+    const statement = await readStatement(client, endpoint, start, { waitMs, signal });
+    const isEarly = statement.entries.length === 0 && performance.now() - startMs < waitMs / 2;
+    if (statement.isComplete && client.liveness.hasRecentTimestamp(statement.end) && !isEarly) return statement;
+  } catch (error) {
+    if (!isEndpointFault(error)) throw error;
+  }
+  penalizeEndpoint(endpoint);
+  return undefined;
+}
+
+/** Implements `LightClient.watchPayments`. Watches that share a stored position, as in several tabs, each get a part of the updates. */
+export async function watchPayments(client: LightClient, address: Address, { start, onUpdate, onError, pollTimeoutMs = 25_000, signal }: WatchOptions): Promise<void> {
+  requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
+  const storage = start ? Object.assign(new MemoryStorage(), { runExclusive: <T>(_: string, operation: () => Promise<T>) => operation() }) : client.storage;
+  const stored = new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
+  if (start) await stored.write(await rebaseCheckpoint(client, address, start));
+  const isRecent = (end: AccountCheckpoint) => client.liveness.hasRecentTimestamp(end);
+  const reportFault = (error: unknown) => {
+    if (!isEndpointFault(error)) throw error;
+    if (!signal?.aborted) onError?.(error);
+    return undefined;
+  };
+  /** The endpoint whose last answer was the best. Only it gets a long poll. */
+  let source: Endpoint | undefined;
+  for (let backoff = new Backoff(); !signal?.aborted; ) {
+    const saved = await stored.read();
+    const position = saved ? await rebaseCheckpoint(client, address, saved) : await client.getAccount(address, { signal }).then(getCheckpoint).catch(reportFault);
+    let statement: Statement | undefined;
+    if (position && source) {
+      if ((statement = await pollStatement(client, source, position, pollTimeoutMs, signal))) backoff = new Backoff();
+    } else if (position) {
+      ({ statement, endpoint: source } = (await requestStatement(client, position, { signal }, isRecent).catch(reportFault)) ?? {});
+    }
+    await stored.runExclusive(async () => {
+      if ((await stored.read())?.number !== saved?.number) return;
+      if (!saved && position) await stored.write(position);
+      if (!statement || signal?.aborted) return;
+      await onUpdate(statement);
+      await stored.write(statement.end);
+    });
+    if (!statement) {
+      source = undefined;
+      await backoff.waitForRetry(signal);
+    } else if (statement.entries.length === 0 && !isRecent(statement.end) && ((await client.getNetworkState(signal)) !== 'live' || !isRecent(statement.end))) {
+      reportFault(new BucketchainError('stale', `no endpoint serves the transfers after number ${statement.end.number}`));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+// The proof that a list of an account's transfers is complete.
+import { requireCondition, requireValid } from '../errors.ts';
+import { hash, struct, u64, type Decoded } from './codec.ts';
+import type { VerifiedAccount, VerifiedReceipt } from './receipt.ts';
+import { address } from './structures.ts';
+
+/** An account's proved state after a block. It holds no proof, so take one only from trusted storage. */
+export const AccountCheckpoint = struct({ chainId: hash, address, number: u64, timestampMs: u64, balance: u64, nonce: u64 });
+export type AccountCheckpoint = Decoded<typeof AccountCheckpoint>;
+
+/** Returns the checkpoint of an account's state after a whole block. */
+export function getCheckpoint({ address, number, balance, nonce, block: { header } }: VerifiedAccount): AccountCheckpoint {
+  requireValid(number === header.number, 'the account proof is of the state after a bucket, expected the state after a block');
+  return { chainId: header.chainId, address, number, timestampMs: header.timestampMs, balance, nonce };
+}
+
+/** A transfer with its effect on the account. A transfer to itself has both a `credit` and a `debit`. */
+export interface StatementEntry extends VerifiedReceipt {
+  readonly credit: bigint;
+  readonly debit: bigint;
+  readonly paidFee: bigint;
+  /** The balance after the transfer. */
+  readonly balance: bigint;
+}
+
+/** An account's executed and failed transfers in a range, oldest first. */
+export interface Statement {
+  /** The two states that prove the entries complete. They enclose the range. */
+  readonly start: AccountCheckpoint;
+  readonly end: AccountCheckpoint;
+  readonly openingBalance: bigint;
+  readonly closingBalance: bigint;
+  readonly entries: StatementEntry[];
+  /** The executed entries from other accounts. */
+  readonly incoming: StatementEntry[];
+  /** False only if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee. */
+  readonly isComplete: boolean;
+}
+
+/** A range of blocks. `toTimeMs` is exclusive, and the other bounds are inclusive. */
+export interface StatementRange {
+  fromTimeMs?: number;
+  toTimeMs?: number;
+  fromNumber?: bigint;
+  toNumber?: bigint;
+}
+
+type BlockPosition = Pick<AccountCheckpoint, 'number' | 'timestampMs'>;
+
+export const isBeforeRange = ({ number, timestampMs }: BlockPosition, range: StatementRange): boolean => number < (range.fromNumber ?? 0) || timestampMs < (range.fromTimeMs ?? 0);
+const isAfterRange = ({ number, timestampMs }: BlockPosition, range: StatementRange) => number > (range.toNumber ?? Infinity) || timestampMs >= (range.toTimeMs ?? Infinity);
+
+/**
+ * Applies distinct receipts, oldest first, to `start`. The nonces enumerate the outgoing transfers and every amount is at
+ * least 1, so an omitted transfer leaves a difference from `end`, which throws `unexplained_balance`.
+ */
+export function replayReceipts(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[], range: StatementRange): Statement {
+  let { balance, nonce, balance: openingBalance } = start;
+  let isComplete = true;
+  const entries: StatementEntry[] = [];
+  for (const receipt of receipts) {
+    const { id, sender, transfer, result, block: { header } } = receipt;
+    requireValid(header.number > start.number && header.number <= end.number, `transfer ${id} is of number ${header.number}, expected ${start.number + 1n} to ${end.number}`);
+    if (result === 'skipped') continue;
+    const [amount, isOutgoing] = [result === 'executed' ? transfer.amount : 0n, sender === start.address];
+    const [credit, debit, fee] = [transfer.recipient === start.address ? amount : 0n, isOutgoing ? amount : 0n, isOutgoing ? transfer.fee : 0n];
+    requireCondition(!isOutgoing || (transfer.nonce === nonce && (debit === 0n || balance >= debit + fee)), 'unexplained_balance', `transfer ${id} cannot follow balance ${balance} and nonce ${nonce}`);
+    const paidFee = balance < fee ? balance : fee;
+    if (isOutgoing) nonce++;
+    balance += credit - debit - paidFee;
+    if (isBeforeRange(header, range)) {
+      openingBalance = balance;
+      continue;
+    }
+    isComplete &&= paidFee === fee;
+    if (!isAfterRange(header, range)) entries.push({ ...receipt, credit, debit, paidFee, balance });
+  }
+  requireCondition(balance === end.balance && nonce === end.nonce, 'unexplained_balance', `the transfers after number ${start.number} give balance ${balance} and nonce ${nonce}, expected ${end.balance} and ${end.nonce}`);
+  return { start, end, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete };
+}

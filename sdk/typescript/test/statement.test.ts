@@ -1,0 +1,113 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { getElement } from '../src/errors.ts';
+import { MemoryStorage, type Receipt, type StatementOptions, type WatchOptions } from '../src/index.ts';
+import { signTransfer } from '../src/protocol/transfer.ts';
+import { MockNetwork, type Behavior } from './support/mock-network.ts';
+import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain, type TestBlock } from './support/test-chain.ts';
+
+/** A test account that the genesis does not fund. */
+const MERCHANT_INDEX = 9;
+const MERCHANT = getTestAddress(MERCHANT_INDEX);
+
+class MerchantNetwork extends MockNetwork {
+  storage = new MemoryStorage();
+
+  /** Adds a block with the transfers in their order, and returns its header. */
+  async addTransfers(...rows: [sender: number, recipient: number, amount: bigint, nonce: bigint, fee?: bigint][]) {
+    const transfers = await Promise.all(rows.map(([sender, recipient, amount, nonce, fee = 0n]) =>
+      signTransfer(this.testChain.chain.id, getTestSigner(sender), { recipient: getTestAddress(recipient), amount, fee, nonce, expiry: 1000n, memo: new Uint8Array() })));
+    this.blocks.push(this.testChain.buildBlock(this.latestBlock, transfers));
+    return this.latestBlock.certificate.header;
+  }
+
+  editHistory(editReceipts?: (receipts: Receipt[]) => Receipt[], block?: TestBlock): Behavior {
+    return ({ query }) => (query.has('after') ? this.buildHistoryAnswer(MERCHANT, query, editReceipts, block) : undefined);
+  }
+
+  /** Returns `isComplete`, the opening balance and the balance after each entry. */
+  async readBalances(options?: StatementOptions) {
+    const { isComplete, openingBalance, entries } = await (await this.openClient({ storage: this.storage })).getStatement(MERCHANT, options);
+    return [isComplete, openingBalance, ...entries.map(({ balance }) => balance)];
+  }
+
+  /** Runs a new process's watch until its first update or error, and returns the incoming amounts or the error code. */
+  async watchOnce(options?: Partial<WatchOptions>) {
+    const controller = new AbortController();
+    await (await this.openClient({ storage: this.storage })).watchPayments(MERCHANT, {
+      onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)), onError: ({ code }) => controller.abort(code), signal: controller.signal, ...options,
+    });
+    return controller.signal.reason as unknown;
+  }
+}
+
+test('a statement selects a range of the proved history', async () => {
+  const network = new MerchantNetwork();
+  await network.addTransfers([0, MERCHANT_INDEX, 100n, 0n]);
+  const { number, timestampMs } = await network.addTransfers([MERCHANT_INDEX, 1, 30n, 0n, 2n], [MERCHANT_INDEX, 1, 500n, 1n, 3n], [2, MERCHANT_INDEX, 5000n, 0n]);
+  await network.addTransfers([MERCHANT_INDEX, MERCHANT_INDEX, 10n, 2n, 1n], [MERCHANT_INDEX, 1, 1n, 9n]);
+  assert.deepEqual(await network.readBalances(), [true, 0n, 100n, 68n, 65n, 65n, 64n]);
+  assert.deepEqual(await network.readBalances({ fromNumber: number, toNumber: number }), [true, 100n, 68n, 65n, 65n]);
+  assert.deepEqual(await network.readBalances({ toTimeMs: Number(timestampMs) }), [true, 0n, 100n]);
+  await assert.rejects(network.readBalances({ fromTimeMs: NaN }), { code: 'invalid_argument' });
+
+  const [client, address] = [await network.openClient(), getTestAddress(0)];
+  await assert.rejects(client.getStatement(address), { code: 'unexplained_balance' });
+  const start = { chainId: client.chain.id, address, number: 0n, timestampMs: 0n, balance: INITIAL_BALANCE, nonce: 0n };
+  assert.equal((await client.getStatement(address, { start })).closingBalance, INITIAL_BALANCE - 100n);
+});
+
+test('false statements are rejected, also across pages, and an honest endpoint is found', async () => {
+  const network = new MerchantNetwork();
+  await network.addTransfers(...Array.from({ length: 101 }, (_, nonce): [number, number, bigint, bigint] => [0, MERCHANT_INDEX, 1n, BigInt(nonce)]), [MERCHANT_INDEX, 1, 1n, 0n]);
+  for (const editReceipts of [
+    (receipts: Receipt[]) => receipts.slice(0, -1),
+    (receipts: Receipt[]) => receipts.slice(2),
+    (receipts: Receipt[]) => [...receipts.slice(0, 100), getElement(receipts, 99), getElement(receipts, 101)],
+  ]) {
+    network.setProducerBehavior(network.editHistory(editReceipts));
+    await assert.rejects(network.readBalances(), /expected 100 and 1|is repeated/);
+    network.behaviors.producer1 = undefined;
+    assert.equal((await network.readBalances()).length, 104);
+  }
+});
+
+test('an underpaid fee leaves only the earlier transfers unproved, and a stored checkpoint replaces pruned ones', async () => {
+  const network = new MerchantNetwork();
+  await network.addTransfers([0, MERCHANT_INDEX, 4n, 0n], [MERCHANT_INDEX, 1, 1n, 0n, 9n]);
+  const { number } = await network.addTransfers([0, MERCHANT_INDEX, 7n, 1n]);
+  network.behaviors.producer0 = network.editHistory((receipts) => receipts.slice(0, -1));
+  assert.deepEqual(await network.readBalances(), [false, 0n, 4n, 0n, 7n]);
+  assert.deepEqual(await network.readBalances({ fromNumber: number }), [true, 0n, 7n]);
+  const latest = await network.addTransfers([0, MERCHANT_INDEX, 1n, 2n]);
+  network.setProducerBehavior(network.editHistory((receipts) => receipts.slice(0, 1)));
+  assert.deepEqual(await network.readBalances({ fromNumber: latest.number }), [true, 7n, 8n]);
+});
+
+test('a watch passes no omitted payment, leaves a lagging endpoint, and repeats only an update that failed', async () => {
+  const network = new MerchantNetwork();
+  await network.addTransfers([0, MERCHANT_INDEX, 50n, 0n]);
+  assert.deepEqual(await network.watchOnce(), []);
+  network.testChain.getTimeMs = () => Date.now() - 3_600_000;
+  const oldBlock = network.addBlock();
+  network.testChain.getTimeMs = () => Date.now();
+  await network.addTransfers([0, MERCHANT_INDEX, 1n, 1n], [MERCHANT_INDEX, MERCHANT_INDEX, 9n, 0n], [2, MERCHANT_INDEX, 5000n, 0n], [0, MERCHANT_INDEX, 2n, 2n]);
+  network.setProducerBehavior(network.editHistory((receipts) => receipts.slice(0, -1)));
+  assert.equal(await network.watchOnce(), 'unexplained_balance');
+  Object.assign(network.behaviors, { producer0: network.editHistory(undefined, oldBlock), producer1: undefined });
+  await assert.rejects(network.watchOnce({ onUpdate: () => Promise.reject(new Error('the app failed')) }), /the app failed/);
+  assert.deepEqual((await Promise.all([network.watchOnce(), network.watchOnce()])).flat(), [1n, 2n]);
+  assert.deepEqual(await network.watchOnce(), []);
+});
+
+test('a watch continues on a successor only without a gap', async () => {
+  for (const hasGap of [false, true]) {
+    const network = new MerchantNetwork();
+    await network.addTransfers([0, MERCHANT_INDEX, 50n, 0n]);
+    await network.watchOnce();
+    if (hasGap) await network.addTransfers([1, MERCHANT_INDEX, 1n, 0n]);
+    const successor = Object.assign(new MerchantNetwork(new TestChain({ predecessor: network.latestBlock })), { storage: network.storage });
+    await successor.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
+    assert.deepEqual(await successor.watchOnce(), hasGap ? 'unexplained_balance' : [2n]);
+  }
+});
