@@ -115,7 +115,7 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func TestPlantedBugsApplyToCurrentSource(t *testing.T) {
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, version2Bugs) {
 		t.Run(bug.name, func(t *testing.T) { applyPatches(t, bug.patches) })
 	}
 }
@@ -126,11 +126,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plantedFlag {
 		t.Skip("pass -planted to run")
 	}
-	for _, bug := range plantedBugs {
+	runPlantedBugs(t, plantedBugs, 0)
+	runPlantedBugs(t, version2Bugs, 2)
+}
+
+func runPlantedBugs(t *testing.T, bugs []plantedBug, depth int) {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.patches), "-run", "^TestSeeds$", ".",
-				"-seeds", fmt.Sprint(plantedSeedCount), "-max-failures", "1")
+				"-seeds", fmt.Sprint(plantedSeedCount), "-max-failures", "1", "-pipeline-depth", fmt.Sprint(depth))
 			output, err := command.CombinedOutput()
 			match := violationPattern.FindStringSubmatch(string(output))
 			if err == nil || match == nil || !slices.Contains(bug.promises, Promise(match[1])) {

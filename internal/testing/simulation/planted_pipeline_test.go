@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// version2Bugs must be caught by the seeds at pipeline depth 2.
+var version2Bugs = []plantedBug{
+	{"vote_before_parent_certificate", []Promise{PromiseValidBlocks, PromiseSingleChain, PromiseProgress}, []patch{{
+		"internal/checker/blocks/inputs.go", "\t\tif parent != nil && t.Chain.CheckSuccession(",
+		`if sealed := t.findBlock(header.ParentHash); parent == nil && sealed != nil { parent = &protocol.Certificate{Header: sealed.Sealed.Header} }
+		if parent != nil && t.Chain.CheckSuccession(`,
+	}}},
+	{"seal_share_before_log_sync", []Promise{PromiseSingleSeal}, []patch{{
+		"internal/producer/agreement/session.go", "s.sealer.PrepareShare(hash)", "s.sealer.ReleaseShare(hash)",
+	}}},
+	{"log_keeps_latest_height", []Promise{PromiseProgress}, []patch{{
+		"internal/producer/agreement/log.go", "l.Release(record.FirstHeight)", "l.Release(record.Height)",
+	}}},
+	{"producer_abstains_forever", []Promise{PromiseProgress}, []patch{{
+		"internal/producer/rejoin/guard.go", "\t\tg.querySeal(base)\n", "",
+	}}},
+}
+
+// scriptedBugs need an interleaving or a replay that seeds rarely or never produce. Each must fail one test.
+var scriptedBugs = []struct {
+	name, packageName, testName string
+	patches                     []patch
+}{
+	{"first_share_only", "producer", "TestSecondShareOfAProducerCompletesTheSeal", []patch{{
+		"internal/producer/sealing/sealer.go", "maxSharesPerProducer = 2", "maxSharesPerProducer = 1",
+	}}},
+	{"parent_hash_unsigned", "producer", "TestVotesForDiscardedChildDoNotCountOnTheOlderParent", []patch{{
+		"protocol/messages.go", "append(encodeUint64(instance.Height), instance.ParentHash[:]...)", "encodeUint64(instance.Height)",
+	}}},
+	{"producer_abstains_at_two_heights", "producer", "TestWipedProducerAbstainsTwoHeightsAboveTheQuorum", []patch{{
+		"internal/producer/rejoin/guard.go", "NonVotingHeight, height+g.Chain.GetDepth())", "NonVotingHeight, height+1)",
+	}}},
+	{"parent_certificate_not_synced", "checker", "TestSigningRecordKeepsTheCertificatesThatJustifiedIt", []patch{{
+		"internal/checker/signer/votes.go", "s.options.Chain.GetDepth() > 1 && header.Height > recordedHeight", "false",
+	}}},
+	{"seal_query_answered_with_highest_header", "checker", "TestSealQueryIsAnsweredForItsInstance", []patch{{
+		"internal/checker/blocks/table.go", "\tt.Network.Send(answer, sender)\n",
+		"if t.HasHeight(height+1) && !t.Finality.IsDecided(height) { answer.Sealed = nil }\nt.Network.Send(answer, sender)\n",
+	}}},
+	{"host_counts_headers_by_height", "checker", "TestDiscardedChildNeverBlocksItsHeight", []patch{{
+		"internal/checker/recovery/guard.go", "g.Chain.GetInstanceID(&other.Header) == g.Chain.GetInstanceID(header)", "other.Header.Height == header.Height",
+	}}},
+	{"full_table_forwards_headers", "checker", "TestManyUndecidedHeadersArePassedOnABoundedNumberOfTimes", []patch{{
+		"internal/checker/blocks/table.go", "if !isFull {", "if true {",
+	}}},
+}
+
+func TestPlantedBugsAreCaughtByScriptedTests(t *testing.T) {
+	for _, bug := range scriptedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := writeOverlay(t, bug.patches)
+			if !*plantedFlag {
+				t.Skip("the patches apply; pass -planted to run")
+			}
+			t.Parallel()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^"+bug.testName+"$", "../../"+bug.packageName).CombinedOutput()
+			if !strings.Contains(string(output), "--- FAIL: "+bug.testName) {
+				t.Fatalf("expected %s to fail; go test gave:\n%s", bug.testName, output)
+			}
+			t.Logf("%.300s", output)
+		})
+	}
+}
