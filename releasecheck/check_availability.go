@@ -62,9 +62,9 @@ func (a *analysis) findDarkSpans() []timeSpan {
 func checkDarkProducers(a *analysis, p *promiseResult) {
 	for _, span := range a.findDarkSpans() {
 		a.notes["dark_ms"] += int(span.endMS - span.startMS)
-		// One interval lets the clients read what was already final. One block may have been sealed before the outage.
+		// One interval lets the clients read what was already final. The blocks of one pipeline depth may have been sealed before the outage.
 		before, after := a.getNumberAt(span.startMS+int64(a.BlockIntervalMS)), a.getNumberAt(span.endMS)
-		p.expect(after <= before+1, "the final number rose from %d to %d while no producer answered, at %d..%d ms", before, after, span.startMS, span.endMS)
+		p.expect(after <= before+uint64(max(a.PipelineDepth, 1)), "the final number rose from %d to %d while no producer answered, at %d..%d ms", before, after, span.startMS, span.endMS)
 		for _, outcome := range a.Outcomes {
 			if a.Transfers[outcome.ID].FirstSentMS > span.startMS && outcome.EndMS < span.endMS {
 				p.expect(len(outcome.Proof) == 0 && !isSettled(outcome.State), "%s: %s is %s, and no producer has answered since it was signed",

@@ -28,7 +28,7 @@ func checkVoidedHeights(a *analysis, p *promiseResult) {
 		sealed := sealedHeader{header: readHeader(d)}
 		final := a.headers[sealed.number]
 		p.require(final == nil || final.hash != sealed.hash, "%s: fraud proof against final number %d", a.describeCall(proof.Call), sealed.number)
-		if d.readBool() {
+		if d.readU8()&1 == 1 {
 			if sealed.seal = d.readFixed(signatureSize); a.verifySeal(&sealed) {
 				isAccused[attempt{sealed.height, sealed.parentHash}] = true
 			}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 )
@@ -33,28 +32,37 @@ func checkLists(a *analysis, p *promiseResult) {
 			p.require(list.anchor <= a.lastNumber, "%s: anchor %d never became final", a.describeCall(read.Call), list.anchor)
 		}
 	}
-	listedByDeadline := map[uint64][]transfer{}
+	prefixes := map[uint64]map[Hash]bool{}
 	for _, list := range lists {
 		deadline := list.anchor + listDeadlineDistance
-		listedByDeadline[deadline] = append(listedByDeadline[deadline], list.transfers...)
-	}
-	for deadline, listed := range listedByDeadline {
-		if deadline > a.lastNumber {
-			a.notes["listed_transfers_not_yet_due"] += len(listed)
+		if list.err != nil || deadline > a.lastNumber {
+			a.notes["listed_transfers_not_yet_due"] += len(list.transfers)
 			continue
 		}
-		b, err := a.decodeFinalBlock(deadline)
-		if err != nil {
-			p.require(false, "deadline %d: %v", deadline, err)
-			continue
-		}
-		prefix := b.transfers[:min(len(b.transfers), int(a.ListAuthorCount*a.MaxListTransactions))]
-		for _, t := range listed {
-			p.expect(slices.ContainsFunc(prefix, func(other transfer) bool {
-				return other.senderKey == t.senderKey && bytes.Equal(other.encodeUnsigned(), t.encodeUnsigned())
-			}), "block %d does not begin with listed transfer %s", deadline, a.computeTransferID(&t))
+		for _, t := range list.transfers {
+			id, isIncluded := a.computeTransferID(&t), false
+			for number := list.slot + listDeadlineDistance; number <= deadline && !isIncluded; number++ {
+				if prefixes[number] == nil {
+					prefixes[number] = a.readListedPrefix(number, p)
+				}
+				isIncluded = prefixes[number][id]
+			}
+			p.expect(isIncluded, "block %d does not begin with listed transfer %s, nor does an earlier one after slot %d", deadline, id, list.slot)
 		}
 	}
+}
+
+// readListedPrefix returns the IDs at the indexes of a final block that can hold listed transfers.
+func (a *analysis) readListedPrefix(number uint64, p *promiseResult) map[Hash]bool {
+	ids := map[Hash]bool{}
+	b, err := a.decodeFinalBlock(number)
+	if p.require(err == nil, "number %d: %v", number, err); err == nil {
+		_, maxCount := a.computeListLimits()
+		for index := range min(len(b.transfers), maxCount) {
+			ids[a.computeTransferID(&b.transfers[index])] = true
+		}
+	}
+	return ids
 }
 
 func checkReceipts(a *analysis, p *promiseResult) {

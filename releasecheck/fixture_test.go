@@ -72,7 +72,7 @@ func createCall(node int, route string, timeMS int64) Call {
 
 // newFixture returns a record that keeps every promise. Blocks 1 to 5 are final after 1 to 5 s,
 // the producer is dark from 6 to 20 s and then stalled, block 6 is final after 21 s, and node 2 is down from 20.9 s on.
-func newFixture() *fixture {
+func newFixture(pipelineDepth uint32) *fixture {
 	f := &fixture{ledger: createGenesisLedger(4), proofs: map[Hash][]byte{}}
 	var keys []byte
 	for checker := range uint64(fixtureCheckerCount) {
@@ -81,8 +81,9 @@ func newFixture() *fixture {
 	genesisJSON, _ := json.Marshal(map[string]any{"checker_keys": keys, "hosts": []any{map[string]any{"name": "host", "checker_count": fixtureCheckerCount}}, "spec": map[string]any{
 		"test_network": true, "account_count": 4, "state_root": f.ledger.root.computeHash().String(),
 		"registry_hash": hashTagged(tagRegistry, keys).String(), "seal_key": fmt.Sprintf("%x", encodePublicKey(fixtureSealSecret)),
-		"producers":  []any{map[string]any{}},
-		"parameters": Parameters{CheckerCount: fixtureCheckerCount, BucketCount: 2, MaxDraws: 2, BlockIntervalMS: 1000, ListAuthorCount: 2, MaxListTransactions: 2},
+		"producers": []any{map[string]any{}},
+		"parameters": Parameters{CheckerCount: fixtureCheckerCount, BucketCount: 2, MaxDraws: 2, BlockIntervalMS: 1000, ListAuthorCount: 2, MaxListTransactions: 2,
+			MaxPayloadSize: 1 << 20, PipelineDepth: pipelineDepth},
 	}})
 	var err error
 	if f.network, err = parseNetwork(genesisJSON); err != nil {
@@ -102,7 +103,7 @@ func newFixture() *fixture {
 	haltRefusal := f.addStalledSubmission(20_300)
 	f.addOutage(2, 20_900, 31_000)
 	f.appendBlock(21_000)
-	f.addList(1, listed, listIndexes(fixtureCheckerCount))
+	f.addList(1, 1, listed, listIndexes(fixtureCheckerCount))
 	f.addVote(f.headers[1], 3)
 	for _, timeMS := range []int64{1500, fixtureSweepMS} {
 		f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(0, "receipt", timeMS), ID: f.computeTransferID(f.paid), State: "executed",
@@ -232,10 +233,17 @@ func (f *fixture) addVote(encodedHeader []byte, checker uint32) {
 	f.Votes = append(f.Votes, VoteRead{Call: createCall(1, "votes", 1000), Height: sealed.height, SealedHeader: slices.Concat(encodedHeader, sealed.seal), Vote: encoded})
 }
 
-func (f *fixture) addList(anchor uint64, t *transfer, signers []uint32) {
-	proposal := slices.Concat(encodeU64(anchor), encodeU32(0), encodeU32(1), t.encodeSigned(), make([]byte, signatureSize))
+func (f *fixture) addList(slot, anchor uint64, t *transfer, signers []uint32) {
+	proposal := slices.Concat(encodeU64(slot), encodeU32(0), encodeU32(1), t.encodeSigned(), make([]byte, signatureSize))
 	proposalHash := hashTagged(tagProposal, proposal)
-	encoded := slices.Concat(proposal, encodeBitmap(signers, fixtureCheckerCount), signAsCheckers(signers, f.buildMessage("confirm", proposalHash[:])))
+	message := f.buildMessage("confirm", proposalHash[:])
+	if f.PipelineDepth > 0 {
+		message = append(message, encodeU64(anchor)...)
+	}
+	encoded := slices.Concat(proposal, encodeBitmap(signers, fixtureCheckerCount), signAsCheckers(signers, message))
+	if anchor != slot {
+		encoded = append(encoded, encodeU64(anchor)...)
+	}
 	f.Lists = append(f.Lists, ListRead{createCall(1, "list", 1500), f.computeTransferID(t), f.addBlob(encoded), anchor + listDeadlineDistance})
 }
 

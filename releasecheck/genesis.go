@@ -26,6 +26,20 @@ type Parameters struct {
 	ListAuthorCount      uint32 `json:"list_author_count"`
 	MaxListTransactions  uint32 `json:"max_list_transactions"`
 	MinFee               uint64 `json:"min_fee,string"`
+	// PipelineDepth is 0 in version 1.
+	PipelineDepth uint32 `json:"pipeline_depth"`
+}
+
+// computeListLimits returns the most lists of a list set, A × W, and the most listed transfers of a block, A × W × L.
+func (p *Parameters) computeListLimits() (listCount, transferCount int) {
+	if p.PipelineDepth == 0 {
+		return int(p.ListAuthorCount), int(p.ListAuthorCount * p.MaxListTransactions)
+	}
+	divideRoundingUp := func(dividend, divisor uint32) uint32 { return (dividend + divisor - 1) / divisor }
+	authorCount := min(p.ListAuthorCount, divideRoundingUp(p.BlockIntervalMS, 25))
+	window := max(2, divideRoundingUp(2000, p.BlockIntervalMS)) + divideRoundingUp(p.ListAuthorCount, authorCount)
+	length := min(p.MaxListTransactions, min(p.BucketCount*(p.MaxPayloadSize/4096), 4096)/(authorCount*window))
+	return int(authorCount * window), int(authorCount * window * length)
 }
 
 // Genesis is the content of genesis.json, the only input that the checks trust.
@@ -91,7 +105,10 @@ func parseNetwork(genesisJSON []byte) (*network, error) {
 		p.MaxBlockTransactions, p.MaxPayloadSize, p.ListAuthorCount, p.MaxListTransactions} {
 		encoded = append(encoded, encodeU32(value)...)
 	}
-	encoded = slices.Concat(encoded, encodeU64(p.MinFee), encodeU64(spec.TimestampMS), spec.StateRoot[:], encodeU64(spec.AccountCount),
+	if encoded = append(encoded, encodeU64(p.MinFee)...); p.PipelineDepth > 0 {
+		encoded = slices.Concat([]byte{2}, encoded[1:], encodeU32(p.PipelineDepth))
+	}
+	encoded = slices.Concat(encoded, encodeU64(spec.TimestampMS), spec.StateRoot[:], encodeU64(spec.AccountCount),
 		encodeU64(spec.TotalSupply), spec.RegistryHash[:], spec.HostsHash[:], sealKey, encodeU32(uint32(len(spec.Producers))))
 	for _, producer := range spec.Producers {
 		shareKey, err := hex.DecodeString(producer.SealShareKey)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ func mustCheckRecord(t *testing.T, record *Record, allowUnchecked ...string) *su
 }
 
 func TestHonestRecordPassesAfterSaving(t *testing.T) {
-	f := newFixture()
+	f := newFixture(0)
 	f.addCertificate(1000, f.headers[1], f.listSignersWithWeakBucket(), listIndexes(9)...)
 	path := filepath.Join(t.TempDir(), "record.gob")
 	if err := saveRecord(path, f.Record); err != nil {
@@ -33,7 +34,7 @@ func TestHonestRecordPassesAfterSaving(t *testing.T) {
 }
 
 func TestEveryPromiseFailsOnEmptyRecord(t *testing.T) {
-	for _, promise := range mustCheckRecord(t, &Record{GenesisJSON: newFixture().GenesisJSON}).Promises {
+	for _, promise := range mustCheckRecord(t, &Record{GenesisJSON: newFixture(0).GenesisJSON}).Promises {
 		if promise.CheckedCount != 0 || promise.ViolationCount == 0 {
 			t.Errorf("%+v", promise)
 		}
@@ -41,7 +42,7 @@ func TestEveryPromiseFailsOnEmptyRecord(t *testing.T) {
 }
 
 func TestAllowUncheckedExemptsOnlyAnEmptyCheck(t *testing.T) {
-	f := newFixture()
+	f := newFixture(0)
 	if f.Events = nil; !mustCheckRecord(t, f.Record, "events_resume_in_order").Passed {
 		t.Error("an allowed empty check failed")
 	}
@@ -77,11 +78,15 @@ var doctoredRecords = []struct {
 	{"no_double_vote", "checker 5 signed 2 headers at height 4", func(f *fixture) { f.addVote(f.createSibling(4), 5) }},
 	{"no_double_vote", "is not that of bucket", func(f *fixture) { f.Votes[0].Buckets = []VotedBucket{{Root: Hash{1}}} }},
 	{"no_double_vote", "evidence of kind 2", func(f *fixture) { f.Evidence = []Accusation{{Encoded: []byte{2}}} }},
-	{"listed_transfer_lands", "block 6 does not begin", func(f *fixture) { f.addList(2, f.createTransfer(kindListed, 3, 1), listIndexes(24)) }},
-	{"listed_transfer_lands", "below the quorum", func(f *fixture) { f.addList(1, f.paid, listIndexes(16)) }},
+	{"listed_transfer_lands", "block 6 does not begin", func(f *fixture) { f.addList(2, 2, f.createTransfer(kindListed, 3, 1), listIndexes(24)) }},
+	{"listed_transfer_lands", "below the quorum", func(f *fixture) { f.addList(1, 1, f.paid, listIndexes(16)) }},
 	{"listed_transfer_lands", "lacks transfer", func(f *fixture) { f.Lists[0].RequestedID = Hash{1} }},
 	{"listed_transfer_lands", "deadline 6 for anchor 1", func(f *fixture) { f.Lists[0].Deadline++ }},
-	{"dark_producers_halt_finality", "rose from 3 to 5", func(f *fixture) { f.Certificates[3].EndMS, f.Certificates[4].EndMS = 9000, 10_000 }},
+	{"dark_producers_halt_finality", "to 5 while no producer answered", func(f *fixture) {
+		for offset := range max(f.PipelineDepth, 1) + 1 {
+			f.Certificates[4-offset].EndMS = 10_000 - 500*int64(offset)
+		}
+	}},
 	{"dark_producers_halt_finality", "since it was signed", func(f *fixture) {
 		f.Transfers[f.Outcomes[0].ID], f.Outcomes[0].EndMS = SentTransfer{f.paid.encodeSigned(), kindDirect, 8000}, 9000
 	}},
@@ -142,15 +147,17 @@ func TestEveryPromiseFailsOnDoctoredRecord(t *testing.T) {
 	isCovered := map[string]bool{}
 	for _, test := range doctoredRecords {
 		isCovered[test.promise] = true
-		t.Run(test.promise+"/"+test.message, func(t *testing.T) {
-			f := newFixture()
-			test.edit(f)
-			result := mustCheckRecord(t, f.Record)
-			promise := result.Promises[slices.IndexFunc(result.Promises, func(p promiseResult) bool { return p.Name == test.promise })]
-			if result.Passed || !strings.Contains(strings.Join(promise.Violations, "\n"), test.message) {
-				t.Errorf("passed %t with %+v", result.Passed, promise)
-			}
-		})
+		for _, depth := range []uint32{0, 2} {
+			t.Run(fmt.Sprintf("%s/%s/pipeline_depth=%d", test.promise, test.message, depth), func(t *testing.T) {
+				f := newFixture(depth)
+				test.edit(f)
+				result := mustCheckRecord(t, f.Record)
+				promise := result.Promises[slices.IndexFunc(result.Promises, func(p promiseResult) bool { return p.Name == test.promise })]
+				if result.Passed || !strings.Contains(strings.Join(promise.Violations, "\n"), test.message) {
+					t.Errorf("passed %t with %+v", result.Passed, promise)
+				}
+			})
+		}
 	}
 	for _, promise := range promises {
 		if !isCovered[promise.name] {
@@ -159,8 +166,22 @@ func TestEveryPromiseFailsOnDoctoredRecord(t *testing.T) {
 	}
 }
 
+func TestListOfVersion2MayBeResolvedFromItsSlotToItsAnchor(t *testing.T) {
+	for _, test := range []struct {
+		depth        uint32
+		slot, anchor uint64
+		isValid      bool
+	}{{2, 1, 1, true}, {2, 0, 1, true}, {1, 1, 2, true}, {2, 0, 0, false}, {2, 2, 2, false}, {2, 2, 1, false}, {0, 1, 2, false}} {
+		f := newFixture(test.depth)
+		f.addList(test.slot, test.anchor, f.createTransfer(kindListed, 2, 7), listIndexes(fixtureCheckerCount))
+		if result := mustCheckRecord(t, f.Record); result.Passed != test.isValid {
+			t.Errorf("%+v: passed is %t for a transfer in block 5", test, result.Passed)
+		}
+	}
+}
+
 func FuzzVerifiersNeverPanic(fuzzer *testing.F) {
-	f := newFixture()
+	f := newFixture(0)
 	for _, seed := range [][]byte{f.Blobs[f.certificates[1]], f.Blobs[f.Blocks[0].Blob], f.Blobs[f.Lists[0].Blob], f.Votes[0].Vote, f.Outcomes[0].Proof, f.Accounts[0].Proof} {
 		fuzzer.Add(seed)
 	}

@@ -116,7 +116,7 @@ type certificate struct {
 func readCertificate(d *decoder) *certificate {
 	value := &certificate{sealedHeader: readSealedHeader(d)}
 	start := d.offset
-	value.listSet = readList(d, 16, (*decoder).readHash)
+	value.listSet = readList(d, 216, (*decoder).readHash)
 	value.listSetHash = hashTagged(tagListSet, d.getBytesSince(start))
 	value.signers = d.readBytes(maxBitmapBytes)
 	value.backups = readList(d, 4096, func(d *decoder) backup { return backup{d.readU32(), d.readU32(), d.readBytes(maxBitmapBytes)} })
@@ -167,7 +167,7 @@ func readAccountProof(d *decoder) accountProof {
 }
 
 type inclusionList struct {
-	anchor             uint64
+	slot, anchor       uint64
 	transfers          []transfer
 	proposalHash       Hash
 	signers, signature []byte
@@ -175,12 +175,16 @@ type inclusionList struct {
 
 func readInclusionList(d *decoder) inclusionList {
 	start := d.offset
-	list := inclusionList{anchor: d.readU64()}
+	list := inclusionList{slot: d.readU64()}
 	d.readU32() // author
 	list.transfers = readList(d, 64, readTransfer)
 	d.readFixed(signatureSize)
 	list.proposalHash = hashTagged(tagProposal, d.getBytesSince(start))
 	list.signers, list.signature = d.readBytes(maxBitmapBytes), d.readFixed(signatureSize)
+	if list.anchor = list.slot; d.offset < len(d.data) {
+		list.anchor = d.readU64()
+		d.require(list.anchor > list.slot, "an anchor above the slot")
+	}
 	return list
 }
 

@@ -106,9 +106,10 @@ func (n *network) verifyCertificate(encoded []byte) (*certificate, []uint32, err
 	if !n.verifySeal(&c.sealedHeader) {
 		return c, nil, errors.New("invalid seal")
 	}
+	maxListCount, _ := n.computeListLimits()
 	for index := 1; index < len(c.listSet); index++ {
-		if compareHashes(c.listSet[index-1], c.listSet[index]) >= 0 || index >= int(n.ListAuthorCount) {
-			return c, nil, errors.New("list set is not ascending or exceeds list_author_count")
+		if compareHashes(c.listSet[index-1], c.listSet[index]) >= 0 || index >= maxListCount {
+			return c, nil, fmt.Errorf("list set is not ascending or exceeds %d hashes", maxListCount)
 		}
 	}
 	signers, err := listQuorumSigners(c.signers, int(n.CheckerCount))
@@ -167,8 +168,14 @@ func (n *network) verifyInclusionList(encoded []byte) (inclusionList, error) {
 	if err != nil {
 		return list, err
 	}
+	message := n.buildMessage("confirm", list.proposalHash[:])
+	if n.PipelineDepth > 0 {
+		message = append(message, encodeU64(list.anchor)...)
+	} else if list.anchor != list.slot {
+		return list, fmt.Errorf("anchor %d is not slot %d in version 1", list.anchor, list.slot)
+	}
 	signers, err := listQuorumSigners(list.signers, int(n.CheckerCount))
-	if err == nil && !verifyAggregate(list.signature, []*blst.P1Affine{n.sumKeys(signers)}, [][]byte{n.buildMessage("confirm", list.proposalHash[:])}) {
+	if err == nil && !verifyAggregate(list.signature, []*blst.P1Affine{n.sumKeys(signers)}, [][]byte{message}) {
 		err = errors.New("invalid quorum signature")
 	}
 	return list, err

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -104,6 +105,27 @@ func TestKnownDishonestHostsAreReportedSeparately(t *testing.T) {
 	f.options.DishonestHosts = []int{1}
 	if report := f.requireViolations(); report.DishonestDoubleVoteCount != 2 || !slices.Equal(report.DoubleSealHeights, []uint64{1}) {
 		t.Errorf("report is %+v, expected 2 dishonest double votes at height 1", report)
+	}
+}
+
+func TestDiscardedChildIsNeitherADoubleSealNorTheProofOfAVoid(t *testing.T) {
+	options := testchain.NewOptions()
+	options.PipelineDepth = 2
+	f := newFixtureOf(t, testchain.New(options))
+	f.extend()
+	invalid := f.network.BuildEditedBlock(f.extend(), mintMoney)
+	discarded := f.network.BuildEditedBlock(invalid, mintMoney)
+	f.addFraudProof(firstHost, invalid)
+	f.addFraudProof(firstHost, discarded)
+	f.addVote(0, discarded, f.network.Vote(discarded.Sealed, nil, 0, []uint32{10}))
+	f.options.DishonestHosts = []int{1}
+	sibling := f.network.BuildEditedBlock(f.last, testchain.Edits{Accounts: mintMoney.Accounts, Header: skipHeight.Header})
+	f.addVote(0, sibling, f.network.Vote(sibling.Sealed, nil, 0, []uint32{0}))
+	f.extendEdited(testchain.Edits{Header: func(header *protocol.Header) { header.Height += 2 }})
+	f.requireViolations(PromiseFraudProofs)
+	f.addFraudProof(firstHost, sibling)
+	if report := f.requireViolations(); len(report.DoubleSealHeights) > 0 {
+		t.Errorf("DoubleSealHeights is %v, expected none", report.DoubleSealHeights)
 	}
 }
 

@@ -23,6 +23,7 @@ var network = testchain.New(testchain.NewOptions())
 // fixture is two producers and two hosts behind real HTTP servers, with a client history.
 type fixture struct {
 	t       *testing.T
+	network *testchain.Network
 	nodes   []*servicetest.Node
 	servers []*httptest.Server
 	// intercept answers a request in place of a node's server if it returns true.
@@ -41,8 +42,10 @@ func requireSuccess(t testing.TB, err error) {
 	}
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, last: network.GenesisBlock, options: Options{Chain: network.Chain, RetryTimeout: time.Nanosecond}}
+func newFixture(t *testing.T) *fixture { return newFixtureOf(t, network) }
+
+func newFixtureOf(t *testing.T, network *testchain.Network) *fixture {
+	f := &fixture{t: t, network: network, last: network.GenesisBlock, options: Options{Chain: network.Chain, RetryTimeout: time.Nanosecond}}
 	for index, role := range []api.Role{api.RoleProducer, api.RoleProducer, api.RoleChecker, api.RoleChecker} {
 		node := servicetest.NewNode(network, role, records.NewArchiveRetention())
 		var served service.Node = servicetest.Producer{Node: node}
@@ -66,18 +69,18 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) finalize(block *testchain.Block) *testchain.Block {
 	for index, node := range f.nodes {
 		node.Finalize(block)
-		f.addVote(index, block, network.Vote(block.Sealed, nil, 0, []uint32{0, 1, 2}))
+		f.addVote(index, block, f.network.Vote(block.Sealed, nil, 0, []uint32{0, 1, 2}))
 	}
 	f.last = block
 	return block
 }
 
 func (f *fixture) extend(transfers ...protocol.Transfer) *testchain.Block {
-	return f.finalize(network.BuildBlock(f.last, transfers...))
+	return f.finalize(f.network.BuildBlock(f.last, transfers...))
 }
 
 func (f *fixture) extendEdited(edits testchain.Edits, transfers ...protocol.Transfer) *testchain.Block {
-	return f.finalize(network.BuildEditedBlock(f.last, edits, transfers...))
+	return f.finalize(f.network.BuildEditedBlock(f.last, edits, transfers...))
 }
 
 func (f *fixture) addVote(node int, block *testchain.Block, vote protocol.Vote) {
@@ -91,7 +94,7 @@ func (f *fixture) addFraudProof(node int, block *testchain.Block) {
 
 // recordOutcome adds a transfer's submission and outcome to the history. block is nil for an outcome without one.
 func (f *fixture) recordOutcome(transfer protocol.Transfer, status history.Status, block *testchain.Block) *history.Outcome {
-	outcome := &history.Outcome{ID: transfer.ComputeID(network.Chain.ID), Status: status}
+	outcome := &history.Outcome{ID: transfer.ComputeID(f.network.Chain.ID), Status: status}
 	if block != nil {
 		outcome.Number, outcome.HeaderHash = block.Header.Number, block.Header.Hash()
 	}
@@ -112,12 +115,12 @@ func (f *fixture) recordCertificate(certificate *protocol.Certificate) {
 }
 
 func (f *fixture) recordList(transfer protocol.Transfer, list *protocol.InclusionList) {
-	f.history = append(f.history, history.Record{List: &history.List{ID: transfer.ComputeID(network.Chain.ID), List: protocol.Encode(list)}})
+	f.history = append(f.history, history.Record{List: &history.List{ID: transfer.ComputeID(f.network.Chain.ID), List: protocol.Encode(list)}})
 }
 
 func (f *fixture) runAudit() (*Report, error) {
 	path := filepath.Join(f.t.TempDir(), "history.jsonl")
-	writer, err := history.Create(path, network.Chain.ID)
+	writer, err := history.Create(path, f.network.Chain.ID)
 	requireSuccess(f.t, err)
 	writer.Write(f.history...)
 	requireSuccess(f.t, writer.Close())

@@ -14,7 +14,7 @@ import (
 // voidedBlock names an attempt at a block by its position in the chain.
 type voidedBlock struct {
 	height uint64
-	// parentNumber is the number of the certificate that the header names. A fraudulent header may misstate its own number.
+	// parentNumber is the parent header's number. A fraudulent header may misstate its own number.
 	parentNumber uint64
 }
 

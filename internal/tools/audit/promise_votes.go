@@ -28,19 +28,29 @@ type statement struct {
 	verify func() error
 }
 
+// signedHeader identifies a header. At pipeline depth 2, honest producers may seal a height once for each parent.
+type signedHeader struct {
+	hash     protocol.Hash
+	instance protocol.InstanceID
+}
+
+func (a *auditor) identifyHeader(header *protocol.Header) signedHeader {
+	return signedHeader{header.Hash(), a.Chain.GetInstanceID(header)}
+}
+
 // heightStatements holds the distinct statements at one height. It is safe for concurrent use.
 type heightStatements struct {
 	mutex    sync.Mutex
-	byHeader map[protocol.Hash][]statement
+	byHeader map[signedHeader][]statement
 	// isKnown has the served encodings as keys.
 	isKnown map[string]bool
 }
 
-func (h *heightStatements) add(headerHash protocol.Hash, encoding string, added statement) {
+func (h *heightStatements) add(header signedHeader, encoding string, added statement) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if encoding == "" || !h.isKnown[encoding] {
-		h.isKnown[encoding], h.byHeader[headerHash] = true, append(h.byHeader[headerHash], added)
+		h.isKnown[encoding], h.byHeader[header] = true, append(h.byHeader[header], added)
 	}
 }
 
@@ -62,13 +72,13 @@ func (a *auditor) checkVotes(ctx context.Context) error {
 	heights = slices.Compact(heights)
 	parallel.Run(runtime.GOMAXPROCS(0), len(heights), func(index int) {
 		height := heights[index]
-		statements := &heightStatements{byHeader: map[protocol.Hash][]statement{}, isKnown: map[string]bool{}}
+		statements := &heightStatements{byHeader: map[signedHeader][]statement{}, isKnown: map[string]bool{}}
 		for _, certificate := range certificates[height] {
-			statements.add(certificate.Header.Hash(), "", statement{checkers: a.listSigners(certificate)})
+			statements.add(a.identifyHeader(&certificate.Header), "", statement{checkers: a.listSigners(certificate)})
 		}
 		for _, item := range evidence[height] {
 			for side := range item.Headers {
-				statements.add(item.Headers[side].Header.Hash(), "", statement{checkers: item.Votes[side].Checkers})
+				statements.add(a.identifyHeader(&item.Headers[side].Header), "", statement{checkers: item.Votes[side].Checkers})
 			}
 		}
 		sample, others := a.splitByBudget(index, len(heights))
@@ -130,7 +140,7 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 		}
 		var void protocol.VoidCertificate
 		if protocol.Decode(served.VoidCertificate, &void) == nil && void.Height == height {
-			statements.add(void.HeaderHash, string(served.VoidCertificate),
+			statements.add(signedHeader{void.HeaderHash, a.Chain.NewInstanceID(height, void.ParentHash)}, string(served.VoidCertificate),
 				statement{void.Quorum.Signers.Indexes(), func() error { return a.Chain.VerifyVoidCertificate(&void) }})
 		}
 		for _, block := range served.Blocks {
@@ -138,13 +148,13 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 			if protocol.Decode(block.SealedHeader, &sealed) != nil || sealed.Header.Height != height {
 				continue
 			}
-			headerHash := sealed.Header.Hash()
+			header := a.identifyHeader(&sealed.Header)
 			for _, encoded := range block.Votes {
 				var vote protocol.Vote
 				if protocol.Decode(encoded.Vote, &vote) == nil {
 					isServed.Store(true)
 					// The key includes the header and seal, so that a node cannot hide a vote by serving it under wrong ones first.
-					statements.add(headerHash, string(block.SealedHeader)+string(encoded.Vote),
+					statements.add(header, string(block.SealedHeader)+string(encoded.Vote),
 						statement{vote.Checkers, func() error { return a.Chain.VerifyVote(&sealed, &vote) }})
 				}
 			}
@@ -155,17 +165,18 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 
 // compareStatements counts each checker that signed at height. Signatures matter only if there are two headers,
 // and are verified only then. Producers serve votes as received, so an invalid one is no violation.
-func (a *auditor) compareStatements(height uint64, byHeader map[protocol.Hash][]statement) {
+func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]statement) {
 	// signedIndexes holds 1 plus the index of a header that the checker signed, or 0.
 	signedIndexes, isDouble := make([]int, a.Chain.CheckerCount), protocol.NewBitmap(int(a.Chain.CheckerCount))
-	signerCount, signedHeaderCount := 0, 0
-	for headerIndex, statements := range slices.Collect(maps.Values(byHeader)) {
+	signerCount, hasDoubleSeal, isSealed := 0, false, map[protocol.InstanceID]bool{}
+	for headerIndex, header := range slices.Collect(maps.Keys(byHeader)) {
+		statements := byHeader[header]
 		isValid := make([]bool, len(statements))
 		parallel.Run(runtime.GOMAXPROCS(0), len(statements), func(index int) {
 			isValid[index] = len(byHeader) == 1 || statements[index].verify == nil || statements[index].verify() == nil
 		})
 		if slices.Contains(isValid, true) {
-			signedHeaderCount++
+			hasDoubleSeal, isSealed[header.instance] = hasDoubleSeal || isSealed[header.instance], true
 		}
 		for index, statement := range statements {
 			for _, checker := range statement.checkers {
@@ -180,7 +191,7 @@ func (a *auditor) compareStatements(height uint64, byHeader map[protocol.Hash][]
 		}
 	}
 	a.report.addChecks(PromiseNoDoubleVote, signerCount)
-	if signedHeaderCount > 1 {
+	if hasDoubleSeal {
 		a.report.update(func() { a.report.DoubleSealHeights = append(a.report.DoubleSealHeights, height) })
 	}
 	for _, checker := range isDouble.Indexes() {
