@@ -29,6 +29,16 @@ func (d *Descriptor) transcode(c *codec) {
 // Hash returns the descriptor's leaf in the descriptor tree.
 func (d *Descriptor) Hash() Hash { return hashEncoded(tagDescriptor, d) }
 
+var (
+	emptyPayload     = new(Payload).Encode()
+	emptyPayloadHash = HashPayload(emptyPayload)
+)
+
+// NewEmptyDescriptor returns the only valid descriptor of a bucket without transactions after previous.
+func NewEmptyDescriptor(previous *Descriptor) Descriptor {
+	return Descriptor{StateRoot: previous.StateRoot, EndIndex: previous.EndIndex, PayloadSize: uint32(len(emptyPayload)), PayloadHash: emptyPayloadHash}
+}
+
 // NewDescriptorTree returns the tree whose root a header holds.
 func NewDescriptorTree(descriptors []Descriptor) *MerkleTree {
 	leaves := make([]Hash, len(descriptors))
@@ -108,6 +118,11 @@ func (d *BucketData) transcode(c *codec) {
 	}
 	d.Current.transcode(c)
 	c.codeBytes(&d.Payload, MaxPayloadSizeLimit)
+}
+
+// AreDescriptorsCommitted reports whether header commits to both descriptors of data.
+func (c *Chain) AreDescriptorsCommitted(header *Header, data *BucketData) bool {
+	return c.isDescriptorCommitted(header, data.Bucket, &data.Current) && (data.Bucket == 0 || c.isDescriptorCommitted(header, data.Bucket-1, &data.Previous))
 }
 
 // NewBucketData returns the data of every bucket. payloads is parallel to descriptors and is not copied.

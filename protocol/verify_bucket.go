@@ -78,8 +78,7 @@ func (b *BlockContext) checkHeader() error {
 // CheckBucketCommitment returns ErrUncommitted unless header commits to every byte of data.
 func (c *Chain) CheckBucketCommitment(header *Header, data *BucketData) error {
 	descriptor := &data.Current.Descriptor
-	if !c.isDescriptorCommitted(header, data.Bucket, &data.Current) ||
-		data.Bucket > 0 && !c.isDescriptorCommitted(header, data.Bucket-1, &data.Previous) {
+	if !c.AreDescriptorsCommitted(header, data) {
 		return fmt.Errorf("%w: descriptors of bucket %d", ErrUncommitted, data.Bucket)
 	}
 	if descriptor.PayloadSize > c.MaxPayloadSize && len(data.Payload) == 0 {

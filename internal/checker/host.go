@@ -216,8 +216,8 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 		h.blocks.HandleAnnouncement(sender, &message.Certificate)
 	case *wire.Void:
 		h.finality.HandleVoid(sender, &message.Certificate)
-	case *wire.StoredBucketRequest:
-		h.buckets.HandleBucketRequest(sender, message)
+	case *wire.StoredBucketsRequest:
+		h.buckets.HandleBucketsRequest(sender, message)
 	default:
 		if h.replies.Allow(sender) {
 			h.handleRequest(sender, message)

@@ -217,16 +217,18 @@ func TestHostServesBucketsAndSealsAfterARestart(t *testing.T) {
 	n.crashHosts(n.hosts...)
 	n.startHosts(host)
 	bucket, _ := n.Chain.NewCommittees(final.Sealed.Seed()).Draw(0).Locate(0)
-	n.send(0, &wire.StoredBucketRequest{Height: final.Header.Height, HeaderHash: final.Header.Hash(), Bucket: bucket}, host)
+	requested := protocol.NewBitmap(int(n.Chain.BucketCount))
+	requested.Set(bucket)
+	n.send(0, &wire.StoredBucketsRequest{Height: final.Header.Height, HeaderHash: final.Header.Hash(), Buckets: requested}, host)
 	n.send(0, &wire.SealQuery{Nonce: 7}, host)
 	n.send(0, &wire.FinalRequest{}, host)
 	n.scheduler.RunFor(settleTime)
-	buckets, seals, finals := listSent[wire.StoredBucket](n.network, host, 0), listSent[wire.SealAnswer](n.network, host, 0), listSent[wire.Final](n.network, host, 0)
+	buckets, seals, finals := listSent[wire.StoredBuckets](n.network, host, 0), listSent[wire.SealAnswer](n.network, host, 0), listSent[wire.Final](n.network, host, 0)
 	if len(buckets) != 1 || len(seals) != 1 || len(finals) != 1 {
 		t.Fatalf("the host sent %d buckets, %d seals and %d certificates, expected one each", len(buckets), len(seals), len(finals))
 	}
 	var payload protocol.Payload
-	n.check(protocol.Decode(buckets[0].Data.Payload, &payload))
+	n.check(protocol.Decode(buckets[0].Buckets[0].Payload, &payload))
 	if !slices.Equal(payload.Transfers, final.Transfers[bucket:bucket+1]) || *seals[0].Sealed != *undecided.Sealed || seals[0].Nonce != 7 || finals[0].Certificate.Header != final.Header {
 		t.Fatalf("the host served %+v, %+v and %+v", payload, seals[0], finals[0].Certificate.Header)
 	}

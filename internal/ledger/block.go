@@ -25,6 +25,12 @@ type Block struct {
 	Receipts *blockstore.Block
 }
 
+// FinalBlock is an executed block with its certificate.
+type FinalBlock struct {
+	Certificate *protocol.Certificate
+	*Block
+}
+
 // NewBlock joins body with its execution. ids is parallel to the transfers.
 func NewBlock(body *blockstore.Body, ids []protocol.Hash, execution *state.Execution) *Block {
 	block := &protocol.Block{Header: body.Header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: execution.Results}

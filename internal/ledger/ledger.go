@@ -23,7 +23,8 @@ type Ledger struct {
 	replayed blockstore.Progress
 }
 
-// Open loads the blocks and the state after the last one. It calls loadGenesisState if no snapshot is stored.
+// Open loads the blocks and the state after the last one. It calls loadGenesisState, unless that is nil, if no
+// snapshot is stored.
 func Open(config blockstore.Config, records *records.Store, loadGenesisState func() (*state.State, error)) (*Ledger, error) {
 	store, err := blockstore.Open(config)
 	if err != nil {
@@ -43,12 +44,20 @@ func (l *Ledger) GetState() *state.State {
 	return l.accounts
 }
 
-// ReadHead calls read with the head and the state after it. Commits wait meanwhile.
-func (l *Ledger) ReadHead(read func(head *protocol.Certificate, accounts *state.State)) {
+// ReadHead calls read with the head and the state after it. Commits wait meanwhile. It reports false, without that
+// call, while a snapshot is being loaded or before the first one has arrived.
+func (l *Ledger) ReadHead(read func(head *protocol.Certificate, accounts *state.State)) (hasState bool) {
 	l.headMutex.RLock()
 	defer l.headMutex.RUnlock()
-	read(l.Store.GetHead(), l.accounts)
+	head := l.Store.GetHead()
+	if hasState = l.accounts.IsAfter(&head.Header); hasState {
+		read(head, l.accounts)
+	}
+	return hasState
 }
+
+// HasState returns what ReadHead would.
+func (l *Ledger) HasState() bool { return l.ReadHead(func(*protocol.Certificate, *state.State) {}) }
 
 // GetAccounts implements mempool.Accounts. It waits for a commit whose receipts are already served, so that the
 // recipient of a final transfer is never an unknown sender.
@@ -75,18 +84,22 @@ func (l *Ledger) Commit(certificate *protocol.Certificate, block *Block, hasBody
 	return l.Store.WriteFinal(final, hasBody)
 }
 
-// InstallSnapshot replaces the state and the head, on disk first.
-func (l *Ledger) InstallSnapshot(certificate *protocol.Certificate, accounts *state.State) error {
+// InstallSnapshot replaces the state and the head with a complete download, on disk first. It releases the old state
+// before it loads the new one, so that only one is in memory.
+func (l *Ledger) InstallSnapshot(certificate *protocol.Certificate) error {
 	if err := l.Records.PutCertificate(certificate); err != nil {
 		return err
 	}
-	snapshot := accounts.OpenSnapshot()
-	defer snapshot.Close()
-	if err := l.Store.WriteSnapshot(certificate, snapshot); err != nil {
+	if err := l.Store.CommitDownload(certificate.Header.Number); err != nil {
+		return err
+	}
+	l.GetState().Release()
+	accounts, _, err := l.Store.LoadState(nil)
+	if err != nil {
 		return err
 	}
 	l.headMutex.Lock()
 	defer l.headMutex.Unlock()
 	l.accounts = accounts
-	return l.Store.Rebase(certificate)
+	return nil
 }

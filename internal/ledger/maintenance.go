@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Maintainer runs the background work of a ledger's block store. At most one job of each kind runs.
@@ -24,11 +23,13 @@ func NewMaintainer(environment *environment.Environment, ledger *Ledger) *Mainta
 // HandleSnapshot runs after Ledger.InstallSnapshot.
 func (m *Maintainer) HandleSnapshot() { m.progress = blockstore.Progress{} }
 
-// HandleCommit runs after the Ledger.Commit of head, and before the next one.
-func (m *Maintainer) HandleCommit(head *protocol.Certificate) {
-	store, accounts := m.ledger.Store, m.ledger.GetState()
-	m.progress.BlockCount++
-	m.progress.TransferCount += uint64(head.Header.TransactionCount)
+// HandleCommit runs after the Ledger.Commit of consecutive blocks, and before the next one.
+func (m *Maintainer) HandleCommit(blocks []FinalBlock) {
+	store, accounts, head := m.ledger.Store, m.ledger.GetState(), blocks[len(blocks)-1].Certificate
+	for _, block := range blocks {
+		m.progress.BlockCount++
+		m.progress.TransferCount += uint64(len(block.Body.Transfers))
+	}
 	if !m.isMaintaining {
 		m.maintainStore()
 	}

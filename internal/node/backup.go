@@ -39,10 +39,14 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger) (func(context.Con
 	path, routes := "/"+rand.Text(), http.NewServeMux()
 	routes.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) {
 		var snapshot *state.Snapshot
-		chainLedger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
+		hasState := chainLedger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
 			snapshot = accounts.OpenSnapshot()
 			writer.Header().Set(certificateHeader, base64.StdEncoding.EncodeToString(protocol.Encode(head)))
 		})
+		if !hasState {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		defer snapshot.Close()
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(backupTimeout))
 		_, _ = snapshot.WriteTo(writer) // The client verifies what it receives.

@@ -107,7 +107,10 @@ func RestoreState(ctx context.Context, configuration *config.Config, inputDirect
 		if err != nil {
 			return err
 		}
-		return stored.InstallSnapshot(certificate, accounts)
+		if err := stored.Records.PutCertificate(certificate); err != nil {
+			return err
+		}
+		return cmp.Or(stored.Store.Database.Sync(), stored.Store.WriteSnapshot(certificate, accounts.OpenSnapshot()))
 	})
 	return summary, err
 }

@@ -153,7 +153,7 @@ func TestForgedAndMalformedMessagesChangeNothing(t *testing.T) {
 			&wire.Void{Certificate: protocol.VoidCertificate{Height: 2, ParentHash: n.nodes[0].producer.GetStatus().FinalHash}},
 			&wire.ProposalBody{Header: header}, &wire.SealShare{Height: 2}, &wire.Transfers{Transfers: make([]protocol.Transfer, 3)},
 			&wire.Vote{Height: 2}, &wire.VoidVote{Height: 2}, &wire.CertifiedList{}, &wire.ListConfirmed{}, &wire.ListRequest{},
-			&wire.StoredBucket{}, &wire.SealAnswer{}, &wire.MissingTransfers{}, &wire.MissingTransfersRequest{}, &wire.ProposalPayload{},
+			&wire.StoredBuckets{}, &wire.SealAnswer{}, &wire.MissingTransfers{}, &wire.MissingTransfersRequest{}, &wire.ProposalPayload{},
 			&wire.ProposalPayloadRequest{}, &wire.ProposalBodyRequest{}, &wire.Blocks{}, &wire.BlocksRequest{Count: 1 << 31},
 			&wire.SnapshotRequest{}, &wire.SnapshotChunkRequest{Number: 1, Index: 1 << 31}, &wire.SnapshotManifest{}, &wire.SnapshotChunk{},
 		} {

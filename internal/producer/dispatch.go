@@ -15,31 +15,27 @@ func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Final:
 		p.handleFinal(sender, &message.Certificate)
-	case *wire.FinalRequest:
-		p.server.HandleFinalRequest(sender, message)
 	case *wire.Void:
 		p.tracker.HandleVoid(sender, &message.Certificate)
 	case *wire.SealedBlock:
 		p.handleSealedBlock(sender, message)
+	case *wire.SealAnswer:
+		p.handleSealAnswer(sender, message)
 	default:
-		if !sender.IsProducer(p.Chain) {
-			p.handleHostMessage(sender, message)
-		} else if !p.syncer.HandleMessage(sender, message) && !p.server.HandleMessage(sender, message) {
+		if !p.syncer.HandleMessage(sender, message) && !p.server.HandleMessage(sender, message) && sender.IsProducer(p.Chain) {
 			p.handleProducerMessage(sender, message)
 		}
 	}
 }
 
-func (p *Producer) handleHostMessage(sender wire.Peer, message wire.Message) {
-	switch message := message.(type) {
-	case *wire.StoredBucket:
-		p.syncer.Rebuilder.HandleStoredBucket(sender, message)
-	case *wire.SealAnswer:
-		if sealed := p.guard.HandleSealAnswer(sender, message); sealed != nil {
-			// The host also has the parent and void certificates behind the seal.
-			p.handleSealedBlock(sender, &wire.SealedBlock{Sealed: *sealed})
-			p.node.Network.Send(&wire.SealedBlockRequest{HeaderHash: sealed.Header.Hash()}, sender)
-		}
+func (p *Producer) handleSealAnswer(sender wire.Peer, answer *wire.SealAnswer) {
+	if sender.IsProducer(p.Chain) {
+		return
+	}
+	if sealed := p.guard.HandleSealAnswer(sender, answer); sealed != nil {
+		// The host also has the parent and void certificates behind the seal.
+		p.handleSealedBlock(sender, &wire.SealedBlock{Sealed: *sealed})
+		p.node.Network.Send(&wire.SealedBlockRequest{HeaderHash: sealed.Header.Hash()}, sender)
 	}
 }
 

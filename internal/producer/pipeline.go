@@ -7,7 +7,6 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
-	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/instance"
@@ -77,7 +76,7 @@ func (p *Producer) advancePipeline() {
 	}
 	if certificate := p.backlog.GetNext(); certificate != nil && p.Chain.GetInstanceID(&certificate.Header) == base.ID {
 		if block := base.Blocks.GetValid(certificate.Header.Hash()); block != nil {
-			p.commit(certificate, block, true)
+			p.commit([]ledger.FinalBlock{{Certificate: certificate, Block: block.Block}}, block, true)
 		} else {
 			base.Blocks.RequireDecided(certificate.Header.Hash())
 		}
@@ -104,24 +103,30 @@ func (p *Producer) skipVoidHeight(void *protocol.VoidCertificate) {
 	p.handleNewSessions()
 }
 
-// commit serves the block's receipts and makes it durable, while its child becomes the base instance.
-// wasFollowed reports that this producer took part in the block's instance.
-func (p *Producer) commit(certificate *protocol.Certificate, block *proposal.Valid, wasFollowed bool) {
+// commit serves the receipts of consecutive blocks and makes them durable. The last one is block, whose child becomes
+// the base instance. wasFollowed reports that this producer took part in its instance.
+func (p *Producer) commit(blocks []ledger.FinalBlock, block *proposal.Valid, wasFollowed bool) {
+	certificate := blocks[len(blocks)-1].Certificate
 	base, header := p.getBase(), &certificate.Header
 	base.MarkStage(api.StageCertificate) // The certificate may have arrived before the instance started.
-	if p.backlog.Advance(certificate); !wasFollowed {
+	for _, final := range blocks {
+		p.backlog.Advance(final.Certificate)
+	}
+	if !wasFollowed {
 		p.guard.HandleCatchUp()
 	}
 	var servedTime time.Time
 	p.committer.add(outcome{height: header.Height, write: func() error {
-		err := p.Ledger.Commit(certificate, block.Block, wasFollowed, func(final blockstore.Final) {
-			p.HandlePublished(final)
-			servedTime = p.node.Loop.Now()
-		})
-		if err != nil {
-			return err
+		for _, final := range blocks {
+			err := p.Ledger.Commit(final.Certificate, final.Block, wasFollowed, func(published blockstore.Final) {
+				p.HandlePublished(published)
+				servedTime = p.node.Loop.Now()
+			})
+			if err != nil {
+				return err
+			}
+			p.admission.Pool.Finalize(mempool.NewHead(&final.Body.Header), final.Body.Transfers)
 		}
-		p.admission.Pool.Finalize(mempool.NewHead(header), block.Body.Transfers)
 		return p.options.Database.Sync()
 	}, onWritten: func() {
 		if wasFollowed {
@@ -129,7 +134,7 @@ func (p *Producer) commit(certificate *protocol.Certificate, block *proposal.Val
 			p.options.Records.PutTimings(base.GetTimings(header, block.IsOwn))
 		}
 		p.admission.HandleCommit(len(block.Body.Transfers), block.StartTime)
-		p.maintainer.HandleCommit(certificate)
+		p.maintainer.HandleCommit(blocks)
 		p.metrics.observeFinal(certificate, block.StartTime, base.GetStageTime(api.StageCertificate))
 		p.node.Logger.Debug("block is final", "number", header.Number, "height", header.Height, "transactions", header.TransactionCount)
 	}})
@@ -161,24 +166,24 @@ func (f follower) AcceptCertificate(certificate *protocol.Certificate, onAccepte
 	f.tracker.AcceptCertificate(certificate, f.node.Loop.Guard(onAccepted))
 }
 
-func (f follower) CommitFetchedBlock(certificate *protocol.Certificate, block *ledger.Block) {
-	f.commit(certificate, &proposal.Valid{Block: block}, false)
+func (f follower) CommitFetchedBlocks(blocks []ledger.FinalBlock) {
+	f.commit(blocks, &proposal.Valid{Block: blocks[len(blocks)-1].Block}, false)
 }
 
-func (f follower) InstallSnapshot(certificate *protocol.Certificate, accounts *state.State) {
+func (f follower) InstallSnapshot(certificate *protocol.Certificate) {
 	header, closed := &certificate.Header, f.sessions[:1]
 	f.backlog.Advance(certificate)
 	f.guard.HandleCatchUp()
 	f.closeSessions(keepNone)
 	f.sessions = closed
 	f.committer.add(outcome{height: header.Height, write: func() error {
-		if err := f.Ledger.InstallSnapshot(certificate, accounts); err != nil {
+		if err := f.Ledger.InstallSnapshot(certificate); err != nil {
 			return err
 		}
 		f.admission.Pool.Reload(mempool.NewHead(header))
 		return nil
 	}, onWritten: func() {
-		f.node.Logger.Info("installed a snapshot", "number", header.Number, "accounts", accounts.GetAccountCount())
+		f.node.Logger.Info("installed a snapshot", "number", header.Number, "accounts", f.Ledger.GetState().GetAccountCount())
 		f.maintainer.HandleSnapshot()
 		f.sessions = nil
 		f.openSession(instance.New(f.node, header, nil, nil), time.Time{})

@@ -137,7 +137,8 @@ func (p *Producer) createFollower() (err error) {
 	p.announcer = announcer{Environment: node, liveness: p.liveness}
 	p.maintainer, p.server = ledger.NewMaintainer(node, p.Ledger), blocksync.NewServer(node, p.Ledger)
 	p.syncer = blocksync.NewSyncer(blocksync.Options{
-		Environment: node, Ledger: p.Ledger, Backlog: p.backlog, Rebuilder: &blocksync.Rebuilder{Environment: node},
+		Environment: node, Ledger: p.Ledger, Backlog: p.backlog,
+		Sources: wire.ListProducers(p.Chain), GetName: func(peer wire.Peer) string { return p.Chain.Producers[peer].Name },
 		Follower: follower{p}, GetClaim: p.liveness.GetHeartbeat, SnapshotDistance: options.Settings.SnapshotSyncDistance,
 	})
 	p.gossip = gossip.New(gossip.Options{

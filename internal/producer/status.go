@@ -74,11 +74,12 @@ func (s *status) checkAdmission() error {
 }
 
 func (p *Producer) findStaleReason() string {
-	finalNumber := p.Ledger.Store.GetHead().Header.Number
+	head := &p.Ledger.Store.GetHead().Header
+	finalNumber := head.Number
 	switch {
 	case p.status.haltReason != "":
 		return p.status.haltReason
-	case p.backlog.IsBehind() || !p.getBase().IsOpen():
+	case p.backlog.IsStale(head) || !p.getBase().IsOpen():
 		return fmt.Sprintf("catching up from number %d to %d", finalNumber, p.backlog.GetHighestNumber())
 	case p.guard.IsSynchronized() && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack:
 		return ""

@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// The bytes of stored buckets that one peer may read each second. Each request costs at least minReadCost.
-	producerReadRate = 32 << 20
-	hostReadRate     = 1 << 20
-	minReadCost      = 16 << 10
+	// readRate is the bytes of stored buckets that one producer may read each second. Each requested bucket adds minReadCost.
+	readRate    = 32 << 20
+	minReadCost = 1 << 10
 	// The pause after a receipt query is receiptPauseFactor times its duration, so queries use at most a third of a core.
 	receiptPauseFactor = 2
 	minReceiptPause    = 5 * time.Millisecond
@@ -39,8 +38,8 @@ type ServerOptions struct {
 // A failed read is logged, and the requester asks another host.
 type Server struct {
 	ServerOptions
-	producerReads, hostReads *budget.Budget
-	earlyDeletions           prometheus.Counter
+	reads          *budget.Budget
+	earlyDeletions prometheus.Counter
 	// queries holds the latest unanswered receipt query of each host. One is answered at a time.
 	queries                 []receiptQuery
 	isAnswering, isFlushing bool
@@ -54,8 +53,7 @@ type receiptQuery struct {
 // NewServer returns an idle server.
 func NewServer(options ServerOptions) *Server {
 	return &Server{
-		ServerOptions: options, producerReads: options.NewBudget(producerReadRate, producerReadRate),
-		hostReads:      options.NewBudget(hostReadRate, 2*protocol.MaxPayloadSizeLimit),
+		ServerOptions: options, reads: options.NewBudget(readRate, readRate),
 		earlyDeletions: options.NewCounter("early_bucket_deletions", "Deletions of stored buckets within their retention time, because of the size limit."),
 	}
 }
@@ -76,21 +74,17 @@ func (s *Server) Flush(finalTimestampMS uint64) {
 	}, func() { s.isFlushing = false })
 }
 
-// HandleBucketRequest sends a stored bucket, within sender's budget.
-func (s *Server) HandleBucketRequest(sender wire.Peer, request *wire.StoredBucketRequest) {
-	reads := s.hostReads
-	if sender.IsProducer(s.Chain) {
-		reads = s.producerReads
-	}
-	if !reads.AllowN(sender, minReadCost) {
+// HandleBucketsRequest sends stored buckets to a producer, within its budget.
+func (s *Server) HandleBucketsRequest(sender wire.Peer, request *wire.StoredBucketsRequest) {
+	if !sender.IsProducer(s.Chain) || !s.reads.AllowN(sender, (1+len(request.Buckets.Indexes()))*minReadCost) {
 		return
 	}
 	s.Loop.Go(func() func() {
-		data, err := s.Store.Get(Key(*request))
+		answer, size, err := s.Store.ReadBuckets(request)
 		s.logReadError(sender, err)
 		return func() {
-			if data != nil && reads.AllowN(sender, max(len(data.Payload)-minReadCost, 0)) {
-				s.Network.Send(&wire.StoredBucket{Height: request.Height, HeaderHash: request.HeaderHash, Data: *data}, sender)
+			if size > 0 && s.reads.AllowN(sender, size) {
+				s.Network.Send(answer, sender)
 			}
 		}
 	})

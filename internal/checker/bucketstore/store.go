@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -20,6 +21,8 @@ const (
 	segmentTag = 's'
 	// maxUnwrittenSize bounds the bytes that wait for a slow disk. Further buckets are not written.
 	maxUnwrittenSize = 32 << 20
+	// maxAnswerSize is the size from which no further bucket is added to an answer.
+	maxAnswerSize = 1 << 20
 )
 
 // Key names a bucket of one header.
@@ -157,4 +160,28 @@ func (s *Store) Get(key Key) (*protocol.BucketData, error) {
 		return nil, fmt.Errorf("reading bucket %d of height %d: %w", key.Bucket, key.Height, err)
 	}
 	return data, nil
+}
+
+// ReadBuckets returns the answer to request with its approximate size, which is 0 if it has no bucket.
+func (s *Store) ReadBuckets(request *wire.StoredBucketsRequest) (answer *wire.StoredBuckets, size int, _ error) {
+	answer = &wire.StoredBuckets{HeaderHash: request.HeaderHash}
+	for bucket := uint32(0); bucket < s.chain.BucketCount && size < maxAnswerSize; bucket++ {
+		if !request.Buckets.Has(bucket) {
+			continue
+		}
+		data, err := s.Get(Key{request.Height, request.HeaderHash, bucket})
+		if err != nil {
+			return nil, 0, err
+		} else if data == nil || data.Current.Descriptor.TransactionCount == 0 {
+			continue
+		}
+		stripped, payload := *data, &protocol.Payload{}
+		if err := protocol.Decode(data.Payload, payload); err != nil {
+			return nil, 0, err
+		}
+		payload.Multiproof = nil
+		stripped.Payload = payload.Encode()
+		answer.Buckets, size = append(answer.Buckets, stripped), size+getCachedSize(&stripped)
+	}
+	return answer, size, nil
 }

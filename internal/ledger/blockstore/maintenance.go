@@ -48,9 +48,9 @@ func (s *Store) releaseCachedBlocks() {
 	}
 }
 
-// Rebase durably moves the head forward to the block of the stored snapshot. The skipped blocks become a gap.
+// rebase durably moves the head forward to the block of the stored snapshot. The skipped blocks become a gap.
 // It must not run concurrently with Publish or WriteFinal.
-func (s *Store) Rebase(certificate *protocol.Certificate) error {
+func (s *Store) rebase(certificate *protocol.Certificate) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	if err := s.indexEveryBlock(); err != nil {

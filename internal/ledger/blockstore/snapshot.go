@@ -1,25 +1,16 @@
 package blockstore
 
 import (
-	"bufio"
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
-	// snapshotFileName holds formatVersion, a certificate's size, the certificate and the state after its block.
-	snapshotFileName = "state.snapshot"
-	// snapshotSyncSize bounds the unsynced bytes, so that a snapshot never queues much I/O before a vote's sync.
-	snapshotSyncSize = 4 << 20
-
 	// A snapshot is due after max(minSnapshotTransfers, accounts/snapshotAccountRatio) transfers, which bounds the
 	// replay after a restart, or after the blocks of maxSnapshotAge.
 	minSnapshotTransfers = 100_000
@@ -47,90 +38,67 @@ func (s *Store) IsSnapshotDue(progress Progress, accountCount int) bool {
 	return isPruningBlocked || age >= maxSnapshotAge || isReplayLong && age >= time.Duration(accountCount)*minSnapshotAgePerAccount
 }
 
-// syncingWriter syncs file after each write.
-type syncingWriter struct{ file storage.File }
-
-func (w syncingWriter) Write(data []byte) (int, error) {
-	count, err := w.file.Write(data)
-	if err == nil {
-		err = w.file.Sync()
-	}
-	return count, err
-}
-
 // WriteSnapshot atomically and durably replaces the stored snapshot, unless that one is newer.
 // certificate belongs to the snapshot's block.
 func (s *Store) WriteSnapshot(certificate *protocol.Certificate, snapshot *state.Snapshot) error {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
-	if snapshot.Number <= s.snapshotNumber.Load() {
-		return nil
-	}
-	if err := s.replaceSnapshotFile(protocol.Encode(certificate), snapshot); err != nil {
-		return fmt.Errorf("writing the snapshot of number %d: %w", snapshot.Number, err)
-	}
-	s.snapshotNumber.Store(snapshot.Number)
-	return nil
+	return s.replaceSnapshot(snapshot.Number, func() error { return s.writeSnapshotFile(snapshotFileName, certificate, snapshot) })
 }
 
-func (s *Store) replaceSnapshotFile(certificate []byte, snapshot *state.Snapshot) error {
-	const temporaryName = snapshotFileName + ".tmp"
-	file, err := s.FileSystem.OpenFile(temporaryName, 0)
+// WriteDownload durably writes a part of a downloaded snapshot file, and truncates the file after it.
+func (s *Store) WriteDownload(offset int64, data []byte) error {
+	file, err := s.FileSystem.OpenFile(downloadFileName, offset)
 	if err != nil {
 		return err
 	}
-	writer := bufio.NewWriterSize(syncingWriter{file}, snapshotSyncSize)
-	_, headerErr := writer.Write(append(binary.BigEndian.AppendUint32([]byte{formatVersion}, uint32(len(certificate))), certificate...))
-	_, stateErr := snapshot.WriteTo(writer)
-	if err := errors.Join(headerErr, stateErr, writer.Flush(), file.Close()); err != nil {
-		return err
-	}
-	if err := s.FileSystem.Rename(temporaryName, snapshotFileName); err != nil {
-		return err
-	}
-	return s.FileSystem.SyncDirectory()
+	_, err = syncingWriter{file}.Write(data)
+	return errors.Join(err, file.Close())
 }
 
-func decodeSnapshotFile(data []byte) (*protocol.Certificate, *state.State, error) {
-	const headerSize = 1 + 4
-	if len(data) < headerSize || data[0] != formatVersion {
-		return nil, nil, fmt.Errorf("%w: expected version %d", storage.ErrFormat, formatVersion)
+// CommitDownload is WriteSnapshot for the complete download of the state after number.
+func (s *Store) CommitDownload(number uint64) error {
+	return s.replaceSnapshot(number, func() error { return s.renameDurably(downloadFileName, snapshotFileName) })
+}
+
+func (s *Store) removeDownload() error {
+	if err := s.FileSystem.Remove(downloadFileName); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	end := headerSize + int64(binary.BigEndian.Uint32(data[1:]))
-	if end > int64(len(data)) {
-		return nil, nil, fmt.Errorf("%w: the certificate ends at byte %d of %d", ErrCorrupt, end, len(data))
+	return nil
+}
+
+func (s *Store) replaceSnapshot(number uint64, replace func() error) error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	if number <= s.snapshotNumber.Load() {
+		return nil
 	}
-	certificate := &protocol.Certificate{}
-	if err := protocol.Decode(data[headerSize:end], certificate); err != nil {
-		return nil, nil, err
+	if err := replace(); err != nil {
+		return fmt.Errorf("writing the snapshot of number %d: %w", number, err)
 	}
-	accounts, err := state.ReadSnapshot(bytes.NewReader(data[end:]))
-	return certificate, accounts, err
+	s.snapshotNumber.Store(number)
+	return nil
 }
 
 // LoadState returns the state after the head: the stored snapshot, or the genesis state, with later blocks replayed.
+// A newer snapshot moves the head forward. With no snapshot and a nil loadGenesisState, the state is empty.
 func (s *Store) LoadState(loadGenesisState func() (*state.State, error)) (*state.State, Progress, error) {
-	certificate := s.Chain.GenesisCertificate()
-	var accounts *state.State
-	data, err := s.FileSystem.ReadFile(snapshotFileName)
+	certificate, accounts, err := s.readSnapshotFile(snapshotFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		accounts, err = loadGenesisState()
-	} else if err == nil {
-		if certificate, accounts, err = decodeSnapshotFile(data); err != nil {
-			err = fmt.Errorf("%s: %w", snapshotFileName, err)
+		if loadGenesisState == nil {
+			accounts, err = state.Build(0, nil)
+			return accounts, Progress{}, err
+		}
+		certificate = s.Chain.GenesisCertificate()
+		if accounts, err = loadGenesisState(); err == nil {
+			err = s.checkState(accounts, &certificate.Header)
 		}
 	}
 	if err != nil {
 		return nil, Progress{}, fmt.Errorf("loading the state: %w", err)
 	}
-	header := &certificate.Header
-	if number, root := accounts.GetHead(); header.ChainID != s.Chain.ID || number != header.Number || root != header.StateRoot {
-		return nil, Progress{}, fmt.Errorf("%w: the loaded state is not that of number %d of chain %s", ErrCorrupt, header.Number, s.Chain.ID)
-	}
-	s.snapshotNumber.Store(header.Number)
-	if header.Number > s.GetHead().Header.Number {
-		// The process ended between WriteSnapshot and Rebase.
-		return accounts, Progress{}, s.Rebase(certificate)
+	s.snapshotNumber.Store(certificate.Header.Number)
+	if certificate.Header.Number > s.GetHead().Header.Number {
+		return accounts, Progress{}, s.rebase(certificate)
 	}
 	progress, err := s.replayBlocks(accounts, certificate)
 	return accounts, progress, err

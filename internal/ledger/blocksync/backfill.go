@@ -9,9 +9,10 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 )
 
-// maxClaimFailures is the count of consecutive failures after which a producer's claim to store old blocks no longer
+// maxClaimFailures is the count of consecutive failures after which a source's claim to store old blocks no longer
 // keeps this node from being ready. It is still asked.
 const maxClaimFailures = 8
 
@@ -47,13 +48,13 @@ func (s *Syncer) findRestorable(claim *wire.Heartbeat) (blockstore.Range, bool) 
 	return blockstore.Range{}, false
 }
 
-// DescribeMissingHistory names old blocks that the retention asks for and a producer still stores, or returns "".
+// DescribeMissingHistory names old blocks that the retention asks for and a source still stores, or returns "".
 // A node is not ready while there are any, so that replacing disks one after another loses no block.
 func (s *Syncer) DescribeMissingHistory() string {
-	for _, producer := range s.Producers {
-		if claim := s.GetClaim(producer); claim != nil && s.sources.states[producer].failureCount < maxClaimFailures {
+	for _, source := range s.Sources {
+		if claim := s.GetClaim(source); claim != nil && s.sources.states[source].failureCount < maxClaimFailures {
 			if missing, exists := s.findRestorable(claim); exists {
-				return fmt.Sprintf("restoring blocks %d to %d, which %s stores", missing.First, missing.Last, s.Chain.Producers[producer].Name)
+				return fmt.Sprintf("restoring blocks %d to %d, which %s stores", missing.First, missing.Last, s.GetName(source))
 			}
 		}
 	}
@@ -79,13 +80,13 @@ func (s *Syncer) backfill(source wire.Peer, blocks []wire.FinalBlock) {
 	s.Write(func() error {
 		var verified []verifiedBlock
 		var finals []blockstore.Final
-		if verified, invalid = verifyBlocks(s.Chain, blocks); invalid != nil {
+		if verified, invalid = verifyBlocks(s.Chain, source, blocks); invalid == nil {
+			invalid = parallel.RunChunks(len(blocks), 1, func(index, _ int) error { return ledger.VerifyTransfers(s.Chain, blocks[index].Block.Transfers) })
+		}
+		if invalid != nil {
 			return nil
 		}
 		for _, final := range verified {
-			if invalid = ledger.VerifyTransfers(s.Chain, final.Block.Transfers); invalid != nil {
-				return nil
-			}
 			if err := s.Ledger.Records.PutCertificate(&final.Certificate); errors.Is(err, records.ErrConflict) {
 				s.Loop.Post(func() { s.Follower.AcceptCertificate(&final.Certificate, nil) })
 				return nil
@@ -99,7 +100,7 @@ func (s *Syncer) backfill(source wire.Peer, blocks []wire.FinalBlock) {
 		if s.isBackfilling, s.nextBackfill = false, s.Uptime+backfillInterval; invalid != nil {
 			s.sources.reportFailure(source, invalidResponseBackoff, invalid)
 		} else {
-			s.sources.states[source].failureCount = 0
+			delete(s.sources.states, source)
 		}
 	})
 }

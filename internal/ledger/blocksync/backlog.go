@@ -73,10 +73,13 @@ func (b *Backlog) Get(number uint64) *protocol.Certificate { return b.byNumber[n
 func (b *Backlog) IsEmpty() bool { return b.GetHighestNumber() < b.GetNextNumber() }
 
 // IsBehind reports a final block that this node is not about to commit.
-func (b *Backlog) IsBehind() bool {
-	head, highest, interval := &b.head.Header, &b.highest.Header, b.environment.Chain.BlockInterval()
-	lag := max(time.Duration(highest.Number-head.Number)*interval, time.Duration(highest.TimestampMS-head.TimestampMS)*time.Millisecond)
-	return highest.Number > b.GetNextNumber() && lag > interval+behindDelay || b.hasWaited(behindDelay)
+func (b *Backlog) IsBehind() bool { return b.IsStale(&b.head.Header) }
+
+// IsStale is IsBehind for the header whose reads are served, which the commits in progress have not replaced yet.
+func (b *Backlog) IsStale(served *protocol.Header) bool {
+	highest, interval := &b.highest.Header, b.environment.Chain.BlockInterval()
+	lag := max(time.Duration(highest.Number-served.Number)*interval, time.Duration(highest.TimestampMS-served.TimestampMS)*time.Millisecond)
+	return highest.Number > served.Number+1 && lag > interval+behindDelay || b.hasWaited(behindDelay)
 }
 
 // hasWaited reports whether a later block has been final for delay without a commit.

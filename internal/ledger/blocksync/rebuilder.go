@@ -1,140 +1,171 @@
 package blocksync
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
-	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
-	// rebuildInterval is the time between requests for what is still missing.
-	rebuildInterval = 300 * time.Millisecond
-	// askedHostCount is the count of hosts that are asked at once for a bucket or a certificate.
-	askedHostCount = 3
+	// rebuildInterval is the first wait before a request for what is still missing. It doubles up to maxRebuildInterval.
+	rebuildInterval    = 150 * time.Millisecond
+	maxRebuildInterval = 1200 * time.Millisecond
+	// askedHostCount is the count of hosts that are asked at once for a bucket.
+	askedHostCount = 2
 )
 
-// Rebuilder collects a block that no producer has from the hosts that verified its buckets. Its methods run on the loop.
+// Rebuilder collects blocks that no source supplies from the hosts that verified their buckets. It works on up to
+// backlogWindow final blocks at once. Its methods run on the loop.
 type Rebuilder struct {
 	*environment.Environment
-	// current is nil while the Rebuilder is idle.
-	current *rebuild
-	// queriedNumber is the last number whose certificate was requested from hosts.
-	queriedNumber uint64
-	nextQuery     time.Duration
+	// finals has consecutive numbers. onFinalBlock runs when one has progressed.
+	finals       []*rebuild
+	onFinalBlock func()
+	// sealed is a block that is not final, or nil.
+	sealed        *rebuild
+	onSealedBlock func(*protocol.Block)
 }
 
-type rebuild struct {
-	header     protocol.Header
-	hash       protocol.Hash
-	committees *protocol.Committees
-	// backups names the later draws that signed a final block.
-	backups []protocol.Backup
-	// buckets holds the verified buckets so far.
-	buckets     []*rebuiltBucket
-	nextRequest time.Duration
-	onComplete  func(*protocol.Block)
+// takeBlocks drops the blocks below number, and removes and returns the complete ones from number on.
+func (b *Rebuilder) takeBlocks(number uint64) (blocks []verifiedBlock) {
+	b.finals = slices.DeleteFunc(b.finals, func(r *rebuild) bool { return r.number < number })
+	if len(b.finals) > 0 && b.finals[0].number > number {
+		b.finals = nil
+	}
+	for len(b.finals) > 0 && b.finals[0].block != nil {
+		r := b.finals[0]
+		blocks = append(blocks, verifiedBlock{&wire.FinalBlock{Certificate: *r.certificate, Block: *r.block}, r.ids, rebuiltSource})
+		b.finals = slices.Delete(b.finals, 0, 1)
+	}
+	return blocks
 }
 
-type rebuiltBucket struct {
-	descriptor protocol.Descriptor
-	payload    protocol.Payload
+// collectBlocks sends the due requests for the final blocks from number on. It follows takeBlocks(number).
+func (b *Rebuilder) collectBlocks(number uint64, backlog *Backlog) {
+	for next := number + uint64(len(b.finals)); next <= backlog.GetHighestNumber() && len(b.finals) < backlogWindow; next++ {
+		b.finals = append(b.finals, &rebuild{number: next})
+	}
+	transferCount := uint32(0)
+	for _, r := range b.finals {
+		if certificate := backlog.Get(r.number); r.certificate == nil && certificate != nil {
+			r.setCertificate(b.Chain, certificate)
+		}
+		if r.certificate == nil && b.isRequestDue(r) {
+			b.Network.Send(&wire.FinalRequest{Number: r.number}, b.SampleHosts(min(r.requestCount, 1+askedHostCount))...)
+		} else if r.certificate != nil && transferCount < 2*maxTransfersPerAnswer {
+			b.requestBuckets(r)
+			transferCount += r.header.TransactionCount
+		}
+	}
+	if b.finals[0].block != nil {
+		b.Loop.Post(b.onFinalBlock) // A block without transfers needs no bucket.
+	}
 }
 
-// Start collects the block of sealed, in place of any other. For the same block, it keeps the collected buckets.
-func (b *Rebuilder) Start(sealed *protocol.SealedHeader, backups []protocol.Backup, onComplete func(*protocol.Block)) {
-	if hash := sealed.Header.Hash(); b.current == nil || b.current.hash != hash {
+// HandleCertificate reports whether the Rebuilder lacks a certificate of that number, and verifies it if so.
+func (b *Rebuilder) HandleCertificate(sender wire.Peer, certificate *protocol.Certificate) bool {
+	index := slices.IndexFunc(b.finals, func(r *rebuild) bool { return r.number == certificate.Header.Number && r.certificate == nil })
+	if index >= 0 {
+		r := b.finals[index]
+		b.Verify(sender, verification.ComputeKey(certificate), func() error { return b.Chain.VerifyCertificate(certificate) }, func() {
+			if r.certificate == nil {
+				r.setCertificate(b.Chain, certificate)
+				b.onFinalBlock()
+			}
+		})
+	}
+	return index >= 0
+}
+
+// collectSealedBlock replaces any other sealed block. For the same block, it keeps the collected buckets.
+func (b *Rebuilder) collectSealedBlock(sealed *protocol.SealedHeader, onComplete func(*protocol.Block)) {
+	if b.sealed == nil || b.sealed.header != sealed.Header {
 		b.Logger.Info("rebuilding a block from hosts", "number", sealed.Header.Number, "height", sealed.Header.Height)
-		b.current = &rebuild{header: sealed.Header, hash: hash, committees: b.Chain.NewCommittees(sealed.Seed()), buckets: make([]*rebuiltBucket, b.Chain.BucketCount)}
+		b.sealed = &rebuild{}
+		b.sealed.setHeader(b.Chain, sealed)
 	}
-	b.current.backups, b.current.onComplete = backups, onComplete
-	b.Tick()
+	b.onSealedBlock = onComplete
+	b.requestBuckets(b.sealed)
 }
 
-// Release abandons a block at height or below.
+// Release abandons a sealed block at height or below.
 func (b *Rebuilder) Release(height uint64) {
-	if b.current != nil && b.current.header.Height <= height {
-		b.current = nil
+	if b.sealed != nil && b.sealed.header.Height <= height {
+		b.sealed = nil
 	}
 }
 
-func (b *Rebuilder) requestCertificate(number uint64) {
-	if b.queriedNumber != number || b.Uptime >= b.nextQuery {
-		b.queriedNumber, b.nextQuery = number, b.Uptime+rebuildInterval
-		b.Network.Send(&wire.FinalRequest{Number: number}, b.SampleHosts(askedHostCount)...)
-	}
-}
-
-// Tick requests the missing buckets if that is due.
+// Tick delivers the sealed block if it is complete, or sends its due requests.
 func (b *Rebuilder) Tick() {
-	r := b.current
-	if r == nil || !b.IsTimerDue(&r.nextRequest, rebuildInterval) {
+	if r := b.sealed; r != nil && r.block != nil {
+		b.sealed = nil
+		b.onSealedBlock(r.block)
+	} else if r != nil {
+		b.requestBuckets(r)
+	}
+}
+
+func (b *Rebuilder) isRequestDue(r *rebuild) bool {
+	if r.block != nil || !b.IsTimerDue(&r.nextRequest, min(rebuildInterval<<min(r.requestCount, maxTimeoutDoublings), maxRebuildInterval)) {
+		return false
+	}
+	r.requestCount++
+	return true
+}
+
+// requestBuckets asks random hosts for all the missing buckets that each has verified, until askedHostCount hosts
+// are asked for every one.
+func (b *Rebuilder) requestBuckets(r *rebuild) {
+	if !b.isRequestDue(r) {
 		return
 	}
-	for bucket := range b.Chain.BucketCount {
-		if r.buckets[bucket] != nil {
+	askedCounts, remainingCount := make([]int, len(r.buckets)), askedHostCount*(len(r.buckets)-r.bucketCount)
+	clear(r.isVerifying)
+	for host := range wire.ShufflePeers(b.Network, b.Random, b.Hosts) {
+		request := &wire.StoredBucketsRequest{Height: r.header.Height, HeaderHash: r.hash, Buckets: protocol.NewBitmap(len(r.buckets))}
+		previousCount := remainingCount
+		for bucket := range r.listHostBuckets(b.Chain, host) {
+			if r.buckets[bucket] == nil && askedCounts[bucket] < askedHostCount && !request.Buckets.Has(bucket) {
+				request.Buckets.Set(bucket)
+				askedCounts[bucket]++
+				remainingCount--
+			}
+		}
+		if remainingCount < previousCount {
+			b.Network.Send(request, host)
+		}
+		if remainingCount == 0 {
+			return
+		}
+	}
+}
+
+func (b *Rebuilder) handleBuckets(sender wire.Peer, message *wire.StoredBuckets) {
+	for _, r := range append([]*rebuild{b.sealed}, b.finals...) {
+		if r == nil || r.buckets == nil || r.hash != message.HeaderHash || b.Verifications.IsBanned(sender) {
 			continue
 		}
-		members := r.committees.Draw(0).Committee(bucket)
-		if index := slices.IndexFunc(r.backups, func(backup protocol.Backup) bool { return backup.Bucket == bucket }); index >= 0 {
-			members = slices.Concat(members, r.committees.Draw(r.backups[index].Draw).Committee(bucket))
+		var received []*rebuiltBucket
+		for _, data := range message.Buckets {
+			if data.Bucket < b.Chain.BucketCount && r.buckets[data.Bucket] == nil && !r.isVerifying[data.Bucket] {
+				r.isVerifying[data.Bucket], received = true, append(received, &rebuiltBucket{BucketData: data})
+			}
 		}
-		var hosts []wire.Peer
-		for _, member := range members {
-			hosts = append(hosts, wire.GetHostPeer(b.Chain, b.Chain.FindHost(member)))
+		if len(received) == 0 {
+			continue
 		}
-		slices.Sort(hosts)
-		hosts = wire.SamplePeers(b.Network, b.Random, slices.Compact(hosts), askedHostCount)
-		b.Network.Send(&wire.StoredBucketRequest{Height: r.header.Height, HeaderHash: r.hash, Bucket: bucket}, hosts...)
+		b.Verify(sender, verification.Key{}, func() error {
+			return parallel.RunChunks(len(received), 1, func(index, _ int) error { return received[index].verify(b.Chain, &r.header) })
+		}, func() {
+			if r.addBuckets(received...); r.block != nil {
+				b.Tick()
+				b.onFinalBlock()
+			}
+		})
 	}
-}
-
-// HandleStoredBucket takes a host's answer.
-func (b *Rebuilder) HandleStoredBucket(sender wire.Peer, message *wire.StoredBucket) {
-	r, data := b.current, &message.Data
-	isNeeded := func() bool {
-		return r != nil && b.current == r && message.HeaderHash == r.hash && data.Bucket < b.Chain.BucketCount && r.buckets[data.Bucket] == nil
-	}
-	if !isNeeded() {
-		return
-	}
-	bucket := &rebuiltBucket{descriptor: data.Current.Descriptor}
-	b.Verify(sender, verification.Key{}, func() error { return verifyStoredBucket(b.Chain, &r.header, data, &bucket.payload) }, func() {
-		if !isNeeded() {
-			return
-		}
-		if r.buckets[data.Bucket] = bucket; slices.Contains(r.buckets, nil) {
-			return
-		}
-		block := &protocol.Block{Header: r.header}
-		for _, part := range r.buckets {
-			block.Descriptors = append(block.Descriptors, part.descriptor)
-			block.Transfers, block.Results = append(block.Transfers, part.payload.Transfers...), append(block.Results, part.payload.Results...)
-		}
-		b.current = nil
-		r.onComplete(block)
-	})
-}
-
-// verifyStoredBucket decodes data into payload. The multiproof may be absent, so the payload hash cannot be checked:
-// the result root binds the transfers, and only a sender could make another valid signature.
-func verifyStoredBucket(chain *protocol.Chain, header *protocol.Header, data *protocol.BucketData, payload *protocol.Payload) error {
-	descriptor := &data.Current.Descriptor
-	if !protocol.VerifyMerklePath(header.DescriptorRoot, descriptor.Hash(), data.Bucket, chain.BucketCount, data.Current.Path) {
-		return fmt.Errorf("%w: descriptor of bucket %d", protocol.ErrUncommitted, data.Bucket)
-	}
-	if err := protocol.Decode(data.Payload, payload); err != nil {
-		return err
-	}
-	ids := protocol.ComputeTransferIDs(chain.ID, payload.Transfers)
-	if len(ids) != int(descriptor.TransactionCount) || protocol.NewResultTree(ids, payload.Results).Root() != descriptor.ResultRoot {
-		return fmt.Errorf("%w: transactions of bucket %d", protocol.ErrUncommitted, data.Bucket)
-	}
-	payload.Multiproof = nil
-	return ledger.VerifyTransfers(chain, payload.Transfers)
 }

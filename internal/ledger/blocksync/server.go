@@ -3,6 +3,7 @@ package blocksync
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
@@ -13,46 +14,70 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// An open snapshot grows with every commit, so it is closed when it is idle or old.
 const (
+	// An open snapshot grows with every commit, up to the size of the state, so it is closed when it is idle.
 	snapshotIdleTimeout = 30 * time.Second
-	maxSnapshotAge      = time.Hour
+	// maxSharedSnapshotAge is the age from which a gateway's request replaces the snapshot that gateways share.
+	maxSharedSnapshotAge = time.Hour
 )
 
-// Server answers other nodes' requests for certificates, blocks and snapshots. Its methods run on the loop.
+// Server answers other nodes' requests for certificates, blocks and snapshots. Its methods run on the loop, unless stated.
 type Server struct {
 	*environment.Environment
 	ledger *ledger.Ledger
-	// snapshots holds the snapshot that each producer is downloading, or nil.
-	snapshots []*servedSnapshot
+	// snapshots has an element for each producer, and a last one that all gateways share.
+	snapshots []servedSnapshot
 }
 
 type servedSnapshot struct {
-	openedAt, usedAt time.Duration
-	// mutex keeps a job from reading snapshot after it is closed, which sets it to nil.
-	mutex    sync.Mutex
-	snapshot *state.Snapshot
-	isClosed bool
+	// idleDeadline is the value of Loop.Elapsed at which snapshot is closed, or 0.
+	idleDeadline atomic.Int64
+	mutex        sync.Mutex
+	snapshot     *state.Snapshot
+	manifest     *wire.SnapshotManifest
+	// A request for a manifest gets the open snapshot until it is maxAge old.
+	openedAt, maxAge time.Duration
 }
 
 // NewServer returns the server of ledger.
 func NewServer(environment *environment.Environment, ledger *ledger.Ledger) *Server {
-	return &Server{Environment: environment, ledger: ledger, snapshots: make([]*servedSnapshot, len(environment.Chain.Producers))}
+	s := &Server{Environment: environment, ledger: ledger, snapshots: make([]servedSnapshot, len(environment.Chain.Producers)+1)}
+	s.snapshots[len(s.snapshots)-1].maxAge = maxSharedSnapshotAge
+	return s
 }
 
-// HandleMessage reports whether message is a producer's request for blocks or a snapshot, and answers it if so.
+// HandleMessage reports whether message is a request for a Server, and answers it if so. Hosts get only certificates.
 func (s *Server) HandleMessage(requester wire.Peer, message wire.Message) bool {
-	switch request := message.(type) {
-	case *wire.BlocksRequest:
-		s.Serve(requester, func() (wire.Message, error) { return s.readBlocks(request) })
-	case *wire.SnapshotRequest:
-		s.serveSnapshot(requester)
-	case *wire.SnapshotChunkRequest:
-		s.serveChunk(requester, request)
+	switch message.(type) {
+	case *wire.FinalRequest:
+		s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(nil, message) })
+	case *wire.BlocksRequest, *wire.SnapshotRequest, *wire.SnapshotChunkRequest:
+		if requester.IsProducer(s.Chain) {
+			s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(&s.snapshots[requester], message) })
+		}
 	default:
 		return false
 	}
 	return true
+}
+
+// AnswerGateway returns the answer to a gateway's request, or nil. It blocks, and is safe for concurrent use.
+func (s *Server) AnswerGateway(request wire.Message) (wire.Message, error) {
+	return s.answerRequest(&s.snapshots[len(s.snapshots)-1], request)
+}
+
+func (s *Server) answerRequest(served *servedSnapshot, message wire.Message) (wire.Message, error) {
+	switch request := message.(type) {
+	case *wire.FinalRequest:
+		return s.readCertificate(request.Number)
+	case *wire.BlocksRequest:
+		return s.readBlocks(request)
+	case *wire.SnapshotRequest:
+		return s.openSnapshot(served), nil
+	case *wire.SnapshotChunkRequest:
+		return s.readChunk(served, request), nil
+	}
+	return nil, nil
 }
 
 // ListMissingBlocks returns wire.Heartbeat.Missing. If there are too many ranges, the oldest ones are merged.
@@ -65,18 +90,15 @@ func (s *Server) ListMissingBlocks() (missing []wire.BlockRange) {
 	return missing
 }
 
-// HandleFinalRequest answers any node's request for a certificate.
-func (s *Server) HandleFinalRequest(requester wire.Peer, request *wire.FinalRequest) {
-	s.Serve(requester, func() (_ wire.Message, err error) {
-		certificate := s.ledger.Store.GetHead()
-		if request.Number != 0 && request.Number != certificate.Header.Number {
-			certificate, err = s.ledger.Records.GetCertificate(request.Number)
-		}
-		if certificate == nil || certificate.Header.Number == 0 {
-			return nil, err
-		}
-		return &wire.Final{Certificate: *certificate}, nil
-	})
+func (s *Server) readCertificate(number uint64) (_ wire.Message, err error) {
+	certificate := s.ledger.Store.GetHead()
+	if number != 0 && number != certificate.Header.Number {
+		certificate, err = s.ledger.Records.GetCertificate(number)
+	}
+	if certificate == nil || certificate.Header.Number == 0 {
+		return nil, err
+	}
+	return &wire.Final{Certificate: *certificate}, nil
 }
 
 func (s *Server) readBlocks(request *wire.BlocksRequest) (wire.Message, error) {
@@ -94,61 +116,58 @@ func (s *Server) readBlocks(request *wire.BlocksRequest) (wire.Message, error) {
 	return answer, nil
 }
 
-func (s *Server) serveSnapshot(requester wire.Peer) {
-	s.closeSnapshot(requester)
-	served := &servedSnapshot{openedAt: s.Uptime, usedAt: s.Uptime}
-	s.snapshots[requester] = served
-	s.Serve(requester, func() (answer wire.Message, _ error) {
-		served.mutex.Lock()
-		defer served.mutex.Unlock()
-		if !served.isClosed {
-			s.ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
-				served.snapshot = accounts.OpenSnapshot()
-				answer = &wire.SnapshotManifest{Certificate: *head, Manifest: served.snapshot.GetManifest()}
+func (s *Server) openSnapshot(served *servedSnapshot) wire.Message {
+	served.mutex.Lock()
+	defer served.mutex.Unlock()
+	if now := s.Loop.Elapsed(); served.snapshot == nil || now >= served.openedAt+served.maxAge {
+		served.close()
+		if !s.ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
+			served.snapshot, served.openedAt = accounts.OpenSnapshot(), now
+			served.manifest = &wire.SnapshotManifest{Certificate: *head, Manifest: served.snapshot.GetManifest()}
+		}) {
+			return nil
+		}
+		served.idleDeadline.Store(int64(now + snapshotIdleTimeout))
+	}
+	return served.manifest
+}
+
+func (s *Server) readChunk(served *servedSnapshot, request *wire.SnapshotChunkRequest) wire.Message {
+	served.mutex.Lock()
+	snapshot := served.snapshot
+	served.mutex.Unlock()
+	if snapshot == nil || snapshot.Number != request.Number || int(request.Index) >= snapshot.GetChunkCount() {
+		return nil
+	}
+	chunk := snapshot.EncodeChunk(int(request.Index))
+	if chunk == nil {
+		return nil
+	}
+	served.idleDeadline.Store(int64(s.Loop.Elapsed() + snapshotIdleTimeout))
+	return &wire.SnapshotChunk{Number: request.Number, Index: request.Index, Chunk: chunk}
+}
+
+// Tick closes the idle snapshots.
+func (s *Server) Tick() {
+	for index := range s.snapshots {
+		served := &s.snapshots[index]
+		if deadline := served.idleDeadline.Load(); deadline != 0 && int64(s.Loop.Elapsed()) > deadline && served.idleDeadline.CompareAndSwap(deadline, 0) {
+			s.Loop.Go(func() func() {
+				served.mutex.Lock()
+				defer served.mutex.Unlock()
+				if served.idleDeadline.Load() == 0 {
+					served.close()
+				}
+				return nil
 			})
 		}
-		return answer, nil
-	})
-}
-
-func (s *Server) serveChunk(requester wire.Peer, request *wire.SnapshotChunkRequest) {
-	served := s.snapshots[requester]
-	if served == nil {
-		return
-	}
-	served.usedAt = s.Uptime
-	s.Serve(requester, func() (wire.Message, error) {
-		served.mutex.Lock()
-		defer served.mutex.Unlock()
-		snapshot := served.snapshot
-		if snapshot == nil || snapshot.Number != request.Number || int(request.Index) >= snapshot.GetChunkCount() {
-			return nil, nil
-		}
-		return &wire.SnapshotChunk{Number: request.Number, Index: request.Index, Chunk: snapshot.EncodeChunk(int(request.Index))}, nil
-	})
-}
-
-// Tick closes the snapshots that are idle or old.
-func (s *Server) Tick() {
-	for requester, served := range s.snapshots {
-		if served != nil && (s.Uptime > served.usedAt+snapshotIdleTimeout || s.Uptime > served.openedAt+maxSnapshotAge) {
-			s.closeSnapshot(wire.Peer(requester))
-		}
 	}
 }
 
-func (s *Server) closeSnapshot(requester wire.Peer) {
-	served := s.snapshots[requester]
-	if s.snapshots[requester] = nil; served == nil {
-		return
+// close requires mutex.
+func (s *servedSnapshot) close() {
+	if s.snapshot != nil {
+		s.snapshot.Close()
 	}
-	s.Loop.Go(func() func() {
-		served.mutex.Lock()
-		defer served.mutex.Unlock()
-		if served.snapshot != nil {
-			served.snapshot.Close()
-		}
-		served.snapshot, served.isClosed = nil, true
-		return nil
-	})
+	s.snapshot, s.manifest = nil, nil
 }

@@ -1,21 +1,18 @@
 // Package blocksync brings a ledger up to the final chain, and serves other nodes that do so.
 //
-// A Syncer prefers blocks from producers, then a snapshot, then the buckets that hosts store. Once it is current, it
+// A Syncer prefers blocks from its sources, then a snapshot, then the buckets that hosts store. Once it is current, it
 // fetches the older blocks that its retention asks for. Only verified certificates decide how far behind a node is:
 // a peer's claim only suggests whom to ask.
 package blocksync
 
 import (
-	"errors"
-	"fmt"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
-	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
-	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -24,14 +21,18 @@ import (
 const (
 	// catchUpDelay is how long a certified block may take to arrive as a proposal before it is fetched.
 	catchUpDelay = 100 * time.Millisecond
-	// rebuildDelay is how long a node waits for a producer with the next block, before it asks hosts.
-	rebuildDelay = 600 * time.Millisecond
+	// rebuildDelay is how long a node waits for its sources before it asks hosts. It then asks them at once, for
+	// rebuildDuration after the block that follows the last rebuilt one is due.
+	rebuildDelay    = 600 * time.Millisecond
+	rebuildDuration = 5 * time.Second
 	// blocksTimeout is the wait for an answer. It doubles after each consecutive timeout, up to 2^maxTimeoutDoublings times.
 	blocksTimeout       = time.Second
 	maxTimeoutDoublings = 5
 	// maxBlocksPerRequest and maxTransfersPerAnswer bound an answer, which always has room for one block.
-	maxBlocksPerRequest   = 32
+	maxBlocksPerRequest   = 128
 	maxTransfersPerAnswer = 16_000
+	// maxBlocksPerCommit bounds the blocks that are executed on one committed state, and synced together.
+	maxBlocksPerCommit = 32
 	// By default a snapshot replaces the blocks of snapshotLag for each snapshotLagAccounts accounts.
 	snapshotLag         = 128 * time.Second
 	snapshotLagAccounts = 3_000_000
@@ -47,20 +48,25 @@ type Follower interface {
 	IsExecuting(hash protocol.Hash) bool
 	// AcceptCertificate takes a verified certificate. It calls onAccepted unless that conflicts with the final chain.
 	AcceptCertificate(certificate *protocol.Certificate, onAccepted func())
-	// CommitFetchedBlock and InstallSnapshot call Backlog.Advance at once, and Syncer.Advance when they finish.
-	CommitFetchedBlock(certificate *protocol.Certificate, block *ledger.Block)
-	InstallSnapshot(certificate *protocol.Certificate, accounts *state.State)
+	// CommitFetchedBlocks and InstallSnapshot call Backlog.Advance at once, and Syncer.Advance when they finish.
+	CommitFetchedBlocks(blocks []ledger.FinalBlock)
+	InstallSnapshot(certificate *protocol.Certificate)
 }
 
 // Options holds a Syncer's dependencies.
 type Options struct {
 	*environment.Environment
-	Ledger    *ledger.Ledger
-	Backlog   *Backlog
-	Rebuilder *Rebuilder
-	Follower  Follower
-	// GetClaim returns the latest heartbeat of a running producer, and nil for any other.
+	Ledger   *ledger.Ledger
+	Backlog  *Backlog
+	Follower Follower
+	// Sources holds the nodes that may have a ledger. GetClaim returns the latest heartbeat of a running one, or nil.
+	Sources  []wire.Peer
 	GetClaim func(wire.Peer) *wire.Heartbeat
+	GetName  func(wire.Peer) string
+	// IsGateway is set if every source may be hostile while the chain advances.
+	IsGateway bool
+	// SkipsBackfill leaves the gaps below the head as they are.
+	SkipsBackfill bool
 	// SnapshotDistance is the count of missing blocks from which a snapshot is faster than the blocks, or 0.
 	SnapshotDistance uint64
 }
@@ -68,17 +74,24 @@ type Options struct {
 // Syncer fetches final blocks. Its methods run on the loop.
 type Syncer struct {
 	Options
-	sources sources
+	Rebuilder *Rebuilder
+	sources   sources
+	hasState  bool
 
 	// request is outstanding at sources.current since sentUptime, or nil.
 	request      *wire.BlocksRequest
 	sentUptime   time.Duration
 	timeoutCount int
-	// fetched holds verified blocks from fetchedSource that await execution.
+	// fetched holds the consecutive verified blocks after the head.
 	fetched                                 []verifiedBlock
-	fetchedSource                           wire.Peer
 	isVerifying, isExecuting, isBackfilling bool
 	nextBackfill                            time.Duration
+
+	// rebuildEnd is the uptime until which hosts are asked for blocks.
+	rebuildEnd time.Duration
+	// sampledNext and sampledHighest are the backlog's numbers at the last sample of the progress.
+	sampledNext, sampledHighest uint64
+	nextSample                  time.Duration
 
 	download *download
 	// slowDownloadCount is the count of consecutive downloads that were too slow.
@@ -87,34 +100,42 @@ type Syncer struct {
 	// download are fetched, because a second snapshot would be just as old when it is installed.
 	hasInstalledSnapshot bool
 
-	fetchedBlocks, installedSnapshots prometheus.Counter
+	fetchedBlocks, rebuiltBlocks, requestedChunks, installedSnapshots prometheus.Counter
 }
 
 // verifiedBlock is a block that its valid certificate commits to. ids is parallel to its transfers.
 type verifiedBlock struct {
 	*wire.FinalBlock
-	ids []protocol.Hash
+	ids    []protocol.Hash
+	source wire.Peer
 }
 
 // NewSyncer returns an idle Syncer.
 func NewSyncer(options Options) *Syncer {
-	if options.SnapshotDistance == 0 {
-		lag := snapshotLag * time.Duration(max(options.Ledger.GetState().GetAccountCount()/snapshotLagAccounts, 1))
-		options.SnapshotDistance = uint64(lag / min(options.Chain.BlockInterval(), time.Second))
-	}
-	return &Syncer{
-		Options:            options,
-		sources:            sources{Environment: options.Environment, getClaim: options.GetClaim, states: make([]sourceState, len(options.Chain.Producers))},
+	s := &Syncer{
+		Options: options, hasState: options.Ledger.HasState(),
 		fetchedBlocks:      options.NewCounter("fetched_blocks", "Final blocks that were fetched or rebuilt to catch up."),
+		rebuiltBlocks:      options.NewCounter("rebuilt_blocks", "Final blocks that were rebuilt from the hosts' buckets."),
+		requestedChunks:    options.NewCounter("requested_snapshot_chunks", "Requests for a chunk of a snapshot, repeated ones included."),
 		installedSnapshots: options.NewCounter("installed_snapshots", "Snapshots that were downloaded to catch up."),
 	}
+	s.sources = sources{Options: &s.Options, states: map[wire.Peer]sourceState{}}
+	s.Rebuilder = &Rebuilder{Environment: options.Environment, onFinalBlock: s.Advance}
+	return s
 }
 
-// HandleMessage reports whether message is a producer's answer to a Syncer, and handles it if so.
+func (s *Syncer) getSnapshotDistance() uint64 {
+	lag := snapshotLag * time.Duration(max(s.Ledger.GetState().GetAccountCount()/snapshotLagAccounts, 1))
+	return cmp.Or(s.SnapshotDistance, uint64(lag/min(s.Chain.BlockInterval(), time.Second)))
+}
+
+// HandleMessage reports whether message is an answer to a Syncer, and handles it if so.
 func (s *Syncer) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Blocks:
 		s.handleBlocks(sender, message)
+	case *wire.StoredBuckets:
+		s.Rebuilder.handleBuckets(sender, message)
 	case *wire.SnapshotManifest, *wire.SnapshotChunk:
 		if s.download != nil && s.download.source == sender {
 			s.download.handleMessage(message)
@@ -125,51 +146,96 @@ func (s *Syncer) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	return true
 }
 
-// Advance takes the next step. The role calls it on each tick and after each commit.
+// IsRebuilding reports whether blocks currently come from hosts.
+func (s *Syncer) IsRebuilding() bool { return s.Uptime < s.rebuildEnd }
+
+// Advance takes the next steps. The role calls it on each tick and after each commit.
+// The next blocks are fetched and verified while the last ones are executed and committed.
 func (s *Syncer) Advance() {
 	if s.request != nil && s.Uptime >= s.sentUptime+s.getTimeout() {
 		s.request, s.timeoutCount = nil, min(s.timeoutCount+1, maxTimeoutDoublings)
 		s.sources.reportFailure(s.sources.current, timeoutBackoff, "no answer")
 	}
-	s.fetched = slices.DeleteFunc(s.fetched, func(block verifiedBlock) bool { return block.Block.Header.Number < s.Backlog.GetNextNumber() })
-	switch {
-	case s.download != nil:
-		s.advanceDownload()
-	case s.Follower.IsCommitting() || s.isVerifying || s.isExecuting || s.request != nil:
-	case len(s.fetched) > 0:
-		s.executeNextBlock()
-	case s.Backlog.IsEmpty():
-		s.hasInstalledSnapshot = false
-		s.requestBackfill()
-	case s.Backlog.IsBehind() || s.Backlog.hasWaited(catchUpDelay):
-		s.requestNextBlocks()
+	if s.download != nil {
+		s.download.advance()
 	}
+	s.fetched = slices.DeleteFunc(s.fetched, func(block verifiedBlock) bool { return block.Block.Header.Number < s.Backlog.GetNextNumber() })
+	if rebuilt := s.Rebuilder.takeBlocks(s.getMissingNumber()); len(rebuilt) > 0 {
+		s.fetched = append(s.fetched, rebuilt...)
+		s.rebuiltBlocks.Add(float64(len(rebuilt)))
+		s.extendRebuilding()
+	}
+	if len(s.fetched) > 0 && !s.isExecuting && !s.Follower.IsCommitting() {
+		s.executeNextBlocks()
+	}
+	s.sampleProgress()
+	s.requestMissingData()
 }
 
 func (s *Syncer) getTimeout() time.Duration { return blocksTimeout << s.timeoutCount }
 
-func (s *Syncer) requestNextBlocks() {
-	number, next := s.Backlog.GetNextNumber(), s.Backlog.GetNext()
-	if next != nil && s.Follower.IsExecuting(next.Header.Hash()) {
+// getMissingNumber returns the lowest number after the head that is not fetched.
+func (s *Syncer) getMissingNumber() uint64 {
+	if len(s.fetched) == 0 {
+		return s.Backlog.GetNextNumber()
+	}
+	return max(s.Backlog.GetNextNumber(), s.fetched[len(s.fetched)-1].Block.Header.Number+1)
+}
+
+func (s *Syncer) extendRebuilding() {
+	s.rebuildEnd = s.Uptime + s.Chain.BlockInterval() + rebuildDuration
+}
+
+// sampleProgress makes a gateway ask hosts unless it gains on the chain, whatever its sources claim or send.
+func (s *Syncer) sampleProgress() {
+	if !s.IsGateway || !s.IsTimerDue(&s.nextSample, rebuildDelay) {
 		return
 	}
-	isFar := !s.hasInstalledSnapshot && s.Backlog.GetHighestNumber()-number >= s.SnapshotDistance
-	hasState := func(claim *wire.Heartbeat) bool { return claim.FinalNumber >= number }
+	next, highest := s.Backlog.GetNextNumber(), s.Backlog.GetHighestNumber()
+	if next <= s.sampledHighest && next-s.sampledNext <= highest-s.sampledHighest {
+		s.extendRebuilding()
+	}
+	s.sampledNext, s.sampledHighest = next, highest
+}
+
+func (s *Syncer) requestMissingData() {
+	number, next := s.getMissingNumber(), s.Backlog.GetNext()
+	isIdle := s.request == nil && !s.isVerifying && s.download == nil
+	switch {
+	case s.Backlog.IsEmpty():
+		if s.hasInstalledSnapshot = false; isIdle && !s.SkipsBackfill && !s.Follower.IsCommitting() {
+			s.requestBackfill()
+		}
+		return
+	case number > s.Backlog.GetHighestNumber() || countPrefix(s.fetched, maxBlocksPerRequest) < len(s.fetched):
+		return
+	case s.hasState && len(s.fetched) == 0 && next != nil && s.Follower.IsExecuting(next.Header.Hash()):
+		return
+	}
+	if isIdle && (s.Backlog.IsBehind() || s.Backlog.hasWaited(catchUpDelay)) {
+		if !s.askSources(number) && s.Backlog.hasWaited(rebuildDelay) {
+			s.extendRebuilding()
+		}
+	}
+	hasSource := s.request != nil || s.isVerifying || s.download != nil
+	if s.hasState && s.IsRebuilding() && (s.IsGateway || !hasSource) && s.Uptime >= s.sources.states[rebuiltSource].backoffEnd {
+		s.Rebuilder.collectBlocks(number, s.Backlog)
+	}
+}
+
+// askSources requests the blocks from number on, or a snapshot, and reports whether a source has either.
+func (s *Syncer) askSources(number uint64) bool {
+	isFar := !s.hasState || !s.hasInstalledSnapshot && s.Backlog.GetHighestNumber()-number >= s.getSnapshotDistance()
 	switch {
 	case !isFar && s.sources.selectNext(func(claim *wire.Heartbeat) bool { return hasBlock(claim, number) }):
 		s.requestBlocks(number, maxBlocksPerRequest)
-	case s.sources.selectNext(hasState):
+	case s.Follower.IsCommitting(): // The last download's file may still be in use.
+	case s.sources.selectNext(func(claim *wire.Heartbeat) bool { return claim.FinalNumber >= number }):
 		s.startDownload()
-	case !s.Backlog.hasWaited(rebuildDelay) && s.fetchedSource != rebuiltSource:
-	case next == nil:
-		s.Rebuilder.requestCertificate(number)
 	default:
-		s.Rebuilder.Start(next.SealedHeader(), next.Backups, func(block *protocol.Block) {
-			if !s.isVerifying {
-				s.verifyNextBlocks(rebuiltSource, []wire.FinalBlock{{Certificate: *next, Block: *block}})
-			}
-		})
+		return false
 	}
+	return true
 }
 
 func (s *Syncer) requestBlocks(first, count uint64) {
@@ -202,92 +268,9 @@ func (s *Syncer) handleBlocks(sender wire.Peer, answer *wire.Blocks) {
 	s.Advance()
 }
 
-// verifyBlocks checks that each certificate is valid and commits to its block.
-func verifyBlocks(chain *protocol.Chain, blocks []wire.FinalBlock) (verified []verifiedBlock, _ error) {
-	for index := range blocks {
-		final := &blocks[index]
-		if final.Block.Header != final.Certificate.Header {
-			return nil, fmt.Errorf("%w: block and certificate of number %d have different headers", protocol.ErrInvalid, final.Block.Header.Number)
-		}
-		if err := chain.VerifyCertificate(&final.Certificate); err != nil {
-			return nil, err
-		}
-		ids, err := chain.CheckBlockCommitment(&final.Block)
-		if err != nil {
-			return nil, err
-		}
-		verified = append(verified, verifiedBlock{final, ids})
-	}
-	return verified, nil
-}
-
-func (s *Syncer) verifyNextBlocks(source wire.Peer, blocks []wire.FinalBlock) {
-	s.isVerifying = true
-	s.Loop.Go(func() func() {
-		verified, err := verifyBlocks(s.Chain, blocks)
-		return func() {
-			if s.isVerifying = false; err != nil {
-				s.sources.reportFailure(source, invalidResponseBackoff, err)
-			} else {
-				s.fetched, s.fetchedSource = verified, source
-			}
-			s.Advance()
-		}
-	})
-}
-
-// executeNextBlock executes and commits the first fetched block.
-func (s *Syncer) executeNextBlock() {
-	final, source := s.fetched[0], s.fetchedSource
-	s.fetched, s.isExecuting = s.fetched[1:], true
-	execute := func() func() {
-		body := &blockstore.Body{Header: final.Block.Header, Descriptors: final.Block.Descriptors, Transfers: final.Block.Transfers}
-		block, err := ledger.ExecuteSealed(s.Ledger.GetState().NewView(nil), body, final.ids)
-		return func() {
-			s.isExecuting = false
-			switch {
-			case s.Follower.IsCommitting() || body.Header.Number != s.Backlog.GetNextNumber():
-			case err != nil:
-				s.fetched = nil
-				s.sources.reportFailure(source, invalidResponseBackoff, err)
-			default:
-				s.fetchedBlocks.Inc()
-				s.Follower.CommitFetchedBlock(&final.Certificate, block)
-			}
-		}
-	}
-	s.Follower.AcceptCertificate(&final.Certificate, func() { s.Loop.Go(execute) })
-}
-
-// RebuildSealedBlock collects a block that is not final from hosts, unless the Rebuilder is needed for a final one.
+// RebuildSealedBlock collects a block that is not final from hosts, unless the next block is final.
 func (s *Syncer) RebuildSealedBlock(sealed *protocol.SealedHeader, onComplete func(*protocol.Block)) {
 	if s.Backlog.GetNext() == nil {
-		s.Rebuilder.Start(sealed, nil, onComplete)
+		s.Rebuilder.collectSealedBlock(sealed, onComplete)
 	}
-}
-
-func (s *Syncer) startDownload() {
-	number, highest := s.Backlog.GetNextNumber(), s.Backlog.GetHighestNumber()
-	s.Logger.Info("downloading a snapshot", "peer", s.sources.current, "final_number", number-1, "highest_number", highest)
-	minNumber := max(number, highest-min(highest, s.SnapshotDistance/2))
-	s.download = newDownload(s.Environment, s.sources.current, minNumber, s.slowDownloadCount, s.Follower, s.advanceDownload)
-}
-
-func (s *Syncer) advanceDownload() {
-	d := s.download
-	switch d.tick(); {
-	case errors.Is(d.err, errUnusableSource):
-		s.slowDownloadCount++
-		s.sources.reportFailure(d.source, timeoutBackoff, d.err)
-	case d.err != nil:
-		s.sources.reportFailure(d.source, invalidResponseBackoff, d.err)
-	case d.accounts == nil || s.Follower.IsCommitting():
-		return
-	case d.certificate.Header.Number >= s.Backlog.GetNextNumber():
-		s.slowDownloadCount, s.hasInstalledSnapshot = 0, true
-		s.installedSnapshots.Inc()
-		s.Follower.InstallSnapshot(d.certificate, d.accounts)
-	}
-	d.loop.Close()
-	s.download = nil
 }

@@ -74,9 +74,12 @@ func (s *Service) GetAccount(address protocol.Address) (service.Account, error) 
 		return service.Account{}, err
 	}
 	var account service.Account
-	s.Ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
+	hasState := s.Ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
 		account = service.Account{Certificate: head, Proof: protocol.AccountProof{Address: address, Path: accounts.Prove(address.TrieKey()).Proof}}
 	})
+	if !hasState {
+		return account, api.NewError(api.CodeNotReady, "the node is loading a snapshot")
+	}
 	return account, nil
 }
 

@@ -39,3 +39,13 @@ func (a *arena[T]) grow(count int) uint32 {
 	}
 	return uint32(start)
 }
+
+// release empties the arena, and frees its memory even if the arena stays reachable.
+func (a *arena[T]) release() {
+	if a.length > pageSize {
+		for _, page := range a.pages {
+			releasePage(page)
+		}
+	}
+	*a = arena[T]{}
+}

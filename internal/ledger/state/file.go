@@ -18,24 +18,29 @@ const fileMagic = "BKTSTATE"
 // chunksPerRead is the number of chunks that ReadSnapshot holds and loads in parallel.
 const chunksPerRead = 64
 
-// WriteTo writes the snapshot as a snapshot file. The caller syncs the file and closes the snapshot.
-func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
-	var total int64
-	write := func(prefix, record []byte) error {
-		for _, part := range [][]byte{binary.BigEndian.AppendUint32(prefix, uint32(len(record))), record} {
-			count, err := writer.Write(part)
-			if total += int64(count); err != nil {
-				return fmt.Errorf("write snapshot at offset %d: %w", total, err)
-			}
-		}
-		return nil
-	}
+// AppendFileHeader appends the start of a snapshot file, which each chunk follows in order, with AppendFileRecord.
+func AppendFileHeader(file, manifest []byte) []byte {
 	// The checksum protects the block number, which the root does not cover.
-	err := write(binary.BigEndian.AppendUint32([]byte(fileMagic), crc32.ChecksumIEEE(s.manifest)), s.manifest)
-	for index := 0; err == nil && index < len(s.chunks); index++ {
-		err = write(nil, s.EncodeChunk(index))
+	return AppendFileRecord(binary.BigEndian.AppendUint32(append(file, fileMagic...), crc32.ChecksumIEEE(manifest)), manifest)
+}
+
+// AppendFileRecord appends a manifest or chunk with its size.
+func AppendFileRecord(file, record []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(file, uint32(len(record))), record...)
+}
+
+// WriteTo writes the snapshot as a snapshot file. The caller syncs the file and closes the snapshot.
+func (s *Snapshot) WriteTo(writer io.Writer) (total int64, _ error) {
+	for index, part := 0, AppendFileHeader(nil, s.manifest); ; index++ {
+		count, err := writer.Write(part)
+		if total += int64(count); err != nil {
+			return total, fmt.Errorf("write snapshot at offset %d: %w", total, err)
+		}
+		if index == len(s.chunks) {
+			return total, nil
+		}
+		part = AppendFileRecord(part[:0], s.EncodeChunk(index))
 	}
-	return total, err
 }
 
 // ReadSnapshot loads and verifies a snapshot file. The caller must compare GetHead with the expected number and root.

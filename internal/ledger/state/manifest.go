@@ -93,6 +93,13 @@ func appendAccount(chunk []byte, leaf *trie.Leaf) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(chunk, leaf.Balance), leaf.Nonce)
 }
 
+// VerifyChunk checks an untrusted chunk. It is safe for concurrent use.
+func (m *Manifest) VerifyChunk(index int, chunk []byte) error {
+	s := subtreePool.Get().(*subtree)
+	defer subtreePool.Put(s)
+	return m.decodeChunk(index, chunk, s)
+}
+
 // decodeChunk parses and verifies an untrusted chunk into s.
 func (m *Manifest) decodeChunk(index int, chunk []byte, s *subtree) error {
 	if index < 0 || index >= len(m.chunks) {

@@ -20,3 +20,9 @@ func allocatePage[T any](owner *arena[T]) []T {
 	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), pageSize)
 }
+
+// releasePage frees the memory of a page from allocatePage, which stays mapped.
+func releasePage[T any](page []T) {
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(&page[0])), pageSize*unsafe.Sizeof(page[0]))
+	_ = unix.Madvise(memory, unix.MADV_DONTNEED) // After a failure, the cleanup frees it.
+}

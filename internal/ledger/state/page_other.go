@@ -6,3 +6,5 @@ package state
 func allocatePage[T any](*arena[T]) []T {
 	return make([]T, pageSize)
 }
+
+func releasePage[T any]([]T) {}

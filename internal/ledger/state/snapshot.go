@@ -53,13 +53,13 @@ func (s *Snapshot) GetManifest() []byte { return s.manifest }
 // GetChunkCount returns the number of chunks.
 func (s *Snapshot) GetChunkCount() int { return len(s.chunks) }
 
-// EncodeChunk returns a chunk, for Builder.AddChunk. index must be below GetChunkCount and the snapshot must be open.
+// EncodeChunk returns a chunk, for Builder.AddChunk. index must be below GetChunkCount. A closed snapshot returns nil.
 func (s *Snapshot) EncodeChunk(index int) []byte {
 	chunk := make([]byte, 0, s.chunks[index].accountCount*accountSize)
 	s.state.mutex.RLock()
 	defer s.state.mutex.RUnlock()
 	if s.overwritten == nil {
-		panic("state: EncodeChunk on a closed snapshot")
+		return nil
 	}
 	s.state.tree.visitLeaves(s.chunks[index].root, func(id nodeID) {
 		if id.getLeafIndex() >= s.leafCount {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -41,6 +42,12 @@ func (s *State) GetHead() (number uint64, root trie.Hash) {
 	return s.number, s.root
 }
 
+// IsAfter reports whether the last committed block has the number and state root of header.
+func (s *State) IsAfter(header *protocol.Header) bool {
+	number, root := s.GetHead()
+	return number == header.Number && root == header.StateRoot
+}
+
 // GetAccountCount returns the number of existing accounts.
 func (s *State) GetAccountCount() int {
 	s.mutex.RLock()
@@ -69,4 +76,16 @@ func (s *State) Prove(key trie.Key) AccountProof {
 	defer s.mutex.RUnlock()
 	s.tree.writeProof(&writer, s.tree.root, []trie.Key{key}, 0)
 	return AccountProof{Number: s.number, Root: s.root, Slot: s.findSlot(key), Proof: writer.AppendProof(nil)}
+}
+
+// Release returns the state's memory at once. The state then has no account, and its open snapshots are closed.
+func (s *State) Release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, snapshot := range s.snapshots {
+		snapshot.overwritten = nil
+	}
+	s.tree.branches.release()
+	s.tree.leaves.release()
+	s.version, s.snapshots = version{tree: new(tree)}, nil
 }

@@ -28,8 +28,8 @@ func init() {
 	register[ListRequest](10, Urgent, listSetMessageSize)
 	register[SealQuery](11, Urgent, smallMessageSize)
 	register[SealAnswer](12, Urgent, smallMessageSize)
-	register[StoredBucketRequest](13, Urgent, smallMessageSize)
-	register[StoredBucket](14, Bulk, bucketMessageSize)
+	register[StoredBucketsRequest](13, Urgent, smallMessageSize)
+	register[StoredBuckets](14, Bulk, bucketMessageSize)
 }
 
 // SealedBlock announces a sealed header. From a producer it also asks for draw 0 votes over ListSet, and a repeat
@@ -118,18 +118,17 @@ type SealAnswer struct {
 	Sealed *protocol.SealedHeader
 }
 
-// StoredBucketRequest asks a host for a bucket that it verified, to rebuild a block or to serve a receipt.
-type StoredBucketRequest struct {
+// StoredBucketsRequest asks a host for buckets that it verified, to rebuild a block.
+type StoredBucketsRequest struct {
 	Height     uint64
 	HeaderHash protocol.Hash
-	Bucket     uint32
+	Buckets    protocol.Bitmap
 }
 
-// StoredBucket answers a StoredBucketRequest. A host that lacks the bucket does not answer.
-type StoredBucket struct {
-	Height     uint64
+// StoredBuckets answers a StoredBucketsRequest with the buckets that the host stores, that have a transaction and that fit.
+type StoredBuckets struct {
 	HeaderHash protocol.Hash
-	// Data holds an encoded protocol.Payload, whose multiproof is empty unless the block is recent.
-	// The receiver then checks the transactions against the descriptor's result root, and their signatures.
-	Data protocol.BucketData
+	// The payloads lack their multiproofs, so the receiver checks the transactions against the result roots, and
+	// their signatures.
+	Buckets []protocol.BucketData
 }

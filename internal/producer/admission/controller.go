@@ -38,9 +38,10 @@ type Controller struct {
 	Options
 	Pool *mempool.Pool
 
-	// mutex guards outgoing, which holds admitted transfers that are not forwarded yet.
-	mutex    sync.Mutex
-	outgoing []protocol.Transfer
+	// mutex guards outgoing, which holds admitted transfers that are not forwarded yet, and their recipients.
+	mutex      sync.Mutex
+	outgoing   []protocol.Transfer
+	recipients []wire.Peer
 
 	intake intake
 	peers  []peerState
@@ -53,7 +54,9 @@ type Controller struct {
 
 // peerState is the state of forwarding to and from one producer.
 type peerState struct {
-	// mayLackTransfers is set from a new connection until ResendTransfersIfDue has run, at nextTransferResend or later.
+	// isFarBehind excludes the peer from the recipients, so that its link and cores serve its catch-up.
+	isFarBehind bool
+	// mayLackTransfers is set from that or a new connection until ResendTransfersIfDue has run, at nextTransferResend or later.
 	mayLackTransfers   bool
 	nextTransferResend time.Duration
 	// queuedTransfers counts the peer's forwarded transfers that wait for verification.
@@ -70,7 +73,7 @@ func New(options Options) *Controller {
 	}
 	c := &Controller{
 		Options: options, Pool: mempool.New(poolConfig, options.Ledger, mempool.NewHead(&options.Ledger.Store.GetHead().Header)),
-		peers: make([]peerState, len(options.Chain.Producers)), sizer: newBlockSizer(options.Chain),
+		recipients: options.Producers, peers: make([]peerState, len(options.Chain.Producers)), sizer: newBlockSizer(options.Chain),
 		admittedTransfers: options.NewCounter("admitted_transfers", "Submitted transfers that entered the mempool."),
 		refusedTransfers:  options.NewCounter("refused_transfers", "Submitted transfers that were refused."),
 		droppedTransfers:  options.NewCounter("dropped_forwarded_transfers", "Forwarded transfers that were dropped before verification."),

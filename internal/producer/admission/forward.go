@@ -17,6 +17,8 @@ const (
 	forwardBatchSize = 2000
 	// maxResentTransfers leaves half of the receiver's queue to new transfers.
 	maxResentTransfers = maxQueuedTransfers / 2
+	// maxForwardingLag is how far behind a producer may be and still receive transfers.
+	maxForwardingLag = 2 * time.Second
 	// transferResendInterval bounds the cost of a peer that reconnects repeatedly.
 	transferResendInterval = time.Second
 )
@@ -36,19 +38,25 @@ func (c *Controller) queueForwarding(transfers []protocol.Transfer) {
 // ForwardTransfers sends the newly admitted transfers to the other producers. They do not forward them again.
 func (c *Controller) ForwardTransfers() {
 	c.mutex.Lock()
-	outgoing := c.outgoing
+	outgoing, recipients := c.outgoing, c.recipients
 	c.outgoing = nil
 	c.mutex.Unlock()
-	c.sendTransfers(outgoing, c.Producers...)
+	c.sendTransfers(outgoing, recipients...)
 }
 
 // ResendTransfersIfDue sends a reconnected producer the pending transfers that were admitted here. Without them, a
 // sender's nonces stay split between the sides of a partition (journal/mempool.md). It waits until the producer has
 // caught up, so that the transfers neither delay its blocks nor look like nonce gaps.
 func (c *Controller) ResendTransfersIfDue(producer wire.Peer, heartbeat *wire.Heartbeat) {
-	peer := &c.peers[producer]
-	isCaughtUp := heartbeat.FinalNumber+1 >= c.Ledger.Store.GetHead().Header.Number
-	if peer.mayLackTransfers && isCaughtUp && c.IsTimerDue(&peer.nextTransferResend, transferResendInterval) {
+	peer, head := &c.peers[producer], c.Ledger.Store.GetHead().Header.Number
+	lag := head - min(head, heartbeat.FinalNumber)
+	if isFarBehind := lag > 1+c.Chain.CountBlocks(maxForwardingLag); isFarBehind != peer.isFarBehind {
+		peer.isFarBehind, peer.mayLackTransfers = isFarBehind, true
+		c.mutex.Lock()
+		c.recipients = slices.DeleteFunc(slices.Clone(c.Producers), func(other wire.Peer) bool { return c.peers[other].isFarBehind })
+		c.mutex.Unlock()
+	}
+	if peer.mayLackTransfers && lag <= 1 && c.IsTimerDue(&peer.nextTransferResend, transferResendInterval) {
 		peer.mayLackTransfers = false
 		c.sendTransfers(c.Pool.ListLocal(maxResentTransfers), producer)
 	}

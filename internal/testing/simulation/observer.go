@@ -184,7 +184,7 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 		}
 	case *wire.SnapshotChunk:
 		o.count(counterSnapshotChunk)
-	case *wire.StoredBucket:
+	case *wire.StoredBuckets:
 		o.count(counterStoredBucket)
 	}
 }
