@@ -4,7 +4,7 @@ import { decodeBase64 } from '../src/bytes.ts';
 import { hasErrorCode } from '../src/errors.ts';
 import { setBlsLibrary } from '../src/protocol/bls.ts';
 import { verifyCertificate } from '../src/protocol/certificate.ts';
-import { hashSpec, verifyGenesis } from '../src/protocol/chain.ts';
+import { hashSpec, verifyGenesis, type Chain } from '../src/protocol/chain.ts';
 import { decode, encode, type Codec } from '../src/protocol/codec.ts';
 import { sampleAuthors, sampleDraw } from '../src/protocol/committees.ts';
 import { verifyEvidence } from '../src/protocol/evidence.ts';
@@ -15,7 +15,7 @@ import { AccountProof, Certificate, Evidence, FraudProof, InclusionList, LightGe
 import { verifySuccessor } from '../src/protocol/successor.ts';
 import { createSigner, deriveTestAccountSeed, signTransfer, verifyTransfer } from '../src/protocol/transfer.ts';
 import { BLS_LIBRARIES } from './support/bls-libraries.ts';
-import { getVectorData, vectorChain as chain, vectors, type VectorCase } from './support/vectors.ts';
+import { getVectorData, readVectors, vectorChain as chain, vectors, type VectorCase } from './support/vectors.ts';
 
 /** Decodes base64 `data`, and checks that encoding the value gives the same bytes. */
 function decodeData<T>(codec: Codec<T>, data: string | undefined): T {
@@ -24,7 +24,7 @@ function decodeData<T>(codec: Codec<T>, data: string | undefined): T {
   return value;
 }
 
-function verifyCase({ type, data, certificate }: VectorCase): string {
+function verifyCase(chain: Chain, { type, data, certificate }: VectorCase): string {
   switch (type) {
     case 'transfer':
       return verifyTransfer(chain, decodeData(Transfer, data));
@@ -60,13 +60,20 @@ function verifyCase({ type, data, certificate }: VectorCase): string {
   }
 }
 
-for (const vector of vectors.cases) {
-  test(`${vector.type} "${vector.name}" is ${vector.valid ? 'valid' : 'rejected'}`, () => {
-    for (const [name, library] of BLS_LIBRARIES) {
-      setBlsLibrary(library);
-      if (vector.valid) assert.equal(verifyCase(vector), vector.value, name);
-      else assert.throws(() => verifyCase(vector), (error) => hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'invalid_successor'), name);
-    }
+for (const fileName of ['vectors.json', 'vectors_depth_1.json', 'vectors_depth_2.json']) {
+  const file = readVectors(fileName);
+  const fileChain = verifyGenesis(file.chain_id, decodeBase64(file.light_genesis));
+  for (const vector of file.cases) {
+    test(`${fileName}: ${vector.type} "${vector.name}" is ${vector.valid ? 'valid' : 'rejected'}`, () => {
+      for (const [name, library] of BLS_LIBRARIES) {
+        setBlsLibrary(library);
+        if (vector.valid) assert.equal(verifyCase(fileChain, vector), vector.value, name);
+        else assert.throws(() => verifyCase(fileChain, vector), (error) => hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'invalid_successor'), name);
+      }
+    });
+  }
+  test(`${fileName}: authors match`, () => {
+    assert.deepEqual([...sampleAuthors(fileChain.parameters, fileChain.id, 7n)], file.authors_of_anchor_7);
   });
 }
 
@@ -77,10 +84,6 @@ test('committees match the vectors, also when the shuffle stops early', () => {
       assert.deepEqual([...sampleDraw(chain.parameters, vectors.seed, draw, bucket)(bucket)], expected);
     });
   });
-});
-
-test('authors match the vectors', () => {
-  assert.deepEqual([...sampleAuthors(chain.parameters, chain.id, 7n)], vectors.authors_of_anchor_7);
 });
 
 test('test account 0 signs the same bytes as in the vectors', async () => {

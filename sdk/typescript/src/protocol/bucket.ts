@@ -41,7 +41,9 @@ function runRule<T>(kind: Fraud['kind'], check: () => T): T {
   }
 }
 
-function checkCommitments(chain: Chain, { header, parent, lists, data }: BucketInputs): void {
+function checkCommitments(chain: Chain, { header, parentHeader, parent, lists, data }: BucketInputs): void {
+  requireValid((parentHeader !== undefined) === (chain.parameters.pipelineDepth === 2), 'a parent header is required at pipeline depth 2, and only there');
+  requireValid(!parentHeader || hashHeader(parentHeader) === header.parentHash, 'the parent header does not have parent_hash');
   requireValid(hashCertificate(parent) === header.parentCertificateHash, 'the header names another parent certificate');
   requireValid(lists.map(hashProposal).join() === parent.listSet.join(), "the proposals are not the parent certificate's list set");
   const { payloadSize, payloadHash } = verifyDescriptor(chain, header, data.bucket, data.current);
@@ -50,11 +52,13 @@ function checkCommitments(chain: Chain, { header, parent, lists, data }: BucketI
   requireValid(isOmitted || (data.payload.length === payloadSize && hashTagged('payload', data.payload) === payloadHash), `the payload is not that of bucket ${data.bucket}`);
 }
 
-function checkHeader(chain: Chain, { header, parent }: BucketInputs, listedCount: number): void {
+function checkHeader(chain: Chain, { header, parent, parentHeader = parent.header }: BucketInputs, listedCount: number): void {
   requireRule(header.chainId === chain.id && header.registryHash === chain.spec.registryHash, 'header', "chain_id or registry_hash is not the chain's");
-  requireRule(header.parentHash === hashHeader(parent.header), 'header', 'parent_hash is not the hash of the named certificate\'s header');
-  requireRule(header.number === parent.header.number + 1n, 'header', `number ${header.number} follows ${parent.header.number}`);
-  requireRule(header.height > parent.header.height && header.timestampMs > parent.header.timestampMs, 'header', "height or timestamp_ms does not exceed the parent's");
+  requireRule(header.parentHash === hashHeader(parentHeader), 'header', 'parent_hash is not the hash of the named certificate\'s header');
+  const namedHash = chain.parameters.pipelineDepth === 2 && parentHeader.number > 0n ? parentHeader.parentHash : header.parentHash;
+  requireRule(hashHeader(parent.header) === namedHash, 'header', `the named certificate is not that of block ${namedHash}`);
+  requireRule(header.number === parentHeader.number + 1n, 'header', `number ${header.number} follows ${parentHeader.number}`);
+  requireRule(header.height > parentHeader.height && header.timestampMs > parentHeader.timestampMs, 'header', "height or timestamp_ms does not exceed the parent's");
   requireRule(header.resolvedListsHash === hashListSet(parent.listSet), 'listed_transfer', "resolved_lists_hash is not the hash of the parent's list set");
   requireRule(header.transactionCount >= listedCount, 'listed_transfer', `${header.transactionCount} transactions for ${listedCount} listed transfers`);
   requireRule(header.transactionCount <= listedCount + chain.parameters.maxBlockTransactions, 'header', `transaction_count ${header.transactionCount} exceeds the limit`);
@@ -66,9 +70,9 @@ export function computeResultRoot(chain: Chain, transactions: Transaction[]): st
 }
 
 function checkRules(chain: Chain, inputs: BucketInputs): void {
-  const { header, parent, data } = inputs;
+  const { header, parentHeader = inputs.parent.header, data } = inputs;
   const current = data.current.descriptor;
-  const { endIndex: startIndex, stateRoot: startRoot } = data.previous?.descriptor ?? { endIndex: 0, stateRoot: parent.header.stateRoot };
+  const { endIndex: startIndex, stateRoot: startRoot } = data.previous?.descriptor ?? { endIndex: 0, stateRoot: parentHeader.stateRoot };
   requireRule(current.payloadSize <= chain.parameters.maxPayloadSize, 'oversized', `payload_size ${current.payloadSize} exceeds ${chain.parameters.maxPayloadSize}`);
   const listed = orderListedTransfers(chain.id, inputs.lists);
   checkHeader(chain, inputs, listed.length);

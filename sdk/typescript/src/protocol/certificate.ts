@@ -2,7 +2,7 @@ import type { Hex } from '../bytes.ts';
 import { requireValid } from '../errors.ts';
 import { verifyAggregates } from './bls.ts';
 import { buildGenesisCertificate, type Chain } from './chain.ts';
-import { computeCommitteeSize, computeQuorum, deriveSeed, sampleDraw } from './committees.ts';
+import { computeListSetLimit, computeCommitteeSize, computeQuorum, deriveSeed, sampleDraw } from './committees.ts';
 import { hashCertificate, hashHeader, hashListSet } from './hashes.ts';
 import { buildSealAggregate, buildVoteMessage, hasBit, isStrictlyAscending, requireQuorum } from './signatures.ts';
 import type { Certificate, Header } from './structures.ts';
@@ -59,7 +59,7 @@ export function verifyCertificate(chain: Chain, certificate: Certificate): Final
   requireValid(header.chainId === chain.id, `the certificate is of chain ${header.chainId}, expected ${chain.id}`);
   const isGenesis = header.number === 0n && hashCertificate(certificate) === hashCertificate(buildGenesisCertificate(chain));
   if (isGenesis) return { hash, header, certificate, signerCount: 0, buckets: [] };
-  requireValid(listSet.length <= parameters.listAuthorCount && isStrictlyAscending(listSet), `the list set of ${listSet.length} hashes is too long or not strictly ascending`);
+  requireValid(listSet.length <= computeListSetLimit(parameters) && isStrictlyAscending(listSet), `the list set of ${listSet.length} hashes is too long or not strictly ascending`);
   const absentCheckers = requireQuorum(certificate.signers, parameters.checkerCount, 'pool');
   const seed = deriveSeed(certificate.seal);
   const buckets = countBucketSigners(chain, certificate, seed);

@@ -54,7 +54,18 @@ export function sampleDraw(parameters: Parameters, seed: Hex, draw: number, firs
   return (bucket) => order.subarray(computeCommitteeStart(parameters, bucket), computeCommitteeStart(parameters, bucket + 1));
 }
 
-/** Returns the checkers that may propose inclusion lists under `anchor`. */
-export function sampleAuthors(parameters: Parameters, chainId: Hex, anchor: bigint): Uint32Array {
-  return shuffleCheckers(hashTagged('authorsKey', chainId, encode(u64, anchor)), parameters.checkerCount, 0).subarray(0, parameters.listAuthorCount);
+function countAuthors({ pipelineDepth, listAuthorCount, blockIntervalMs }: Parameters): number {
+  return pipelineDepth === 0 ? listAuthorCount : Math.min(listAuthorCount, Math.ceil(blockIntervalMs / 25));
+}
+
+/** Returns the most hashes in a list set: the authors of one window. */
+export function computeListSetLimit(parameters: Parameters): number {
+  const authorCount = countAuthors(parameters);
+  if (parameters.pipelineDepth === 0) return authorCount;
+  return authorCount * (Math.max(2, Math.ceil(2000 / parameters.blockIntervalMs)) + Math.ceil(parameters.listAuthorCount / authorCount));
+}
+
+/** Returns the checkers that may propose inclusion lists for `slot`. */
+export function sampleAuthors(parameters: Parameters, chainId: Hex, slot: bigint): Uint32Array {
+  return shuffleCheckers(hashTagged('authorsKey', chainId, encode(u64, slot)), parameters.checkerCount, 0).subarray(0, countAuthors(parameters));
 }

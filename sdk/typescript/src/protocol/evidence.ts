@@ -10,7 +10,7 @@ import type { Evidence, SealedHeader, SealedVote } from './structures.ts';
 /** Two conflicting signatures. */
 export interface VerifiedEvidence {
   readonly kind: Evidence['kind'];
-  /** The height, or the anchor of a double list. */
+  /** The height, or the slot of a double list. */
   readonly height: bigint;
   /** The checkers that signed twice. It is empty for a double seal. */
   readonly checkers: number[];
@@ -36,6 +36,7 @@ function verifyVote(chain: Chain, { sealed, vote }: SealedVote): void {
 export function verifyEvidence(chain: Chain, { kind, value }: Evidence): VerifiedEvidence {
   switch (kind) {
     case 'double_seal':
+      requireValid(chain.parameters.pipelineDepth < 2 || value.first.header.parentHash === value.second.header.parentHash, 'the headers have different parents, so they belong to different instances');
       return { kind, height: verifyDoubleSeal(chain, value.first, value.second), checkers: [] };
     case 'double_vote': {
       const firstCheckers = new Set(value.first.vote.checkers);
@@ -48,11 +49,11 @@ export function verifyEvidence(chain: Chain, { kind, value }: Evidence): Verifie
     }
     case 'double_list': {
       const { first, second } = value;
-      const isConflict = first.anchor === second.anchor && first.author === second.author && hashProposal(first) !== hashProposal(second);
-      requireValid(isConflict, 'the proposals are not different proposals of one author for one anchor');
+      const isConflict = first.slot === second.slot && first.author === second.author && hashProposal(first) !== hashProposal(second);
+      requireValid(isConflict, 'the proposals are not different proposals of one author for one slot');
       verifyListSignature(chain, first);
       verifyListSignature(chain, second);
-      return { kind, height: first.anchor, checkers: [first.author] };
+      return { kind, height: first.slot, checkers: [first.author] };
     }
   }
 }

@@ -30,7 +30,8 @@ export function verifyFraudProof(chain: Chain, proof: FraudProof): VerifiedFraud
     producer = attestation.value.producer;
     const nodeKey = chain.spec.producers[producer]?.nodeKey;
     requireValid(nodeKey, `producer ${producer} is not one of the ${chain.spec.producers.length} producers`);
-    verifyEd25519(nodeKey, buildMessage('proposal', chain.id, encode(u64, header.height), encode(u32, round), encode(i32, validRound), headerHash), signature);
+    const instance = [encode(u64, header.height), ...(chain.parameters.pipelineDepth === 2 ? [header.parentHash] : [])];
+    verifyEd25519(nodeKey, buildMessage('proposal', chain.id, ...instance, encode(u32, round), encode(i32, validRound), headerHash), signature);
   }
   const fraud = findBucketFraud(chain, proof);
   requireValid(fraud, `bucket ${data.bucket} of height ${header.height} is valid`);

@@ -7,9 +7,10 @@ import { buildMessage, computeTransferId, hashProposal } from './hashes.ts';
 import { verifyQuorumSignature } from './signatures.ts';
 import type { InclusionList, ListProposal, Transfer } from './structures.ts';
 
-/** A pool quorum's promise that block `deadline` is not final without these transactions. */
+/** A pool quorum's promise that these transactions are in a block from `slot` + 4 to `deadline`, or that `deadline` is never final. */
 export interface VerifiedInclusionList {
   readonly hash: Hex;
+  readonly slot: bigint;
   readonly anchor: bigint;
   readonly deadline: bigint;
   readonly author: number;
@@ -18,14 +19,17 @@ export interface VerifiedInclusionList {
 }
 
 /** Verifies the confirmations of a list, or throws `invalid_proof`. */
-export function verifyInclusionList(chain: Chain, { proposal, quorumSignature }: InclusionList): VerifiedInclusionList {
-  const { anchor, author, transfers } = proposal;
+export function verifyInclusionList(chain: Chain, { proposal, quorumSignature, anchor }: InclusionList): VerifiedInclusionList {
+  const { slot, author, transfers } = proposal;
   const hash = hashProposal(proposal);
-  const signerCount = verifyQuorumSignature(chain, quorumSignature, buildMessage('confirm', chain.id, hash), 'inclusion list');
-  return { hash, anchor, deadline: anchor + 4n, author, signerCount, transactionIds: transfers.map((transfer) => computeTransferId(chain.id, transfer)) };
+  const isVersion1 = chain.spec.version === 1;
+  requireValid(isVersion1 ? anchor === slot : anchor >= slot, `a list of slot ${slot} cannot have anchor ${anchor} in version ${chain.spec.version}`);
+  const message = isVersion1 ? buildMessage('confirm', chain.id, hash) : buildMessage('confirm', chain.id, hash, encode(u64, anchor));
+  const signerCount = verifyQuorumSignature(chain, quorumSignature, message, 'inclusion list');
+  return { hash, slot, anchor, deadline: anchor + 4n, author, signerCount, transactionIds: transfers.map((transfer) => computeTransferId(chain.id, transfer)) };
 }
 
-/** Verifies that the checker `author` signed the proposal. It checks neither the transfers nor the anchor's authors. */
+/** Verifies that the checker `author` signed the proposal. It checks neither the transfers nor the slot's authors. */
 export function verifyListSignature(chain: Chain, proposal: ListProposal): void {
   const { author, signature } = proposal;
   requireValid(author < chain.parameters.checkerCount, `author ${author} is not one of the ${chain.parameters.checkerCount} checkers`);

@@ -1,11 +1,12 @@
 // The structures of docs/protocol.md. Each name is both a codec and the type of its values.
 import { getElement } from '../errors.ts';
 import { decodeAddress, encodeAddress } from './address.ts';
-import { bool, boundedBytes, enumeration, fixedBytes, hash, i32, list, mapCodec, optional, struct, u32, u64, union, unsigned, version, type Codec, type Decoded } from './codec.ts';
+import { bool, boundedBytes, enumeration, fixedBytes, hash, i32, list, mapCodec, optional, rejectEncoding, struct, u32, u64, union, unsigned, version, type Codec, type Decoded } from './codec.ts';
 
 const MAX_CHECKER_COUNT = 1 << 20;
 const MAX_BUCKET_COUNT = 4096;
 const MAX_PAYLOAD_SIZE = 4 << 20;
+const MAX_LIST_SET_SIZE = 216;
 const MAX_I32 = 0x7fffffff;
 
 /** The size of an uncompressed G1 point. */
@@ -19,7 +20,7 @@ const path = list(hash, 32);
 const blsSignature = fixedBytes(96);
 const ed25519Signature = fixedBytes(64);
 
-export const Parameters = struct({
+const Version1Parameters = struct({
   checkerCount: unsigned(4, 1, MAX_CHECKER_COUNT),
   bucketCount: unsigned(4, 1, MAX_BUCKET_COUNT),
   maxDraws: unsigned(4, 1, 64),
@@ -31,13 +32,12 @@ export const Parameters = struct({
   maxListTransactions: unsigned(4, 1, 64),
   minFee: u64,
 });
-export type Parameters = Decoded<typeof Parameters>;
+/** `pipelineDepth` is 0 in a spec of version 1, which has one block in flight. */
+export type Parameters = Decoded<typeof Version1Parameters> & { pipelineDepth: number };
 
-export const Spec = struct({
-  version,
-  name: boundedBytes(64),
-  testNetwork: bool,
-  parameters: Parameters,
+const specHead = struct({ version: unsigned(1, 1, 2), name: boundedBytes(64), testNetwork: bool, parameters: Version1Parameters });
+const pipelineDepth = unsigned(4, 1, 2);
+const specTail = struct({
   timestampMs: u64,
   stateRoot: hash,
   accountCount: u64,
@@ -50,7 +50,18 @@ export const Spec = struct({
   predecessorNumber: u64,
   predecessorHeaderHash: hash,
 });
-export type Spec = Decoded<typeof Spec>;
+export type Spec = Decoded<typeof specHead> & { parameters: Parameters } & Decoded<typeof specTail>;
+export const Spec: Codec<Spec> = {
+  read(reader) {
+    const head = specHead.read(reader);
+    return { ...head, parameters: { ...head.parameters, pipelineDepth: head.version === 1 ? 0 : pipelineDepth.read(reader) }, ...specTail.read(reader) };
+  },
+  write(parts, spec) {
+    specHead.write(parts, spec);
+    if (spec.version !== 1) pipelineDepth.write(parts, spec.parameters.pipelineDepth);
+    specTail.write(parts, spec);
+  },
+};
 
 export const LightGenesis = struct({ spec: Spec, checkerKeys: boundedBytes(BLS_KEY_SIZE * MAX_CHECKER_COUNT), predecessorCertificate: boundedBytes(1 << 20) });
 export type LightGenesis = Decoded<typeof LightGenesis>;
@@ -129,7 +140,7 @@ const BucketData: Codec<BucketData> = {
   },
 };
 
-export const ListSet = list(hash, 16);
+export const ListSet = list(hash, MAX_LIST_SET_SIZE);
 
 export const Certificate = struct({
   header: Header,
@@ -153,23 +164,53 @@ export type AccountProof = Decoded<typeof AccountProof>;
 const QuorumSignature = struct({ signers: bitmap, signature: blsSignature });
 export type QuorumSignature = Decoded<typeof QuorumSignature>;
 
-export const ListProposal = struct({ anchor: u64, author: u32, transfers: list(Transfer, 64), signature: blsSignature });
+export const ListProposal = struct({ slot: u64, author: u32, transfers: list(Transfer, 64), signature: blsSignature });
 export type ListProposal = Decoded<typeof ListProposal>;
 
-export const InclusionList = struct({ proposal: ListProposal, quorumSignature: QuorumSignature });
-export type InclusionList = Decoded<typeof InclusionList>;
+const inclusionListHead = struct({ proposal: ListProposal, quorumSignature: QuorumSignature });
+export type InclusionList = Decoded<typeof inclusionListHead> & { anchor: bigint };
+export const InclusionList: Codec<InclusionList> = {
+  read(reader) {
+    const head = inclusionListHead.read(reader);
+    const { slot } = head.proposal;
+    if (reader.remainingCount === 0) return { ...head, anchor: slot };
+    const anchor = u64.read(reader);
+    return anchor > slot ? { ...head, anchor } : rejectEncoding(`anchor is ${anchor}, expected none or one above the slot ${slot}`);
+  },
+  write(parts, value) {
+    inclusionListHead.write(parts, value);
+    if (value.anchor !== value.proposal.slot) u64.write(parts, value.anchor);
+  },
+};
 
 export const VoidCertificate = struct({ height: u64, headerHash: hash, parentHash: hash, quorumSignature: QuorumSignature });
 export type VoidCertificate = Decoded<typeof VoidCertificate>;
 
-export const FraudProof = struct({
-  header: Header,
-  attestation: union(0, { proposal: struct({ producer: u32, round: u32, validRound: i32, signature: ed25519Signature }), seal: blsSignature }),
-  parent: Certificate,
-  lists: list(ListProposal, 16),
-  data: BucketData,
-});
-export type FraudProof = Decoded<typeof FraudProof>;
+const ProposerSignature = struct({ producer: u32, round: u32, validRound: i32, signature: ed25519Signature });
+const fraudProofFlags = unsigned(1, 0, 3);
+const fraudProofTail = struct({ parent: Certificate, lists: list(ListProposal, MAX_LIST_SET_SIZE), data: BucketData });
+/** `parent` is the certificate that the header names. `parentHeader` is present at pipeline depth 2. */
+export type FraudProof = {
+  header: Header;
+  attestation: { kind: 'proposal'; value: Decoded<typeof ProposerSignature> } | { kind: 'seal'; value: Uint8Array };
+  parentHeader: Header | undefined;
+} & Decoded<typeof fraudProofTail>;
+export const FraudProof: Codec<FraudProof> = {
+  read(reader) {
+    const [header, flags] = [Header.read(reader), fraudProofFlags.read(reader)];
+    const attestation: FraudProof['attestation'] = flags & 1 ? { kind: 'seal', value: blsSignature.read(reader) } : { kind: 'proposal', value: ProposerSignature.read(reader) };
+    return { header, attestation, parentHeader: flags & 2 ? Header.read(reader) : undefined, ...fraudProofTail.read(reader) };
+  },
+  write(parts, proof) {
+    const { header, attestation, parentHeader } = proof;
+    Header.write(parts, header);
+    fraudProofFlags.write(parts, (attestation.kind === 'seal' ? 1 : 0) | (parentHeader ? 2 : 0));
+    if (attestation.kind === 'seal') blsSignature.write(parts, attestation.value);
+    else ProposerSignature.write(parts, attestation.value);
+    if (parentHeader) Header.write(parts, parentHeader);
+    fraudProofTail.write(parts, proof);
+  },
+};
 
 const SealedVote = struct({
   sealed: SealedHeader,

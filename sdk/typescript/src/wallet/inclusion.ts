@@ -15,9 +15,9 @@ import { signTransfer, type Signer } from '../protocol/transfer.ts';
 /** The longest wait that a server accepts. */
 export const MAX_SERVER_WAIT_MS = 30_000;
 
-/** Returns the `timeout` of a long poll of 6 blocks. A list resolves within 4. */
+/** Returns the `timeout` of a long poll of 6 blocks, and at least 3 s. A list forms within 2 s and resolves within 4 blocks. */
 function computeWaitMs({ chain }: LightClient): number {
-  return Math.min(6 * Math.max(chain.parameters.blockIntervalMs, 200), MAX_SERVER_WAIT_MS);
+  return Math.min(6 * Math.max(chain.parameters.blockIntervalMs, 500), MAX_SERVER_WAIT_MS);
 }
 
 /** Returns a verified inclusion list that holds `transfer`. `funds`, the sender's account, gives it priority when lists are full. */

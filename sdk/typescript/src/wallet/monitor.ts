@@ -23,9 +23,10 @@ const MAX_RECOVERY_DELAY_MS = 20_000;
 async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: PaymentRecord): Promise<void> {
   const { context: { client, store, signer }, signal } = delivery;
   const checker = getElement(listEndpoints(checkers), 0);
-  let deadline = 0n;
+  let firstNumber = 0n;
   let fault = await delivery.attemptStep(async () => {
-    ({ deadline } = await requestInclusionList(client, checker, record.transfer, signer.lastAccount, signal));
+    const { slot, deadline } = await requestInclusionList(client, checker, record.transfer, signer.lastAccount, signal);
+    firstNumber = slot + 4n;
     if (deadline > (record.deadline ?? 0n)) await store.updatePayments([record], { deadline, isReceived: true });
   });
   fault ??= await delivery.attemptStep(async () => {
@@ -33,7 +34,7 @@ async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: 
     await store.saveReceipts(receipt ? [receipt] : []);
     if (receipt?.result !== 'skipped') return;
     delivery.isNonceSuspect = true;
-    if (receipt.block.header.number === deadline) await store.updatePayments([record], { deadline: undefined });
+    if (receipt.block.header.number >= firstNumber) await store.updatePayments([record], { deadline: undefined });
   });
   if (fault && delivery.isRunning()) penalizeEndpoint(checker);
 }

@@ -15,7 +15,7 @@ export const PACKAGE_DIRECTORY = fileURLToPath(new URL('../..', import.meta.url)
 /** The genesis balance of each devnet account. */
 export const DEVNET_BALANCE = 1_000_000_000n;
 
-const SIZE_FLAGS = ['--producers=4', '--hosts=4', '--checkers=200', '--buckets=4', '--accounts=100', '--block-interval=400ms'];
+const SIZE_FLAGS = ['--producers=4', '--hosts=4', '--checkers=200', '--buckets=4', '--accounts=100', '--block-interval=400ms', '--pipeline-depth=2'];
 
 interface DevnetNode {
   role: 'producer' | 'checker';

@@ -69,7 +69,7 @@ export class TestChain {
       version: 1,
       name: encodeText('test'),
       testNetwork: true,
-      parameters: { checkerCount, bucketCount, maxDraws: 64, blockIntervalMs: 100, maxClockDriftMs: 60_000, maxBlockTransactions: 100_000, maxPayloadSize: 4 << 20, listAuthorCount: 16, maxListTransactions: 64, minFee: 0n },
+      parameters: { checkerCount, bucketCount, maxDraws: 64, blockIntervalMs: 100, maxClockDriftMs: 60_000, maxBlockTransactions: 100_000, maxPayloadSize: 4 << 20, listAuthorCount: 16, maxListTransactions: 64, minFee: 0n, pipelineDepth: 0 },
       timestampMs: 1n,
       stateRoot: computeStateRoot(accounts),
       accountCount: BigInt(accounts.size),
@@ -148,8 +148,8 @@ export class TestChain {
 
   /** Returns a list that every checker confirmed. */
   confirmList(anchor: bigint, transfers: Transfer[]): InclusionList {
-    const proposal = { anchor, author: 0, transfers, signature: new Uint8Array(96) };
+    const proposal = { slot: anchor, author: 0, transfers, signature: new Uint8Array(96) };
     const signature = signAsCheckers(buildMessage('confirm', this.chain.id, hashProposal(proposal)), this.pool).toBytes();
-    return { proposal, quorumSignature: { signers: buildBitmap(this.pool, () => true), signature } };
+    return { proposal, anchor, quorumSignature: { signers: buildBitmap(this.pool, () => true), signature } };
   }
 }

@@ -12,15 +12,22 @@ export interface VectorCase {
   certificate?: string;
 }
 
-/** The test vectors that the Go implementation also runs. */
-export const vectors = JSON.parse(readFileSync(new URL('../../../../protocol/testdata/vectors.json', import.meta.url), 'utf8')) as {
+interface VectorFile {
   chain_id: string;
   light_genesis: string;
   seed: string;
   committees: number[][][];
   authors_of_anchor_7: number[];
   cases: VectorCase[];
-};
+}
+
+/** Reads test vectors that the Go implementation also runs. */
+export function readVectors(fileName: string): VectorFile {
+  return JSON.parse(readFileSync(new URL(`../../../../protocol/testdata/${fileName}`, import.meta.url), 'utf8')) as VectorFile;
+}
+
+/** The vectors of protocol version 1. */
+export const vectors = readVectors('vectors.json');
 
 /** The chain of the test vectors. */
 export const vectorChain = verifyGenesis(vectors.chain_id, decodeBase64(vectors.light_genesis));
