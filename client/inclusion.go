@@ -15,8 +15,6 @@ const (
 	// inclusionHostCount is the count of hosts that list one transfer at a time. Any of them may be faulty,
 	// and under censorship only a host that was asked serves the receipt.
 	inclusionHostCount = 3
-	// listWaitTimeout is how long one host may take for a list before the next is asked. The first keeps trying.
-	listWaitTimeout = time.Second
 	// passingBlockCount blocks after a submission suffice for honest producers, since the first may be built already.
 	passingBlockCount = 2
 	// finalityAllowance is the time that a healthy chain may need beyond its block intervals.
@@ -27,6 +25,11 @@ const (
 
 func (c *Client) getInclusionDelay() time.Duration {
 	return max(c.chain.BlockInterval()+finalityAllowance, min(c.receiptTimer.GetDelay(), maxRetryDelay))
+}
+
+// getListTimeout returns how long one host may take for a list before the next is asked. The first keeps trying.
+func (c *Client) getListTimeout() time.Duration {
+	return time.Second + max(c.chain.BlockInterval(), time.Second)
 }
 
 // watchChain polls the latest block once the inclusion delay has passed, and lists the transfers when verified blocks
@@ -95,7 +98,7 @@ func (d *delivery) submitToCheckers(outgoing *outgoingTransfer) {
 // skipped result, so that the transfer is listed again.
 func (d *delivery) listTransfer(outgoing *outgoingTransfer, host *Endpoint) error {
 	c := d.client
-	list, err := c.requestList(outgoing.scope, host, &outgoing.transfer, d.getFunds(), listWaitTimeout+c.chain.BlockInterval())
+	list, err := c.requestList(outgoing.scope, host, &outgoing.transfer, d.getFunds(), c.getListTimeout())
 	if err != nil {
 		return err
 	}

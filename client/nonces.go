@@ -104,7 +104,7 @@ func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, erro
 	id := probe.Sign(c.chain.ID, s.key)
 	hosts := c.endpoints.sampleEndpoints(api.RoleChecker)
 	// The deadline of a list is at most this far away.
-	listingTime := (protocol.ListDeadlineOffset+2)*c.chain.BlockInterval() + listWaitTimeout
+	listingTime := (protocol.ListDeadlineOffset+1)*c.chain.BlockInterval() + c.getListTimeout()
 	account, err := hedgeRequests(ctx, c, hosts[:min(len(hosts), 2*inclusionHostCount)], listingTime/inclusionHostCount, listingTime+requestTimeout,
 		func(ctx context.Context, host *Endpoint) (*Account, error) {
 			if _, err := c.requestList(ctx, host, &probe, s.getFunds(), listingTime); err != nil {

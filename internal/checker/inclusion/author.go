@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// proposalsPerSecond is the rate of all honest authors together while transfers are unlisted. Each waits at
-	// random for that, since every list costs every host three verifications and two signatures.
-	proposalsPerSecond = 16
+	// proposalSpacing separates proposals, since every list costs every host three verifications and two signatures.
+	proposalSpacing = time.Second / protocol.MaxListAuthorCount
 	// Once a draft has taken candidatesPerDraft transfers, a host may still forward forwardQuota of each class.
 	candidatesPerDraft = 4096
 	forwardQuota       = 8
@@ -153,9 +152,17 @@ func (a *author) dropCandidates(ids []protocol.Hash) {
 func (a *author) scheduleProposal(draft *draft) {
 	if !draft.isScheduled && len(draft.candidates) > 0 && draft.slot <= a.finalNumber && a.Signer.CheckSlot(draft.slot) == nil {
 		draft.isScheduled = true
-		maxDelay := time.Duration(a.Chain.ListAuthorCount) * time.Second / proposalsPerSecond
-		a.Loop.After(time.Duration(a.Random.Int64N(int64(maxDelay))), func() { a.proposeDraft(draft) })
+		a.Loop.After(a.getProposalDelay(draft.proposalKey), func() { a.proposeDraft(draft) })
 	}
+}
+
+// getProposalDelay returns the time until the author's next phase. The authors of the open slots have distinct phases
+// of one period, which starts shortly after the slot is final, so that other hosts know it.
+func (a *author) getProposalDelay(key proposalKey) time.Duration {
+	slotCount, authors := a.Chain.GetOpenSlotCount(), a.getAuthors(key.slot)
+	rank, period := uint64(slices.Index(authors, key.author))*slotCount+key.slot%slotCount, time.Duration(int(slotCount)*len(authors))*proposalSpacing
+	phase := a.hold.getLearnTime(key.slot) + time.Duration(rank)*proposalSpacing + proposalSpacing/4
+	return ((phase-a.Loop.Elapsed())%period + period) % period
 }
 
 func (a *author) proposeDraft(draft *draft) {

@@ -41,9 +41,14 @@ func (h *hold) getDelay(number uint64) time.Duration {
 	if number <= h.startNumber+span || !h.isAlwaysEnabled && now >= h.enabledUntil {
 		return 0
 	}
+	return max(h.getLearnTime(number-span)+time.Duration(span)*h.Chain.BlockInterval()*3/4-now, 0)
+}
+
+// getLearnTime returns when the host first knew a recent number to be final.
+func (h *hold) getLearnTime(number uint64) time.Duration {
 	for _, learned := range h.learned {
-		if learned.number >= number-span {
-			return max(learned.time+time.Duration(span)*h.Chain.BlockInterval()*3/4-now, 0)
+		if learned.number >= number {
+			return learned.time
 		}
 	}
 	return 0

@@ -10,7 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// faultyCheckerBlockCount is the length of the scenario.
+// faultyCheckerBlockCount is the length of the scenario, for each block of one second.
 const faultyCheckerBlockCount = 20
 
 // hostFaults holds groups of behaviors. A faulty host has one of each group.
@@ -44,7 +44,7 @@ func init() {
 }
 
 func executeFaultyCheckers(ctx context.Context, r *Run) error {
-	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+faultyCheckerBlockCount); err != nil {
+	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+faultyCheckerBlockCount*r.Chain.CountBlocks(time.Second)); err != nil {
 		return err
 	}
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber-1), maxBlockGap)

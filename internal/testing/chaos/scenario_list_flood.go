@@ -90,19 +90,30 @@ func executeListFlood(ctx context.Context, r *Run) error {
 // expectFullBlocks expects that the flood took effect: in the mean, lists and blocks are nearly full.
 func (r *Run) expectFullBlocks(ctx context.Context, firstNumber uint64) error {
 	blocks := r.Observer.ListBlocks(firstNumber)
-	var listCount, skippedCount, otherCount float64
+	var otherCount float64
+	lists, junk := map[protocol.Hash]bool{}, map[protocol.Ed25519Signature]bool{}
 	for _, final := range blocks[:len(blocks)-1] {
 		block, err := r.GetEndpoint(r.ListProducers()[0]).GetBlock(ctx, final.Header.Number)
 		if err != nil {
 			return err
 		}
-		count := countMatches(block.Results, func(result protocol.Result) bool { return result == protocol.ResultSkipped })
-		listCount, skippedCount, otherCount = listCount+float64(len(final.ListSet)), skippedCount+float64(count), otherCount+float64(len(block.Results)-count)
+		for _, hash := range final.ListSet {
+			lists[hash] = true
+		}
+		for index, result := range block.Results {
+			if result == protocol.ResultSkipped {
+				junk[block.Transfers[index].Signature] = true
+			} else {
+				otherCount++
+			}
+		}
 	}
 	blockCount := float64(max(1, len(blocks)-1))
-	r.ExpectAtLeast("lists_per_block", listCount/blockCount, 0.9*float64(r.Chain.ListAuthorCount))
+	// In one period, which is a block or the blocks of a second, each of list_author_count authors proposes.
+	periodCount := blockCount / float64(r.Chain.CountBlocks(time.Second))
+	r.ExpectAtLeast("lists_per_period", float64(len(lists))/periodCount, 0.9*float64(r.Chain.ListAuthorCount))
 	// Lists overlap, because a transfer goes to several authors.
-	r.ExpectAtLeast("distinct_junk_per_block", skippedCount/blockCount, 0.4*float64(r.Chain.ListAuthorCount*r.Chain.MaxListTransactions))
+	r.ExpectAtLeast("distinct_junk_per_period", float64(len(junk))/periodCount, 0.4*float64(r.Chain.ListAuthorCount)*float64(r.Chain.GetListLengthLimit()))
 	r.ExpectAtLeast("load_per_block", otherCount/blockCount, 0.9*float64(r.Chain.MaxBlockTransactions))
 	return nil
 }
