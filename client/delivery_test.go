@@ -130,6 +130,19 @@ func TestDeliverListsATransferThatBlocksPassBy(t *testing.T) {
 	}
 }
 
+func TestOneBlockThatIsBuiltAfterTheSubmissionCausesAList(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	addBlock := sync.OnceFunc(func() { time.AfterFunc(200*time.Millisecond, func() { f.AddBlock() }) })
+	testapi.SetBehavior(refuseSubmissions, f.Producers...)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	_, _ = f.openClient().Deliver(ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{
+		OnList: func(*protocol.InclusionList) { cancel() }, OnError: func(error) { addBlock() },
+	})
+	f.requireSuccess(f.ctx.Err())
+}
+
 func TestHedgeDelayFollowsTheAnswerTimes(t *testing.T) {
 	timer := client.NewHedgeTimer(time.Second, 10*time.Millisecond)
 	for _, typical := range []time.Duration{100 * time.Millisecond, 3 * time.Second, 100 * time.Millisecond} {

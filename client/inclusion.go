@@ -17,6 +17,8 @@ const (
 	inclusionHostCount = 3
 	// passingBlockCount blocks after a submission suffice for honest producers, since the first may be built already.
 	passingBlockCount = 2
+	// One new block suffices if its timestamp is submissionAllowance after the submission.
+	submissionAllowance = 150 * time.Millisecond
 	// finalityAllowance is the time that a healthy chain may need beyond its block intervals.
 	finalityAllowance = 500 * time.Millisecond
 	// maxRecoveryDelay bounds how long producers can postpone a list by delaying blocks.
@@ -38,7 +40,8 @@ func (c *Client) getListTimeout() time.Duration {
 func (d *delivery) watchChain(ctx context.Context) {
 	c, startTime, unlisted := d.client, time.Now(), slices.Clone(d.transfers)
 	// The chain may have advanced since the client last saw it, by up to one block per interval.
-	startNumber := c.getLatestNumber() + uint64(c.verifier.getTimeSinceAdvance()/c.chain.BlockInterval())
+	knownNumber := c.getLatestNumber()
+	startNumber := knownNumber + uint64(c.verifier.getTimeSinceAdvance()/c.chain.BlockInterval())
 	var listTime time.Time
 	if d.isCensored {
 		listTime = startTime
@@ -51,9 +54,11 @@ func (d *delivery) watchChain(ctx context.Context) {
 			startNumber = min(startNumber, c.getLatestNumber())
 		}
 		latest, maxNonce := c.getLatestNumber(), d.onPoll()
-		if listTime.IsZero() && latest >= startNumber+passingBlockCount {
+		isBuiltLater := int64(c.GetLatestCertificate().Header.TimestampMS) > startTime.Add(submissionAllowance).UnixMilli()
+		if listTime.IsZero() && (latest >= startNumber+passingBlockCount || latest > knownNumber && isBuiltLater) {
 			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.chain.BlockInterval() - finalityAllowance
 			listTime = time.Now().Add(min(lateness, maxRecoveryDelay))
+			timing.Sleep(ctx, min(lateness, minRetryDelay))
 		}
 		if !listTime.IsZero() && time.Since(listTime) >= 0 {
 			unlisted = slices.DeleteFunc(unlisted, func(outgoing *outgoingTransfer) bool {

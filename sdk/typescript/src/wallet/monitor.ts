@@ -15,6 +15,8 @@ const INCLUSION_CHECKER_COUNT = 3;
 const MAX_LISTED_COUNT = 8;
 /** Honest producers include a transfer within this many blocks, since the first may be built already. */
 const PASSING_BLOCK_COUNT = 2;
+/** One new block suffices if its timestamp is this long after the submission. */
+const SUBMISSION_ALLOWANCE_MS = 150;
 /** The time that a healthy chain may need beyond its block intervals. */
 const FINALITY_ALLOWANCE_MS = 500;
 /** Bounds how long producers can postpone a list by delaying blocks. */
@@ -79,6 +81,8 @@ export async function watchChain(delivery: Delivery): Promise<void> {
   const { producers, checkers, verifier, liveness, chain: { id: chainId, parameters: { blockIntervalMs } } } = client;
   const firstPollMs = Math.max(blockIntervalMs + FINALITY_ALLOWANCE_MS, Math.min(client.receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
   const startMs = performance.now();
+  const passingTimestampMs = Date.now() + SUBMISSION_ALLOWANCE_MS;
+  const knownNumber = client.latestHeader.number;
   let startNumber = signer.estimateNumber();
   let searchStartMs: number | undefined;
   let listing = signer.isReadDenied ? delivery.attemptStep(() => submitToCheckers(delivery, 0)) : undefined;
@@ -86,11 +90,11 @@ export async function watchChain(delivery: Delivery): Promise<void> {
   for (const [pools, backoff] = [[producers, checkers], new Backoff()]; delivery.isRunning(); await backoff.waitForRetry(signal)) {
     await delivery.attemptStep(async () => {
       await requestWithFailover(pools, (endpoint, options) => readLatestBlock(verifier, endpoint, 0n, options), { hedgeTimer: client.answerTimer, signal }).finally(() => pools.reverse());
-      const { number } = client.latestHeader;
+      const { number, timestampMs } = client.latestHeader;
       liveness.observeHead(number);
       progress.isHalted = liveness.getState() === 'halted';
       if (startNumber === undefined || startNumber > number) startNumber = number;
-      if (number - startNumber < PASSING_BLOCK_COUNT) return;
+      if (number - startNumber < PASSING_BLOCK_COUNT && (number === knownNumber || timestampMs <= passingTimestampMs)) return;
       const elapsedMs = performance.now() - startMs;
       const latenessMs = elapsedMs - Number(number - startNumber + 1n) * blockIntervalMs - FINALITY_ALLOWANCE_MS;
       listing ??= delivery.attemptStep(() => submitToCheckers(delivery, Math.max(Math.min(latenessMs, MAX_RECOVERY_DELAY_MS), (censorshipTimeoutMs ?? 0) - elapsedMs)));
