@@ -54,8 +54,14 @@ func (t *MerkleTree) Path(index int) []Hash {
 
 // VerifyMerklePath reports whether leaf is at index among the leafCount leaves under root.
 func VerifyMerklePath(root, leaf Hash, index, leafCount uint32, path []Hash) bool {
+	computed, isWellFormed := ComputeMerkleRoot(leaf, index, leafCount, path)
+	return isWellFormed && computed == root
+}
+
+// ComputeMerkleRoot returns the root that a path implies. isWellFormed reports whether index and the path's length fit leafCount.
+func ComputeMerkleRoot(leaf Hash, index, leafCount uint32, path []Hash) (root Hash, isWellFormed bool) {
 	if index >= leafCount {
-		return false
+		return Hash{}, false
 	}
 	node := leaf
 	for lastIndex := leafCount - 1; lastIndex > 0; index, lastIndex = index/2, lastIndex/2 {
@@ -63,7 +69,7 @@ func VerifyMerklePath(root, leaf Hash, index, leafCount uint32, path []Hash) boo
 			continue
 		}
 		if len(path) == 0 {
-			return false
+			return Hash{}, false
 		}
 		if index%2 == 0 {
 			node = hashPair(node, path[0])
@@ -72,7 +78,7 @@ func VerifyMerklePath(root, leaf Hash, index, leafCount uint32, path []Hash) boo
 		}
 		path = path[1:]
 	}
-	return len(path) == 0 && node == root
+	return node, len(path) == 0
 }
 
 func hashPair(left, right Hash) Hash {

@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -159,5 +160,25 @@ func TestAlarmInTheSigningRecordOrTheDatabaseAloneStillHolds(t *testing.T) {
 		if status := host.GetStatus(); !strings.Contains(status.Detail, "alarm: height 1 is both final and void") || status.FinalNumber == n.head.Header.Number {
 			t.Errorf("status is %+v", status)
 		}
+	}
+}
+
+func TestForgedEmptyBucketIsProvenAndVoided(t *testing.T) {
+	for kind, edit := range map[protocol.FraudKind]func(*protocol.Descriptor){
+		protocol.FraudStateRoot:  func(descriptor *protocol.Descriptor) { descriptor.StateRoot[0] ^= 1 },
+		protocol.FraudResultRoot: func(descriptor *protocol.Descriptor) { descriptor.ResultRoot[0] ^= 1 },
+		protocol.FraudJoin:       func(descriptor *protocol.Descriptor) { descriptor.EndIndex++ },
+		protocol.FraudOversized:  func(descriptor *protocol.Descriptor) { descriptor.PayloadSize = protocol.MaxPayloadSizeLimit + 1 },
+	} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			n := newScriptedNetwork(t, nil)
+			invalid := n.BuildEditedBlock(n.head, testchain.Edits{Descriptors: func(descriptors []protocol.Descriptor) {
+				for bucket := 1; bucket < len(descriptors); bucket++ {
+					edit(&descriptors[bucket])
+				}
+			}})
+			n.announce(invalid)
+			n.checkVoidVotes(invalid, true, n.hosts...)
+		})
 	}
 }

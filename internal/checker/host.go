@@ -107,7 +107,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		Chain: e.Chain, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
 		IsReachable: e.Network.IsConnected, MaxClockLag: e.Chain.MaxClockDrift(),
 	}, finalNumber)
-	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Random: e.Random, Settings: settings.Relay})
+	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Random: e.Random})
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
 		OnFraud: func(proof *protocol.FraudProof) {

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
-	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -59,13 +58,12 @@ type Settings struct {
 	// AlwaysHold applies the vote hold even while no host has a transfer to list. It saves the first list one
 	// message delay of exposure to producers that rush blocks. It is off because honest blocks then wait after every
 	// stall and late certificate. Turn it on to cap the block rate. See journal/inclusion-lists.md.
-	AlwaysHold bool           `toml:"always_hold" comment:"Hold the vote on a+2 for 1.5 block intervals after a is final even while no inclusion list is in use."`
-	Relay      relay.Settings `toml:"relay"`
+	AlwaysHold bool `toml:"always_hold" comment:"Hold the vote on a+2 for 1.5 block intervals after a is final even while no inclusion list is in use."`
 }
 
 // NewDefaultSettings returns the settings of a small host.
 func NewDefaultSettings() Settings {
-	return Settings{BucketRetentionMinutes: 120, BucketStoreMiB: 8192, BucketCacheMiB: 8, MaxPendingTransfers: 4096, Relay: relay.NewDefaultSettings()}
+	return Settings{BucketRetentionMinutes: 120, BucketStoreMiB: 8192, BucketCacheMiB: 8, MaxPendingTransfers: 4096}
 }
 
 // Validate checks the range of every setting.
@@ -77,5 +75,5 @@ func (s *Settings) Validate() error {
 	if s.BucketRetentionMinutes < 1 || s.BucketRetentionMinutes > maxBucketRetentionMinutes {
 		return fmt.Errorf("bucket_retention_minutes is %d, expected 1 to %d", s.BucketRetentionMinutes, maxBucketRetentionMinutes)
 	}
-	return s.Relay.Validate()
+	return nil
 }

@@ -43,8 +43,8 @@ func newScriptedNetwork(t *testing.T, edit func(*testchain.Options)) *scriptedNe
 		producer.replaceDisk()
 		_, random := n.boot(&producer.machine, peer)
 		producer.distributor = relay.NewDistributor(relay.Options{
-			Chain: n.Chain, Self: peer, Loop: producer.loop, Network: producer.endpoint, Random: random, Settings: relay.NewDefaultSettings(),
-		}, nil)
+			Chain: n.Chain, Self: peer, Loop: producer.loop, Network: producer.endpoint, Random: random,
+		}, relay.NewDefaultSettings(), nil)
 		producer.endpoint.Attach(producer.loop, producer)
 		n.producers = append(n.producers, producer)
 	}
@@ -96,7 +96,8 @@ func (n *scriptedNetwork) send(producer int, message wire.Message, hosts ...*hos
 func (n *scriptedNetwork) request(block *testchain.Block, message *wire.SealedBlock, hosts ...*hostMachine) {
 	for index, producer := range n.producers {
 		n.send(index, message, hosts...)
-		producer.distributor.Distribute(&block.Header, n.Chain.NewCommittees(block.Sealed.Seed()), block.Buckets)
+		producer.distributor.Prepare(&block.Header, &block.Context.Parent, block.Buckets)
+		producer.distributor.Distribute(block.Header.Hash(), n.Chain.NewCommittees(block.Sealed.Seed()))
 	}
 	n.scheduler.RunFor(settleTime)
 }

@@ -121,8 +121,11 @@ func TestLateBucketGivesAPartialVoteAndThenACumulativeOne(t *testing.T) {
 	lateBucket, _ := draw.Locate(0)
 	isLate := func(shard wire.Shard) bool { return shard.Bucket == lateBucket }
 	n.isDropped = func(entry envelope) bool {
-		shards, isShards := entry.message.(*wire.Shards)
-		return isShards && entry.receiver == host.peer && slices.ContainsFunc(shards.Shards, isLate)
+		// One message holds all of the host's buckets, and has no other receiver.
+		if shards, isShards := entry.message.(*wire.Shards); isShards && entry.receiver == host.peer {
+			shards.Shards = slices.DeleteFunc(slices.Clone(shards.Shards), isLate)
+		}
+		return false
 	}
 	n.announce(block)
 	n.scheduler.RunFor(2 * time.Second)

@@ -123,7 +123,7 @@ func (p *Producer) handleValidBlock(block *proposal.Valid) {
 	if named := block.Body.Named; named != nil {
 		p.lists.AddListSet(named.ListSet)
 	}
-	p.certifier.AttachBlock(block.Block)
+	p.certifier.AttachBlock(block.Block, block.Parent)
 	p.advancePipeline()
 }
 

@@ -23,7 +23,7 @@ type Options struct {
 	// WorkerCount bounds the concurrent verifications of one block's draw 0 buckets. 0 is the same as 1.
 	WorkerCount int
 	// Fetch is relay.Receiver.Fetch.
-	Fetch func(*protocol.Header, *protocol.Committees, wire.Committee, func(*protocol.BucketData))
+	Fetch func(header *protocol.Header, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData))
 	// OnValid receives each valid bucket outside the loop.
 	OnValid func(*protocol.BlockContext, *protocol.BucketData, protocol.BucketResult)
 }
@@ -63,8 +63,8 @@ type bucket struct {
 	// requesters has a bit for each producer that asked for a backup vote on the bucket.
 	requesters uint64
 	// data is set from the bucket's arrival to the start of its verification.
-	data                *protocol.BucketData
-	isReceived, isValid bool
+	data    *protocol.BucketData
+	isValid bool
 }
 
 // NewVerifier starts to fetch the draw 0 buckets of header.
@@ -107,17 +107,17 @@ func (v *Verifier) ListMembers(committee wire.Committee) []uint32 {
 	return v.members[committee.Draw][committee.Bucket]
 }
 
-// FetchBucket joins a committee in the relay. A bucket is verified once, however many committees need it.
+// FetchBucket obtains a committee's bucket. A bucket is verified once, however many committees need it.
 func (v *Verifier) FetchBucket(committee wire.Committee) {
-	if v.buckets[committee.Bucket] == nil {
-		v.buckets[committee.Bucket] = &bucket{isFirst: committee.Draw == 0}
+	if v.buckets[committee.Bucket] != nil {
+		return
 	}
-	fetched := v.buckets[committee.Bucket]
-	v.options.Fetch(v.header, v.committees, committee, func(data *protocol.BucketData) {
-		if fetched.isReceived {
-			return
-		}
-		fetched.data, fetched.isReceived = data, true
+	fetched := &bucket{isFirst: committee.Draw == 0}
+	v.buckets[committee.Bucket] = fetched
+	// A producer that requests backups and sends no data must not load the others with the pulls.
+	isSource := func(producer wire.Peer) bool { return fetched.isFirst || fetched.requesters>>producer&1 == 1 }
+	v.options.Fetch(v.header, committee.Bucket, isSource, func(data *protocol.BucketData) {
+		fetched.data = data
 		if fetched.isFirst {
 			v.batcher.Add(fetched, data.Current.Descriptor.TransactionCount)
 			v.progress.ReceivedCount++

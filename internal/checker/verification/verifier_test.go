@@ -29,8 +29,8 @@ func TestOwnBucketGoesFirstAndThenTheMostRequestedBackups(t *testing.T) {
 	var offsets []uint32
 	verifier := verification.NewVerifier(&verification.Options{
 		Loop: scheduler.NewLoop(), BucketCount: 4, Checkers: []uint32{0},
-		Fetch: func(_ *protocol.Header, _ *protocol.Committees, committee wire.Committee, done func(*protocol.BucketData)) {
-			done(&block.Buckets[committee.Bucket])
+		Fetch: func(_ *protocol.Header, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
+			done(&block.Buckets[bucket])
 		},
 		OnValid: func(_ *protocol.BlockContext, data *protocol.BucketData, _ protocol.BucketResult) {
 			offsets = append(offsets, (data.Bucket-own)%4)

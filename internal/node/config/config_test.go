@@ -103,3 +103,11 @@ func TestSavedFileHasOnlyTheKeysThatDifferFromTheDefaults(t *testing.T) {
 		t.Errorf("the configuration does not survive a round trip, error %v", err)
 	}
 }
+
+func TestRelayKeysOfTheFirstReleaseAreIgnored(t *testing.T) {
+	for _, role := range []api.Role{api.RoleProducer, api.RoleChecker} {
+		if _, err := Load(writeFile(t, "["+string(role)+".relay]\nstrategy = 'shards'\ndata_shards = 6\ntotal_shards = 8"), role); err != nil {
+			t.Errorf("%s: %v", role, err)
+		}
+	}
+}

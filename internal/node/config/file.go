@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -120,14 +121,19 @@ func decodeFile(path string, value any) error {
 	return nil
 }
 
+// obsoleteKeys are in every file that release 0.1 generated. They are ignored.
+var obsoleteKeys = regexp.MustCompile(`^(checker\.relay|(checker|producer)\.relay\.(strategy|data_shards|total_shards))$`)
+
 // decodeStrictly decodes TOML into value. Its errors name the line, and each unknown key.
 func decodeStrictly(data []byte, value any) error {
 	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(value)
 	if unknown := (*toml.StrictMissingError)(nil); errors.As(err, &unknown) {
 		var faults []error
 		for _, fault := range unknown.Errors {
-			line, _ := fault.Position()
-			faults = append(faults, fmt.Errorf("line %d: unknown key %q", line, strings.Join(fault.Key(), ".")))
+			if key := strings.Join(fault.Key(), "."); !obsoleteKeys.MatchString(key) {
+				line, _ := fault.Position()
+				faults = append(faults, fmt.Errorf("line %d: unknown key %q", line, key))
+			}
 		}
 		return errors.Join(faults...)
 	}

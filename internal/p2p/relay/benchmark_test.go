@@ -1,73 +1,181 @@
 package relay
 
 import (
-	"fmt"
+	"cmp"
+	"flag"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// BenchmarkFullScale reports simulated time and traffic for 990 hosts with 20 checkers each and 100 buckets.
-// The first block only trains the latency estimate. Run it with -benchtime=1x.
-func BenchmarkFullScale(b *testing.B) {
-	const blockCount = 3
-	strategies := []Settings{
-		{StrategyShards, 12, 16}, {StrategyShards, 12, 18}, {StrategyShards, 12, 32}, {StrategyShards, 6, 8},
-		{StrategyTree, 12, 16}, {StrategyDirect, 12, 16},
-	}
-	for _, scenario := range []string{"healthy", "80ms", "silent30", "silent30-80ms", "slow10", "large"} {
-		for _, settings := range strategies {
-			if scenario == "large" && settings.Strategy == StrategyDirect {
-				continue // It sends 6 GB per block and takes minutes.
-			}
-			b.Run(fmt.Sprintf("%s/%s-%d-%d", scenario, settings.Strategy, settings.DataShards, settings.TotalShards), func(b *testing.B) {
-				cluster := createFullScaleCluster(b, scenario, settings)
-				cluster.runBlock()
-				producersBefore, before := cluster.sumStatistics()
-				cluster.messageCount = 0
-				var durations []time.Duration
-				for range blockCount {
-					durations = append(durations, cluster.runBlock())
+var (
+	bucketTransfersFlag = flag.Int("bucket-transfers", 32, "the transfers for which BenchmarkRegimes uses one more bucket")
+	uploadMbitFlag      = flag.Int("upload-mbit", NewDefaultSettings().UploadMbit, "Settings.UploadMbit in BenchmarkRegimes")
+)
+
+// regime is a network of hosts with 20 checkers each, and its load in up to 100 buckets.
+type regime struct {
+	name                                 string
+	hostCount, transferCount, intervalMS int
+	// The zero values stand for 3 ms, 1 Gbit/s without loss, and the count that bucketTransfersFlag gives.
+	roundTripMS, homeMbit, bucketCount int
+}
+
+var regimes = []regime{
+	{name: "100-hosts-30ms", hostCount: 100, transferCount: 150, intervalMS: 30},
+	{name: "100-hosts-1s", hostCount: 100, transferCount: 5000, intervalMS: 1000},
+	{name: "100-hosts-75000", hostCount: 100, transferCount: 15_000, intervalMS: 200},
+	{name: "100-hosts-50Mbit", hostCount: 100, transferCount: 5000, intervalMS: 1000, roundTripMS: 50, homeMbit: 50},
+	{name: "100-hosts-20Mbit", hostCount: 100, transferCount: 5000, intervalMS: 1000, roundTripMS: 50, homeMbit: 20},
+	{name: "100-hosts-20Mbit-10000", hostCount: 100, transferCount: 10_000, intervalMS: 1000, roundTripMS: 50, homeMbit: 20},
+	{name: "100-hosts-rtt80", hostCount: 100, transferCount: 800, intervalMS: 160, roundTripMS: 80},
+	{name: "990-hosts-100ms", hostCount: 990, transferCount: 500, intervalMS: 100},
+	{name: "990-hosts-1s", hostCount: 990, transferCount: 5000, intervalMS: 1000},
+	{name: "990-hosts-75000", hostCount: 990, transferCount: 15_000, intervalMS: 200},
+	{name: "990-hosts-20Mbit", hostCount: 990, transferCount: 5000, intervalMS: 1000, roundTripMS: 50, homeMbit: 20},
+	{name: "990-hosts-rtt80", hostCount: 990, transferCount: 1000, intervalMS: 200, roundTripMS: 80},
+	{name: "990-hosts-large", hostCount: 990, transferCount: 50_000, intervalMS: 1000, bucketCount: 10},
+}
+
+var faultKinds = []struct {
+	name   string
+	inject func(*testCluster)
+}{
+	{"healthy", func(*testCluster) {}},
+	{"paused-hosts", func(c *testCluster) { c.markFaultyHosts(30); c.silenceFaultyPeers() }},
+	{"dropping-hosts", func(c *testCluster) { c.markFaultyHosts(30); c.dropFaultyShards() }},
+	{"silent-producers", func(c *testCluster) { c.isFaulty[2], c.isFaulty[3] = true, true; c.silenceFaultyPeers() }},
+	{"slow-hosts", func(c *testCluster) {
+		for _, host := range c.markFaultyHosts(10) {
+			c.machines[host].extraDelay = 300 * time.Millisecond
+		}
+	}},
+}
+
+// BenchmarkRegimes reports the simulated time from the seal until enough hosts have verified their buckets, and the
+// traffic. Producers never learn of a fault, so each block is like the one in which it begins. Run it with -benchtime=1x.
+func BenchmarkRegimes(b *testing.B) {
+	const warmUpCount, blockCount = 3, 6
+	for _, r := range regimes {
+		for _, fault := range faultKinds {
+			b.Run(r.name+"/"+fault.name, func(b *testing.B) {
+				c, transferCount := r.createCluster(b)
+				for range warmUpCount {
+					c.measureQuorumTime(transferCount)
 				}
-				producers, hosts := cluster.sumStatistics()
-				producerBytes := float64(producers.PushedBytes+producers.ServedBytes-producersBefore.PushedBytes-producersBefore.ServedBytes) / blockCount
-				hostBytes := float64(hosts.PushedBytes+hosts.ServedBytes-before.PushedBytes-before.ServedBytes) / blockCount
-				b.ReportMetric(float64(slices.Max(durations).Milliseconds()), "worst-ms")
-				b.ReportMetric(producerBytes/float64(cluster.payloadSize), "producer-ratio")
-				b.ReportMetric((producerBytes+hostBytes)*8/1e6/float64(cluster.hostCount), "Mbit/host")
-				b.ReportMetric(float64(cluster.messageCount)/blockCount/float64(cluster.hostCount), "messages/host")
-				b.ReportMetric(float64(hosts.ProducerPulls-before.ProducerPulls)/blockCount, "producer-pulls")
+				fault.inject(c)
+				pullCount := c.sumStatistics().ProducerPulls
+				c.resetTraffic()
+				var durations []float64
+				for range blockCount {
+					durations = append(durations, c.measureQuorumTime(transferCount).Seconds()*1000)
+				}
+				slices.Sort(durations)
+				hosts, divisor := c.machines[c.producerCount:], float64(blockCount*c.hostCount)
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(durations[blockCount/2], "median-ms")
+				b.ReportMetric(durations[blockCount-1], "worst-ms")
+				b.ReportMetric(c.getProducerRatio(), "producer-ratio")
+				b.ReportMetric(c.getHostRatio(), "host-ratio")
+				b.ReportMetric(sumMachines(hosts, func(m *machine) int { return m.receivedCount })/divisor, "messages/host")
+				b.ReportMetric(sumMachines(hosts, func(m *machine) int { return int(m.networkCPUTime) })/divisor/1e6, "cpu-ms/host")
+				b.ReportMetric(float64(c.sumStatistics().ProducerPulls-pullCount)/divisor, "pulls/host")
 			})
 		}
 	}
 }
 
-func createFullScaleCluster(b *testing.B, scenario string, settings Settings) *testCluster {
+// createCluster also returns the transfers in each bucket that is not empty.
+func (r regime) createCluster(t testing.TB) (c *testCluster, transferCount int) {
 	options := newClusterOptions()
-	options.hostCount, options.checkersPerHost, options.bucketCount = 990, 20, 100
-	options.settings, options.hasSlowStart = settings, true
+	options.hostCount, options.checkersPerHost, options.bucketCount, options.settings.UploadMbit = r.hostCount, 20, 100, *uploadMbitFlag
+	options.interval, options.roundTrip = time.Duration(r.intervalMS)*time.Millisecond, time.Duration(cmp.Or(r.roundTripMS, 3))*time.Millisecond
+	if r.homeMbit > 0 {
+		options.hostMbit, options.packetLossRate = r.homeMbit, 0.01
+	}
+	usedCount := cmp.Or(r.bucketCount, min((r.transferCount+*bucketTransfersFlag-1) / *bucketTransfersFlag, options.bucketCount))
+	transferCount = r.transferCount / usedCount
+	// With 3 million accounts, a key's proof has a sibling for each level below those that the block's senders, or the bucket's recipients, share.
+	transferSize := 175 + 32*math.Log2(3e6/float64(r.transferCount)*3e6/float64(transferCount))*0.9
 	options.getPayloadSize = func(bucket int) int {
-		if scenario == "large" && bucket%10 == 0 {
-			return 3_000_000
+		if bucket < options.bucketCount-usedCount {
+			return 0
 		}
-		return 60_000
+		return int(transferSize * float64(r.transferCount) / float64(usedCount))
 	}
-	if scenario == "80ms" || scenario == "silent30-80ms" {
-		options.roundTrip = 80 * time.Millisecond
+	return newCluster(t, options), transferCount
+}
+
+// measureQuorumTime runs one block, and at least one interval. It returns the time until hosts with a pool quorum, and
+// with a quorum or 90% of the working checkers of each committee, have verified all their buckets.
+func (c *testCluster) measureQuorumTime(transferCount int) time.Duration {
+	c.createBlock()
+	c.prepareBlock(c.distributors...)
+	const orderingTime = 20 * time.Millisecond
+	c.scheduler.RunFor(orderingTime)
+	draw, targets, missingCounts := c.committees.Draw(0), make([][]wire.Committee, c.hostCount), make([]int, c.bucketCount+1)
+	for _, target := range c.listDraw(0) {
+		for _, host := range c.listHosts(target) {
+			targets[host] = append(targets[host], target)
+		}
+		checkers := draw.Committee(target.Bucket)
+		working := slices.DeleteFunc(slices.Clone(checkers), func(checker uint32) bool { return c.isFaulty[c.producerCount+c.chain.FindHost(checker)] })
+		missingCounts[target.Bucket] = min(protocol.Quorum(len(checkers)), len(working)*9/10)
 	}
-	cluster := newCluster(b, options)
-	switch scenario {
-	case "silent30", "silent30-80ms":
-		cluster.markFaultyHosts(30)
-		cluster.silenceFaultyPeers()
-	case "slow10":
-		for _, host := range cluster.markFaultyHosts(10) {
-			cluster.extraDelay[host] = 300 * time.Millisecond
+	missingCounts[c.bucketCount] = c.chain.PoolQuorum()
+	start, isComplete := c.scheduler.Elapsed(), false
+	c.distributeBlock(c.distributors)
+	for host := range c.hostCount {
+		c.startHost(host, targets[host], transferCount, func() {
+			for checker, end := c.chain.CheckerRange(host); checker < end && !c.isFaulty[c.producerCount+host]; checker++ {
+				bucket, _ := draw.Locate(checker)
+				missingCounts[bucket]--
+				missingCounts[c.bucketCount]--
+			}
+			isComplete = slices.Max(missingCounts) <= 0
+		})
+	}
+	if !c.scheduler.RunUntil(time.Minute, func() bool { return isComplete }) {
+		c.t.Fatalf("height %d has no quorum after a minute", c.header.Height)
+	}
+	duration := c.scheduler.Elapsed() - start
+	c.scheduler.RunFor(max(0, c.interval-duration-orderingTime))
+	return duration
+}
+
+// startHost makes a host receive the header, verify the seal, the parent's certificate and its buckets, and call vote.
+func (c *testCluster) startHost(host int, targets []wire.Committee, transferCount int, vote func()) {
+	m, pendingCount := c.machines[c.producerCount+host], len(targets)+1
+	var queuedCosts []time.Duration
+	var finishJob func()
+	finishJob = func() {
+		if queuedCosts, pendingCount = queuedCosts[1:], pendingCount-1; len(queuedCosts) > 0 {
+			m.compute(queuedCosts[0], finishJob)
+		} else if pendingCount == 0 {
+			vote()
 		}
 	}
-	return cluster
+	addJob := func(cost time.Duration) {
+		if queuedCosts = append(queuedCosts, cost); len(queuedCosts) == 1 {
+			m.compute(cost, finishJob)
+		}
+	}
+	var fetches []func()
+	for _, target := range targets {
+		cost := time.Duration(min(c.getPayloadSize(int(target.Bucket)), 1)*transferCount) * transferCost
+		fetches = append(fetches, c.newFetch(host, target, func() { addJob(cost) }))
+	}
+	handleSeal := func() {
+		for _, start := range fetches {
+			start()
+		}
+		addJob(certificateCost)
+	}
+	c.scheduler.After(c.roundTrip/2, func() { m.enqueue(&m.downlink, 0, func() { m.compute(sealCost, handleSeal) }) })
 }
 
 type discardingNetwork struct{}
@@ -75,16 +183,25 @@ type discardingNetwork struct{}
 func (discardingNetwork) Send(message wire.Message, _ ...wire.Peer) { wire.Encode(message) }
 func (discardingNetwork) IsConnected(wire.Peer) bool                { return true }
 
-// BenchmarkDistribute measures the time on a producer's loop from the seal to the last encoded message, at full scale.
+// BenchmarkDistribute measures a producer's time from the seal to the last encoded message, and the part on its loop.
 func BenchmarkDistribute(b *testing.B) {
-	cluster := createFullScaleCluster(b, "healthy", NewDefaultSettings())
-	cluster.createBlock()
-	distributor := cluster.distributors[0]
-	distributor.Network = discardingNetwork{}
-	distributor.Prepare(&cluster.header, cluster.buckets)
-	cluster.scheduler.RunFor(time.Second)
-	for b.Loop() {
-		clear(distributor.blocks[0].requested)
-		distributor.Distribute(&cluster.header, cluster.committees, cluster.buckets)
+	for _, r := range []regime{regimes[7], regimes[8]} {
+		b.Run(r.name, func(b *testing.B) {
+			c, _ := r.createCluster(b)
+			c.createBlock()
+			distributor := c.distributors[0]
+			distributor.Network = discardingNetwork{}
+			c.prepareBlock(distributor)
+			c.scheduler.RunFor(time.Second)
+			var loopTime time.Duration
+			for b.Loop() {
+				distributor.blocks[0].isFirstDrawSent = false
+				start := time.Now()
+				distributor.Distribute(c.header.Hash(), c.committees)
+				loopTime += time.Since(start)
+				c.scheduler.RunFor(time.Second)
+			}
+			b.ReportMetric(float64(loopTime)/float64(b.N), "loop-ns/op")
+		})
 	}
 }

@@ -13,30 +13,30 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// clusterOptions describes a simulated network with a model of each node's uplink.
+// clusterOptions describes a simulated network.
 type clusterOptions struct {
 	seed                                                   uint64
 	producerCount, hostCount, checkersPerHost, bucketCount int
 	settings                                               Settings
-	roundTrip                                              time.Duration
-	getPayloadSize                                         func(bucket int) int
-	// hasSlowStart adds the round trips that a message needs from a congestion window of 14 KB.
-	hasSlowStart bool
+	roundTrip, interval                                    time.Duration
+	hostMbit                                               int
+	packetLossRate                                         float64
+	// isProcessorFree leaves only the network's delays.
+	isProcessorFree bool
+	// getPayloadSize returns 0 for an empty bucket.
+	getPayloadSize func(bucket int) int
 }
 
-// newClusterOptions returns a network whose committees have about 65 of 150 hosts.
+// newClusterOptions returns a network whose committees have about 65 of 150 hosts. Producers can afford one copy of a block.
 func newClusterOptions() clusterOptions {
 	return clusterOptions{
-		seed: 1, producerCount: 8, hostCount: 150, checkersPerHost: 8, bucketCount: 15, settings: NewDefaultSettings(),
-		roundTrip: 2 * time.Millisecond, getPayloadSize: func(int) int { return 20_000 },
+		seed: 1, producerCount: 8, hostCount: 150, checkersPerHost: 8, bucketCount: 15, settings: layoutSettings["shards"],
+		roundTrip: 2 * time.Millisecond, interval: time.Second, hostMbit: 1000, getPayloadSize: func(int) int { return 20_000 },
 	}
 }
 
-// Uplink rates in bytes per second.
-const (
-	hostUplinkRate     = 1e9 / 8
-	producerUplinkRate = 4e9 / 8
-)
+// layoutSettings gives each kind of layout with newClusterOptions.
+var layoutSettings = map[string]Settings{"shards": {UploadMbit: 1}, "relayed": {UploadMbit: 12}, "direct": {UploadMbit: 150}}
 
 type testCluster struct {
 	clusterOptions
@@ -44,45 +44,23 @@ type testCluster struct {
 	chain        *protocol.Chain
 	scheduler    *looptest.Scheduler
 	network      *wiretest.Network
+	machines     []*machine // By peer.
 	distributors []*Distributor
 	receivers    []*Receiver // By host.
 	// alter, if set, may replace a message that a node sends, or drop it by returning nil.
 	alter func(sender wire.Peer, message wire.Message) wire.Message
+	// editDescriptors, if set, may make a block invalid.
+	editDescriptors func(descriptors []protocol.Descriptor)
 	// isFaulty marks the peers whose fetches need not complete.
-	isFaulty   []bool
-	extraDelay []time.Duration // Added to what each peer sends.
-	uplinkEnds []time.Duration
+	isFaulty []bool
 
-	height       uint64
-	header       protocol.Header
-	committees   *protocol.Committees
-	buckets      []protocol.BucketData
-	payloadSize  int
-	pendingCount int
-	messageCount int // Sent to hosts.
+	header, parent protocol.Header
+	committees     *protocol.Committees
+	buckets        []protocol.BucketData
+	// payloadSize and neededSize, which counts a payload once for each fetch, cover all blocks.
+	payloadSize, neededSize int
+	pendingCount            int
 }
-
-type testEndpoint struct {
-	*wiretest.Endpoint
-	cluster *testCluster
-	self    wire.Peer
-	handle  func(wire.Peer, wire.Message) bool
-}
-
-func (e *testEndpoint) Send(message wire.Message, peers ...wire.Peer) {
-	if e.cluster.alter != nil {
-		message = e.cluster.alter(e.self, message)
-	}
-	if message != nil {
-		e.Endpoint.Send(message, peers...)
-	}
-}
-
-func (e *testEndpoint) HandleMessage(sender wire.Peer, message wire.Message) {
-	e.handle(sender, message)
-}
-func (e *testEndpoint) HandleConnect(wire.Peer)    {}
-func (e *testEndpoint) HandleDisconnect(wire.Peer) {}
 
 func newCluster(t testing.TB, options clusterOptions) *testCluster {
 	spec := protocol.Spec{Parameters: protocol.NewDefaultParameters()}
@@ -93,72 +71,56 @@ func newCluster(t testing.TB, options clusterOptions) *testCluster {
 	c := &testCluster{
 		clusterOptions: options, t: t, chain: protocol.NewChain(spec, hosts, nil), scheduler: scheduler,
 		network: wiretest.NewNetwork(scheduler, peerCount), isFaulty: make([]bool, peerCount),
-		extraDelay: make([]time.Duration, peerCount), uplinkEnds: make([]time.Duration, peerCount),
 	}
-	c.network.MinDelay, c.network.MaxDelay = options.roundTrip/2, options.roundTrip/2+time.Millisecond
-	c.network.ExtraDelay = c.computeExtraDelay
+	c.network.MinDelay, c.network.MaxDelay = 0, 0
 	for peer := range wire.Peer(peerCount) {
-		endpoint, loop := &testEndpoint{Endpoint: c.network.NewEndpoint(peer), cluster: c, self: peer}, scheduler.NewLoop()
-		nodeOptions := Options{Chain: c.chain, Self: peer, Loop: loop, Network: endpoint, Random: scheduler.Random(), Settings: options.settings}
+		m, loop := &machine{Endpoint: c.network.NewEndpoint(peer), cluster: c, self: peer, coreCount: 1, mbit: options.hostMbit}, scheduler.NewLoop()
+		nodeOptions := Options{Chain: c.chain, Self: peer, Loop: loop, Network: m, Random: scheduler.Random()}
 		if peer.IsProducer(c.chain) {
-			distributor := NewDistributor(nodeOptions, nil)
-			c.distributors, endpoint.handle = append(c.distributors, distributor), distributor.HandleMessage
+			distributor := NewDistributor(nodeOptions, options.settings, nil)
+			c.distributors, m.handle, m.coreCount, m.mbit = append(c.distributors, distributor), distributor.HandleMessage, producerCoreCount, producerMbit
 		} else {
 			receiver := NewReceiver(nodeOptions)
-			c.receivers, endpoint.handle = append(c.receivers, receiver), receiver.HandleMessage
+			c.receivers, m.handle = append(c.receivers, receiver), receiver.HandleMessage
 		}
-		endpoint.Attach(loop, endpoint)
+		c.machines = append(c.machines, m)
+		m.Attach(loop, m)
 	}
 	scheduler.RunFor(time.Second)
 	return c
 }
 
-func (c *testCluster) computeExtraDelay(sender, receiver wire.Peer, message wire.Message) time.Duration {
-	if !receiver.IsProducer(c.chain) {
-		c.messageCount++
-	}
-	shards, isBulk := message.(*wire.Shards)
-	if !isBulk {
-		return c.extraDelay[sender]
-	}
-	size, rate, now := 0, hostUplinkRate, c.scheduler.Elapsed()
-	for index := range shards.Shards {
-		size += getShardSize(&shards.Shards[index])
-	}
-	if sender.IsProducer(c.chain) {
-		rate = producerUplinkRate
-	}
-	c.uplinkEnds[sender] = max(c.uplinkEnds[sender], now) + time.Duration(float64(size)/rate*float64(time.Second))
-	delay := c.uplinkEnds[sender] - now + c.extraDelay[sender]
-	for window := initialWindowSize; c.hasSlowStart && size > window; size, window = size-window, 2*window {
-		delay += c.roundTrip
-	}
-	return delay
-}
-
-// createBlock releases the previous block and makes a new one with random payloads.
+// createBlock makes the next block, with random payloads. Nodes keep its parent, as they do in the product.
 func (c *testCluster) createBlock() {
-	c.height++
-	for _, distributor := range c.distributors {
-		distributor.Release(c.height)
-	}
-	for _, receiver := range c.receivers {
-		receiver.Release(c.height)
-	}
+	c.parent = c.header
+	c.releaseBlocks(c.parent.Height)
 	descriptors, payloads := make([]protocol.Descriptor, c.bucketCount), make([][]byte, c.bucketCount)
-	random := rand.NewChaCha8([32]byte{byte(c.height), byte(c.seed)})
-	c.payloadSize, c.pendingCount = 0, 0
+	random, blockSize := rand.NewChaCha8([32]byte{byte(c.parent.Height), byte(c.seed)}), 0
 	for bucket := range payloads {
-		payloads[bucket] = make([]byte, c.getPayloadSize(bucket))
-		_, _ = random.Read(payloads[bucket])
+		payloads[bucket] = new(protocol.Payload).Encode()
+		if size := c.getPayloadSize(bucket); size > 0 {
+			payloads[bucket], blockSize = make([]byte, size), blockSize+size
+			_, _ = random.Read(payloads[bucket])
+		}
 		descriptors[bucket] = protocol.Descriptor{PayloadSize: uint32(len(payloads[bucket])), PayloadHash: protocol.HashPayload(payloads[bucket])}
-		c.payloadSize += len(payloads[bucket])
+	}
+	if c.editDescriptors != nil {
+		c.editDescriptors(descriptors)
 	}
 	c.header = protocol.Header{
-		Height: c.height, TransactionCount: uint32(c.payloadSize / assumedTransactionSize),
-		DescriptorRoot: protocol.NewDescriptorTree(descriptors).Root(),
+		Height: c.parent.Height + 1, TimestampMS: c.parent.TimestampMS + uint64(c.interval.Milliseconds()),
+		TransactionCount: uint32(blockSize / assumedTransactionSize), DescriptorRoot: protocol.NewDescriptorTree(descriptors).Root(),
 	}
-	c.buckets, c.committees = protocol.NewBucketData(descriptors, payloads), c.chain.NewCommittees(c.header.Hash())
+	c.buckets, c.committees, c.payloadSize = protocol.NewBucketData(descriptors, payloads), c.chain.NewCommittees(c.header.Hash()), c.payloadSize+blockSize
+}
+
+func (c *testCluster) releaseBlocks(height uint64) {
+	for _, distributor := range c.distributors {
+		distributor.Release(height)
+	}
+	for _, receiver := range c.receivers {
+		receiver.Release(height)
+	}
 }
 
 func (c *testCluster) listDraw(draw uint32) (targets []wire.Committee) {
@@ -168,32 +130,63 @@ func (c *testCluster) listDraw(draw uint32) (targets []wire.Committee) {
 	return targets
 }
 
-func (c *testCluster) distribute(distributors []*Distributor, targets ...wire.Committee) {
+// listHosts returns the indexes of a committee's distinct hosts.
+func (c *testCluster) listHosts(committee wire.Committee) (hosts []int) {
+	for _, checker := range c.committees.Draw(committee.Draw).Committee(committee.Bucket) {
+		hosts = append(hosts, c.chain.FindHost(checker))
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+func (c *testCluster) prepareBlock(distributors ...*Distributor) {
 	for _, distributor := range distributors {
-		distributor.Distribute(&c.header, c.committees, c.buckets, targets...)
+		distributor.Prepare(&c.header, &c.parent, c.buckets)
 	}
 }
 
-// fetch makes every host of the target committees call Fetch after delay.
-func (c *testCluster) fetch(delay time.Duration, targets []wire.Committee) {
-	for _, target := range targets {
-		for _, host := range c.receivers[0].listCommitteeHosts(c.committees, target) {
-			isCounted, expected := !c.isFaulty[host], c.buckets[target.Bucket].Payload
-			if isCounted {
-				c.pendingCount++
+func (c *testCluster) distributeBlock(distributors []*Distributor, backups ...wire.Committee) {
+	c.prepareBlock(distributors...)
+	for _, distributor := range distributors {
+		distributor.Distribute(c.header.Hash(), c.committees, backups...)
+	}
+}
+
+// newFetch returns a function that makes host fetch the current block's bucket, check it and call done.
+func (c *testCluster) newFetch(host int, target wire.Committee, done func()) func() {
+	header, expected := c.header, &c.buckets[target.Bucket]
+	// Only producer 0 is known to have requested a backup.
+	isSource := func(producer wire.Peer) bool { return target.Draw == 0 || producer == 0 }
+	c.neededSize += len(expected.Payload)
+	return func() {
+		c.receivers[host].Fetch(&header, target.Bucket, isSource, func(data *protocol.BucketData) {
+			actualProofs, expectedProofs := *data, *expected
+			actualProofs.Payload, expectedProofs.Payload = nil, nil
+			if !bytes.Equal(data.Payload, expected.Payload) || !bytes.Equal(protocol.Encode(&actualProofs), protocol.Encode(&expectedProofs)) {
+				c.t.Errorf("host %d received wrong data for %+v", host, target)
 			}
-			c.scheduler.After(delay, func() {
-				c.receivers[host.HostIndex(c.chain)].Fetch(&c.header, c.committees, target, func(data *protocol.BucketData) {
-					if data.Bucket != target.Bucket || !bytes.Equal(data.Payload, expected) {
-						c.t.Errorf("host %d received wrong data for %+v", host, target)
-					}
-					if isCounted {
-						c.pendingCount--
-					}
-				})
-			})
+			done()
+		})
+	}
+}
+
+// startFetches makes every host of the target committees call Fetch after delay.
+func (c *testCluster) startFetches(delay time.Duration, targets []wire.Committee) {
+	var fetches []func()
+	for _, target := range targets {
+		for _, host := range c.listHosts(target) {
+			done := func() {}
+			if !c.isFaulty[c.producerCount+host] {
+				c.pendingCount, done = c.pendingCount+1, func() { c.pendingCount-- }
+			}
+			fetches = append(fetches, c.newFetch(host, target, done))
 		}
 	}
+	c.scheduler.After(delay, func() {
+		for _, start := range fetches {
+			start()
+		}
+	})
 }
 
 // waitForFetches returns the simulated time that the pending fetches took.
@@ -201,10 +194,10 @@ func (c *testCluster) waitForFetches() time.Duration {
 	c.t.Helper()
 	start := c.scheduler.Elapsed()
 	if !c.scheduler.RunUntil(time.Minute, func() bool { return c.pendingCount == 0 }) {
-		c.t.Fatalf("%d fetches are pending at height %d", c.pendingCount, c.height)
+		c.t.Fatalf("%d fetches are pending at height %d", c.pendingCount, c.header.Height)
 	}
 	duration := c.scheduler.Elapsed() - start
-	c.scheduler.RunFor(max(100*time.Millisecond, time.Second-duration))
+	c.scheduler.RunFor(max(100*time.Millisecond, c.interval-duration))
 	return duration
 }
 
@@ -212,9 +205,18 @@ func (c *testCluster) waitForFetches() time.Duration {
 func (c *testCluster) runBlock() time.Duration {
 	c.t.Helper()
 	c.createBlock()
-	c.distribute(c.distributors)
-	c.fetch(c.roundTrip/2, c.listDraw(0))
+	c.distributeBlock(c.distributors)
+	c.startFetches(c.roundTrip/2, c.listDraw(0))
 	return c.waitForFetches()
+}
+
+// runBlocks returns the mean duration of count blocks.
+func (c *testCluster) runBlocks(count int) (mean time.Duration) {
+	c.t.Helper()
+	for range count {
+		mean += c.runBlock() / time.Duration(count)
+	}
+	return mean
 }
 
 // markFaultyHosts marks the given percentage of the hosts and returns them.
@@ -235,10 +237,10 @@ func (c *testCluster) silenceFaultyPeers() {
 	}
 }
 
-// dropFaultyShards silences the faulty peers, except for their acknowledgements.
+// dropFaultyShards lets the faulty hosts pull, so that they also become relays of repairs.
 func (c *testCluster) dropFaultyShards() {
 	c.alter = func(sender wire.Peer, message wire.Message) wire.Message {
-		if shards, isShards := message.(*wire.Shards); c.isFaulty[sender] && (!isShards || len(shards.Shards) > 0) {
+		if _, isShards := message.(*wire.Shards); isShards && c.isFaulty[sender] {
 			return nil
 		}
 		return message
@@ -252,35 +254,45 @@ func (c *testCluster) alterFaultyShards(edit func(shard *wire.Shard)) {
 		if !isShards || !c.isFaulty[sender] {
 			return message
 		}
-		altered := &wire.Shards{HeaderHash: original.HeaderHash, Shards: slices.Clone(original.Shards)}
+		altered := *original
+		altered.Shards = slices.Clone(original.Shards)
 		for index := range altered.Shards {
 			altered.Shards[index].Data = bytes.Clone(altered.Shards[index].Data)
 			edit(&altered.Shards[index])
 		}
-		return altered
+		return &altered
 	}
 }
 
-func (c *testCluster) sumStatistics() (producers, hosts Statistics) {
-	add := func(sum *Statistics, term Statistics) {
-		sum.PushedBytes += term.PushedBytes
-		sum.ServedBytes += term.ServedBytes
-		sum.PeerPulls += term.PeerPulls
-		sum.ProducerPulls += term.ProducerPulls
-		sum.ResentShards += term.ResentShards
-		sum.RejectedShards += term.RejectedShards
-	}
-	for _, distributor := range c.distributors {
-		add(&producers, distributor.GetStatistics())
-	}
+func (c *testCluster) sumStatistics() (sum Statistics) {
 	for _, receiver := range c.receivers {
-		add(&hosts, receiver.GetStatistics())
+		sum.PeerPulls += receiver.GetStatistics().PeerPulls
+		sum.ProducerPulls += receiver.GetStatistics().ProducerPulls
+		sum.RejectedShards += receiver.GetStatistics().RejectedShards
 	}
-	return producers, hosts
+	return sum
 }
 
-// getProducerRatio returns the bytes that the producers sent per payload byte, if all blocks had the same size.
+func (c *testCluster) resetTraffic() {
+	c.payloadSize, c.neededSize = 0, 0
+	for _, m := range c.machines {
+		m.sentShardSize, m.sentSize, m.receivedSize, m.receivedCount, m.networkCPUTime = 0, 0, 0, 0, 0
+	}
+}
+
+func sumMachines(machines []*machine, getValue func(*machine) int) (sum float64) {
+	for _, m := range machines {
+		sum += float64(getValue(m))
+	}
+	return sum
+}
+
+// getProducerRatio returns the bytes of shards that the producers sent per payload byte.
 func (c *testCluster) getProducerRatio() float64 {
-	producers, _ := c.sumStatistics()
-	return float64(producers.PushedBytes+producers.ServedBytes) / float64(c.payloadSize) / float64(c.height)
+	return sumMachines(c.machines[:c.producerCount], func(m *machine) int { return m.sentShardSize }) / float64(c.payloadSize)
+}
+
+// getHostRatio returns the bytes that the hosts received per byte that they needed.
+func (c *testCluster) getHostRatio() float64 {
+	return sumMachines(c.machines[c.producerCount:], func(m *machine) int { return m.receivedSize }) / float64(c.neededSize)
 }

@@ -8,72 +8,67 @@ import (
 )
 
 const (
-	// earlyLifetime is how long shards wait for the Fetch call of their bucket.
+	// earlyLifetime is how long shards wait for their block's next Fetch call or its manifest.
 	earlyLifetime = 3 * time.Second
-	// Producers share maxHeldSize bytes of early and undecoded shards equally. So do hosts, but each gets at least
+	// Producers share maxHeldSize bytes of early messages equally. So do hosts, but each gets at least
 	// minHeldSize.
 	maxHeldSize = 256 << 20
 	minHeldSize = 1 << 20
-	// shardOverhead is the memory charged for each shard in addition to its bytes.
+	// shardOverhead is the size charged for each shard, and each early message, in addition to its bytes.
 	shardOverhead = 1 << 10
 )
 
-// heldShard is a shard whose memory is charged to its sender.
-type heldShard struct {
-	sender wire.Peer
-	shard  wire.Shard
-}
-
-// holdShard charges shard to sender, unless that exceeds the sender's share.
-func (r *Receiver) holdShard(sender wire.Peer, shard *wire.Shard) (held heldShard, isHeld bool) {
+// chargeMemory charges size to sender, and reports whether that is within the sender's share.
+func (r *Receiver) chargeMemory(sender wire.Peer, size int) bool {
 	limit := max(minHeldSize, maxHeldSize/len(r.Chain.Hosts))
 	if sender.IsProducer(r.Chain) {
 		limit = maxHeldSize / len(r.Chain.Producers)
 	}
-	size := getShardSize(shard) + shardOverhead
 	if r.heldSizes[sender]+size > limit {
 		r.statistics.RejectedShards++
-		return held, false
+		return false
 	}
 	r.heldSizes[sender] += size
-	return heldShard{sender: sender, shard: *shard}, true
+	return true
 }
 
-func (r *Receiver) releaseShards(shards []heldShard) {
-	for index := range shards {
-		r.heldSizes[shards[index].sender] -= getShardSize(&shards[index].shard) + shardOverhead
-	}
-}
-
-type earlyKey struct {
-	headerHash protocol.Hash
-	bucket     uint32
-}
-
-// earlyShards arrived before the Fetch call of their bucket.
-type earlyShards struct {
-	shards      []heldShard
+// earlyMessages holds what arrived of one block before its manifest, or before the Fetch call of the bucket.
+type earlyMessages struct {
+	messages    []earlyMessage
 	cancelTimer func()
 }
 
-func (r *Receiver) addEarly(key earlyKey, sender wire.Peer, shard *wire.Shard) {
-	held, isHeld := r.holdShard(sender, shard)
-	if !isHeld {
-		return
-	}
-	if r.early[key] == nil {
-		r.early[key] = &earlyShards{cancelTimer: r.Loop.After(earlyLifetime, func() { r.takeEarly(key) })}
-	}
-	r.early[key].shards = append(r.early[key].shards, held)
+type earlyMessage struct {
+	arrival
+	size int
 }
 
-func (r *Receiver) takeEarly(key earlyKey) []heldShard {
-	early := r.early[key]
+func (r *Receiver) addEarly(message arrival) {
+	hash, size := message.HeaderHash, shardOverhead
+	if manifest := message.Manifest; manifest != nil {
+		size += len(manifest.Listed) + descriptorCost*len(manifest.Descriptors)
+	}
+	for _, shard := range message.Shards.Shards {
+		size += shardOverhead + len(shard.Data) + len(shard.Recipients) + len(shard.Path)*len(hash)
+	}
+	if !r.chargeMemory(message.sender, size) {
+		return
+	}
+	if r.early[hash] == nil {
+		r.early[hash] = &earlyMessages{cancelTimer: r.Loop.After(earlyLifetime, func() { r.takeEarly(hash) })}
+	}
+	r.early[hash].messages = append(r.early[hash].messages, earlyMessage{message, size})
+}
+
+func (r *Receiver) takeEarly(hash protocol.Hash) []earlyMessage {
+	early := r.early[hash]
 	if early == nil {
 		return nil
 	}
-	delete(r.early, key)
+	delete(r.early, hash)
 	early.cancelTimer()
-	r.releaseShards(early.shards)
-	return early.shards
+	for _, held := range early.messages {
+		r.heldSizes[held.sender] -= held.size
+	}
+	return early.messages
 }

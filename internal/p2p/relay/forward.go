@@ -2,55 +2,63 @@ package relay
 
 import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// forwardKey separates the forwarding quotas between a producer and a relay, so that one producer cannot use up
-// another's, and the many shards of large buckets cannot use up that of small ones.
-type forwardKey struct {
-	peer       wire.Peer
-	isBackup   bool
-	totalCount int
+// maxServedCount is the count of a bucket's other shards that a relay sends to each of its recipients on request.
+const maxServedCount = 4
+
+// forwardShard sends shard to its recipients, and removes them from it. It reports whether sender may ask for that.
+func (r *Receiver) forwardShard(block *incomingBlock, current *fetch, sender wire.Peer, shard *wire.Shard) bool {
+	if !sender.IsProducer(r.Chain) {
+		return false
+	}
+	var recipients []wire.Peer
+	for host := range r.hostCount {
+		if shard.Recipients.Has(uint32(host)) {
+			recipients = append(recipients, wire.GetHostPeer(r.Chain, host))
+		}
+	}
+	size := (len(shard.Data) + shardOverhead) * max(len(recipients), 1)
+	if size > block.forwardQuotas[sender] {
+		return false
+	}
+	block.forwardQuotas[sender], shard.Recipients = block.forwardQuotas[sender]-size, nil
+	sendShards(r.Network, wire.Shards{HeaderHash: block.hash}, []wire.Shard{*shard}, recipients...)
+	if shard.Count > 1 {
+		if current.allowances == nil {
+			current.allowances = make(map[wire.Peer]int, len(recipients))
+		}
+		for _, recipient := range recipients {
+			current.allowances[recipient] = maxServedCount
+		}
+	}
+	return true
 }
 
-// getForwardQuota returns the key and the limit of the shards like shard that pass between peer and this node.
-// The limit is twice a host's share of all producers' shards, if every bucket had this code.
-func (o *Options) getForwardQuota(peer wire.Peer, shard *wire.Shard) (key forwardKey, limit int) {
-	key = forwardKey{peer: peer, isBackup: shard.Route.Draw > 0, totalCount: o.Settings.getCode(int(shard.Size)).TotalCount}
-	return key, 2*int(o.Chain.BucketCount)*key.totalCount/len(o.Chain.Hosts) + 3
-}
-
-// forwardShard queues a producer's shard for its route. Shards queued during one loop event are sent together,
-// and the first draw 0 shard of each producer and code is then acknowledged.
-func (r *Receiver) forwardShard(block *incomingBlock, producer wire.Peer, shard wire.Shard) {
-	route := shard.Route
-	key, limit := r.getForwardQuota(producer, &shard)
-	if block.forwardCounts[key] >= limit || !r.isRouteValid(block, &shard) {
-		r.statistics.RejectedShards++
+// handlePull serves a recipient of this host's shard. That shard has shown the whole group that this host works, so
+// all of them ask it for the preceding shards if those fail. It pulls each from a producer only once.
+func (r *Receiver) handlePull(block *incomingBlock, requester wire.Peer, request *wire.BucketPull) {
+	current := block.findFetch(request.Bucket)
+	if current == nil || current.root != request.Root || current.allowances[requester] == 0 {
 		return
 	}
-	block.forwardCounts[key]++
-	hosts := r.listCommitteeHosts(block.committees, wire.Committee{Draw: route.Draw, Bucket: shard.Bucket})
-	recipients := r.listConnected(selectGroup(hosts, route))
-	if len(block.outbox.shards) == 0 {
-		r.Loop.Post(func() { r.statistics.PushedBytes += block.outbox.flush(r.Network, block.hash) })
+	pulls := pullList{}
+	for index := range current.slots {
+		if !request.Indexes.Has(uint32(index)) || current.allowances[requester] == 0 {
+			continue
+		}
+		slot := &current.slots[index]
+		if current.allowances[requester]--; slot.shard != nil {
+			r.sendRepair(block, slot.shard, requester)
+		} else if slot.waiters = append(slot.waiters, requester); !slot.isPulled {
+			pulls.addShard(r.selectProducer(block, current, 0), current, index)
+		}
 	}
-	if block.forwardCounts[key] == 1 && !key.isBackup {
-		r.Loop.Post(func() { r.Network.Send(&wire.Shards{HeaderHash: block.hash}, producer) })
-	}
-	shard.Route = nil
-	block.outbox.add(shard, recipients...)
+	r.sendPulls(block, pulls)
 }
 
-// isRouteValid reports whether forwarding shard costs at most about twice as much as an honest shard of its bucket.
-func (r *Receiver) isRouteValid(block *incomingBlock, shard *wire.Shard) bool {
-	route, proof := shard.Route, &shard.Route.Descriptor
-	honestDataCount := r.Settings.DataShards
-	if r.Settings.isCoded() {
-		honestDataCount = r.Settings.getCode(int(shard.Size)).DataCount
+func (r *Receiver) sendRepair(block *incomingBlock, shard *wire.Shard, peers ...wire.Peer) {
+	if len(peers) > 0 {
+		sendShards(r.Network, wire.Shards{HeaderHash: block.hash, IsRepair: true}, []wire.Shard{*shard}, peers...)
 	}
-	return route.Draw < r.Chain.MaxDraws && route.GroupIndex < route.GroupCount &&
-		2*int(shard.DataCount)*int(route.GroupCount) >= honestDataCount &&
-		uint64(shard.Size) <= uint64(proof.Descriptor.PayloadSize)+maxProofSize &&
-		protocol.VerifyMerklePath(block.header.DescriptorRoot, proof.Descriptor.Hash(), shard.Bucket, r.Chain.BucketCount, proof.Path)
 }

@@ -2,105 +2,145 @@ package relay
 
 import (
 	"slices"
-	"time"
 
-	"github.com/sitarapay/bucketchain/internal/p2p/relay/erasure"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// Receiver is a host's side of the relay.
+// Receiver is a host's side of the relay. Its times are values of Loop.Elapsed.
 type Receiver struct {
-	server
+	Options
+	topology
 	statistics Statistics
 	blocks     []*incomingBlock // In the order of their addition.
-	early      map[earlyKey]*earlyShards
-	// heldSizes holds the memory that each sender's early and undecoded shards occupy.
+	early      map[protocol.Hash]*earlyMessages
+	// heldSizes holds the memory that each sender's early messages occupy.
 	heldSizes []int
-	// heardTimes holds the time of each peer's last shard, unless that was an invalid whole bucket.
-	heardTimes []time.Time
-	// latency is the smoothed time from Fetch to the arrival of half of the shards needed.
-	latency time.Duration
+	history   latencyHistory
 }
 
 type incomingBlock struct {
-	hash       protocol.Hash
-	header     protocol.Header
-	committees *protocol.Committees
-	openTime   time.Time
-	// fetches is nil once the block is released. The block stays listed so that its late shards are dropped.
-	fetches      map[uint32]*fetch
-	progressTime time.Time // When the last shard arrived for an incomplete draw 0 fetch in its first round.
-
-	outbox        outbox
-	forwardCounts map[forwardKey]int
+	hash   protocol.Hash
+	header protocol.Header
+	// fetches is in the order of the Fetch calls. A released block stays listed so that its late shards are dropped.
+	fetches    []*fetch
+	isReleased bool
+	// descriptorList is nil until the manifest has arrived.
+	*descriptorList
+	manifestPulls  pullState
+	manifestSender wire.Peer
+	// isUpdatePosted is set while new fetches wait for updateBlock.
+	isUpdatePosted bool
+	progress       progress
+	cancelTimer    func()
+	// forwardQuotas holds the bytes that each producer may still have forwarded.
+	forwardQuotas []int
 }
 
 // fetch is the state of one bucket.
 type fetch struct {
-	block     *incomingBlock
-	committee wire.Committee // Of the latest Fetch call.
-	startTime time.Time
+	bucket    uint32
+	isSource  func(producer wire.Peer) bool
 	callbacks []func(*protocol.BucketData)
-	groups    map[groupKey]*shardGroup // Nil once the fetch has ended.
-	result    *source
-
-	repair
+	// isSized is set once the manifest has been applied. missingSize is then the bytes that progress still expects.
+	isSized     bool
+	missingSize int
+	result      *protocol.BucketData
+	// allowances holds the count of shards that each host to which this one forwarded a shard may still pull.
+	allowances map[wire.Peer]int
+	assembly
+	pullState
 }
 
 // NewReceiver returns a host's side of the relay.
 func NewReceiver(options Options) *Receiver {
-	peerCount := len(options.Chain.Producers) + len(options.Chain.Hosts)
-	receiver := &Receiver{
-		early: map[earlyKey]*earlyShards{}, heldSizes: make([]int, peerCount), heardTimes: make([]time.Time, peerCount),
-		latency: initialLatency,
+	return &Receiver{
+		Options: options, topology: newTopology(options.Chain), early: map[protocol.Hash]*earlyMessages{},
+		heldSizes: make([]int, len(options.Chain.Producers)+len(options.Chain.Hosts)),
 	}
-	receiver.server = newServer(&options, &receiver.statistics)
-	return receiver
 }
 
-// Fetch obtains the bucket of a committee, forwards the shards that producers route through this host, and serves
-// pulls. The caller must have verified the header's seal, and should call Fetch for each of the host's committees
-// at once, even if it will not vote. committee must be within the chain's limits, and need not include this host.
+// Fetch obtains a bucket below the chain's bucket count, and forwards the shards that producers route through this host.
+// The caller must have verified the header's seal, and should call Fetch for each of the host's committees at once,
+// even if it will not vote. The isSource of a bucket's first call selects the producers from which it may be pulled.
 //
-// Unless the block is released first, callback runs once, in a later loop event, with data that passed
+// Unless the block is released first, callback runs once, in a later loop event, with data that passes
 // Chain.CheckBucketCommitment and must not be modified. Fetch retries without a time limit.
-func (r *Receiver) Fetch(header *protocol.Header, committees *protocol.Committees, committee wire.Committee, callback func(*protocol.BucketData)) {
-	block := r.openBlock(header, committees)
-	current := block.fetches[committee.Bucket]
+func (r *Receiver) Fetch(header *protocol.Header, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData)) {
+	block := r.openBlock(header)
+	current := block.findFetch(bucket)
 	if current == nil {
-		current = &fetch{block: block, committee: committee, startTime: r.Loop.Now(), groups: map[groupKey]*shardGroup{}}
-		block.fetches[committee.Bucket] = current
-		r.startRepair(current)
+		current = &fetch{bucket: bucket, pullState: pullState{startTime: r.Loop.Elapsed()}, isSource: isSource}
+		block.fetches = append(block.fetches, current)
 	}
-	current.committee, current.callbacks = committee, append(current.callbacks, callback)
-	if current.result != nil {
-		r.postCallbacks(current)
-	}
-	for _, early := range r.takeEarly(earlyKey{block.hash, committee.Bucket}) {
-		r.processShard(current, early.sender, &early.shard)
+	current.callbacks = append(current.callbacks, callback)
+	if !block.isUpdatePosted {
+		block.isUpdatePosted = true
+		r.Loop.Post(func() {
+			block.isUpdatePosted = false
+			r.updateBlock(block)
+			block.runCallbacks()
+		})
 	}
 }
 
-func (r *Receiver) openBlock(header *protocol.Header, committees *protocol.Committees) *incomingBlock {
-	hash := header.Hash()
-	block := r.findBlock(hash)
-	if block == nil {
-		if len(r.blocks) == maxBlockCount {
-			index := max(0, slices.IndexFunc(r.blocks, func(block *incomingBlock) bool { return block.fetches == nil }))
-			r.releaseBlock(r.blocks[index])
-			r.blocks = slices.Delete(r.blocks, index, index+1)
-		}
-		block = &incomingBlock{hash: hash, header: *header, openTime: r.Loop.Now(), forwardCounts: map[forwardKey]int{}}
-		r.blocks = append(r.blocks, block)
+func (r *Receiver) openBlock(header *protocol.Header) *incomingBlock {
+	if index := slices.IndexFunc(r.blocks, func(block *incomingBlock) bool { return !block.isReleased && block.header == *header }); index >= 0 {
+		return r.blocks[index]
 	}
-	if block.fetches == nil {
-		block.fetches, block.committees = map[uint32]*fetch{}, committees
+	if len(r.blocks) == maxBlockCount {
+		index := max(0, slices.IndexFunc(r.blocks, func(block *incomingBlock) bool { return block.isReleased }))
+		r.releaseBlock(r.blocks[index])
+		r.blocks = slices.Delete(r.blocks, index, index+1)
 	}
+	block := &incomingBlock{hash: header.Hash(), header: *header, cancelTimer: func() {}}
+	block.manifestPulls.startTime, block.progress.size = r.Loop.Elapsed(), r.getMeanSize(int(header.TransactionCount)*assumedTransactionSize)
+	r.blocks = append(r.blocks, block)
 	return block
 }
 
-// Release ends the fetches of the blocks below height, and stops forwarding and serving them.
+// updateBlock runs after new fetches, and after the manifest's arrival.
+func (r *Receiver) updateBlock(block *incomingBlock) {
+	if block.isReleased {
+		return
+	}
+	if block.descriptorList != nil {
+		r.sizeFetches(block)
+	}
+	for _, early := range r.takeEarly(block.hash) {
+		r.handleShards(&early.arrival)
+	}
+	r.checkTimeouts(block)
+}
+
+// sizeFetches completes the new fetches that need no shard, and adds the others to the block's progress.
+func (r *Receiver) sizeFetches(block *incomingBlock) {
+	for _, current := range block.fetches {
+		if current.isSized {
+			continue
+		}
+		descriptor := &block.descriptors[current.bucket]
+		current.isSized, current.missingSize = true, getRelayedSize(r.Chain, descriptor)
+		current.root = block.roots[current.bucket]
+		block.progress.addExpected(current.missingSize)
+		if payload, isImplied := findImpliedPayload(r.Chain, descriptor); isImplied {
+			current.result = block.newBucketData(current.bucket, payload)
+		}
+	}
+}
+
+// runCallbacks delivers the completed buckets. A callback may call any method of the Receiver.
+func (b *incomingBlock) runCallbacks() {
+	for _, current := range b.fetches {
+		for current.result != nil && len(current.callbacks) > 0 && !b.isReleased {
+			callback := current.callbacks[0]
+			current.callbacks = current.callbacks[1:]
+			callback(current.result)
+		}
+	}
+}
+
+// Release ends the fetches of the blocks below height, and stops forwarding them.
 func (r *Receiver) Release(height uint64) {
 	for _, block := range r.blocks {
 		if block.header.Height < height {
@@ -110,92 +150,13 @@ func (r *Receiver) Release(height uint64) {
 }
 
 func (r *Receiver) releaseBlock(block *incomingBlock) {
-	for _, current := range block.fetches {
-		current.callbacks = nil
-		r.endFetch(current)
+	block.cancelTimer()
+	// A host that is too slow to finish its blocks must learn that, or its pulls would slow it further.
+	if p := &block.progress; !p.isMeasured && p.missingSize > 0 {
+		p.latency = r.Loop.Elapsed() - block.manifestPulls.startTime
+		r.history.addSample(p)
 	}
-	block.fetches, block.committees = nil, nil
-}
-
-// endFetch frees everything but the result. Its effect does not depend on the order of the calls.
-func (r *Receiver) endFetch(current *fetch) {
-	current.cancelTimer()
-	for _, group := range current.groups {
-		r.releaseShards(group.shards)
-	}
-	current.groups, current.largestGroup = nil, nil
-}
-
-func (r *Receiver) completeFetch(current *fetch, data *protocol.BucketData) {
-	current.result = &source{data: data}
-	r.endFetch(current)
-	r.postCallbacks(current)
-}
-
-func (r *Receiver) postCallbacks(current *fetch) {
-	r.Loop.Post(func() {
-		for len(current.callbacks) > 0 {
-			callback := current.callbacks[0]
-			current.callbacks = current.callbacks[1:]
-			callback(current.result.data)
-		}
-	})
-}
-
-// HandleMessage reports whether message is a relay message, and handles it if so.
-func (r *Receiver) HandleMessage(sender wire.Peer, message wire.Message) bool {
-	switch message := message.(type) {
-	case *wire.Shards:
-		r.handleShards(sender, message)
-	case *wire.ShardPull:
-		if block := r.findBlock(message.HeaderHash); block != nil {
-			if current := block.fetches[message.Committee.Bucket]; current != nil && current.result != nil {
-				r.servePull(sender, message, current.result)
-			}
-		}
-	default:
-		return false
-	}
-	return true
-}
-
-func (r *Receiver) handleShards(sender wire.Peer, message *wire.Shards) {
-	r.heardTimes[sender] = r.Loop.Now()
-	block := r.findBlock(message.HeaderHash)
-	if block != nil && block.fetches == nil {
-		return
-	}
-	for index := range message.Shards {
-		shard := &message.Shards[index]
-		switch {
-		case !r.isWellFormed(shard):
-			r.statistics.RejectedShards++
-		case block != nil && block.fetches[shard.Bucket] != nil:
-			r.processShard(block.fetches[shard.Bucket], sender, shard)
-		default:
-			r.addEarly(earlyKey{message.HeaderHash, shard.Bucket}, sender, shard)
-		}
-	}
-}
-
-func getCode(shard *wire.Shard) erasure.Code {
-	return erasure.Code{DataCount: int(shard.DataCount), TotalCount: int(shard.TotalCount)}
-}
-
-func (r *Receiver) isWellFormed(shard *wire.Shard) bool {
-	code := getCode(shard)
-	return code.Validate() == nil && shard.Index < shard.TotalCount && shard.Bucket < r.Chain.BucketCount &&
-		shard.Size > 0 && shard.Size <= r.Chain.MaxPayloadSize+maxProofSize &&
-		len(shard.Data) == code.GetShardSize(int(shard.Size)) && len(shard.Path) == code.GetPathSize()
-}
-
-func (r *Receiver) processShard(current *fetch, sender wire.Peer, shard *wire.Shard) {
-	if shard.Route != nil && sender.IsProducer(r.Chain) {
-		r.forwardShard(current.block, sender, *shard)
-	}
-	if current.result == nil {
-		r.collectShard(current, sender, shard)
-	}
+	block.isReleased, block.fetches, block.descriptorList = true, nil, nil
 }
 
 // GetStatistics returns the current counters.
@@ -206,6 +167,13 @@ func (r *Receiver) findBlock(hash protocol.Hash) *incomingBlock {
 		if block.hash == hash {
 			return block
 		}
+	}
+	return nil
+}
+
+func (b *incomingBlock) findFetch(bucket uint32) *fetch {
+	if index := slices.IndexFunc(b.fetches, func(current *fetch) bool { return current.bucket == bucket }); index >= 0 {
+		return b.fetches[index]
 	}
 	return nil
 }

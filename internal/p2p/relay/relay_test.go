@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func (c *testCluster) requireNoPulls() {
 	c.t.Helper()
-	if _, hosts := c.sumStatistics(); hosts.PeerPulls+hosts.ProducerPulls+hosts.RejectedShards > 0 {
+	if hosts := c.sumStatistics(); hosts != (Statistics{}) {
 		c.t.Fatalf("host statistics = %+v, expected no pull and no rejected shard", hosts)
 	}
 }
@@ -23,62 +24,119 @@ func (c *testCluster) requireProducerRatio(limit float64) {
 	}
 }
 
-func TestEveryNetworkSizeAndStrategyDeliversWithoutPulls(t *testing.T) {
-	for _, settings := range []Settings{NewDefaultSettings(), {StrategyShards, 12, 16}, {StrategyShards, 12, 32}, {StrategyTree, 12, 16}, {StrategyDirect, 12, 16}} {
+func (c *testCluster) requireHostRatio(limit float64) {
+	c.t.Helper()
+	if ratio := c.getHostRatio(); ratio > limit {
+		c.t.Fatalf("hosts received %.2f times their payloads, expected at most %.2f", ratio, limit)
+	}
+}
+
+func (c *testCluster) requireNoHeldShards() {
+	c.t.Helper()
+	for host, receiver := range c.receivers {
+		if len(receiver.early) > 0 || slices.Max(receiver.heldSizes) != 0 || slices.Min(receiver.heldSizes) != 0 {
+			c.t.Fatalf("host %d has %d early blocks and held sizes %v", host, len(receiver.early), receiver.heldSizes)
+		}
+	}
+}
+
+func runEachLayout(t *testing.T, test func(t *testing.T, options clusterOptions)) {
+	for name, settings := range layoutSettings {
+		options := newClusterOptions()
+		options.settings = settings
+		t.Run(name, func(t *testing.T) { test(t, options) })
+	}
+}
+
+func TestEveryNetworkSizeAndLayoutDeliversEachByteOnce(t *testing.T) {
+	runEachLayout(t, func(t *testing.T, options clusterOptions) {
 		for _, sizes := range [][2]int{{1, 1}, {4, 2}, {8, 3}, {8, 4}, {1, 7}, {8, 10}, {7, 16}, {8, 150}} {
-			t.Run(fmt.Sprint(settings, sizes), func(t *testing.T) {
-				options := newClusterOptions()
-				options.settings, options.producerCount, options.hostCount, options.checkersPerHost = settings, sizes[0], sizes[1], 1200/sizes[1]
+			t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+				options.producerCount, options.hostCount, options.checkersPerHost = sizes[0], sizes[1], 1200/sizes[1]
 				cluster := newCluster(t, options)
 				cluster.network.UseCodec = true
 				cluster.runBlock()
 				cluster.requireNoPulls()
-				if settings.Strategy == StrategyShards {
-					cluster.requireProducerRatio(3.1) // Three whole copies with their descriptor proofs.
-				}
+				cluster.requireHostRatio(1.06)
+				budget := float64(options.producerCount) * options.settings.getUploadRate() * maxBudgetTime.Seconds()
+				cluster.requireProducerRatio(1.05 * max(budget/float64(cluster.payloadSize), 1))
 			})
+		}
+	})
+}
+
+func TestLayoutFollowsTheBlockSize(t *testing.T) {
+	const shortBudget, longBudget = 15_000_000, 45_000_000
+	small, full := topology{hostCount: 100, committeeSize: 18}, topology{hostCount: 990, committeeSize: 180}
+	for _, test := range []struct {
+		topology                topology
+		size, blockSize, budget int
+		expected                layout
+	}{
+		{small, 30_000, 150_000, shortBudget, layout{18, 1}},
+		{full, 30_000, 500_000, shortBudget, layout{30, 1}},
+		{full, 45_000, 4_500_000, longBudget, layout{10, 2}},
+		{full, 600_000, 60_000_000, longBudget, layout{1, 20}},
+		{full, 4_000_000, 4_000_000, longBudget, layout{2, 90}},
+		{topology{1, 1}, 4_000_000, 4_000_000, longBudget, layout{1, 1}},
+		{full, 0, 0, shortBudget, layout{180, 1}},
+	} {
+		if actual := test.topology.chooseLayout(test.size, test.blockSize, test.budget); actual != test.expected {
+			t.Errorf("%+v: the layout is %+v", test, actual)
 		}
 	}
 }
 
-func TestEmptyPayloadsAreDelivered(t *testing.T) {
+func TestSmallBlockTakesOneMessageForEachHost(t *testing.T) {
+	for _, usedCount := range []int{0, 2} {
+		options := newClusterOptions()
+		options.settings = NewDefaultSettings()
+		options.getPayloadSize = func(bucket int) int { return 30_000 * min(max(bucket+1+usedCount-options.bucketCount, 0), 1) }
+		cluster := newCluster(t, options)
+		cluster.runBlock()
+		for _, m := range cluster.machines[cluster.producerCount:] {
+			if m.receivedCount != 1 || m.sentSize != 0 {
+				t.Fatalf("with %d used buckets, peer %d received %d messages and sent %d bytes, expected 1 and 0", usedCount, m.self, m.receivedCount, m.sentSize)
+			}
+		}
+	}
+}
+
+func TestInvalidBucketsWithoutTransactionsAreDelivered(t *testing.T) {
 	options := newClusterOptions()
 	options.getPayloadSize = func(int) int { return 0 }
 	cluster := newCluster(t, options)
-	cluster.runBlock()
+	cluster.editDescriptors = func(descriptors []protocol.Descriptor) {
+		descriptors[2].StateRoot[0], descriptors[4].EndIndex, descriptors[6].TransactionCount, descriptors[8].ResultRoot[0] = 1, 1, 1, 1
+		descriptors[10].PayloadSize = cluster.chain.MaxPayloadSize + 1
+		descriptors[12].PayloadSize, descriptors[12].PayloadHash = 0, protocol.HashPayload(nil)
+	}
+	cluster.createBlock()
+	cluster.buckets[10].Payload, cluster.buckets[12].Payload = nil, nil
+	cluster.distributeBlock(cluster.distributors)
+	cluster.startFetches(0, cluster.listDraw(0))
+	cluster.waitForFetches()
 	cluster.requireNoPulls()
 }
 
 func TestRelaysForwardSimilarAmounts(t *testing.T) {
-	cluster := newCluster(t, newClusterOptions())
-	cluster.runBlock()
-	_, hosts := cluster.sumStatistics()
-	for host, receiver := range cluster.receivers {
-		if pushed, mean := receiver.GetStatistics().PushedBytes, hosts.PushedBytes/uint64(cluster.hostCount); pushed > 2*mean {
-			t.Errorf("host %d forwarded %d bytes, and the mean is %d", host, pushed, mean)
-		}
-	}
-}
-
-func TestSlowLinksAndLargeBucketsCauseNoPullStorm(t *testing.T) {
 	options := newClusterOptions()
-	options.hostCount, options.checkersPerHost, options.bucketCount = 60, 10, 10
-	options.roundTrip, options.hasSlowStart = 80*time.Millisecond, true
-	options.getPayloadSize = func(bucket int) int { return max(60_000, (4<<20)*(1-bucket)) }
+	options.getPayloadSize = func(int) int { return 50_000 }
 	cluster := newCluster(t, options)
-	for range 3 {
-		cluster.runBlock()
-	}
-	cluster.requireProducerRatio(1.5)
-	if _, hosts := cluster.sumStatistics(); hosts.ServedBytes > hosts.PushedBytes/20 {
-		t.Fatalf("host statistics = %+v, expected pulls to add under 5%%", hosts)
+	cluster.runBlock()
+	hosts := cluster.machines[cluster.producerCount:]
+	mean := int(sumMachines(hosts, func(m *machine) int { return m.sentSize })) / len(hosts)
+	for _, m := range hosts {
+		if m.sentSize > 2*mean {
+			t.Errorf("peer %d forwarded %d bytes, and the mean is %d", m.self, m.sentSize, mean)
+		}
 	}
 }
 
 func TestLargeBucketsLeaveForwardingQuotaForSmallOnes(t *testing.T) {
 	for _, largeStride := range []int{2, 12} {
 		options := newClusterOptions()
-		options.hostCount, options.checkersPerHost, options.bucketCount = 64, 3, 12
+		options.hostCount, options.checkersPerHost, options.bucketCount, options.settings = 64, 3, 12, NewDefaultSettings()
 		options.getPayloadSize = func(bucket int) int {
 			if bucket%largeStride == 0 {
 				return 3_000_000
@@ -88,34 +146,42 @@ func TestLargeBucketsLeaveForwardingQuotaForSmallOnes(t *testing.T) {
 		cluster := newCluster(t, options)
 		cluster.runBlock()
 		cluster.requireNoPulls()
+		cluster.requireProducerRatio(3)
 	}
 }
 
 func TestDisconnectedProducersAndHostsAreReplacedWithoutPulls(t *testing.T) {
-	cluster := newCluster(t, newClusterOptions())
-	for _, peer := range append(cluster.markFaultyHosts(30), 0, 1, 5) {
-		cluster.network.Detach(peer)
-	}
-	cluster.runBlock()
-	cluster.requireNoPulls()
+	runEachLayout(t, func(t *testing.T, options clusterOptions) {
+		cluster := newCluster(t, options)
+		for _, peer := range append(cluster.markFaultyHosts(30), 0, 1, 5) {
+			cluster.network.Detach(peer)
+		}
+		cluster.runBlock()
+		cluster.requireNoPulls()
+	})
 }
 
 func TestUnresponsiveHostsAreNotChosenAsRelays(t *testing.T) {
-	cluster := newCluster(t, newClusterOptions())
-	cluster.markFaultyHosts(30)
-	cluster.silenceFaultyPeers()
-	for _, distributor := range cluster.distributors {
-		distributor.isResponsive = func(peer wire.Peer) bool { return !cluster.isFaulty[peer] }
-	}
-	cluster.runBlock()
-	cluster.requireNoPulls()
+	runEachLayout(t, func(t *testing.T, options clusterOptions) {
+		cluster := newCluster(t, options)
+		cluster.markFaultyHosts(30)
+		cluster.silenceFaultyPeers()
+		for index, distributor := range cluster.distributors {
+			// Each producer is also wrong about another host.
+			distributor.isResponsive = func(peer wire.Peer) bool {
+				return !cluster.isFaulty[peer] && peer != wire.GetHostPeer(cluster.chain, 19*index)
+			}
+		}
+		cluster.runBlock()
+		cluster.requireNoPulls()
+	})
 }
 
 func TestShardsThatPrecedeTheHeaderAreKeptAndForwarded(t *testing.T) {
 	cluster := newCluster(t, newClusterOptions())
 	cluster.createBlock()
-	cluster.distribute(cluster.distributors)
-	cluster.fetch(500*time.Millisecond, cluster.listDraw(0))
+	cluster.distributeBlock(cluster.distributors)
+	cluster.startFetches(500*time.Millisecond, cluster.listDraw(0))
 	cluster.waitForFetches()
 	cluster.requireNoPulls()
 }
@@ -126,40 +192,45 @@ func TestBackupCommitteesAreServedByAnyNumberOfProducers(t *testing.T) {
 		cluster.runBlock()
 		targets := []wire.Committee{{Draw: 1, Bucket: 3}, {Draw: 2, Bucket: 3}, {Draw: 63, Bucket: 14}}
 		for range 2 {
-			cluster.distribute(cluster.distributors[:producerCount], targets...)
+			cluster.distributeBlock(cluster.distributors[:producerCount], targets...)
 		}
-		cluster.fetch(time.Millisecond, targets)
+		cluster.startFetches(time.Millisecond, targets)
 		cluster.waitForFetches()
-		cluster.requireProducerRatio(2)
-		if producerCount == 8 {
+		if producerCount > 0 {
 			cluster.requireNoPulls()
+		} else {
+			cluster.machines[0].sentShardSize = 0 // The requester alone pays for the pulls.
 		}
+		cluster.requireProducerRatio(2)
 	}
 }
 
-func TestWithheldBucketIsPulledAtBoundedRateUntilItAppears(t *testing.T) {
-	cluster := newCluster(t, newClusterOptions())
-	cluster.createBlock()
-	cluster.fetch(0, []wire.Committee{{Bucket: 2}})
-	fetchCount := cluster.pendingCount
-	cluster.scheduler.RunFor(10 * time.Minute)
-	if _, hosts := cluster.sumStatistics(); cluster.pendingCount != fetchCount || hosts.PeerPulls+hosts.ProducerPulls > uint64(fetchCount)*2*610 {
-		t.Fatalf("%d of %d fetches are pending after 600 s, with statistics %+v", cluster.pendingCount, fetchCount, hosts)
+func TestWithheldBlockIsPulledAtBoundedRateUntilItAppears(t *testing.T) {
+	for _, hasManifest := range []bool{false, true} {
+		cluster := newCluster(t, newClusterOptions())
+		cluster.createBlock()
+		if hasManifest {
+			cluster.machines[0].Send(&wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: NewManifest(cluster.buckets)}, wire.ListHosts(cluster.chain)...)
+		}
+		cluster.startFetches(0, []wire.Committee{{Bucket: 2}})
+		fetchCount := cluster.pendingCount
+		cluster.scheduler.RunFor(10 * time.Minute)
+		if hosts := cluster.sumStatistics(); cluster.pendingCount != fetchCount || hosts.ProducerPulls > uint64(fetchCount)*3*610 {
+			t.Fatalf("%d of %d fetches are pending after 600 s, with statistics %+v", cluster.pendingCount, fetchCount, hosts)
+		}
+		cluster.prepareBlock(cluster.distributors[5])
+		cluster.waitForFetches()
 	}
-	cluster.distributors[5].Prepare(&cluster.header, cluster.buckets)
-	cluster.waitForFetches()
 }
 
 func TestReleaseEndsPullsAndCallbacks(t *testing.T) {
 	cluster := newCluster(t, newClusterOptions())
 	cluster.createBlock()
-	cluster.fetch(0, cluster.listDraw(0))
+	cluster.startFetches(0, cluster.listDraw(0))
 	fetchCount := cluster.pendingCount
 	cluster.scheduler.RunFor(0)
-	for _, receiver := range cluster.receivers {
-		receiver.Release(cluster.height + 1)
-	}
-	cluster.distribute(cluster.distributors)
+	cluster.releaseBlocks(cluster.header.Height + 1)
+	cluster.distributeBlock(cluster.distributors)
 	cluster.scheduler.RunFor(time.Second)
 	cluster.requireNoHeldShards()
 	cluster.scheduler.RunFor(time.Minute)
@@ -169,22 +240,11 @@ func TestReleaseEndsPullsAndCallbacks(t *testing.T) {
 	}
 }
 
-func (c *testCluster) requireNoHeldShards() {
-	c.t.Helper()
-	for host, receiver := range c.receivers {
-		if len(receiver.early) > 0 || slices.Max(receiver.heldSizes) != 0 || slices.Min(receiver.heldSizes) != 0 {
-			c.t.Fatalf("host %d has %d early buckets and held sizes %v", host, len(receiver.early), receiver.heldSizes)
-		}
-	}
-}
-
 func TestSeedDeterminesTheExecution(t *testing.T) {
 	getOutcome := func() string {
 		cluster := newCluster(t, newClusterOptions())
 		cluster.network.LossRate = 0.2
-		duration := cluster.runBlock()
-		producers, hosts := cluster.sumStatistics()
-		return fmt.Sprint(duration, producers, hosts)
+		return fmt.Sprint(cluster.runBlock(), cluster.sumStatistics(), cluster.getProducerRatio())
 	}
 	if first, second := getOutcome(), getOutcome(); first != second {
 		t.Fatalf("one seed gave %s and %s", first, second)
@@ -192,7 +252,7 @@ func TestSeedDeterminesTheExecution(t *testing.T) {
 }
 
 func TestInvalidSettingsAreRefused(t *testing.T) {
-	for _, settings := range []Settings{{}, {"gossip", 12, 16}, {StrategyShards, 0, 16}, {StrategyShards, 17, 16}, {StrategyShards, 12, 129}} {
+	for _, settings := range []Settings{{}, {-1}, {maxUploadMbit + 1}} {
 		if settings.Validate() == nil {
 			t.Errorf("%+v is valid", settings)
 		}

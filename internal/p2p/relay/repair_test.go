@@ -5,47 +5,68 @@ import (
 	"time"
 )
 
-// measureFaultyBlocks applies injectFault with 30% of the hosts faulty, and returns the mean duration of the next blocks.
-func (c *testCluster) measureFaultyBlocks(injectFault func()) time.Duration {
-	const blockCount = 12
-	for range 5 { // These train the latency estimate.
-		c.runBlock()
-	}
-	c.markFaultyHosts(30)
-	injectFault()
-	var sum time.Duration
-	for range blockCount {
-		sum += c.runBlock()
-	}
-	return sum / blockCount
-}
-
-// The stall timeout is about 30 ms here and grows by half in each round. Shards should take no longer than one round,
-// and a tree three.
-func TestSilentRelaysAreRepairedInFewRounds(t *testing.T) {
-	for _, expected := range []struct {
-		settings      Settings
-		meanDuration  time.Duration
-		producerRatio float64
-	}{{NewDefaultSettings(), 70 * time.Millisecond, 2}, {Settings{StrategyTree, 12, 16}, 200 * time.Millisecond, 16}} {
-		t.Run(string(expected.settings.Strategy), func(t *testing.T) {
-			options := newClusterOptions()
-			options.settings = expected.settings
-			cluster := newCluster(t, options)
-			if mean := cluster.measureFaultyBlocks(cluster.silenceFaultyPeers); mean > expected.meanDuration {
-				t.Errorf("a block took %s of simulated time on average, expected at most %s", mean, expected.meanDuration)
-			}
-			cluster.requireProducerRatio(expected.producerRatio)
+// A healthy block takes a few milliseconds here, and the timeout is about 20.
+func TestFaultsDelayBlocksByFewTimeouts(t *testing.T) {
+	for _, fault := range faultKinds[1:] {
+		t.Run(fault.name, func(t *testing.T) {
+			runEachLayout(t, func(t *testing.T, options clusterOptions) {
+				const expectedMean = 70 * time.Millisecond
+				options.isProcessorFree = true
+				cluster := newCluster(t, options)
+				cluster.runBlocks(sampleCount)
+				fault.inject(cluster)
+				if mean := cluster.runBlocks(12); mean > expectedMean {
+					t.Errorf("a block took %s of simulated time on average, expected at most %s", mean, expectedMean)
+				}
+				if options.settings == layoutSettings["shards"] {
+					// A slow host repeats its own pulls before the first is answered.
+					cluster.requireProducerRatio(map[bool]float64{false: 2, true: 3}[fault.name == "slow-hosts"])
+				}
+			})
 		})
 	}
 }
 
-// Producers do not replace a relay that acknowledges, so these blocks depend on the pulls alone.
-func TestRelaysThatAcknowledgeWithoutForwardingAreRepairedInOneRound(t *testing.T) {
-	const expectedMean = 70 * time.Millisecond
-	cluster := newCluster(t, newClusterOptions())
-	if mean := cluster.measureFaultyBlocks(cluster.dropFaultyShards); mean > expectedMean || cluster.getResentCount() > 0 {
-		t.Errorf("a block took %s of simulated time on average and %d shards were resent, expected at most %s and none", mean, cluster.getResentCount(), expectedMean)
+func TestSlowLinksAndLargeBucketsCauseNoPullStorm(t *testing.T) {
+	options := newClusterOptions()
+	options.hostCount, options.checkersPerHost, options.bucketCount, options.roundTrip = 60, 10, 10, 80*time.Millisecond
+	options.getPayloadSize = func(bucket int) int { return max(60_000, (4<<20)*(1-bucket)) }
+	cluster := newCluster(t, options)
+	cluster.runBlocks(3)
+	cluster.requireProducerRatio(1.5)
+	cluster.requireHostRatio(1.05)
+}
+
+func newHomeCluster(t *testing.T, payloadSize *int) *testCluster {
+	options := newClusterOptions()
+	options.hostCount, options.checkersPerHost, options.bucketCount, options.settings.UploadMbit = 40, 10, 40, 40
+	options.roundTrip, options.hostMbit, options.packetLossRate = 50*time.Millisecond, 20, 0.01
+	options.getPayloadSize = func(int) int { return *payloadSize }
+	return newCluster(t, options)
+}
+
+func TestSuddenLoadOnHomeLinksCausesNoPullStorm(t *testing.T) {
+	for _, payloadSize := range []int{0, 100, 10_000} {
+		cluster := newHomeCluster(t, &payloadSize)
+		cluster.runBlocks(sampleCount)
+		payloadSize = 200_000
+		cluster.runBlocks(3)
+		cluster.requireHostRatio(1.05)
 	}
-	cluster.requireProducerRatio(2)
+}
+
+func TestTimeoutAdaptsWithinOneBlockToLinksThatSlowDown(t *testing.T) {
+	payloadSize := 100_000
+	cluster := newHomeCluster(t, &payloadSize)
+	for _, mbit := range []int{1000, 1000, 1000, 1000, 1000, 20} {
+		for _, m := range cluster.machines[cluster.producerCount:] {
+			m.mbit = mbit
+		}
+		cluster.resetTraffic()
+		cluster.runBlock()
+	}
+	cluster.requireHostRatio(1.5)
+	cluster.resetTraffic()
+	cluster.runBlocks(3)
+	cluster.requireHostRatio(1.05)
 }

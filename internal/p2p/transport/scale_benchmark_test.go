@@ -157,7 +157,7 @@ func BenchmarkHostRound(b *testing.B) {
 			roundEnds <- struct{}{}
 		}
 	})
-	shards := &wire.Shards{Shards: []wire.Shard{{Path: make([]byte, 96), Data: make([]byte, 1000)}}}
+	shards := &wire.Shards{Shards: []wire.Shard{{Path: make([]protocol.Hash, 3), Data: make([]byte, 1000)}}}
 	runRounds(b, network, roundEnds, func() {
 		for range shardCount {
 			sentCount++

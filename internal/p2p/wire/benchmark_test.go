@@ -10,7 +10,7 @@ import (
 // BenchmarkCodec encodes and decodes the most frequent messages.
 func BenchmarkCodec(b *testing.B) {
 	createShards := func(size int) wire.Message {
-		return &wire.Shards{Shards: []wire.Shard{{Path: make([]byte, 96), Data: make([]byte, size)}}}
+		return &wire.Shards{Shards: []wire.Shard{{Path: make([]protocol.Hash, 3), Data: make([]byte, size)}}}
 	}
 	for _, test := range []struct {
 		name    string

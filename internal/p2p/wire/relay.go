@@ -7,15 +7,28 @@ import (
 // The codes 20 to 29 belong to this file.
 func init() {
 	register[Shards](20, Bulk, bucketMessageSize)
-	register[ShardPull](21, Urgent, smallMessageSize)
+	register[ShardPull](21, Urgent, mediumMessageSize)
+	register[BackupNotice](22, Urgent, mediumMessageSize)
 }
 
-// Shards carries shards of one block's buckets, from a producer or a host to a host. Without shards, from a host to a
-// producer, it acknowledges that the host has forwarded that producer's shards of the block.
+// Shards carries parts of one block's payloads, from a producer or a host to a host.
 type Shards struct {
 	_          struct{} `cbor:",toarray"`
 	HeaderHash protocol.Hash
-	Shards     ShardList
+	// Manifest is set in a producer's first message to a host.
+	Manifest *Manifest
+	// IsRepair marks an answer to a ShardPull.
+	IsRepair bool
+	Shards   ShardList
+}
+
+// Manifest holds a block's descriptors. A bucket outside Listed is the valid empty bucket after its predecessor.
+type Manifest struct {
+	_           struct{} `cbor:",toarray"`
+	Listed      protocol.Bitmap
+	Descriptors []protocol.Descriptor
+	// Roots is parallel to Descriptors, or empty if no bucket has several shards. Each authenticates a bucket's shards.
+	Roots []protocol.Hash
 }
 
 // MaxShardCount is the largest length of a ShardList.
@@ -24,39 +37,36 @@ const MaxShardCount = 255
 // ShardList has at most MaxShardCount elements, because 9 bytes of input can decode to a whole Shard.
 type ShardList []Shard
 
-// Shard is one Reed-Solomon shard of an encoded protocol.BucketData. With a code of 1 of 1 it is all the bytes.
+// Shard is one of Count consecutive parts of a bucket's payload.
 type Shard struct {
-	_      struct{} `cbor:",toarray"`
-	Bucket uint32
-	// Size is the size of the encoded BucketData.
-	Size uint32
-	// Any DataCount of the TotalCount shards decode.
-	DataCount, TotalCount uint8
-	Index                 uint8
-	// Path is the shard's Merkle path, as concatenated hashes.
-	Path []byte
+	_            struct{} `cbor:",toarray"`
+	Bucket       uint32
+	Index, Count uint8
+	// Path is the shard's path in a Merkle tree over the Count shards.
+	Path []protocol.Hash
 	Data []byte
-	// Route is set if the receiver should forward the shard. Only a producer may set it.
-	Route *ShardRoute
+	// Recipients holds the indexes of the hosts to which the receiver should forward the shard. Only a producer may set it.
+	Recipients protocol.Bitmap
 }
 
-// ShardRoute names the recipients of a forwarded shard: the hosts of the bucket's committee in Draw whose rank
-// modulo GroupCount is GroupIndex.
-type ShardRoute struct {
-	_                      struct{} `cbor:",toarray"`
-	Draw                   uint32
-	GroupIndex, GroupCount uint8
-	// Descriptor proves the bucket's size, which bounds the bytes that a producer can make a host forward.
-	Descriptor protocol.DescriptorProof
-}
-
-// ShardPull asks a producer or a host for what the sender lacks of a bucket. A node that lacks the bucket does not answer.
+// ShardPull asks a producer, or a host that has forwarded a shard of the bucket, for shards. Without buckets it asks a
+// producer for the manifest. A node that lacks the block does not answer.
 type ShardPull struct {
+	_          struct{} `cbor:",toarray"`
 	HeaderHash protocol.Hash
-	Committee  Committee
-	// Held holds the indexes of the shards that the sender has. If it is empty, the answer is the whole bucket.
-	Held protocol.Bitmap
-	// If PartCount is not 0, the sender offers to forward shards to Committee. A producer then answers with
-	// each shard outside Held whose rank among those, modulo PartCount, is PartIndex.
-	PartIndex, PartCount uint8
+	Buckets    []BucketPull
+}
+
+// BucketPull asks for the shards with Indexes under Root. A producer sends the whole payload if Root is zero or not its own.
+type BucketPull struct {
+	_       struct{} `cbor:",toarray"`
+	Bucket  uint32
+	Root    protocol.Hash
+	Indexes protocol.Bitmap
+}
+
+// BackupNotice asks the other producers to send their part of the buckets for which the sender has requested backups.
+type BackupNotice struct {
+	HeaderHash protocol.Hash
+	Committees []Committee
 }

@@ -93,13 +93,13 @@ func New(options Options) *Certifier {
 		slowestBucket:  options.NewGauge("slowest_bucket_seconds", "Time from the seal until the last bucket had a verified quorum, in the last own certificate."),
 	}
 	c.distributor = relay.NewDistributor(relay.Options{
-		Chain: c.Chain, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Settings: c.Relay,
-	}, c.IsResponsive)
+		Chain: c.Chain, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random,
+	}, c.Relay, c.IsResponsive)
 	for host, peer := range c.Hosts {
 		c.responsiveness.SetConnected(host, c.Network.IsConnected(peer))
 	}
 	promauto.With(c.Metrics).NewCounterFunc(prometheus.CounterOpts{
-		Name: c.MetricPrefix + "relay_resent_shards_total", Help: "Shards that went to a second relay, because the first was silent.",
+		Name: c.MetricPrefix + "relay_resent_shards_total", Help: "Shards that hosts pulled from this producer, counted once for each host.",
 	}, func() float64 { return float64(c.resentShardCount.Load()) })
 	return c
 }
@@ -130,7 +130,7 @@ func (c *Certifier) Stop(ended *instance.Instance) {
 		if block.aggregator.Stop(); block.voidVotes != nil {
 			block.voidVotes.Close()
 		}
-		block.instance, block.buckets = nil, nil
+		block.instance = nil
 		c.writeVotes(block)
 	}
 }
@@ -257,7 +257,7 @@ func (c *Certifier) Tick() {
 		c.repeatVoteRequestIfDue(block)
 	}
 	c.flushVotes()
-	c.resentShardCount.Store(c.distributor.GetStatistics().ResentShards)
+	c.resentShardCount.Store(c.distributor.GetResentShardCount())
 }
 
 // ListUnresponsiveHosts returns the hosts that are disconnected or did not vote on the last block in time.

@@ -23,8 +23,8 @@ const (
 type voteRequest struct {
 	// listSets holds the tallied sets. The last is the one that is requested.
 	listSets []protocol.ListSet
-	// buckets is nil until this producer has executed the block, and after its instance.
-	buckets []protocol.BucketData
+	// isExecuted is set once this producer has the block's buckets.
+	isExecuted bool
 	// backups holds every requested backup committee, for a block that is executed after the request.
 	backups                                 []wire.Committee
 	repeatInterval, nextRepeat, nextListSet time.Duration
@@ -60,21 +60,18 @@ func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 }
 
 // AttachBlock takes an executed block. It relays the buckets if votes on the block were requested.
-func (c *Certifier) AttachBlock(executed *ledger.Block) {
+func (c *Certifier) AttachBlock(executed *ledger.Block, parent *protocol.Header) {
 	header := &executed.Body.Header
-	c.distributor.Prepare(header, executed.Buckets)
+	c.distributor.Prepare(header, parent, executed.Buckets)
 	block := c.findSealedBlock(header.Hash())
-	if block == nil || block.instance == nil || !block.isRequested() || block.buckets != nil {
+	if block == nil || block.instance == nil || !block.isRequested() || block.isExecuted {
 		return
 	}
-	block.buckets = executed.Buckets
+	block.isExecuted = true
 	c.AttachNamed(block.hash, executed.Body.Named)
 	block.votes.setRoots(executed.Body.Descriptors)
 	block.aggregator.SetDescriptors(executed.Body.Descriptors)
-	c.distributor.Distribute(header, block.committees, block.buckets)
-	if len(block.backups) > 0 {
-		c.distributor.Distribute(header, block.committees, block.buckets, block.backups...)
-	}
+	c.distributor.Distribute(block.hash, block.committees, block.backups...)
 }
 
 func (c *Certifier) requestBackups(block *sealedBlock, listSet protocol.ListSet, requests []wire.Committee) {
@@ -94,8 +91,8 @@ func (c *Certifier) requestBackups(block *sealedBlock, listSet protocol.ListSet,
 	}
 	c.backupRequests.Add(float64(len(requests)))
 	c.Network.Send(message, c.FilterHosts(func(host int) bool { return isMember[host] })...)
-	if block.buckets != nil {
-		c.distributor.Distribute(&block.sealed.Header, block.committees, block.buckets, message.Committees...)
+	if block.isExecuted {
+		c.distributor.Distribute(block.hash, block.committees, message.Committees...)
 	}
 }
 

@@ -64,7 +64,8 @@ type candidate struct {
 // Valid is a block that is executed and durable.
 type Valid struct {
 	*ledger.Block
-	IsOwn bool
+	Parent *protocol.Header
+	IsOwn  bool
 	// StartTime estimates when the leader started to build the block. It is zero if the leader's body was missed.
 	StartTime time.Time
 }
@@ -254,7 +255,7 @@ func (s *Candidates) reportValidity(c *candidate) {
 
 // acceptCandidate runs once block is executed and durable.
 func (s *Candidates) acceptCandidate(c *candidate, block *ledger.Block) {
-	c.phase, c.Block, c.accusation = phaseValid, block, nil
+	c.phase, c.Block, c.Parent, c.accusation = phaseValid, block, s.Parent, nil
 	s.MarkStage(api.StageBuild)
 	s.reportValidity(c)
 	s.Loop.Go(func() func() {

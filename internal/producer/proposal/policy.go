@@ -51,6 +51,9 @@ var (
 	errOversized = errors.New("starts a payload that exceeds max_payload_size")
 )
 
+// targetBucketTransferCount balances a host's cost for each bucket against uneven work among hosts (journal/relay.md).
+const targetBucketTransferCount = 32
+
 // HonestPolicy follows the protocol.
 type HonestPolicy struct{}
 
@@ -67,9 +70,11 @@ func (HonestPolicy) SelectTransfers(_ uint64, _ *protocol.Header, listed, pendin
 	return slices.Concat(listed, pending)
 }
 
-// CutBuckets implements Policy.
+// CutBuckets implements Policy. A small block uses only its last buckets, because an empty bucket needs no message.
 func (HonestPolicy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32 {
-	return state.CutBuckets(len(transfers), int(chain.BucketCount))
+	size := min(targetBucketTransferCount, chain.BucketCapacity())
+	usedCount := min((len(transfers)+size-1)/size, int(chain.BucketCount))
+	return append(make([]uint32, int(chain.BucketCount)-usedCount), state.CutBuckets(len(transfers), usedCount)...)
 }
 
 // ExecuteBlock implements Policy.

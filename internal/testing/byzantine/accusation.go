@@ -22,7 +22,7 @@ func (silentNetwork) Send(wire.Message, ...wire.Peer) {}
 
 func newAccusationHooks(b *instance) hooks {
 	receiver := relay.NewReceiver(relay.Options{
-		Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: silentNetwork{b.Network}, Random: b.Random, Settings: b.RelaySettings,
+		Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: silentNetwork{b.Network}, Random: b.Random,
 	})
 	checkers := listCheckers(b.Chain, b.Self)
 	var accusedHeight uint64
@@ -37,7 +37,7 @@ func newAccusationHooks(b *instance) hooks {
 		b.SendVoidVote(header, wire.ListProducers(b.Chain)...)
 		bucket, _ := committees.Draw(0).Locate(checkers[0])
 		receiver.Release(header.Height)
-		receiver.Fetch(header, committees, wire.Committee{Bucket: bucket}, func(data *protocol.BucketData) {
+		receiver.Fetch(header, bucket, b.Network.IsConnected, func(data *protocol.BucketData) {
 			// The true bucket and, usually, the named parent: a receiver must re-execute to refute this.
 			proof := &protocol.FraudProof{Header: *header, IsSealed: true, Seal: block.Sealed.Seal, Named: *b.Records.GetLatestCertificate(), Data: *data}
 			b.countAct()

@@ -30,7 +30,7 @@ func CorruptMessage(message wire.Message, wrongSignature protocol.Signature, ran
 			shards[index].Data = slices.Clone(shards[index].Data)
 			shards[index].Data[random.IntN(len(shards[index].Data))] ^= 1
 		}
-		return &wire.Shards{HeaderHash: original.HeaderHash, Shards: shards}
+		return editCopy(original, func(corrupt *wire.Shards) { corrupt.Shards = shards })
 	case *wire.Blocks:
 		blocks := slices.Clone(original.Blocks)
 		for index := range blocks {

@@ -57,8 +57,8 @@ func newEquivocationHooks(b *instance, twinStride int) hooks {
 	e := &equivocator{
 		instance: b, twinStride: twinStride, dishonestCount: CountDishonestHosts(b.Chain), bucketsByRoot: map[protocol.Hash][]protocol.BucketData{},
 		distributor: relay.NewDistributor(relay.Options{
-			Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: b.Network, Random: b.Random, Settings: b.RelaySettings,
-		}, nil),
+			Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: b.Network, Random: b.Random,
+		}, b.RelaySettings, nil),
 	}
 	return hooks{send: e.sendMessage, receive: e.receiveMessage, tick: e.requestAllVotes, PolicyHooks: PolicyHooks{observeExecution: e.keepBuckets}}
 }
@@ -158,8 +158,8 @@ func (e *equivocator) requestTwinVotes() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if buckets := e.bucketsByRoot[header.DescriptorRoot]; buckets != nil {
-		e.distributor.Distribute(header, committees, buckets)
-		e.distributor.Distribute(header, committees, buckets, request.Committees...)
+		e.distributor.Prepare(header, header, buckets)
+		e.distributor.Distribute(header.Hash(), committees, request.Committees...)
 	}
 }
 

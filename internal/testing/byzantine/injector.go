@@ -92,7 +92,7 @@ func (i *Injector) EditProducerOptions(options *producer.Options) {
 func (i *Injector) EditCheckerOptions(options *checker.Options) {
 	i.attach(node{
 		Signer: Signer{options.Chain, wire.GetHostPeer(options.Chain, options.Index), options.Network, options.Keys}, Loop: options.Loop,
-		Records: options.Records, Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay,
+		Records: options.Records, Random: options.Random, Logger: options.Logger,
 	})
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
 	options.FileSystem = &faultyFileSystem{options.FileSystem, i}

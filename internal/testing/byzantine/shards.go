@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -17,15 +18,14 @@ const (
 )
 
 func init() {
-	register(DropShards, "", "acknowledges shards, but forwards none and answers no pull", newDropHooks(hasShards))
-	register(CorruptShards, "", "flips a bit in every shard that it sends", func(b *instance) hooks { return newCorruptionHooks(b, hasShards, protocol.Signature{}) })
+	register(DropShards, "", "sends and forwards no shard", newDropHooks(isShardsMessage))
+	register(CorruptShards, "", "flips a bit in every shard that it sends", func(b *instance) hooks { return newCorruptionHooks(b, isShardsMessage, protocol.Signature{}) })
 	register(WithholdData, api.RoleProducer, "sends no shard of the middle bucket of its first block until the duration has passed", newWithholdHooks)
 }
 
-// hasShards is false for an acknowledgement.
-func hasShards(message wire.Message) bool {
-	shards, ok := message.(*wire.Shards)
-	return ok && len(shards.Shards) > 0
+func isShardsMessage(message wire.Message) bool {
+	_, isShards := message.(*wire.Shards)
+	return isShards
 }
 
 // GetTargetBucket returns the bucket that WithholdData withholds.
@@ -33,7 +33,16 @@ func GetTargetBucket(chain *protocol.Chain) uint32 { return chain.BucketCount / 
 
 func newWithholdHooks(b *instance) hooks {
 	var releaseTime time.Time
-	return hooks{send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
+	// An empty bucket cannot be withheld, so the target gets at least one transfer.
+	cutBuckets := func(transferCount int) []uint32 {
+		reservedCount := min(transferCount, 1)
+		endIndexes := state.CutBuckets(transferCount-reservedCount, int(b.Chain.BucketCount))
+		for bucket := GetTargetBucket(b.Chain); bucket < b.Chain.BucketCount; bucket++ {
+			endIndexes[bucket] += uint32(reservedCount)
+		}
+		return endIndexes
+	}
+	return hooks{PolicyHooks: PolicyHooks{cutBuckets: cutBuckets}, send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
 		switch original := message.(type) {
 		case *wire.SealedBlock:
 			if header := &original.Sealed.Header; releaseTime.IsZero() && b.Covers(header.Number) {
@@ -45,10 +54,7 @@ func newWithholdHooks(b *instance) hooks {
 			if releaseTime.IsZero() || b.Loop.Now().Before(releaseTime) {
 				isWithheld := func(shard wire.Shard) bool { return shard.Bucket == GetTargetBucket(b.Chain) }
 				kept := slices.DeleteFunc(slices.Clone(original.Shards), isWithheld)
-				if len(kept) == 0 {
-					return
-				}
-				message = &wire.Shards{HeaderHash: original.HeaderHash, Shards: kept}
+				message = editCopy(original, func(edited *wire.Shards) { edited.Shards = kept })
 			}
 		}
 		send(message, peers...)

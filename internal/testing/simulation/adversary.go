@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -133,13 +134,12 @@ func (a *adversary) chooseListSet(o *offer) protocol.ListSet {
 	return protocol.NewListSet(hashes[:min(len(hashes), a.chain.GetListSetLimit())]...)
 }
 
-// sendBuckets sends whole buckets, each as the only shard of a 1-of-1 code.
+// sendBuckets sends the manifest and whole buckets.
 func (a *adversary) sendBuckets(p *port, o *offer, buckets []protocol.BucketData, receivers ...wire.Peer) {
-	message := &wire.Shards{HeaderHash: o.hash}
+	message := &wire.Shards{HeaderHash: o.hash, Manifest: relay.NewManifest(o.buckets)}
 	for index := range buckets {
 		if data := &buckets[index]; data.Bucket > 0 || !o.withholdsData || a.isRevealed(o) {
-			encoded := protocol.Encode(data)
-			message.Shards = append(message.Shards, wire.Shard{Bucket: data.Bucket, Size: uint32(len(encoded)), DataCount: 1, TotalCount: 1, Data: encoded})
+			message.Shards = append(message.Shards, wire.Shard{Bucket: data.Bucket, Count: 1, Data: data.Payload})
 		}
 	}
 	p.Send(message, receivers...)
@@ -156,7 +156,11 @@ func (a *adversary) handleMessage(p *port, sender wire.Peer, message wire.Messag
 	switch m := message.(type) {
 	case *wire.ShardPull:
 		if o := a.findVisibleOffer(m.HeaderHash, sender); o != nil {
-			a.sendBuckets(p, o, o.buckets[m.Committee.Bucket:][:1], sender)
+			var buckets []protocol.BucketData
+			for _, request := range m.Buckets {
+				buckets = append(buckets, o.buckets[request.Bucket])
+			}
+			a.sendBuckets(p, o, buckets, sender)
 		}
 	case *wire.SealedBlockRequest:
 		if o := a.findVisibleOffer(m.HeaderHash, sender); o != nil {

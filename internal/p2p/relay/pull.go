@@ -1,0 +1,147 @@
+package relay
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// The timeout doubles with every pull after the first, up to maxPullInterval if that is more than one timeout.
+	maxPullInterval = time.Second
+)
+
+// pullState times the pulls of a manifest or a bucket.
+type pullState struct {
+	pullCount                              int
+	startTime, firstPullTime, lastPullTime time.Duration
+	// isOverdue makes the first pull due at once.
+	isOverdue bool
+}
+
+func (s *pullState) getDeadline(timeout time.Duration) time.Duration {
+	switch {
+	case s.pullCount > 0:
+		return s.lastPullTime + max(timeout, min(timeout<<min(s.pullCount-1, 8), maxPullInterval))
+	case s.isOverdue:
+		return s.startTime
+	}
+	return s.startTime + timeout
+}
+
+// startPullIfDue reports whether a pull is due, and counts it if so. Its margin joins the fetches of one loop event.
+func (s *pullState) startPullIfDue(now, timeout time.Duration) bool {
+	if s.getDeadline(timeout) > now+timeout/16 {
+		return false
+	}
+	if s.pullCount, s.lastPullTime = s.pullCount+1, now; s.pullCount == 1 {
+		s.firstPullTime = now
+	}
+	return true
+}
+
+// getLatency measures a repair from the first pull, because a latency that included a timeout would lengthen the next.
+func (s *pullState) getLatency(message *arrival) time.Duration {
+	if message.IsRepair && s.pullCount > 0 {
+		return message.time - s.firstPullTime
+	}
+	return message.time - s.startTime
+}
+
+// checkTimeouts pulls what is overdue, and schedules the next check.
+func (r *Receiver) checkTimeouts(block *incomingBlock) {
+	block.cancelTimer()
+	now, timeout := r.Loop.Elapsed(), r.history.computeTimeout(&block.progress)
+	pull := r.pullBuckets
+	if block.descriptorList == nil {
+		pull = r.pullManifest
+	}
+	if deadline := pull(block, now, timeout); deadline < math.MaxInt64 {
+		block.cancelTimer = r.Loop.After(deadline-now, func() { r.checkTimeouts(block) })
+	}
+}
+
+// pullManifest asks one more producer than may be faulty.
+func (r *Receiver) pullManifest(block *incomingBlock, now, timeout time.Duration) (nextDeadline time.Duration) {
+	if block.manifestPulls.startPullIfDue(now, timeout) {
+		producers := wire.ListProducers(r.Chain)
+		count := len(producers) - protocol.Quorum(len(producers)) + 1
+		pulls := pullList{}
+		for _, producer := range wire.SamplePeers(r.Network, r.Random, producers, count) {
+			pulls[producer] = nil
+		}
+		r.sendPulls(block, pulls)
+	}
+	return block.manifestPulls.getDeadline(timeout)
+}
+
+func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration) (nextDeadline time.Duration) {
+	pulls := pullList{}
+	nextDeadline = math.MaxInt64
+	for _, current := range block.fetches {
+		if current.result != nil {
+			continue
+		}
+		if current.startPullIfDue(now, timeout) {
+			pulls.addFetch(current, r.selectProducer(block, current, current.pullCount-1))
+		}
+		nextDeadline = min(nextDeadline, current.getDeadline(timeout))
+	}
+	r.sendPulls(block, pulls)
+	return nextDeadline
+}
+
+// selectProducer returns the connected source that is offset positions after the manifest's sender, which has the block.
+func (r *Receiver) selectProducer(block *incomingBlock, current *fetch, offset int) wire.Peer {
+	producers := wire.ListProducers(r.Chain)
+	producers = slices.DeleteFunc(slices.Concat(producers[block.manifestSender:], producers[:block.manifestSender]), func(peer wire.Peer) bool {
+		return !r.Network.IsConnected(peer) || !current.isSource(peer)
+	})
+	if len(producers) == 0 {
+		return r.Self // Nothing is sent.
+	}
+	return producers[offset%len(producers)]
+}
+
+// pullList collects the requests for each peer.
+type pullList map[wire.Peer][]wire.BucketPull
+
+// addFetch requests what a bucket lacks from producer. The first time, each shard is instead requested from the sender
+// of the next one, if there is one.
+func (l pullList) addFetch(current *fetch, producer wire.Peer) {
+	if current.heldCount == len(current.slots) {
+		l[producer] = append(l[producer], wire.BucketPull{Bucket: current.bucket})
+	}
+	for index, slot := range current.slots {
+		switch {
+		case slot.shard != nil:
+		case current.pullCount > 1:
+			l.addShard(producer, current, index)
+		case !slot.isPulled:
+			l.addShard(current.findNextSender(index), current, index)
+		}
+	}
+}
+
+func (l pullList) addShard(peer wire.Peer, current *fetch, index int) {
+	if requests := l[peer]; len(requests) == 0 || requests[len(requests)-1].Bucket != current.bucket {
+		l[peer] = append(requests, wire.BucketPull{Bucket: current.bucket, Root: current.root, Indexes: protocol.NewBitmap(len(current.slots))})
+	}
+	l[peer][len(l[peer])-1].Indexes.Set(uint32(index))
+	current.slots[index].isPulled = true
+}
+
+func (r *Receiver) sendPulls(block *incomingBlock, pulls pullList) {
+	for _, peer := range slices.Sorted(maps.Keys(pulls)) {
+		if peer.IsProducer(r.Chain) {
+			r.statistics.ProducerPulls++
+		} else {
+			r.statistics.PeerPulls++
+		}
+		r.Network.Send(&wire.ShardPull{HeaderHash: block.hash, Buckets: pulls[peer]}, peer)
+	}
+}

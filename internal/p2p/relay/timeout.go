@@ -1,0 +1,79 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// A shard is overdue after timeoutFactor times the latency of the first half of the host's bytes, in this block or as
+// predicted from recent ones. A link that is the bottleneck needs twice that latency for all bytes, and a minority of
+// failed or slow relays does not change it.
+const (
+	timeoutFactor = 2.5
+	// minLatency covers the scheduling delays of a host and the spread of the producers' seals.
+	minLatency = 6 * time.Millisecond
+	// sampleCount is the count of blocks from which the latency is predicted.
+	sampleCount = 5
+	// No latency counts for more than maxBaseLatency plus the time of half of the bytes at minRate, in bytes per
+	// second. That is also the prediction without samples.
+	maxBaseLatency = 100 * time.Millisecond
+	minRate        = 1 << 20
+	// assumedTransactionSize, a typical transaction with its part of the multiproof, applies until the manifest arrives.
+	assumedTransactionSize = 1000
+)
+
+// progress measures the arrival of one block's shards.
+type progress struct {
+	// size is the bytes that this host needs, or the mean over all hosts if that is more: relays share that load.
+	size int
+	// forwardedSize counts the bytes that came from hosts. Those from producers have one hop less to go, so they
+	// say nothing about the rest.
+	neededSize, missingSize, forwardedSize int
+	// latency is the highest of any shard until forwardedSize reaches missingSize. Then isMeasured is set.
+	latency    time.Duration
+	isMeasured bool
+}
+
+func (p *progress) addExpected(size int) {
+	p.neededSize, p.missingSize = p.neededSize+size, p.missingSize+size
+	p.size = max(p.size, p.neededSize)
+}
+
+// recordProgress notes that message has brought gain bytes of a bucket.
+func (r *Receiver) recordProgress(p *progress, current *fetch, message *arrival, gain int) {
+	current.missingSize, p.missingSize = current.missingSize-gain, p.missingSize-gain
+	if p.isMeasured {
+		return
+	}
+	if !message.sender.IsProducer(r.Chain) {
+		p.forwardedSize += gain
+	}
+	if p.latency = max(p.latency, current.getLatency(message)); p.forwardedSize >= p.missingSize {
+		r.history.addSample(p)
+	}
+}
+
+// latencyHistory holds the latest sampleCount measured blocks, oldest first.
+type latencyHistory []progress
+
+func (h *latencyHistory) addSample(p *progress) {
+	p.isMeasured = true
+	*h = append((*h)[max(0, len(*h)+1-sampleCount):], *p)
+}
+
+// computeTimeout returns how long a shard of the block may take. Each sample predicts its own latency, or
+// proportionally more if the block is larger. The prediction is their median, or the latest if that is higher.
+func (h latencyHistory) computeTimeout(p *progress) time.Duration {
+	limit := float64(maxBaseLatency) + float64(p.size)/2/minRate*float64(time.Second)
+	latency := limit
+	if len(h) > 0 {
+		predictions := make([]float64, len(h))
+		for index, sample := range h {
+			predictions[index] = float64(max(sample.latency, minLatency)) * max(float64(p.size)/float64(sample.size), 1)
+		}
+		latest := predictions[len(h)-1]
+		slices.Sort(predictions)
+		latency = min(max(float64(p.latency), latest, predictions[len(h)/2]), limit)
+	}
+	return time.Duration(timeoutFactor * latency)
+}

@@ -1,0 +1,28 @@
+package proposal
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func TestSmallBlocksUseFewBucketsWithinTheirCapacity(t *testing.T) {
+	for _, test := range []struct {
+		transferCount  int
+		maxPayloadSize uint32
+		expected       []uint32
+	}{
+		{0, 1 << 20, []uint32{0, 0, 0, 0}},
+		{32, 1 << 20, []uint32{0, 0, 0, 32}},
+		{33, 1 << 20, []uint32{0, 0, 16, 33}},
+		{1000, 1 << 20, []uint32{250, 500, 750, 1000}},
+		{3, 4096, []uint32{0, 1, 2, 3}},
+	} {
+		chain := &protocol.Chain{}
+		chain.BucketCount, chain.MaxPayloadSize = 4, test.maxPayloadSize
+		if actual := (HonestPolicy{}).CutBuckets(chain, make([]protocol.Transfer, test.transferCount)); !slices.Equal(actual, test.expected) {
+			t.Errorf("%+v: the end indexes are %v", test, actual)
+		}
+	}
+}
