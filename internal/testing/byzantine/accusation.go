@@ -25,21 +25,25 @@ func newAccusationHooks(b *instance) hooks {
 		Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: silentNetwork{b.Network}, Random: b.Random,
 	})
 	checkers := listCheckers(b.Chain, b.Self)
-	var accusedHeight uint64
+	accused := &b.Chain.GenesisCertificate().Header
 	return hooks{receive: func(sender wire.Peer, message wire.Message) bool {
 		receiver.HandleMessage(sender, message)
 		block, ok := message.(*wire.SealedBlock)
-		if !ok || block.Sealed.Header.Height <= accusedHeight {
+		if !ok || block.Sealed.Header.Height <= accused.Height {
 			return false
 		}
 		header, committees := &block.Sealed.Header, b.Chain.NewCommittees(block.Sealed.Seed())
-		accusedHeight = header.Height
+		parent := accused
+		accused = header
 		b.SendVoidVote(header, wire.ListProducers(b.Chain)...)
 		bucket, _ := committees.Draw(0).Locate(checkers[0])
 		receiver.Release(header.Height)
 		receiver.Fetch(header, bucket, b.Network.IsConnected, func(data *protocol.BucketData) {
 			// The true bucket and, usually, the named parent: a receiver must re-execute to refute this.
 			proof := &protocol.FraudProof{Header: *header, IsSealed: true, Seal: block.Sealed.Seal, Named: *b.Records.GetLatestCertificate(), Data: *data}
+			if named, _ := b.Records.GetCertificate(max(header.Number, 2) - 2); b.Chain.GetDepth() > 1 && named != nil {
+				proof.Parent, proof.Named = parent, *named
+			}
 			b.countAct()
 			b.Network.Send(gossip.NewFraudProofMessage(proof), append(wire.ListProducers(b.Chain), wire.ListHosts(b.Chain)...)...)
 		})
