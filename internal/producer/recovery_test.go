@@ -249,6 +249,32 @@ func TestReplacingEveryDiskInTurnLosesNoBlock(t *testing.T) {
 	}
 }
 
+func TestFalseClaimToStoreOldBlocksDelaysReadinessByUnder30Seconds(t *testing.T) {
+	for name, isSilent := range map[string]bool{"no answer": true, "invalid blocks": false} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, nil)
+			n.settings.SnapshotSyncDistance = 2
+			n.startAll()
+			n.waitForBlocks(4, 5*time.Second)
+			n.wipe(3)
+			dropMessages(n, func(sender, _ wire.Peer, heartbeat *wire.Heartbeat) bool {
+				if sender == 1 || sender == 2 {
+					heartbeat.Missing = []wire.BlockRange{{Last: 5}}
+				}
+				return false
+			})
+			dropMessages(n, func(sender, _ wire.Peer, answer *wire.Blocks) bool {
+				if sender == 0 {
+					answer.Blocks[0].Certificate.Signature[9]++
+				}
+				return sender == 0 && isSilent
+			})
+			n.start(3)
+			n.waitUntilReady(3, 30*time.Second)
+		})
+	}
+}
+
 func TestSlowSnapshotIsInstalledOnce(t *testing.T) {
 	n := newNetwork(t, 4, useShortInterval)
 	n.settings.SnapshotSyncDistance = 2

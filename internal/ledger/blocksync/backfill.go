@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
@@ -12,9 +13,9 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 )
 
-// maxClaimFailures is the count of consecutive failures after which a source's claim to store old blocks no longer
+// maxFailedTime is the sourceState.failedTime from which a source's claim to store old blocks no longer
 // keeps this node from being ready. It is still asked.
-const maxClaimFailures = 8
+const maxFailedTime = 15 * time.Second
 
 func (s *Syncer) isInGap(number uint64) bool {
 	return slices.ContainsFunc(s.Ledger.Store.GetGaps(), func(gap blockstore.Range) bool { return gap.First <= number && number <= gap.Last })
@@ -52,7 +53,7 @@ func (s *Syncer) findRestorable(claim *wire.Heartbeat) (blockstore.Range, bool) 
 // A node is not ready while there are any, so that replacing disks one after another loses no block.
 func (s *Syncer) DescribeMissingHistory() string {
 	for _, source := range s.Sources {
-		if claim := s.GetClaim(source); claim != nil && s.sources.states[source].failureCount < maxClaimFailures {
+		if claim := s.GetClaim(source); claim != nil && s.sources.states[source].failedTime < maxFailedTime {
 			if missing, exists := s.findRestorable(claim); exists {
 				return fmt.Sprintf("restoring blocks %d to %d, which %s stores", missing.First, missing.Last, s.GetName(source))
 			}

@@ -24,8 +24,8 @@ type sources struct {
 
 type sourceState struct {
 	backoffEnd time.Duration
-	// failureCount is the count of failures since the last stored old blocks from this source.
-	failureCount int
+	// failedTime is the sum of the timeouts and backoffs since the last stored old blocks from this source.
+	failedTime time.Duration
 }
 
 // selectNext sets current to the next available source whose claim matches, and reports whether there is one.
@@ -41,11 +41,17 @@ func (s *sources) selectNext(matches func(*wire.Heartbeat) bool) bool {
 	return false
 }
 
+// reportTimeout records that current gave no answer within timeout.
+func (s *sources) reportTimeout(timeout time.Duration) {
+	s.states[s.current] = sourceState{failedTime: s.states[s.current].failedTime + timeout}
+	s.reportFailure(s.current, timeoutBackoff, "no answer")
+}
+
 func (s *sources) reportFailure(source wire.Peer, backoff time.Duration, reason any) {
 	name := "hosts"
 	if source != rebuiltSource {
 		name = s.GetName(source)
 	}
 	s.Logger.Warn("catching up from a peer failed", "peer", name, "reason", reason)
-	s.states[source] = sourceState{backoffEnd: s.Uptime + backoff, failureCount: s.states[source].failureCount + 1}
+	s.states[source] = sourceState{backoffEnd: s.Uptime + backoff, failedTime: s.states[source].failedTime + backoff}
 }

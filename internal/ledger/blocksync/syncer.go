@@ -153,8 +153,8 @@ func (s *Syncer) IsRebuilding() bool { return s.Uptime < s.rebuildEnd }
 // The next blocks are fetched and verified while the last ones are executed and committed.
 func (s *Syncer) Advance() {
 	if s.request != nil && s.Uptime >= s.sentUptime+s.getTimeout() {
+		s.sources.reportTimeout(s.getTimeout())
 		s.request, s.timeoutCount = nil, min(s.timeoutCount+1, maxTimeoutDoublings)
-		s.sources.reportFailure(s.sources.current, timeoutBackoff, "no answer")
 	}
 	if s.download != nil {
 		s.download.advance()
