@@ -1,5 +1,7 @@
 # Mempool
 
+The sections up to "Figures" describe 0.1. The later ones replace its selection and its data structures.
+
 ## Problem
 
 A producer may be offered 100,000 submissions a second, twenty times the nominal load. One sender may have 100,000
@@ -83,3 +85,55 @@ over 200,000 accounts, nonces in a Go map.
 
 `Finalize` is dominated by look-ups in four large maps, and holds the lock meanwhile. It runs between blocks, so it was
 first left as it is. That was wrong at 50,000/s: see [overload.md](overload.md).
+
+## Fees and funds
+
+With `min_fee` 10, an emptied account got 5,000 transfers into blocks for nothing, because the pool looked only at nonces.
+
+| Option | Verdict |
+|---|---|
+| Refuse a transfer whose fee the balance does not cover | A recipient with a receipt from one producer would be refused by another that commits a few milliseconds later |
+| Simulate the sender's transfers without credits, so that an overdraft burns only its fee | Unsound. A credit earlier in the block lets the overdraft take everything, and the later fees go unpaid (`TestOverdraftThatACreditCoversLeavesNoFeeUnpaid`) |
+| **Subtract amount and fee down to 0, and let the rest wait** | Chosen. It is a lower bound whatever the credits. Its cost: a run of overdrafts with a positive fee fails at one a block |
+
+Admission counts only the executable transfers that pay at least as much, so a higher fee always fits, and memory is bounded by evicting the
+cheapest. Comparing exact fees would let a flood be verified again for 1 unit more, so admission compares 4 bits. A price that rises with the
+pool's size needs no eviction, but a ladder of 17 fee levels fills such a pool. A transfer ranks by the lowest fee before it: otherwise a cheap
+transfer with a near expiry would carry a run of high fees that are never paid. The quarter of a block for the oldest transfers stays, because a
+pending transfer cannot be replaced with a higher fee.
+
+Wallets take the going fee from a header of the last response. A request for it would add a round trip to every payment. So the first payment
+of an idle wallet can carry an outdated fee, and then competes with the flood on equal terms.
+
+## Selection on an uncommitted parent
+
+`Select` reads every executable sender from the parent's state, and so depends on neither the parent's commit nor its `Finalize`. Treating the
+parent's transfers as a prefix would save the reads, but misses its credits and needs the list of unfinalized ancestors.
+
+Sorting a block by the sender's trie key lets the senders of a bucket share their upper paths. By itself, on 3 million accounts and 8 cores:
+
+| Transfers | Payload before, bytes | Payload after | Execute before, ms | Execute after |
+|---|---|---|---|---|
+| 500 | 6,578 | 5,855 | 5.1 | 4.9 |
+| 5,000 | 53,712 | 43,847 | 12.3 | 11.5 |
+| 50,000 | 395,021 | 316,165 | 67.2 | 57.8 |
+
+Transfers that need a credit from their own block come last, in order of arrival, so sorting makes none fail that would have succeeded.
+
+## Cost per transfer
+
+`GOMAXPROCS=8 go test ./internal/producer/mempool -run xxx -bench BenchmarkBlock -benchtime 15x`, on a real state of 3 million accounts, while the
+machine's other half was busy. One run each. Times are wall µs per transfer for blocks of 50,000.
+
+| Version | Admit | Select | Finalize |
+|---|---|---|---|
+| 0.1, whose `Finalize` uses up to 8 cores under the exclusive lock | 3.9 | 0.005 | 1.1 |
+| Queues by sender in Go maps, `Finalize` on one core | 4.8 | 0.45 | 4.3 |
+| Prefetched hash tables, a counting filter of recipients, an inline first entry and one account read | 2.7 | 0.45 | 2.3 |
+
+It was a wrong guess that the account reads would dominate the second version: a third of it was the first cache miss of each map access, which
+a Go map cannot overlap. The four changes of the last row were not measured apart. The trie reads are now about half of the time.
+
+`Select` became slower: 0.7 ms for a block of 500, and 1.1 µs per selected transfer with 125,000 pending. In return `Finalize` can leave the path to the
+next block, and holds the lock for 128 senders at a time. With 140,000 other senders pending, finalizing 100 transfers fell from 5.0 to 0.57 ms
+(`BenchmarkFinalizeSmallBlock`). The rest is a scan of one 40-byte summary per sender for expiries. A heap would remove it, at several cache misses per transfer.

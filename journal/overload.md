@@ -1,5 +1,7 @@
 # Overload
 
+The sections up to "Open" describe 0.1. "One rule" replaces its limits.
+
 ## Problem
 
 In 0.1.0 `bucketchain-chaos run overload` failed on 16 saturated cores, and 990 hosts finalized 15,500/s of 50,000/s offered.

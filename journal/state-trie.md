@@ -89,6 +89,34 @@ about 1.15x between the best runs.
 A change set carries finished nodes, so Commit hashes only the branches above the partitions: 0.7 to 1.5 ms under the write
 lock. Replay hashes once per 65,536 transfers, which bounds its memory: 3.8 ms per block of 5,000 on 8 cores, against 13.
 
+## Uncommitted parents
+
+| Option | Verdict |
+|---|---|
+| A map from node ID to value for each change set | One more cache miss per node and ancestor, and a million insertions for 50,000 transfers |
+| Copy-on-write nodes in the arena | Discarding a block needs a release call and a free list |
+| Pointers between the nodes of change sets | Each change set keeps its parent's memory reachable, without end |
+| **Each written branch stores where its children are: the tree, or an ancestor by distance** | Chosen. 16 bytes per write. A reference to a committed ancestor falls back to the tree |
+
+Only the last was built. Execution on an uncommitted parent takes the same time as on a committed one: 4.7 against 4.9 ms for 500 transfers,
+and 58.0 against 57.8 for 50,000. The change set also holds the branches above the partitions, so Commit hashes nothing. The model test found
+that an empty block's root, which is a reference to its parent, was not converted after that parent's commit.
+
+## Small blocks
+
+Execute on 8 cores, in ms, 300 blocks each. One run, with the machine's other half busy.
+
+| Keys per worker | Partitions per worker | 50 transfers | 100 | 500 |
+|---|---|---|---|---|
+| 256 | by size only | 1.09 | 2.31 | 4.70 |
+| **64** | **2** | 1.09 | 1.53 | 2.62 |
+| 32 | 1 | 1.11 | 1.32 | 3.05 |
+| 32 | 4 | 1.34 | 1.60 | 2.87 |
+| 16 | 2 | 1.11 | 1.39 | 2.85 |
+
+A block of 500 takes 7.5 ms of CPU with a flat profile, so 8 cores could take 0.94 ms. Finer work gains nothing. The likely cause is that each of the
+five parallel steps wakes idle cores and moves its data between their caches. Spinning workers were not tried, since devnets share their cores.
+
 ## Snapshots
 
 Nodes change in place. An open snapshot keeps the old value of each account that changes, and ignores leaves appended after it.
