@@ -106,3 +106,47 @@ was busier then. With no gain shown, it was removed.
   In the scenario, the first phase supplies the estimate.
 - About a quarter of the transfers verified at twice the peak wait behind a refused nonce.
 - The limits have not run on separate machines, nor the scenario on 32 cores since 0.1.0.
+
+## One rule
+
+The limits above had grown to a fitted fixed cost, three kinds of growth bound, an excess quarter, a flood detector and two saturation
+refusals that ignored fees. The replacement: **a block holds what takes 1 s at the mean rate of the last three blocks, at least 10,000, and a
+transfer is admitted unless 2.5 such blocks pay at least as much.** A block's rate includes its fixed cost, so the limit approaches the
+right size from below and needs no flood detector. Each figure below is one run on 16 cores, with the machine's other half busy.
+
+| Version | `overload`: mean interval, ms | Longest gap | Goodput | Result |
+|---|---|---|---|---|
+| Fastest of three rates, with a fixed cost worth 1,000 transfers | 1,288 | 2,775 | 12,507 | Failed |
+| Mean of three, no fixed cost (chosen) | 1,117 | 1,857 | 11,642 | Passed |
+
+The maximum was meant to ignore stalls, but with noisy durations it makes the typical block late. The fixed cost was meant to let an idle network
+accept a burst, and gave the flood a first block of 27,193 transfers and 2.9 s. A target that grows for small blocks, in place of the floor,
+was rejected by computation: it carries 3,000 transfers a second when a fault makes every block take 1.5 s.
+
+The rule costs a slow start with 1 s blocks, which 0.1 did not have. In the model of `sizing_test.go`, only the first 4 s of a step from 5,000
+to 50,000 a second may have refusals. With short blocks the limit grows several times over in each block.
+
+| Condition | Result |
+|---|---|
+| 100 ms blocks, 2 producers and a host, 5,000/s stepping to 50,000/s for 10 s | No refusal. Worst 10 s p99 499 ms |
+| 1 s blocks, 4 producers, 5 of 10 hosts paused for 10 s, 5,000/s in batches | p99 is normal for transfers sent 2 s after the repair. 5,924 refusals, all final after a retry |
+| `fee-flood` | Wallets at the going fee: p99 2,408 ms. The load at `min_fee`: p50 11.9 s |
+| 1 s blocks, one producer and 2 hosts that share 100 Mbit/s, 14,000/s for 30 s | Blocks stay at the floor and carry 8,000/s. `bench` counts 4,626/s within its 10 s timeout |
+
+With 100 ms blocks, 4 producers on 10 cores, a host on one core and the generator on five:
+
+| Offered per second | In blocks, per second | `final_per_second`, 10 s timeout |
+|---|---|---|
+| 18,000 | 18,000 | 17,972 |
+| 20,000 | 19,600 | 18,532 |
+| 36,000 | 16,500 | 10,263 |
+| 84,000, after two other overloads | 11,500 | 6,176 |
+
+So at about twice the peak, blocks carry 84% of it, against a goal of 90%. The host is then idle a third of the time, because at depth 1 it waits
+while a large block is built and ordered. Refusals cost a producer a quarter of a core. `bench` counts less, because it resends a transfer after
+its timeout, and a producer cannot tell that retry from a new transfer. With every process on shared cores, 70,000/s offered gave 21,000 to 29,600
+in blocks, where 30,000/s was sustained.
+
+`fallback-storm` failed in one run, with its generator 6 s late at the median, so that run shows nothing about admission.
+
+The forwarding delay is now a fiftieth of the block interval, at most 5 ms. Its gain was not measured. At 16,000/s, signatures are 44% of a producer's CPU time.

@@ -114,6 +114,9 @@ Execute on 8 cores, in ms, 300 blocks each. One run, with the machine's other ha
 | 32 | 4 | 1.34 | 1.60 | 2.87 |
 | 16 | 2 | 1.11 | 1.39 | 2.85 |
 
+Three later runs, alternating with 0.1, gave 1.27 to 1.32 ms against 1.13 to 1.22 for 50 transfers, 1.74 to 1.79 against 2.03 to 2.34 for 100, and
+3.35 to 3.78 against 4.66 to 5.47 for 500. For 50,000 they showed no gain: 63 to 78 against 70 to 76.
+
 A block of 500 takes 7.5 ms of CPU with a flat profile, so 8 cores could take 0.94 ms. Finer work gains nothing. The likely cause is that each of the
 five parallel steps wakes idle cores and moves its data between their caches. Spinning workers were not tried, since devnets share their cores.
 
