@@ -141,8 +141,14 @@ func (s *Store) indexNextRun(isForced bool) (bool, error) {
 
 // indexEveryBlock is indexNextRun until every stored block has a run.
 func (s *Store) indexEveryBlock() error {
+	// Each run is an open file. Below this count, merging would only delay the caller.
+	const maxRunCount = 40
 	for {
-		if wasDue, err := s.indexNextRun(true); err != nil || !wasDue {
+		wasDue, err := s.indexNextRun(true)
+		for canMerge := wasDue; err == nil && canMerge && len(s.index.ListRanges()) > maxRunCount; {
+			canMerge, err = s.mergeRuns()
+		}
+		if err != nil || !wasDue {
 			return err
 		}
 	}

@@ -88,3 +88,27 @@ func TestMergingBoundsRunsAndRewrites(t *testing.T) {
 		}
 	}
 }
+
+func TestFiltersPassEveryStoredKeyAndFewOthers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, entryCount := range []int{groupEntryCount, 2*groupEntryCount - 1, 2*groupEntryCount + 1} {
+		index, entries := requireValue(Open(storage.NewMemoryFileSystem(), "chain")), make([]Entry, entryCount)
+		for position := range entries {
+			entries[position] = Entry{random.Uint64(), 1 + uint64(position)}
+		}
+		slices.SortFunc(entries, CompareEntries)
+		requireValue(0, index.Add(Range{}, entries))
+		falsePositiveCount, buffer := 0, make([]byte, pageSize)
+		for _, entry := range entries {
+			if found := requireValue(index.Find(Range{}, Entry{Key: entry.Key}, 2)); !slices.Equal(found, []uint64{entry.Value}) {
+				t.Fatalf("entry %v of %d is found as %v", entry, entryCount, found)
+			}
+			if requireValue(index.runs[0].mayContain(0, entry.Key+1, buffer)) {
+				falsePositiveCount++
+			}
+		}
+		if falsePositiveCount > entryCount*3/100 {
+			t.Errorf("%d of %d absent keys pass a filter, expected at most 3%%", falsePositiveCount, entryCount)
+		}
+	}
+}

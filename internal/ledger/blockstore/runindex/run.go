@@ -20,8 +20,10 @@ const (
 	nameFormat     = namePrefix + "%d-%d"
 	entrySize      = 16
 	pageEntryCount = 255
-	pageSize       = pageEntryCount*entrySize + crc32.Size
-	footerSize     = 8 + crc32.Size
+	// trailerSize pads the checksum, so that a page has 4 KiB.
+	trailerSize = 16
+	pageSize    = pageEntryCount*entrySize + trailerSize
+	footerSize  = 8 + trailerSize
 )
 
 var (
@@ -60,19 +62,19 @@ func (r *run) read(buffer []byte, offset int) error {
 	return nil
 }
 
-// verifyChecksum returns data without the checksum at its end.
+// verifyChecksum returns data without its trailer.
 func (r *run) verifyChecksum(data []byte) ([]byte, error) {
 	end := len(data) - crc32.Size
 	if crc32.Update(r.seed, checksumTable, data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return nil, &damageError{r, errors.New("checksum mismatch")}
 	}
-	return data[:end], nil
+	return data[:len(data)-trailerSize], nil
 }
 
-// getPagesSize returns the size of the pages of entryCount entries, and their count.
+// getPagesSize returns the size of the pages of entryCount entries with their filters, and the count without them.
 func getPagesSize(entryCount int) (size, pageCount int) {
 	pageCount = (entryCount + pageEntryCount - 1) / pageEntryCount
-	return entryCount*entrySize + pageCount*crc32.Size, pageCount
+	return entryCount*entrySize + pageCount*trailerSize + entryCount/groupEntryCount*pageSize, pageCount
 }
 
 func (r *run) open(fileSystem storage.FileSystem) (err error) {
@@ -131,6 +133,10 @@ func (c *cursor) loadPage() (err error) {
 		}
 		c.offset += len(c.unverified)
 	}
+	if (c.offset-len(c.unverified)+pageSize)%groupSize == 0 {
+		c.unverified = c.unverified[pageSize:] // a filter page
+		return c.loadPage()
+	}
 	size := min(pageSize, len(c.unverified))
 	c.entries, err = c.run.verifyChecksum(c.unverified[:size])
 	c.unverified = c.unverified[size:]
@@ -142,7 +148,14 @@ func (r *run) appendValues(values []uint64, start Entry, count int) ([]uint64, e
 	buffer := pagePool.Get().(*[pageSize]byte)
 	defer pagePool.Put(buffer)
 	nextPage, _ := slices.BinarySearchFunc(r.firstEntries, start, CompareEntries)
-	c := cursor{run: r, buffer: buffer[:], offset: max(0, nextPage-1) * pageSize}
+	page := max(0, nextPage-1)
+	if nextPage == len(r.firstEntries) || r.firstEntries[nextPage].Key != start.Key {
+		if mayContain, err := r.mayContain(page, start.Key, buffer[:]); !mayContain {
+			return values, err
+		}
+	}
+	offset, _ := getPagesSize(page * pageEntryCount)
+	c := cursor{run: r, buffer: buffer[:], offset: offset}
 	for {
 		if err := c.loadPage(); len(c.entries) == 0 {
 			return values, err

@@ -17,6 +17,7 @@ type writer struct {
 	// buffer holds the unwritten bytes. Those from pageStart on have no checksum yet.
 	buffer    []byte
 	pageStart int
+	filters   [pageEntryCount * entrySize]byte
 }
 
 func (x *Index) newWriter(numbers Range, bufferedCount int) (*writer, error) {
@@ -28,14 +29,23 @@ func (w *writer) add(entry Entry) {
 	if len(w.buffer) == w.pageStart {
 		w.run.firstEntries = append(w.run.firstEntries, entry)
 	}
+	for _, bit := range listFilterBits(len(w.run.firstEntries)-1, entry.Key) {
+		w.filters[bit/8] |= 1 << (bit % 8)
+	}
 	w.run.entryCount++
 	if w.buffer = appendEntry(w.buffer, entry); len(w.buffer) == w.pageStart+pageEntryCount*entrySize {
 		w.endPage()
+	}
+	if w.run.entryCount%groupEntryCount == 0 {
+		w.buffer = append(w.buffer, w.filters[:]...)
+		w.endPage()
+		clear(w.filters[:])
 	}
 }
 
 func (w *writer) endPage() {
 	if len(w.buffer) > w.pageStart {
+		w.buffer = append(w.buffer, make([]byte, trailerSize-crc32.Size)...)
 		w.buffer = binary.BigEndian.AppendUint32(w.buffer, crc32.Update(w.run.seed, checksumTable, w.buffer[w.pageStart:]))
 		w.pageStart = len(w.buffer)
 	}
