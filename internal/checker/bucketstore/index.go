@@ -21,13 +21,18 @@ type indexEntry struct {
 	key        Key
 	number     uint64
 	parentRoot protocol.Hash
-	prefixes   []uint32
+	// prefixes starts with the skippedCount skipped transactions.
+	prefixes     []uint32
+	skippedCount int
 }
 
-func newIndexEntry(key Key, block *protocol.BlockContext, ids []protocol.Hash) *indexEntry {
-	entry := &indexEntry{key: key, number: block.Header.Number, parentRoot: block.Parent.StateRoot, prefixes: make([]uint32, len(ids))}
-	for index, id := range ids {
-		entry.prefixes[index] = getPrefix(id)
+func newIndexEntry(key Key, block *protocol.BlockContext, result protocol.BucketResult) *indexEntry {
+	entry := &indexEntry{key: key, number: block.Header.Number, parentRoot: block.Parent.StateRoot, prefixes: make([]uint32, len(result.IDs))}
+	for index, id := range result.IDs {
+		if entry.prefixes[index] = getPrefix(id); result.Payload.Results[index] == protocol.ResultSkipped {
+			entry.prefixes[index], entry.prefixes[entry.skippedCount] = entry.prefixes[entry.skippedCount], entry.prefixes[index]
+			entry.skippedCount++
+		}
 	}
 	return entry
 }
@@ -54,19 +59,22 @@ func (i *transactionIndex) add(entry *indexEntry) {
 	}
 }
 
-// findCandidates returns up to limit buckets that probably hold one of ids, newest first.
+// findCandidates returns up to limit buckets that probably hold one of ids: those that only skip them, and then the others,
+// each newest first. The others have priority, because producers can have one transfer skipped in hundreds of later blocks.
 func (i transactionIndex) findCandidates(ids []protocol.Hash, limit int) []*indexEntry {
 	filter, prefixes := protocol.NewBitmap(filterSize), make(map[uint32]bool, len(ids))
 	for _, id := range ids {
 		filter.Set(getPrefix(id) % filterSize)
 		prefixes[getPrefix(id)] = true
 	}
-	var candidates []*indexEntry
-	for position := len(i.entries) - 1; position >= 0 && len(candidates) < limit; position-- {
-		entry := i.entries[position]
-		if slices.ContainsFunc(entry.prefixes, func(prefix uint32) bool { return filter.Has(prefix%filterSize) && prefixes[prefix] }) {
-			candidates = append(candidates, entry)
+	isRequested := func(prefix uint32) bool { return filter.Has(prefix%filterSize) && prefixes[prefix] }
+	var skipped, settled []*indexEntry
+	for position := len(i.entries) - 1; position >= 0 && len(settled) < limit; position-- {
+		if entry := i.entries[position]; slices.ContainsFunc(entry.prefixes[entry.skippedCount:], isRequested) {
+			settled = append(settled, entry)
+		} else if len(skipped) < limit && slices.ContainsFunc(entry.prefixes[:entry.skippedCount], isRequested) {
+			skipped = append(skipped, entry)
 		}
 	}
-	return candidates
+	return append(skipped[:min(len(skipped), limit-len(settled))], settled...)
 }

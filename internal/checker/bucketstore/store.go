@@ -92,7 +92,7 @@ func (k Key) encode() []byte {
 // Add keeps a bucket that protocol.VerifyBuckets accepted with result. It does no I/O.
 func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
 	key := Key{Height: block.Header.Height, HeaderHash: block.HeaderHash, Bucket: data.Bucket}
-	entry, payload := newIndexEntry(key, block, result.IDs), result.Payload
+	entry, payload := newIndexEntry(key, block, result), result.Payload
 	descriptor := &data.Current.Descriptor
 	hasListedTransfer := descriptor.TransactionCount > 0 && int(descriptor.EndIndex-descriptor.TransactionCount) < len(block.Listed)
 

@@ -121,6 +121,28 @@ func TestProofsCoverOnlyFinalBucketsAndAccountsOnlyRecentOnes(t *testing.T) {
 	}
 }
 
+// Producers may resolve one list in every block of its window, and each later entry is skipped.
+func TestExecutionIsProvenAfterAnyCountOfSkippedEntries(t *testing.T) {
+	options := testchain.NewOptions()
+	options.BucketCount = 1
+	network := testchain.New(options)
+	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), bucketstore.Limits{CacheSize: 1 << 20})
+	check(t, err)
+	transfer, blocks := network.NewTransfer(0, 1, 1, 0), []*testchain.Block{nil, network.BuildBlock(network.GenesisBlock)}
+	for list := network.ProposeList(0, 0, transfer); len(blocks) < 140; {
+		network.SetLists(blocks[len(blocks)-1], list)
+		block := network.BuildBlock(blocks[len(blocks)-1], transfer)
+		store.Add(block.Context, &block.Buckets[0], protocol.VerifyBuckets(block.Context, []*protocol.BucketData{&block.Buckets[0]})[0])
+		blocks = append(blocks, block)
+	}
+	answers, err := store.ProveTransactions([]protocol.Hash{transfer.ComputeID(network.Chain.ID)}, func(number uint64) (*protocol.Certificate, error) {
+		return blocks[number].Certificate, nil
+	})
+	if check(t, err); answers[len(answers)-1].Transactions[0].Result != protocol.ResultExecuted {
+		t.Errorf("the last of %d answers is not the execution", len(answers))
+	}
+}
+
 func TestBucketsStayForTheRetentionTimeWithOrWithoutAStoredTimestamp(t *testing.T) {
 	const retentionSeconds, upgradeNumber, lastNumber = 192, 20, 230
 	network, database := testchain.New(testchain.NewOptions()), storage.NewMemoryDatabase()
