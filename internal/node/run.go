@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"runtime/debug"
@@ -108,6 +109,8 @@ func (p *process) openStorage(role api.Role) (err error) {
 		return err
 	}
 	profile.MaxOpenFiles = p.descriptors.database
+	// Nodes write alike. With one size, they would all flush during the same block.
+	profile.MemTableSize -= rand.Uint64N(profile.MemTableSize / 3)
 	database, err := storage.OpenDatabase(p.directory.GetPath(databaseDirectoryName), profile, p.logger)
 	if err != nil {
 		return err

@@ -12,8 +12,11 @@ import (
 // maxNamedAttempts limits the checks of a named certificate that no producer's message prompts.
 const maxNamedAttempts = 3
 
-// minRetryAge keeps a tick from requesting the inputs of a new block, which are usually on their way.
-const minRetryAge = 50 * time.Millisecond
+// A block's inputs are usually on their way. A tick requests them after twice Table.finalityDelay, within these bounds.
+const (
+	minRetryAge = 50 * time.Millisecond
+	maxRetryAge = 300 * time.Millisecond
+)
 
 // HandleAnnouncement keeps a producer's unverified certificate, in case a header names it.
 func (t *Table) HandleAnnouncement(sender wire.Peer, certificate *protocol.Certificate) {
@@ -96,7 +99,7 @@ func (t *Table) Tick() {
 			continue
 		}
 		block.pulledPeers = nil
-		if block.Justification != nil && block.Context != nil || t.Loop.Elapsed() < block.openTime+minRetryAge {
+		if block.Justification != nil && block.Context != nil || t.Loop.Elapsed() < block.openTime+min(max(minRetryAge, 2*t.finalityDelay), maxRetryAge) {
 			continue
 		}
 		peers := slices.Concat([]wire.Peer{block.source}, wire.SamplePeers(t.Network, t.Random, t.Producers, 1), t.SampleHosts(1))

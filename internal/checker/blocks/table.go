@@ -4,6 +4,7 @@ package blocks
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
@@ -59,6 +60,8 @@ type Table struct {
 	blocks []*Block
 	// announced holds each producer's latest unverified certificate, which the next header may name.
 	announced []*protocol.Certificate
+	// finalityDelay is the time from the seal of the latest final block to its certificate.
+	finalityDelay time.Duration
 }
 
 // NewTable returns an empty table.
@@ -219,6 +222,7 @@ func (t *Table) CloseDecidedBlocks() {
 	final := t.findBlock(t.Finality.GetHead().Header.Hash())
 	if final != nil {
 		final.RecordStage(api.StageCertificate)
+		t.finalityDelay = t.Loop.Elapsed() - final.openTime
 	}
 	t.closeBlocks(func(block *Block) bool { return t.Finality.IsDecided(block.GetHeight()) && block != final })
 }

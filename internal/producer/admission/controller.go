@@ -111,7 +111,7 @@ func (c *Controller) GetBlockLimit() int { return cmp.Or(c.retryLimit, c.sizer.g
 
 // EstimateBlockSize returns an upper bound on the transfers that an honest leader would select now.
 func (c *Controller) EstimateBlockSize() int {
-	return min(c.Pool.GetStats().ExecutableCount, c.GetBlockLimit())
+	return min(c.Pool.GetExecutableCount(), c.GetBlockLimit())
 }
 
 // HandleProposalTimeout runs when a running leader proposed nothing valid in time. Under overload every

@@ -147,7 +147,7 @@ func (p *Pool) addEntries(entries []*Entry, accounts []trie.Slot, finalNumber ui
 
 func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint64, origin Origin, errs []error) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	if p.head.Number != finalNumber {
 		// Finalize updated only the senders that had a queue.
 		accounts = p.accounts.GetAccounts(listSenders(entries))

@@ -32,7 +32,7 @@ func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	p.goingFee.Store(p.lastGoingFee)
 	// A credit changes nothing for a sender that can pay, and Add reads the account again.
 	needsRecipients := p.unfundedCount > 0
-	p.mutex.Unlock()
+	p.unlock()
 	addresses := make([]protocol.Address, len(transfers))
 	parallel.RunEach(len(transfers), hashChunkSize, func(i int) { addresses[i] = transfers[i].Sender.Address() })
 	if addresses = slices.Compact(addresses); needsRecipients {
@@ -52,7 +52,7 @@ func (p *Pool) Reload(head Head) {
 	for i := range addresses {
 		addresses[i] = p.summaries[i].queue.address
 	}
-	p.mutex.Unlock()
+	p.unlock()
 	p.reloadAccounts(addresses)
 }
 
@@ -76,14 +76,14 @@ func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 		for i, queue := range queues {
 			p.updateAccount(queue, accounts[i])
 		}
-		p.mutex.Unlock()
+		p.unlock()
 	}
 	for chunk := range slices.Chunk(p.listDueQueues(), chunkSize) {
 		p.mutex.Lock()
 		for _, queue := range chunk {
 			p.sweepQueue(queue)
 		}
-		p.mutex.Unlock()
+		p.unlock()
 	}
 }
 

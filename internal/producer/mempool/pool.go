@@ -52,7 +52,9 @@ type Pool struct {
 	accounts Accounts
 	// backlogLimit and incomingCount are the arguments of SetBacklog.
 	backlogLimit, incomingCount atomic.Int64
-	goingFee                    atomic.Uint64
+	// executableCount is that of the last unlock.
+	executableCount atomic.Int64
+	goingFee        atomic.Uint64
 
 	mutex     sync.RWMutex
 	head      Head
@@ -87,6 +89,15 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 	p.SetBacklog(config.MaxTransferCount, 0)
 	return p
 }
+
+// unlock releases the exclusive lock.
+func (p *Pool) unlock() {
+	p.executableCount.Store(int64(p.byID.count - p.waitingCount))
+	p.mutex.Unlock()
+}
+
+// GetExecutableCount returns Stats.ExecutableCount without waiting for the lock, for the event loop.
+func (p *Pool) GetExecutableCount() int { return int(p.executableCount.Load()) }
 
 // Get returns the pending transfer with the given ID, or nil.
 func (p *Pool) Get(id protocol.Hash) *Entry {
