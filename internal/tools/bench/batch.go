@@ -15,16 +15,15 @@ import (
 )
 
 const (
-	// maxRequestCount bounds the open requests, and so the connections.
-	maxRequestCount = 16_000
 	// maxLateCount bounds the transfers that are still resent after their timeout.
 	maxLateCount = 1 << 20
 	// refusalLimit is the count of permanent refusals that ends a transfer, so that one producer cannot.
 	refusalLimit = 3
 	// defaultRetryDelay applies to a temporary refusal without a Retry-After header.
 	defaultRetryDelay = time.Second
-	// maxBackoffFactor bounds the growth of retry delays and of waits.
+	// maxBackoffFactor bounds the growth of retry delays, and maxRepeatedWait that of waits.
 	maxBackoffFactor = 4
+	maxRepeatedWait  = 10 * time.Second
 	// responseMargin is how long a response may take beyond the server's wait.
 	responseMargin = 3 * time.Second
 )
@@ -47,17 +46,17 @@ type batch struct {
 	// isProbe makes the next request measure admission, by not waiting for the receipts.
 	isProbe      bool
 	producer     *node
-	waitCount    int
+	waitTimeout  time.Duration
 	backoffCount int
 }
 
 // runBatch calls onCounted once every transfer is counted, and returns when none needs a resend or ctx ends.
 func (b *batch) runBatch(ctx context.Context, onCounted func()) {
-	b.recorder.recordSubmissions(b.transfers)
-	timedContext, cancel := context.WithDeadline(ctx, b.recorder.startTime.Add(b.transfers[len(b.transfers)-1].offset+b.Timeout))
-	b.resendUntilDone(timedContext)
-	cancel()
-	b.recorder.recordFailures(b.transfers)
+	if b.UsesPhones {
+		b.sendFromPhones(ctx)
+	} else {
+		b.sendTogether(ctx)
+	}
 	onCounted()
 	b.isLate = true
 	lateCount := int64(len(b.transfers))
@@ -65,6 +64,18 @@ func (b *batch) runBatch(ctx context.Context, onCounted func()) {
 		b.resendUntilDone(ctx)
 	}
 	b.lateCount.Add(-lateCount)
+}
+
+// sendTogether counts the outcome of every transfer, and keeps those that got no receipt.
+func (b *batch) sendTogether(ctx context.Context) {
+	b.recorder.recordSubmissions(b.transfers)
+	sendTime := b.recorder.startTime.Add(b.transfers[len(b.transfers)-1].offset)
+	ctx, cancel := context.WithDeadline(ctx, sendTime.Add(b.Timeout))
+	defer cancel()
+	if b.resendUntilDone(ctx); b.backoffCount == 0 && ctx.Err() == nil {
+		b.receiptTimer.Observe(time.Since(sendTime))
+	}
+	b.recorder.recordFailures(b.transfers)
 }
 
 func (b *batch) resendUntilDone(ctx context.Context) {
@@ -84,13 +95,15 @@ func (b *batch) resendUntilDone(ctx context.Context) {
 	}
 }
 
-// getWaitTimeout returns the server's wait. The first covers two blocks; after it the transfers go to another producer.
+// getWaitTimeout returns the server's wait. The first covers the usual time to a receipt and one more block.
+// After it the transfers go to another producer, with twice the wait.
 func (b *batch) getWaitTimeout() time.Duration {
 	if b.isProbe || b.isLate || b.backoffCount > 0 && b.transfers[0].refusal != "" {
 		return 0
 	}
-	b.waitCount++
-	return min((2*b.Chain.BlockInterval()+failureTimeout)*time.Duration(min(b.waitCount, maxBackoffFactor)), 30*time.Second)
+	first := b.receiptTimer.GetDelay() + b.Chain.BlockInterval() + b.answerTimer.GetDelay()
+	b.waitTimeout = min(max(first, min(2*b.waitTimeout, maxRepeatedWait)), 30*time.Second)
+	return b.waitTimeout
 }
 
 // submitTransfers makes one request, and returns the delay before the next.
@@ -104,7 +117,7 @@ func (b *batch) submitTransfers(ctx context.Context) time.Duration {
 	ctx, cancel := b.producer.deriveContext(ctx, waitTimeout+responseMargin)
 	defer cancel()
 	list, err := b.producer.endpoint.SubmitTransactions(ctx, encodings, waitTimeout)
-	b.requestCount.Add(1)
+	b.connections.requestCount.Add(1)
 	var receipts []*client.Receipt
 	if err == nil {
 		receipts, err = b.verifier.VerifySubmission(ids, list)
@@ -125,7 +138,7 @@ func (b *batch) submitTransfers(ctx context.Context) time.Duration {
 		return 0
 	}
 	// A server that does not wait, as for a skipped result, must not cause a busy loop.
-	return min(b.Chain.BlockInterval(), failureTimeout) - time.Since(sendTime)
+	return min(waitTimeout, defaultRetryDelay) - time.Since(sendTime)
 }
 
 // applyResults records and removes the finished transfers, and reports whether a remaining one was refused.

@@ -27,8 +27,6 @@ type NodeMeasurements struct {
 	// Stages is in the order of a transfer's path.
 	Stages    []Stage                    `json:"stages"`
 	Resources map[api.Role]RoleResources `json:"resources"`
-	// Blocks holds each block's finality time, in order.
-	Blocks []BlockFinality `json:"-"`
 }
 
 // collector polls the timings and metrics of every producer and of a sample of hosts.
@@ -68,11 +66,16 @@ func (c *collector) listSampledNodes() []*node {
 	if c.hostCount == 0 {
 		c.hostCount = len(hosts)
 	}
-	sampleCount := min(c.hostCount, maxSampledHosts)
-	for index := range sampleCount {
-		sampled = append(sampled, hosts[index*c.hostCount/sampleCount])
+	return append(sampled, SampleEvenly(hosts[:c.hostCount], maxSampledHosts)...)
+}
+
+// SampleEvenly returns up to count items, evenly spaced.
+func SampleEvenly[T any](items []T, count int) []T {
+	sample := make([]T, min(count, len(items)))
+	for index := range sample {
+		sample[index] = items[index*len(items)/len(sample)]
 	}
-	return sampled
+	return sample
 }
 
 func (c *collector) pollNodes(ctx context.Context) {
@@ -86,7 +89,7 @@ func (c *collector) pollNodes(ctx context.Context) {
 			c.observers[sampled] = observer
 		}
 		polls.Go(func() {
-			if metrics, err := readMetrics(ctx, sampled.endpoint); err == nil {
+			if metrics, err := ReadMetrics(ctx, sampled.endpoint); err == nil {
 				observer.usage.addSample(metrics, time.Now())
 			}
 			c.readTimings(ctx, sampled, observer)

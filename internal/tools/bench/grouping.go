@@ -7,13 +7,11 @@ import (
 )
 
 // groupTransfers yields runs of at most batchSize transfers whose offsets span at most window.
-// A run is sent at the offset of its last transfer, so no transfer leaves before its scheduled time.
-func groupTransfers(chunks <-chan *signingChunk, batchSize int, window time.Duration) iter.Seq[[]openTransfer] {
+func groupTransfers(chunks <-chan []signedTransfer, batchSize int, window time.Duration) iter.Seq[[]openTransfer] {
 	return func(yield func([]openTransfer) bool) {
 		var group []openTransfer
 		for chunk := range chunks {
-			<-chunk.done
-			for _, transfer := range chunk.signed {
+			for _, transfer := range chunk {
 				if len(group) == batchSize || len(group) > 0 && transfer.offset-group[0].offset > window {
 					if !yield(group) {
 						return

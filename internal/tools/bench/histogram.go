@@ -70,4 +70,5 @@ func convertFromMS(milliseconds float64) time.Duration {
 	return time.Duration(math.Round(milliseconds * float64(time.Millisecond)))
 }
 
-func convertToMS(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+// ConvertToMS returns duration in milliseconds, to the microsecond.
+func ConvertToMS(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

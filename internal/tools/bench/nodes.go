@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// statusInterval is the period of each producer's status poll.
+	// statusInterval is the longest time between two status polls of a producer.
 	statusInterval = 100 * time.Millisecond
-	// failureTimeout is how long a producer may leave a poll unanswered, or stay behind the latest verified block.
-	failureTimeout = 600 * time.Millisecond
+	// maxLagFactor is the count of failover delays for which a producer may stay behind the latest verified block.
+	maxLagFactor = 4
 	// discoveryInterval is the period at which an endpoint of unknown role is tried.
 	discoveryInterval = 500 * time.Millisecond
 )
@@ -165,9 +165,14 @@ func (r *runner) monitorProducer(ctx context.Context, producer *node) {
 	// The producer is behind if it has not reached targetNumber, which was verified at targetTime.
 	var targetNumber uint64
 	var targetTime time.Time
-	for ; ctx.Err() == nil; timing.Sleep(ctx, statusInterval) {
+	for ; ctx.Err() == nil; timing.Sleep(ctx, min(statusInterval, r.answerTimer.GetDelay()/2)) {
 		pollTime, latestNumber := time.Now(), r.verifier.GetLatestCertificate().Header.Number
-		status, err := r.getStatus(ctx, producer.endpoint, failureTimeout)
+		// An overdue poll continues, so that the delay adapts when every answer is slow.
+		overdue := time.AfterFunc(r.answerTimer.GetDelay(), func() { r.nodes.markFaulty(producer, fmt.Errorf("%s does not answer", producer.endpoint.URL)) })
+		status, err := r.getStatus(ctx, producer.endpoint, responseMargin)
+		if overdue.Stop(); err == nil {
+			r.answerTimer.Observe(time.Since(pollTime))
+		}
 		if err == nil && status.FinalNumber > r.verifier.GetLatestCertificate().Header.Number {
 			err = r.verifyLatestCertificate(ctx, producer.endpoint)
 		}
@@ -178,22 +183,28 @@ func (r *runner) monitorProducer(ctx context.Context, producer *node) {
 		case err != nil:
 		case !status.Ready:
 			err = fmt.Errorf("%s is not ready: %.200q", producer.endpoint.URL, status.Detail)
-		case pollTime.Sub(targetTime) > failureTimeout:
+		case pollTime.Sub(targetTime) > maxLagFactor*r.answerTimer.GetDelay():
 			err = fmt.Errorf("%s is at number %d, behind number %d", producer.endpoint.URL, status.FinalNumber, targetNumber)
 		}
-		producer.setHealthy(err == nil)
 		if err != nil {
-			_ = r.nodes.swapError(err)
-			// With no healthy producer the fault is more likely the generator's overload, which resends would worsen.
-			if len(r.nodes.listHealthyProducers()) > 0 {
-				producer.abortRequests()
-			}
+			r.nodes.markFaulty(producer, err)
+		} else {
+			producer.setHealthy(true)
 		}
 	}
 }
 
+// markFaulty makes the producer's requests fail over. With no healthy producer they continue, because the cause is then
+// more likely the generator's overload, which resends would worsen.
+func (s *nodeSet) markFaulty(producer *node, cause error) {
+	producer.setHealthy(false)
+	if _ = s.swapError(cause); len(s.listHealthyProducers()) > 0 {
+		producer.abortRequests()
+	}
+}
+
 func (r *runner) verifyLatestCertificate(ctx context.Context, endpoint *client.Endpoint) error {
-	ctx, cancel := context.WithTimeout(ctx, failureTimeout)
+	ctx, cancel := context.WithTimeout(ctx, responseMargin)
 	defer cancel()
 	answer, err := endpoint.GetLatestCertificate(ctx)
 	if err == nil {

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -32,6 +34,10 @@ type Load struct {
 	PartitionIndex, PartitionCount uint64
 	// StartTime is the time of offset 0. The zero value starts as soon as the generator is prepared.
 	StartTime time.Time
+	// UsesPhones sends each transfer as a wallet does, in place of batches.
+	UsesPhones bool
+	// MaxRetryRate bounds the phones' requests per second, apart from the first of each transfer.
+	MaxRetryRate uint
 	// BatchSize bounds a request, which holds the transfers that became due within BatchWindow.
 	BatchSize   int
 	BatchWindow time.Duration
@@ -46,8 +52,8 @@ type Load struct {
 // NewDefaultLoad returns the defaults, without a rate, a duration or a trace.
 func NewDefaultLoad() Load {
 	return Load{
-		SenderSkew: 0.8, RecipientSkew: 1, PartitionCount: 1, BatchSize: api.MaxBatchSize, BatchWindow: 4 * time.Millisecond,
-		Timeout: 30 * time.Second, ReadyTimeout: 2 * time.Minute, PresignLimit: 4_000_000,
+		SenderSkew: 0.8, RecipientSkew: 1, PartitionCount: 1, BatchSize: api.MaxBatchSize, BatchWindow: time.Millisecond,
+		Timeout: 30 * time.Second, ReadyTimeout: 2 * time.Minute, PresignLimit: 4_000_000, MaxRetryRate: 10_000,
 	}
 }
 
@@ -63,6 +69,8 @@ func (l *Load) AddFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&l.PartitionIndex, "partition", l.PartitionIndex, "this generator's index among --partitions")
 	flags.Uint64Var(&l.PartitionCount, "partitions", l.PartitionCount, "count of generators that share the network, each with its own senders")
 	flags.Func("start-at", "start `time` common to all generators: RFC 3339 or Unix seconds", l.parseStartTime)
+	flags.BoolVar(&l.UsesPhones, "phones", l.UsesPhones, "give each transfer its own connections, with the wallet's retries, failover and inclusion lists")
+	flags.UintVar(&l.MaxRetryRate, "max-retry-rate", l.MaxRetryRate, "most retries, polls and list requests of all --phones per second; 2,500 take about one core")
 	flags.IntVar(&l.BatchSize, "batch-size", l.BatchSize, "most transfers in one request; 1 sends one request per transfer")
 	flags.DurationVar(&l.BatchWindow, "batch-window", l.BatchWindow, "longest time that a due transfer waits for others to share its request")
 	flags.DurationVar(&l.Timeout, "timeout", l.Timeout, "time from a transfer's scheduled send to its timeout")
@@ -103,7 +111,7 @@ func (l *Load) Validate() error {
 type Options struct {
 	Load
 	Chain *protocol.Chain
-	// Endpoints are API URLs of both roles. Producers take the load, and hosts only give timings and metrics.
+	// Endpoints are API URLs of both roles. Producers take the load, and hosts give timings, metrics and lists.
 	Endpoints []string
 	// History may be nil. The caller closes it.
 	History *history.Writer
@@ -115,8 +123,8 @@ type Options struct {
 	OnStart func(startTime time.Time)
 	// OnTransfer receives each transfer's counted outcome, once.
 	OnTransfer func(TransferOutcome)
-	// OnBlock is called each time that the latest verified number rises.
-	OnBlock func(BlockObservation)
+	// DeliverTransfer is the phones' policy, by default DeliverAsWallet. Unlike the other hooks, it blocks.
+	DeliverTransfer func(context.Context, *Phone) (*client.Receipt, error)
 }
 
 // TransferOutcome is the counted outcome of one transfer.
@@ -128,8 +136,10 @@ type TransferOutcome struct {
 	Number uint64
 }
 
-// BlockObservation tells when the generator first verified a certificate of a block.
-type BlockObservation struct {
-	Header protocol.Header
-	Time   time.Time
+// GetLatency returns the time from the scheduled send to the receipt, or timeout without a receipt.
+func (o *TransferOutcome) GetLatency(timeout time.Duration) time.Duration {
+	if o.Number == 0 {
+		return timeout
+	}
+	return o.EndTime.Sub(o.ScheduledTime)
 }

@@ -39,6 +39,8 @@ type plan struct {
 	duration      time.Duration
 	// senders holds each sender once.
 	senders []uint64
+	// countTransfers returns the count of a sender's transfers.
+	countTransfers func(sender uint64) uint64
 }
 
 func newPlan(load *Load, accountCount uint64) (*plan, error) {
@@ -92,6 +94,7 @@ func readTrace(input io.Reader, load *Load) (*plan, error) {
 	}
 	slices.SortStableFunc(transfers, func(a, b plannedTransfer) int { return cmp.Compare(a.offset, b.offset) })
 	trace.transfers, trace.transferCount, trace.duration = slices.Values(transfers), len(transfers), transfers[len(transfers)-1].offset
+	trace.countTransfers = func(sender uint64) uint64 { return sequences[sender] }
 	return trace, nil
 }
 
@@ -114,6 +117,9 @@ func generatePlan(load *Load, accountCount uint64) (*plan, error) {
 		random := rand.New(rand.NewPCG(load.Seed, load.PartitionIndex))
 		for index := range generated.transferCount {
 			position := senders.sampleIndex(random)
+			if load.UsesPhones && load.SenderSkew == 0 {
+				position = (senders.shift + uint64(index)) % senderCount // no phone waits for another's nonce
+			}
 			sender, recipient := position*load.PartitionCount+load.PartitionIndex, recipients.sampleIndex(random)
 			if recipient == sender {
 				recipient = (recipient + 1) % usableCount
@@ -130,6 +136,8 @@ func generatePlan(load *Load, accountCount uint64) (*plan, error) {
 			generated.senders = append(generated.senders, transfer.sender)
 		}
 	}
+	totals := slices.Clone(sequences)
+	generated.countTransfers = func(sender uint64) uint64 { return uint64(totals[(sender-first)/load.PartitionCount]) }
 	return generated, nil
 }
 

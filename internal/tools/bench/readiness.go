@@ -64,8 +64,9 @@ func (r *runner) waitForPendingTransfers(ctx context.Context) {
 		var maxCount float64
 		var hasRisen bool
 		for _, producer := range r.nodes.listHealthyProducers() {
-			metrics, err := readMetrics(ctx, producer.endpoint)
-			if err != nil {
+			requestContext, cancel := context.WithTimeout(ctx, collectionTimeout)
+			metrics, err := ReadMetrics(requestContext, producer.endpoint)
+			if cancel(); err != nil {
 				continue
 			}
 			previous, isKnown := previousCounts[producer]

@@ -27,10 +27,13 @@ type recorder struct {
 	mutex   sync.Mutex
 	samples Samples
 	// latestNumber and latestTime describe the last rise of the verified number.
-	latestNumber     uint64
-	latestTime       time.Time
-	isMeasuringGaps  bool
-	observationTimes [observationWindowSize]time.Time
+	latestNumber    uint64
+	latestTime      time.Time
+	isMeasuringGaps bool
+	observations    [observationWindowSize]struct {
+		number uint64
+		time   time.Time
+	}
 }
 
 // startRun starts the measurement of block gaps, and returns the latest verified number.
@@ -52,7 +55,7 @@ func (r *recorder) finishRun() uint64 {
 
 func (r *recorder) recordGap(now time.Time) {
 	if r.isMeasuringGaps {
-		r.samples.MaxBlockGapMS = max(r.samples.MaxBlockGapMS, convertToMS(now.Sub(r.latestTime)))
+		r.samples.MaxBlockGapMS = max(r.samples.MaxBlockGapMS, ConvertToMS(now.Sub(r.latestTime)))
 	}
 }
 
@@ -60,15 +63,13 @@ func (r *recorder) recordCertificate(certificate *protocol.Certificate) {
 	now, number := time.Now(), certificate.Header.Number
 	r.options.History.RecordCertificate(certificate)
 	r.mutex.Lock()
-	r.observationTimes[number%observationWindowSize] = now
-	isLatest := number > r.latestNumber
-	if isLatest {
+	defer r.mutex.Unlock()
+	if observation := &r.observations[number%observationWindowSize]; observation.number != number {
+		observation.number, observation.time = number, now
+	}
+	if number > r.latestNumber {
 		r.recordGap(now)
 		r.latestNumber, r.latestTime = number, now
-	}
-	r.mutex.Unlock()
-	if isLatest && r.options.OnBlock != nil {
-		r.options.OnBlock(BlockObservation{Header: certificate.Header, Time: now})
 	}
 }
 
@@ -149,7 +150,6 @@ func (r *recorder) countOutcomes(outcomes []TransferOutcome) {
 	r.mutex.Lock()
 	samples := &r.samples
 	for _, outcome := range outcomes {
-		latency := r.options.Timeout
 		switch outcome.Status {
 		case history.StatusRefused:
 			samples.Refused++
@@ -161,11 +161,10 @@ func (r *recorder) countOutcomes(outcomes []TransferOutcome) {
 			samples.Failed++
 		}
 		if outcome.Number > 0 {
-			latency = outcome.EndTime.Sub(outcome.ScheduledTime)
 			samples.includeReceiptTimes(outcome.EndTime.UnixMicro(), outcome.EndTime.UnixMicro())
-			samples.Delivery.Add(outcome.EndTime.Sub(r.observationTimes[outcome.Number%observationWindowSize]))
+			samples.Delivery.Add(outcome.EndTime.Sub(r.observations[outcome.Number%observationWindowSize].time))
 		}
-		samples.getWindow(int(outcome.ScheduledTime.Sub(r.startTime) / windowSize)).Add(latency)
+		samples.getWindow(int(outcome.ScheduledTime.Sub(r.startTime) / windowSize)).Add(outcome.GetLatency(r.options.Timeout))
 	}
 	r.mutex.Unlock()
 	if r.options.OnTransfer != nil {

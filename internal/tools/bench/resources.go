@@ -36,10 +36,8 @@ type RoleResources struct {
 	ReceivedMbitPerSecond Usage `json:"received_mbit_per_second"`
 }
 
-// readMetrics returns each finite counter and gauge, summed over its labels.
-func readMetrics(ctx context.Context, endpoint *client.Endpoint) (map[string]float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
-	defer cancel()
+// ReadMetrics returns each finite counter and gauge, summed over its labels.
+func ReadMetrics(ctx context.Context, endpoint *client.Endpoint) (map[string]float64, error) {
 	text, err := endpoint.GetMetrics(ctx)
 	if err != nil {
 		return nil, err

@@ -17,8 +17,10 @@ type Counts struct {
 	Failed   uint64 `json:"failed"`
 	Refused  uint64 `json:"refused"`
 	TimedOut uint64 `json:"timed_out"`
-	// RequestCount counts the submission requests, resends included.
+	// RequestCount counts the submission requests, resends included. With phones it counts every request.
 	RequestCount uint64 `json:"request_count"`
+	// SuspensionCount counts how often the generator suspended a phone for lack of descriptors.
+	SuspensionCount uint64 `json:"suspension_count"`
 	// WrongAnswers counts the responses that failed verification. WrongAnswerDetails describes the first few.
 	WrongAnswers       uint64   `json:"wrong_answers"`
 	WrongAnswerDetails []string `json:"wrong_answer_details,omitempty"`
@@ -31,6 +33,7 @@ func (c *Counts) addCounts(other *Counts) {
 	c.Refused += other.Refused
 	c.TimedOut += other.TimedOut
 	c.RequestCount += other.RequestCount
+	c.SuspensionCount += other.SuspensionCount
 	c.WrongAnswers += other.WrongAnswers
 	c.WrongAnswerDetails = append(c.WrongAnswerDetails, other.WrongAnswerDetails...)
 }
@@ -80,6 +83,9 @@ func (r *Result) CheckAnswers() error {
 func (r *Result) WriteText(writer io.Writer) {
 	fmt.Fprintf(writer, "submitted %d: executed %d, failed %d, refused %d, timed out %d; wrong answers %d\n",
 		r.Submitted, r.Executed, r.Failed, r.Refused, r.TimedOut, r.WrongAnswers)
+	if r.SuspensionCount > 0 {
+		fmt.Fprintf(writer, "the generator's connection limit suspended a phone %d times\n", r.SuspensionCount)
+	}
 	fmt.Fprintf(writer, "%.0f final per second in %d blocks; longest block gap %.0f ms; worst 10 s window p99 %.0f ms\n\n",
 		r.FinalPerSecond, r.BlockCount, r.MaxBlockGapMS, r.WorstWindowP99MS)
 	writeRow := func(name string, summary Summary, end *Summary) {

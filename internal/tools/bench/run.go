@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,11 +32,17 @@ const (
 // runner is the state that the goroutines of one run share.
 type runner struct {
 	Options
-	verifier                *client.Verifier
-	recorder                *recorder
-	nodes                   nodeSet
-	requestSlots            *semaphore.Weighted
-	lateCount, requestCount atomic.Int64
+	httpClient   *http.Client
+	verifier     *client.Verifier
+	recorder     *recorder
+	nodes        nodeSet
+	requestSlots *semaphore.Weighted
+	connections  *connectionBudget
+	lateCount    atomic.Int64
+	// answerTimer gives the failover delay, from the status polls. receiptTimer follows the batches' times to a receipt.
+	answerTimer, receiptTimer *client.HedgeTimer
+	// phoneClient is nil unless the load uses phones.
+	phoneClient *client.Client
 }
 
 // Run waits for the network, offers the load and returns once every transfer has an outcome. Wrong answers are
@@ -45,18 +53,30 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{Options: options, nodes: nodeSet{byRole: map[api.Role][]*node{}}, requestSlots: semaphore.NewWeighted(maxRequestCount)}
+	connectionLimit, err := getConnectionLimit(len(options.Endpoints))
+	if err != nil {
+		return nil, err
+	}
+	r := &runner{Options: options, nodes: nodeSet{byRole: map[api.Role][]*node{}}, connections: newConnectionBudget(connectionLimit, options.MaxRetryRate)}
+	if r.UsesPhones {
+		// Each collection scans the stacks of all phones.
+		defer debug.SetGCPercent(debug.SetGCPercent(400))
+		// Batches then only resend the transfers that timed out.
+		r.BatchSize, r.BatchWindow, connectionLimit = api.MaxBatchSize, phoneGroupWindow, connectionLimit/64
+	}
+	r.requestSlots = semaphore.NewWeighted(int64(connectionLimit))
+	r.answerTimer, r.receiptTimer = client.NewHedgeTimers(r.Chain, 0)
 	r.recorder = &recorder{options: &r.Options}
 	r.verifier = client.NewVerifier(r.Chain, r.recorder.recordCertificate)
 
 	// No goroutine writes to the history or calls a hook after stopBackground.
 	var background sync.WaitGroup
 	backgroundContext, cancel := context.WithCancel(ctx)
-	httpClient := client.NewHTTPClient()
-	stopBackground := func() { cancel(); background.Wait(); httpClient.CloseIdleConnections() }
+	r.httpClient = client.NewHTTPClient()
+	stopBackground := func() { cancel(); background.Wait(); r.httpClient.CloseIdleConnections() }
 	defer stopBackground()
 	for _, url := range r.Endpoints {
-		background.Go(func() { r.watchEndpoint(backgroundContext, client.NewEndpoint(url, httpClient)) })
+		background.Go(func() { r.watchEndpoint(backgroundContext, client.NewEndpoint(url, r.httpClient)) })
 	}
 	chunks, err := r.prepareRun(backgroundContext, traffic)
 	if err != nil {
@@ -76,7 +96,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	samples := &r.recorder.samples
 	samples.Version, samples.ChainID, samples.Seed, samples.NodeMeasurements = samplesVersion, r.Chain.ID, r.Seed, measurements
 	samples.StartUS, samples.DurationUS = r.recorder.startTime.UnixMicro(), traffic.duration.Microseconds()
-	samples.PartitionIndex, samples.RequestCount = r.PartitionIndex, uint64(r.requestCount.Load())
+	samples.PartitionIndex, samples.RequestCount, samples.SuspensionCount = r.PartitionIndex, r.connections.requestCount.Load(), r.connections.suspensionCount.Load()
 	return samples.Summarize(), ctx.Err()
 }
 
@@ -100,16 +120,23 @@ func planRun(options *Options) (*plan, error) {
 	if options.Seed == 0 && options.TracePath == "" {
 		options.Seed = 1 + rand.Uint64N(1<<53-1) // exact in any JSON reader
 	}
+	if options.DeliverTransfer == nil {
+		options.DeliverTransfer = DeliverAsWallet
+	}
 	return newPlan(&options.Load, options.Chain.AccountCount)
 }
 
 // prepareRun does everything that is kept off the timed path, and returns at the start time.
-func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan *signingChunk, error) {
+func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan []signedTransfer, error) {
 	if err := r.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
 	r.waitForPendingTransfers(ctx)
 	nonces, err := r.readNonces(ctx, traffic.senders)
+	if err == nil && r.UsesPhones {
+		err = r.openPhoneClient(ctx)
+		r.httpClient.CloseIdleConnections()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -137,12 +164,16 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan *signing
 
 // dispatchTransfers starts each batch at its time, whatever became of earlier ones, and returns when all are counted.
 // stopOffset is 0 unless Stop ended the load.
-func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingChunk, background *sync.WaitGroup) (stopOffset time.Duration) {
+func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan []signedTransfer, background *sync.WaitGroup) (stopOffset time.Duration) {
 	slots := semaphore.NewWeighted(maxBatchCount)
 	var uncounted sync.WaitGroup
 	var probeOffset time.Duration
 	for due := range groupTransfers(chunks, r.BatchSize, r.BatchWindow) {
+		// No transfer leaves before its scheduled time. Each phone waits for its own.
 		offset := due[len(due)-1].offset
+		if r.UsesPhones {
+			offset = due[0].offset
+		}
 		timing.Sleep(ctx, time.Until(r.recorder.startTime.Add(offset)))
 		select {
 		case <-r.Stop:
@@ -154,7 +185,7 @@ func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan *signingCh
 			if slots.Acquire(ctx, 1) != nil {
 				break
 			}
-			next := &batch{runner: r, transfers: transfers, isProbe: offset >= probeOffset}
+			next := &batch{runner: r, transfers: transfers, isProbe: !r.UsesPhones && offset >= probeOffset}
 			if next.isProbe {
 				probeOffset = offset + probeInterval
 			}

@@ -1,6 +1,7 @@
 package bench_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -37,6 +38,17 @@ func startNetwork(t *testing.T) (*testapi.Network, bench.Options) {
 	return network, options
 }
 
+// runInBothModes runs test with batches and with phones.
+func runInBothModes(t *testing.T, name string, test func(*testing.T, *testapi.Network, bench.Options)) {
+	for _, usesPhones := range []bool{false, true} {
+		t.Run(fmt.Sprint(name, "/phones=", usesPhones), func(t *testing.T) {
+			network, options := startNetwork(t)
+			options.UsesPhones = usesPhones
+			test(t, network, options)
+		})
+	}
+}
+
 // requireCounts runs the load and compares its outcome counts. No answer may be wrong.
 func requireCounts(t *testing.T, options bench.Options, executed, failed, refused, timedOut uint64) *bench.Result {
 	t.Helper()
@@ -64,7 +76,7 @@ func restrictToSubmissions(behavior testapi.Behavior) testapi.Behavior {
 
 func TestRepeatedRunsExecuteEveryTransfer(t *testing.T) {
 	network, options := startNetwork(t)
-	for index, edit := range []func(){func() {}, func() { options.BatchSize = 1 }, func() { options.PresignLimit = 1 }} {
+	for index, edit := range []func(){func() {}, func() { options.BatchSize = 1 }, func() { options.PresignLimit = 1 }, func() { options.UsesPhones = true }} {
 		edit()
 		result := requireCounts(t, options, transferCount, 0, 0, 0)
 		if count := sumNonces(network); count != uint64(index+1)*transferCount || result.FinalityMS.P50 != testapi.FinalityMS {
@@ -85,8 +97,7 @@ func TestLoadFailsOverFromFaultyProducers(t *testing.T) {
 		"false refusal":        restrictToSubmissions(testapi.Refuse(api.CodeNonceUsed)),
 		"lost response":        restrictToSubmissions(dropResponse),
 	} {
-		t.Run(name, func(t *testing.T) {
-			network, options := startNetwork(t)
+		runInBothModes(t, name, func(t *testing.T, network *testapi.Network, options bench.Options) {
 			options.OnStart = func(time.Time) { testapi.SetBehavior(behavior, network.Producers[0]) }
 			requireCounts(t, options, transferCount, 0, 0, 0)
 			if count := sumNonces(network); count != transferCount {
@@ -96,14 +107,32 @@ func TestLoadFailsOverFromFaultyProducers(t *testing.T) {
 	}
 }
 
+func TestEachPhoneHasItsOwnConnection(t *testing.T) {
+	network, options := startNetwork(t)
+	var mutex sync.Mutex
+	connections := map[string]bool{}
+	testapi.SetBehavior(restrictToSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		mutex.Lock()
+		connections[request.RemoteAddr+request.Host] = true
+		mutex.Unlock()
+		honest.ServeHTTP(writer, request)
+	}), network.Producers...)
+	options.UsesPhones = true
+	// The kernel may give a later connection the port of a closed one.
+	if requireCounts(t, options, transferCount, 0, 0, 0); len(connections) < transferCount-2 {
+		t.Errorf("%d transfers used %d connections", transferCount, len(connections))
+	}
+}
+
 func TestWrongAnswersAreCountedAndNeverAccepted(t *testing.T) {
 	for name, forge := range map[string]func(*api.TransactionList){
 		"proof":       func(list *api.TransactionList) { list.Results[0].Proof[20] ^= 1 },
 		"certificate": func(list *api.TransactionList) { list.Certificates[0].Certificate[50] ^= 1 },
 	} {
-		t.Run(name, func(t *testing.T) {
-			network, options := startNetwork(t)
+		runInBothModes(t, name, func(t *testing.T, network *testapi.Network, options bench.Options) {
 			options.BatchSize, options.Timeout = 1, 3*time.Second
+			// Hosts would give phones the true receipts.
+			options.Endpoints = options.Endpoints[:len(network.Producers)]
 			options.Rate, options.Duration = 10, 200*time.Millisecond
 			testapi.SetBehavior(restrictToSubmissions(testapi.EditResponse(func(list *api.TransactionList) {
 				if len(list.Certificates) > 0 {

@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -39,32 +37,30 @@ type Stage struct {
 	EndMS *Summary `json:"end_ms,omitempty"`
 }
 
-// BlockFinality is the time from the start of a block's building to its first certificate.
-type BlockFinality struct {
-	Number, TimestampMS uint64
-	TransactionCount    uint32
-	FinalityMS          float64
-	// IsFromLeader is false if the leader gave no timings. The time is then the least on any other producer's clock.
-	IsFromLeader bool
+// blockFinality is the time from the start of a block's building to its first certificate.
+type blockFinality struct {
+	durationMS float64
+	// isFromLeader is false if the leader gave no timings. The time is then the least on any other producer's clock.
+	isFromLeader bool
 }
 
 // timingTable accumulates the nodes' timings. It is safe for concurrent use.
 type timingTable struct {
 	mutex           sync.Mutex
 	durations, ends [len(nodeStages)]Histogram
-	blocks          map[uint64]BlockFinality
+	blocks          map[uint64]blockFinality
 }
 
 func (t *timingTable) addTimings(role api.Role, timings *api.BlockTimings) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.blocks == nil {
-		t.blocks = map[uint64]BlockFinality{}
+		t.blocks = map[uint64]blockFinality{}
 	}
 	if role == api.RoleProducer {
 		finalityMS := timings.StagesMS[api.StageCertificate]
-		if known, isKnown := t.blocks[timings.Number]; !isKnown || timings.IsLeader || !known.IsFromLeader && finalityMS < known.FinalityMS {
-			t.blocks[timings.Number] = BlockFinality{timings.Number, timings.TimestampMS, timings.TransactionCount, finalityMS, timings.IsLeader}
+		if known, isKnown := t.blocks[timings.Number]; !isKnown || timings.IsLeader || !known.isFromLeader && finalityMS < known.durationMS {
+			t.blocks[timings.Number] = blockFinality{finalityMS, timings.IsLeader}
 		}
 		if !timings.IsLeader {
 			return
@@ -84,13 +80,13 @@ func (t *timingTable) addTimings(role api.Role, timings *api.BlockTimings) {
 
 func (t *timingTable) summarizeTimings(lastNumber uint64) (measurements NodeMeasurements) {
 	var finality Histogram
-	for _, number := range slices.Sorted(maps.Keys(t.blocks)) {
+	for number, block := range t.blocks {
 		if number <= lastNumber {
-			finality.Add(convertFromMS(t.blocks[number].FinalityMS))
-			measurements.Blocks = append(measurements.Blocks, t.blocks[number])
+			finality.Add(convertFromMS(block.durationMS))
+			measurements.TimedBlockCount++
 		}
 	}
-	measurements.FinalityMS, measurements.TimedBlockCount = finality.Summarize(), len(measurements.Blocks)
+	measurements.FinalityMS = finality.Summarize()
 	for index, stage := range nodeStages {
 		if len(t.ends[index].Counts) > 0 {
 			measurements.Stages = append(measurements.Stages, Stage{Name: stage.name, DurationMS: t.durations[index].Summarize(), EndMS: new(t.ends[index].Summarize())})

@@ -34,7 +34,7 @@ func (w *Writer) RecordPayments() func(client.Payment) {
 			w.Write(Record{Submission: &Submission{Transfer: protocol.Encode(&payment.Transfer), ScheduledUS: nowUS, TimeUS: nowUS}})
 		}
 		if payment.List != previous.List {
-			w.Write(Record{List: &List{ID: payment.ID, List: protocol.Encode(payment.List), TimeUS: nowUS}})
+			w.RecordList(payment.ID, payment.List)
 		}
 		if payment.SkippedReceipt != previous.SkippedReceipt {
 			writeOutcome(StatusSkipped, payment.SkippedReceipt.Certificate)
@@ -56,4 +56,9 @@ func (w *Writer) RecordPayments() func(client.Payment) {
 // RecordCertificate writes a verified certificate. It suits client.Config.OnCertificate.
 func (w *Writer) RecordCertificate(certificate *protocol.Certificate) {
 	w.Write(Record{Certificate: &Certificate{Certificate: protocol.Encode(certificate), TimeUS: time.Now().UnixMicro()}})
+}
+
+// RecordList writes a verified inclusion list that holds the transfer with the given ID.
+func (w *Writer) RecordList(id protocol.Hash, list *protocol.InclusionList) {
+	w.Write(Record{List: &List{ID: id, List: protocol.Encode(list), TimeUS: time.Now().UnixMicro()}})
 }

@@ -1,0 +1,145 @@
+package bench
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+// maxConnectionCount is below the count of Linux's ephemeral ports.
+const maxConnectionCount = 28_000
+
+// getConnectionLimit returns the count of connections that the load may hold, given the limit on open files.
+func getConnectionLimit(endpointCount int) (int, error) {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return max(int(min(limit.Cur/8*7, maxConnectionCount))-endpointCount, 64), err
+}
+
+// connectionBudget shares the generator's descriptors and memory among phones, which in a halt need more than it has.
+// A phone or a connection that exceeds the limit suspends the phone that has run longest, so the offered rate holds.
+type connectionBudget struct {
+	limit int64
+	// retries limits every request but the first of each transfer.
+	retries *rate.Limiter
+	slots   *semaphore.Weighted
+	// running is a ring, in order of start, of the functions that suspend the running phones. It has no lock, because the
+	// garbage collector takes quadratic time for the thousands of goroutines that would wait for one.
+	running                                               [1 << 20]atomic.Pointer[context.CancelFunc]
+	oldestIndex, nextIndex, runningCount, connectionCount atomic.Int64
+	suspensionCount, requestCount                         atomic.Uint64
+}
+
+func newConnectionBudget(limit int, retryRate uint) *connectionBudget {
+	return &connectionBudget{limit: int64(limit), slots: semaphore.NewWeighted(int64(limit)), retries: rate.NewLimiter(rate.Limit(retryRate), int(retryRate))}
+}
+
+// admitResumption reports whether a suspended phone may run again. It leaves an eighth of the limit to new phones.
+func (b *connectionBudget) admitResumption() bool {
+	return max(b.runningCount.Load(), b.connectionCount.Load()) < b.limit/8*7 && b.retries.Allow()
+}
+
+// addPhone registers a running phone, which must call remove when it stops.
+func (b *connectionBudget) addPhone(suspend context.CancelFunc) (remove func()) {
+	index := b.nextIndex.Add(1) - 1
+	b.suspendPhone(index)
+	if b.running[index%int64(len(b.running))].Store(&suspend); b.runningCount.Add(1) > b.limit {
+		b.suspendOldestPhone()
+	}
+	return func() { b.suspendPhone(index) }
+}
+
+func (b *connectionBudget) suspendPhone(index int64) (wasRunning bool) {
+	suspend := b.running[index%int64(len(b.running))].Swap(nil)
+	if suspend != nil {
+		b.runningCount.Add(-1)
+		(*suspend)()
+	}
+	return suspend != nil
+}
+
+func (b *connectionBudget) suspendOldestPhone() {
+	for index := b.oldestIndex.Load(); index < b.nextIndex.Load(); index = b.oldestIndex.Load() {
+		if b.oldestIndex.CompareAndSwap(index, index+1) && b.nextIndex.Load()-index <= int64(len(b.running)) && b.suspendPhone(index) {
+			return
+		}
+	}
+}
+
+// sendRequest sends request over a new HTTP/1.1 connection, on the caller's goroutine. An http.Transport for each phone
+// needs three more goroutines for each connection (journal/phone-load.md).
+func (b *connectionBudget) sendRequest(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	if b.requestCount.Add(1); !b.slots.TryAcquire(1) {
+		b.suspendOldestPhone()
+		if err := b.slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+	}
+	connection, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
+	if err != nil {
+		b.slots.Release(1)
+		return nil, err
+	}
+	b.connectionCount.Add(1)
+	closeConnection := sync.OnceFunc(func() {
+		// A reset in place of a FIN leaves no port in TIME_WAIT.
+		_ = connection.(*net.TCPConn).SetLinger(0)
+		connection.Close()
+		b.connectionCount.Add(-1)
+		b.slots.Release(1)
+	})
+	stop := context.AfterFunc(ctx, closeConnection)
+	body := &responseBody{onClose: func() { stop(); closeConnection() }}
+	response, err := exchangeMessages(connection, request)
+	if err != nil {
+		body.onClose()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	body.Reader, response.Body = response.Body, body
+	return response, nil
+}
+
+// exchangeMessages writes request and reads the final response's header. It reports "100 Continue" as net/http does.
+func exchangeMessages(connection net.Conn, request *http.Request) (*http.Response, error) {
+	if request.URL.Scheme == "https" {
+		connection = tls.Client(connection, &tls.Config{ServerName: request.URL.Hostname()})
+	}
+	if err := request.Write(connection); err != nil {
+		return nil, err
+	}
+	trace := cmp.Or(httptrace.ContextClientTrace(request.Context()), &httptrace.ClientTrace{})
+	for reader := bufio.NewReaderSize(connection, 512); ; {
+		response, err := http.ReadResponse(reader, request)
+		if err == nil && trace.GotFirstResponseByte != nil {
+			trace.GotFirstResponseByte()
+		}
+		if err != nil || response.StatusCode != http.StatusContinue {
+			return response, err
+		}
+		if trace.Got100Continue != nil {
+			trace.Got100Continue()
+		}
+	}
+}
+
+type responseBody struct {
+	io.Reader
+	onClose func()
+}
+
+func (b *responseBody) Close() error {
+	b.onClose()
+	return nil
+}
