@@ -61,7 +61,7 @@ func TestEachForgerySpoilsExactlyOneBucketAlikeOnEveryProducer(t *testing.T) {
 	leader, validator := newProducerFixture(t, network, 0, faults), newProducerFixture(t, network, 1, faults)
 	parent := network.GenesisBlock
 	for index, forgery := range Forgeries {
-		for parent.Header.Number+1 < GetForgeryNumber(1, index) {
+		for parent.Header.Number+1 < GetForgeryNumber(network.Chain, 1, index) {
 			if _, execution := buildBlock(t, network, leader.options.Policy, parent, pending); parent.Header.Number%2 == 1 && listFraudKinds(t, network.Chain, parent, execution) != nil {
 				t.Errorf("number %d is invalid, expected an honest block between forgeries", parent.Header.Number+1)
 			}

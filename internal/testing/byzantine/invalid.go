@@ -1,6 +1,8 @@
 package byzantine
 
 import (
+	"time"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -32,20 +34,21 @@ func init() {
 
 // GetForgeryNumber returns the number that InvalidBucket attacks with Forgeries[index].
 // The last forgery also applies to every later number.
-func GetForgeryNumber(fromNumber uint64, index int) uint64 {
-	return fromNumber + forgerySpacing*uint64(index)
+func GetForgeryNumber(chain *protocol.Chain, fromNumber uint64, index int) uint64 {
+	return fromNumber + forgerySpacing*chain.CountBlocks(time.Second)*uint64(index)
 }
 
 func newInvalidBucketHooks(b *instance) hooks {
 	var sealedHeight uint64
+	spacing := forgerySpacing * b.Chain.CountBlocks(time.Second)
 	return hooks{
 		PolicyHooks: NewForgeryHooks(b.Chain, b.recordEvent, func(height uint64, parent *protocol.Header, _ bool) *Forgery {
 			offset, last := parent.Number+1-b.FromNumber, uint64(len(Forgeries)-1)
 			// The attempt after a void is honest.
-			if height != parent.Height+1 || offset%forgerySpacing != 0 && offset < forgerySpacing*last {
+			if height != parent.Height+1 || offset%spacing != 0 && offset < spacing*last {
 				return nil
 			}
-			return &Forgeries[min(offset/forgerySpacing, last)]
+			return &Forgeries[min(offset/spacing, last)]
 		}),
 		send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
 			if block, ok := message.(*wire.SealedBlock); ok && block.Sealed.Header.Height > sealedHeight {

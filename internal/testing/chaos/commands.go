@@ -13,6 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -41,24 +42,39 @@ func (r *Run) verifyProofOffline(ctx context.Context, proof *protocol.FraudProof
 	return err
 }
 
+// printedPayment is the output of wallet send.
+type printedPayment struct {
+	ID     string
+	State  client.State
+	Number uint64
+	List   *struct{ Anchor uint64 } `json:"inclusion_list"`
+}
+
+func (r *Run) getWalletDirectory(accountIndex uint64) string {
+	return filepath.Join(r.Directory, fmt.Sprint("wallet-", accountIndex))
+}
+
+// runWalletSend pays the merchant from a test account.
+func (r *Run) runWalletSend(ctx context.Context, accountIndex uint64, flags ...string) (payment printedPayment, err error) {
+	output, err := RunCommand(ctx, append([]string{"wallet", "send", "--json", "--genesis", r.GenesisPath, "--endpoints", strings.Join(r.Endpoints, ","),
+		"--state-dir", r.getWalletDirectory(accountIndex), "--test-account", fmt.Sprint(accountIndex), "--to", getMerchant().String(), "--amount", "1"}, flags...)...)
+	if err == nil {
+		err = json.Unmarshal(output, &payment)
+	}
+	return payment, err
+}
+
 // payWithCommand runs wallet send for a censored key. The wallet has no state, so it also needs checkers for its nonce.
-func (r *Run) payWithCommand(ctx context.Context, keyIndex int) error {
+func (r *Run) payWithCommand(ctx context.Context, keyIndex uint64) error {
 	startTime := time.Now()
-	output, err := RunCommand(ctx, "wallet", "send", "--json", "--genesis", r.GenesisPath, "--endpoints", strings.Join(r.Endpoints, ","),
-		"--state-dir", filepath.Join(r.Directory, "wallet-state"), "--test-account", fmt.Sprint(byzantine.FirstCensoredAccount+keyIndex),
-		"--to", getMerchant().String(), "--amount", "1")
+	payment, err := r.runWalletSend(ctx, byzantine.FirstCensoredAccount+keyIndex)
 	if err != nil {
 		return err
 	}
-	var payment struct {
-		State  client.State
-		Number uint64
-		List   *struct{ Anchor uint64 } `json:"inclusion_list"`
-	}
-	if err := json.Unmarshal(output, &payment); err != nil || payment.State != client.StateFinal || payment.List == nil || payment.Number == 0 {
-		return fmt.Errorf("wallet send printed %q, expected the state %s with a number and an inclusion list", output, client.StateFinal)
+	if payment.State != client.StateFinal || payment.List == nil || payment.Number == 0 {
+		return fmt.Errorf("wallet send printed %+v, expected the state %s with a number and an inclusion list", payment, client.StateFinal)
 	}
 	r.ExpectAtMost("wallet_send.blocks_from_anchor_to_receipt", float64(payment.Number)-float64(payment.List.Anchor), protocol.ListDeadlineOffset)
-	r.Measure("wallet_send.duration_ms", convertToMS(time.Since(startTime)))
+	r.Measure("wallet_send.duration_ms", bench.ConvertToMS(time.Since(startTime)))
 	return nil
 }

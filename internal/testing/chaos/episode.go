@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// minHaltTime is how long an episode that halts finality lasts, and minBlockCount how many blocks another one lasts.
+	// minHaltTime is how long an episode that halts finality lasts. Another one lasts minBlockCount blocks and minFaultTime.
 	minHaltTime   = 3 * time.Second
 	minBlockCount = 2
+	minFaultTime  = 2 * time.Second
 	// maxReadyDelay bounds the time from the end of a fault until every node votes again.
 	maxReadyDelay = 30 * time.Second
 	statusTimeout = time.Second
@@ -53,9 +54,14 @@ func useSmallNetwork(settings *Settings) {
 
 // registerEpisodeScenario registers a scenario without dishonest nodes, in which no transfer of the load may be lost.
 func registerEpisodeScenario(scenario *Scenario) {
-	scenario.EditDefaults = useSmallNetwork
+	editDefaults := scenario.EditDefaults
+	scenario.EditDefaults = func(settings *Settings) {
+		if useSmallNetwork(settings); editDefaults != nil {
+			editDefaults(settings)
+		}
+	}
 	scenario.Evaluate = func(r *Run, result *Result) {
-		r.ExpectCount("load_without_receipt_count", int(result.Bench.Refused+result.Bench.TimedOut), 0)
+		r.expectAllReceipts(result)
 		r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
 		r.ExpectCount("double_seal_count", len(result.Audit.DoubleSealHeights), 0)
 	}
@@ -141,7 +147,9 @@ func (r *Run) observeFaults(ctx context.Context, e *episode, healthy checkpoint)
 		}
 		r.ExpectCount(e.name+".new_final_blocks_while_faulty", len(r.listBlocksBuiltAfter(faulty)), 0)
 	} else {
-		if err := WaitUntil(ctx, "final blocks during the fault", func() bool { return len(r.listBlocksBuiltAfter(faulty)) >= minBlockCount }); err != nil {
+		if err := WaitUntil(ctx, "final blocks during the fault", func() bool {
+			return len(r.listBlocksBuiltAfter(faulty)) >= minBlockCount && time.Since(faulty.time) >= minFaultTime
+		}); err != nil {
 			return err
 		}
 		r.ExpectWithin(e.name+".max_gap_while_faulty", r.Observer.ComputeMaxGap(healthy.number), cmp.Or(e.maxGap, maxResumeDelay))
@@ -155,7 +163,7 @@ func (r *Run) observeFaults(ctx context.Context, e *episode, healthy checkpoint)
 }
 
 // waitUntilReady returns once every node has reported that it votes and has start.number. staleCount is the count of
-// answers in which a producer claimed to be ready while it lacked more than the latest block of start.
+// answers in which a producer claimed to be ready while it lacked more than the latest block of start, or its last second.
 func (r *Run) waitUntilReady(ctx context.Context, start checkpoint) (staleCount int, err error) {
 	var count atomic.Int64
 	err = runForEach(r.listAllNodes(), func(peer wire.Peer) error {
@@ -167,7 +175,7 @@ func (r *Run) waitUntilReady(ctx context.Context, start checkpoint) (staleCount 
 			if err != nil {
 				return !r.Network.IsRunning(int(peer))
 			}
-			if status.Ready && peer.IsProducer(r.Chain) && status.FinalNumber+1 < start.number {
+			if status.Ready && peer.IsProducer(r.Chain) && status.FinalNumber+r.Chain.CountBlocks(time.Second) < start.number {
 				count.Add(1)
 			}
 			detail = status.Detail

@@ -1,12 +1,12 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -37,6 +37,24 @@ func chainSteps(steps ...step) step {
 func (r *Run) getNode(index int) devnet.Node { return r.Network.GetManifest().Nodes[index] }
 
 func (r *Run) removeData(index int) error { return os.RemoveAll(r.getNode(index).DataDirectory) }
+
+// getFileSize returns 0 for a missing file.
+func getFileSize(path string) int {
+	if info, err := os.Stat(path); err == nil {
+		return int(info.Size())
+	}
+	return 0
+}
+
+// followLog returns a function that reads what peer logs from now on, without the run's directory in paths.
+func (r *Run) followLog(peer wire.Peer) (readNewLog func() string) {
+	path := r.getNode(int(peer)).LogFile
+	offset := getFileSize(path)
+	return func() string {
+		log, _ := os.ReadFile(path) // an unreadable log matches no expectation
+		return strings.ReplaceAll(string(log[min(offset, len(log)):]), r.Directory, "")
+	}
+}
 
 // newKillFault sends SIGKILL, and restarts the nodes on their disks.
 func (r *Run) newKillFault(peers ...wire.Peer) fault {
@@ -102,17 +120,13 @@ func (r *Run) newLinkFault(link byzantine.LinkFault, peers ...wire.Peer) fault {
 // newFatalFault gives faults to the nodes and waits until each has exited with cause in its new log lines.
 func (r *Run) newFatalFault(faults byzantine.Faults, cause string, peers ...wire.Peer) fault {
 	injectAt := func(ctx context.Context, peer wire.Peer) error {
-		node := r.getNode(int(peer))
-		earlierLog, err := os.ReadFile(node.LogFile)
-		if err = errors.Join(err, r.SetFaults(ctx, faults, peer)); err != nil {
+		readNewLog := r.followLog(peer)
+		if err := r.SetFaults(ctx, faults, peer); err != nil {
 			return err
 		}
-		if err := WaitUntil(ctx, node.Name+" to exit", func() bool { return !r.Network.IsRunning(int(peer)) }); err != nil {
-			return err
-		}
-		log, err := os.ReadFile(node.LogFile)
-		if err == nil && !bytes.Contains(log[len(earlierLog):], []byte(cause)) {
-			return fmt.Errorf("%s exited without %q in %s", node.Name, cause, node.LogFile)
+		err := WaitUntil(ctx, r.GetName(peer)+" to exit", func() bool { return !r.Network.IsRunning(int(peer)) })
+		if err == nil && !strings.Contains(readNewLog(), cause) {
+			return fmt.Errorf("%s exited without %q in its log", r.GetName(peer), cause)
 		}
 		return err
 	}

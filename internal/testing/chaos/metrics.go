@@ -1,16 +1,13 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 )
 
 const (
@@ -22,23 +19,12 @@ const (
 type peaks map[wire.Peer]float64
 
 // fetchMetric returns the sum of a gauge or counter over its labels.
-func (r *Run) fetchMetric(ctx context.Context, name string, peer wire.Peer) (sum float64, err error) {
-	text, err := r.GetEndpoint(peer).GetMetrics(ctx)
-	if err != nil {
-		return 0, err
+func (r *Run) fetchMetric(ctx context.Context, name string, peer wire.Peer) (float64, error) {
+	sums, err := bench.ReadMetrics(ctx, r.GetEndpoint(peer))
+	if _, exists := sums[name]; err == nil && !exists {
+		err = fmt.Errorf("%s has no metric %s", r.GetName(peer), name)
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
-	if err != nil {
-		return 0, err
-	}
-	if families[name] == nil {
-		return 0, fmt.Errorf("%s has no metric %s", r.GetName(peer), name)
-	}
-	for _, metric := range families[name].Metric {
-		sum += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
-	}
-	return sum, nil
+	return sums[name], err
 }
 
 // samplePeaks reads a metric of each peer every samplingInterval. Its last sample is taken after isDone returned true.

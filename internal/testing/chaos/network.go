@@ -29,6 +29,9 @@ func (r *Run) countCores(role api.Role) int {
 
 // startNetwork starts a new devnet whose nodes are this executable's node command.
 func (r *Run) startNetwork(ctx context.Context) error {
+	if r.scenario.EditSize != nil {
+		r.scenario.EditSize(&r.Size)
+	}
 	if err := r.Size.Validate(); err != nil {
 		return err
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -58,7 +60,7 @@ type ServedFraudProof struct {
 
 func startObserver(ctx context.Context, run *Run) *Observer {
 	o := &Observer{run: run, blocks: map[uint64]*FinalBlock{}, verifications: map[string]func() bool{}}
-	o.hosts = sampleEvenly(run.ListHonestHosts(), maxObservedHostCount)
+	o.hosts = bench.SampleEvenly(run.ListHonestHosts(), maxObservedHostCount)
 	ctx, o.cancel = context.WithCancel(ctx)
 	for _, peer := range append(run.ListProducers(), o.hosts...) {
 		o.group.Go(func() { o.followNode(ctx, peer) })
@@ -211,9 +213,13 @@ func (o *Observer) WaitForNumber(ctx context.Context, number uint64) (*FinalBloc
 	return o.ListBlocks(number)[0], nil
 }
 
-// WaitForBlocks returns the block that is count numbers after the latest.
+// WaitForBlocks returns the latest block after count further ones. With a block interval below 1 s, it waits at least count seconds.
 func (o *Observer) WaitForBlocks(ctx context.Context, count uint64) (*FinalBlock, error) {
-	return o.WaitForNumber(ctx, o.GetLatestNumber()+count)
+	number := o.GetLatestNumber() + count
+	if o.run.Chain.BlockInterval() < time.Second {
+		timing.Sleep(ctx, time.Duration(count)*time.Second)
+	}
+	return o.WaitForNumber(ctx, max(number, o.GetLatestNumber()))
 }
 
 // ListBlocks returns the observed blocks from firstNumber on, in order.

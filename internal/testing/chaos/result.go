@@ -113,9 +113,5 @@ func (r *Run) ExpectCount(name string, measured, expected int) {
 
 // ExpectWithin is ExpectAtMost for a duration. It appends "_ms" to name.
 func (r *Run) ExpectWithin(name string, measured, maximum time.Duration) {
-	r.ExpectAtMost(name+"_ms", convertToMS(measured), convertToMS(maximum))
-}
-
-func convertToMS(duration time.Duration) float64 {
-	return float64(duration) / float64(time.Millisecond)
+	r.ExpectAtMost(name+"_ms", bench.ConvertToMS(measured), bench.ConvertToMS(maximum))
 }

@@ -202,7 +202,7 @@ func executeScenario(ctx context.Context, r *Run) error {
 			return fmt.Errorf("number %d was final when the load started, too late for --from-number %d", latest.Header.Number, r.FromNumber)
 		}
 	} else {
-		r.FromNumber = latest.Header.Number + leadBlockCount
+		r.FromNumber = latest.Header.Number + leadBlockCount*r.Chain.CountBlocks(time.Second)
 		err := runForEach(r.ListDishonestNodes(), func(peer wire.Peer) error {
 			return r.SetFaults(ctx, byzantine.Faults{Behaviors: r.scenario.listBehaviors(r.Chain, peer, r.FromNumber)}, peer)
 		})

@@ -30,6 +30,8 @@ type Scenario struct {
 	KeepsLoadOutcomes bool `json:"-"`
 	// EditDefaults changes the defaults of the scenario's flags.
 	EditDefaults func(*Settings) `json:"-"`
+	// EditSize adapts the network to the values of the flags.
+	EditSize func(*genesis.Size) `json:"-"`
 	// EditConfig changes a node's configuration before its first start.
 	EditConfig func(peer wire.Peer, configuration *config.Config) `json:"-"`
 	// Prepare runs on the healthy network, before the load starts.

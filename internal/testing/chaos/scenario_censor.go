@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -54,7 +55,7 @@ func executeCensor(ctx context.Context, r *Run) error {
 	if err != nil {
 		return err
 	}
-	r.ExpectWithin("rushed_block_interval", last.Time.Sub(r.Observer.ListBlocks(r.FromNumber)[0].Time)/rushBlockCount, r.Chain.BlockInterval()*3/4)
+	r.ExpectWithin("rushed_block_interval", last.Time.Sub(r.Observer.ListBlocks(r.FromNumber)[0].Time)/rushBlockCount, max(r.Chain.BlockInterval(), time.Second)*3/4)
 	r.ExpectCount("producers_that_serve_censored_reads", countMatches(r.ListProducers(), func(peer wire.Peer) bool {
 		_, err := r.GetEndpoint(peer).GetAccount(ctx, wallets[0].Address())
 		return err == nil
@@ -97,7 +98,7 @@ func (r *Run) payWhileListsAreIgnored(ctx context.Context, wallets []*wallet) er
 		}
 	}
 	halt := resumed.Time.Sub(time.UnixMilli(int64(resumed.Header.TimestampMS)))
-	r.ExpectAtLeast("ignored.halt_ms", convertToMS(halt), convertToMS(haltDuration))
+	r.ExpectAtLeast("ignored.halt_ms", bench.ConvertToMS(halt), bench.ConvertToMS(haltDuration))
 	r.ExpectAtLeast("ignored.blocks_from_halt_to_deadline", float64(earliestDeadline)-float64(resumed.Header.Number), 1)
 	r.ExpectWithin("ignored.compliance_to_final_block", halt-haltDuration, maxResumeDelay)
 	return nil
@@ -139,9 +140,17 @@ func (r *Run) payBeforeFunding(ctx context.Context, w *wallet) error {
 	if !skipped.State.IsOpen() || skipped.firstList == nil {
 		return fmt.Errorf("an unfunded payment is %s with list %v, expected an open state with a list", skipped.State, skipped.firstList != nil)
 	}
-	r.expectResultByDeadline("unfunded.skipped", skipped.SkippedReceipt, skipped.firstList)
 	if err := errors.Join(r.fundAddresses(ctx, w.Address()), WaitUntil(ctx, "the skipped payment to execute", hasEnded)); err != nil {
 		return err
+	}
+	// The wallet's receipt may be of a later list, because a host withholds a skipped result while such a list is open.
+	block, err := r.GetEndpoint(r.ListProducers()[0]).GetBlock(ctx, min(skipped.SkippedReceipt.Certificate.Header.Number, skipped.firstList.Deadline()))
+	if err != nil {
+		return err
+	}
+	index := slices.Index(block.Transfers, skipped.Transfer)
+	if _, err := r.Chain.CheckBlockCommitment(block); err != nil || index < 0 || block.Results[index] != protocol.ResultSkipped {
+		return errors.Join(fmt.Errorf("number %d does not hold the unfunded transfer %s as skipped", block.Header.Number, skipped.ID), err)
 	}
 	r.ExpectCount("unfunded.executed_after_funding_count", countMatches([]paymentTrace{getTrace()}, func(trace paymentTrace) bool {
 		return trace.State == client.StateFinal

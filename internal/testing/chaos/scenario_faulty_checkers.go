@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -36,7 +37,7 @@ func init() {
 		},
 		Execute: executeFaultyCheckers,
 		Evaluate: func(r *Run, result *Result) {
-			r.ExpectAtMost("receipt_ms.p99", result.Bench.ReceiptMS.P99, convertToMS(3*time.Second))
+			r.ExpectAtMost("receipt_ms.p99", result.Bench.ReceiptMS.P99, bench.ConvertToMS(3*time.Second))
 			r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
 			r.ExpectCount("voided_height_count", len(result.Audit.VoidedHeights), 0)
 		},

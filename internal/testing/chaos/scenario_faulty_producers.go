@@ -36,7 +36,7 @@ func init() {
 		Evaluate: func(r *Run, result *Result) {
 			r.ExpectCount("voided_height_count", len(result.Audit.VoidedHeights), 0)
 			r.ExpectCount("double_seal_height_count", len(result.Audit.DoubleSealHeights), 0)
-			r.ExpectCount("load_without_receipt_count", int(result.Bench.Refused+result.Bench.TimedOut), 0)
+			r.expectAllReceipts(result)
 		},
 	})
 }

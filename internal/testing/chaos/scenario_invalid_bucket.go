@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -27,7 +28,7 @@ func init() {
 		Execute: executeInvalidBucket,
 		Evaluate: func(r *Run, result *Result) {
 			r.ExpectAtLeast("voided_height_count", float64(len(result.Audit.VoidedHeights)), float64(len(byzantine.Forgeries)))
-			r.ExpectCount("load_without_receipt_count", int(result.Bench.Refused+result.Bench.TimedOut), 0)
+			r.expectAllReceipts(result)
 		},
 	})
 }
@@ -41,7 +42,7 @@ func executeInvalidBucket(ctx context.Context, r *Run) error {
 	}
 	numbers, finders := make([]uint64, len(byzantine.Forgeries)), map[uint64]wire.Peer{}
 	for index, forgery := range byzantine.Forgeries {
-		numbers[index] = byzantine.GetForgeryNumber(r.FromNumber, index)
+		numbers[index] = byzantine.GetForgeryNumber(r.Chain, r.FromNumber, index)
 		if forgery.Kind == protocol.FraudListed {
 			trace, err := r.sendOmittedTransfer(ctx, numbers[index])
 			if err != nil {
@@ -100,7 +101,8 @@ func (r *Run) restartFirstFinder(height uint64, finders map[uint64]wire.Peer) er
 	}
 	index := slices.Index(config.ListNodeNames(r.Chain), name)
 	finders[height] = wire.Peer(index)
-	return r.Network.StartNode(index)
+	// The finder may not have exited yet.
+	return errors.Join(r.Network.KillNode(index), r.Network.StartNode(index))
 }
 
 // expectForgeriesVoided takes the number that each of byzantine.Forgeries attacked.
@@ -137,7 +139,7 @@ func (r *Run) expectForgeriesVoided(ctx context.Context, numbers []uint64, finde
 			sealTime = time.UnixMilli(int64(proof.Header.TimestampMS))
 		}
 		provenCount++
-		r.Measure(forgery.Name+".seal_to_proof_ms", convertToMS(times[0].Sub(sealTime)))
+		r.Measure(forgery.Name+".seal_to_proof_ms", bench.ConvertToMS(times[0].Sub(sealTime)))
 		firstDelay, medianDelay = max(firstDelay, times[0].Sub(sealTime)), max(medianDelay, times[len(r.Observer.hosts)/2].Sub(sealTime))
 		if resumeDelay = max(resumeDelay, final.Time.Sub(sealTime)); final.Header.Number == numbers[index] && final.Header.Height > height {
 			voidedCount++

@@ -11,6 +11,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -22,6 +24,7 @@ const (
 	junkWorkerCount  = 512
 	floodPeriod      = 14 * time.Second
 	floodWalletCount = 5
+	floodBlockSize   = 300
 	// The memory limits suit the default size, whose hosts are small (journal/byzantine-scenarios.md).
 	maxHostMemoryMB     = 200
 	maxProducerMemoryMB = 1000
@@ -35,7 +38,13 @@ func init() {
 		SupportsRemote: true, Prepare: fundCensoredKeys(floodWalletCount),
 		// The load that exceeds the blocks can only be refused.
 		EditDefaults: func(settings *Settings) {
-			settings.Size.MaxBlockTransactions, settings.Load.Timeout = 300, 5*time.Second
+			settings.Size.MaxBlockTransactions, settings.Load.Timeout = floodBlockSize, 5*time.Second
+		},
+		// Shorter blocks get the same capacity per second, so that the same load fills them.
+		EditSize: func(size *genesis.Size) {
+			if size.MaxBlockTransactions == floodBlockSize {
+				size.MaxBlockTransactions = min(size.BlockIntervalMS, 1000) * floodBlockSize / 1000
+			}
 		},
 		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 			switch {
@@ -51,7 +60,7 @@ func init() {
 }
 
 func executeListFlood(ctx context.Context, r *Run) error {
-	hosts := sampleEvenly(r.ListHonestHosts(), floodedHostCount)
+	hosts := bench.SampleEvenly(r.ListHonestHosts(), floodedHostCount)
 	wallets, err := r.openCensoredWallets(ctx, floodWalletCount, hosts...)
 	if err != nil {
 		return err
@@ -69,7 +78,7 @@ func executeListFlood(ctx context.Context, r *Run) error {
 	firstNumber := r.Observer.GetLatestNumber()
 	earlierMemory, earlierErr := r.fetchMaxMetric(ctx, residentMemoryMetric, hosts)
 	traces, err := r.sendFromEach(ctx, wallets)
-	r.Measure("funded.send_to_list_ms", convertToMS(r.expectListedPayments("funded", traces...)))
+	r.Measure("funded.send_to_list_ms", bench.ConvertToMS(r.expectListedPayments("funded", traces...)))
 	if err := errors.Join(earlierErr, err, Sleep(ctx, time.Until(endTime))); err != nil {
 		return err
 	}

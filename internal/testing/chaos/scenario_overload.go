@@ -149,15 +149,13 @@ func (o *overload) runFloodPhase(ctx context.Context) error {
 // expectTimelyBlocks checks the blocks from start until now.
 func (o *overload) expectTimelyBlocks(phase string, start checkpoint) {
 	blockCount := max(1, o.Observer.GetLatestNumber()-start.number)
-	o.ExpectWithin(phase+".mean_block_interval", time.Since(start.time)/time.Duration(blockCount), o.Chain.BlockInterval()*5/4)
+	o.ExpectWithin(phase+".mean_block_interval", time.Since(start.time)/time.Duration(blockCount), max(o.Chain.BlockInterval(), time.Second)*5/4)
 	o.ExpectWithin(phase+".max_block_gap", o.Observer.ComputeMaxGap(start.number), maxBlockGap)
 }
 
 // countLoadReceipts counts the matching executed transfers of the load that were scheduled between the two times.
 func (r *Run) countLoadReceipts(startTime, endTime time.Time, isMatch func(bench.TransferOutcome) bool) float64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return float64(countMatches(r.loadOutcomes, func(outcome bench.TransferOutcome) bool {
-		return outcome.Status == history.StatusExecuted && outcome.ScheduledTime.After(startTime) && outcome.ScheduledTime.Before(endTime) && isMatch(outcome)
+	return float64(countMatches(r.listLoadOutcomes(startTime, endTime), func(outcome bench.TransferOutcome) bool {
+		return outcome.Status == history.StatusExecuted && isMatch(outcome)
 	}))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -28,7 +29,7 @@ func init() {
 			// Missing data is not fraud.
 			r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
 			r.ExpectCount("voided_height_count", len(result.Audit.VoidedHeights), 0)
-			r.ExpectCount("load_without_receipt_count", int(result.Bench.Refused+result.Bench.TimedOut), 0)
+			r.expectAllReceipts(result)
 		},
 	})
 }
@@ -59,7 +60,7 @@ func executeWithholdData(ctx context.Context, r *Run) error {
 		return err
 	}
 	finalityDelay := block.Time.Sub(time.UnixMilli(int64(block.Header.TimestampMS)))
-	r.ExpectAtLeast("withheld_block_finality_ms", convertToMS(finalityDelay), convertToMS(haltDuration))
+	r.ExpectAtLeast("withheld_block_finality_ms", bench.ConvertToMS(finalityDelay), bench.ConvertToMS(haltDuration))
 	r.ExpectWithin("release_to_final_block", finalityDelay-haltDuration, maxResumeDelay)
 	if _, err := r.Observer.WaitForBlocks(ctx, 2); err != nil {
 		return err

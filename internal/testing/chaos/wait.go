@@ -38,12 +38,3 @@ func runForEach[T any](items []T, work func(T) error) error {
 	group.Wait()
 	return errors.Join(errs...)
 }
-
-// sampleEvenly returns up to count items, evenly spaced.
-func sampleEvenly[T any](items []T, count int) []T {
-	sample := make([]T, min(count, len(items)))
-	for index := range sample {
-		sample[index] = items[index*len(items)/len(sample)]
-	}
-	return sample
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -146,12 +147,12 @@ func (r *Run) openCensoredWallets(ctx context.Context, count int, hosts ...wire.
 	return wallets, err
 }
 
-// sendFromEach pays the merchant from each wallet, with starts that are spread over one block interval.
+// sendFromEach pays the merchant from each wallet, with starts that are spread over one block interval, and at least 1 s.
 func (r *Run) sendFromEach(ctx context.Context, wallets []*wallet) ([]paymentTrace, error) {
 	traces := make([]paymentTrace, len(wallets))
 	return traces, runForEach(wallets, func(w *wallet) (err error) {
 		index := slices.Index(wallets, w)
-		if err = Sleep(ctx, r.Chain.BlockInterval()*time.Duration(index)/time.Duration(len(wallets))); err == nil {
+		if err = Sleep(ctx, max(r.Chain.BlockInterval(), time.Second)*time.Duration(index)/time.Duration(len(wallets))); err == nil {
 			traces[index], err = w.sendPayment(ctx, getMerchant(), 1)
 		}
 		return err
@@ -173,7 +174,7 @@ func (r *Run) expectListedPayments(prefix string, traces ...paymentTrace) (listD
 	}
 	r.ExpectCount(prefix+".listed_and_executed_count", executedCount, len(traces))
 	r.ExpectAtMost(prefix+".blocks_from_anchor_to_receipt", float64(blockCount), protocol.ListDeadlineOffset)
-	r.Measure(prefix+".send_to_receipt_ms", convertToMS(receiptDelay))
+	r.Measure(prefix+".send_to_receipt_ms", bench.ConvertToMS(receiptDelay))
 	return listDelay
 }
 
