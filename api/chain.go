@@ -1,6 +1,10 @@
 package api
 
-import "github.com/sitarapay/bucketchain/protocol"
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // Role is the kind of a node.
 type Role string
@@ -107,6 +111,17 @@ type BlockTimings struct {
 	TimestampMS      uint64             `json:"timestamp_ms"`
 	TransactionCount uint32             `json:"transaction_count"`
 	StagesMS         map[string]float64 `json:"stages_ms" doc:"Milliseconds from the header's timestamp to the end of each stage, on this node's clock."`
+}
+
+// NewBlockTimings returns the timings of a block whose stages ended at stageTimes.
+func NewBlockTimings(header *protocol.Header, stageTimes map[string]time.Time) BlockTimings {
+	timings := BlockTimings{
+		Number: header.Number, Height: header.Height, TimestampMS: header.TimestampMS, TransactionCount: header.TransactionCount, StagesMS: map[string]float64{},
+	}
+	for stage, end := range stageTimes {
+		timings.StagesMS[stage] = float64(end.Sub(time.UnixMilli(int64(header.TimestampMS)))) / float64(time.Millisecond)
+	}
+	return timings
 }
 
 // The keys of BlockTimings.StagesMS, in order.

@@ -158,6 +158,19 @@ func (e *Endpoint) openResponse(request *http.Request) (*http.Response, error) {
 	return nil, fmt.Errorf("%s %s: %w", request.Method, redactURL(*request.URL), failure)
 }
 
+// OpenRoute requests a route that has no typed binding. The caller must bound and close the response's body.
+func (e *Endpoint) OpenRoute(ctx context.Context, method, route string, body io.Reader) (io.ReadCloser, error) {
+	request, err := e.newRequest(ctx, method, route, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := e.openResponse(request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
 func readBody(response *http.Response, sizeLimit int64) ([]byte, error) {
 	// Content-Length is untrusted, so it reserves at most maxItemSize bytes.
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxItemSize)+bytes.MinRead))

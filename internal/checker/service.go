@@ -1,12 +1,14 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -73,4 +75,19 @@ func (h *Host) SubmitForInclusion(transfer *protocol.Transfer, funds *service.Ac
 // GetInclusionList implements service.Checker.
 func (h *Host) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
 	return h.lists.GetInclusionList(id)
+}
+
+// AnswerGateway returns the answer to a gateway's request, or nil. It is safe for concurrent use.
+func (h *Host) AnswerGateway(message wire.Message) (wire.Message, error) {
+	switch request := message.(type) {
+	case *wire.FinalRequest:
+		return h.readFinal(cmp.Or(request.Number, h.options.Records.GetLatestCertificate().Header.Number), nil)
+	case *wire.StoredBucketsRequest:
+		answer, size, err := h.buckets.Store.ReadBuckets(request)
+		if size == 0 {
+			return nil, err
+		}
+		return answer, nil
+	}
+	return nil, nil
 }

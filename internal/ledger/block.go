@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -60,6 +62,41 @@ func ExecuteSealed(parent state.View, body *blockstore.Body, ids []protocol.Hash
 		return nil, ErrNotReproduced
 	}
 	return NewBlock(body, ids, execution), nil
+}
+
+// VerifyFinalBlock checks that the certificate is valid and commits to the block, and returns the transfers' IDs.
+func VerifyFinalBlock(chain *protocol.Chain, final *wire.FinalBlock) ([]protocol.Hash, error) {
+	if final.Block.Header != final.Certificate.Header {
+		return nil, fmt.Errorf("%w: block and certificate of number %d have different headers", protocol.ErrInvalid, final.Block.Header.Number)
+	}
+	if err := chain.VerifyCertificate(&final.Certificate); err != nil {
+		return nil, err
+	}
+	return chain.CheckBlockCommitment(&final.Block)
+}
+
+// NewSealedBody returns the message with which a gateway executes block, whose header is sealed's.
+func NewSealedBody(sealed *protocol.SealedHeader, block *Block) *wire.SealedBody {
+	endIndexes, _ := binary.Append(nil, binary.BigEndian, NewStateBlock(block.Body, nil).EndIndexes) // Encoding cannot fail.
+	return &wire.SealedBody{Sealed: *sealed, EndIndexes: endIndexes, Transfers: block.Body.Transfers}
+}
+
+// ExecuteSealedBody is ExecuteSealed for an untrusted message, whose descriptors it computes. It does not check the seal.
+func ExecuteSealedBody(chain *protocol.Chain, parent state.View, message *wire.SealedBody) (*Block, error) {
+	header, endIndexes := &message.Sealed.Header, make([]uint32, chain.BucketCount)
+	size, err := binary.Decode(message.EndIndexes, binary.BigEndian, endIndexes)
+	if err != nil || size != len(message.EndIndexes) || len(message.Transfers) != int(header.TransactionCount) {
+		return nil, ErrNotReproduced
+	}
+	ids := protocol.ComputeTransferIDs(chain.ID, message.Transfers)
+	execution, err := parent.Execute(state.Block{Number: header.Number, Transfers: message.Transfers, IDs: ids, EndIndexes: endIndexes})
+	if err != nil {
+		return nil, err
+	}
+	if protocol.NewDescriptorTree(execution.Descriptors).Root() != header.DescriptorRoot || execution.StateRoot != header.StateRoot {
+		return nil, ErrNotReproduced
+	}
+	return NewBlock(&blockstore.Body{Header: *header, Descriptors: execution.Descriptors, Transfers: message.Transfers}, ids, execution), nil
 }
 
 // TransferError reports the transaction that makes a block invalid.

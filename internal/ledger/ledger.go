@@ -23,13 +23,9 @@ type Ledger struct {
 	replayed blockstore.Progress
 }
 
-// Open loads the blocks and the state after the last one. It calls loadGenesisState, unless that is nil, if no
+// Open loads the state after the last block of store. It calls loadGenesisState, unless that is nil, if no
 // snapshot is stored.
-func Open(config blockstore.Config, records *records.Store, loadGenesisState func() (*state.State, error)) (*Ledger, error) {
-	store, err := blockstore.Open(config)
-	if err != nil {
-		return nil, err
-	}
+func Open(store *blockstore.Store, records *records.Store, loadGenesisState func() (*state.State, error)) (*Ledger, error) {
 	accounts, replayed, err := store.LoadState(loadGenesisState)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 )
@@ -12,6 +14,8 @@ type Maintainer struct {
 	ledger                        *Ledger
 	progress                      blockstore.Progress
 	isMaintaining, isSnapshotting bool
+	// KeepsSnapshots also keeps old snapshots, the first of them right after a start or a download.
+	KeepsSnapshots, hasKeptSnapshot bool
 }
 
 // NewMaintainer returns the maintainer of a ledger that was just opened.
@@ -21,7 +25,10 @@ func NewMaintainer(environment *environment.Environment, ledger *Ledger) *Mainta
 }
 
 // HandleSnapshot runs after Ledger.InstallSnapshot.
-func (m *Maintainer) HandleSnapshot() { m.progress = blockstore.Progress{} }
+func (m *Maintainer) HandleSnapshot() {
+	m.Logger.Info("installed a snapshot", "number", m.ledger.Store.GetHead().Header.Number, "accounts", m.ledger.GetState().GetAccountCount())
+	m.progress, m.hasKeptSnapshot = blockstore.Progress{}, false
+}
 
 // HandleCommit runs after the Ledger.Commit of consecutive blocks, and before the next one.
 func (m *Maintainer) HandleCommit(blocks []FinalBlock) {
@@ -35,13 +42,20 @@ func (m *Maintainer) HandleCommit(blocks []FinalBlock) {
 	}
 	// Producers have different thresholds, so that they do not all write a snapshot at once.
 	accountCount, producerCount := accounts.GetAccountCount(), len(m.Chain.Producers)
-	if m.isSnapshotting || !store.IsSnapshotDue(m.progress, accountCount+accountCount*(int(m.Self)%producerCount)/(2*producerCount)) {
+	isDue := store.IsSnapshotDue(m.progress, accountCount+accountCount*(int(m.Self)%producerCount)/(2*producerCount))
+	if m.isSnapshotting || !isDue && (!m.KeepsSnapshots || m.hasKeptSnapshot) {
 		return
 	}
-	m.isSnapshotting, m.progress = true, blockstore.Progress{}
+	m.isSnapshotting, m.hasKeptSnapshot, m.progress = true, true, blockstore.Progress{}
 	snapshot := accounts.OpenSnapshot()
 	m.Write(func() error {
 		defer snapshot.Close()
+		if m.KeepsSnapshots {
+			// A gateway's commits are not synced, and a snapshot ahead of the durable blocks would leave a gap.
+			if err := cmp.Or(store.Database.Sync(), store.KeepSnapshot(head, snapshot)); err != nil {
+				return err
+			}
+		}
 		return store.WriteSnapshot(head, snapshot)
 	}, func() { m.isSnapshotting = false })
 }

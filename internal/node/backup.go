@@ -10,19 +10,21 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
-	// backupURLFileName holds the secret loopback URL at which a running producer serves its state. So only those who can
+	// backupURLFileName holds the secret loopback URL at which a running node serves its state and blocks. So only those who can
 	// read the data directory can take a backup.
 	backupURLFileName = "backup.url"
 	certificateHeader = "Bucketchain-Certificate"
@@ -51,6 +53,14 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger) (func(context.Con
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(backupTimeout))
 		_, _ = snapshot.WriteTo(writer) // The client verifies what it receives.
 	})
+	routes.HandleFunc(path+"/{number}", func(writer http.ResponseWriter, request *http.Request) {
+		number, _ := strconv.ParseUint(request.PathValue("number"), 10, 64)
+		if block, err := readExportedBlock(chainLedger.Store, chainLedger.Records, number); err != nil {
+			http.Error(writer, err.Error(), http.StatusNotFound)
+		} else {
+			_, _ = writer.Write(wire.Encode(&wire.Blocks{Blocks: []wire.FinalBlock{*block}}))
+		}
+	})
 	url := strings.NewReader("http://" + listener.Addr().String() + path)
 	return func(ctx context.Context) error { return serveRoutes(ctx, listener, routes) },
 		durablefile.Replace(p.directory.GetPath(backupURLFileName), durablefile.Private, url)
@@ -62,7 +72,7 @@ func BackUpState(ctx context.Context, configuration *config.Config, outputDirect
 	if err != nil {
 		return summary, err
 	}
-	response, err := requestBackup(ctx, configuration.DataDirectory)
+	response, err := requestBackup(ctx, configuration.DataDirectory, "")
 	if err != nil {
 		return summary, fmt.Errorf("no producer is running in %s (%w); use 'producer export' for a stopped one", configuration.DataDirectory, err)
 	}
@@ -75,12 +85,12 @@ func BackUpState(ctx context.Context, configuration *config.Config, outputDirect
 	return genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate)
 }
 
-func requestBackup(ctx context.Context, dataDirectory string) (*http.Response, error) {
+func requestBackup(ctx context.Context, dataDirectory, route string) (*http.Response, error) {
 	url, err := os.ReadFile(filepath.Join(dataDirectory, backupURLFileName))
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, string(url), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, string(url)+route, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,17 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
@@ -41,6 +48,36 @@ func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
 	return &Member{Genesis: file.Light(), Chain: chain, Keys: private, Index: index}, nil
+}
+
+// loadGatewayMember returns the genesis in a gateway's data directory. At the first start, it fetches and stores it.
+func loadGatewayMember(ctx context.Context, configuration *config.Config, logger *slog.Logger) (*Member, error) {
+	settings, path := &configuration.Gateway, filepath.Join(configuration.DataDirectory, genesis.FileName)
+	if settings.GenesisHash == "" || len(settings.Upstreams) == 0 {
+		return nil, errors.New("a gateway needs --genesis-hash and --upstreams, or a --config file with both in [gateway]")
+	}
+	hash, _ := settings.ParseGenesisHash() // The configuration is validated.
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		directory, err := storage.OpenDirectory(configuration.DataDirectory, string(api.RoleGateway))
+		if err != nil {
+			return nil, err
+		}
+		defer directory.Close()
+		fetched, err := upstream.FetchGenesis(ctx, settings.Upstreams, hash, logger)
+		if err == nil {
+			err = genesis.Create(path, fetched)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	file, chain, err := genesis.Load(path)
+	if err != nil {
+		return nil, err
+	} else if chain.ID != hash {
+		return nil, fmt.Errorf("%s holds chain %s, expected %s; use another data directory", configuration.DataDirectory, chain.ID, hash)
+	}
+	return &Member{Genesis: file.Light(), Chain: chain}, nil
 }
 
 // GetCheckerKeys returns the signing keys of a host.

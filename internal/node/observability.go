@@ -29,10 +29,14 @@ func newLogger(configuration *config.Config, output io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, options))
 }
 
-// newRegistry returns a registry with the metrics of the process and the mesh.
-func newRegistry(network *transport.Network) *prometheus.Registry {
+// newRegistry returns a registry with the metrics of the process.
+func newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	return registry
+}
+
+func registerMeshMetrics(registry *prometheus.Registry, network *transport.Network) {
 	addCounter := func(name, help string, getValue func(transport.Statistics) uint64) {
 		options := prometheus.CounterOpts{Name: "bucketchain_mesh_" + name + "_total", Help: help}
 		registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(getValue(network.GetStatistics())) }))
@@ -41,16 +45,15 @@ func newRegistry(network *transport.Network) *prometheus.Registry {
 	addCounter("received_bytes", "TCP payload received from peers, with TLS overhead.", func(s transport.Statistics) uint64 { return s.ReceivedBytes })
 	addCounter("dropped_frames", "Messages dropped before they were sent.", func(s transport.Statistics) uint64 { return s.DroppedFrames })
 	addCounter("connections", "Connections to peers that were opened.", func(s transport.Statistics) uint64 { return s.Connections })
-	return registry
 }
 
-// registerStatusMetrics adds the gauges that both roles have.
+// registerStatusMetrics adds the gauges that every role has.
 func (p *process) registerStatusMetrics(nodeService service.Node) {
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() float64) {
 		p.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_node_" + name, Help: help, ConstLabels: labels}, getValue))
 	}
 	addGauge("info", "Always 1. The labels identify the node.",
-		prometheus.Labels{"name": p.Keys.Name, "role": string(p.Keys.Role), "chain_id": p.Chain.ID.String()}, func() float64 { return 1 })
+		prometheus.Labels{"name": p.name, "role": string(p.role), "chain_id": p.Chain.ID.String()}, func() float64 { return 1 })
 	addGauge("ready", "1 while the node is caught up and voting.", nil, func() float64 {
 		if nodeService.GetStatus().Ready {
 			return 1

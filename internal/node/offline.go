@@ -99,7 +99,10 @@ func RestoreState(ctx context.Context, configuration *config.Config, inputDirect
 			return err
 		}
 		header := &certificate.Header
-		summary = genesis.StateSummary{Header: header, AccountCount: len(leaves)}
+		summary = genesis.StateSummary{Header: header}
+		for _, leaf := range leaves {
+			_ = summary.AddAccount(leaf)
+		}
 		if number := stored.Store.GetHead().Header.Number; number >= header.Number {
 			return fmt.Errorf("%s already has number %d, and the backup has number %d", configuration.DataDirectory, number, header.Number)
 		}

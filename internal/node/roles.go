@@ -3,11 +3,15 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"runtime"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/gateway"
+	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/node/httpserver"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -24,9 +28,11 @@ type Hooks struct {
 	// EditProducerOptions and EditCheckerOptions may replace the loop, network, file system, keys and seams.
 	EditProducerOptions func(*producer.Options)
 	EditCheckerOptions  func(*checker.Options)
-	// WrapProducerService and WrapCheckerService wrap what the HTTP server calls.
+	// WrapProducerService and WrapCheckerService wrap what the HTTP server calls. A gateway uses the former.
 	WrapProducerService func(service.Producer) service.Producer
 	WrapCheckerService  func(service.Checker) service.Checker
+	// WrapAPI wraps the HTTP server's handler.
+	WrapAPI func(http.Handler) http.Handler
 	// WrapHandler wraps the receiver of network events.
 	WrapHandler func(wire.Handler) wire.Handler
 }
@@ -38,21 +44,25 @@ func applyWrapper[T any](wrap func(T) T, value T) T {
 	return wrap(value)
 }
 
-// stateMachine is a producer or a host.
+// stateMachine is a producer, a host or a gateway.
 type stateMachine interface {
 	wire.Handler
 	Start()
 }
 
-func (p *process) newStateMachine(ctx context.Context) (stateMachine, service.Node, error) {
+// newStateMachine also returns the role's part of the HTTP server's options.
+func (p *process) newStateMachine(ctx context.Context) (stateMachine, httpserver.Options, error) {
 	random := rand.New(rand.NewChaCha8(keys.GenerateEntropy()))
-	if p.Keys.Role == api.RoleProducer {
+	switch p.role {
+	case api.RoleProducer:
 		return p.newProducer(ctx, random)
+	case api.RoleGateway:
+		return p.newGateway(random)
 	}
 	return p.newHost(random)
 }
 
-func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMachine, service.Node, error) {
+func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMachine, httpserver.Options, error) {
 	options := producer.Options{
 		Chain: p.Chain, Index: p.Index, NodeKey: p.Keys.NodeKey, SealKey: p.Keys.SealShare,
 		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
@@ -64,10 +74,27 @@ func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMach
 	}
 	machine, err := producer.New(options)
 	if err != nil {
-		return nil, nil, err
+		return nil, httpserver.Options{}, err
 	}
 	p.serveBackups, err = p.openBackupServer(machine.Ledger)
-	return machine, applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), err
+	return machine, httpserver.Options{
+		Node: applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), AnswerGateway: machine.AnswerGateway, Feed: &machine.Feed,
+	}, err
+}
+
+func (p *process) newGateway(random *rand.Rand) (stateMachine, httpserver.Options, error) {
+	machine, err := gateway.New(gateway.Options{
+		Chain: p.Chain, Loop: p.loop, Upstreams: p.network.(*upstream.Set), FileSystem: p.directory, Database: p.database, Records: p.records,
+		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Gateway,
+	})
+	if err != nil {
+		return nil, httpserver.Options{}, err
+	}
+	p.serveBackups, err = p.openBackupServer(machine.Ledger)
+	return machine, httpserver.Options{
+		Node:             applyWrapper[service.Producer](p.hooks.WrapProducerService, machine),
+		ForwardTransfers: machine.Forwarder.ForwardTransfers, AnswerGateway: machine.Server.AnswerGateway, Feed: &machine.Feed,
+	}, err
 }
 
 func (p *process) loadGenesisState(ctx context.Context) (*state.State, error) {
@@ -75,7 +102,7 @@ func (p *process) loadGenesisState(ctx context.Context) (*state.State, error) {
 	return genesis.LoadState(ctx, p.Chain, p.config.AccountsFile)
 }
 
-func (p *process) newHost(random *rand.Rand) (stateMachine, service.Node, error) {
+func (p *process) newHost(random *rand.Rand) (stateMachine, httpserver.Options, error) {
 	options := checker.Options{
 		Chain: p.Chain, Index: p.Index, Keys: p.GetCheckerKeys(),
 		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
@@ -87,7 +114,7 @@ func (p *process) newHost(random *rand.Rand) (stateMachine, service.Node, error)
 	}
 	machine, err := checker.New(options)
 	if err != nil {
-		return nil, nil, err
+		return nil, httpserver.Options{}, err
 	}
-	return machine, applyWrapper[service.Checker](p.hooks.WrapCheckerService, machine), nil
+	return machine, httpserver.Options{Node: applyWrapper[service.Checker](p.hooks.WrapCheckerService, machine), AnswerGateway: machine.AnswerGateway}, nil
 }

@@ -1,4 +1,4 @@
-// Package node runs one producer or host as a process: storage, mesh, event loop and HTTP server.
+// Package node runs one producer, host or gateway as a process: storage, mesh, event loop and HTTP server.
 package node
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/node/explorer"
@@ -30,9 +31,18 @@ import (
 
 const databaseDirectoryName = "database"
 
+// network is the mesh, or a gateway's upstreams.
+type network interface {
+	wire.Network
+	Run(context.Context, wire.Handler) error
+}
+
 // process holds the parts of a running node.
 type process struct {
+	// Member has no keys on a gateway.
 	*Member
+	role   api.Role
+	name   string
 	config *config.Config
 	hooks  Hooks
 	logger *slog.Logger
@@ -46,7 +56,7 @@ type process struct {
 	database    storage.Database
 	records     *records.Store
 	loop        *eventloop.Runner
-	network     *transport.Network
+	network     network
 	registry    *prometheus.Registry
 
 	apiListener, profilingListener net.Listener
@@ -61,15 +71,16 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	defer stop(nil)
 	logger := newLogger(configuration, os.Stderr)
 	ignoreHangups(runContext, logger)
-	member, err := LoadMember(configuration, role)
-	if err != nil {
+	p, err := newProcess(runContext, role, configuration, logger)
+	if err != nil && ctx.Err() == nil {
 		return err
+	} else if err != nil {
+		return nil
 	}
 	if isGCConfigured() {
 		debug.SetGCPercent(configuration.GCPercent)
 	}
-	logger = logger.With("node", member.Keys.Name)
-	p := &process{Member: member, config: configuration, hooks: hooks, logger: logger, stop: stop}
+	logger, p.hooks, p.stop = p.logger, hooks, stop
 	if err = p.openStorage(role); err == nil {
 		if err = p.openListeners(); err == nil {
 			err = p.serve(runContext)
@@ -84,6 +95,17 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	}
 	logger.Info("node stopped")
 	return nil
+}
+
+func newProcess(ctx context.Context, role api.Role, configuration *config.Config, logger *slog.Logger) (p *process, err error) {
+	p = &process{role: role, name: configuration.Gateway.Name, config: configuration, loop: eventloop.NewRunner(), registry: newRegistry()}
+	if role == api.RoleGateway {
+		p.Member, err = loadGatewayMember(ctx, configuration, logger)
+	} else if p.Member, err = LoadMember(configuration, role); err == nil {
+		p.name = p.Keys.Name
+	}
+	p.logger = logger.With("node", p.name)
+	return p, err
 }
 
 func (p *process) closeAll() (err error) {
@@ -102,7 +124,7 @@ func (p *process) openStorage(role api.Role) (err error) {
 	}
 	p.closers = append(p.closers, p.directory)
 	profile := storage.HostProfile
-	if role == api.RoleProducer {
+	if role != api.RoleChecker {
 		profile = storage.ProducerProfile
 	}
 	if p.descriptors, err = p.getDescriptorBudget(); err != nil {
@@ -117,7 +139,11 @@ func (p *process) openStorage(role api.Role) (err error) {
 	}
 	p.closers = append(p.closers, database)
 	p.database = applyWrapper[storage.Database](p.hooks.WrapDatabase, database)
-	p.records, err = records.Open(p.database, p.Chain, p.config.Retention)
+	retention := p.config.Retention
+	if role == api.RoleGateway && p.config.Gateway.Archive {
+		retention = records.NewArchiveRetention()
+	}
+	p.records, err = records.Open(p.database, p.Chain, retention)
 	return err
 }
 
@@ -130,7 +156,19 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (p *process) openListeners() error {
+func (p *process) openListeners() (err error) {
+	if p.role == api.RoleGateway {
+		p.network = upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger})
+	} else if err := p.openMesh(); err != nil {
+		return err
+	}
+	if p.apiListener, err = p.listen("http.address", p.config.HTTP.Address); err == nil && p.config.ProfilingAddress != "" {
+		p.profilingListener, err = p.listen("profiling_address", p.config.ProfilingAddress)
+	}
+	return err
+}
+
+func (p *process) openMesh() error {
 	addresses, err := config.LoadPeers(p.config.PeersFile, p.Chain)
 	if err != nil {
 		return err
@@ -139,51 +177,43 @@ func (p *process) openListeners() error {
 	if err != nil {
 		return err
 	}
-	if p.apiListener, err = p.listen("http.address", p.config.HTTP.Address); err != nil {
-		return err
-	}
-	if p.config.ProfilingAddress != "" {
-		if p.profilingListener, err = p.listen("profiling_address", p.config.ProfilingAddress); err != nil {
-			return err
-		}
-	}
+	p.logger.Info("listening for nodes", "mesh_address", p.config.MeshAddress)
 	members, err := membership.NewDirectory(membership.ListGenesisMembers(p.Chain))
 	if err != nil {
 		return err
 	}
-	p.loop = eventloop.NewRunner()
-	p.network, err = transport.NewNetwork(transport.Config{
+	mesh, err := transport.NewNetwork(transport.Config{
 		ChainID: p.Chain.ID, Key: p.Keys.NodeKey, Directory: members, Addresses: addresses, Listener: meshListener, Logger: p.logger,
 	}, p.loop)
+	p.network = mesh
+	registerMeshMetrics(p.registry, mesh)
 	return err
 }
 
 // serve returns the cause of the end of ctx, once nothing uses the storage any more.
 func (p *process) serve(ctx context.Context) error {
-	p.registry = newRegistry(p.network)
-	machine, nodeService, err := p.newStateMachine(ctx)
+	machine, served, err := p.newStateMachine(ctx)
 	if err != nil {
 		return err
 	}
 	if closer, hasFiles := machine.(io.Closer); hasFiles {
 		p.closers = append(p.closers, closer)
 	}
-	p.registerStatusMetrics(nodeService)
+	p.registerStatusMetrics(served.Node)
 	settings := p.config.HTTP
 	if settings.MaxConnections > p.descriptors.api {
 		settings.MaxConnections = p.descriptors.api
 		p.logger.Warn("the limit on open files lowers http.max_connections", "limit", p.descriptors.limit, "max_connections", settings.MaxConnections)
 	}
-	server, err := httpserver.New(httpserver.Options{
-		Chain: p.Chain, Genesis: p.Genesis, Node: nodeService, Records: p.records,
-		Metrics: p.registry, Logger: p.logger, Settings: settings, Root: explorer.NewHandler(),
-	})
+	served.Chain, served.Genesis, served.Records = p.Chain, p.Genesis, p.records
+	served.Metrics, served.Logger, served.Settings, served.Root = p.registry, p.logger, settings, explorer.NewHandler()
+	server, err := httpserver.New(served)
 	if err != nil {
 		return err
 	}
+	server.Handler = applyWrapper(p.hooks.WrapAPI, server.Handler)
 	debug.FreeOSMemory() // parsing the genesis and loading the state leave garbage far above the steady heap
-	p.logger.Info("node started", "role", p.Keys.Role, "chain_id", p.Chain.ID, "mesh_address", p.config.MeshAddress,
-		"api_address", p.apiListener.Addr().String(), "data_directory", p.config.DataDirectory)
+	p.logger.Info("node started", "role", p.role, "chain_id", p.Chain.ID, "api_address", p.apiListener.Addr().String(), "data_directory", p.config.DataDirectory)
 	p.loop.Post(machine.Start) // before the mesh posts its first event
 	var group sync.WaitGroup
 	// The mesh outlives the API, so that every accepted transfer is forwarded.

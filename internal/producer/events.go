@@ -1,10 +1,9 @@
 package producer
 
 import (
-	"cmp"
-
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -47,11 +46,9 @@ func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
 // handleCertificate takes each certificate that the tracker accepted.
 func (p *Producer) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
 	p.lists.HandleCertificate(certificate)
-	isFirst := p.backlog.Add(certificate)
-	if isNewHead && p.backlog.IsBehind() { // An export must not pass the stored state off as the last final one.
-		p.node.Write(func() error {
-			return cmp.Or(p.Ledger.Records.PutHighestCertificate(certificate), p.options.Database.Sync())
-		}, func() {})
+	isFirst := p.syncer.AddCertificate(certificate, isNewHead)
+	if isFirst {
+		p.Feed.Publish(&wire.Final{Certificate: *certificate})
 	}
 	// Reads must count as stale before the monitor takes the new head as the end of a pause.
 	p.publishStatus()
@@ -124,6 +121,12 @@ func (p *Producer) handleValidBlock(block *proposal.Valid) {
 		p.lists.AddListSet(named.ListSet)
 	}
 	p.certifier.AttachBlock(block.Block, block.Parent)
+	if session := p.findSession(p.Chain.GetInstanceID(&block.Body.Header)); session != nil && block.Block != p.publishedBlock {
+		if sealed := session.Blocks.GetSealedHeader(); sealed != nil && sealed.Header == block.Body.Header {
+			p.publishedBlock = block.Block
+			p.Feed.Publish(ledger.NewSealedBody(sealed, block.Block))
+		}
+	}
 	p.advancePipeline()
 }
 

@@ -66,3 +66,25 @@ func TestRepeatedReconnectionsCauseOneResendPerSecond(t *testing.T) {
 		t.Errorf("45 reconnections in 2.25 s caused %d resends, expected 4", *resendCount)
 	}
 }
+
+func TestProducerThatIsFarBehindReceivesNoTransfers(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	isCutOff, transferMessageCount := true, 0
+	n.links.Filter = func(_, receiver wire.Peer, message wire.Message) bool {
+		if _, isTransfers := message.(*wire.Transfers); isTransfers && receiver == 3 {
+			transferMessageCount++
+		}
+		return !isCutOff || receiver != 3
+	}
+	n.waitForBlocks(5, 10*time.Second)
+	n.waitForReceipts(0, n.submit(0, 3), 3*time.Second)
+	if isCutOff = false; transferMessageCount > 0 {
+		t.Errorf("the lagging producer was sent %d messages with transfers", transferMessageCount)
+	}
+	n.waitUntilReady(3, 5*time.Second)
+	n.runFor(time.Second)
+	if n.waitForReceipts(3, n.submit(0, 3), 3*time.Second); transferMessageCount == 0 {
+		t.Error("the producer receives no transfers after it has caught up")
+	}
+}

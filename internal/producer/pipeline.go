@@ -183,7 +183,6 @@ func (f follower) InstallSnapshot(certificate *protocol.Certificate) {
 		f.admission.Pool.Reload(mempool.NewHead(header))
 		return nil
 	}, onWritten: func() {
-		f.node.Logger.Info("installed a snapshot", "number", header.Number, "accounts", f.Ledger.GetState().GetAccountCount())
 		f.maintainer.HandleSnapshot()
 		f.sessions = nil
 		f.openSession(instance.New(f.node, header, nil, nil), time.Time{})

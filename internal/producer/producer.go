@@ -10,12 +10,12 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger"
-	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
 	"github.com/sitarapay/bucketchain/internal/ledger/query"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/admission"
@@ -44,8 +44,11 @@ var (
 // Producer implements wire.Handler and service.Producer. Only the methods of the latter are safe for concurrent use.
 type Producer struct {
 	*query.Service
-	node    *environment.Environment
-	options Options
+	// Feed receives each sealed block, of which publishedBlock is the last, and each certificate.
+	Feed           feed.Hub
+	publishedBlock *ledger.Block
+	node           *environment.Environment
+	options        Options
 
 	tracker    *finality.Tracker
 	gossip     *gossip.Gossip
@@ -116,13 +119,11 @@ func New(options Options) (*Producer, error) {
 // OpenLedger loads the blocks and the state on a producer's disk.
 // It uses only the Chain, FileSystem, Database, Records, Logger, LoadGenesisState and Settings of options.
 func OpenLedger(options Options) (*ledger.Ledger, error) {
-	settings := &options.Settings
-	config := blockstore.Config{
-		Chain: options.Chain, Database: options.Database, FileSystem: options.FileSystem, Logger: options.Logger,
-		Archive: settings.Archive, PruneArchive: settings.PruneArchive, RetentionBytes: settings.RetentionBytes,
-		RetentionBlocks: cmp.Or(settings.RetentionBlocks, options.Chain.CountBlocks(24*time.Hour)),
+	store, err := ledger.OpenStore(options.Chain, options.Database, options.FileSystem, options.Settings.Settings, options.Logger)
+	if err != nil {
+		return nil, err
 	}
-	return ledger.Open(config, options.Records, options.LoadGenesisState)
+	return ledger.Open(store, options.Records, options.LoadGenesisState)
 }
 
 // createFollower creates the components that follow the final chain.
@@ -254,6 +255,11 @@ func (p *Producer) Flush() { p.admission.ForwardTransfers() }
 // SubmitTransfers implements service.Producer.
 func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	return p.admission.SubmitTransfers(transfers)
+}
+
+// AnswerGateway returns the answer to a gateway's request, or nil. It is safe for concurrent use.
+func (p *Producer) AnswerGateway(request wire.Message) (wire.Message, error) {
+	return p.server.AnswerGateway(request)
 }
 
 // SubmitFraudProof implements service.Node.

@@ -1,23 +1,18 @@
 package producer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 )
 
 // Settings holds a producer's tunables. None of them has to agree between producers.
 type Settings struct {
-	// Archive keeps every block and receipt, and ignores the retention limits. It is off because disk use then
-	// grows without bound. Turn it on for auditors and explorers (journal/block-storage.md).
-	Archive      bool `toml:"archive" comment:"Keep every block and receipt. Disk use then grows without bound."`
-	PruneArchive bool `toml:"prune_archive" comment:"Apply the retention to a data directory that was an archive. Without it, that directory stays an archive."`
-	// RetentionBlocks and RetentionBytes bound the stored blocks. The tighter limit applies.
-	RetentionBlocks uint64 `toml:"retention_blocks" comment:"Blocks and receipts are served for this many final blocks. 0 means those of a day."`
-	RetentionBytes  uint64 `toml:"retention_bytes" comment:"Older blocks are pruned earlier once the stored blocks exceed this size."`
-	// SnapshotSyncDistance is the count of missing blocks above which a producer downloads a snapshot, or 0.
-	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A producer that lacks more blocks than this downloads a snapshot. 0 means the blocks of 128 s, and more above 3 million accounts."`
+	ledger.Settings
+
 	// MempoolTransfers is 0 for three full blocks, up to 180,000.
 	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks, up to 180000. Slow blocks lower the limit."`
 	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.
@@ -37,7 +32,7 @@ type Settings struct {
 // NewDefaultSettings returns the settings of a production network.
 func NewDefaultSettings() Settings {
 	return Settings{
-		RetentionBytes:   128 << 30,
+		Settings:         ledger.NewDefaultSettings(),
 		WorkerCount:      8,
 		ProposeTimeoutMS: 450,
 		Relay:            relay.NewDefaultSettings(),
@@ -50,7 +45,6 @@ func (s *Settings) Validate() error {
 		name    string
 		isValid bool
 	}{
-		{"retention_bytes", s.RetentionBytes > 0},
 		{"worker_count", s.WorkerCount > 0},
 		{"propose_timeout_ms", s.ProposeTimeoutMS > 0},
 	} {
@@ -61,7 +55,7 @@ func (s *Settings) Validate() error {
 	if s.MempoolTransfers < 0 {
 		return fmt.Errorf("producer setting mempool_transfers is %d, expected at least 0", s.MempoolTransfers)
 	}
-	return s.Relay.Validate()
+	return cmp.Or(s.Settings.Validate(), s.Relay.Validate())
 }
 
 func (s *Settings) getProposeTimeout() time.Duration {

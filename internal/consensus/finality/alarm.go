@@ -28,6 +28,12 @@ type alarm struct {
 // GetAlarm returns the reason of the alarm, also of one before a restart, or "".
 func (t *Tracker) GetAlarm() string { return t.alarm.Reason }
 
+// HasStoredAlarm reports whether database holds an alarm.
+func HasStoredAlarm(database storage.Database) (bool, error) {
+	value, err := database.Get([]byte(alarmKey))
+	return value != nil, err
+}
+
 // RaiseAlarm raises an alarm that the node has recorded elsewhere.
 func (t *Tracker) RaiseAlarm(reason string) { t.checkConflict(&alarm{Reason: reason}) }
 

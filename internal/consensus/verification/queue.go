@@ -41,7 +41,7 @@ type Queue struct {
 	logger  *slog.Logger
 	valid   *lru.Cache[Key, struct{}]
 	running map[Key]*[]request
-	peers   []peerState
+	peers   map[wire.Peer]*peerState
 }
 
 type request struct {
@@ -61,7 +61,7 @@ type peerState struct {
 func NewQueue(chain *protocol.Chain, loop eventloop.Loop, logger *slog.Logger) *Queue {
 	return &Queue{
 		chain: chain, loop: loop, logger: logger, valid: NewCache[Key, struct{}](validKeyCount),
-		running: map[Key]*[]request{}, peers: make([]peerState, len(chain.Producers)+len(chain.Hosts)),
+		running: map[Key]*[]request{}, peers: map[wire.Peer]*peerState{},
 	}
 }
 
@@ -74,11 +74,18 @@ func NewCache[K comparable, V any](size int) *lru.Cache[K, V] {
 	return cache
 }
 
+func (q *Queue) getPeer(peer wire.Peer) *peerState {
+	if q.peers[peer] == nil {
+		q.peers[peer] = &peerState{}
+	}
+	return q.peers[peer]
+}
+
 // MarkValid records that the value with key was verified elsewhere.
 func (q *Queue) MarkValid(key Key) { q.valid.Add(key, struct{}{}) }
 
 // IsBanned reports whether peer recently sent an invalid value.
-func (q *Queue) IsBanned(peer wire.Peer) bool { return q.peers[peer].isBanned }
+func (q *Queue) IsBanned(peer wire.Peer) bool { return q.getPeer(peer).isBanned }
 
 // Verify runs check outside the loop, then onValid if it passed. If key is known to be valid, onValid runs at once.
 // The request is dropped if sender is banned or has too many waiting. check must fail only on a value that no
@@ -86,7 +93,7 @@ func (q *Queue) IsBanned(peer wire.Peer) bool { return q.peers[peer].isBanned }
 func (q *Queue) Verify(sender wire.Peer, key Key, check func() error, onValid func()) {
 	if q.valid.Contains(key) {
 		onValid()
-	} else if peer := &q.peers[sender]; !peer.isBanned && len(peer.waiting) < maxWaitingCount {
+	} else if peer := q.getPeer(sender); !peer.isBanned && len(peer.waiting) < maxWaitingCount {
 		peer.waiting = append(peer.waiting, request{sender, key, check, onValid})
 		q.dispatch(peer)
 	}
@@ -126,19 +133,20 @@ func (q *Queue) finish(key Key, requests []request, err error) {
 		q.MarkValid(key)
 	}
 	for _, request := range requests {
-		peer := &q.peers[request.sender]
+		peer := q.getPeer(request.sender)
 		peer.activeCount--
 		if err == nil {
 			request.onValid()
 		} else {
-			q.ban(request.sender, err)
+			q.Ban(request.sender, err)
 		}
 		q.dispatch(peer)
 	}
 }
 
-func (q *Queue) ban(sender wire.Peer, cause error) {
-	peer := &q.peers[sender]
+// Ban drops the checks of a sender of an invalid value for a time.
+func (q *Queue) Ban(sender wire.Peer, cause error) {
+	peer := q.getPeer(sender)
 	if peer.isBanned {
 		return
 	}

@@ -68,6 +68,9 @@ func (b *Block) PrepareLookups() {
 	}
 }
 
+// PrepareAccountLookups computes what the first subscriber would wait for.
+func (b *Block) PrepareAccountLookups() { b.getEntries[kindAccount]() }
+
 // FindBucket returns the bucket that holds the transaction at index, or len(descriptors) if there is none.
 func FindBucket(descriptors []protocol.Descriptor, index uint32) int {
 	return sort.Search(len(descriptors), func(bucket int) bool { return index < descriptors[bucket].EndIndex })

@@ -21,7 +21,7 @@ func (s *Store) applyRetention() error {
 		entries = []storage.Entry{newRangeDeletion(tableOldIDs, math.MaxUint64), newRangeDeletion(tableOldAccounts, math.MaxUint64)}
 	}
 	if wasArchive && !s.Archive && !s.PruneArchive {
-		s.Logger.Warn("the data directory is an archive and stays one; set producer.archive to confirm that, or producer.prune_archive to delete its old blocks")
+		s.Logger.Warn("the data directory is an archive and stays one; set archive to confirm that, or prune_archive to delete its old blocks")
 		s.Archive = true
 	}
 	if s.Archive {

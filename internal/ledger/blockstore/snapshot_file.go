@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -66,7 +67,7 @@ func (s *Store) readSnapshotFile(name string) (*protocol.Certificate, *state.Sta
 		return nil, nil, err
 	}
 	defer file.Close()
-	certificate, accounts, err := decodeSnapshotFile(io.NewSectionReader(file, 0, size))
+	certificate, accounts, err := decodeSnapshotFile(io.NewSectionReader(file, 0, size), math.MaxUint64)
 	if err == nil {
 		err = s.checkState(accounts, &certificate.Header)
 	}
@@ -76,15 +77,16 @@ func (s *Store) readSnapshotFile(name string) (*protocol.Certificate, *state.Sta
 	return certificate, accounts, nil
 }
 
-func decodeSnapshotFile(reader io.Reader) (*protocol.Certificate, *state.State, error) {
+// decodeSnapshotFile returns no state if the certificate's number is above maxNumber.
+func decodeSnapshotFile(reader io.Reader, maxNumber uint64) (*protocol.Certificate, *state.State, error) {
 	var header [1 + 4]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil || header[0] != formatVersion {
 		return nil, nil, errors.Join(fmt.Errorf("%w: expected version %d", storage.ErrFormat, formatVersion), err)
 	}
 	certificate := &protocol.Certificate{}
 	encoded, err := io.ReadAll(io.LimitReader(reader, int64(binary.BigEndian.Uint32(header[1:]))))
-	if err := cmp.Or(err, protocol.Decode(encoded, certificate)); err != nil {
-		return nil, nil, err
+	if err := cmp.Or(err, protocol.Decode(encoded, certificate)); err != nil || certificate.Header.Number > maxNumber {
+		return certificate, nil, err
 	}
 	accounts, err := state.ReadSnapshot(reader)
 	return certificate, accounts, err

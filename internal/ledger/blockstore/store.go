@@ -85,6 +85,12 @@ func Open(config Config) (_ *Store, err error) {
 	return s, nil
 }
 
+// OpenForReading returns a store that supports only GetFinal. It applies no retention.
+func OpenForReading(config Config) (*Store, error) {
+	s := &Store{Config: config}
+	return s, s.loadMetadata()
+}
+
 // Close closes the index files. No other call may be in progress or follow.
 func (s *Store) Close() error { return s.index.Close() }
 

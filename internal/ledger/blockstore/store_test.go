@@ -333,7 +333,7 @@ func FuzzDecodeSnapshotFile(f *testing.F) {
 	f.Add(data)
 	f.Add(data[:100])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if certificate, accounts, err := decodeSnapshotFile(bytes.NewReader(data)); err == nil && (certificate == nil || accounts == nil) {
+		if certificate, accounts, err := decodeSnapshotFile(bytes.NewReader(data), End.Number); err == nil && (certificate == nil || accounts == nil) {
 			t.Error("a decoded snapshot lacks its certificate or state")
 		}
 	})

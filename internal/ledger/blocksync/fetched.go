@@ -13,19 +13,12 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// verifyBlocks checks, on all cores, that each certificate is valid and commits to its block.
+// verifyBlocks runs ledger.VerifyFinalBlock on all cores.
 func verifyBlocks(chain *protocol.Chain, source wire.Peer, blocks []wire.FinalBlock) ([]verifiedBlock, error) {
 	verified := make([]verifiedBlock, len(blocks))
 	return verified, parallel.RunChunks(len(blocks), 1, func(index, _ int) error {
-		final := &blocks[index]
-		if final.Block.Header != final.Certificate.Header {
-			return fmt.Errorf("%w: block and certificate of number %d have different headers", protocol.ErrInvalid, final.Block.Header.Number)
-		}
-		if err := chain.VerifyCertificate(&final.Certificate); err != nil {
-			return err
-		}
-		ids, err := chain.CheckBlockCommitment(&final.Block)
-		verified[index] = verifiedBlock{final, ids, source}
+		ids, err := ledger.VerifyFinalBlock(chain, &blocks[index])
+		verified[index] = verifiedBlock{&blocks[index], ids, source}
 		return err
 	})
 }

@@ -146,6 +146,17 @@ func (s *Syncer) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	return true
 }
 
+// AddCertificate takes an accepted certificate, and returns what Backlog.Add does.
+func (s *Syncer) AddCertificate(certificate *protocol.Certificate, isNewHead bool) bool {
+	isFirst := s.Backlog.Add(certificate)
+	if isNewHead && s.Backlog.IsBehind() { // An export must not pass the stored state off as the last final one.
+		s.Write(func() error {
+			return cmp.Or(s.Ledger.Records.PutHighestCertificate(certificate), s.Ledger.Store.Database.Sync())
+		}, nil)
+	}
+	return isFirst
+}
+
 // IsRebuilding reports whether blocks currently come from hosts.
 func (s *Syncer) IsRebuilding() bool { return s.Uptime < s.rebuildEnd }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/gateway"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node/httpserver"
 	"github.com/sitarapay/bucketchain/internal/producer"
@@ -38,9 +39,10 @@ type Config struct {
 	Common
 	Producer producer.Settings `toml:"producer"`
 	Checker  checker.Settings  `toml:"checker"`
+	Gateway  gateway.Settings  `toml:"gateway"`
 }
 
-// Common is the part that both roles use.
+// Common is the part that every role has. A gateway uses neither the files nor MeshAddress.
 type Common struct {
 	Version       int    `toml:"version" comment:"Version of this file's format. Relative paths below start at this file's directory."`
 	GenesisFile   string `toml:"genesis_file" comment:"The network's genesis."`
@@ -70,10 +72,15 @@ func NewDefault(role api.Role) *Config {
 			LogLevel:    slog.LevelInfo, LogFormat: "text", GCPercent: 60,
 			HTTP: httpserver.NewDefaultSettings(), Retention: records.NewDefaultRetention(),
 		},
-		Producer: producer.NewDefaultSettings(), Checker: checker.NewDefaultSettings(),
+		Producer: producer.NewDefaultSettings(), Checker: checker.NewDefaultSettings(), Gateway: gateway.NewDefaultSettings(),
 	}
 	config.HTTP.Address = fmt.Sprintf("127.0.0.1:%d", DefaultAPIPort)
-	if role == api.RoleProducer {
+	switch role {
+	case api.RoleGateway:
+		config.HTTP.MaxConnections = 262_144
+	case api.RoleChecker:
+		config.HTTP.GatewayMiBPerSecond = 8
+	case api.RoleProducer:
 		config.GCPercent = 150 // the account state is outside the heap, so this multiplies only blocks and the mempool
 	}
 	return config
@@ -131,7 +138,7 @@ func (c *Config) Validate() error {
 	for _, section := range []struct {
 		name     string
 		settings interface{ Validate() error }
-	}{{"http", &c.HTTP}, {"retention", &c.Retention}, {"producer", &c.Producer}, {"checker", &c.Checker}} {
+	}{{"http", &c.HTTP}, {"retention", &c.Retention}, {"producer", &c.Producer}, {"checker", &c.Checker}, {"gateway", &c.Gateway}} {
 		if err := section.settings.Validate(); err != nil {
 			faults = append(faults, fmt.Errorf("[%s] %w", section.name, err))
 		}

@@ -21,8 +21,12 @@ func TestDocsListTheCurrentDefaults(t *testing.T) {
 	host := NewDefault(api.RoleChecker)
 	hostFile := host.Encode(api.RoleChecker)
 	introduction, _, _ := bytes.Cut(page, []byte(heading))
-	expected := fmt.Appendf(nil, "%s%s\n```toml\n%s```\n\n### Host\n\nA host has `gc_percent = %d`, and this section in place of `[producer]`:\n\n```toml\n%s```\n",
-		introduction, heading, NewDefault(api.RoleProducer).Encode(api.RoleProducer), host.GCPercent, hostFile[bytes.Index(hostFile, []byte("[checker]")):])
+	expected := fmt.Appendf(nil, "%s%s\n```toml\n%s```\n\n### Host\n\nA host has `gc_percent = %d`, `http.gateway_mib_per_second = %d`, and this section in place of `[producer]`:\n\n```toml\n%s```\n",
+		introduction, heading, NewDefault(api.RoleProducer).Encode(api.RoleProducer), host.GCPercent, host.HTTP.GatewayMiBPerSecond, hostFile[bytes.Index(hostFile, []byte("[checker]")):])
+	gateway := NewDefault(api.RoleGateway)
+	_, gatewayKeys, _ := bytes.Cut(gateway.Encode(api.RoleGateway), []byte("[gateway]"))
+	expected = fmt.Appendf(expected, "\n### Gateway\n\nA gateway has `gc_percent = %d` and `http.max_connections = %d`. It reads none of the four files, has no mesh, and has this section:\n\n```toml\n[gateway]%s```\n",
+		gateway.GCPercent, gateway.HTTP.MaxConnections, gatewayKeys)
 	if *shouldUpdateDocs {
 		if err := os.WriteFile(path, expected, 0o644); err != nil {
 			t.Fatal(err)

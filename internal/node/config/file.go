@@ -15,13 +15,17 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/gateway"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/internal/producer"
 )
 
-// Read returns the role's defaults overlaid with the file at path. It leaves relative paths as they are.
+// Read returns the role's defaults overlaid with the file at path, unless that is empty. It leaves relative paths as they are.
 func Read(path string, role api.Role) (*Config, error) {
 	config := NewDefault(role)
+	if path == "" {
+		return config, nil
+	}
 	if err := decodeFile(path, config); err != nil {
 		return nil, err
 	}
@@ -70,10 +74,14 @@ func (c *Config) Encode(role api.Role) []byte {
 		Common
 		Producer *producer.Settings `toml:"producer,omitempty"`
 		Checker  *checker.Settings  `toml:"checker,omitempty"`
+		Gateway  *gateway.Settings  `toml:"gateway,omitempty"`
 	}{Common: c.Common}
-	if role == api.RoleProducer {
+	switch role {
+	case api.RoleProducer:
 		file.Producer = &c.Producer
-	} else {
+	case api.RoleGateway:
+		file.Gateway = &c.Gateway
+	default:
 		file.Checker = &c.Checker
 	}
 	return encode(file)

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"encoding/json"
 	"net/http"
 	"slices"
 
@@ -20,7 +21,7 @@ func (s *Server) getStatus(http.ResponseWriter, *http.Request) (response, error)
 func (s *Server) checkReadiness(http.ResponseWriter, *http.Request) (response, error) {
 	switch status := s.options.Node.GetStatus(); {
 	case !status.Ready:
-		return response{}, api.NewError(api.CodeNotReady, "the node is not voting: %s", status.Detail)
+		return response{}, api.NewError(api.CodeNotReady, "the node is not ready: %s", status.Detail)
 	case status.Stalled:
 		return response{}, api.NewError(api.CodeNotReady, "finality is stalled at number %d", status.FinalNumber)
 	default:
@@ -28,8 +29,20 @@ func (s *Server) checkReadiness(http.ResponseWriter, *http.Request) (response, e
 	}
 }
 
-func (s *Server) getGenesis(http.ResponseWriter, *http.Request) (response, error) {
-	return response{status: http.StatusOK, contentType: contentTypeBinary, body: s.encodeGenesis(), isShared: true}, nil
+func (s *Server) getGenesis(_ http.ResponseWriter, request *http.Request) (response, error) {
+	isJSON, err := parseQueryFlag(request, "format", "json")
+	if isJSON {
+		return response{status: http.StatusOK, contentType: contentTypeJSON, body: s.encodeGenesisJSON(), isShared: true}, nil
+	}
+	return response{status: http.StatusOK, contentType: contentTypeBinary, body: s.encodeGenesis(), isShared: true}, err
+}
+
+// encodeGenesisJSON returns the genesis file without its proofs of possession.
+func encodeGenesisJSON(light *protocol.LightGenesis, hosts []protocol.Host) []byte {
+	data, _ := json.Marshal(&protocol.Genesis{ // Encoding cannot fail.
+		Version: protocol.Version, Spec: light.Spec, Hosts: hosts, CheckerKeys: light.CheckerKeys, PredecessorCertificate: light.PredecessorCertificate,
+	})
+	return data
 }
 
 func (s *Server) getCertificate(_ http.ResponseWriter, request *http.Request) (response, error) {

@@ -48,9 +48,7 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 		return response{}, errTooManyStreams
 	}
 	defer s.streams.release(client, 1)
-	writer.Header().Set("Content-Type", contentTypeEvents)
-	writer.Header().Set("Cache-Control", "no-store")
-	writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events until its buffer is full
+	setStreamHeaders(writer, contentTypeEvents)
 	ctx, heartbeat := request.Context(), time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	// The ID without data lets a client resume even if it is disconnected before the first event.
@@ -75,6 +73,12 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 		}
 	}
 	return response{}, nil
+}
+
+func setStreamHeaders(writer http.ResponseWriter, contentType string) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events until its buffer is full
 }
 
 func (s *Server) parseEventCursor(request *http.Request) (cursor eventCursor, err error) {

@@ -33,7 +33,7 @@ var (
 	errTooManyWaiters       = api.NewError(api.CodeOverloaded, "max_waiters, or this client's share of it, is reached")
 	errTooManySubscriptions = api.NewError(api.CodeOverloaded, "subscriptions have reached their share of max_connections")
 	errTooManyStreams       = api.NewError(api.CodeOverloaded, "max_event_streams, or this client's share of it, is reached")
-	errQueueFull            = api.NewError(api.CodeOverloaded, "max_queued_transfers is reached")
+	errTooManyFeeds         = api.NewError(api.CodeOverloaded, "max_gateway_feeds, or this client's share of it, is reached")
 	errNoMemory             = api.NewError(api.CodeOverloaded, "the memory for request and response bodies is in use")
 )
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,12 +14,14 @@ import (
 const connectionRefusal = "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nRetry-After: 1\r\nConnection: close\r\n\r\n" +
 	`{"code":"overloaded","message":"max_connections, or this client's share of it, is reached"}`
 
-// limitedListener applies max_connections, and returns a connection only once its first byte has arrived. Until then
+// limitedListener applies allowed_clients and max_connections, and returns a connection only once its first byte has arrived. Until then
 // the connection is idle. net/http would start read_timeout_ms at once, and so cut off a request on a connection that
 // a client's pool opened in advance.
 type limitedListener struct {
 	net.Listener
 	connections *fairSemaphore
+	// allowedClients is empty to allow all.
+	allowedClients []netip.Prefix
 	// isPlaintext allows an HTTP response to a refused connection.
 	isPlaintext bool
 	ready       chan acceptResult
@@ -31,8 +35,8 @@ type acceptResult struct {
 	err        error
 }
 
-func newLimitedListener(listener net.Listener, connections *fairSemaphore, isPlaintext bool) *limitedListener {
-	l := &limitedListener{Listener: listener, connections: connections, isPlaintext: isPlaintext, ready: make(chan acceptResult)}
+func newLimitedListener(listener net.Listener, connections *fairSemaphore, allowedClients []netip.Prefix, isPlaintext bool) *limitedListener {
+	l := &limitedListener{Listener: listener, connections: connections, allowedClients: allowedClients, isPlaintext: isPlaintext, ready: make(chan acceptResult)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptConnections()
 	return l
@@ -45,6 +49,10 @@ func (l *limitedListener) acceptConnections() {
 			l.deliver(acceptResult{err: err}) // the server delays its next Accept, or closes the listener
 			continue
 		}
+		if !l.isAllowed(connection.RemoteAddr()) {
+			_ = connection.Close()
+			continue
+		}
 		client := identifyClient(connection.RemoteAddr().String())
 		if l.connections.tryAcquire(client, 1) {
 			go l.waitForData(&limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.connections.release(client, 1) })})
@@ -55,6 +63,11 @@ func (l *limitedListener) acceptConnections() {
 		}
 		_ = connection.Close()
 	}
+}
+
+func (l *limitedListener) isAllowed(remoteAddress net.Addr) bool {
+	remote, _ := netip.ParseAddrPort(remoteAddress.String())
+	return len(l.allowedClients) == 0 || slices.ContainsFunc(l.allowedClients, func(prefix netip.Prefix) bool { return prefix.Contains(remote.Addr().Unmap()) })
 }
 
 func (l *limitedListener) waitForData(connection *limitedConnection) {

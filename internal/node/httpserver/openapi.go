@@ -25,7 +25,7 @@ var parameterDescriptions = map[string]string{
 	"cursor":  "The next_cursor of the previous page.",
 	"limit":   "The most elements in a page, from 1 to 1000. The default is 100.",
 	"order":   "\"newest\" returns a single page of the newest records, newest first.",
-	"format":  "\"binary\" returns the canonical encoding of the block.",
+	"format":  "\"binary\" returns the canonical encoding of a block, and \"json\" the genesis with its hosts.",
 	"from":    "The first block number.",
 	"after":   "The block number or event ID to resume after. For events, the Last-Event-ID header overrides it, and 0 replays every retained event.",
 }
@@ -59,7 +59,7 @@ func describeRoute(registry huma.Registry, route *route) *huma.Operation {
 		"default": {Description: "Failure. The statuses 429 and 503 have a Retry-After header.", Content: describeBody(api.Error{})},
 	}}
 	if route.role != "" {
-		operation.Description = fmt.Sprintf("Only a %s serves this route.", route.role)
+		operation.Description = fmt.Sprintf("Only a %s serves this route.", roleNames[route.role])
 	}
 	if route.otherContentType != "" {
 		operation.Responses["200"].Content[route.otherContentType] = &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString}}

@@ -73,9 +73,7 @@ func FuzzCompactBatchMatchesJSON(f *testing.F) {
 
 func TestRefusalOfALargeBodyKeepsTheConnection(t *testing.T) {
 	f := newFixture(t, api.RoleProducer)
-	f.server.submissions.mutex.Lock()
-	f.server.submissions.transferCount = f.server.submissions.maxTransferCount
-	f.server.submissions.mutex.Unlock()
+	f.server.submissions.MaxTransferCount = 0
 	body := strings.Repeat(" ", maxSubmitBodySize)
 	request := fmt.Sprintf("POST /v1/transactions HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	connection := f.openConnection("")
@@ -85,25 +83,6 @@ func TestRefusalOfALargeBodyKeepsTheConnection(t *testing.T) {
 		requireSuccess(err)
 		f.requireFailure(readAnswer(response), api.CodeOverloaded)
 		response.Body.Close()
-	}
-}
-
-func TestSmallAndLargeSubmissionsAlternate(t *testing.T) {
-	// No worker starts, so the test takes the batches itself.
-	queue := &submissionQueue{maxTransferCount: 1000}
-	for _, size := range []int{100, 101, 102, 40, 24, 1} {
-		entry := &submission{transfers: make([]protocol.Transfer, size)}
-		requireSuccess(queue.push(entry))
-	}
-	var sizes []int
-	for batch := queue.takeBatch(); len(batch) > 0; batch = queue.takeBatch() {
-		sizes = append(sizes, 0)
-		for _, entry := range batch {
-			sizes[len(sizes)-1] += len(entry.transfers)
-		}
-	}
-	if expected := []int{64, 100, 1, 101, 102}; !slices.Equal(sizes, expected) {
-		t.Errorf("batch sizes are %v, expected %v", sizes, expected)
 	}
 }
 

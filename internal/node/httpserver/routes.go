@@ -11,12 +11,15 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 )
+
+var roleNames = map[api.Role]string{api.RoleProducer: "producer or gateway", api.RoleChecker: "checker"}
 
 // route is one operation. The router and the OpenAPI document are both built from it.
 type route struct {
 	pattern, operation, summary string
-	// role is empty if both roles serve the route.
+	// role is empty if every role serves the route. A gateway serves those of a producer.
 	role   api.Role
 	handle func(http.ResponseWriter, *http.Request) (response, error)
 	// pool, if not nil, bounds the whole of handle.
@@ -34,7 +37,7 @@ func (s *Server) listRoutes() []route {
 		{pattern: "GET /v1/status", operation: "get_status", summary: "The node's latest final block and readiness",
 			handle: s.getStatus, output: api.Status{}},
 		{pattern: "GET /v1/genesis", operation: "get_genesis", summary: "The encoded light genesis",
-			handle: s.getGenesis, otherContentType: contentTypeBinary},
+			handle: s.getGenesis, query: []string{"format"}, otherContentType: contentTypeBinary},
 		{pattern: "GET /v1/certificates/{number}", operation: "get_certificate", summary: "The certificate of a number, or of \"latest\"",
 			handle: s.getCertificate, pool: s.lookups, output: api.Certificate{}},
 		{pattern: "POST /v1/transactions", operation: "submit_transactions", summary: "Submit one or many transfers", role: api.RoleProducer,
@@ -64,6 +67,10 @@ func (s *Server) listRoutes() []route {
 			handle: s.listTimings, pool: s.bulkReads, query: []string{"from"}, output: api.TimingsPage{}},
 		{pattern: "GET /v1/events", operation: "stream_events", summary: "Certificates, fraud proofs, inclusion lists and evidence as server-sent events",
 			handle: s.streamEvents, query: []string{"after"}, otherContentType: contentTypeEvents},
+		{pattern: "GET " + feed.StreamPath, operation: "stream_feed", summary: "Sealed blocks and certificates for a gateway of this release", role: api.RoleProducer,
+			handle: s.streamFeed, otherContentType: contentTypeBinary},
+		{pattern: "POST " + feed.RequestPath, operation: "answer_gateway", summary: "Blocks, snapshots, buckets or records for a gateway of this release",
+			handle: s.answerGateway, otherContentType: contentTypeBinary},
 		{pattern: "GET /healthz", operation: "check_health", summary: "Succeeds while the process serves requests",
 			handle: s.getStatus, output: api.Status{}},
 		{pattern: "GET /readyz", operation: "check_readiness", summary: "Fails while the node catches up or finality is stalled",
@@ -141,7 +148,7 @@ func (s *Server) callHandler(route *route, writer http.ResponseWriter, request *
 		writer.Header().Set(api.GoingFeeHeader, strconv.FormatUint(s.producer.GetGoingFee(), 10))
 	}
 	if route.role == api.RoleProducer && s.producer == nil || route.role == api.RoleChecker && s.checker == nil {
-		return response{}, api.NewError(api.CodeWrongRole, "only a %s serves %s", route.role, route.pattern)
+		return response{}, api.NewError(api.CodeWrongRole, "only a %s serves %s", roleNames[route.role], route.pattern)
 	}
 	if route.pool == nil {
 		return route.handle(writer, request)

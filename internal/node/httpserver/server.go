@@ -21,6 +21,8 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -32,6 +34,11 @@ type Options struct {
 	// Node is a service.Producer or a service.Checker, which selects the routes.
 	Node    service.Node
 	Records *records.Store
+	// ForwardTransfers, on a gateway, sends the transfers that Node has accepted upstream, and stores refusals in errs.
+	ForwardTransfers func(transfers []protocol.Transfer, ids []protocol.Hash, errs []error)
+	// AnswerGateway returns the answer to a gateway's request, or nil. Feed is nil on a host. Both may be nil.
+	AnswerGateway func(request wire.Message) (wire.Message, error)
+	Feed          *feed.Hub
 	// Metrics is served at /metrics and receives the server's own metrics. It may be nil.
 	Metrics *prometheus.Registry
 	// Root, if not nil, serves every path that is neither a route nor under /v1/.
@@ -52,17 +59,20 @@ type Server struct {
 
 	// lookups, bulkReads, verifications and accusations bound the cores that each kind of request uses.
 	lookups, bulkReads, verifications, accusations workerPool
-	submissions                                    *submissionQueue
+	submissions                                    *service.SubmissionQueue
+	// syncs has the one worker for gateways' requests. A client first takes its element of syncClients, so clients alternate.
+	syncs       workerPool
+	syncClients [256]workerPool
 	// requests also bounds HTTP/2 streams, which the connection limit does not.
-	requests                                     *semaphore.Weighted
-	connections, waiters, subscriptions, streams *fairSemaphore
+	requests                                            *semaphore.Weighted
+	connections, waiters, subscriptions, streams, feeds *fairSemaphore
 	// Fraud proofs have their own memory, so that slow uploads of them cannot block transfers.
 	requestMemory, fraudProofMemory, responseMemory *fairSemaphore
 
-	certificates  *lru.Cache[protocol.Header, *api.Certificate]
-	events        *lru.Cache[uint64, []byte]
-	encodeGenesis func() []byte
-	requestCounts *prometheus.CounterVec
+	certificates                     *lru.Cache[protocol.Header, *api.Certificate]
+	events                           *lru.Cache[uint64, []byte]
+	encodeGenesis, encodeGenesisJSON func() []byte
+	requestCounts                    *prometheus.CounterVec
 	// stopping is closed when shutdown begins, which releases waiters and event streams.
 	stopping chan struct{}
 }
@@ -81,25 +91,33 @@ func New(options Options) (*Server, error) {
 	}
 	workerCount := settings.getWorkerCount()
 	s := &Server{
-		options:          options,
-		lookups:          make(workerPool, max(2, workerCount)),
-		bulkReads:        make(workerPool, max(1, workerCount/2)),
-		verifications:    make(workerPool, workerCount),
-		accusations:      make(workerPool, 1),
-		connections:      newFairSemaphore(settings.MaxConnections),
-		requests:         semaphore.NewWeighted(int64(settings.MaxConnections)),
-		waiters:          newFairSemaphore(settings.MaxWaiters),
-		subscriptions:    newFairSemaphore(settings.MaxConnections - settings.MaxConnections/16), // The rest is for payments and reads.
-		streams:          newFairSemaphore(settings.MaxEventStreams),
-		requestMemory:    newFairSemaphore(requestMemorySize),
-		fraudProofMemory: newFairSemaphore(fraudProofMemorySize),
-		responseMemory:   newFairSemaphore(responseMemorySize),
-		encodeGenesis:    sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
-		stopping:         make(chan struct{}),
+		options:           options,
+		lookups:           make(workerPool, max(2, workerCount)),
+		bulkReads:         make(workerPool, max(1, workerCount/2)),
+		verifications:     make(workerPool, workerCount),
+		accusations:       make(workerPool, 1),
+		syncs:             make(workerPool, 1),
+		feeds:             newFairSemaphore(settings.MaxGatewayFeeds),
+		connections:       newFairSemaphore(settings.MaxConnections),
+		requests:          semaphore.NewWeighted(int64(settings.MaxConnections)),
+		waiters:           newFairSemaphore(settings.MaxWaiters),
+		subscriptions:     newFairSemaphore(settings.MaxConnections - settings.MaxConnections/16), // The rest is for payments and reads.
+		streams:           newFairSemaphore(settings.MaxEventStreams),
+		requestMemory:     newFairSemaphore(requestMemorySize),
+		fraudProofMemory:  newFairSemaphore(fraudProofMemorySize),
+		responseMemory:    newFairSemaphore(responseMemorySize),
+		encodeGenesis:     sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
+		encodeGenesisJSON: sync.OnceValue(func() []byte { return encodeGenesisJSON(options.Genesis, options.Chain.Hosts) }),
+		stopping:          make(chan struct{}),
 	}
 	s.producer, _ = options.Node.(service.Producer)
 	s.checker, _ = options.Node.(service.Checker)
-	s.submissions = &submissionQueue{producer: s.producer, maxWorkerCount: workerCount, maxTransferCount: settings.MaxQueuedTransfers}
+	if s.producer != nil {
+		s.submissions = &service.SubmissionQueue{SubmitBatch: s.producer.SubmitTransfers, MaxWorkerCount: workerCount, MaxTransferCount: settings.MaxQueuedTransfers}
+	}
+	for index := range s.syncClients {
+		s.syncClients[index] = make(workerPool, 1)
+	}
 	// lru.New fails only for a size below 1.
 	s.certificates, _ = lru.New[protocol.Header, *api.Certificate](cacheEntryCount)
 	s.events, _ = lru.New[uint64, []byte](cachedEventCount)
@@ -129,7 +147,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
-	listener = newLimitedListener(listener, s.connections, s.tlsConfig == nil)
+	allowedClients, _ := s.options.Settings.parseAllowedClients() // New has validated them
+	listener = newLimitedListener(listener, s.connections, allowedClients, s.tlsConfig == nil)
 	failure := make(chan error, 1)
 	go func() {
 		if s.tlsConfig != nil {

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"runtime"
 	"strings"
 	"time"
@@ -31,28 +32,34 @@ const (
 
 // Settings are the server's tunables.
 type Settings struct {
-	Address            string   `toml:"address" comment:"The host and port to listen on."`
-	TLSCertificateFile string   `toml:"tls_certificate_file" comment:"A PEM certificate chain. With tls_key_file, the API is served over HTTPS."`
-	TLSKeyFile         string   `toml:"tls_key_file" comment:"The PEM private key of tls_certificate_file."`
-	CORSOrigins        []string `toml:"cors_origins" comment:"Origins whose web pages may call the API. \"*\" allows all."`
-	ReadTimeoutMS      int      `toml:"read_timeout_ms" comment:"The time that a client has to send a whole request."`
-	MaxConnections     int      `toml:"max_connections" comment:"Open connections. A node lowers it to what its limit on open files leaves."`
-	MaxWaiters         int      `toml:"max_waiters" comment:"Requests that wait for a receipt or a list. A batch counts once for every 32 transfers."`
-	MaxEventStreams    int      `toml:"max_event_streams" comment:"Open /v1/events streams."`
-	MaxQueuedTransfers int      `toml:"max_queued_transfers" comment:"Submitted transfers that wait for signature verification."`
-	WorkerCount        int      `toml:"worker_count" comment:"Cores that verify submissions. As many serve look-ups. 0 selects half of the cores."`
+	Address             string   `toml:"address" comment:"The host and port to listen on."`
+	TLSCertificateFile  string   `toml:"tls_certificate_file" comment:"A PEM certificate chain. With tls_key_file, the API is served over HTTPS."`
+	TLSKeyFile          string   `toml:"tls_key_file" comment:"The PEM private key of tls_certificate_file."`
+	CORSOrigins         []string `toml:"cors_origins" comment:"Origins whose web pages may call the API. \"*\" allows all."`
+	AllowedClients      []string `toml:"allowed_clients" comment:"The only IP addresses or CIDR ranges that may connect, such as those of gateways and monitoring. Empty allows all."`
+	ReadTimeoutMS       int      `toml:"read_timeout_ms" comment:"The time that a client has to send a whole request."`
+	MaxConnections      int      `toml:"max_connections" comment:"Open connections. A node lowers it to what its limit on open files leaves."`
+	MaxWaiters          int      `toml:"max_waiters" comment:"Requests that wait for a receipt or a list. A batch counts once for every 32 transfers."`
+	MaxEventStreams     int      `toml:"max_event_streams" comment:"Open /v1/events streams."`
+	MaxGatewayFeeds     int      `toml:"max_gateway_feeds" comment:"Gateways to which each block is pushed."`
+	GatewayMiBPerSecond int      `toml:"gateway_mib_per_second" comment:"The old blocks, snapshots and buckets that all gateways together may read."`
+	MaxQueuedTransfers  int      `toml:"max_queued_transfers" comment:"Submitted transfers that wait for signature verification."`
+	WorkerCount         int      `toml:"worker_count" comment:"Cores that verify submissions. As many serve look-ups. 0 selects half of the cores."`
 }
 
 // NewDefaultSettings returns settings that listen on loopback only.
 func NewDefaultSettings() Settings {
 	return Settings{
-		Address:            "127.0.0.1:8480",
-		CORSOrigins:        []string{},
-		ReadTimeoutMS:      5000,
-		MaxConnections:     32_768,
-		MaxWaiters:         24_576,
-		MaxEventStreams:    1024,
-		MaxQueuedTransfers: 16_384,
+		Address:             "127.0.0.1:8480",
+		CORSOrigins:         []string{},
+		ReadTimeoutMS:       5000,
+		MaxConnections:      32_768,
+		MaxWaiters:          24_576,
+		MaxEventStreams:     1024,
+		AllowedClients:      []string{},
+		MaxGatewayFeeds:     16,
+		GatewayMiBPerSecond: 32,
+		MaxQueuedTransfers:  16_384,
 	}
 }
 
@@ -69,6 +76,8 @@ func (s *Settings) Validate() error {
 		{"max_connections", s.MaxConnections, 1},
 		{"max_waiters", s.MaxWaiters, 1},
 		{"max_event_streams", s.MaxEventStreams, 1},
+		{"max_gateway_feeds", s.MaxGatewayFeeds, 0},
+		{"gateway_mib_per_second", s.GatewayMiBPerSecond, 1},
 		{"max_queued_transfers", s.MaxQueuedTransfers, 1},
 		{"worker_count", s.WorkerCount, 0},
 	} {
@@ -76,8 +85,23 @@ func (s *Settings) Validate() error {
 			return fmt.Errorf("%s is %d, minimum is %d", setting.name, setting.value, setting.minimum)
 		}
 	}
-	_, err := s.parseOrigins()
-	return err
+	_, originsErr := s.parseOrigins()
+	_, clientsErr := s.parseAllowedClients()
+	return errors.Join(originsErr, clientsErr)
+}
+
+func (s *Settings) parseAllowedClients() (prefixes []netip.Prefix, _ error) {
+	for _, text := range s.AllowedClients {
+		prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
+		if address, addressErr := netip.ParseAddr(strings.TrimSpace(text)); addressErr == nil {
+			prefix, err = address.Unmap().Prefix(address.Unmap().BitLen())
+		}
+		if err != nil {
+			return nil, fmt.Errorf(`allowed_clients has %q, expected an IP address or a range such as "10.0.0.0/8"`, text)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
 }
 
 // parseOrigins returns cors_origins in the form in which browsers send an origin: no trailing slash or default port.
@@ -99,4 +123,12 @@ func (s *Settings) getWorkerCount() int {
 		return s.WorkerCount
 	}
 	return max(1, runtime.GOMAXPROCS(0)/2)
+}
+
+// FormatURL returns the URL of a server with these settings that clients reach at address.
+func (s *Settings) FormatURL(address string) string {
+	if s.TLSCertificateFile != "" {
+		return "https://" + address
+	}
+	return "http://" + address
 }

@@ -103,9 +103,12 @@ func (s *Server) admitTransfers(request *http.Request) (list *resultList, err er
 				transfers = append(transfers, transfer)
 			}
 		}
-		ids, errs, err := s.submissions.submit(transfers)
+		ids, errs, err := s.submissions.Submit(transfers)
 		if err != nil {
 			return err
+		}
+		if forward := s.options.ForwardTransfers; forward != nil {
+			forward(transfers, ids, errs)
 		}
 		for index := range list.Results {
 			if result := &list.Results[index]; result.Error == nil {
@@ -126,10 +129,10 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return response{}, err
 	}
-	if s.submissions.isFull() {
+	if s.submissions.IsFull() {
 		// net/http closes a connection with a large unread body, and the client may then miss the refusal.
 		_, _ = io.CopyN(io.Discard, request.Body, maxSubmitBodySize)
-		return response{}, errQueueFull
+		return response{}, service.ErrQueueFull
 	}
 	list, err := s.admitTransfers(request)
 	if err != nil {

@@ -108,7 +108,7 @@ func TestQueuedSubmissionsAreMergedAndOverloadIsRefused(t *testing.T) {
 			<-producer.batchSizes
 		}
 	}
-	for !f.server.submissions.isFull() {
+	for !f.server.submissions.IsFull() {
 		runtime.Gosched()
 	}
 	f.requireFailure(f.send("POST /v1/transactions", encodeSubmission(payment)), api.CodeOverloaded)

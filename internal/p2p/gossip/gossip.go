@@ -75,7 +75,7 @@ func New(options Options) *Gossip {
 	g := &Gossip{
 		options:         options,
 		members:         append(wire.ListProducers(options.Chain), wire.ListHosts(options.Chain)...),
-		peers:           make([]peerState, len(options.Chain.Producers)+len(options.Chain.Hosts)),
+		peers:           make([]peerState, max(len(options.Chain.Producers)+len(options.Chain.Hosts), int(options.Self)+1)), // A gateway's upstreams precede it.
 		pulls:           map[wire.RecordKey]*pull{},
 		backgroundQueue: verificationQueue{pause: backgroundPause},
 		pushCount:       defaultPushCount,

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -44,7 +45,7 @@ func (g *Gossip) samplePeers(count int) []wire.Peer {
 }
 
 func (g *Gossip) setRepairTimer() {
-	if g.isRepairTimerSet || len(g.listRecentRecords()) == 0 {
+	if g.isRepairTimerSet || len(listRecentRecords(g.options.Records, g.options.Random.IntN)) == 0 {
 		return
 	}
 	g.isRepairTimerSet = true
@@ -58,25 +59,46 @@ func (g *Gossip) setRepairTimer() {
 }
 
 // listRecentRecords returns the newest fraud proofs, and fills a notice with evidence from a random start.
-func (g *Gossip) listRecentRecords() []*records.Metadata {
-	store := g.options.Records
+func listRecentRecords(store *records.Store, drawIndex func(count int) int) []*records.Metadata {
 	recent := append(store.ListNewestRecords(recentCount, wire.KindSealedFraud), store.ListNewestRecords(recentCount, wire.KindProposalFraud)...)
 	evidence := store.ListNewestRecords(math.MaxInt, wire.KindDoubleSeal, wire.KindDoubleVote, wire.KindDoubleList)
 	if capacity := wire.MaxNoticeOffers - len(recent); len(evidence) > capacity {
-		start := g.options.Random.IntN(len(evidence))
+		start := drawIndex(len(evidence))
 		evidence = slices.Concat(evidence[start:], evidence[:start])[:capacity]
 	}
 	return append(recent, evidence...)
 }
 
-func (g *Gossip) sendRepairNotice(peer wire.Peer) {
-	var notice wire.GossipNotice
-	for _, record := range g.listRecentRecords() {
+func newRepairNotice(store *records.Store, drawIndex func(count int) int) *wire.GossipNotice {
+	notice := &wire.GossipNotice{}
+	for _, record := range listRecentRecords(store, drawIndex) {
 		notice.Offers = append(notice.Offers, wire.GossipOffer{Key: record.Key, Size: uint32(record.Size)})
 	}
-	if len(notice.Offers) > 0 {
-		g.options.Network.Send(&notice, peer)
+	return notice
+}
+
+func (g *Gossip) sendRepairNotice(peer wire.Peer) {
+	if notice := newRepairNotice(g.options.Records, g.options.Random.IntN); len(notice.Offers) > 0 {
+		g.options.Network.Send(notice, peer)
 	}
+}
+
+// AnswerGateway answers a gateway's notice with this node's offers, and its request with the record. It returns nil for
+// any other message. It blocks, and is safe for concurrent use.
+func AnswerGateway(store *records.Store, message wire.Message) (wire.Message, error) {
+	switch message := message.(type) {
+	case *wire.GossipNotice:
+		return newRepairNotice(store, rand.IntN), nil
+	case *wire.GossipRequest:
+		if record := store.FindRecord(message.Key); record != nil {
+			data, err := store.ReadRecord(record)
+			if data == nil {
+				return nil, err
+			}
+			return &wire.GossipRecord{Key: message.Key, Data: data}, nil
+		}
+	}
+	return nil, nil
 }
 
 // handleRequest sends a stored record, within the peer's upload budget.

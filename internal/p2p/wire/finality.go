@@ -30,6 +30,7 @@ func init() {
 	register[SealAnswer](12, Urgent, smallMessageSize)
 	register[StoredBucketsRequest](13, Urgent, smallMessageSize)
 	register[StoredBuckets](14, Bulk, bucketMessageSize)
+	register[SealedBody](15, Bulk, blockMessageSize)
 }
 
 // SealedBlock announces a sealed header. From a producer it also asks for draw 0 votes over ListSet, and a repeat
@@ -41,6 +42,14 @@ type SealedBlock struct {
 	Named *protocol.Certificate
 	// Void is the void certificate of the previous height, if that height was voided.
 	Void *protocol.VoidCertificate
+}
+
+// SealedBody gives a gateway what it needs to execute a block before its certificate exists.
+type SealedBody struct {
+	Sealed protocol.SealedHeader
+	// EndIndexes holds each bucket's protocol.Descriptor.EndIndex, in 4 big-endian bytes.
+	EndIndexes []byte
+	Transfers  protocol.TransferList
 }
 
 // SealedBlockRequest asks for the SealedBlock of a header, with Named set.

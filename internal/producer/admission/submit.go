@@ -75,22 +75,7 @@ func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 		code = api.CodeExpired
 	}
 	if code == api.CodeNonceUsed || code == api.CodeExpired {
-		if c.Ledger.Store.FindRecentTransaction(entry.ID) != nil {
-			return nil
-		}
-		if _, errs := c.Chain.VerifyTransfers([]protocol.Transfer{entry.Transfer}); errs[0] != nil {
-			return api.NewError(api.CodeInvalidTransfer, "%v", errs[0])
-		}
-		// Backfilling and pruning may run during the lookup, so absence counts only if no block is missing on either side of it.
-		hadEveryBlock := c.Ledger.Store.HasEveryBlock()
-		found, err := c.Ledger.Store.FindTransaction(entry.ID)
-		if err != nil || found != nil && found.Proof.Result != protocol.ResultSkipped {
-			return query.ConvertStoreError(err)
-		}
-		isAbsent := hadEveryBlock && c.Ledger.Store.HasEveryBlock()
-		if code == api.CodeNonceUsed && !isAbsent && !c.Ledger.Store.HasOtherNonceUser(&entry.Transfer) {
-			return api.NewError(api.CodePruned, "%v, possibly by this transfer, in a block that this producer does not store", cause)
-		}
+		return query.ExplainStaleTransfer(c.Ledger.Store, &entry.Transfer, entry.ID, code, cause)
 	}
 	return api.NewError(code, "%v", cause)
 }

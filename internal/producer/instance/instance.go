@@ -68,12 +68,7 @@ func (i *Instance) GetStageTime(stage string) time.Time { return i.stageTimes[st
 
 // GetTimings returns the stages of the instance, whose final block has header.
 func (i *Instance) GetTimings(header *protocol.Header, isLeader bool) api.BlockTimings {
-	timings := api.BlockTimings{
-		Number: header.Number, Height: header.Height, IsLeader: isLeader, TimestampMS: header.TimestampMS,
-		TransactionCount: header.TransactionCount, StagesMS: map[string]float64{},
-	}
-	for stage, end := range i.stageTimes {
-		timings.StagesMS[stage] = float64(end.Sub(time.UnixMilli(int64(header.TimestampMS)))) / float64(time.Millisecond)
-	}
+	timings := api.NewBlockTimings(header, i.stageTimes)
+	timings.IsLeader = isLeader
 	return timings
 }

@@ -132,6 +132,9 @@ func (s *Candidates) GetValidatedSealed() *Valid {
 	return nil
 }
 
+// GetSealedHeader returns the instance's sealed header, or nil.
+func (s *Candidates) GetSealedHeader() *protocol.SealedHeader { return s.sealed }
+
 // getView returns the state after the parent. It is safe for concurrent use.
 func (s *Candidates) getView() state.View { return s.Ledger.GetState().NewView(s.ParentChanges) }
 

@@ -9,14 +9,14 @@ import (
 
 func newConfigCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:       "config producer|checker",
+		Use:       "config producer|checker|gateway",
 		Short:     "Print the commented default configuration, or with --config a node's checked and effective one",
 		Args:      cobra.ExactArgs(1),
-		ValidArgs: []string{string(api.RoleProducer), string(api.RoleChecker)},
+		ValidArgs: []string{string(api.RoleProducer), string(api.RoleChecker), string(api.RoleGateway)},
 	}
 	flags := NewConfigFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		role, err := parseRole(arguments[0])
+		role, err := parseRole(arguments[0], api.RoleGateway)
 		if err != nil {
 			return err
 		}

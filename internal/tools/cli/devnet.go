@@ -37,9 +37,15 @@ Anyone can compute the keys of its accounts.`,
 	}
 	command.Flags().StringVar(&options.Directory, "dir", "", "the network's `directory` (with --demo, a temporary one by default)")
 	command.Flags().BoolVar(&isDemo, "demo", false, "send one transfer, print its verified receipt and exit")
+	command.Flags().IntVar(&options.GatewayCount, "gateways", 0, "gateway processes (with --demo, 1 by default)")
 	devnet.AddSizeFlags(command.Flags(), &options.Size)
 	addSetFlag(command, &assignments)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.GatewayCount < 0 {
+			return fmt.Errorf("--gateways is %d, expected at least 0", options.GatewayCount)
+		} else if isDemo && !command.Flags().Changed("gateways") {
+			options.GatewayCount = 1
+		}
 		if options.Directory == "" {
 			if !isDemo {
 				return errors.New("--dir is required without --demo")
@@ -63,7 +69,7 @@ func runDevnet(ctx context.Context, output *Output, options devnet.Options, isDe
 	defer func() { err = errors.Join(err, network.Stop()) }()
 	output.PrintProgress("blocks are final after %.1fs", time.Since(startTime).Seconds())
 	if isDemo {
-		return sendDemoTransfer(ctx, output, options.Directory)
+		return sendDemoTransfer(ctx, output, network.GetManifest())
 	}
 	debug.FreeOSMemory() // this process is idle from here on, so no collection would free the generated accounts
 	manifest := network.GetManifest()

@@ -16,15 +16,16 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 type genesisTestOptions struct {
-	directory, apiHost             string
-	size                           genesis.Size
-	producerPatterns, hostPatterns []string
-	meshPort, apiPort              int
-	writeAccounts                  bool
-	assignments                    []string
+	directory, apiHost                              string
+	size                                            genesis.Size
+	producerPatterns, hostPatterns, gatewayPatterns []string
+	meshPort, apiPort                               int
+	writeAccounts                                   bool
+	assignments                                     []string
 }
 
 // testNetworkNode describes one node that "genesis test" wrote.
@@ -43,6 +44,7 @@ func newGenesisTestCommand() *cobra.Command {
 		Long: `Write genesis.json, peers.toml and one directory per node with its keys and configuration.
 
 Copy the two files and a node's directory to its machine, run 'bucketchain init' there once, and start the node.
+A gateway needs only its directory, and no init.
 One process makes every key, and anyone can compute the keys of the accounts.`,
 		Example: "  bucketchain genesis test --dir network --producer-addresses 'producer{0..7}' --host-addresses 'host{0..989}' \\\n" +
 			"    --checkers 20000 --buckets 100 --accounts 3000000 --api-host 0.0.0.0",
@@ -53,6 +55,7 @@ One process makes every key, and anyone can compute the keys of the accounts.`,
 	flags.StringVar(&options.directory, "dir", "", "output `directory`")
 	flags.StringSliceVar(&options.producerPatterns, "producer-addresses", nil, "one HOST[:PORT] per producer; {FIRST..LAST} expands to a range")
 	flags.StringSliceVar(&options.hostPatterns, "host-addresses", nil, "one HOST[:PORT] per host; {FIRST..LAST} expands to a range")
+	flags.StringSliceVar(&options.gatewayPatterns, "gateway-addresses", nil, "one HOST[:PORT] of an API per gateway; {FIRST..LAST} expands to a range")
 	flags.IntVar(&options.meshPort, "mesh-port", config.DefaultMeshPort, "mesh port of an address that has none")
 	flags.IntVar(&options.apiPort, "api-port", config.DefaultAPIPort, "API port of a node on --mesh-port; other nodes keep the same distance between their two ports")
 	flags.StringVar(&options.apiHost, "api-host", "127.0.0.1", "interface of the APIs; 0.0.0.0 serves other machines")
@@ -96,11 +99,37 @@ func (o *genesisTestOptions) configureNode(configuration *config.Config, meshAdd
 	apiPort := strconv.Itoa(meshPort - o.meshPort + o.apiPort)
 	configuration.ListenForPeersAt(meshAddress)
 	configuration.HTTP.Address = net.JoinHostPort(o.apiHost, apiPort)
-	return "http://" + net.JoinHostPort(host, apiPort), configuration.Set(o.assignments...)
+	err := configuration.Set(o.assignments...)
+	return configuration.HTTP.FormatURL(net.JoinHostPort(host, apiPort)), err
+}
+
+// writeGateways writes a gateway for each API address, with every member as an upstream.
+func (o *genesisTestOptions) writeGateways(chainID protocol.Hash, addresses []string, members []testNetworkNode) (gateways []testNetworkNode, _ error) {
+	for index, address := range addresses {
+		configuration := devnet.NewGatewayConfig(index, chainID)
+		for _, member := range members {
+			configuration.Gateway.Upstreams = append(configuration.Gateway.Upstreams, member.APIURL)
+		}
+		_, port, _ := net.SplitHostPort(address)
+		configuration.HTTP.Address = net.JoinHostPort(o.apiHost, port)
+		if err := configuration.Set(o.assignments...); err != nil {
+			return nil, err
+		}
+		path, err := devnet.WriteGateway(o.directory, configuration)
+		if err != nil {
+			return nil, err
+		}
+		gateways = append(gateways, testNetworkNode{configuration.Gateway.Name, api.RoleGateway, path, "", configuration.HTTP.FormatURL(address)})
+	}
+	return gateways, nil
 }
 
 func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, addresses []string) error {
 	if err := genesis.CheckAbsent(o.directory); err != nil {
+		return err
+	}
+	gatewayAddresses, err := devnet.ExpandAddresses(o.gatewayPatterns, o.apiPort)
+	if err != nil {
 		return err
 	}
 	output.PrintProgress("generating %d checker keys and %d accounts", o.size.CheckerCount, o.size.AccountCount)
@@ -118,6 +147,10 @@ func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, a
 		return err
 	}
 	if err := devnet.WriteNetwork(o.directory, network, layout); err != nil {
+		return err
+	}
+	gateways, err := o.writeGateways(network.Genesis.Spec.Hash(), gatewayAddresses, nodes)
+	if nodes = append(nodes, gateways...); err != nil {
 		return err
 	}
 	summary, err := summarizeGenesis(output, network.Genesis)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -53,12 +54,13 @@ func (f *ConfigFlags) Load(role api.Role) (*config.Config, error) {
 	return config.Load(f.path, role, append(overrides, f.assignments...)...)
 }
 
-// parseRole returns the role that a --role flag or an argument names.
-func parseRole(text string) (api.Role, error) {
-	if role := api.Role(text); role == api.RoleProducer || role == api.RoleChecker {
-		return role, nil
+// parseRole returns the role that a --role flag or an argument names: one with keys, or one of otherRoles.
+func parseRole(text string, otherRoles ...api.Role) (api.Role, error) {
+	roles := append([]api.Role{api.RoleProducer, api.RoleChecker}, otherRoles...)
+	if !slices.Contains(roles, api.Role(text)) {
+		return "", fmt.Errorf("role is %q, expected one of %q", text, roles)
 	}
-	return "", fmt.Errorf("role is %q, expected %q or %q", text, api.RoleProducer, api.RoleChecker)
+	return api.Role(text), nil
 }
 
 func newNodeCommand(role api.Role, summary string) *cobra.Command {

@@ -41,10 +41,19 @@ func newProducerStateCommand(name, summary, resultVerb string, operation stateOp
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"number": final.Number, "hash": final.Hash(), "state_root": final.StateRoot, "account_count": final.AccountCount}
-		return output.PrintResult(result, func(writer io.Writer) {
-			fmt.Fprintf(writer, "%s the state after number %d, block %s\n", resultVerb, final.Number, final.Hash())
-		})
+		return printStateSummary(output, resultVerb, final, nil)
 	}
 	return command
+}
+
+// printStateSummary prints final. transferCount is nil unless transfers were written too.
+func printStateSummary(output *Output, resultVerb string, final genesis.StateSummary, transferCount *int) error {
+	result := map[string]any{
+		"number": final.Number, "hash": final.Hash(), "state_root": final.StateRoot, "account_count": final.AccountCount, "total_balance": fmt.Sprint(final.TotalBalance),
+	}
+	text := fmt.Sprintf("%s the state after number %d, block %s\n%d accounts hold %d in total\n", resultVerb, final.Number, final.Hash(), final.AccountCount, final.TotalBalance)
+	if transferCount != nil {
+		result["transfer_count"], text = *transferCount, fmt.Sprintf("%sWrote %d transfers\n", text, *transferCount)
+	}
+	return output.PrintResult(result, func(writer io.Writer) { fmt.Fprint(writer, text) })
 }

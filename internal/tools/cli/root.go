@@ -26,6 +26,7 @@ func NewRootCommand() *cobra.Command {
 		newConfigCommand(),
 		newDevnetCommand(),
 		newDKGCommand(),
+		newGatewayCommand(),
 		newGenesisCommand(),
 		newInitCommand(),
 		newKeysCommand(),

@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -122,8 +124,11 @@ func newWalletSendCommand() *cobra.Command {
 }
 
 // sendDemoTransfer pays from test account 0 to test account 1 on the devnet in directory, and prints the receipt.
-func sendDemoTransfer(ctx context.Context, output *Output, directory string) error {
-	network := &walletNetworkFlags{networkFlags: &networkFlags{directory: directory}}
+func sendDemoTransfer(ctx context.Context, output *Output, manifest *devnet.Manifest) error {
+	network := &walletNetworkFlags{networkFlags: &networkFlags{genesisPath: manifest.Genesis, endpoints: manifest.ListPublicURLs()}}
+	if last := manifest.Nodes[len(manifest.Nodes)-1]; last.Role == api.RoleGateway {
+		output.PrintProgress("paying through a gateway")
+	}
 	lightClient, err := network.openClient(ctx, false)
 	if err != nil {
 		return err

@@ -1,15 +1,19 @@
 package devnet
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // writerCount bounds the node directories that are written at once. Each write waits for several disk syncs.
@@ -89,4 +93,20 @@ func newNodeConfig(private *keys.Private, hasAccountsFile bool) *config.Config {
 	}
 	configuration.EnableArchive()
 	return configuration
+}
+
+// NewGatewayConfig returns the configuration of a test network's gateway, without addresses.
+func NewGatewayConfig(index int, chainID protocol.Hash) *config.Config {
+	configuration := config.NewDefault(api.RoleGateway)
+	configuration.Gateway.Name, configuration.Gateway.GenesisHash = fmt.Sprint("gateway-", index), chainID.String()
+	return configuration
+}
+
+// WriteGateway stores a gateway's configuration in its subdirectory of directory, and returns the file's path.
+func WriteGateway(directory string, configuration *config.Config) (string, error) {
+	path := filepath.Join(directory, configuration.Gateway.Name, config.FileName)
+	if err := cmp.Or(configuration.Validate(), os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
+		return "", err
+	}
+	return path, configuration.Save(path, api.RoleGateway)
 }

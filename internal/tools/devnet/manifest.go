@@ -19,7 +19,8 @@ const ManifestFileName = "devnet.json"
 type Manifest struct {
 	// Genesis is the path of the genesis file.
 	Genesis string `json:"genesis"`
-	// Nodes holds the producers, then the hosts, in genesis order: its indexes are wire.Peer values.
+	// Nodes holds the producers, then the hosts, in genesis order, so that their indexes are wire.Peer values.
+	// The gateways follow.
 	Nodes []Node `json:"nodes"`
 }
 
@@ -35,6 +36,16 @@ type Node struct {
 	APIURL        string `json:"api_url"`
 	// LogFile receives the standard output and error of the processes that the devnet starts.
 	LogFile string `json:"log_file"`
+}
+
+// ListPublicURLs returns the API URLs for wallets: those of the hosts, and of the gateways or else the producers.
+func (m *Manifest) ListPublicURLs() (urls []string) {
+	for _, node := range m.Nodes {
+		if node.Role != api.RoleProducer || m.Nodes[len(m.Nodes)-1].Role != api.RoleGateway {
+			urls = append(urls, node.APIURL)
+		}
+	}
+	return urls
 }
 
 // LoadManifest reads the devnet.json in directory.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 	"github.com/spf13/pflag"
@@ -22,6 +23,8 @@ type Options struct {
 	Directory string
 	// Size describes the network to create if Directory has none.
 	Size genesis.Size
+	// GatewayCount is the least count of gateways. A resumed network also starts all those that it had.
+	GatewayCount int
 	// SizeFlags, if not nil, holds the flags of AddSizeFlags. Each that was given must match an existing network.
 	SizeFlags *pflag.FlagSet
 	// BuildCommand returns the argument vector of the node with the given index. node.Command holds the default:
@@ -70,7 +73,7 @@ func (n *Network) launch(ctx context.Context) error {
 	if err := n.configureNodes(); err != nil {
 		return err
 	}
-	n.options.ReportProgress("starting %d producers and %d hosts", len(n.Chain.Producers), len(n.Chain.Hosts))
+	n.options.ReportProgress("starting %d producers, %d hosts and %d gateways", len(n.Chain.Producers), len(n.Chain.Hosts), len(n.manifest.Nodes)-len(n.Chain.Producers)-len(n.Chain.Hosts))
 	n.children = make([]*child, len(n.manifest.Nodes))
 	for index := range n.children {
 		if err := n.StartNode(index); err != nil {
@@ -124,10 +127,17 @@ func (n *Network) configureNodes() error {
 	}
 	var configurations []*config.Config
 	var previousPorts []int
-	for index, name := range config.ListNodeNames(n.Chain) {
+	memberNames := config.ListNodeNames(n.Chain)
+	gatewayNames, err := n.listGateways()
+	if err != nil {
+		return err
+	}
+	for index, name := range slices.Concat(memberNames, gatewayNames) {
 		node := Node{Name: name, Role: api.RoleChecker, LogFile: filepath.Join(n.options.Directory, name, "node.log")}
 		if index < len(n.Chain.Producers) {
 			node.Role = api.RoleProducer
+		} else if index >= len(memberNames) {
+			node.Role = api.RoleGateway
 		}
 		node.Command = []string{executable, string(node.Role), "--config", n.getConfigPath(name)}
 		configuration, err := config.Read(n.getConfigPath(name), node.Role)
@@ -150,19 +160,41 @@ func (n *Network) configureNodes() error {
 		return err
 	}
 	n.ports = ports
-	addressByName := map[string]string{}
+	addressByName, memberURLs := map[string]string{}, []string{}
 	for index, configuration := range configurations {
 		node := &n.manifest.Nodes[index]
 		configuration.MeshAddress, configuration.HTTP.Address = FormatLoopbackAddress(ports.Ports[2*index]), FormatLoopbackAddress(ports.Ports[2*index+1])
-		addressByName[node.Name], node.APIURL = configuration.MeshAddress, "http://"+configuration.HTTP.Address
+		if node.Role == api.RoleGateway {
+			configuration.Gateway.Upstreams = memberURLs
+		}
 		if err := n.saveConfig(index, configuration); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
+		}
+		if node.APIURL = configuration.HTTP.FormatURL(FormatLoopbackAddress(ports.Ports[2*index+1])); node.Role != api.RoleGateway {
+			addressByName[node.Name], memberURLs = FormatLoopbackAddress(ports.Ports[2*index]), append(memberURLs, node.APIURL)
 		}
 		if n.options.BuildCommand != nil {
 			node.Command = n.options.BuildCommand(index, *node)
 		}
 	}
 	return config.SavePeers(filepath.Join(n.options.Directory, config.PeersFileName), addressByName)
+}
+
+// listGateways returns the names of the gateways, and creates the missing ones.
+func (n *Network) listGateways() (names []string, _ error) {
+	for index := 0; ; index++ {
+		configuration := NewGatewayConfig(index, n.Chain.ID)
+		_, err := os.Stat(n.getConfigPath(configuration.Gateway.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			if index >= n.options.GatewayCount {
+				return names, nil
+			}
+			_, err = WriteGateway(n.options.Directory, configuration)
+		}
+		if names = append(names, configuration.Gateway.Name); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (n *Network) saveConfig(index int, configuration *config.Config) error {

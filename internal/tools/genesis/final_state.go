@@ -25,6 +25,13 @@ const (
 type StateSummary struct {
 	*protocol.Header
 	AccountCount int
+	TotalBalance uint64
+}
+
+// AddAccount counts one account. It never fails.
+func (s *StateSummary) AddAccount(account trie.Leaf) error {
+	s.AccountCount, s.TotalBalance = s.AccountCount+1, s.TotalBalance+account.Balance
+	return nil
 }
 
 // WriteFinalState stores an encoded state snapshot and the certificate of its block as new files in directory.
@@ -40,7 +47,7 @@ func WriteFinalState(directory string, chain *protocol.Chain, snapshot io.Writer
 	if err := durablefile.Create(filepath.Join(directory, stateFileName), durablefile.Public, snapshot); err != nil {
 		return summary, err
 	}
-	if err := ScanState(filepath.Join(directory, stateFileName), &certificate.Header, func(trie.Leaf) error { summary.AccountCount++; return nil }); err != nil {
+	if err := ScanState(filepath.Join(directory, stateFileName), &certificate.Header, summary.AddAccount); err != nil {
 		return summary, err
 	}
 	return summary, durablefile.Create(filepath.Join(directory, certificateFileName), durablefile.Public, bytes.NewReader(protocol.Encode(certificate)))

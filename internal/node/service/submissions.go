@@ -1,11 +1,15 @@
-package httpserver
+package service
 
 import (
 	"sync"
+	"time"
 
-	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
 )
+
+// ErrQueueFull is the refusal of a SubmissionQueue.
+var ErrQueueFull = api.NewError(api.CodeOverloaded, "max_queued_transfers is reached")
 
 type submission struct {
 	transfers []protocol.Transfer
@@ -15,12 +19,15 @@ type submission struct {
 	done chan struct{}
 }
 
-// submissionQueue passes transfers to the producer on a bounded count of goroutines. It adds no delay while a worker
+// SubmissionQueue passes transfers to SubmitBatch on a bounded count of goroutines. It adds no delay while a worker
 // is free. Otherwise workers alternate between small and large requests, and merge small ones so that their signatures
-// are verified in one batch. A merged batch stays within service.MaxPriorityBatchSize.
-type submissionQueue struct {
-	producer                         service.Producer
-	maxWorkerCount, maxTransferCount int
+// are verified in one batch. A merged batch stays within MaxPriorityBatchSize.
+type SubmissionQueue struct {
+	// SubmitBatch has the contract of Producer.SubmitTransfers.
+	SubmitBatch func([]protocol.Transfer) ([]protocol.Hash, []error)
+	// Interval, if not 0, delays each batch until a multiple of it, so that requests merge while workers are free.
+	Interval                         time.Duration
+	MaxWorkerCount, MaxTransferCount int
 
 	mutex                      sync.Mutex
 	small, large               []*submission
@@ -28,15 +35,15 @@ type submissionQueue struct {
 	workerCount, transferCount int
 }
 
-// isFull lets a request be refused before its body is parsed.
-func (q *submissionQueue) isFull() bool {
+// IsFull lets a request be refused before its body is parsed.
+func (q *SubmissionQueue) IsFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.transferCount >= q.maxTransferCount
+	return q.transferCount >= q.MaxTransferCount
 }
 
-// submit returns what service.Producer.SubmitTransfers returns, or errQueueFull.
-func (q *submissionQueue) submit(transfers []protocol.Transfer) ([]protocol.Hash, []error, error) {
+// Submit returns what Producer.SubmitTransfers returns, or ErrQueueFull.
+func (q *SubmissionQueue) Submit(transfers []protocol.Transfer) ([]protocol.Hash, []error, error) {
 	if len(transfers) == 0 {
 		return nil, nil, nil
 	}
@@ -48,32 +55,32 @@ func (q *submissionQueue) submit(transfers []protocol.Transfer) ([]protocol.Hash
 	return entry.ids, entry.errs, nil
 }
 
-func (q *submissionQueue) push(entry *submission) error {
+func (q *SubmissionQueue) push(entry *submission) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	transfers := entry.transfers
-	if q.transferCount > 0 && q.transferCount+len(transfers) > q.maxTransferCount {
-		return errQueueFull
+	if q.transferCount > 0 && q.transferCount+len(transfers) > q.MaxTransferCount {
+		return ErrQueueFull
 	}
 	queue := &q.small
-	if len(transfers) > service.MaxPriorityBatchSize {
+	if len(transfers) > MaxPriorityBatchSize {
 		queue = &q.large
 	}
 	*queue, q.transferCount = append(*queue, entry), q.transferCount+len(transfers)
-	if q.workerCount < q.maxWorkerCount {
+	if q.workerCount < q.MaxWorkerCount {
 		q.workerCount++
 		go q.runWorker()
 	}
 	return nil
 }
 
-func (q *submissionQueue) runWorker() {
+func (q *SubmissionQueue) runWorker() {
 	for batch := q.takeBatch(); len(batch) > 0; batch = q.takeBatch() {
 		transfers := batch[0].transfers
 		for _, entry := range batch[1:] {
 			transfers = append(transfers, entry.transfers...)
 		}
-		ids, errs := q.producer.SubmitTransfers(transfers)
+		ids, errs := q.SubmitBatch(transfers)
 		for _, entry := range batch {
 			count := len(entry.transfers)
 			entry.ids, entry.errs, ids, errs = ids[:count], errs[:count], ids[count:], errs[count:]
@@ -83,7 +90,10 @@ func (q *submissionQueue) runWorker() {
 }
 
 // takeBatch removes the oldest requests of one size class. An empty result ends the calling worker.
-func (q *submissionQueue) takeBatch() (batch []*submission) {
+func (q *SubmissionQueue) takeBatch() (batch []*submission) {
+	if q.Interval > 0 {
+		time.Sleep(time.Until(time.Now().Truncate(q.Interval).Add(q.Interval)))
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queue := &q.small
@@ -93,7 +103,7 @@ func (q *submissionQueue) takeBatch() (batch []*submission) {
 	q.isLargeNext = queue == &q.small
 	for count := 0; len(*queue) > 0; {
 		entry := (*queue)[0]
-		if count += len(entry.transfers); count > service.MaxPriorityBatchSize && len(batch) > 0 {
+		if count += len(entry.transfers); count > MaxPriorityBatchSize && len(batch) > 0 {
 			break
 		}
 		(*queue)[0], *queue = nil, (*queue)[1:]

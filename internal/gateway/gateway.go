@@ -1,0 +1,201 @@
+// Package gateway wires together the components of a gateway, which has no key and needs no trust. It follows the chain
+// through package upstream, executes every block, serves proved reads, and forwards transfers with package submission.
+package gateway
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/gateway/submission"
+	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
+	"github.com/sitarapay/bucketchain/internal/ledger/query"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
+	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// pollInterval is the time between two requests for the latest certificate and records, which reveal a lagging feed.
+	pollInterval = 500 * time.Millisecond
+	// maxStaleDuration is how long subscribers wait on a gateway that is not current, before they are sent elsewhere.
+	maxStaleDuration = 3 * time.Second
+)
+
+var _ service.Producer = (*Gateway)(nil)
+
+// Options holds a gateway's dependencies, which are those of a producer.
+type Options struct {
+	Chain      *protocol.Chain
+	Loop       eventloop.Loop
+	Upstreams  *upstream.Set
+	FileSystem storage.FileSystem
+	Database   storage.Database
+	Records    *records.Store
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+	Random     *rand.Rand
+	OnFatal    func(error)
+	Settings   Settings
+}
+
+// Gateway implements wire.Handler and service.Producer. Only the methods of the latter are safe for concurrent use.
+type Gateway struct {
+	*query.Service
+	Forwarder *submission.Forwarder
+	Server    *blocksync.Server
+	// Feed passes each executed block and each certificate on to other gateways.
+	Feed feed.Hub
+
+	node       *environment.Environment
+	options    Options
+	tracker    *finality.Tracker
+	gossip     *gossip.Gossip
+	health     *health.Monitor
+	backlog    *blocksync.Backlog
+	syncer     *blocksync.Syncer
+	maintainer *ledger.Maintainer
+	executor   executor
+
+	isCommitting bool
+	startNumber  uint64
+	goingFee     atomic.Uint64
+	// staleReason tells why the head may not be the latest final block, or is empty.
+	staleReason atomic.Pointer[string]
+	// nextPoll and releaseDeadline are uptimes.
+	nextPoll, releaseDeadline time.Duration
+}
+
+// New loads the gateway's blocks and state from disk. Without a state, the gateway downloads one after Start.
+func New(options Options) (*Gateway, error) {
+	chain, upstreams := verification.CacheSeals(options.Chain), options.Upstreams
+	store, err := ledger.OpenStore(chain, options.Database, options.FileSystem, options.Settings.Settings, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	g, head := &Gateway{Service: &query.Service{Chain: chain}, options: options}, store.GetHead
+	if g.Ledger, err = ledger.Open(store, options.Records, nil); err != nil {
+		return nil, err
+	}
+	node := environment.New(options.Loop, environment.Options{
+		Chain: chain, Self: upstreams.GetSelf(), Network: upstreams, Logger: options.Logger, Random: options.Random,
+		Metrics: options.Metrics, MetricPrefix: "bucketchain_gateway_", Fail: g.fail,
+	})
+	g.node, g.backlog, g.Server = node, blocksync.NewBacklog(node, head()), blocksync.NewServer(node, g.Ledger)
+	g.maintainer = ledger.NewMaintainer(node, g.Ledger)
+	g.maintainer.KeepsSnapshots, g.startNumber = true, head().Header.Number
+	g.executor = executor{Environment: node, ledger: g.Ledger, head: &head().Header, onTimely: upstreams.ReportTimelyBlock, onExecuted: g.handleExecutedBlock}
+	g.syncer = blocksync.NewSyncer(blocksync.Options{
+		Environment: node, Ledger: g.Ledger, Backlog: g.backlog, Follower: follower{g}, IsGateway: true, SkipsBackfill: !store.Archive,
+		Sources: upstreams.ListPeers(), GetClaim: upstreams.GetClaim, GetName: upstreams.GetName, SnapshotDistance: options.Settings.SnapshotSyncDistance,
+	})
+	g.gossip = gossip.New(gossip.Options{
+		Chain: chain, Self: node.Self, Loop: options.Loop, Network: upstreams, Records: options.Records, Random: node.Random, Logger: node.Logger,
+		OnFraud: func(proof *protocol.FraudProof) { g.tracker.HandleFraud(proof.Header) }, OnFatal: g.fail,
+	})
+	// A gateway cannot tell which nodes reach each other, so it names none as missing.
+	g.health = health.NewMonitor(health.Options{
+		Chain: chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
+		IsReachable: func(wire.Peer) bool { return true }, MaxClockLag: math.MaxInt64,
+	}, g.startNumber)
+	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkCurrent})
+	g.IsPending, g.CheckCurrent = g.Forwarder.IsPending, g.checkCurrent
+	g.staleReason.Store(new("starting"))
+	g.tracker, err = finality.Open(finality.Options{
+		Chain: chain, Loop: options.Loop, Network: upstreams, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
+		OnCertificate: g.handleCertificate, OnVoid: func(*protocol.VoidCertificate) {}, OnAlarm: func(string) { g.halt() }, OnFatal: g.fail,
+	})
+	return g, err
+}
+
+// Start begins the gateway's work. It must be called once, on the loop.
+func (g *Gateway) Start() {
+	if g.health.Start(); g.tracker.GetAlarm() != "" {
+		g.halt()
+		return
+	}
+	if g.backlog.Add(g.tracker.GetHead()); g.Ledger.HasState() {
+		g.executor.resume(g.executor.head)
+	}
+	g.tick()
+}
+
+// Close releases the index files. The loop must have stopped.
+func (g *Gateway) Close() error {
+	return errors.Join(g.options.Database.Sync(), g.Ledger.Store.Close())
+}
+
+func (g *Gateway) tick() {
+	g.node.Loop.After(tickInterval, g.tick)
+	g.node.Uptime += tickInterval
+	if g.node.IsTimerDue(&g.nextPoll, pollInterval) {
+		peers := append(wire.SamplePeers(g.node.Network, g.node.Random, g.syncer.Sources, 1), g.node.SampleHosts(1)...)
+		g.node.Network.Send(&wire.FinalRequest{}, peers...)
+		g.node.Network.Send(&wire.GossipNotice{}, peers...)
+		g.updateGoingFee()
+	} else if g.syncer.IsRebuilding() {
+		g.node.Network.Send(&wire.FinalRequest{}, g.node.SampleHosts(1)...)
+	}
+	g.syncer.Advance()
+	g.Server.Tick()
+	if g.publishStatus(); g.checkCurrent() == nil {
+		g.releaseDeadline = g.node.Uptime + maxStaleDuration
+	} else if g.node.IsTimerDue(&g.releaseDeadline, maxStaleDuration) {
+		g.NotifyAllSubscribers()
+	}
+}
+
+// HandleMessage implements wire.Handler.
+func (g *Gateway) HandleMessage(sender wire.Peer, message wire.Message) {
+	if g.gossip.HandleMessage(sender, message) || g.node.Loop.IsClosed() || g.syncer.HandleMessage(sender, message) {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.SealedBody:
+		g.executor.addBody(sender, message)
+	case *wire.Final:
+		switch certificate, next := &message.Certificate, g.backlog.GetNextNumber(); {
+		case g.syncer.Rebuilder.HandleCertificate(sender, certificate):
+		case certificate.Header.Number >= next && certificate.Header.Number < next+maxBodyCount && g.backlog.Get(certificate.Header.Number) == nil:
+			g.tracker.VerifyCertificate(sender, certificate)
+		default:
+			g.tracker.HandleCertificate(sender, certificate)
+		}
+	}
+}
+
+// HandleConnect implements wire.Handler.
+func (g *Gateway) HandleConnect(wire.Peer) {}
+
+// HandleDisconnect implements wire.Handler.
+func (g *Gateway) HandleDisconnect(wire.Peer) {}
+
+// fail halts the gateway after a storage failure.
+func (g *Gateway) fail(err error) {
+	g.halt()
+	g.options.OnFatal(err)
+}
+
+// halt permanently stops following the chain. Stored blocks, receipts and fraud proofs are still served.
+func (g *Gateway) halt() {
+	g.node.Loop.Close()
+	g.publishStatus()
+	g.NotifyAllSubscribers()
+}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// headSlack is how long after the next block is due a head counts as the latest without an upstream's confirmation.
+	headSlack = 500 * time.Millisecond
+	// A submitted fraud proof goes to fraudProofCopyCount upstreams, among which there should be an honest one.
+	fraudProofCopyCount = 16
+	fraudProofTimeout   = 2 * time.Second
+)
+
+func (g *Gateway) publishStatus() {
+	head := &g.Ledger.Store.GetHead().Header
+	reason := g.findStaleReason(head)
+	g.staleReason.Store(&reason)
+	g.health.SetRoleState(health.RoleState{Height: head.Height + 1, IsSealed: len(g.executor.executed) > 0, NotReadyReason: reason})
+}
+
+func (g *Gateway) findStaleReason(head *protocol.Header) string {
+	switch {
+	case g.node.Loop.IsClosed():
+		return "alarm: " + cmp.Or(g.tracker.GetAlarm(), "storage failure")
+	case g.backlog.IsStale(head):
+		return fmt.Sprintf("catching up from number %d to %d", head.Number, g.backlog.GetHighestNumber())
+	case g.executor.scope == nil:
+		return "waiting for a snapshot of the state"
+	case head.Number > g.startNumber && g.health.GetTimeSinceHead() < g.Chain.BlockInterval()+headSlack:
+		return ""
+	}
+	// Balances stay provable during a halt, as long as the gateway can tell a halt from its own isolation.
+	for _, status := range g.options.Upstreams.ListStatuses {
+		if status.FinalNumber <= head.Number && (status.Ready || status.Role != api.RoleGateway) {
+			return ""
+		}
+	}
+	return fmt.Sprintf("no upstream confirms that number %d is the latest", head.Number)
+}
+
+// checkCurrent fails if the head may not be the latest final block.
+func (g *Gateway) checkCurrent() error {
+	if reason := cmp.Or(*g.staleReason.Load(), g.health.GetPauseReason()); reason != "" {
+		return api.NewError(api.CodeNotReady, "%s", reason)
+	}
+	return nil
+}
+
+// GetStatus implements service.Node.
+func (g *Gateway) GetStatus() api.Status {
+	status := g.health.GetStatus(&g.Ledger.Store.GetHead().Header)
+	status.Name, status.Role, status.FirstNumber = g.options.Settings.Name, api.RoleGateway, g.Ledger.Store.GetFirstNumber(status.FinalNumber)
+	return status
+}
+
+// GetGoingFee implements service.Producer.
+func (g *Gateway) GetGoingFee() uint64 { return max(g.goingFee.Load(), g.Chain.MinFee) }
+
+// updateGoingFee takes the lower median of the upstreams' hints.
+func (g *Gateway) updateGoingFee() {
+	var fees []uint64
+	for _, status := range g.options.Upstreams.ListStatuses {
+		if status.GoingFee != nil && status.Ready {
+			fees = append(fees, *status.GoingFee)
+		}
+	}
+	if slices.Sort(fees); len(fees) > 0 {
+		g.goingFee.Store(fees[(len(fees)-1)/2])
+	}
+}
+
+// SubmitTransfers implements service.Producer. Forwarder.ForwardTransfers must follow.
+func (g *Gateway) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
+	return g.Forwarder.SubmitTransfers(transfers)
+}
+
+// SubmitFraudProof implements service.Node. It fails unless an upstream has taken the proof.
+func (g *Gateway) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error) {
+	fraud, err := g.gossip.SubmitFraudProof(proof)
+	if err != nil {
+		return nil, err
+	}
+	nodes, encoded := g.options.Upstreams.RankNodes(true), protocol.Encode(proof)
+	ctx, cancel := context.WithTimeout(context.Background(), fraudProofTimeout)
+	defer cancel()
+	var isTaken atomic.Bool
+	parallel.Run(fraudProofCopyCount, min(len(nodes), fraudProofCopyCount), func(index int) {
+		if _, err := nodes[index].SubmitFraudProof(ctx, encoded); err == nil {
+			isTaken.Store(true)
+		}
+	})
+	if !isTaken.Load() {
+		return nil, api.NewError(api.CodeNotReady, "the proof is valid and stored, but no upstream has taken it")
+	}
+	return fraud, nil
+}

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/ledger"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Settings holds a gateway's configuration.
+type Settings struct {
+	Name        string   `toml:"name" comment:"The gateway's name in its status, logs and metrics."`
+	GenesisHash string   `toml:"genesis_hash" comment:"The chain ID in hex. It is all that the gateway trusts."`
+	Upstreams   []string `toml:"upstreams" comment:"API URLs of producers or other gateways, and of the hosts that supply the blocks if those refuse."`
+	ledger.Settings
+}
+
+// NewDefaultSettings returns the settings of an archive, without a chain or upstreams.
+func NewDefaultSettings() Settings {
+	settings := Settings{Name: "gateway", Upstreams: []string{}, Settings: ledger.NewDefaultSettings()}
+	settings.Archive = true
+	return settings
+}
+
+// Validate checks each setting that has a value.
+func (s *Settings) Validate() error {
+	if _, err := s.ParseGenesisHash(); err != nil && s.GenesisHash != "" {
+		return err
+	}
+	for _, url := range s.Upstreams {
+		if err := client.CheckEndpointURL(url); err != nil {
+			return fmt.Errorf("upstreams: %w", err)
+		}
+	}
+	return s.Settings.Validate()
+}
+
+// ParseGenesisHash returns GenesisHash.
+func (s *Settings) ParseGenesisHash() (protocol.Hash, error) {
+	hash, err := protocol.ParseHash(strings.TrimSpace(s.GenesisHash))
+	if err != nil {
+		return hash, fmt.Errorf("genesis_hash (--genesis-hash) is %q: %w", s.GenesisHash, err)
+	}
+	return hash, nil
+}

@@ -1,0 +1,97 @@
+package submission
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// copyCount sources receive each batch at once, so that one that is slow, censors or lies delays nothing.
+	copyCount      = 2
+	forwardTimeout = 2 * time.Second
+	// refusalTimeout is how long after one source's refusal the other may still accept.
+	refusalTimeout = 250 * time.Millisecond
+)
+
+var (
+	errNoUpstream   = api.NewError(api.CodeNotReady, "no upstream of this gateway accepts transfers")
+	errBatchRefused = api.NewError(api.CodeOverloaded, "an upstream refused the batch with this transfer; send it again for the reason")
+)
+
+// forwardBatch returns nil for each transfer that any source accepts. A source that fails is replaced by the next.
+func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
+	f.forwardedBatches.Inc()
+	f.forwardedTransfers.Add(float64(len(transfers)))
+	encoded, errs := make([][]byte, len(transfers)), make([]error, len(transfers))
+	for index := range transfers {
+		encoded[index], errs[index] = protocol.Encode(&transfers[index]), errNoUpstream
+	}
+	nodes := f.Upstreams.RankNodes(false)
+	answers := make(chan []error, len(nodes))
+	var timeout <-chan time.Time
+	for activeCount, answerCount := 0, 0; cmp.Or(errs...) != nil; activeCount-- {
+		for ; activeCount+answerCount < copyCount && len(nodes) > 0; activeCount, nodes = activeCount+1, nodes[1:] {
+			go func(node *upstream.Node) { answers <- submitBatch(node, encoded) }(nodes[0])
+		}
+		if activeCount == 0 {
+			break
+		}
+		select {
+		case refusals := <-answers:
+			if refusals != nil {
+				answerCount, timeout = answerCount+1, time.After(refusalTimeout)
+			}
+			for index, refusal := range refusals {
+				// A retryable refusal overrides a terminal one, which only one source would then claim.
+				reason, _ := errors.AsType[*api.Error](refusal)
+				if errs[index] != nil && (reason == nil || reason.IsRetryable() || errors.Is(errs[index], errNoUpstream)) {
+					errs[index] = refusal
+				}
+			}
+		case <-timeout:
+			return make([]protocol.Hash, len(errs)), errs
+		}
+	}
+	return make([]protocol.Hash, len(errs)), errs
+}
+
+// submitBatch returns the refusal of each transfer, or no slice if the node failed or is not ready.
+func submitBatch(node *upstream.Node, encoded [][]byte) []error {
+	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
+	defer cancel()
+	list, err := node.SubmitTransactions(ctx, encoded, 0)
+	refusals := make([]error, len(encoded))
+	if first, isAPIError := errors.AsType[*api.Error](err); isAPIError && isRefusal(first) {
+		for index := range refusals {
+			// The answer has only the first transfer's reason, and the others may come from other clients.
+			if refusals[index] = first; index > 0 && !first.IsRetryable() {
+				refusals[index] = errBatchRefused
+			}
+		}
+		return refusals
+	}
+	if err != nil || len(list.Results) != len(encoded) {
+		return nil
+	}
+	for index, result := range list.Results {
+		if result.Error != nil {
+			if refusals[index] = result.Error; !isRefusal(result.Error) {
+				return nil
+			}
+		}
+	}
+	return refusals
+}
+
+// isRefusal reports whether failure concerns a transfer, and not the node or the request.
+func isRefusal(failure *api.Error) bool {
+	return slices.Contains([]int{http.StatusConflict, http.StatusGone, http.StatusUnprocessableEntity, http.StatusTooManyRequests}, failure.Code.GetHTTPStatus())
+}

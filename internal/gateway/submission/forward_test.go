@@ -1,0 +1,84 @@
+package submission
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+var network = testchain.New(testchain.NewOptions())
+
+// startUpstream returns the URL of a producer that refuses each transfer of a batch with its code, or accepts it for "".
+// Without codes, it never answers a submission.
+func startUpstream(t *testing.T, codes []api.ErrorCode) string {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(api.Status{ChainID: network.Chain.ID, Role: api.RoleProducer, Ready: true})
+	})
+	routes.HandleFunc("/v1/transactions", func(writer http.ResponseWriter, _ *http.Request) {
+		list := api.TransactionList{Results: make([]api.TransactionResult, len(codes))}
+		for index, code := range codes {
+			if code != "" {
+				list.Results[index].Error = api.NewError(code, "refused")
+			}
+		}
+		switch {
+		case codes == nil:
+			<-t.Context().Done()
+		case slices.Contains(codes, ""):
+			_ = json.NewEncoder(writer).Encode(list)
+		default:
+			writer.WriteHeader(codes[0].GetHTTPStatus())
+			_ = json.NewEncoder(writer).Encode(list.Results[0].Error)
+		}
+	})
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestForwardedBatchGetsTheBestAnswerForEachTransfer(t *testing.T) {
+	const used, notReady, overloaded = api.CodeNonceUsed, api.CodeNotReady, api.CodeOverloaded
+	type codes = []api.ErrorCode
+	for name, test := range map[string]struct {
+		upstreams []codes
+		expected  codes
+	}{
+		"a silent upstream":                     {[]codes{nil, {"", ""}}, codes{"", ""}},
+		"a lying upstream":                      {[]codes{{used, used}, {"", ""}}, codes{"", ""}},
+		"an unknown code":                       {[]codes{{"", "unknown"}, {"", used}}, codes{"", used}},
+		"one ready upstream of four":            {[]codes{{notReady, notReady}, {notReady, notReady}, {notReady, notReady}, {"", ""}}, codes{"", ""}},
+		"no ready upstream":                     {[]codes{{notReady, notReady}}, codes{notReady, notReady}},
+		"a retryable and a terminal refusal":    {[]codes{{"", used}, {"", overloaded}}, codes{"", overloaded}},
+		"only the first transfer has a refusal": {[]codes{{used, api.CodeSenderLimit}}, codes{used, overloaded}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := upstream.Options{Chain: network.Chain, Loop: eventloop.NewRunner(), Logger: slog.New(slog.DiscardHandler)}
+			for _, answer := range test.upstreams {
+				options.URLs = append(options.URLs, startUpstream(t, answer))
+			}
+			upstreams := upstream.NewSet(options)
+			go func() { _ = upstreams.Run(t.Context(), nil) }()
+			for len(upstreams.RankNodes(false)) < len(options.URLs) {
+				time.Sleep(time.Millisecond)
+			}
+			forwarder := NewForwarder(Options{Environment: environment.New(options.Loop, environment.Options{Chain: network.Chain}), Upstreams: upstreams})
+			_, errs := forwarder.forwardBatch([]protocol.Transfer{network.NewTransfer(0, 1, 1, 0), network.NewTransfer(1, 0, 1, 0)})
+			if actual := (codes{client.GetErrorCode(errs[0]), client.GetErrorCode(errs[1])}); !slices.Equal(actual, test.expected) {
+				t.Errorf("refusals are %q, expected %q", actual, test.expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package upstream
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
+)
+
+const (
+	// feedCount sources push each block, so that one that fails or lags delays nothing.
+	feedCount = 2
+	// A feed is replaced unless it has supplied a block in time within feedTimeout plus three block intervals.
+	feedTimeout = 2 * time.Second
+	// feedRetryInterval is the least time between two feeds from one source.
+	feedRetryInterval = time.Second
+	feedCheckInterval = 50 * time.Millisecond
+)
+
+// ReportTimelyBlock records that an upstream has pushed a final block that this gateway had not long committed.
+func (s *Set) ReportTimelyBlock(peer wire.Peer) {
+	if watchdog := s.getNode(peer).feedWatchdog.Load(); watchdog != nil {
+		watchdog.Reset(s.getFeedTimeout())
+	}
+}
+
+func (s *Set) getFeedTimeout() time.Duration { return feedTimeout + 3*s.Chain.BlockInterval() }
+
+// runFeeds keeps feedCount feeds open until ctx is cancelled. Each new one is from the source that has waited longest.
+func (s *Set) runFeeds(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(feedCount)
+	for startTimes := map[*Node]time.Time{}; ctx.Err() == nil; timing.Sleep(ctx, feedCheckInterval) {
+		idle := slices.DeleteFunc(s.RankNodes(false), func(node *Node) bool {
+			return node.feedWatchdog.Load() != nil || time.Since(startTimes[node]) < feedRetryInterval
+		})
+		if len(idle) == 0 {
+			continue
+		}
+		node := slices.MinFunc(idle, func(a, b *Node) int { return startTimes[a].Compare(startTimes[b]) })
+		if group.TryGo(func() error {
+			s.Logger.Debug("a feed has ended", "upstream", node.URL, "error", s.readFeed(ctx, node))
+			return nil
+		}) {
+			startTimes[node] = time.Now()
+		}
+	}
+	_ = group.Wait()
+}
+
+func (s *Set) readFeed(ctx context.Context, node *Node) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	node.feedWatchdog.Store(time.AfterFunc(s.getFeedTimeout(), cancel))
+	defer func() { node.feedWatchdog.Swap(nil).Stop() }()
+	body, err := node.OpenRoute(ctx, http.MethodGet, feed.StreamPath, nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	for {
+		message, err := feed.ReadMessage(body)
+		if err != nil {
+			return err
+		}
+		s.deliverMessage(ctx, node, message)
+	}
+}

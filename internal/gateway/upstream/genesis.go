@@ -1,0 +1,62 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	maxGenesisSize       = 256 << 20
+	genesisRetryInterval = 250 * time.Millisecond
+	genesisLogInterval   = 10 * time.Second
+)
+
+// FetchGenesis returns the genesis with a pinned hash from any upstream. It waits for one that answers, and fails if
+// every upstream serves another genesis.
+func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger *slog.Logger) (*protocol.Genesis, error) {
+	for warnings := (&rate.Sometimes{Interval: genesisLogInterval}); ctx.Err() == nil; timing.Sleep(ctx, genesisRetryInterval) {
+		var errs []error
+		for _, index := range rand.Perm(len(urls)) {
+			endpoint := client.NewEndpoint(urls[index], nil)
+			genesis, err := requestGenesis(ctx, endpoint, hash)
+			if err == nil {
+				return genesis, nil
+			}
+			errs = append(errs, fmt.Errorf("%s: %w", endpoint.URL, err))
+		}
+		if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, protocol.ErrInvalid) }) {
+			return nil, errs[0]
+		}
+		warnings.Do(func() {
+			logger.Warn("no upstream has supplied the genesis yet", "error", errors.Join(errs[:min(len(errs), 8)]...))
+		})
+	}
+	return nil, context.Cause(ctx)
+}
+
+func requestGenesis(ctx context.Context, endpoint *client.Endpoint, hash protocol.Hash) (*protocol.Genesis, error) {
+	data, err := readRoute(ctx, endpoint, http.MethodGet, "/v1/genesis?format=json", nil, maxGenesisSize)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := protocol.ParseGenesis(data)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = genesis.Light().Open(hash); err == nil {
+		_, err = genesis.Open()
+	}
+	return genesis, err
+}

@@ -1,0 +1,124 @@
+package upstream
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+const (
+	// maxActiveRequests and maxQueuedRequests apply to each upstream. Further requests are dropped.
+	maxActiveRequests = 16
+	maxQueuedRequests = 128
+	// requestTimeout exceeds the longest wait of a blocksync.Syncer.
+	requestTimeout = 40 * time.Second
+	// maxAnswerSize bounds every answer but wire.Blocks.
+	maxAnswerSize = 10 << 20
+)
+
+// resolvePeer yields the upstreams that receive the messages to peer.
+func (s *Set) resolvePeer(peer wire.Peer) iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		for other, status := range s.ListStatuses {
+			if (other == peer || int(peer) < len(s.members) && status.Name == s.members[peer].Name) && !yield(s.getNode(other)) {
+				return
+			}
+		}
+	}
+}
+
+// IsConnected implements wire.Network.
+func (s *Set) IsConnected(peer wire.Peer) bool {
+	for range s.resolvePeer(peer) {
+		return true
+	}
+	return false
+}
+
+// Send implements wire.Network. It drops any message that is not a request, because upstreams only answer.
+func (s *Set) Send(message wire.Message, peers ...wire.Peer) {
+	switch message.(type) {
+	case *wire.Final, *wire.Void, *wire.GossipRecord:
+		return
+	}
+	for _, peer := range peers {
+		for node := range s.resolvePeer(peer) {
+			select {
+			case node.requests <- message:
+			default:
+			}
+		}
+	}
+}
+
+func (s *Set) sendRequests(ctx context.Context, node *Node) {
+	var group errgroup.Group
+	group.SetLimit(maxActiveRequests)
+	for {
+		select {
+		case request := <-node.requests:
+			group.Go(func() error {
+				if err := s.sendRequest(ctx, node, request); err != nil {
+					s.Logger.Debug("a request to an upstream failed", "upstream", node.URL, "error", err)
+				}
+				return nil
+			})
+		case <-ctx.Done():
+			_ = group.Wait()
+			return
+		}
+	}
+}
+
+func (s *Set) sendRequest(ctx context.Context, node *Node, request wire.Message) error {
+	sizeLimit := int64(maxAnswerSize)
+	if _, isBlocks := request.(*wire.BlocksRequest); isBlocks {
+		sizeLimit = feed.MaxMessageSize
+	}
+	data, err := readRoute(ctx, node.Endpoint, http.MethodPost, feed.RequestPath, wire.Encode(request), sizeLimit)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	answer, err := wire.Decode(data)
+	if err == nil {
+		s.deliverMessage(ctx, node, answer)
+	}
+	return err
+}
+
+// readRoute returns the response's body, truncated to sizeLimit bytes.
+func readRoute(ctx context.Context, endpoint *client.Endpoint, method, route string, request []byte, sizeLimit int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	body, err := endpoint.OpenRoute(ctx, method, route, bytes.NewReader(request))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, sizeLimit))
+}
+
+// deliverMessage waits for the handler, so that an upstream cannot fill the loop's queue.
+func (s *Set) deliverMessage(ctx context.Context, node *Node, message wire.Message) {
+	if final, isFinal := message.(*wire.Final); isFinal {
+		node.sentNumber.Store(final.Certificate.Header.Number)
+	}
+	done := make(chan struct{})
+	s.Loop.Post(func() {
+		s.handler.HandleMessage(node.peer, message)
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,158 @@
+// Package upstream connects a gateway to producers, hosts and other gateways, over their HTTP APIs.
+//
+// Nothing that an upstream states is trusted: its role, name and numbers only suggest whom to ask.
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// A source is a producer or gateway. Hosts are needed only when no source works, and there may be hundreds.
+	sourcePollInterval = 500 * time.Millisecond
+	hostPollInterval   = 5 * time.Second
+	statusTimeout      = 2 * time.Second
+)
+
+// Node is one upstream.
+type Node struct {
+	*client.Endpoint
+	peer wire.Peer
+	// status is nil while the node does not answer for this chain.
+	status atomic.Pointer[api.Status]
+	// sentNumber is the number of the last certificate that the node sent, which is newer than its status.
+	sentNumber atomic.Uint64
+	requests   chan wire.Message
+	// feedWatchdog ends the node's feed, and is nil without one.
+	feedWatchdog atomic.Pointer[time.Timer]
+}
+
+// Options holds a Set's dependencies.
+type Options struct {
+	Chain  *protocol.Chain
+	URLs   []string
+	Loop   eventloop.Loop
+	Logger *slog.Logger
+}
+
+// Set holds a gateway's upstreams, and implements wire.Network. It is safe for concurrent use.
+//
+// The upstreams have the handles after those of the genesis. A message to a node of the genesis goes to every upstream
+// that claims its name.
+type Set struct {
+	Options
+	nodes   []*Node
+	members []membership.Member
+	handler wire.Handler
+}
+
+// NewSet returns a set that connects once Run is called.
+func NewSet(options Options) *Set {
+	s, httpClient := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}, client.NewHTTPClient()
+	for index, url := range options.URLs {
+		s.nodes = append(s.nodes, &Node{Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
+	}
+	return s
+}
+
+// Run passes the upstreams' messages to handler, on the loop, until ctx is cancelled.
+func (s *Set) Run(ctx context.Context, handler wire.Handler) error {
+	var group sync.WaitGroup
+	s.handler = handler
+	for _, node := range s.nodes {
+		group.Go(func() { s.pollStatus(ctx, node) })
+		group.Go(func() { s.sendRequests(ctx, node) })
+	}
+	s.runFeeds(ctx)
+	group.Wait()
+	return nil
+}
+
+func (s *Set) pollStatus(ctx context.Context, node *Node) {
+	for isFailing := false; ctx.Err() == nil; {
+		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		status, err := node.GetStatus(requestContext)
+		if cancel(); err == nil && status.ChainID != s.Chain.ID {
+			status, err = nil, fmt.Errorf("it serves chain %s, expected %s", status.ChainID, s.Chain.ID)
+		}
+		if node.status.Store(status); err != nil && !isFailing && ctx.Err() == nil {
+			s.Logger.Warn("an upstream does not answer", "upstream", node.URL, "error", err)
+		}
+		interval := sourcePollInterval
+		if isFailing = err != nil; !isFailing && status.Role == api.RoleChecker {
+			interval = hostPollInterval
+		}
+		timing.Sleep(ctx, interval)
+	}
+}
+
+// GetSelf returns the gateway's own handle.
+func (s *Set) GetSelf() wire.Peer { return wire.Peer(len(s.members) + len(s.nodes)) }
+
+func (s *Set) getNode(peer wire.Peer) *Node { return s.nodes[int(peer)-len(s.members)] }
+
+// GetName returns the URL of an upstream.
+func (s *Set) GetName(peer wire.Peer) string { return s.getNode(peer).URL }
+
+// ListPeers returns every upstream.
+func (s *Set) ListPeers() (peers []wire.Peer) {
+	for _, node := range s.nodes {
+		peers = append(peers, node.peer)
+	}
+	return peers
+}
+
+// ListStatuses yields each upstream that answers, with its latest status.
+func (s *Set) ListStatuses(yield func(wire.Peer, *api.Status) bool) {
+	for _, node := range s.nodes {
+		if status := node.status.Load(); status != nil && !yield(node.peer, status) {
+			return
+		}
+	}
+}
+
+// GetClaim returns the blocks that an upstream claims to store, or nil unless it is a source that answers.
+func (s *Set) GetClaim(peer wire.Peer) *wire.Heartbeat {
+	node := s.getNode(peer)
+	status := node.status.Load()
+	if status == nil || status.Role == api.RoleChecker {
+		return nil
+	}
+	return &wire.Heartbeat{FinalNumber: max(status.FinalNumber, node.sentNumber.Load()), Missing: []wire.BlockRange{{Last: max(status.FirstNumber, 1) - 1}}}
+}
+
+// RankNodes returns the sources that answer, with the hosts if includesHosts is set. Ready nodes come first, and
+// among them producers, so that gateways that list each other do not rely on each other. Equal nodes are in random order.
+func (s *Set) RankNodes(includesHosts bool) []*Node {
+	var groups [4][]*Node
+	for _, index := range rand.Perm(len(s.nodes)) {
+		node, rank := s.nodes[index], 0
+		status := node.status.Load()
+		if status == nil || status.Role == api.RoleChecker && !includesHosts {
+			continue
+		}
+		if status.Role != api.RoleProducer {
+			rank++
+		}
+		if !status.Ready {
+			rank += 2
+		}
+		groups[rank] = append(groups[rank], node)
+	}
+	return slices.Concat(groups[:]...)
+}

@@ -1,0 +1,77 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// This file keeps old snapshots, from which the state after any later stored block can be computed.
+
+const (
+	oldSnapshotFormat   = "state-%d.snapshot"
+	oldSnapshotInterval = 6 * time.Hour
+)
+
+// listOldSnapshots returns the numbers of the old snapshots among the files names, in ascending order.
+func listOldSnapshots(names []string) (numbers []uint64) {
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, oldSnapshotFormat, &number); err == nil && name == fmt.Sprintf(oldSnapshotFormat, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return slices.Sorted(slices.Values(numbers))
+}
+
+// KeepSnapshot stores snapshot as an old one, unless the stored blocks of less than oldSnapshotInterval lead to it from
+// another. It deletes those whose next block is pruned.
+func (s *Store) KeepSnapshot(certificate *protocol.Certificate, snapshot *state.Snapshot) error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	names, err := s.FileSystem.ListFiles()
+	current, _ := s.getView()
+	isDue := snapshot.Number >= s.snapshotNumber.Load() // Otherwise a download has replaced its state.
+	for _, number := range listOldSnapshots(names) {
+		if number+1 < current.First {
+			err = errors.Join(err, s.FileSystem.Remove(fmt.Sprintf(oldSnapshotFormat, number)))
+		} else if number+1 >= s.GetFirstNumber(snapshot.Number) && number+s.Chain.CountBlocks(oldSnapshotInterval) > snapshot.Number {
+			isDue = false
+		}
+	}
+	if err != nil || !isDue {
+		return err
+	}
+	return s.writeSnapshotFile(fmt.Sprintf(oldSnapshotFormat, snapshot.Number), certificate, snapshot)
+}
+
+// ReadSnapshotBefore loads the newest snapshot up to number from a data directory, which may be in use.
+// The caller must verify the certificate, and that the state is the one after it.
+func ReadSnapshotBefore(directory fs.FS, number uint64) (*protocol.Certificate, *state.State, error) {
+	oldNames, err := fs.Glob(directory, "*")
+	if err != nil {
+		return nil, nil, err
+	}
+	names, oldest := []string{snapshotFileName}, uint64(0)
+	for _, old := range slices.Backward(listOldSnapshots(oldNames)) {
+		names = append(names, fmt.Sprintf(oldSnapshotFormat, old))
+	}
+	for _, name := range names {
+		file, err := directory.Open(name)
+		if err != nil {
+			return nil, nil, err
+		}
+		certificate, accounts, err := decodeSnapshotFile(file, number)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", name, err)
+		} else if oldest = certificate.Header.Number; accounts != nil {
+			return certificate, accounts, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("the oldest stored state has number %d, which is above %d", oldest, number)
+}
