@@ -137,6 +137,16 @@ func (e *Endpoint) ListTimings(ctx context.Context, firstNumber uint64) (*api.Ti
 	return requestJSON[api.TimingsPage](ctx, e, fmt.Sprint("/v1/timings?from=", firstNumber), nil, maxPageSize)
 }
 
+// GetTrace calls GET /v1/transactions/{id}/trace.
+func (e *Endpoint) GetTrace(ctx context.Context, id protocol.Hash) (*api.Trace, error) {
+	return requestJSON[api.Trace](ctx, e, "/v1/transactions/"+id.String()+"/trace", nil, maxItemSize)
+}
+
+// GetParticipation calls GET /v1/participation.
+func (e *Endpoint) GetParticipation(ctx context.Context) (*api.Participation, error) {
+	return requestJSON[api.Participation](ctx, e, "/v1/participation", nil, maxPageSize)
+}
+
 // GetMetrics calls GET /metrics and returns the Prometheus text format.
 func (e *Endpoint) GetMetrics(ctx context.Context) ([]byte, error) {
 	return e.requestBytes(ctx, "/metrics", nil, maxPageSize)

@@ -20,6 +20,7 @@ func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bo
 	}
 	if isNewHead {
 		h.health.ObserveHead(header)
+		h.observer.HandleCertificate(certificate)
 		h.voter.HandleFinal(header.Number)
 		h.closeDecidedBlocks()
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/node/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -51,6 +52,7 @@ type Host struct {
 	voter    *voting.Voter
 	blocks   *blocks.Table
 	recovery *recovery.Guard
+	observer *participation.Observer
 
 	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
 	syncedHead   *protocol.Certificate
@@ -107,6 +109,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		Chain: e.Chain, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
 		IsReachable: e.Network.IsConnected, MaxClockLag: e.Chain.MaxClockDrift(),
 	}, finalNumber)
+	h.observer = participation.NewObserver(e, nil)
 	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Random: e.Random})
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
@@ -159,6 +162,7 @@ func (h *Host) Start() {
 	}
 	h.options.Logger.Info("recovering", "has_signing_record", h.signer.HasRecord(), "final_number", h.finality.GetHead().Header.Number)
 	h.health.Start()
+	h.observer.Start()
 	// The database may lack these certificates. They are verified again, because a record can be imported.
 	if parent, void := h.signer.GetJustification(); parent != nil && h.options.Chain.VerifyCertificate(parent) == nil {
 		h.finality.AcceptCertificate(parent, nil)
@@ -216,6 +220,8 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 		h.blocks.HandleAnnouncement(sender, &message.Certificate)
 	case *wire.Void:
 		h.finality.HandleVoid(sender, &message.Certificate)
+	case *wire.ParticipationReport:
+		h.observer.HandleReport(sender, message)
 	case *wire.StoredBucketsRequest:
 		h.buckets.HandleBucketsRequest(sender, message)
 	default:

@@ -91,3 +91,6 @@ func (h *Host) AnswerGateway(message wire.Message) (wire.Message, error) {
 	}
 	return nil, nil
 }
+
+// GetParticipation implements service.Node.
+func (h *Host) GetParticipation() api.Participation { return h.observer.GetParticipation() }

@@ -15,6 +15,10 @@ func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Final:
 		p.handleFinal(sender, &message.Certificate)
+	case *wire.ParticipationRequest:
+		p.recorder.HandleRequest(sender)
+	case *wire.ParticipationReport:
+		p.observer.HandleReport(sender, message)
 	case *wire.Void:
 		p.tracker.HandleVoid(sender, &message.Certificate)
 	case *wire.SealedBlock:

@@ -132,6 +132,7 @@ func (p *Producer) commit(blocks []ledger.FinalBlock, block *proposal.Valid, was
 		if wasFollowed {
 			base.MarkStageAt(api.StageCommit, servedTime)
 			p.options.Records.PutTimings(base.GetTimings(header, block.IsOwn))
+			p.observer.HandleCertificate(certificate)
 		}
 		p.admission.HandleCommit(len(block.Body.Transfers), block.StartTime)
 		p.maintainer.HandleCommit(blocks)

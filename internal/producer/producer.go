@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/query"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/node/participation"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
@@ -64,6 +65,8 @@ type Producer struct {
 	server     *blocksync.Server
 	status     *status
 	metrics    *metrics
+	recorder   *participation.Recorder
+	observer   *participation.Observer
 
 	// sessions holds the open instances by height. While a snapshot is being installed, it holds one closed session.
 	sessions  []*agreement.Session
@@ -150,6 +153,8 @@ func (p *Producer) createFollower() (err error) {
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
 		IsReachable: func(peer wire.Peer) bool { return p.certifier.IsResponsive(peer) }, MaxClockLag: p.Chain.MaxClockDrift() / 2,
 	}, head.Header.Number))
+	p.recorder = participation.NewRecorder(node, func(peer wire.Peer) bool { return p.certifier.IsAbsent(peer) })
+	p.observer = participation.NewObserver(node, p.recorder.GetReport)
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
 	p.tracker, err = finality.Open(finality.Options{
 		Chain: p.Chain, Loop: options.Loop, Network: node.Network, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
@@ -170,7 +175,7 @@ func (p *Producer) createProposer() (err error) {
 		return err
 	}
 	p.certifier = certification.New(certification.Options{
-		Environment: node, Records: options.Records, Gossip: p.gossip, Liveness: p.liveness, WorkerCount: settings.WorkerCount,
+		Environment: node, Records: options.Records, Gossip: p.gossip, Liveness: p.liveness, Recorder: p.recorder, WorkerCount: settings.WorkerCount,
 		DisableBackupPrediction: settings.DisableBackupPrediction, Relay: settings.Relay, GetListSet: p.lists.GetListSet,
 		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
 	})
@@ -183,7 +188,7 @@ func (p *Producer) createProposer() (err error) {
 		return err
 	}
 	p.agreement = &agreement.Options{
-		NodeKey: options.NodeKey, Log: log, Liveness: p.liveness, Admission: p.admission, Lists: p.lists,
+		NodeKey: options.NodeKey, Log: log, Liveness: p.liveness, Recorder: p.recorder, Admission: p.admission, Lists: p.lists,
 		ProposeTimeout: settings.getProposeTimeout(),
 		GetCertificate: func(number uint64) *protocol.Certificate {
 			return cmp.Or(p.backlog.Get(number), p.tracker.FindNumber(number))
@@ -211,6 +216,7 @@ func (p *Producer) Start() {
 	if p.status.Start(); p.node.Loop.IsClosed() {
 		return
 	}
+	p.observer.Start()
 	p.backlog.Add(p.tracker.GetHead())
 	p.openSession(p.startInstance, time.Time{})
 	p.handleNewSessions()
@@ -227,7 +233,7 @@ func (p *Producer) tick() {
 	if p.node.IsTimerDue(&p.nextHeartbeat, liveness.HeartbeatInterval) {
 		p.sendHeartbeat()
 		p.metrics.suspectedProducers.Set(float64(len(p.liveness.ListSuspected())))
-		p.metrics.unresponsiveHosts.Set(float64(len(p.certifier.ListUnresponsiveHosts())))
+		p.metrics.unresponsiveHosts.Set(float64(len(p.node.FilterHosts(func(host int) bool { return p.certifier.IsAbsent(p.node.Hosts[host]) }))))
 	}
 	if base := p.getBase(); base.IsOpen() {
 		p.liveness.Tick(base.Height, base.GetSizeAllowance())
@@ -243,6 +249,7 @@ func (p *Producer) tick() {
 	p.syncer.Advance()
 	p.syncer.Rebuilder.Tick()
 	p.server.Tick()
+	p.recorder.Tick()
 	p.publishStatus()
 }
 

@@ -126,3 +126,6 @@ func (p *Producer) GetStatus() api.Status {
 	status.FirstNumber = p.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	return status
 }
+
+// GetParticipation implements service.Node.
+func (p *Producer) GetParticipation() api.Participation { return p.observer.GetParticipation() }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Timings stay in memory for maxTimingAge. maxTimingCount bounds them to about 8 MB.
@@ -35,6 +36,16 @@ func (s *Store) ListTimings(firstNumber uint64) []api.BlockTimings {
 	defer s.mutex.RUnlock()
 	index, _ := s.findTimings(firstNumber)
 	return append([]api.BlockTimings{}, s.timings[index:]...)
+}
+
+// GetTimings returns the timings of a final header, without stages if the store has none.
+func (s *Store) GetTimings(header *protocol.Header) api.BlockTimings {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if index, exists := s.findTimings(header.Number); exists {
+		return s.timings[index]
+	}
+	return api.BlockTimings{Number: header.Number, Height: header.Height, TimestampMS: header.TimestampMS, TransactionCount: header.TransactionCount, StagesMS: map[string]float64{}}
 }
 
 func (s *Store) findTimings(number uint64) (int, bool) {

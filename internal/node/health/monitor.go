@@ -65,6 +65,7 @@ type Monitor struct {
 	options      Options
 	stallTimeout time.Duration
 	startNumber  uint64
+	lateness     *Lateness
 	// nextSurveyTime and nextLogTime belong to the loop. nextLogTime is 0 unless a logged fault continues.
 	nextSurveyTime, nextLogTime time.Duration
 
@@ -77,13 +78,17 @@ type Monitor struct {
 	tickTime, resumeTime time.Duration
 }
 
+// GetMaxLag returns the longest time that a healthy chain takes for its next block, or for a receipt.
+func GetMaxLag(chain *protocol.Chain) time.Duration { return chain.BlockInterval() + lagSlack }
+
 // NewMonitor returns the monitor of a node whose disk has startNumber as its latest final number.
 func NewMonitor(options Options, startNumber uint64) *Monitor {
 	interval, now := options.Chain.BlockInterval(), options.Loop.Elapsed()
 	m := &Monitor{
 		options: options, stallTimeout: max(stallIntervalCount*interval+lagSlack, minStallTimeout), startNumber: startNumber,
-		number: startNumber, age: ageEstimator{maxLag: interval + lagSlack, arrivalTime: now, timestamp: options.Loop.Now()}, tickTime: now,
+		number: startNumber, age: ageEstimator{maxLag: GetMaxLag(options.Chain), arrivalTime: now, timestamp: options.Loop.Now()}, tickTime: now,
 	}
+	m.lateness = NewLateness(options.Chain, options.Metrics, options.Logger, options.Loop.Elapsed)
 	addGauge := func(name, help string, getValue func() float64) {
 		promauto.With(options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_node_" + name, Help: help}, func() float64 {
 			m.mutex.RLock()
@@ -112,6 +117,7 @@ func (m *Monitor) ObserveHead(header *protocol.Header) {
 	defer m.mutex.Unlock()
 	if header.Number > m.number {
 		m.number = header.Number
+		m.lateness.ObserveHead()
 		m.age.observeHead(getTimestamp(header), m.options.Loop.Elapsed())
 	}
 }

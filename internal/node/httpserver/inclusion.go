@@ -3,6 +3,7 @@ package httpserver
 import (
 	"cmp"
 	"net/http"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/service"
@@ -14,6 +15,7 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 	if err != nil {
 		return response{}, err
 	}
+	startTime := time.Now()
 	var body api.InclusionRequest
 	var id protocol.Hash
 	err = withJSONBody(request, maxInclusionBodySize, s.requestMemory, &body, func() error {
@@ -39,8 +41,10 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 		return response{}, err
 	}
 	if list == nil {
+		s.traceResults(startTime, api.TransactionResult{ID: id, Status: api.StatusPending})
 		return response{}, api.NewError(api.CodeNotReady, "transfer %s has no inclusion list yet; the host keeps trying", id)
 	}
+	s.traceResults(startTime, api.TransactionResult{ID: id, Status: api.StatusListed})
 	return newJSONResponse(http.StatusOK, api.NewInclusionList(s.options.Chain.ID, list))
 }
 

@@ -72,7 +72,8 @@ type Server struct {
 	certificates                     *lru.Cache[protocol.Header, *api.Certificate]
 	events                           *lru.Cache[uint64, []byte]
 	encodeGenesis, encodeGenesisJSON func() []byte
-	requestCounts                    *prometheus.CounterVec
+	requestCounts, receiptCounts     *prometheus.CounterVec
+	timelyTraces, otherTraces        traceRing
 	// stopping is closed when shutdown begins, which releases waiters and event streams.
 	stopping chan struct{}
 }
@@ -175,7 +176,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) registerMetrics() error {
 	s.requestCounts = prometheus.NewCounterVec(
 		prometheus.CounterOpts{Name: "bucketchain_http_requests_total", Help: "Answered HTTP requests."}, []string{"operation", "status"})
+	s.receiptCounts = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "bucketchain_http_receipts_total", Help: "Receipts that answered a submission. A late one took over a block interval plus 1 s.",
+	}, []string{"late"})
+	s.receiptCounts.WithLabelValues("true") // A rate needs a first sample of 0.
 	connections := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_http_connections", Help: "Open HTTP connections."},
 		func() float64 { return float64(s.connections.getUsed()) })
-	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(connections))
+	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(s.receiptCounts), s.options.Metrics.Register(connections))
 }

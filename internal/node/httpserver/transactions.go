@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/service"
@@ -134,10 +135,12 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		_, _ = io.CopyN(io.Discard, request.Body, maxSubmitBodySize)
 		return response{}, service.ErrQueueFull
 	}
+	startTime := time.Now()
 	list, err := s.admitTransfers(request)
 	if err != nil {
 		return response{}, err
 	}
+	defer s.traceResults(startTime, list.Results...)
 	if !slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error == nil }) {
 		return response{}, list.Results[0].Error
 	}

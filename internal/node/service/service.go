@@ -51,6 +51,7 @@ type History struct {
 // Node is the part that both roles implement.
 type Node interface {
 	GetStatus() api.Status
+	GetParticipation() api.Participation
 	// GetTransaction prefers an executed or failed result to a skipped one.
 	GetTransaction(id protocol.Hash) (Transaction, error)
 	// GetAccount fails with api.CodeNotReady while the node is behind.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/admission"
 	"github.com/sitarapay/bucketchain/internal/producer/instance"
@@ -31,6 +32,7 @@ type Options struct {
 	NodeKey   protocol.PrivateKey
 	Log       *Log
 	Liveness  *liveness.Table
+	Recorder  *participation.Recorder
 	Admission *admission.Controller
 	Lists     *lists.Store
 	Proposals *proposal.Services
@@ -153,6 +155,13 @@ func (s *Session) SetSealed(sealed *protocol.SealedHeader) {
 	s.MarkStage(api.StageSeal)
 	s.sealer.Stop()
 	s.Blocks.RequireSealed(sealed)
+	lastRound := s.GetRound()
+	if s.decision != nil {
+		lastRound = s.decision.Round
+	}
+	for round := range lastRound + 1 {
+		s.options.Recorder.RecordTurn(ordering.GetLeader(s.Height, round, len(s.Chain.Producers)), round < lastRound)
+	}
 }
 
 // IsSealed reports whether SetSealed was called.

@@ -54,7 +54,9 @@ func (s *Session) GetSizeAllowance() time.Duration {
 
 func (s *Session) handleValidity(hash protocol.Hash, isValid bool) {
 	if isValid && s.waitStartTime > 0 && s.GetLeader() != s.Self {
-		s.options.Liveness.ObserveProposal(s.Loop.Elapsed() - s.waitStartTime)
+		delay := s.Loop.Elapsed() - s.waitStartTime
+		s.options.Recorder.RecordProposal(s.GetLeader(), delay, delay > s.options.Liveness.GetTimeout()/2)
+		s.options.Liveness.ObserveProposal(delay)
 		s.waitStartTime = 0
 	}
 	s.executeActions(s.machine.SetValidity(hash, isValid))

@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/node/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -27,6 +28,8 @@ const (
 	maxSealsPerHeight = 4
 	// keptHeightCount is the count of finished heights whose late votes are recorded.
 	keptHeightCount = 2
+	// absenceTimeout is the time after a seal at which a host without a vote is absent, even if no pool quorum has voted.
+	absenceTimeout = 2 * time.Second
 )
 
 // Options holds a Certifier's dependencies.
@@ -35,6 +38,7 @@ type Options struct {
 	Records  *records.Store
 	Gossip   *gossip.Gossip
 	Liveness *liveness.Table
+	Recorder *participation.Recorder
 	// WorkerCount bounds the concurrent verifications of votes.
 	WorkerCount             int
 	DisableBackupPrediction bool
@@ -71,8 +75,8 @@ type sealedBlock struct {
 	sealed     *protocol.SealedHeader
 	hash       protocol.Hash
 	committees *protocol.Committees
-	// uptime tells when this producer learned the seal.
-	uptime time.Duration
+	// uptime and sealTime, a value of Loop.Elapsed, tell when this producer learned the seal.
+	uptime, sealTime time.Duration
 	// instance is nil once the block's instance has ended. aggregator is nil if it had when the seal arrived.
 	instance   *instance.Instance
 	aggregator *aggregator.Aggregator
@@ -151,10 +155,11 @@ func (c *Certifier) IsSealNeeded(header *protocol.Header) bool {
 // AddSeal starts to collect the votes for a verified seal for which IsSealNeeded holds. open is its instance, or nil
 // if that has ended. Hosts are asked to vote on the first seal of an instance only.
 func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instance) {
-	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: c.Chain.NewCommittees(sealed.Seed()), uptime: c.Uptime, instance: open}
+	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: c.Chain.NewCommittees(sealed.Seed()), uptime: c.Uptime, sealTime: c.Loop.Elapsed(), instance: open}
 	block.votes.nextWrite = c.Uptime + voteWriteInterval
 	c.sealedBlocks = append(c.sealedBlocks, block)
 	c.Gossip.ObserveSealedHeader(sealed)
+	c.Recorder.RecordSeal()
 	if open != nil {
 		c.startAggregation(block)
 	}
@@ -260,9 +265,15 @@ func (c *Certifier) Tick() {
 	c.resentShardCount.Store(c.distributor.GetResentShardCount())
 }
 
-// ListUnresponsiveHosts returns the hosts that are disconnected or did not vote on the last block in time.
-func (c *Certifier) ListUnresponsiveHosts() []wire.Peer {
-	return c.FilterHosts(func(host int) bool { return !c.responsiveness.IsResponsive(host) })
+// IsAbsent reports, for operators, whether a producer is suspected, or a host is disconnected or overdue with a vote.
+func (c *Certifier) IsAbsent(peer wire.Peer) bool {
+	if peer.IsProducer(c.Chain) {
+		return c.Liveness.IsSuspected(peer)
+	}
+	host := peer.HostIndex(c.Chain)
+	return !c.responsiveness.IsResponsive(host) || slices.ContainsFunc(c.sealedBlocks, func(block *sealedBlock) bool {
+		return block.sealed.Header.Height == c.height && c.Uptime-block.uptime > absenceTimeout && block.isRequested() && block.votes.checkerCounts[host] == 0
+	})
 }
 
 // IsResponsive reports whether a producer or host is believed to be working.

@@ -71,7 +71,9 @@ func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
 	if block == nil {
 		return
 	}
-	block.votes.lastTime = c.Loop.Now()
+	if block.votes.lastTime = c.Loop.Now(); block.votes.checkerCounts[host] == 0 {
+		c.Recorder.RecordVote(host, c.Loop.Elapsed()-block.sealTime)
+	}
 	if block.votes.add(host, int(end-first), vote) {
 		c.Gossip.ObserveVote(block.sealed, vote)
 	}

@@ -36,6 +36,7 @@ func NewRootCommand() *cobra.Command {
 		newFraudCommand(),
 		newBenchCommand(),
 		newAuditCommand(),
+		newTraceCommand(),
 		newVersionCommand(),
 	)
 	return root

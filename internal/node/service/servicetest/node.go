@@ -226,3 +226,8 @@ func (c Checker) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
 	defer c.mutex.RUnlock()
 	return c.lists[id]
 }
+
+// GetParticipation implements service.Node without any member.
+func (n *Node) GetParticipation() api.Participation {
+	return api.Participation{Reporters: []string{}, Hosts: []api.HostParticipation{}, Producers: []api.ProducerParticipation{}}
+}

@@ -1,0 +1,95 @@
+package httpserver
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// traceRingSize entries take 5 MB. A reader holds a ring's mutex for traceScanSize of them at a time.
+	traceRingSize = 1 << 17
+	traceScanSize = 1 << 12
+	// maxTraceRequestCount bounds the requests in one answer.
+	maxTraceRequestCount = 100
+)
+
+// traceRing holds the latest submissions, by the first bytes of their transfer IDs.
+type traceRing struct {
+	mutex     sync.Mutex
+	entries   []traceEntry
+	nextIndex int
+}
+
+type traceEntry struct {
+	idPrefix [8]byte
+	api.TraceRequest
+}
+
+func (r *traceRing) addEntry(entry traceEntry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.entries) < traceRingSize {
+		r.entries = append(r.entries, entry)
+	} else {
+		r.entries[r.nextIndex], r.nextIndex = entry, (r.nextIndex+1)%traceRingSize
+	}
+}
+
+func (r *traceRing) appendRequests(requests []api.TraceRequest, id protocol.Hash) []api.TraceRequest {
+	for start := 0; start < traceRingSize; start += traceScanSize {
+		r.mutex.Lock()
+		for index := start; index < min(start+traceScanSize, len(r.entries)); index++ {
+			if r.entries[index].idPrefix == [8]byte(id[:]) && len(requests) < maxTraceRequestCount {
+				requests = append(requests, r.entries[index].TraceRequest)
+			}
+		}
+		r.mutex.Unlock()
+	}
+	return requests
+}
+
+// traceResults records the answers to a request that arrived at startTime. Timely receipts have their own ring, so
+// that they do not displace the answers that an operator will ask about.
+func (s *Server) traceResults(startTime time.Time, results ...api.TransactionResult) {
+	now, receiptCount := time.Now(), 0
+	isLate := now.Sub(startTime) > health.GetMaxLag(s.options.Chain)
+	for _, result := range results {
+		ring, answer := &s.otherTraces, string(result.Status)
+		if result.Error != nil {
+			answer = string(result.Error.Code)
+		} else if isTerminal(result.Status) {
+			if receiptCount++; !isLate {
+				ring = &s.timelyTraces
+			}
+		}
+		ring.addEntry(traceEntry{[8]byte(result.ID[:]), api.TraceRequest{ReceivedMS: startTime.UnixMilli(), AnsweredMS: now.UnixMilli(), Answer: answer}})
+	}
+	s.receiptCounts.WithLabelValues(strconv.FormatBool(isLate)).Add(float64(receiptCount))
+}
+
+func (s *Server) getTrace(_ http.ResponseWriter, request *http.Request) (response, error) {
+	id, err := parsePathHash(request, "id")
+	if err != nil {
+		return response{}, err
+	}
+	trace := api.Trace{ID: id, Node: s.options.Node.GetStatus().Name, Requests: s.timelyTraces.appendRequests(s.otherTraces.appendRequests([]api.TraceRequest{}, id), id)}
+	slices.SortFunc(trace.Requests, func(a, b api.TraceRequest) int { return cmp.Compare(a.ReceivedMS, b.ReceivedMS) })
+	if transaction, err := s.options.Node.GetTransaction(id); err != nil && len(trace.Requests) == 0 {
+		return response{}, err
+	} else if transaction.Proof != nil {
+		trace.Block = new(s.options.Records.GetTimings(&transaction.Certificate.Header))
+	}
+	return newJSONResponse(http.StatusOK, trace)
+}
+
+func (s *Server) getParticipation(http.ResponseWriter, *http.Request) (response, error) {
+	return newJSONResponse(http.StatusOK, s.options.Node.GetParticipation())
+}

@@ -1,0 +1,138 @@
+// Package participation tells which hosts and producers are absent or late. Every node counts the signers of its own
+// certificates, and takes the median of the producers' reports for what no certificate shows.
+package participation
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// pollCycle is the time in which a node asks each producer once.
+	pollCycle    = 10 * time.Second
+	maxReportAge = 2 * pollCycle
+	// maxUncountedCount bounds the certificates that are counted between two polls.
+	maxUncountedCount = 256
+)
+
+// Observer holds one node's view. GetParticipation is safe for concurrent use, and the other methods run on the loop.
+type Observer struct {
+	node *environment.Environment
+	// getOwnReport is nil unless the node is a producer.
+	getOwnReport func() *wire.ParticipationReport
+	pollCount    int
+	// isAwaited marks the producers that have not answered their last poll.
+	isAwaited [protocol.MaxProducerCount]bool
+	// uncounted holds the signers of the certificates since the last poll.
+	uncounted []protocol.Bitmap
+
+	mutex sync.Mutex
+	// signatures has a counter for each host, and then the count of certificates.
+	signatures  *window
+	nextPeriod  time.Duration
+	reports     []*wire.ParticipationReport
+	reportTimes []time.Duration
+}
+
+// NewObserver returns an observer and registers its metrics. getOwnReport may be nil.
+func NewObserver(node *environment.Environment, getOwnReport func() *wire.ParticipationReport) *Observer {
+	o := &Observer{
+		node: node, getOwnReport: getOwnReport, pollCount: max(int(node.Self), 0), signatures: newWindow(len(node.Hosts) + 1),
+		reports: make([]*wire.ParticipationReport, len(node.Chain.Producers)), reportTimes: make([]time.Duration, len(node.Chain.Producers)),
+	}
+	if node.Metrics != nil {
+		node.Metrics.MustRegister(NewCollector(o.GetParticipation))
+	}
+	return o
+}
+
+// Start starts the observer's timer.
+func (o *Observer) Start() {
+	o.node.Loop.After(pollCycle/time.Duration(len(o.reports)), o.pollProducer)
+}
+
+func (o *Observer) pollProducer() {
+	o.Start()
+	o.pollCount++
+	producer := wire.Peer(o.pollCount % len(o.reports))
+	if o.isAwaited[producer] = true; producer == o.node.Self {
+		o.HandleReport(producer, o.getOwnReport())
+	} else {
+		o.node.Network.Send(&wire.ParticipationRequest{}, producer)
+	}
+	uncounted := o.uncounted
+	o.uncounted = nil
+	o.runLocked(func() { o.countSigners(uncounted) })
+}
+
+// runLocked runs update outside the loop, which must not wait for a reader.
+func (o *Observer) runLocked(update func()) {
+	o.node.Loop.Go(func() func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		update()
+		return nil
+	})
+}
+
+// HandleCertificate takes one verified certificate of each new number.
+func (o *Observer) HandleCertificate(certificate *protocol.Certificate) {
+	if len(o.uncounted) < maxUncountedCount && certificate.Header.Number > 0 {
+		o.uncounted = append(o.uncounted, certificate.Signers)
+	}
+}
+
+func (o *Observer) countSigners(bitmaps []protocol.Bitmap) {
+	if now := o.node.Loop.Elapsed(); now >= o.nextPeriod {
+		o.nextPeriod = now.Truncate(period) + period
+		o.signatures.startPeriod()
+	}
+	for host := range o.node.Hosts {
+		for checker, end := o.node.Chain.CheckerRange(host); checker < end; checker++ {
+			for _, signers := range bitmaps {
+				o.signatures.totals[host] += uint64(signers[checker/8] >> (checker % 8) & 1)
+			}
+		}
+	}
+	o.signatures.totals[len(o.node.Hosts)] += uint64(len(bitmaps))
+}
+
+// HandleReport ignores a report that was not requested, or is not of the chain's members.
+func (o *Observer) HandleReport(sender wire.Peer, report *wire.ParticipationReport) {
+	hostLengths := []int{len(o.node.Hosts), len(report.VoteCounts), len(report.VoteDelaysMS), len(report.IsUnresponsive)}
+	producerLengths := []int{
+		len(o.reports), len(report.TurnCounts), len(report.MissedTurnCounts), len(report.LateTurnCounts), len(report.ProposalCounts), len(report.ProposalDelaysMS), len(report.IsSuspected),
+	}
+	if sender.IsProducer(o.node.Chain) && o.isAwaited[sender] && len(slices.Compact(hostLengths)) == 1 && len(slices.Compact(producerLengths)) == 1 {
+		o.isAwaited[sender] = false
+		o.runLocked(func() { o.reports[sender], o.reportTimes[sender] = report, o.node.Loop.Elapsed() })
+	}
+}
+
+// GetParticipation implements service.Node.
+func (o *Observer) GetParticipation() api.Participation {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	chain, counts, reports := o.node.Chain, o.signatures.getCounts(), make(reportSet, len(o.reports))
+	view := api.Participation{CertificateCount: counts[len(chain.Hosts)], Reporters: []string{}}
+	for producer, report := range o.reports {
+		if report != nil && o.node.Loop.Elapsed()-o.reportTimes[producer] < maxReportAge {
+			reports[producer], view.Reporters = report, append(view.Reporters, chain.Producers[producer].Name)
+		}
+	}
+	for index, host := range chain.Hosts {
+		signedRatio := divideCounts(counts[index], view.CertificateCount*uint64(host.CheckerCount))
+		view.Hosts = append(view.Hosts, api.HostParticipation{Name: host.Name, CheckerCount: host.CheckerCount, SignedRatio: signedRatio, Claim: reports.getHostClaim(index)})
+	}
+	for index, producer := range chain.Producers {
+		others := slices.Concat(reports[:index], reports[index+1:])
+		view.Producers = append(view.Producers, api.ProducerParticipation{Name: producer.Name, Claim: others.getProducerClaim(index)})
+	}
+	return view
+}

@@ -1,0 +1,37 @@
+package participation
+
+import (
+	"slices"
+	"time"
+)
+
+// A window spans periodCount periods.
+const (
+	period      = 5 * time.Second
+	periodCount = 6
+)
+
+// window holds counters over the recent periods.
+type window struct {
+	totals []uint64
+	// snapshots holds totals at the start of each period, oldest first.
+	snapshots [][]uint64
+}
+
+func newWindow(counterCount int) *window {
+	w := &window{totals: make([]uint64, counterCount)}
+	w.startPeriod()
+	return w
+}
+
+func (w *window) startPeriod() {
+	w.snapshots = append(w.snapshots[max(0, len(w.snapshots)+1-periodCount):], slices.Clone(w.totals))
+}
+
+func (w *window) getCounts() []uint64 {
+	counts := slices.Clone(w.totals)
+	for index, oldest := range w.snapshots[0] {
+		counts[index] -= oldest
+	}
+	return counts
+}
