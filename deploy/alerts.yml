@@ -91,3 +91,57 @@ groups:
         annotations:
           summary: "At least {{ $value }} transfers wait for an inclusion list at {{ $labels.instance }}."
           description: "Producers refuse or censor transfers, or the lists are flooded."
+      - alert: BucketchainSlowReceipts
+        expr: >-
+          rate(bucketchain_finality_overdue_seconds_total[1m]) > 0.02
+          or sum without (late) (rate(bucketchain_http_receipts_total{late="true"}[1m])) / sum without (late) (rate(bucketchain_http_receipts_total[1m])) > 0.02
+        labels: {severity: warning}
+        annotations:
+          summary: "At {{ $labels.instance }}, {{ $value | humanizePercentage }} of payments wait over a block interval plus 1 s."
+          description: "See 'Slow receipts' in docs/monitoring.md."
+      - alert: BucketchainHostLate
+        expr: >-
+          quantile by (host) (0.5, bucketchain_participation_host_claimed_vote_delay_seconds) > 1
+          or quantile by (host) (0.5, avg_over_time(bucketchain_participation_host_claimed_unresponsive[30s])) > 0.5
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "Producers claim that {{ $labels.host }} votes late or not at all."
+          description: "See 'Slow receipts' in docs/monitoring.md."
+      - alert: BucketchainProducerMissesTurns
+        expr: quantile by (producer) (0.5, bucketchain_participation_producer_claimed_missed_ratio + bucketchain_participation_producer_claimed_late_ratio) >= 0.5
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "The other producers claim that {{ $labels.producer }} misses its turns or is late."
+          description: "See 'Slow receipts' in docs/monitoring.md."
+  # These rules need "bucketchain audit --follow".
+  - name: bucketchain-audit
+    rules:
+      - alert: BucketchainMisconduct
+        expr: time() - bucketchain_audit_finding_timestamp_seconds < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "Verified {{ $labels.kind }} by {{ $labels.culprit }}."
+          description: "The log of {{ $labels.instance }} has the details. See 'Findings' in docs/monitoring.md."
+      - alert: BucketchainCustomerCensored
+        expr: >-
+          bucketchain_audit_listed_payments >= 3
+          and on (instance) increase(bucketchain_audit_transfers_total[10m]) > increase(bucketchain_audit_listed_transfers_total[10m])
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} payments of {{ $labels.sender }} needed an inclusion list in 10 minutes, while others did not."
+          description: "'bucketchain trace ID' shows how each producer answered."
+      - alert: BucketchainAuditBehind
+        expr: bucketchain_audit_lag_seconds > 30 or changes(bucketchain_audit_checked_number[5m]) == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not keep up with the chain."
+          description: "Its log says whether it is loading, catching up, or refused by its endpoints."
+      - alert: BucketchainAuditNotReplaying
+        expr: bucketchain_audit_replaying == 0 and bucketchain_audit_checked_number > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks pruned blocks, so it does not execute new ones."
+          description: "Restart it with an archive in --endpoints, or with --snapshot."

@@ -1,6 +1,6 @@
 # Run with: promtool test rules deploy/alerts_test.yml
 rule_files: [alerts.yml]
-evaluation_interval: 1m
+evaluation_interval: 5s
 tests:
   - name: stake shrinks for every producer, not only for one that is cut off
     interval: 1m
@@ -31,3 +31,92 @@ tests:
         exp_samples:
           - {labels: '{alertname="BucketchainDiskSpace", instance="full"}', value: 1}
           - {labels: '{alertname="BucketchainDiskSpace", instance="filling"}', value: 1}
+  - name: a finding fires at its first sample, with its culprit, for an hour
+    interval: 5s
+    input_series:
+      - {series: 'bucketchain_audit_finding_timestamp_seconds{kind="double_seal", culprit="a quorum of producers"}', values: _x12 60x800}
+      - {series: 'bucketchain_audit_finding_timestamp_seconds{kind="double_vote", culprit="host-3"}', values: _x12 60x800}
+      - {series: 'bucketchain_audit_finding_timestamp_seconds{kind="invalid_proposal", culprit="producer-1"}', values: _x12 60x800}
+      - {series: 'bucketchain_audit_finding_timestamp_seconds{kind="missed_list_deadline", culprit="a quorum of checkers"}', values: _x12 60x800}
+    promql_expr_test:
+      - expr: count by (alertname, kind, culprit) (ALERTS{alertstate="firing"})
+        eval_time: 55s
+        exp_samples: []
+      - expr: count by (alertname, kind, culprit) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="BucketchainMisconduct", kind="double_seal", culprit="a quorum of producers"}', value: 1}
+          - {labels: '{alertname="BucketchainMisconduct", kind="double_vote", culprit="host-3"}', value: 1}
+          - {labels: '{alertname="BucketchainMisconduct", kind="invalid_proposal", culprit="producer-1"}', value: 1}
+          - {labels: '{alertname="BucketchainMisconduct", kind="missed_list_deadline", culprit="a quorum of checkers"}', value: 1}
+      - expr: count by (alertname, kind, culprit) (ALERTS{alertstate="firing"})
+        eval_time: 62m
+        exp_samples: []
+  - name: only a sender that keeps needing lists while others pass is censored
+    interval: 5s
+    input_series:
+      - {series: 'bucketchain_audit_listed_payments{instance="a", sender="victim"}', values: 1+1x12}
+      - {series: 'bucketchain_audit_listed_payments{instance="a", sender="once"}', values: 1x12}
+      - {series: 'bucketchain_audit_transfers_total{instance="a"}', values: 0+2x12}
+      - {series: 'bucketchain_audit_listed_transfers_total{instance="a"}', values: 0+1x12}
+      - {series: 'bucketchain_audit_listed_payments{instance="b", sender="everyone"}', values: 1+1x12}
+      - {series: 'bucketchain_audit_transfers_total{instance="b"}', values: 0+1x12}
+      - {series: 'bucketchain_audit_listed_transfers_total{instance="b"}', values: 0+1x12}
+    promql_expr_test:
+      - expr: count by (alertname, sender) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="BucketchainCustomerCensored", sender="victim"}', value: 1}
+  - name: receipts are slow if blocks are overdue, or if transfers wait while blocks are on time
+    interval: 5s
+    input_series:
+      - {series: 'bucketchain_finality_overdue_seconds_total{instance="gaps"}', values: 0x12 4+4x12}
+      - {series: 'bucketchain_finality_overdue_seconds_total{instance="healthy"}', values: 0x12 0.5x12}
+      - {series: 'bucketchain_http_receipts_total{instance="backlog", late="true"}', values: 0x12 50+50x12}
+      - {series: 'bucketchain_http_receipts_total{instance="backlog", late="false"}', values: 0+500x25}
+      - {series: 'bucketchain_http_receipts_total{instance="healthy", late="true"}', values: 0+1x25}
+      - {series: 'bucketchain_http_receipts_total{instance="healthy", late="false"}', values: 0+500x25}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="BucketchainSlowReceipts", instance="gaps"}', value: 1}
+          - {labels: '{alertname="BucketchainSlowReceipts", instance="backlog"}', value: 1}
+  - name: late members are named once, however many nodes report them
+    interval: 5s
+    input_series:
+      - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="a", host="late"}', values: 3x12}
+      - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="b", host="late"}', values: 3x12}
+      - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="a", host="healthy"}', values: 0.1x12}
+      - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="absent"}', values: 1x12}
+      - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="healthy"}', values: 0x9 1 0 0}
+      - {series: 'bucketchain_participation_producer_claimed_missed_ratio{producer="slow"}', values: 0.3x12}
+      - {series: 'bucketchain_participation_producer_claimed_late_ratio{producer="slow"}', values: 0.3x12}
+      - {series: 'bucketchain_participation_producer_claimed_missed_ratio{producer="healthy"}', values: 0x12}
+      - {series: 'bucketchain_participation_producer_claimed_late_ratio{producer="healthy"}', values: 0.25x12}
+    promql_expr_test:
+      - expr: count by (alertname, host, producer) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="BucketchainHostLate", host="late"}', value: 1}
+          - {labels: '{alertname="BucketchainHostLate", host="absent"}', value: 1}
+          - {labels: '{alertname="BucketchainProducerMissesTurns", producer="slow"}', value: 1}
+  - name: an audit that checks too little says so
+    interval: 5s
+    input_series:
+      - {series: 'bucketchain_audit_checked_number{instance="healthy"}', values: 1+5x60}
+      - {series: 'bucketchain_audit_replaying{instance="healthy"}', values: 1x60}
+      - {series: 'bucketchain_audit_checked_number{instance="unreachable"}', values: 7x60}
+      - {series: 'bucketchain_audit_lag_seconds{instance="slow"}', values: 0+2x60}
+      - {series: 'bucketchain_audit_checked_number{instance="pruned"}', values: 1+5x60}
+      - {series: 'bucketchain_audit_replaying{instance="pruned"}', values: 0x60}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="BucketchainAuditBehind", instance="unreachable"}', value: 1}
+          - {labels: '{alertname="BucketchainAuditBehind", instance="slow"}', value: 1}
+          - {labels: '{alertname="BucketchainAuditNotReplaying", instance="pruned"}', value: 1}

@@ -9,4 +9,4 @@ scrape_configs:
   # alerts.yml selects this job name. Add "scheme: https" if the nodes serve HTTPS.
   - job_name: bucketchain
     static_configs:
-      - targets: ["127.0.0.1:7480"]
+      - targets: ["127.0.0.1:7480", "127.0.0.1:7490"] # a node, and audit --follow

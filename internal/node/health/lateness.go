@@ -21,6 +21,8 @@ type Lateness struct {
 	mutex sync.Mutex
 	// headTime is 0 until the first head.
 	headTime, total, nextLogTime time.Duration
+	// reported is the counter's last value, below which it must not fall.
+	reported time.Duration
 }
 
 // NewLateness registers the counter with metrics, which may be nil. getTime is a monotonic clock.
@@ -31,7 +33,8 @@ func NewLateness(chain *protocol.Chain, metrics prometheus.Registerer, logger *s
 	}, func() float64 {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		return (l.total + l.getExcess(getTime())).Seconds()
+		l.reported = max(l.reported, l.total+l.getExcess(getTime()))
+		return l.reported.Seconds()
 	})
 	return l
 }
@@ -41,6 +44,13 @@ func (l *Lateness) getExcess(now time.Duration) time.Duration {
 		return 0
 	}
 	return max(now-l.headTime-l.maxLag, 0)
+}
+
+// discardWait forgets the current wait, which the node's own pause has caused.
+func (l *Lateness) discardWait() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.total, l.headTime = max(l.total, l.reported), 0
 }
 
 // ObserveHead records the arrival of a new final block, and logs a late one.

@@ -117,6 +117,9 @@ func (m *Monitor) ObserveHead(header *protocol.Header) {
 	defer m.mutex.Unlock()
 	if header.Number > m.number {
 		m.number = header.Number
+		if m.describePause(m.options.Loop.Elapsed()) != "" {
+			m.lateness.discardWait()
+		}
 		m.lateness.ObserveHead()
 		m.age.observeHead(getTimestamp(header), m.options.Loop.Elapsed())
 	}

@@ -143,3 +143,18 @@ func FuzzRequests(f *testing.F) {
 		}
 	})
 }
+
+func TestTraceHoldsEachAnswerOfOnlyThatTransferAndItsBlock(t *testing.T) {
+	f := newFixture(t, api.RoleProducer)
+	line := "GET /v1/transactions/" + payment.ComputeID(network.Chain.ID).String() + "/trace"
+	f.requireFailure(f.send(line, ""), api.CodeNotFound)
+	f.send("POST /v1/transactions", encodeSubmission(payment, network.NewTransfer(1, 2, 3, 0)))
+	f.node.Finalize(network.BuildBlock(network.GenesisBlock, payment))
+	f.node.Records.PutTimings(api.BlockTimings{Number: 1, StagesMS: map[string]float64{api.StageSeal: 7}})
+	f.send("POST /v1/transactions", encodeSubmission(payment))
+	var trace api.Trace
+	requireSuccess(json.Unmarshal([]byte(f.send(line, "").body), &trace))
+	if len(trace.Requests) != 2 || trace.Requests[0].Answer != "pending" || trace.Requests[1].Answer != "executed" || trace.Block.StagesMS[api.StageSeal] != 7 {
+		t.Fatalf("trace is %+v", trace)
+	}
+}

@@ -1,7 +1,8 @@
 // Package audit checks a network's promises from outside, through the HTTP API and the clients' histories.
 //
 // It trusts only the genesis: every certificate, block, list, proof and vote is verified before it counts.
-// Each promise_*.go file holds the checks of one promise. The other files obtain their inputs.
+// Each promise_*.go file holds the checks of one promise. The follow*.go files run them as a service.
+// The other files obtain their inputs.
 package audit
 
 import (
@@ -17,6 +18,8 @@ import (
 
 // ErrUnavailable is wrapped by the error of an audit that cannot obtain data that a check needs.
 var ErrUnavailable = errors.New("the audit cannot obtain its data")
+
+const defaultRetryTimeout = 10 * time.Second
 
 // Options select what to audit.
 type Options struct {
@@ -61,7 +64,7 @@ type auditor struct {
 // and an error means that the audit is incomplete: the report then holds only what was found before the error.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.RetryTimeout == 0 {
-		options.RetryTimeout = 10 * time.Second
+		options.RetryTimeout = defaultRetryTimeout
 	}
 	if options.PrintProgress == nil {
 		options.PrintProgress = func(string, ...any) {}

@@ -28,20 +28,20 @@ type fetchedBlock struct {
 	statelessErr error
 }
 
-// visitBlocks calls visit with each final block in order.
-func (a *auditor) visitBlocks(ctx context.Context, visit func(*fetchedBlock)) error {
+// visitBlocks calls visit with each block from firstNumber to lastNumber, in order. The range must not be empty.
+func visitBlocks(ctx context.Context, firstNumber, lastNumber uint64, fetch func(context.Context, uint64) (*fetchedBlock, error), visit func(*fetchedBlock)) error {
 	type result struct {
 		block *fetchedBlock
 		err   error
 	}
 	var pending []chan result
 	var err error
-	for next := uint64(1); len(pending) > 0 || next == 1; pending = pending[1:] {
-		for ; err == nil && next <= a.getFinalNumber() && len(pending) < prefetchCount; next++ {
+	for next := firstNumber; len(pending) > 0 || next == firstNumber; pending = pending[1:] {
+		for ; err == nil && next <= lastNumber && len(pending) < prefetchCount; next++ {
 			output := make(chan result, 1)
 			pending = append(pending, output)
 			go func(number uint64) {
-				block, err := a.fetchBlock(ctx, number)
+				block, err := fetch(ctx, number)
 				output <- result{block, err}
 			}(next)
 		}
@@ -70,7 +70,7 @@ func (a *auditor) fetchBlock(ctx context.Context, number uint64) (best *fetchedB
 				continue
 			}
 			var fetched *fetchedBlock
-			fetched, err = a.verifyBlock(number, block)
+			fetched, err = a.verifyBlock(&a.final[number].Header, block)
 			if isInvalid[index] = !a.checkServedData(node, "block", err); isInvalid[index] {
 				continue
 			}
@@ -90,9 +90,9 @@ func (a *auditor) fetchBlock(ctx context.Context, number uint64) (best *fetchedB
 	return best, nil
 }
 
-func (a *auditor) verifyBlock(number uint64, block *protocol.Block) (*fetchedBlock, error) {
-	if block.Header != a.final[number].Header {
-		return nil, fmt.Errorf("header %s is not the final one of number %d", block.Header.Hash(), number)
+func (a *auditor) verifyBlock(header *protocol.Header, block *protocol.Block) (*fetchedBlock, error) {
+	if block.Header != *header {
+		return nil, fmt.Errorf("header %s is not the final one of number %d", block.Header.Hash(), header.Number)
 	}
 	ids, err := a.Chain.CheckBlockCommitment(block)
 	if err != nil {

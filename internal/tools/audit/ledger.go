@@ -14,12 +14,11 @@ import (
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
-// ledger is a second implementation of the execution rules of docs/protocol.md, on a plain map.
+// ledger is a second implementation of the execution rules of docs/protocol.md.
 // It must share no execution code with the nodes, or their bugs would pass the audit.
 type ledger struct {
-	accounts map[trie.Key]trie.Account
-	burned   uint64
-	roots    *rootCache
+	accountTree
+	burned uint64
 }
 
 type accountKeys struct{ sender, recipient trie.Key }
@@ -31,11 +30,12 @@ func loadLedger(ctx context.Context, chain *protocol.Chain, path string) (*ledge
 		return nil, fmt.Errorf("%w: genesis accounts: %w", ErrUnavailable, err)
 	}
 	defer input.Close()
-	l := newLedger(chain.AccountCount)
+	l := newLedger()
+	l.reserveAccounts(int(chain.AccountCount))
 	if _, err := state.ScanSnapshot(bufio.NewReader(input), func(leaf trie.Leaf) error { l.setAccount(leaf.Key, leaf.Account); return ctx.Err() }); err != nil {
 		return nil, fmt.Errorf("%w: genesis accounts: %w", ErrUnavailable, err)
 	}
-	if root := l.computeRoot(); root != chain.StateRoot {
+	if root := protocol.Hash(l.computeRoot()); root != chain.StateRoot {
 		return nil, fmt.Errorf("%w: accounts file %q gives state root %s, the genesis has %s", ErrUnavailable, path, root, chain.StateRoot)
 	}
 	return l, nil
@@ -59,26 +59,17 @@ func openAccounts(ctx context.Context, chain *protocol.Chain, path string) (io.R
 	return reader, nil
 }
 
-func newLedger(accountCount uint64) *ledger {
-	return &ledger{accounts: make(map[trie.Key]trie.Account, accountCount), roots: newRootCache(accountCount)}
-}
-
-func (l *ledger) setAccount(key trie.Key, account trie.Account) {
-	previousCount := len(l.accounts)
-	l.accounts[key] = account
-	l.roots.markChanged(key, len(l.accounts) > previousCount)
-}
-
-func (l *ledger) computeRoot() protocol.Hash { return l.roots.computeRoot(l.accounts) }
+func newLedger() *ledger { return &ledger{accountTree: newAccountTree()} }
 
 // execute applies a transfer in the block with the given number.
 func (l *ledger) execute(transfer *protocol.Transfer, keys accountKeys, number uint64) protocol.Result {
-	sender, exists := l.accounts[keys.sender]
+	sender, exists := l.getAccount(keys.sender)
 	if !exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64 {
 		return protocol.ResultSkipped
 	}
 	hasFunds := sender.Balance >= transfer.Amount && sender.Balance-transfer.Amount >= transfer.Fee
-	hasRoom := keys.recipient == keys.sender || math.MaxUint64-l.accounts[keys.recipient].Balance >= transfer.Amount
+	recipient, _ := l.getAccount(keys.recipient)
+	hasRoom := keys.recipient == keys.sender || math.MaxUint64-recipient.Balance >= transfer.Amount
 	fee := min(transfer.Fee, sender.Balance)
 	l.burned += fee
 	sender = trie.Account{Balance: sender.Balance - fee, Nonce: sender.Nonce + 1}
@@ -88,7 +79,7 @@ func (l *ledger) execute(transfer *protocol.Transfer, keys accountKeys, number u
 	}
 	sender.Balance -= transfer.Amount
 	l.setAccount(keys.sender, sender)
-	recipient := l.accounts[keys.recipient]
+	recipient, _ = l.getAccount(keys.recipient)
 	recipient.Balance += transfer.Amount
 	l.setAccount(keys.recipient, recipient)
 	return protocol.ResultExecuted

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"maps"
 	"math"
 	"testing"
 
@@ -16,7 +15,7 @@ func TestLedgerAgreesWithTheNodesExecution(t *testing.T) {
 	amounts := rapid.SampledFrom([]uint64{0, 1, 2, 5, math.MaxUint64 / 2, math.MaxUint64 - 1, math.MaxUint64})
 	nonces := rapid.SampledFrom([]uint64{0, 0, 0, 1, math.MaxUint64})
 	rapid.Check(t, func(t *rapid.T) {
-		l, slots := newLedger(0), make([]trie.Slot, 3)
+		l, slots := newLedger(), make([]trie.Slot, 3)
 		for index := range 2 {
 			slots[index] = trie.Slot{Exists: true, Account: trie.Account{Balance: amounts.Draw(t, "balance"), Nonce: nonces.Draw(t, "nonce")}}
 			l.setAccount(trie.Key{byte(index)}, slots[index].Account)
@@ -32,7 +31,7 @@ func TestLedgerAgreesWithTheNodesExecution(t *testing.T) {
 				t.Fatalf("result is %s, expected %s", result, expected)
 			}
 			for index, slot := range slots {
-				if account, exists := l.accounts[trie.Key{byte(index)}]; account != slot.Account || exists != slot.Exists {
+				if account, exists := l.getAccount(trie.Key{byte(index)}); account != slot.Account || exists != slot.Exists {
 					t.Fatalf("account %d is %v, expected %v", index, account, slot)
 				}
 			}
@@ -42,12 +41,14 @@ func TestLedgerAgreesWithTheNodesExecution(t *testing.T) {
 
 func TestCachedRootEqualsTheRootOfAllAccounts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := newLedger(rapid.Uint64Max(4000).Draw(t, "expected account count"))
-		for range 4 {
-			for _, prefix := range rapid.SliceOfN(rapid.Uint16(), 0, 20).Draw(t, "keys") {
-				l.setAccount(trie.Key{byte(prefix), byte(prefix >> 8)}, trie.Account{Balance: rapid.Uint64().Draw(t, "balance")})
+		l, accounts := newLedger(), testchain.Accounts{}
+		for range 12 {
+			for _, prefix := range rapid.SliceOfN(rapid.Uint16(), 0, 200).Draw(t, "keys") {
+				key := trie.Key{byte(prefix), byte(prefix >> 8)}
+				accounts[key] = trie.Account{Balance: rapid.Uint64().Draw(t, "balance")}
+				l.setAccount(key, accounts[key])
 			}
-			if root, expected := l.computeRoot(), testchain.Accounts(maps.Clone(l.accounts)).ComputeRoot(); root != expected {
+			if root, expected := l.computeRoot(), accounts.ComputeRoot(); root != expected {
 				t.Fatalf("root is %s, expected %s", root, expected)
 			}
 		}

@@ -58,7 +58,7 @@ func (a *auditor) discoverNodes(ctx context.Context) error {
 		case node.status.ChainID != a.Chain.ID:
 			errs[index] = fmt.Errorf("%s serves chain %s, expected %s", node.URL, node.status.ChainID, a.Chain.ID)
 			a.report.UnreachableEndpoints = append(a.report.UnreachableEndpoints, node.URL)
-		case node.status.Role == api.RoleProducer:
+		case node.status.Role == api.RoleProducer || node.status.Role == api.RoleGateway:
 			a.nodes = append(a.nodes, node)
 		default:
 			hosts = append(hosts, node)

@@ -5,7 +5,7 @@ import "github.com/sitarapay/bucketchain/internal/tools/history"
 // checkBalances compares balances that clients verified with the ledger, which is at the position that they name.
 func (a *auditor) checkBalances(balances []*history.Balance) {
 	for _, read := range balances {
-		account, exists := a.ledger.accounts[read.Address.TrieKey()]
+		account, exists := a.ledger.getAccount(read.Address.TrieKey())
 		isEqual := read.Exists == exists && read.Balance == account.Balance && read.Nonce == account.Nonce
 		a.report.check(PromiseBalances, isEqual && a.isFinal(read.Number, read.HeaderHash),
 			"a client saw account %s with balance %d and nonce %d at number %d with header %s; the replay has %d and %d",
@@ -39,9 +39,11 @@ func (a *auditor) checkLaterBalances() {
 // The ledger's balances are those of the chain only if the state roots agree.
 func (a *auditor) checkSupply() {
 	total, isOverflow := a.ledger.burned, false
-	for _, account := range a.ledger.accounts {
-		total += account.Balance
-		isOverflow = isOverflow || total < account.Balance
+	for _, partition := range a.ledger.partitions {
+		for _, account := range partition {
+			total += account.Balance
+			isOverflow = isOverflow || total < account.Balance
+		}
 	}
 	isFinalState := a.ledger.computeRoot() == a.final[a.getFinalNumber()].Header.StateRoot
 	a.report.check(PromiseSupply, isFinalState && !isOverflow && total == a.Chain.TotalSupply,

@@ -53,10 +53,13 @@ func (a *auditor) checkListedTransfers() {
 			continue
 		}
 		for _, id := range protocol.ComputeTransferIDs(a.Chain.ID, list.Proposal.Transfers) {
-			found := a.occurrences[id]
-			isSkipped := slices.ContainsFunc(found.skippedNumbers, func(number uint64) bool { return list.Proposal.GetFirstNumber() <= number && number <= deadline })
-			a.report.check(PromiseInclusion, found.result != 0 && found.number <= deadline || isSkipped,
+			a.report.check(PromiseInclusion, a.occurrences[id].meetsList(list),
 				"transfer %s was listed at anchor %d, but number %d is final without it", id, list.Anchor, deadline)
 		}
 	}
+}
+
+func (o *occurrence) meetsList(list *protocol.InclusionList) bool {
+	return o.result != 0 && o.number <= list.Deadline() ||
+		slices.ContainsFunc(o.skippedNumbers, func(number uint64) bool { return list.Proposal.GetFirstNumber() <= number && number <= list.Deadline() })
 }

@@ -28,5 +28,6 @@ func (a *auditor) checkOutcomes() {
 // isDead reports whether no block after the final number can execute a submitted transfer.
 func (a *auditor) isDead(id protocol.Hash) bool {
 	submitted, exists := a.history.submissions[id]
-	return exists && (submitted.expiry <= a.getFinalNumber() || a.ledger.accounts[submitted.sender.Address().TrieKey()].Nonce > submitted.nonce)
+	sender, _ := a.ledger.getAccount(submitted.sender.Address().TrieKey())
+	return exists && (submitted.expiry <= a.getFinalNumber() || sender.Nonce > submitted.nonce)
 }

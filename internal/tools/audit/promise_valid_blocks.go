@@ -10,7 +10,7 @@ import (
 func (a *auditor) replayChain(ctx context.Context) error {
 	_, genesisBalances := a.groupBalances(0)
 	a.checkBalances(genesisBalances)
-	return a.visitBlocks(ctx, func(block *fetchedBlock) {
+	return visitBlocks(ctx, 1, a.getFinalNumber(), a.fetchBlock, func(block *fetchedBlock) {
 		a.replayBlock(block)
 		if number := block.Header.Number; number%progressInterval == 0 {
 			a.PrintProgress("audit: replayed %d of %d blocks", number, a.getFinalNumber())
@@ -40,7 +40,7 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 			} else if result == protocol.ResultSkipped && index >= maxListedCount {
 				a.report.addViolation(PromiseValidBlocks, "transfer %s is skipped in number %d, but cannot be listed", block.ids[index], number)
 			}
-			a.recordOccurrence(block.ids[index], number, claimed)
+			a.occurrences[block.ids[index]].addResult(number, claimed)
 		}
 		if balances := balancesByBucket[uint32(bucket)]; len(balances) > 0 {
 			a.checkStateRoot(number, descriptor.StateRoot)
@@ -54,16 +54,17 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 }
 
 func (a *auditor) checkStateRoot(number uint64, claimed protocol.Hash) {
-	root := a.ledger.computeRoot()
+	root := protocol.Hash(a.ledger.computeRoot())
 	a.report.check(PromiseValidBlocks, root == claimed, "number %d has state root %s, but the replay gives %s", number, claimed, root)
 }
 
-func (a *auditor) recordOccurrence(id protocol.Hash, number uint64, result protocol.Result) {
-	switch found := a.occurrences[id]; {
-	case found == nil:
+// addResult does nothing on nil, which stands for an untracked transfer.
+func (o *occurrence) addResult(number uint64, result protocol.Result) {
+	switch {
+	case o == nil:
 	case result == protocol.ResultSkipped:
-		found.skippedNumbers = append(found.skippedNumbers, number)
-	case found.result != protocol.ResultExecuted:
-		found.result, found.number = result, number
+		o.skippedNumbers = append(o.skippedNumbers, number)
+	case o.result != protocol.ResultExecuted:
+		o.result, o.number = result, number
 	}
 }

@@ -55,6 +55,8 @@ type Report struct {
 	UnreachableEndpoints     []string `json:"unreachable_endpoints"`
 
 	mutex sync.Mutex
+	// onViolation may be nil.
+	onViolation func(name, description string)
 }
 
 func newReport() *Report {
@@ -112,6 +114,9 @@ func (r *Report) addChecks(name string, count int) {
 }
 
 func (r *Report) addViolation(name, format string, arguments ...any) {
+	if r.onViolation != nil {
+		r.onViolation(name, fmt.Sprintf(format, arguments...))
+	}
 	r.update(func() {
 		promise := r.GetPromise(name)
 		if promise.ViolationCount++; promise.ViolationCount <= maxExampleCount {

@@ -17,7 +17,7 @@ import (
 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "audit (--dir D | --genesis FILE --endpoints URL,...) [--history FILE]",
+		Use:   "audit (--dir D | --genesis FILE --endpoints URL,...) [--history FILE | --follow --state-dir D]",
 		Short: "Check each promise of a network from outside, trusting only its genesis",
 		Long: "Verifies the certificates, votes, inclusion lists and fraud proofs of every reachable node, replays the final chain\n" +
 			"on a separate ledger, and compares it with what clients recorded. Fails on a violation, or if it cannot obtain the data.",
@@ -30,6 +30,7 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&options.HistoryPaths, "history", nil, "client history `file` from bench; may be repeated")
 	command.Flags().StringVar(&options.AccountsPath, "accounts", "", "genesis accounts `file` (default: accounts.bin beside the genesis file, or derived test accounts)")
 	command.Flags().StringSliceVar(&dishonestNames, "dishonest-hosts", nil, "`names` of hosts whose double votes are counted separately, not as violations")
+	follow := addFollowFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		genesisPath, endpoints, err := network.locateNetwork()
 		if err != nil {
@@ -45,6 +46,9 @@ func newAuditCommand() *cobra.Command {
 		}
 		if options.Endpoints = endpoints; options.AccountsPath == "" {
 			options.AccountsPath = locateAccountsFile(options.Chain, genesisPath)
+		}
+		if follow.isFollowing {
+			return follow.runService(command, options, output.IsJSON)
 		}
 		report, err := audit.Run(command.Context(), options)
 		if count := report.CountViolations(); count > 0 {

@@ -55,25 +55,29 @@ func WriteFinalState(directory string, chain *protocol.Chain, snapshot io.Writer
 
 // ReadFinalState returns the accounts and the certificate that WriteFinalState stored in directory.
 // It trusts neither file: the certificate must be valid on chain and must name the accounts' state root.
-func ReadFinalState(directory string, chain *protocol.Chain) ([]trie.Leaf, *protocol.Certificate, error) {
+func ReadFinalState(directory string, chain *protocol.Chain) (leaves []trie.Leaf, _ *protocol.Certificate, _ error) {
+	certificate, statePath, err := OpenFinalState(directory, chain)
+	if err == nil {
+		err = ScanState(statePath, &certificate.Header, func(leaf trie.Leaf) error { leaves = append(leaves, leaf); return nil })
+	}
+	return leaves, certificate, err
+}
+
+// OpenFinalState returns the verified certificate in directory, and the path for ScanState.
+func OpenFinalState(directory string, chain *protocol.Chain) (_ *protocol.Certificate, statePath string, _ error) {
 	certificatePath := filepath.Join(directory, certificateFileName)
 	encoded, err := os.ReadFile(certificatePath)
 	if err != nil {
-		return nil, nil, err
+		return nil, "", err
 	}
 	certificate := &protocol.Certificate{}
 	if err = protocol.Decode(encoded, certificate); err == nil {
 		err = chain.VerifyCertificate(certificate)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s is not a certificate of chain %s: %w", certificatePath, chain.ID, err)
+		return nil, "", fmt.Errorf("%s is not a certificate of chain %s: %w", certificatePath, chain.ID, err)
 	}
-	var leaves []trie.Leaf
-	err = ScanState(filepath.Join(directory, stateFileName), &certificate.Header, func(leaf trie.Leaf) error {
-		leaves = append(leaves, leaf)
-		return nil
-	})
-	return leaves, certificate, err
+	return certificate, filepath.Join(directory, stateFileName), nil
 }
 
 // ScanState passes each account of the snapshot file at path to visit. They are those of header only if it returns nil.

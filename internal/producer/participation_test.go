@@ -1,0 +1,60 @@
+package producer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+func TestHostNamesALateHostAndAStoppedProducerDespiteAFalseReport(t *testing.T) {
+	n := newNetwork(t, 7, nil)
+	const lateHost, stoppedProducer, lyingProducer = 1, 2, 3
+	n.links.ExtraDelay = func(sender, _ wire.Peer, message wire.Message) time.Duration {
+		if _, isVote := message.(*wire.Vote); isVote && sender == wire.GetHostPeer(n.Chain, lateHost) {
+			return 500 * time.Millisecond
+		}
+		return 0
+	}
+	n.links.Filter = func(sender, receiver wire.Peer, message wire.Message) bool {
+		report, isReport := message.(*wire.ParticipationReport)
+		if !isReport || sender != lyingProducer || report.SealCount == 1<<40 {
+			return true
+		}
+		forged := *report
+		forged.SealCount, forged.MissedTurnCounts = 1<<40, report.TurnCounts
+		n.nodes[sender].endpoint.Send(&forged, receiver)
+		return false
+	}
+	n.startAll()
+	n.crash(stoppedProducer)
+	n.runFor(20 * time.Second)
+	view := n.nodes[wire.GetHostPeer(n.Chain, 0)].host.GetParticipation()
+	for index, host := range view.Hosts {
+		if claim := host.Claim; *claim.VoteDelayMS > 400 != (index == lateHost) || *claim.VotedRatio < 0.8 || index == 0 && *host.SignedRatio <= *view.Hosts[lateHost].SignedRatio {
+			t.Errorf("host %d signed %v, voted on %v and took %v ms", index, *host.SignedRatio, *claim.VotedRatio, *claim.VoteDelayMS)
+		}
+	}
+	for index, producer := range view.Producers {
+		if claim, isStopped := producer.Claim, index == stoppedProducer; claim.TurnCount == 0 || claim.MissedTurnCount > 0 != isStopped || claim.IsSuspected != isStopped {
+			t.Errorf("producer %d has the claim %+v", index, claim)
+		}
+	}
+}
+
+func TestConnectedHostsThatHaltTheChainAreUnresponsive(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.waitForBlocks(2, 5*time.Second)
+	silentCount := len(n.Chain.Hosts) / 2
+	n.links.Filter = func(sender, _ wire.Peer, message wire.Message) bool {
+		_, isVote := message.(*wire.Vote)
+		return !isVote || sender.HostIndex(n.Chain) >= silentCount
+	}
+	n.runFor(15 * time.Second)
+	for index, host := range n.nodes[0].producer.GetParticipation().Hosts {
+		if host.Claim.IsUnresponsive != (index < silentCount) {
+			t.Errorf("host %d has the claim %+v", index, host.Claim)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// blockTimeout bounds one endpoint's time for a certificate and its block.
+const blockTimeout = 10 * time.Second
+
+var errPruned = errors.New("it is pruned")
+
+// sourceSet obtains verified certificates and blocks from untrusted endpoints. It is safe for concurrent use.
+type sourceSet struct {
+	*auditor
+	findings  *findingSet
+	verifier  *client.Verifier
+	endpoints []*source
+	// headers holds recent final headers by number.
+	headers *lru.Cache[uint64, *protocol.Header]
+	// preferredIndex is the endpoint that served the last block.
+	preferredIndex atomic.Int64
+}
+
+type source struct {
+	*client.Endpoint
+	isHost atomic.Bool
+}
+
+// discoverHosts saves asking hosts for blocks.
+func (s *sourceSet) discoverHosts(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	parallel.Run(8*maxRequestCount, len(s.endpoints), func(index int) {
+		status, err := s.endpoints[index].GetStatus(ctx)
+		s.endpoints[index].isHost.Store(err == nil && status.Role == api.RoleChecker)
+	})
+}
+
+// checkAnswer returns err, after recording it as a finding if it proves misconduct.
+func (s *sourceSet) checkAnswer(endpoint *source, err error) error {
+	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict {
+		s.findings.addFinding(findingConflict, checkerQuorum, conflict.Second.Header.Height, conflict.Error())
+	} else if errors.Is(err, protocol.ErrInvalid) || errors.Is(err, protocol.ErrMalformed) {
+		s.findings.addFinding(findingInvalidAnswer, endpoint.URL, 0, err.Error())
+	}
+	return err
+}
+
+// verifyHeader returns the header of a certificate. It checks the signatures only if that header is new.
+func (s *sourceSet) verifyHeader(encoded []byte) (*protocol.Header, error) {
+	var certificate protocol.Certificate
+	if err := protocol.Decode(encoded, &certificate); err != nil {
+		return nil, err
+	}
+	header := new(certificate.Header)
+	if header.ChainID != s.Chain.ID {
+		return nil, fmt.Errorf("the endpoint serves chain %s, expected %s", header.ChainID, s.Chain.ID)
+	}
+	if known, _ := s.headers.Get(header.Number); known == nil || *known != *header {
+		if _, err := s.verifier.VerifyCertificate(encoded); err != nil {
+			return nil, err
+		}
+		s.headers.Add(header.Number, header)
+	}
+	return header, nil
+}
+
+// fetchBlock asks each producer and gateway in turn. A copy with a bad signature counts only if none has a better one.
+func (s *sourceSet) fetchBlock(ctx context.Context, number uint64) (best *fetchedBlock, _ error) {
+	cause, firstIndex := errors.New("no endpoint is a producer or a gateway"), int(s.preferredIndex.Load())
+	for offset := range s.endpoints {
+		index := (firstIndex + offset) % len(s.endpoints)
+		if s.endpoints[index].isHost.Load() {
+			continue
+		}
+		block, err := s.readBlock(ctx, s.endpoints[index], number)
+		switch best = cmp.Or(block, best); {
+		case s.checkAnswer(s.endpoints[index], err) == nil && block.statelessErr == nil:
+			s.preferredIndex.Store(int64(index))
+			return block, nil
+		case client.GetErrorCode(err) == api.CodePruned:
+			cause = errPruned
+		case err != nil && !errors.Is(cause, errPruned):
+			cause = err
+		}
+	}
+	if best == nil {
+		return nil, fmt.Errorf("no endpoint serves number %d: %w", number, cause)
+	}
+	// No transfer ID covers a signature, so the endpoints may have altered it.
+	s.findings.addFinding(findingInvalidSignature, "the endpoints or "+checkerQuorum, best.Header.Height, fmt.Sprintf("number %d: %v", number, best.statelessErr))
+	best.statelessErr = nil
+	return best, nil
+}
+
+func (s *sourceSet) readBlock(ctx context.Context, endpoint *source, number uint64) (*fetchedBlock, error) {
+	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+	defer cancel()
+	block, err := endpoint.GetBlock(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	header, isKnown := s.headers.Get(number)
+	if !isKnown {
+		answer, err := endpoint.GetCertificate(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		if header, err = s.verifyHeader(answer.Certificate); err != nil {
+			return nil, err
+		}
+	}
+	fetched, err := s.verifyBlock(header, block)
+	if err != nil || header.Number != number {
+		return nil, errors.Join(fmt.Errorf("%w: the answer is not the block of number %d", protocol.ErrInvalid, number), err)
+	}
+	return fetched, nil
+}
+
+// readParticipation returns the view of the first endpoint that has one, with the names of the genesis.
+func (s *sourceSet) readParticipation(ctx context.Context) *api.Participation {
+	for _, endpoint := range s.endpoints[:min(len(s.endpoints), streamCount)] {
+		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		view, err := endpoint.GetParticipation(requestContext)
+		if cancel(); err != nil || len(view.Hosts) != len(s.Chain.Hosts) || len(view.Producers) != len(s.Chain.Producers) {
+			continue
+		}
+		for index, host := range s.Chain.Hosts {
+			view.Hosts[index].Name = host.Name
+		}
+		for index, producer := range s.Chain.Producers {
+			view.Producers[index].Name = producer.Name
+		}
+		return view
+	}
+	return &api.Participation{}
+}
