@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
@@ -179,5 +180,27 @@ func TestRestoredDeviceIgnoresAnOutdatedProofOfAHost(t *testing.T) {
 	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.Account) { setAccountProof(answer, outdated, address) }), "/v1/accounts"), f.Hosts[1:]...)
 	if payment := f.requireListedThenFinal(f.openSender(client.SenderOptions{})); payment.Transfer.Nonce != 3 {
 		t.Fatalf("nonce is %d, expected 3", payment.Transfer.Nonce)
+	}
+}
+
+func TestMissedDeadlineRaisesAnAlarmAlsoAfterARestart(t *testing.T) {
+	f := newFixture(t)
+	testapi.SetBehavior(refuseSubmissions, f.Producers...)
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		var body api.InclusionRequest
+		var transfer protocol.Transfer
+		if json.NewDecoder(request.Body).Decode(&body) == nil && protocol.Decode(body.Transaction, &transfer) == nil {
+			_ = json.NewEncoder(writer).Encode(api.NewInclusionList(f.Chain.ID, f.ConfirmList(f.ProposeList(f.GetLatestBlock().Header.Number, 0, transfer))))
+		}
+	}, "/v1/inclusion-lists"), f.Hosts...)
+	for range 2 {
+		sender := f.openSender(client.SenderOptions{})
+		payment, err := sender.Send(f.ctx, newRequest("order", 5))
+		isPostponed := f.hasUpdate(func(other client.Payment) bool { return other.List != nil && other.List.Anchor != payment.List.Anchor })
+		if !errors.Is(err, client.ErrDeadlineMissed) || !payment.State.IsOpen() || isPostponed {
+			t.Fatalf("the payment is %s, and the error is %v", payment.State, err)
+		}
+		sender.Close()
+		testapi.SetBehavior(refuseSubmissions, f.Hosts...)
 	}
 }

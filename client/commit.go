@@ -81,7 +81,7 @@ func (s *Sender) publishChanges(changes []change) {
 
 func (s *Sender) newDelivery(batch []change) *delivery {
 	c, startTime := s.client, time.Now()
-	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.getInclusionDelay()), getFunds: s.getFunds}
+	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.getInclusionDelay()), getFunds: s.getFunds, onAlarm: s.stop}
 	d.onPoll = func() uint64 {
 		// Endpoints that do not answer look like a halt, and neither ends a payment.
 		isHalted := min(time.Since(startTime), c.verifier.getTimeSinceAdvance()) > c.config.HaltTimeout

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -29,6 +31,8 @@ type outgoingTransfer struct {
 	onReceipt func(*Receipt)
 	onList    func(*protocol.InclusionList)
 	onError   func(err error, isFromProducer bool)
+	// uncheckedList is the first list whose deadline has not been checked, or nil.
+	uncheckedList atomic.Pointer[protocol.InclusionList]
 }
 
 // delivery sends transfers to producers, in one request, and through checkers if blocks pass them by.
@@ -43,7 +47,9 @@ type delivery struct {
 	getFunds func() *Account
 	// onPoll is called after each request for the latest block. It returns the highest nonce that is worth listing.
 	onPoll func() (maxNonce uint64)
-	tasks  sync.WaitGroup
+	// onAlarm receives an error that wraps ErrDeadlineMissed, and must end every transfer's scope.
+	onAlarm func(error)
+	tasks   sync.WaitGroup
 }
 
 // run returns when the scope of every transfer has ended. No request outlives it.
@@ -71,8 +77,8 @@ func (d *delivery) listOpenTransfers() (open []*outgoingTransfer) {
 // executed or failed receipt, or ctx ends. It stores no payment: the caller owns the nonce, and after an error the
 // transfer may still execute. That error includes the last failure at a producer.
 func (c *Client) Deliver(ctx context.Context, transfer *protocol.Transfer, options DeliveryOptions) (*Receipt, error) {
-	scope, cancel := context.WithCancel(ctx)
-	defer cancel()
+	scope, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var mutex sync.Mutex
 	var final *Receipt
 	var lastError error
@@ -83,7 +89,7 @@ func (c *Client) Deliver(ctx context.Context, transfer *protocol.Transfer, optio
 			return
 		}
 		callSerially(&mutex, func(receipt *Receipt) { final = receipt }, receipt)
-		cancel()
+		cancel(nil)
 	}
 	outgoing.onList = func(list *protocol.InclusionList) { callSerially(&mutex, options.OnList, list) }
 	outgoing.onError = func(err error, isFromProducer bool) {
@@ -91,18 +97,18 @@ func (c *Client) Deliver(ctx context.Context, transfer *protocol.Transfer, optio
 			callSerially(&mutex, func(err error) { lastError = err }, err)
 		}
 		if c.verifier.CheckConflict() != nil {
-			cancel()
+			cancel(nil)
 		}
 	}
 	(&delivery{
-		client: c, transfers: []*outgoingTransfer{outgoing}, inclusionDelay: c.getInclusionDelay(),
+		client: c, transfers: []*outgoingTransfer{outgoing}, inclusionDelay: c.getInclusionDelay(), onAlarm: cancel,
 		getFunds: func() *Account { return nil }, onPoll: func() uint64 { return transfer.Nonce },
 	}).run()
 	if err := c.saveProgress(); err != nil {
 		return nil, err
 	}
 	if final == nil {
-		return nil, fmt.Errorf("transfer %s has no receipt and may still execute: %w", outgoing.id, errors.Join(ctx.Err(), lastError))
+		return nil, fmt.Errorf("transfer %s has no receipt and may still execute: %w", outgoing.id, errors.Join(cmp.Or(ctx.Err(), context.Cause(scope)), lastError))
 	}
 	return final, nil
 }

@@ -49,11 +49,13 @@ func (d *delivery) watchChain(ctx context.Context) {
 		timing.Sleep(ctx, d.inclusionDelay)
 	}
 	polls := backoff{minRetryDelay, min(maxRetryDelay, c.config.HaltTimeout/2)}
-	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
+	for pollIndex, polledNumber := 0, uint64(0); ctx.Err() == nil; pollIndex++ {
+		d.checkDeadline(ctx, polledNumber) // A timely receipt has had one backoff step to arrive.
 		if (pollIndex > 0 || !d.isCensored) && c.pollLatestCertificate(ctx, pollIndex%2 == 1) == nil {
 			startNumber = min(startNumber, c.getLatestNumber())
 		}
 		latest, maxNonce := c.getLatestNumber(), d.onPoll()
+		polledNumber = c.getLatestNumber()
 		isBuiltLater := int64(c.GetLatestCertificate().Header.TimestampMS) > startTime.Add(submissionAllowance).UnixMilli()
 		if listTime.IsZero() && (latest >= startNumber+passingBlockCount || latest > knownNumber && isBuiltLater) {
 			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.chain.BlockInterval() - finalityAllowance
@@ -108,6 +110,7 @@ func (d *delivery) listTransfer(outgoing *outgoingTransfer, host *Endpoint) erro
 		return err
 	}
 	outgoing.onList(list)
+	outgoing.uncheckedList.CompareAndSwap(nil, list)
 	deadline := list.Deadline()
 	// The host needs time to fetch the bucket after the deadline's block is final.
 	for isLastTry := false; !isLastTry && outgoing.scope.Err() == nil; {

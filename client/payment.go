@@ -89,7 +89,7 @@ type Payment struct {
 	ID       protocol.Hash
 	Transfer protocol.Transfer
 	State    State
-	// List is the verified inclusion list with the latest deadline, if the transfer went through checkers.
+	// List is the first verified inclusion list after the last skipped result, if the transfer went through checkers.
 	List    *protocol.InclusionList
 	Receipt *Receipt
 	// SkippedReceipt proves that a block honored a list and could not execute the transfer then. It may execute later.

@@ -91,7 +91,7 @@ func (t *tracker) newOutgoingTransfer() *outgoingTransfer {
 			apply()
 		}
 	}
-	return &outgoingTransfer{
+	outgoing := &outgoingTransfer{
 		id: t.payment.ID, transfer: t.payment.Transfer, scope: scope,
 		onList:  func(list *protocol.InclusionList) { runIfCurrent(func() { t.applyList(list) }) },
 		onError: func(err error, isFromProducer bool) { runIfCurrent(func() { t.applyError(err, isFromProducer) }) },
@@ -105,6 +105,8 @@ func (t *tracker) newOutgoingTransfer() *outgoingTransfer {
 			})
 		},
 	}
+	outgoing.uncheckedList.Store(t.payment.List)
+	return outgoing
 }
 
 // applyReceipt records a verified receipt of the open payment. The caller holds the mutex, as for the other apply methods.
@@ -121,8 +123,9 @@ func (t *tracker) applyReceipt(receipt *Receipt) {
 	}
 }
 
+// applyList replaces a list only after a skipped result has met it, so that no deadline is postponed.
 func (t *tracker) applyList(list *protocol.InclusionList) {
-	if next := t.payment; next.List == nil || list.Deadline() > next.List.Deadline() {
+	if next := t.payment; next.List == nil || next.selectOpenState(false) == StatePending && list.Deadline() > next.List.Deadline() {
 		next.List = list
 		next.State = next.selectOpenState(next.State == StateHalted)
 		t.setPayment(next)

@@ -2,6 +2,7 @@ package checker_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -168,4 +169,26 @@ func TestAlwaysHoldDelaysHonestBlocksAfterAStall(t *testing.T) {
 	if held == 0 {
 		t.Fatal("no vote was held")
 	}
+}
+
+func TestMissedDeadlineRaisesADurableAlarm(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		list := n.ConfirmList(n.confirmList(n.advance(1).Header.Number))
+		host := n.hosts[0]
+		host.loop.Post(func() {
+			host.HandleMessage(n.hosts[1].peer, &wire.ListConfirmed{ProposalHash: list.Proposal.Hash(), Quorum: list.Quorum, Anchor: list.Anchor})
+		})
+		hasAlarm := func() bool { return strings.Contains(host.GetStatus().Detail, list.Proposal.Hash().String()) }
+		if n.advanceAtHonestPace(protocol.ListDeadlineOffset - 1); hasAlarm() {
+			t.Fatal("the alarm precedes the deadline")
+		}
+		n.advanceAtHonestPace(1)
+		n.scheduler.RunFor(time.Second)
+		n.crashHosts(host)
+		n.startHosts(host)
+		if n.scheduler.RunFor(time.Second); !hasAlarm() {
+			t.Fatalf("the status is %+v", host.GetStatus())
+		}
+	})
 }

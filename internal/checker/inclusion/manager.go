@@ -63,7 +63,7 @@ func New(options Options) *Manager {
 	m.Service = newService(s, m.member.hasProposal)
 	m.Store = liststore.New(liststore.Options{
 		Environment: s.Environment, Records: s.Records, OnList: m.member.acceptList, OnConfirmed: m.handleInclusionList,
-		OnResolved: s.Signer.ReleaseLists, OnExpired: m.member.forgetExpiredLists,
+		OnResolved: s.Signer.ReleaseLists, OnExpired: m.member.forgetExpiredLists, OnMissed: s.Finality.RaiseAlarm,
 	}, s.Signer.ListConfirmed())
 	s.store, s.deliver = m.Store, m.HandleMessage
 	return m

@@ -34,7 +34,7 @@ func HasStoredAlarm(database storage.Database) (bool, error) {
 	return value != nil, err
 }
 
-// RaiseAlarm raises an alarm that the node has recorded elsewhere.
+// RaiseAlarm raises an alarm that the node has found or recorded elsewhere.
 func (t *Tracker) RaiseAlarm(reason string) { t.checkConflict(&alarm{Reason: reason}) }
 
 // checkConflict raises conflict, which may be nil, and reports whether the tracker still has no alarm.

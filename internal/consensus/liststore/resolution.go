@@ -6,7 +6,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// recentSetCount bounds the list sets that are matched with final headers. Either may arrive first.
+// recentSetCount plus the list window bounds the list sets that are matched with final headers. Either may arrive first.
 const recentSetCount = 32
 
 // recentSet is what is known of the list set with some hash.
@@ -22,6 +22,8 @@ func (s *Store) HandleCertificate(certificate *protocol.Certificate) {
 	header := &certificate.Header
 	s.AddListSet(certificate.ListSet)
 	s.updateSet(header.ResolvedListsHash, recentSet{s.FindListSet(header.ResolvedListsHash), header.Number})
+	s.resolvedHashes.Add(header.Number, header.ResolvedListsHash)
+	s.checkDeadlines(max(s.finalNumber, header.Number))
 	s.advance(header.Number)
 	maps.DeleteFunc(s.resolvedNumbers, func(_ protocol.Hash, number uint64) bool {
 		return number+s.options.Chain.GetListWindow() < s.finalNumber

@@ -17,8 +17,9 @@ import (
 // List is a verified certified list. An author has at most one for a slot.
 type List struct {
 	*protocol.CertifiedList
-	Hash        protocol.Hash
-	isConfirmed bool
+	Hash protocol.Hash
+	// confirmed is the first verified inclusion list, or nil.
+	confirmed *protocol.InclusionList
 }
 
 // Options are a Store's dependencies. The callbacks run on the loop, and all but OnList may be nil.
@@ -31,6 +32,8 @@ type Options struct {
 	OnConfirmed func(*protocol.InclusionList)
 	// OnResolved receives the list set that a final block has resolved.
 	OnResolved func(protocol.ListSet)
+	// OnMissed receives the description of a missed deadline.
+	OnMissed func(reason string)
 	// OnExpired receives the lists that no further block can resolve.
 	OnExpired func([]*protocol.CertifiedList)
 }
@@ -49,12 +52,16 @@ type Store struct {
 	// recentSets is keyed by list set hash, and resolvedNumbers by proposal hash.
 	recentSets      *lru.Cache[protocol.Hash, recentSet]
 	resolvedNumbers map[protocol.Hash]uint64
+	// resolvedHashes holds the ResolvedListsHash of recent final numbers.
+	resolvedHashes *lru.Cache[uint64, protocol.Hash]
 }
 
 // New returns a store with lists that were verified before a restart.
 func New(options Options, stored []*protocol.CertifiedList) *Store {
+	cacheSize := recentSetCount + int(options.Chain.GetListWindow())
 	s := &Store{
-		options: options, byHash: map[protocol.Hash]*List{}, recentSets: verification.NewCache[protocol.Hash, recentSet](recentSetCount),
+		options: options, byHash: map[protocol.Hash]*List{}, recentSets: verification.NewCache[protocol.Hash, recentSet](cacheSize),
+		resolvedHashes:     verification.NewCache[uint64, protocol.Hash](cacheSize),
 		earlyConfirmations: map[wire.Peer]*wire.ListConfirmed{}, resolvedNumbers: map[protocol.Hash]uint64{},
 	}
 	for _, list := range stored {
@@ -116,15 +123,16 @@ func (s *Store) HandleConfirmation(sender wire.Peer, message *wire.ListConfirmed
 	if list == nil {
 		s.earlyConfirmations[sender] = message
 	}
-	if list == nil || list.isConfirmed {
+	if list == nil || list.confirmed != nil {
 		return
 	}
 	confirmed := &protocol.InclusionList{Proposal: list.Proposal, Quorum: message.Quorum, Anchor: message.Anchor}
 	o.Verify(sender, verification.ComputeKey(confirmed), func() error { return o.Chain.VerifyInclusionList(confirmed) }, func() {
-		if list.isConfirmed {
+		if list.confirmed != nil {
 			return
 		}
-		list.isConfirmed = true
+		list.confirmed = confirmed
+		s.checkDeadlines(s.finalNumber)
 		o.Write(func() error { return o.Records.PutInclusionList(confirmed) }, nil)
 		if o.OnConfirmed != nil {
 			o.OnConfirmed(confirmed)

@@ -220,3 +220,14 @@ func TestNodeThatServesAnOldBlockOrWhoseRoleObjectsIsNotReady(t *testing.T) {
 		t.Errorf("the status is %+v", f.getStatus())
 	}
 }
+
+func TestGapsBelowTheStallTimeoutAreCountedAndLogged(t *testing.T) {
+	f := newFixture(time.Second, time.Hour)
+	f.runChain(10*time.Second, time.Second)
+	f.runChain(20*time.Second, 4*time.Second)
+	f.RunFor(3 * time.Second)
+	families, _ := f.registry.Gather()
+	if overdue := families[0].Metric[0].Counter.GetValue(); overdue != 11 || strings.Count(f.log.String(), "receipts are slow") != 2 {
+		t.Fatalf("%s is %v, expected 11, and the log is %q", families[0].GetName(), overdue, &f.log)
+	}
+}

@@ -44,27 +44,29 @@ func (s reportSet) isMajority(isMatch func(*report) bool) (isMajority, hasReport
 }
 
 func (s reportSet) getHostClaim(host int) *api.HostClaim {
-	isUnresponsive, hasReport := s.isMajority(func(r *report) bool { return r.IsUnresponsive[host] })
+	isUnresponsive, hasReport := s.isMajority(func(r *report) bool { return r.IsUnresponsive.Has(uint32(host)) })
 	if !hasReport {
 		return nil
 	}
 	return &api.HostClaim{
-		VotedRatio:     s.findMedian(func(r *report) (uint64, uint64) { return min(r.VoteCounts[host], r.SealCount), r.SealCount }),
-		VoteDelayMS:    s.findMedian(func(r *report) (uint64, uint64) { return r.VoteDelaysMS[host], r.VoteCounts[host] }),
+		VotedRatio:     s.findMedian(func(r *report) (uint64, uint64) { return min(r.VoteCounts.Get(host), r.SealCount), r.SealCount }),
+		VoteDelayMS:    s.findMedian(func(r *report) (uint64, uint64) { return r.VoteDelaysMS.Get(host), r.VoteCounts.Get(host) }),
 		IsUnresponsive: isUnresponsive,
 	}
 }
 
 func (s reportSet) getProducerClaim(producer int) *api.ProducerClaim {
-	isSuspected, hasReport := s.isMajority(func(r *report) bool { return r.IsSuspected[producer] })
+	isSuspected, hasReport := s.isMajority(func(r *report) bool { return r.IsSuspected.Has(uint32(producer)) })
 	if !hasReport {
 		return nil
 	}
 	return &api.ProducerClaim{
-		TurnCount:       uint64(*s.findMedian(func(r *report) (uint64, uint64) { return r.TurnCounts[producer], 1 })),
-		MissedTurnCount: uint64(*s.findMedian(func(r *report) (uint64, uint64) { return r.MissedTurnCounts[producer], 1 })),
-		LateTurnCount:   uint64(*s.findMedian(func(r *report) (uint64, uint64) { return r.LateTurnCounts[producer], 1 })),
-		ProposalDelayMS: s.findMedian(func(r *report) (uint64, uint64) { return r.ProposalDelaysMS[producer], r.ProposalCounts[producer] }),
-		IsSuspected:     isSuspected,
+		TurnCount:       uint64(*s.findMedian(func(r *report) (uint64, uint64) { return r.TurnCounts.Get(producer), 1 })),
+		MissedTurnCount: uint64(*s.findMedian(func(r *report) (uint64, uint64) { return r.MissedTurnCounts.Get(producer), 1 })),
+		LateTurnCount:   uint64(*s.findMedian(func(r *report) (uint64, uint64) { return r.LateTurnCounts.Get(producer), 1 })),
+		ProposalDelayMS: s.findMedian(func(r *report) (uint64, uint64) {
+			return r.ProposalDelaysMS.Get(producer), r.ProposalCounts.Get(producer)
+		}),
+		IsSuspected: isSuspected,
 	}
 }

@@ -103,13 +103,9 @@ func (o *Observer) countSigners(bitmaps []protocol.Bitmap) {
 	o.signatures.totals[len(o.node.Hosts)] += uint64(len(bitmaps))
 }
 
-// HandleReport ignores a report that was not requested, or is not of the chain's members.
+// HandleReport ignores a report that was not requested.
 func (o *Observer) HandleReport(sender wire.Peer, report *wire.ParticipationReport) {
-	hostLengths := []int{len(o.node.Hosts), len(report.VoteCounts), len(report.VoteDelaysMS), len(report.IsUnresponsive)}
-	producerLengths := []int{
-		len(o.reports), len(report.TurnCounts), len(report.MissedTurnCounts), len(report.LateTurnCounts), len(report.ProposalCounts), len(report.ProposalDelaysMS), len(report.IsSuspected),
-	}
-	if sender.IsProducer(o.node.Chain) && o.isAwaited[sender] && len(slices.Compact(hostLengths)) == 1 && len(slices.Compact(producerLengths)) == 1 {
+	if sender.IsProducer(o.node.Chain) && o.isAwaited[sender] {
 		o.isAwaited[sender] = false
 		o.runLocked(func() { o.reports[sender], o.reportTimes[sender] = report, o.node.Loop.Elapsed() })
 	}
@@ -120,14 +116,14 @@ func (o *Observer) GetParticipation() api.Participation {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	chain, counts, reports := o.node.Chain, o.signatures.getCounts(), make(reportSet, len(o.reports))
-	view := api.Participation{CertificateCount: counts[len(chain.Hosts)], Reporters: []string{}}
+	view := api.Participation{CertificateCount: counts.Get(len(chain.Hosts)), Reporters: []string{}}
 	for producer, report := range o.reports {
 		if report != nil && o.node.Loop.Elapsed()-o.reportTimes[producer] < maxReportAge {
 			reports[producer], view.Reporters = report, append(view.Reporters, chain.Producers[producer].Name)
 		}
 	}
 	for index, host := range chain.Hosts {
-		signedRatio := divideCounts(counts[index], view.CertificateCount*uint64(host.CheckerCount))
+		signedRatio := divideCounts(counts.Get(index), view.CertificateCount*uint64(host.CheckerCount))
 		view.Hosts = append(view.Hosts, api.HostParticipation{Name: host.Name, CheckerCount: host.CheckerCount, SignedRatio: signedRatio, Claim: reports.getHostClaim(index)})
 	}
 	for index, producer := range chain.Producers {

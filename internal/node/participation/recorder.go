@@ -5,6 +5,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // reportLifetime is how long a producer reuses its report.
@@ -65,15 +66,18 @@ func (r *Recorder) Tick() {
 
 // GetReport returns an immutable report.
 func (r *Recorder) GetReport() *wire.ParticipationReport {
-	markFaulty := func(peers []wire.Peer) (flags []bool) {
-		for _, peer := range peers {
-			flags = append(flags, r.isFaulty(peer))
+	markFaulty := func(peers []wire.Peer) protocol.Bitmap {
+		flags := protocol.NewBitmap(len(peers))
+		for index, peer := range peers {
+			if r.isFaulty(peer) {
+				flags.Set(uint32(index))
+			}
 		}
 		return flags
 	}
 	if r.IsTimerDue(&r.nextReport, reportLifetime) {
 		r.report = &wire.ParticipationReport{
-			SealCount: r.seals.getCounts()[0], VoteCounts: r.votes.getCounts(), VoteDelaysMS: r.voteDelays.getCounts(),
+			SealCount: r.seals.getCounts().Get(0), VoteCounts: r.votes.getCounts(), VoteDelaysMS: r.voteDelays.getCounts(),
 			TurnCounts: r.turns.getCounts(), MissedTurnCounts: r.missedTurns.getCounts(), LateTurnCounts: r.lateTurns.getCounts(),
 			ProposalCounts: r.proposals.getCounts(), ProposalDelaysMS: r.proposalDelays.getCounts(),
 			IsUnresponsive: markFaulty(r.Hosts), IsSuspected: markFaulty(wire.ListProducers(r.Chain)),

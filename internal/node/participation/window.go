@@ -1,8 +1,11 @@
 package participation
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // A window spans periodCount periods.
@@ -28,10 +31,9 @@ func (w *window) startPeriod() {
 	w.snapshots = append(w.snapshots[max(0, len(w.snapshots)+1-periodCount):], slices.Clone(w.totals))
 }
 
-func (w *window) getCounts() []uint64 {
-	counts := slices.Clone(w.totals)
+func (w *window) getCounts() (counts wire.CounterList) {
 	for index, oldest := range w.snapshots[0] {
-		counts[index] -= oldest
+		counts = binary.BigEndian.AppendUint64(counts, w.totals[index]-oldest)
 	}
 	return counts
 }

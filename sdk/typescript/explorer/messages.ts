@@ -48,6 +48,8 @@ export interface Calls {
   getBucket: (number: bigint, bucket: number, firstIndex: number) => Promise<{ descriptor: Descriptor; transactions: TransactionView[] }>;
   /** A string is the node's claim. */
   getTransfer: (id: Hex) => Promise<VerifiedReceipt | 'pending' | 'unknown'>;
+  /** Returns unverified JSON. */
+  getClaims: (path: string) => Promise<unknown>;
   getAccount: (address: string) => Promise<VerifiedAccount>;
   listPayments: (address: Address, cursor: string | undefined) => Promise<HistoryPage>;
   sendTestPayment: (index: bigint, request: PaymentRequest) => Promise<Payment>;

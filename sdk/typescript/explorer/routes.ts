@@ -1,7 +1,8 @@
-// The content of each URL fragment: #/block/NUMBER, #/bucket/NUMBER/INDEX[/PAGE], #/account/ADDRESS[/CURSOR], #/transfer/ID and #/search/TEXT.
+// The content of each URL fragment: #/block/NUMBER, #/bucket/NUMBER/INDEX[/PAGE], #/account/ADDRESS[/CURSOR], #/transfer/ID, #/participation and #/search/TEXT.
 import { matchHash, parseHash } from '../src/bytes.ts';
 import { parseAddress } from '../src/index.ts';
 import { createBucketCells, describeSigners } from './blocks-view.ts';
+import { createParticipationTables, createTraceTable } from './claims-view.ts';
 import { createBlockLink, createElement, createFields, createHash, createLink, createNote, formatInteger, formatTime, type Content, type Route } from './dom.ts';
 import { parseInteger } from './input.ts';
 import { BUCKET_PAGE_LENGTH } from './messages.ts';
@@ -57,7 +58,10 @@ async function loadAccount(address: string, cursor: string | undefined, isProduc
 
 async function loadTransfer(id: string): Promise<View> {
   const transfer = await callWorker('getTransfer', id);
-  if (typeof transfer === 'object') return { title: 'Transfer', content: [createReceiptFields(transfer)], isProvisional: transfer.result === 'skipped' };
+  if (typeof transfer === 'object') {
+    const trace = await callWorker('getClaims', `/v1/transactions/${id}/trace`).catch(() => undefined);
+    return { title: 'Transfer', content: [createReceiptFields(transfer), ...createTraceTable(trace)], isProvisional: transfer.result === 'skipped' };
+  }
   const [title, note] = transfer === 'pending'
     ? ['Pending transfer', 'The node claims that this transfer waits for a block. The receipt appears here once it is final.']
     : ['Not found', 'The node shows no transfer with this ID. That is not a proof: it may be on its way, or older than the blocks that this node keeps.'];
@@ -85,6 +89,8 @@ export async function loadRoute([kind, target = '', ...details]: string[], isPro
       return loadAccount(parseAddress(target, 'the address'), details[0], isProducer);
     case 'transfer':
       return loadTransfer(parseHash(target, 'the transfer ID'));
+    case 'participation':
+      return { title: 'Participation', content: createParticipationTables(await callWorker('getClaims', '/v1/participation')), isProvisional: true };
     default:
       return resolveQuery(target);
   }

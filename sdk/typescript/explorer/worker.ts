@@ -66,6 +66,8 @@ const calls: Calls = {
     }
   },
 
+  getClaims: (path) => node.requestJson(path, { maxSize: MAX_BLOCK_SIZE }),
+
   getAccount(address) {
     const { client, isProducer } = getSession();
     // A checker proves only the senders that it listed, as of that block.

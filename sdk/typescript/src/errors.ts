@@ -14,6 +14,7 @@ export type ErrorCode =
   | 'unavailable'
   | 'wrong_chain'
   | 'conflict'
+  | 'deadline_missed'
   | 'invalid_successor'
   | 'invalid_storage';
 

@@ -1,8 +1,9 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { HedgeTimer } from '../src/client/timers.ts';
-import { LightClient, MemoryStorage } from '../src/index.ts';
-import { buildRefusal, MockNetwork, neverRespond } from './support/mock-network.ts';
+import { InclusionList, LightClient, MemoryStorage } from '../src/index.ts';
+import { hashListSet } from '../src/protocol/hashes.ts';
+import { buildRefusal, encodeField, MockNetwork, neverRespond } from './support/mock-network.ts';
 import { censorTransfers, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 test('a healthy payment is one request', async () => {
@@ -78,4 +79,15 @@ test('the password and query of a URL go into requests and never into errors', a
   for (const url of ['ftp://user:secret@producer0.invalid', 'http://user:1/secret@producer0.invalid', 'http://user:secret%@producer0.invalid', 'user:secret@producer0.invalid']) {
     await assert.rejects(network.openClient({ producerUrls: [url] }), isRedacted);
   }
+});
+
+test('final blocks that ignore a list raise an alarm, and its deadline is not postponed', async () => {
+  const network = new MockNetwork();
+  network.testChain.resolvedListsHash = hashListSet([]);
+  network.setProducerBehavior(censorTransfers);
+  network.behaviors.checker0 = network.behaviors.checker1 = ({ transfer }) =>
+    transfer && Response.json({ list: encodeField(InclusionList, network.testChain.confirmList(network.latestBlock.certificate.header.number, [transfer])) });
+  const [wallet, deadlines] = [await openWallet(network), new Set<bigint>()];
+  await assert.rejects(wallet.send(REQUEST, { timeoutMs: 120_000, onUpdate: ({ deadline }) => deadline && deadlines.add(deadline) }), { code: 'deadline_missed' });
+  assert.deepEqual([deadlines.size, (await wallet.getPayment(REQUEST.idempotencyKey))?.state], [1, 'listed']);
 });

@@ -255,3 +255,11 @@ test('two tabs of an app on localStorage and the WebAssembly library pay each or
   const { balance } = await (await devnet.openClient()).getAccount(getTestAddress(41));
   assert.deepEqual([new Set(states.flat()), balance - DEVNET_BALANCE, await pages[0]?.evaluate('localStorage.count')], [new Set(['final']), BigInt(orderCount), '400']);
 });
+
+test('a checker names a paused host, and a producer shows where the time of a transfer went', async (context) => {
+  const { id = '' } = await new Wallet(await devnet.openClient({ producerUrls: [devnet.producerUrl] }), getTestSigner(30)).send({ idempotencyKey: 'traced', recipient: getTestAddress(31), amount: 1n });
+  await waitForText(await openPage(context, `${devnet.producerUrl}/#/transfer/${id}`), '.claims', /request.*seal.*answer: executed/);
+  const page = await openPage(context, getElement(devnet.checkers, 0).api_url);
+  await page.click('a[href="#/participation"]');
+  await devnet.pauseNodes(devnet.checkers.slice(3), () => waitForText(page, '.claims tbody tr:first-child', 'host-3 unresponsive*'));
+});

@@ -3,6 +3,7 @@ import { EndpointError, isEndpointFault } from '../client/endpoint.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { createDeadline, type Deadline } from '../client/timers.ts';
 import type { BucketchainError } from '../errors.ts';
+import type { VerifiedInclusionList } from '../protocol/lists.ts';
 import type { PaymentStore } from './payment-store.ts';
 import type { PaymentRecord } from './records.ts';
 import type { PaymentSigner } from './signing.ts';
@@ -26,6 +27,8 @@ export class Delivery {
   records: PaymentRecord[] = [];
   /** An answer suggests that a nonce is used. */
   isNonceSuspect = false;
+  /** The first list whose deadline has not been checked. */
+  uncheckedList: VerifiedInclusionList | undefined;
   private readonly scope: Deadline;
   private failure: { error: unknown } | undefined;
 

@@ -4,9 +4,9 @@ import { decodeField, readAccount, verifyTransactionAnswer } from '../client/ans
 import type { Endpoint } from '../client/endpoint.ts';
 import { requestWithFailover } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { requireValid } from '../errors.ts';
+import { BucketchainError, requireValid } from '../errors.ts';
 import { encode, MAX_U64 } from '../protocol/codec.ts';
-import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
+import { computeTransferId, deriveAddress, hashListSet } from '../protocol/hashes.ts';
 import { verifyInclusionList, type VerifiedInclusionList } from '../protocol/lists.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountProof, Certificate, InclusionList, Transfer } from '../protocol/structures.ts';
@@ -32,6 +32,18 @@ export async function requestInclusionList(client: LightClient, checker: Endpoin
   const id = computeTransferId(client.chain.id, transfer);
   requireValid(list.transactionIds.includes(id), `the inclusion list lacks transfer ${id}`);
   return list;
+}
+
+/** Throws `deadline_missed` if the final headers up to the deadline prove that none resolved `list`. */
+export async function checkDeadline(client: LightClient, { hash, slot, deadline }: VerifiedInclusionList, signal: AbortSignal): Promise<void> {
+  const depth = BigInt(Math.max(client.chain.parameters.pipelineDepth, 1));
+  for (let number = deadline; number >= slot + 4n; number--) {
+    const { resolvedListsHash } = (await client.getBlock(number, signal)).header;
+    const listSet = resolvedListsHash === hashListSet([]) ? [] : (await client.getBlock(number - depth, signal)).certificate.listSet;
+    // The endpoint may serve another certificate than the named one.
+    if (hashListSet(listSet) !== resolvedListsHash || listSet.includes(hash)) return;
+  }
+  throw new BucketchainError('deadline_missed', `the checkers broke the promise of inclusion list ${hash}: number ${deadline} is final and no block resolved it`);
 }
 
 /** Waits for the receipt of a transfer that `checker` listed. */

@@ -6,7 +6,7 @@ import { getElement } from '../errors.ts';
 import { computeTransferId } from '../protocol/hashes.ts';
 import type { Delivery } from './delivery.ts';
 import { searchHistory } from './history-search.ts';
-import { requestInclusionList, waitForListedReceipt } from './inclusion.ts';
+import { checkDeadline, requestInclusionList, waitForListedReceipt } from './inclusion.ts';
 import type { PaymentRecord } from './records.ts';
 
 /** Any checker may be faulty, and under censorship only one that was asked serves the receipt. */
@@ -27,9 +27,10 @@ async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: 
   const checker = getElement(listEndpoints(checkers), 0);
   let firstNumber = 0n;
   let fault = await delivery.attemptStep(async () => {
-    const { slot, deadline } = await requestInclusionList(client, checker, record.transfer, signer.lastAccount, signal);
-    firstNumber = slot + 4n;
-    if (deadline > (record.deadline ?? 0n)) await store.updatePayments([record], { deadline, isReceived: true });
+    const list = await requestInclusionList(client, checker, record.transfer, signer.lastAccount, signal);
+    firstNumber = list.slot + 4n;
+    delivery.uncheckedList ??= list;
+    if (record.deadline === undefined) await store.updatePayments([record], { deadline: list.deadline, isReceived: true });
   });
   fault ??= await delivery.attemptStep(async () => {
     const receipt = await waitForListedReceipt(client, checker, computeTransferId(record.chainId, record.transfer), signal);
@@ -88,6 +89,8 @@ export async function watchChain(delivery: Delivery): Promise<void> {
   let listing = signer.isReadDenied ? delivery.attemptStep(() => submitToCheckers(delivery, 0)) : undefined;
   await sleep(Math.min(firstPollMs, censorshipTimeoutMs ?? Infinity), signal);
   for (const [pools, backoff] = [[producers, checkers], new Backoff()]; delivery.isRunning(); await backoff.waitForRetry(signal)) {
+    const list = delivery.uncheckedList;
+    if (list && list.deadline <= client.latestHeader.number && !(await delivery.attemptStep(() => checkDeadline(client, list, signal)))) delivery.uncheckedList = undefined;
     await delivery.attemptStep(async () => {
       await requestWithFailover(pools, (endpoint, options) => readLatestBlock(verifier, endpoint, 0n, options), { hedgeTimer: client.answerTimer, signal }).finally(() => pools.reverse());
       const { number, timestampMs } = client.latestHeader;

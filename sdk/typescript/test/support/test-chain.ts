@@ -54,6 +54,8 @@ export class TestChain {
   readonly genesisBlock: TestBlock;
   /** The producers' clock. */
   getTimeMs = () => Date.now();
+  /** The stored fixtures of releases have headers with the default. */
+  resolvedListsHash = ZERO_HASH;
   private readonly pool: number[];
 
   /** With `predecessor`, it is a successor genesis that starts from that block. */
@@ -127,6 +129,7 @@ export class TestChain {
       parentHash: hashHeader(previous),
       stateRoot: computeStateRoot(accounts),
       transactionCount: transfers.length,
+      resolvedListsHash: this.resolvedListsHash,
       descriptorRoot: computeMerkleRoot(buckets.map(({ descriptor }) => hashDescriptor(descriptor))),
     };
     return { certificate: this.certifyHeader(header, isSigner), buckets, accounts };
