@@ -16,6 +16,7 @@ func (g *Gateway) handleCertificate(certificate *protocol.Certificate, isNewHead
 	if g.syncer.AddCertificate(certificate, isNewHead) {
 		g.commitNextBlock()
 		g.Feed.Publish(&wire.Final{Certificate: *certificate})
+		g.observer.HandleCertificate(certificate)
 	}
 	// Reads must count as stale before the monitor takes the new head as the end of a pause.
 	g.publishStatus()

@@ -22,6 +22,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/node/participation"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
@@ -69,6 +70,7 @@ type Gateway struct {
 	tracker    *finality.Tracker
 	gossip     *gossip.Gossip
 	health     *health.Monitor
+	observer   *participation.Observer
 	backlog    *blocksync.Backlog
 	syncer     *blocksync.Syncer
 	maintainer *ledger.Maintainer
@@ -115,6 +117,7 @@ func New(options Options) (*Gateway, error) {
 		Chain: chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
 		IsReachable: func(wire.Peer) bool { return true }, MaxClockLag: math.MaxInt64,
 	}, g.startNumber)
+	g.observer = participation.NewObserver(node, nil)
 	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkCurrent})
 	g.IsPending, g.CheckCurrent = g.Forwarder.IsPending, g.checkCurrent
 	g.staleReason.Store(new("starting"))
@@ -134,6 +137,7 @@ func (g *Gateway) Start() {
 	if g.backlog.Add(g.tracker.GetHead()); g.Ledger.HasState() {
 		g.executor.resume(g.executor.head)
 	}
+	g.observer.Start()
 	g.tick()
 }
 
@@ -170,6 +174,8 @@ func (g *Gateway) HandleMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.SealedBody:
 		g.executor.addBody(sender, message)
+	case *wire.ParticipationReport:
+		g.observer.HandleReport(g.options.Upstreams.GetClaimedMember(sender), message)
 	case *wire.Final:
 		switch certificate, next := &message.Certificate, g.backlog.GetNextNumber(); {
 		case g.syncer.Rebuilder.HandleCertificate(sender, certificate):

@@ -64,6 +64,9 @@ func (g *Gateway) GetStatus() api.Status {
 	return status
 }
 
+// GetParticipation implements service.Node.
+func (g *Gateway) GetParticipation() api.Participation { return g.observer.GetParticipation() }
+
 // GetGoingFee implements service.Producer.
 func (g *Gateway) GetGoingFee() uint64 { return max(g.goingFee.Load(), g.Chain.MinFee) }
 

@@ -266,6 +266,9 @@ func (p *Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Ha
 
 // AnswerGateway returns the answer to a gateway's request, or nil. It is safe for concurrent use.
 func (p *Producer) AnswerGateway(request wire.Message) (wire.Message, error) {
+	if _, isParticipation := request.(*wire.ParticipationRequest); isParticipation {
+		return p.recorder.GetReport(), nil
+	}
 	return p.server.AnswerGateway(request)
 }
 

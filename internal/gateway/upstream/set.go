@@ -109,6 +109,15 @@ func (s *Set) getNode(peer wire.Peer) *Node { return s.nodes[int(peer)-len(s.mem
 // GetName returns the URL of an upstream.
 func (s *Set) GetName(peer wire.Peer) string { return s.getNode(peer).URL }
 
+// GetClaimedMember returns the node of the genesis whose name an upstream claims, or else the upstream itself.
+func (s *Set) GetClaimedMember(peer wire.Peer) wire.Peer {
+	status := s.getNode(peer).status.Load()
+	if index := slices.IndexFunc(s.members, func(member membership.Member) bool { return status != nil && member.Name == status.Name }); index >= 0 {
+		return wire.Peer(index)
+	}
+	return peer
+}
+
 // ListPeers returns every upstream.
 func (s *Set) ListPeers() (peers []wire.Peer) {
 	for _, node := range s.nodes {

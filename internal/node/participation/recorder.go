@@ -1,6 +1,8 @@
 package participation
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/node/environment"
@@ -11,14 +13,14 @@ import (
 // reportLifetime is how long a producer reuses its report.
 const reportLifetime = 500 * time.Millisecond
 
-// Recorder counts what a producer sees of votes and turns. Its methods run on the loop.
+// Recorder counts what a producer sees of votes and turns. GetReport is safe for concurrent use, and the other methods run on the loop.
 type Recorder struct {
 	*environment.Environment
 	// isFaulty reports whether a host is unresponsive or a producer is suspected.
 	isFaulty                                                 func(wire.Peer) bool
 	seals, votes, voteDelays                                 *window
 	turns, missedTurns, lateTurns, proposals, proposalDelays *window
-	report                                                   *wire.ParticipationReport
+	report                                                   atomic.Pointer[wire.ParticipationReport]
 	nextPeriod, nextReport                                   time.Duration
 }
 
@@ -55,8 +57,11 @@ func (r *Recorder) RecordProposal(leader wire.Peer, delay time.Duration, isLate 
 	}
 }
 
-// Tick forgets old events.
+// Tick renews the report and forgets old events.
 func (r *Recorder) Tick() {
+	if r.IsTimerDue(&r.nextReport, reportLifetime) {
+		r.updateReport()
+	}
 	if r.IsTimerDue(&r.nextPeriod, period) {
 		for _, counters := range []*window{r.seals, r.votes, r.voteDelays, r.turns, r.missedTurns, r.lateTurns, r.proposals, r.proposalDelays} {
 			counters.startPeriod()
@@ -64,8 +69,7 @@ func (r *Recorder) Tick() {
 	}
 }
 
-// GetReport returns an immutable report.
-func (r *Recorder) GetReport() *wire.ParticipationReport {
+func (r *Recorder) updateReport() {
 	markFaulty := func(peers []wire.Peer) protocol.Bitmap {
 		flags := protocol.NewBitmap(len(peers))
 		for index, peer := range peers {
@@ -75,15 +79,17 @@ func (r *Recorder) GetReport() *wire.ParticipationReport {
 		}
 		return flags
 	}
-	if r.IsTimerDue(&r.nextReport, reportLifetime) {
-		r.report = &wire.ParticipationReport{
-			SealCount: r.seals.getCounts().Get(0), VoteCounts: r.votes.getCounts(), VoteDelaysMS: r.voteDelays.getCounts(),
-			TurnCounts: r.turns.getCounts(), MissedTurnCounts: r.missedTurns.getCounts(), LateTurnCounts: r.lateTurns.getCounts(),
-			ProposalCounts: r.proposals.getCounts(), ProposalDelaysMS: r.proposalDelays.getCounts(),
-			IsUnresponsive: markFaulty(r.Hosts), IsSuspected: markFaulty(wire.ListProducers(r.Chain)),
-		}
-	}
-	return r.report
+	r.report.Store(&wire.ParticipationReport{
+		SealCount: r.seals.getCounts().Get(0), VoteCounts: r.votes.getCounts(), VoteDelaysMS: r.voteDelays.getCounts(),
+		TurnCounts: r.turns.getCounts(), MissedTurnCounts: r.missedTurns.getCounts(), LateTurnCounts: r.lateTurns.getCounts(),
+		ProposalCounts: r.proposals.getCounts(), ProposalDelaysMS: r.proposalDelays.getCounts(),
+		IsUnresponsive: markFaulty(r.Hosts), IsSuspected: markFaulty(wire.ListProducers(r.Chain)),
+	})
+}
+
+// GetReport returns the latest report, which is immutable.
+func (r *Recorder) GetReport() *wire.ParticipationReport {
+	return cmp.Or(r.report.Load(), &wire.ParticipationReport{})
 }
 
 // HandleRequest sends the report from outside the loop.
