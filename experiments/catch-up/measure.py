@@ -87,7 +87,7 @@ try:
         wait_for_status(name, lambda status: status["ready"])
     endpoints = ",".join(url for name, url in urls.items() if name != "producer-3")
     processes["bench"] = subprocess.Popen([options.binary, "bench", "--genesis", options.directory / "genesis.json", "--endpoints", endpoints,
-                                           "--rate", options.rate, "--duration", "10m", "--presign-limit", "1"], stdout=subprocess.DEVNULL)
+                                           "--rate", options.rate, "--duration", "10m", "--presign-limit", "1"], stderr=subprocess.DEVNULL)
     time.sleep(12)
     if options.megabits:
         threading.Thread(target=asyncio.run, args=[run_proxies()], daemon=True).start()

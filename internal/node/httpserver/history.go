@@ -29,19 +29,58 @@ func parseHistoryQuery(request *http.Request) (query service.HistoryQuery, timeo
 	return query, timeout, cmp.Or(addressErr, limitErr, timeoutErr, err)
 }
 
-func (s *Server) listAccountTransactions(_ http.ResponseWriter, request *http.Request) (answer response, _ error) {
+func (s *Server) listAccountTransactions(writer http.ResponseWriter, request *http.Request) (response, error) {
 	query, timeout, err := parseHistoryQuery(request)
 	if err != nil {
 		return response{}, err
 	}
-	if query.After != nil && query.Cursor == "" {
-		if page, err := s.waitForHistory(request, timeout, query); err != nil {
-			return response{}, err
-		} else if page.NextCursor == "" || query.Limit <= smallPageLimit {
-			return s.encodeHistory(&page)
-		}
+	if query.After == nil || query.Cursor != "" {
+		return s.readLargePage(request, query)
 	}
-	err = s.runBulkRead(request, func() error {
+	client := identifyClient(request.RemoteAddr)
+	for deadline, mayWait := time.Now().Add(timeout), timeout > 0; ; {
+		changed, stop := s.producer.WatchAccount(query.Address)
+		answer, err := s.readFirstPage(request, query, mayWait)
+		if answer.status == 0 && err == nil && !s.subscriptions.tryAcquire(client, 1) {
+			err = errTooManySubscriptions
+		}
+		if answer.status != 0 || err != nil {
+			stop()
+			return answer, err
+		}
+		endWait := func() { stop(); s.subscriptions.release(client, 1) }
+		if s.parking.parkRequest(writer, request, deadline, changed, endWait) {
+			return response{isParked: true}, nil
+		}
+		mayWait = s.blockRequest(request, time.Until(deadline), changed)
+		endWait()
+	}
+}
+
+// readFirstPage answers a query with After. With mayWait, it returns no answer in place of a complete, empty page.
+func (s *Server) readFirstPage(request *http.Request, query service.HistoryQuery, mayWait bool) (response, error) {
+	var page service.History
+	small := query
+	small.Limit = min(query.Limit, smallPageLimit)
+	if err := s.lookups.run(request.Context(), func() (err error) {
+		page, err = s.producer.ListAccountTransactions(small)
+		return err
+	}); err != nil {
+		return response{}, err
+	}
+	switch lastNumber := page.Account.Certificate.Header.Number; {
+	case mayWait && len(page.Transactions) == 0 && page.FirstNumber-1 <= *query.After:
+		return response{}, nil
+	case lastNumber < *query.After:
+		return response{}, api.NewError(api.CodeNotReady, "after is %d, above this node's latest number %d", *query.After, lastNumber)
+	case page.NextCursor != "" && query.Limit > small.Limit:
+		return s.readLargePage(request, query)
+	}
+	return s.encodeHistory(&page)
+}
+
+func (s *Server) readLargePage(request *http.Request, query service.HistoryQuery) (answer response, _ error) {
+	err := s.runBulkRead(request, func() error {
 		page, err := s.producer.ListAccountTransactions(query)
 		if err == nil {
 			answer, err = s.encodeHistory(&page)
@@ -49,31 +88,6 @@ func (s *Server) listAccountTransactions(_ http.ResponseWriter, request *http.Re
 		return err
 	})
 	return answer, err
-}
-
-// waitForHistory returns a small first page once it has a transaction or a gap, or when the wait ends.
-func (s *Server) waitForHistory(request *http.Request, timeout time.Duration, query service.HistoryQuery) (page service.History, err error) {
-	query.Limit = min(query.Limit, smallPageLimit)
-	for deadline, isWaiting := time.Now().Add(timeout), timeout > 0; ; {
-		changed, stop := s.producer.WatchAccount(query.Address)
-		err = s.lookups.run(request.Context(), func() (err error) {
-			page, err = s.producer.ListAccountTransactions(query)
-			return err
-		})
-		if err != nil || !isWaiting || len(page.Transactions) > 0 || page.FirstNumber-1 > *query.After {
-			stop()
-			break
-		}
-		page = service.History{} // A waiting request retains no proof.
-		isWaiting, err = s.waitWithin(s.subscriptions, errTooManySubscriptions, request, time.Until(deadline), 1, changed)
-		if stop(); err != nil {
-			break
-		}
-	}
-	if err == nil && page.Account.Certificate.Header.Number < *query.After {
-		err = api.NewError(api.CodeNotReady, "after is %d, above this node's latest number %d", *query.After, page.Account.Certificate.Header.Number)
-	}
-	return page, err
 }
 
 func (s *Server) encodeHistory(page *service.History) (response, error) {

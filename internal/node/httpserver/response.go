@@ -24,6 +24,8 @@ type response struct {
 	body        []byte
 	// isShared marks a body that is not allocated for this request.
 	isShared bool
+	// isParked marks a request that the server will receive again.
+	isParked bool
 }
 
 // newJSONResponse escapes HTML characters, so that users' text stays text.

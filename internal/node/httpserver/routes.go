@@ -136,6 +136,9 @@ func (s *Server) serveRoute(route route) http.HandlerFunc {
 			defer s.requests.Release(1)
 			answer, err = s.callHandler(&route, writer, request)
 		}
+		if answer.isParked {
+			return
+		}
 		status := s.writeResponse(writer, request, answer, err)
 		s.requestCounts.WithLabelValues(route.operation, strconv.Itoa(status)).Inc()
 	}

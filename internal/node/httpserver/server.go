@@ -63,6 +63,7 @@ type Server struct {
 	// syncs has the one worker for gateways' requests. A client first takes its element of syncClients, so clients alternate.
 	syncs       workerPool
 	syncClients [256]workerPool
+	parking     parkingListener
 	// requests also bounds HTTP/2 streams, which the connection limit does not.
 	requests                                            *semaphore.Weighted
 	connections, waiters, subscriptions, streams, feeds *fairSemaphore
@@ -127,7 +128,10 @@ func New(options Options) (*Server, error) {
 		if err != nil {
 			return nil, fmt.Errorf("tls_certificate_file %q and tls_key_file %q: %w", settings.TLSCertificateFile, settings.TLSKeyFile, err)
 		}
-		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}
+		if options.ForwardTransfers != nil { // A gateway parks its subscriptions, which HTTP/2 does not allow.
+			s.tlsConfig.NextProtos = s.tlsConfig.NextProtos[1:]
+		}
 	}
 	if err := s.registerMetrics(); err != nil {
 		return nil, err
@@ -141,7 +145,6 @@ func New(options Options) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:        s.Handler,
-		TLSConfig:      s.tlsConfig,
 		MaxHeaderBytes: maxHeaderSize,
 		ReadTimeout:    time.Duration(s.options.Settings.ReadTimeoutMS) * time.Millisecond,
 		WriteTimeout:   maxWaitTimeout + writeTimeout,
@@ -150,14 +153,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	allowedClients, _ := s.options.Settings.parseAllowedClients() // New has validated them
 	listener = newLimitedListener(listener, s.connections, allowedClients, s.tlsConfig == nil)
-	failure := make(chan error, 1)
-	go func() {
-		if s.tlsConfig != nil {
-			failure <- server.ServeTLS(listener, "", "")
-		} else {
-			failure <- server.Serve(listener)
-		}
-	}()
+	if s.tlsConfig != nil {
+		listener = tls.NewListener(listener, s.tlsConfig)
+	}
+	s.parking = parkingListener{Listener: listener, resumed: make(chan net.Conn), stopping: s.stopping}
+	failure := make(chan error, 2)
+	go func() { failure <- server.Serve(&s.parking) }()
+	go func() { failure <- server.Serve(listener) }()
 	var err error
 	select {
 	case err = <-failure:

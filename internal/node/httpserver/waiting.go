@@ -14,11 +14,6 @@ import (
 // waitForSignal reports whether signal is closed before timeout elapses, the client leaves or the server stops.
 // It fails if it has to wait and weight more waiters are too many.
 func (s *Server) waitForSignal(request *http.Request, timeout time.Duration, weight int64, signal <-chan struct{}) (bool, error) {
-	return s.waitWithin(s.waiters, errTooManyWaiters, request, timeout, weight, signal)
-}
-
-// waitWithin is waitForSignal with another limit, and the error that reports it.
-func (s *Server) waitWithin(limit *fairSemaphore, refusal error, request *http.Request, timeout time.Duration, weight int64, signal <-chan struct{}) (bool, error) {
 	select {
 	case <-signal:
 		return true, nil
@@ -28,18 +23,23 @@ func (s *Server) waitWithin(limit *fairSemaphore, refusal error, request *http.R
 		return false, nil
 	}
 	client := identifyClient(request.RemoteAddr)
-	if !limit.tryAcquire(client, weight) {
-		return false, refusal
+	if !s.waiters.tryAcquire(client, weight) {
+		return false, errTooManyWaiters
 	}
-	defer limit.release(client, weight)
+	defer s.waiters.release(client, weight)
+	return s.blockRequest(request, timeout, signal), nil
+}
+
+// blockRequest is waitForSignal without a limit.
+func (s *Server) blockRequest(request *http.Request, timeout time.Duration, signal <-chan struct{}) bool {
 	select {
 	case <-signal:
-		return true, nil
+		return true
 	case <-time.After(timeout):
 	case <-request.Context().Done():
 	case <-s.stopping:
 	}
-	return false, nil
+	return false
 }
 
 // waitForHost calls isDone now and after each change of the host, until it reports true or the wait ends.
