@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"os"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
@@ -100,6 +101,22 @@ func TestDamagedRecordCountsAsLostAndDoesNotBlockTheStart(t *testing.T) {
 	if h.check(h.open()); !h.HasRecord() {
 		t.Fatal("the signer has no record")
 	}
+}
+
+func TestReleasedRecordKeepsItsListRestrictions(t *testing.T) {
+	h := newHarness(t)
+	released, err := os.ReadFile("testdata/record-0.1.1.json")
+	h.check(err)
+	h.fileSystem = storage.NewMemoryFileSystem()
+	h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, released))
+	if exported := h.export(); string(exported) != string(released) {
+		t.Fatalf("the record has changed to %s", exported)
+	}
+	h.restart()
+	h.checkRefused(h.CheckSlot(0))
+	h.checkRefused(h.SignAcknowledgement(&h.lists[1][1].Proposal, ignoreSignature))
+	h.checkRefused(h.vote(4, 0))
+	h.check(h.vote(4, 0, h.lists[1][0].Proposal.Hash()))
 }
 
 func FuzzImportRecord(f *testing.F) {

@@ -29,6 +29,15 @@ var scriptedBugs = []struct {
 	name, packageName, testName string
 	patches                     []patch
 }{
+	{"anchor_not_final", "checker", "TestHostConfirmsOnlyFinalAnchorsFromItsFirst", []patch{{
+		"internal/checker/inclusion/member.go", "&& anchor <= max(", "&& 0 <= max(",
+	}}},
+	{"list_due_after_its_window", "checker", "TestHostConfirmsOnlyFinalAnchorsFromItsFirst", []patch{{
+		signerListsPath, "s.CheckSlot(entry.getSlot())", "s.checkEnabled()",
+	}}},
+	{"voided_header_releases_lists", "checker", "TestVoidedHeaderReleasesNoList", []patch{{
+		"internal/checker/signer/votes.go", "\trecordedHeight := s.record.getHeight()\n", "s.ReleaseLists(block.ResolvedLists)\nrecordedHeight := s.record.getHeight()\n",
+	}}},
 	{"first_share_only", "producer", "TestSecondShareOfAProducerCompletesTheSeal", []patch{{
 		"internal/producer/sealing/sealer.go", "maxSharesPerProducer = 2", "maxSharesPerProducer = 1",
 	}}},

@@ -115,7 +115,7 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func TestPlantedBugsApplyToCurrentSource(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, version2Bugs) {
+	for _, bug := range slices.Concat(plantedBugs, version2Bugs, listWindowBugs) {
 		t.Run(bug.name, func(t *testing.T) { applyPatches(t, bug.patches) })
 	}
 }
@@ -127,7 +127,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Skip("pass -planted to run")
 	}
 	runPlantedBugs(t, plantedBugs, 0)
-	runPlantedBugs(t, version2Bugs, 2)
+	runPlantedBugs(t, listWindowBugs, 1)
+	runPlantedBugs(t, slices.Concat(version2Bugs, listWindowBugs), 2)
 }
 
 func runPlantedBugs(t *testing.T, bugs []plantedBug, depth int) {

@@ -8,7 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// checkInclusion: each transfer of a binding list is in a final block from its slot plus 4 to its anchor plus 4.
+// checkInclusion: a final block from a binding list's slot plus 4 to its anchor plus 4 resolves it.
 // It runs when the list becomes binding and when the last becomes final, in either order.
 func (o *observer) checkInclusion(l *list) {
 	anchor, deadline := l.anchor, l.anchor+4
@@ -16,14 +16,12 @@ func (o *observer) checkInclusion(l *list) {
 		return
 	}
 	final := o.finalBlocks[deadline]
-	for _, transfer := range l.proposal.Transfers {
-		switch id := transfer.ComputeID(o.chain.ID); {
-		case slices.ContainsFunc(o.finalBlocks[l.proposal.Slot+4:deadline+1], func(b *block) bool { return len(o.listResults(b, id)) > 0 }):
-		case o.isForgottenBeyondAssumption(l):
-			o.count(counterForgottenList)
-		default:
-			o.reportViolation(PromiseInclusion, "number %d is final without transfer %s of the inclusion list %s of anchor %d", deadline, id, l.hash, anchor)
-		}
+	switch {
+	case slices.ContainsFunc(o.finalBlocks[l.proposal.Slot+4:deadline+1], func(b *block) bool { return o.resolvesList(b, l) }):
+	case o.isForgottenBeyondAssumption(l):
+		o.count(counterForgottenList)
+	default:
+		o.reportViolation(PromiseInclusion, "number %d is final without the transfers of the inclusion list %s of slot %d and anchor %d", deadline, l.hash, l.proposal.Slot, anchor)
 	}
 	o.count(counterListDeadline)
 	o.countIf(final.getHeader().Height-o.finalBlocks[anchor].getHeader().Height > deadline-anchor, counterListWithVoid)
@@ -31,6 +29,14 @@ func (o *observer) checkInclusion(l *list) {
 	o.countIf(slices.ContainsFunc(o.certifiedLists, func(other *list) bool {
 		return other.isBinding && other.anchor > anchor && other.anchor < deadline
 	}), counterOverlappingAnchors)
+}
+
+// resolvesList also checks the hash, because another list with the same transfers would hide an omission.
+func (o *observer) resolvesList(b *block, l *list) bool {
+	return slices.Contains(o.certificates[b.getHeader().ParentCertificateHash].ListSet, l.hash) &&
+		!slices.ContainsFunc(l.proposal.Transfers, func(transfer protocol.Transfer) bool {
+			return len(o.listResults(b, transfer.ComputeID(o.chain.ID))) == 0
+		})
 }
 
 // isForgottenBeyondAssumption reports whether the dishonest stake and the confirmers that restarted with a signing
