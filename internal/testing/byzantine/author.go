@@ -143,7 +143,7 @@ func (a *author) proposeConflictingLists(slot uint64, checker uint32) {
 }
 
 func (a *author) proposeJunkList(slot uint64, checker uint32) {
-	a.Network.Send(a.newProposal(slot, checker, a.Chain.MaxListTransactions, func(list *wire.CertifiedList) {
+	a.Network.Send(a.newProposal(slot, checker, uint32(a.Chain.GetListLengthLimit()), func(list *wire.CertifiedList) {
 		a.Network.Send(list, append(wire.ListProducers(a.Chain), a.hosts...)...)
 	}), a.hosts...)
 }
