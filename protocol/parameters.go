@@ -49,6 +49,7 @@ func NewDefaultParameters() Parameters {
 		MaxPayloadSize:       MaxPayloadSizeLimit,
 		ListAuthorCount:      MaxListAuthorCount,
 		MaxListTransactions:  MaxListTransactionsLimit,
+		PipelineDepth:        1,
 	}
 }
 
