@@ -65,7 +65,7 @@ func executeListLoad(ctx context.Context, r *Run) error {
 	}
 	requests.Wait()
 	slices.Sort(delays)
-	r.Measure("request_to_list_ms.p50", convertToMS(delays[len(delays)/2]))
-	r.ExpectAtMost("request_to_list_ms.p99", convertToMS(delays[len(delays)*99/100]), 2000)
+	r.Measure("request_to_list_ms.p50", bench.ConvertToMS(delays[len(delays)/2]))
+	r.ExpectAtMost("request_to_list_ms.p99", bench.ConvertToMS(delays[len(delays)*99/100]), 2000)
 	return errors.Join(errs...)
 }
