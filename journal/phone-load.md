@@ -32,6 +32,8 @@ Two properties of the load also kept a recovered chain slow. Resending every aba
 is now resent only if a later one needs its nonce. And with uniformly drawn senders, 5% of new transfers followed an earlier one of their
 sender, which may belong to a suspended phone, so `--sender-skew 0` now takes the accounts in turn.
 
+Resuming phones up to 7/8 of the limit, in place of half, made them displace new ones: the p99 after a 10 s halt rose from 2.4 to 15 s.
+
 On a healthy chain (4 producers, 4 hosts, 10 ms interval), `bench --phones --rate 5000 --duration 30s` used 3.1 cores, with a send lag p99 of 3.4 ms.
 
 ## Batches

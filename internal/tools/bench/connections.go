@@ -37,7 +37,7 @@ type connectionBudget struct {
 	// running is a ring, in order of start, of the functions that suspend the running phones. It has no lock, because the
 	// garbage collector takes quadratic time for the thousands of goroutines that would wait for one.
 	running                                               [1 << 20]atomic.Pointer[context.CancelFunc]
-	oldestIndex, nextIndex, runningCount, connectionCount atomic.Int64
+	oldestIndex, nextIndex, runningCount atomic.Int64
 	suspensionCount, requestCount                         atomic.Uint64
 }
 
@@ -45,9 +45,9 @@ func newConnectionBudget(limit int, retryRate uint) *connectionBudget {
 	return &connectionBudget{limit: int64(limit), slots: semaphore.NewWeighted(int64(limit)), retries: rate.NewLimiter(rate.Limit(retryRate), int(retryRate))}
 }
 
-// admitResumption reports whether a suspended phone may run again. It leaves an eighth of the limit to new phones.
+// admitResumption reports whether a suspended phone may run again. It leaves half of each limit to new phones.
 func (b *connectionBudget) admitResumption() bool {
-	return max(b.runningCount.Load(), b.connectionCount.Load()) < b.limit/8*7 && b.retries.Allow()
+	return b.runningCount.Load() < b.limit/2 && b.retries.Tokens() > float64(b.retries.Burst()/2) && b.retries.Allow()
 }
 
 // addPhone registers a running phone, which must call remove when it stops.
@@ -92,12 +92,10 @@ func (b *connectionBudget) sendRequest(request *http.Request) (*http.Response, e
 		b.slots.Release(1)
 		return nil, err
 	}
-	b.connectionCount.Add(1)
 	closeConnection := sync.OnceFunc(func() {
 		// A reset in place of a FIN leaves no port in TIME_WAIT.
 		_ = connection.(*net.TCPConn).SetLinger(0)
 		connection.Close()
-		b.connectionCount.Add(-1)
 		b.slots.Release(1)
 	})
 	stop := context.AfterFunc(ctx, closeConnection)
