@@ -33,14 +33,10 @@ func (a *assembly) findNextSender(index int) wire.Peer {
 	return a.slots[index].sender
 }
 
-// collectShard adds a well-formed shard to an incomplete fetch, and reports whether it is valid and new.
+// collectShard adds a shard that passed isShardValid to an incomplete fetch, and reports whether it is valid and new.
 func (r *Receiver) collectShard(block *incomingBlock, current *fetch, sender wire.Peer, shard *wire.Shard) bool {
 	if shard.Count == 1 {
 		return r.completeFetch(block, current, shard.Data)
-	}
-	if root, isWellFormed := computeRoot(shard); !isWellFormed || root != current.root {
-		r.statistics.RejectedShards++
-		return false
 	}
 	if current.slots == nil {
 		current.slots = make([]shardSlot, shard.Count)

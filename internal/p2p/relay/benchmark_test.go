@@ -110,8 +110,8 @@ func (r regime) createCluster(t testing.TB) (c *testCluster, transferCount int) 
 	return newCluster(t, options), transferCount
 }
 
-// measureQuorumTime runs one block, and at least one interval. It returns the time until hosts with a pool quorum, and
-// with a quorum or 90% of the working checkers of each committee, have verified all their buckets.
+// measureQuorumTime runs one block, and at least one interval. It returns the time until a pool quorum, and
+// a quorum or 90% of the working checkers of each committee, have voted.
 func (c *testCluster) measureQuorumTime(transferCount int) time.Duration {
 	c.createBlock()
 	c.prepareBlock(c.distributors...)
@@ -130,11 +130,12 @@ func (c *testCluster) measureQuorumTime(transferCount int) time.Duration {
 	start, isComplete := c.scheduler.Elapsed(), false
 	c.distributeBlock(c.distributors)
 	for host := range c.hostCount {
-		c.startHost(host, targets[host], transferCount, func() {
+		c.startHost(host, targets[host], transferCount, func(buckets []uint32) {
 			for checker, end := c.chain.CheckerRange(host); checker < end && !c.isFaulty[c.producerCount+host]; checker++ {
-				bucket, _ := draw.Locate(checker)
-				missingCounts[bucket]--
-				missingCounts[c.bucketCount]--
+				if bucket, _ := draw.Locate(checker); slices.Contains(buckets, bucket) {
+					missingCounts[bucket]--
+					missingCounts[c.bucketCount]--
+				}
 			}
 			isComplete = slices.Max(missingCounts) <= 0
 		})
@@ -147,16 +148,30 @@ func (c *testCluster) measureQuorumTime(transferCount int) time.Duration {
 	return duration
 }
 
-// startHost makes a host receive the header, verify the seal, the parent's certificate and its buckets, and call vote.
-func (c *testCluster) startHost(host int, targets []wire.Committee, transferCount int, vote func()) {
+// startHost makes a host receive the header, and verify the seal, the parent's certificate and its buckets. It votes
+// for the verified buckets when all are, or when it has been idle for partialVoteDelay.
+func (c *testCluster) startHost(host int, targets []wire.Committee, transferCount int, vote func(buckets []uint32)) {
+	const partialVoteDelay = 50 * time.Millisecond
 	m, pendingCount := c.machines[c.producerCount+host], len(targets)+1
 	var queuedCosts []time.Duration
+	var partialVoteTime time.Duration
+	var received []uint32
+	voteIfIdle := func() {
+		if len(queuedCosts) == 0 {
+			vote(received)
+			received = nil
+		}
+	}
 	var finishJob func()
 	finishJob = func() {
-		if queuedCosts, pendingCount = queuedCosts[1:], pendingCount-1; len(queuedCosts) > 0 {
+		switch queuedCosts, pendingCount = queuedCosts[1:], pendingCount-1; {
+		case len(queuedCosts) > 0:
 			m.compute(queuedCosts[0], finishJob)
-		} else if pendingCount == 0 {
-			vote()
+		case pendingCount == 0:
+			voteIfIdle()
+		case c.scheduler.Elapsed() >= partialVoteTime:
+			partialVoteTime = c.scheduler.Elapsed() + partialVoteDelay
+			c.scheduler.After(partialVoteDelay, voteIfIdle)
 		}
 	}
 	addJob := func(cost time.Duration) {
@@ -167,7 +182,10 @@ func (c *testCluster) startHost(host int, targets []wire.Committee, transferCoun
 	var fetches []func()
 	for _, target := range targets {
 		cost := time.Duration(min(c.getPayloadSize(int(target.Bucket)), 1)*transferCount) * transferCost
-		fetches = append(fetches, c.newFetch(host, target, func() { addJob(cost) }))
+		fetches = append(fetches, c.newFetch(host, target, func() {
+			received = append(received, target.Bucket)
+			addJob(cost)
+		}))
 	}
 	handleSeal := func() {
 		for _, start := range fetches {

@@ -160,9 +160,10 @@ func (c *testCluster) newFetch(host int, target wire.Committee, done func()) fun
 	c.neededSize += len(expected.Payload)
 	return func() {
 		c.receivers[host].Fetch(&header, target.Bucket, isSource, func(data *protocol.BucketData) {
-			actualProofs, expectedProofs := *data, *expected
-			actualProofs.Payload, expectedProofs.Payload = nil, nil
-			if !bytes.Equal(data.Payload, expected.Payload) || !bytes.Equal(protocol.Encode(&actualProofs), protocol.Encode(&expectedProofs)) {
+			isEqual := func(first, second *protocol.DescriptorProof) bool {
+				return first.Descriptor == second.Descriptor && slices.Equal(first.Path, second.Path)
+			}
+			if data.Bucket != expected.Bucket || !bytes.Equal(data.Payload, expected.Payload) || !isEqual(&data.Current, &expected.Current) || !isEqual(&data.Previous, &expected.Previous) {
 				c.t.Errorf("host %d received wrong data for %+v", host, target)
 			}
 			done()

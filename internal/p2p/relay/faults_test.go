@@ -79,6 +79,22 @@ func TestUncommittedManifestIsReplaced(t *testing.T) {
 	}
 }
 
+func TestProducerThatIsFirstWithFalseRootsDelaysOnlyItsOwnHosts(t *testing.T) {
+	cluster := newCluster(t, newClusterOptions())
+	cluster.createBlock()
+	forged := &wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: NewManifest(cluster.buckets), IsRepair: true}
+	for host, receiver := range cluster.receivers {
+		if findAssignedProducer(cluster.chain, host, cluster.header.Height) != 0 {
+			receiver.HandleMessage(0, forged)
+		}
+	}
+	cluster.machines[1].extraDelay = 50 * time.Millisecond // Its hosts get shards before the true roots.
+	cluster.distributeBlock(cluster.distributors)
+	cluster.startFetches(0, cluster.listDraw(0))
+	cluster.waitForFetches()
+	cluster.requireNoPulls()
+}
+
 func TestLossyNetworkDelivers(t *testing.T) {
 	runEachLayout(t, func(t *testing.T, options clusterOptions) {
 		for seed := range uint64(12) {
@@ -91,7 +107,7 @@ func TestLossyNetworkDelivers(t *testing.T) {
 	})
 }
 
-// startSingleFetch returns a cluster in which one host has the manifest and has called Fetch for bucket 0, and 8 shards of that.
+// startSingleFetch returns a cluster in which one host has the manifest from producer 1 and has called Fetch for bucket 0, and 8 shards of that.
 func startSingleFetch(t testing.TB, payloadSize int) (*testCluster, *Receiver, []wire.Shard) {
 	options := newClusterOptions()
 	options.producerCount, options.hostCount, options.checkersPerHost = 2, 40, 15
@@ -102,7 +118,7 @@ func startSingleFetch(t testing.TB, payloadSize int) (*testCluster, *Receiver, [
 	root, _ := computeRoot(&shards[0])
 	manifest.Roots = []protocol.Hash{root}
 	cluster.newFetch(0, wire.Committee{}, func() {})()
-	receiver.HandleMessage(0, &wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: manifest})
+	receiver.HandleMessage(1, &wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: manifest})
 	return cluster, receiver, shards
 }
 
@@ -146,11 +162,11 @@ func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 
 func TestRelayPullsAShardOnceAndServesOnlyItsRecipientsWithinTheirAllowance(t *testing.T) {
 	cluster, receiver, shards := startSingleFetch(t, 20_000)
-	cluster.prepareBlock(cluster.distributors[0])
+	cluster.prepareBlock(cluster.distributors[1])
 	cluster.scheduler.RunFor(10 * time.Millisecond)
 	shards[1].Recipients = protocol.Bitmap{0b110}
 	receiver.HandleMessage(0, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: shards[1:2]})
-	source := &cluster.distributors[0].blocks[0].sources[0]
+	source := &cluster.distributors[1].blocks[0].sources[0]
 	source.shards, source.root = shards, receiver.blocks[0].fetches[0].root
 	for index := range 300 {
 		request := wire.BucketPull{Root: source.root, Indexes: protocol.Bitmap{1}}
@@ -158,7 +174,7 @@ func TestRelayPullsAShardOnceAndServesOnlyItsRecipientsWithinTheirAllowance(t *t
 	}
 	cluster.scheduler.RunFor(50 * time.Millisecond)
 	hosts := cluster.machines[cluster.producerCount:]
-	counts := []int{int(cluster.distributors[0].GetResentShardCount()), hosts[1].receivedCount, hosts[2].receivedCount, hosts[3].receivedCount}
+	counts := []int{int(cluster.distributors[1].GetResentShardCount()), hosts[1].receivedCount, hosts[2].receivedCount, hosts[3].receivedCount}
 	if expected := []int{1, 1 + maxServedCount, 1 + maxServedCount, 0}; !slices.Equal(counts, expected) {
 		t.Errorf("the producer resent, and hosts 1 to 3 received, %v shards, expected %v", counts, expected)
 	}

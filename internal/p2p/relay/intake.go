@@ -7,12 +7,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
-const (
-	// forwardQuotaFactor bounds the bytes of a block that one producer can make a host forward, in largest honest routes.
-	forwardQuotaFactor = 3 * routesPerHost
-	// maxPathLength is that of the largest wire.Shard.Count.
-	maxPathLength = 8
-)
+// forwardQuotaFactor bounds the bytes of a block that one producer can make a host forward, in largest honest routes.
+const forwardQuotaFactor = 4
 
 // arrival is a received message.
 type arrival struct {
@@ -49,18 +45,15 @@ func (r *Receiver) handleShards(message *arrival) {
 	} else if block.isReleased {
 		return
 	}
-	if block.descriptorList == nil && message.Manifest != nil && sender.IsProducer(r.Chain) && r.acceptManifest(block, message) {
+	// Any producer can be first with false roots, so the assigned producer's manifest replaces another's.
+	isManifestNeeded := block.descriptorList == nil && sender.IsProducer(r.Chain) || sender == block.assignedProducer && sender != block.manifestSender
+	if isManifestNeeded && message.Manifest != nil && r.acceptManifest(block, message) {
 		defer r.updateBlock(block)
 	}
 	var unused []wire.Shard
 	for _, shard := range message.Shards.Shards {
-		switch current := block.findFetch(shard.Bucket); {
-		case current == nil || !current.isSized:
+		if current := block.findFetch(shard.Bucket); current == nil || !current.isSized || !r.handleShard(block, current, message, shard) {
 			unused = append(unused, shard)
-		case !block.isWellFormed(&shard) || shard.Recipients != nil && !r.forwardShard(block, current, sender, &shard):
-			r.statistics.RejectedShards++
-		case current.result == nil && r.collectShard(block, current, sender, &shard):
-			r.recordProgress(&block.progress, current, message, min(len(shard.Data), current.missingSize))
 		}
 	}
 	if len(unused) > 0 {
@@ -68,11 +61,30 @@ func (r *Receiver) handleShards(message *arrival) {
 	}
 }
 
+// handleShard returns false if the shard may fit the roots of a manifest that is still to come.
+func (r *Receiver) handleShard(block *incomingBlock, current *fetch, message *arrival, shard wire.Shard) bool {
+	if !block.isShardValid(&shard) {
+		if block.manifestSender != block.assignedProducer {
+			return false
+		}
+		r.statistics.RejectedShards++
+		return true
+	}
+	if shard.Recipients != nil && !r.forwardShard(block, current, message.sender, &shard) {
+		r.statistics.RejectedShards++
+	} else if current.result == nil && r.collectShard(block, current, message.sender, &shard) {
+		r.recordProgress(&block.progress, current, message, min(len(shard.Data), current.missingSize))
+	}
+	return true
+}
+
 // acceptManifest reports whether the header commits to the message's manifest, and applies it if so.
 func (r *Receiver) acceptManifest(block *incomingBlock, message *arrival) bool {
-	if block.descriptorList = openManifest(r.Chain, &block.header, message.Manifest); block.descriptorList == nil {
+	list := openManifest(r.Chain, &block.header, message.Manifest)
+	if list == nil {
 		return false
 	}
+	block.descriptorList = list
 	blockSize, largestSize := 0, 0
 	for bucket := range block.descriptors {
 		size := getRelayedSize(r.Chain, &block.descriptors[bucket])
@@ -82,16 +94,25 @@ func (r *Receiver) acceptManifest(block *incomingBlock, message *arrival) bool {
 	block.progress.size = r.getMeanSize(blockSize)
 	block.manifestSender, block.progress.latency = message.sender, block.manifestPulls.getLatency(message)
 	for _, current := range block.fetches {
-		current.isOverdue = message.IsRepair
+		if current.isOverdue = message.IsRepair && block.manifestPulls.pullCount > 0; current.root != list.roots[current.bucket] {
+			current.assembly = assembly{root: list.roots[current.bucket]}
+		}
 	}
 	r.sizeFetches(block)
 	return true
 }
 
-func (b *incomingBlock) isWellFormed(shard *wire.Shard) bool {
-	if shard.Index >= shard.Count || len(shard.Path) > maxPathLength {
+// isShardValid checks all but the hash of a whole payload.
+func (b *incomingBlock) isShardValid(shard *wire.Shard) bool {
+	if shard.Index >= shard.Count {
 		return false
 	}
-	start, end := getShardRange(int(b.descriptors[shard.Bucket].PayloadSize), int(shard.Index), int(shard.Count))
-	return len(shard.Data) == end-start
+	if start, end := getShardRange(int(b.descriptors[shard.Bucket].PayloadSize), int(shard.Index), int(shard.Count)); len(shard.Data) != end-start {
+		return false
+	}
+	if shard.Count == 1 {
+		return len(shard.Path) == 0
+	}
+	root, isWellFormed := computeRoot(shard)
+	return isWellFormed && root == b.roots[shard.Bucket]
 }

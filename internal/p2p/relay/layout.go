@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -17,8 +18,6 @@ const (
 	targetShardSize = 64 << 10
 	// maxWholeGroupSize bounds a group with one relay. If that fails, every host pulls the bucket from a producer.
 	maxWholeGroupSize = 8
-	// routesPerHost is the count of shards over which a host's mean upload is spread.
-	routesPerHost = 2
 	// minShareSize is the upload below which spreading it over more relays costs more in messages than it saves.
 	minShareSize = 256 << 10
 )
@@ -43,17 +42,17 @@ func (t topology) getMeanSize(blockSize int) int { return blockSize * t.committe
 
 // getShareSize returns the bytes that one relay of one shard should upload at most.
 func (t topology) getShareSize(blockSize int) int {
-	return max(t.getMeanSize(blockSize)/routesPerHost, minShareSize)
+	return max(t.getMeanSize(blockSize), minShareSize)
 }
 
 // layout is how one bucket travels. Producers send copyCount copies of each of its shardCount shards.
 type layout struct{ copyCount, shardCount int }
 
-// chooseLayout returns the most copies of a bucket that budget, the bytes that all producers may send of the block,
-// allows, and then the fewest shards with which no relay exceeds its share. A group has a relay for each shard.
+// chooseLayout returns the count of copies that comes closest to budget, the bytes that all producers should send of the block,
+// and then the fewest shards with which no relay exceeds its share. A group has a relay for each shard.
 func (t topology) chooseLayout(size, blockSize, budget int) layout {
 	shardCount := max(divideRoundingUp(size, targetShardSize), 1)
-	copyCount := max(min(budget/max(blockSize, 1), t.committeeSize/shardCount), 1)
+	copyCount := max(min((budget+blockSize/2)/max(blockSize, 1), t.committeeSize/shardCount), 1)
 	uploadSize := size * (t.committeeSize - copyCount) / copyCount
 	shardCount = max(shardCount, divideRoundingUp(uploadSize, t.getShareSize(blockSize)))
 	if t.committeeSize/copyCount > maxWholeGroupSize {
@@ -69,6 +68,13 @@ func (t topology) splitGroups(hosts []int, copyCount int) [][]int {
 		groups[index] = hosts[len(hosts)*index/len(groups) : len(hosts)*(index+1)/len(groups)]
 	}
 	return groups
+}
+
+// findAssignedProducer returns the producer that serves host at height, unless it has failed. Each producer has a range
+// of hosts, in rotation. A group is a range too, so a producer that fails unnoticed delays few hosts beyond its own.
+func findAssignedProducer(chain *protocol.Chain, host int, height uint64) wire.Peer {
+	producerCount := len(chain.Producers)
+	return wire.Peer((uint64(host*producerCount/len(chain.Hosts)) + height) % uint64(producerCount))
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

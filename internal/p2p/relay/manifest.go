@@ -10,11 +10,6 @@ var (
 	emptyPayloadHash = protocol.HashPayload(emptyPayload)
 )
 
-// newEmptyDescriptor returns the only valid descriptor of a bucket without transactions after previous.
-func newEmptyDescriptor(previous *protocol.Descriptor) protocol.Descriptor {
-	return protocol.Descriptor{StateRoot: previous.StateRoot, EndIndex: previous.EndIndex, PayloadSize: uint32(len(emptyPayload)), PayloadHash: emptyPayloadHash}
-}
-
 // findImpliedPayload returns the protocol.BucketData.Payload of a bucket that needs no shard, because its descriptor
 // determines it. Such a bucket is verified like any other, so a forged one yields a fraud proof.
 func findImpliedPayload(chain *protocol.Chain, descriptor *protocol.Descriptor) (payload []byte, isImplied bool) {
@@ -36,7 +31,7 @@ func getRelayedSize(chain *protocol.Chain, descriptor *protocol.Descriptor) int 
 func NewManifest(buckets []protocol.BucketData) *wire.Manifest {
 	manifest := &wire.Manifest{Listed: protocol.NewBitmap(len(buckets))}
 	for index := range buckets {
-		if data := &buckets[index]; index == 0 || data.Current.Descriptor != newEmptyDescriptor(&data.Previous.Descriptor) {
+		if data := &buckets[index]; index == 0 || data.Current.Descriptor != protocol.NewEmptyDescriptor(&data.Previous.Descriptor) {
 			manifest.Listed.Set(data.Bucket)
 			manifest.Descriptors = append(manifest.Descriptors, data.Current.Descriptor)
 		}
@@ -62,7 +57,7 @@ func openManifest(chain *protocol.Chain, header *protocol.Header, manifest *wire
 			}
 			index++
 		} else if bucket > 0 {
-			descriptors[bucket] = newEmptyDescriptor(&descriptors[bucket-1])
+			descriptors[bucket] = protocol.NewEmptyDescriptor(&descriptors[bucket-1])
 		}
 	}
 	tree := protocol.NewDescriptorTree(descriptors)

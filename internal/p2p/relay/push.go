@@ -32,8 +32,7 @@ type delivery struct {
 	routed, own []wire.Shard
 }
 
-// newPush assigns each producer a range of hosts, in rotation, and divides that of a failed producer among the others.
-// A group is a range too, so a producer that fails unnoticed delays few hosts beyond its own.
+// newPush divides the hosts of a failed producer among the others.
 func (d *Distributor) newPush(block *outgoingBlock) *push {
 	p := &push{
 		block: block, committees: block.committees, checkerHosts: d.checkerHosts,
@@ -43,13 +42,11 @@ func (d *Distributor) newPush(block *outgoingBlock) *push {
 	isWorking := func(peer wire.Peer) bool {
 		return peer == d.Self || d.Network.IsConnected(peer) && (d.isResponsive == nil || d.isResponsive(peer))
 	}
-	producerCount := len(d.Chain.Producers)
 	producers := slices.DeleteFunc(wire.ListProducers(d.Chain), func(peer wire.Peer) bool { return !isWorking(peer) })
 	for host := range d.hostCount {
-		position := host * producerCount
-		producer := wire.Peer((uint64(position/d.hostCount) + block.height) % uint64(producerCount))
+		producer := findAssignedProducer(d.Chain, host, block.height)
 		if !slices.Contains(producers, producer) {
-			producer = producers[position%d.hostCount*len(producers)/d.hostCount]
+			producer = producers[host*len(d.Chain.Producers)%d.hostCount*len(producers)/d.hostCount]
 		}
 		p.isWorking[host], p.isServed[host] = isWorking(wire.GetHostPeer(d.Chain, host)), producer == d.Self
 	}

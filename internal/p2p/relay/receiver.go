@@ -27,8 +27,8 @@ type incomingBlock struct {
 	isReleased bool
 	// descriptorList is nil until the manifest has arrived.
 	*descriptorList
-	manifestPulls  pullState
-	manifestSender wire.Peer
+	manifestPulls                    pullState
+	assignedProducer, manifestSender wire.Peer
 	// isUpdatePosted is set while new fetches wait for updateBlock.
 	isUpdatePosted bool
 	progress       progress
@@ -95,6 +95,7 @@ func (r *Receiver) openBlock(header *protocol.Header) *incomingBlock {
 	}
 	block := &incomingBlock{hash: header.Hash(), header: *header, cancelTimer: func() {}}
 	block.manifestPulls.startTime, block.progress.size = r.Loop.Elapsed(), r.getMeanSize(int(header.TransactionCount)*assumedTransactionSize)
+	block.assignedProducer = findAssignedProducer(r.Chain, r.Self.HostIndex(r.Chain), header.Height)
 	r.blocks = append(r.blocks, block)
 	return block
 }

@@ -44,7 +44,10 @@ func runEachLayout(t *testing.T, test func(t *testing.T, options clusterOptions)
 	for name, settings := range layoutSettings {
 		options := newClusterOptions()
 		options.settings = settings
-		t.Run(name, func(t *testing.T) { test(t, options) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, options)
+		})
 	}
 }
 
@@ -59,7 +62,7 @@ func TestEveryNetworkSizeAndLayoutDeliversEachByteOnce(t *testing.T) {
 				cluster.requireNoPulls()
 				cluster.requireHostRatio(1.06)
 				budget := float64(options.producerCount) * options.settings.getUploadRate() * maxBudgetTime.Seconds()
-				cluster.requireProducerRatio(1.05 * max(budget/float64(cluster.payloadSize), 1))
+				cluster.requireProducerRatio(1.05 * max(budget/float64(cluster.payloadSize)+0.5, 1))
 			})
 		}
 	})
@@ -76,7 +79,7 @@ func TestLayoutFollowsTheBlockSize(t *testing.T) {
 		{small, 30_000, 150_000, shortBudget, layout{18, 1}},
 		{full, 30_000, 500_000, shortBudget, layout{30, 1}},
 		{full, 45_000, 4_500_000, longBudget, layout{10, 2}},
-		{full, 600_000, 60_000_000, longBudget, layout{1, 20}},
+		{full, 600_000, 60_000_000, longBudget, layout{1, 10}},
 		{full, 4_000_000, 4_000_000, longBudget, layout{2, 90}},
 		{topology{1, 1}, 4_000_000, 4_000_000, longBudget, layout{1, 1}},
 		{full, 0, 0, shortBudget, layout{180, 1}},

@@ -11,6 +11,9 @@ func TestFaultsDelayBlocksByFewTimeouts(t *testing.T) {
 		t.Run(fault.name, func(t *testing.T) {
 			runEachLayout(t, func(t *testing.T, options clusterOptions) {
 				const expectedMean = 70 * time.Millisecond
+				if options.settings == layoutSettings["direct"] && fault.name != "silent-producers" {
+					return // No host forwards.
+				}
 				options.isProcessorFree = true
 				cluster := newCluster(t, options)
 				cluster.runBlocks(sampleCount)
