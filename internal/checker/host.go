@@ -136,7 +136,9 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		Verification: bucketverification.Options{
 			Loop: e.Loop, BucketCount: e.Chain.BucketCount, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.relay.Fetch,
 			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
-				store.Add(block, data, result)
+				if len(result.IDs) > 0 {
+					store.Add(block, data, result)
+				}
 				verifiedBuckets.Inc()
 			},
 		},

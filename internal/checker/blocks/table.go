@@ -21,8 +21,10 @@ const (
 	maxBlockCount = 6
 	// observedHeightCount is how far below the decided height a sealed header is still checked for a double seal.
 	observedHeightCount = 8
-	// headerFanout is the count of hosts to which a new sealed header is passed.
-	headerFanout = 3
+	// A sealed header whose height is undecided after headerGossipDelay is passed to headerFanout hosts, in case
+	// producers show it to only some. Otherwise the certificate spreads it.
+	headerFanout      = 3
+	headerGossipDelay = 100 * time.Millisecond
 )
 
 // Lists supplies verified certified lists. liststore.Store implements it.
@@ -198,7 +200,11 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 	}
 	t.Worker.OpenBlock(block)
 	if !isFull { // An evicted header counts as new again, so hosts with full tables would pass it on without end.
-		t.Network.Send(&wire.SealedBlock{Sealed: *sealed}, t.SampleHosts(headerFanout)...)
+		t.Loop.After(headerGossipDelay, func() {
+			if !t.Finality.IsDecided(sealed.Header.Height) {
+				t.Network.Send(&wire.SealedBlock{Sealed: *sealed}, t.SampleHosts(headerFanout)...)
+			}
+		})
 	}
 	return block
 }

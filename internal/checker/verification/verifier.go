@@ -4,6 +4,7 @@ package verification
 import (
 	"errors"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -154,6 +155,8 @@ func (v *Verifier) startVerification(context *protocol.BlockContext, batch ...*b
 		data[index], bucket.data = bucket.data, nil
 	}
 	v.options.Loop.Go(func() func() {
+		// The newest goroutine runs first. On one core, that would hold back the shards that this host has just forwarded.
+		runtime.Gosched()
 		results := protocol.VerifyBuckets(context, data)
 		for index, result := range results {
 			if result.Err == nil {
