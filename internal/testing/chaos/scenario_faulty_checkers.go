@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
@@ -35,7 +36,9 @@ func init() {
 			}
 			return instructions
 		},
-		Execute: executeFaultyCheckers,
+		// With the default, producers send such small blocks directly, and no host could drop or corrupt a shard.
+		EditConfig: func(_ wire.Peer, configuration *config.Config) { configuration.Producer.Relay.UploadMbit = 1 },
+		Execute:    executeFaultyCheckers,
 		Evaluate: func(r *Run, result *Result) {
 			r.ExpectAtMost("receipt_ms.p99", result.Bench.ReceiptMS.P99, bench.ConvertToMS(3*time.Second))
 			r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
