@@ -47,7 +47,7 @@ and from all backups. With one draw per retry instead of two, its maximum is 986
 The margin made no difference here (104 ms either way), because a responsive host never misses a request in this model. It
 is kept for hosts that do; its gain is not measured.
 
-On real machines (journal/relay.md), with 30% of 240 hosts stopped, the median block took 264 ms with prediction and 292 ms without: a much
+On real machines (journal/relay-erasure-coding.md), with 30% of 240 hosts stopped, the median block took 264 ms with prediction and 292 ms without: a much
 smaller gain than in this model, where a backup's relay takes as long as the first draw. A large bucket now gets more time before its backup.
 
 ## Blocks of 30 ms

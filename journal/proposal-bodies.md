@@ -81,5 +81,5 @@ down a single wrong suspicion fails an honest round.
 
 ## Separate machines
 
-With 240 hosts at 2,500/s (journal/relay.md), ordering ended after a median of 32 to 38 ms with IDs in three runs, and 54 ms with bodies in
+With 240 hosts at 2,500/s (journal/relay-erasure-coding.md), ordering ended after a median of 32 to 38 ms with IDs in three runs, and 54 ms with bodies in
 one. Producers sent 7.7 against 10.8 Mbit/s. IDs stay the default.

@@ -16,7 +16,7 @@ The current figures are in docs/performance.md. This entry has the order of the 
 relay ended at 295 ms in place of 144. With 290 hosts a relay's 145 recipients are half of the network, so shards for one peer often
 share a message and a link is used in every block. With 990 hosts almost every shard is its own message on its own connection, and the
 tunnel process costs 70% as much CPU as the host itself. The next experiment is 6 of 8 shards, which halves the messages
-(journal/relay.md), and then batching through a fixed overlay. Neither was run: the time ran out.
+(journal/relay-erasure-coding.md), and then batching through a fixed overlay. Neither was run: the time ran out.
 
 The full mesh of 1,000 nodes formed within 30 s of the last start, and the first block was final before it was complete.
 
@@ -45,7 +45,7 @@ off by my own timeouts of 110 and 70 s before the third was left to finish.
 
 ## The second run on 1,000 machines
 
-Commit 2353e78, after comparisons on 240 hosts and a rehearsal of the script on 90 (journal/relay.md). It was not confirmed on 300 first.
+Commit 2353e78, after comparisons on 240 hosts and a rehearsal of the script on 90 (journal/relay-erasure-coding.md). It was not confirmed on 300 first.
 
 | Condition | 2c33a38: finality p50 / p99, receipt p99 | 2353e78 |
 |---|---|---|
@@ -71,7 +71,7 @@ to be built and ordered while its parent is voted on. The header names the paren
 ## The second run on 300 machines
 
 Commit e2113c4, rehearsed on 90 hosts, with 8-core producers and a new genesis and ports for each of four phases. 5,000/s took 321 / 420 ms, against
-479 / 529 at the baseline. The stop of 30% missed its target, which led to the replacement of silent relays (journal/relay.md). The three scenarios with
+479 / 529 at the baseline. The stop of 30% missed its target, which led to the replacement of silent relays (journal/relay-erasure-coding.md). The three scenarios with
 dishonest producers passed. Their earlier runs on 290 hosts had the proof on half of the hosts within 424 ms and the next block within 1,067
 (`invalid-bucket`), finality 696 ms after the release (`withhold-data`), and lists within 2,211 ms (`censor`).
 
