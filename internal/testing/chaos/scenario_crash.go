@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
@@ -12,6 +13,10 @@ import (
 func init() {
 	registerEpisodeScenario(&Scenario{
 		Name: "crash", Summary: "the leader crashes at each phase of its block, then 30% of the stake while it relays and votes",
+		// With the default, producers send such small blocks directly, and no host would crash while it relays.
+		EditConfig: func(_ wire.Peer, configuration *config.Config) {
+			configuration.Producer.Relay.UploadMbit = 1
+		},
 		Execute: executeCrash,
 	})
 	registerEpisodeScenario(&Scenario{
