@@ -112,7 +112,7 @@ func (n behaviorNetwork) Send(message wire.Message, peers ...wire.Peer) {
 	peers, number := slices.Clone(peers), n.getCurrentNumber()
 	n.node.Loop.Post(func() {
 		n.observeMessage(message)
-		n.sendThrough(n.listInstances(max(number, n.sealedNumber.Load())), message, peers)
+		n.sendThrough(n.listInstancesInFlight(max(number, n.sealedNumber.Load())), message, peers)
 	})
 }
 

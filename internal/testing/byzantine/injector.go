@@ -148,17 +148,27 @@ func (i *Injector) getCurrentNumber() uint64 {
 	return max(i.sealedNumber.Load(), i.node.Records.GetLatestCertificate().Header.Number+1)
 }
 
-// listInstances returns the behaviors that cover number. It is safe for concurrent use.
-func (i *Injector) listInstances(number uint64) (covering []*instance) {
+// listInstances returns the behaviors that cover one of numbers. It is safe for concurrent use.
+func (i *Injector) listInstances(numbers ...uint64) (covering []*instance) {
 	for _, candidate := range i.current.Load().instances {
-		if candidate.Covers(number) {
+		if slices.ContainsFunc(numbers, candidate.Covers) {
 			covering = append(covering, candidate)
 		}
 	}
 	return covering
 }
 
-func (i *Injector) listActiveInstances() []*instance { return i.listInstances(i.getCurrentNumber()) }
+// listInstancesInFlight returns the behaviors that cover number, or its parent if that is in flight too.
+func (i *Injector) listInstancesInFlight(number uint64) []*instance {
+	if i.node.Chain.GetDepth() > 1 && number-1 > i.node.Records.GetLatestCertificate().Header.Number {
+		return i.listInstances(number-1, number)
+	}
+	return i.listInstances(number)
+}
+
+func (i *Injector) listActiveInstances() []*instance {
+	return i.listInstancesInFlight(i.getCurrentNumber())
+}
 
 type offsetLoop struct {
 	eventloop.Loop
