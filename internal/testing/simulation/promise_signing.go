@@ -103,24 +103,19 @@ func (o *observer) checkAbstention(signer *node, instanceID protocol.InstanceID)
 	}
 }
 
-// checkShareQuorum checks that a share follows a decision or a prevote quorum of round 0. The signer's own vote may be
-// only in its log.
-func (o *observer) checkShareQuorum(signer *node, b *block) {
-	isDecided, isPrevoted := false, bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) >= o.chain.ProducerQuorum()
+// isDecided reports whether signer can have a precommit quorum of b. Its own vote may be only in its log.
+func (o *observer) isDecided(signer *node, b *block) (isDecided bool) {
 	for round, signers := range b.precommitSigners {
 		if bits.OnesCount64(signers|1<<signer.peer) >= o.chain.ProducerQuorum() {
 			isDecided, b.isFromLaterRound = true, b.isFromLaterRound || round > 0
 		}
 	}
-	if !isDecided && o.isCorrectProducer(signer) {
-		// The share counts as the signer's precommit of round 0, so an earlier or a later one must agree.
-		position := orderingPosition{signerInstance: signerInstance{signer.peer, o.chain.GetInstanceID(b.getHeader())}, step: uint8(ordering.Precommit)}
-		if earlier, exists := o.orderingRecords[position]; exists && earlier != b.hash {
-			o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s after it precommitted %s in round 0", signer.name, b.hash, earlier)
-		}
-		o.orderingRecords[position] = b.hash
-	}
-	if !isDecided && !isPrevoted {
+	return isDecided
+}
+
+// checkShareQuorum checks that a share is computed only after a decision or a prevote quorum of round 0.
+func (o *observer) checkShareQuorum(signer *node, b *block) {
+	if !o.isDecided(signer, b) && bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) < o.chain.ProducerQuorum() {
 		o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s at height %d before a quorum precommitted it, or prevoted it in round 0", signer.name, b.hash, b.getHeader().Height)
 	}
 	o.countIf(b.isFromLaterRound, counterLaterRound)
@@ -146,6 +141,14 @@ func (o *observer) hasLoggedLock(producer *node, b *block) bool {
 func (o *observer) observeSealShare(signer *node, b *block) {
 	if b.shareSigners>>signer.peer&1 == 0 && !o.hasLoggedLock(signer, b) {
 		o.reportViolation(PromiseSingleSeal, "%s sends a seal share of %s at height %d before it logged the precommit or the decision", signer.name, b.hash, b.getHeader().Height)
+	}
+	if !o.isDecided(signer, b) && o.isCorrectProducer(signer) {
+		// The share counts as the signer's precommit of round 0, so an earlier or a later one must agree.
+		position := orderingPosition{signerInstance: signerInstance{signer.peer, o.chain.GetInstanceID(b.getHeader())}, step: uint8(ordering.Precommit)}
+		if earlier, exists := o.orderingRecords[position]; exists && earlier != b.hash {
+			o.reportViolation(PromiseSingleSeal, "%s sends a seal share of %s after it precommitted %s in round 0", signer.name, b.hash, earlier)
+		}
+		o.orderingRecords[position] = b.hash
 	}
 	b.shareSigners |= 1 << signer.peer
 	for producer, isDishonest := range o.IsProducerDishonest {
