@@ -86,6 +86,9 @@ func NewVerifier(options *Options, header *protocol.Header, committees *protocol
 // GetProgress returns the state of the draw 0 buckets.
 func (v *Verifier) GetProgress() Progress { return v.progress }
 
+// IsRunning reports whether a verification is in progress. HandleProgress follows its end.
+func (v *Verifier) IsRunning() bool { return v.batcher.runningCount+v.backupWorkerCount > 0 }
+
 // IsValid reports whether a fetched bucket has passed verification.
 func (v *Verifier) IsValid(bucket uint32) bool { return v.buckets[bucket].isValid }
 

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -43,7 +44,7 @@ func (s *session) advance() {
 	if s.block.IsClosed {
 		return
 	}
-	if s.block.Context != nil && !s.block.IsInvalid {
+	if s.block.Context != nil && !s.block.IsInvalid && !slices.ContainsFunc(s.sessions, s.isWaitingFor) {
 		s.verifier.Advance(s.block.Context)
 	}
 	switch {
@@ -53,6 +54,11 @@ func (s *session) advance() {
 	default:
 		s.signVotes()
 	}
+}
+
+// isWaitingFor reports whether parent is the undecided parent of s, with buckets in verification. No vote on s can precede its certificate.
+func (s *session) isWaitingFor(parent *session) bool {
+	return parent.block.Hash == s.block.Sealed.Header.ParentHash && parent.verifier.IsRunning() && !s.IsDecided(parent.block.GetHeight())
 }
 
 // HandleProgress implements verification.Observer.
@@ -67,6 +73,11 @@ func (s *session) HandleProgress() {
 		s.slowestBucket.Observe((s.Loop.Elapsed() - s.openTime).Seconds())
 	}
 	s.advance()
+	for _, child := range s.sessions {
+		if child.block.Sealed.Header.ParentHash == s.block.Hash {
+			child.advance()
+		}
+	}
 }
 
 // HandleFraud implements verification.Observer. It publishes a proof even during recovery, and even if the block is final.

@@ -56,8 +56,6 @@ type Options struct {
 // Voter implements blocks.Worker. Its methods run on the loop.
 type Voter struct {
 	*shared
-	// sessions holds one session for each open block, in order of arrival.
-	sessions []*session
 	// earlyBackups holds each producer's latest request for a header that has no session.
 	earlyBackups []*wire.BackupRequest
 	finalNumber  uint64
@@ -66,6 +64,8 @@ type Voter struct {
 // shared is the state that all sessions use.
 type shared struct {
 	Options
+	// sessions holds one session for each open block, in order of arrival.
+	sessions                                                    []*session
 	listSetBudget, drawBudget, backupBudget                     *budget.Budget
 	sentVotes, backupVotes, voidVotes, missedVotes, holdSeconds prometheus.Counter
 	slowestBucket                                               prometheus.Histogram

@@ -47,14 +47,17 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	built, verifiedHeights := []*testchain.Block{parent, network.BuildBlock(parent)}, map[uint64]bool{}
 	voter := voting.New(voting.Options{
 		Environment: e, Signer: keys, Records: store, Lists: stub, NewBudget: budget.NewFactory(e.Loop, nil),
-		MaySign: func(*protocol.Header) bool { return true }, GetHoldDelay: func(uint64) time.Duration { return 0 },
+		IsDecided: func(uint64) bool { return false },
+		MaySign:   func(*protocol.Header) bool { return true }, GetHoldDelay: func(uint64) time.Duration { return 0 },
 		Verification: verification.Options{
 			Loop: e.Loop, BucketCount: chain.BucketCount, Checkers: keys.ListCheckers(),
 			Fetch: func(header *protocol.Header, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 				e.Loop.Post(func() { done(&built[header.Height-1].Buckets[bucket]) })
 			},
 			OnValid: func(block *protocol.BlockContext, _ *protocol.BucketData, _ protocol.BucketResult) {
-				verifiedHeights[block.Header.Height] = true
+				if verifiedHeights[block.Header.Height] = true; verifiedHeights[block.Header.Height+1] {
+					t.Errorf("a bucket of height %d was verified after one of its child", block.Header.Height)
+				}
 			},
 		},
 	}, 0)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// partialVoteDelay is how long the host waits for late buckets, once it has verified all that arrived,
-	// before it votes for the others.
+	// partialVoteDelay is how long the host waits for its other buckets, once it has verified half of them or all
+	// that arrived, before it votes for the valid ones.
 	partialVoteDelay = 50 * time.Millisecond
 	// maxBallotsPerProducer is the count of a producer's latest list sets that stay open.
 	maxBallotsPerProducer = 3
@@ -150,16 +150,13 @@ func (s *session) acceptListSet(ballot *ballot) bool {
 
 func (s *session) schedulePartialVote() {
 	progress := s.verifier.GetProgress()
-	isIdle := progress.ValidCount == progress.ReceivedCount && progress.ValidCount < progress.NeededCount
-	if s.hasPartialTimer || !isIdle || progress.ValidCount == s.partialCount {
+	isUseful := progress.ValidCount >= min(progress.ReceivedCount, (progress.NeededCount+1)/2) && progress.ValidCount < progress.NeededCount
+	if s.hasPartialTimer || !isUseful || progress.ValidCount == s.partialCount {
 		return
 	}
 	s.hasPartialTimer = true
 	s.Loop.After(partialVoteDelay, func() {
-		s.hasPartialTimer = false
-		if progress := s.verifier.GetProgress(); progress.ValidCount == progress.ReceivedCount {
-			s.partialCount = progress.ValidCount
-		}
+		s.hasPartialTimer, s.partialCount = false, s.verifier.GetProgress().ValidCount
 		s.advance()
 	})
 }

@@ -14,15 +14,15 @@ const (
 )
 
 // blockSizer holds the rule for overload: a block holds what takes targetDuration at the mean rate of the last three
-// blocks, and a transfer is admitted unless 2.5 such blocks are ahead of it (journal/overload.md).
+// blocks, and a transfer is admitted unless pipeline_depth + 1.5 such blocks are ahead of it (journal/overload.md).
 type blockSizer struct {
-	targetDuration time.Duration
-	maxLimit       int
-	estimates      [sampleCount]int // newest first
+	targetDuration  time.Duration
+	maxLimit, depth int
+	estimates       [sampleCount]int // newest first
 }
 
 func newBlockSizer(chain *protocol.Chain) blockSizer {
-	return blockSizer{targetDuration: max(chain.BlockInterval(), time.Second), maxLimit: int(chain.MaxBlockTransactions)}
+	return blockSizer{targetDuration: max(chain.BlockInterval(), time.Second), maxLimit: int(chain.MaxBlockTransactions), depth: int(chain.GetDepth())}
 }
 
 // observeBlock records a block that took duration from the start of its build to its commit.
@@ -41,5 +41,5 @@ func (s *blockSizer) getCapacity() int {
 
 func (s *blockSizer) getBlockLimit() int { return min(s.getCapacity(), s.maxLimit) }
 
-// getBacklogLimit covers the block in progress, the next, and half a block for variations.
-func (s *blockSizer) getBacklogLimit() int { return s.getCapacity() * 5 / 2 }
+// getBacklogLimit covers the blocks in flight, the next, and half a block for variations.
+func (s *blockSizer) getBacklogLimit() int { return s.getCapacity() * (2*s.depth + 3) / 2 }
