@@ -18,8 +18,9 @@ const (
 )
 
 const (
-	// chunkSize bounds the transfers or senders that one acquisition of the exclusive lock handles.
-	chunkSize = 128
+	// chunkSize bounds the transfers or senders that one acquisition of the exclusive lock handles. With busy cores each
+	// acquisition waits for the scheduler, so smaller chunks let Finalize fall behind (journal/pipeline.md).
+	chunkSize = 1024
 	// hashChunkSize is the count of hashes that justifies one goroutine.
 	hashChunkSize = 2048
 )
