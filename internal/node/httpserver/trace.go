@@ -33,9 +33,8 @@ type traceEntry struct {
 	api.TraceRequest
 }
 
+// addEntry needs the mutex.
 func (r *traceRing) addEntry(entry traceEntry) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if len(r.entries) < traceRingSize {
 		r.entries = append(r.entries, entry)
 	} else {
@@ -61,6 +60,8 @@ func (r *traceRing) appendRequests(requests []api.TraceRequest, id protocol.Hash
 func (s *Server) traceResults(startTime time.Time, results ...api.TransactionResult) {
 	now, receiptCount := time.Now(), 0
 	isLate := now.Sub(startTime) > health.GetMaxLag(s.options.Chain)
+	s.timelyTraces.mutex.Lock()
+	s.otherTraces.mutex.Lock()
 	for _, result := range results {
 		ring, answer := &s.otherTraces, string(result.Status)
 		if result.Error != nil {
@@ -72,6 +73,8 @@ func (s *Server) traceResults(startTime time.Time, results ...api.TransactionRes
 		}
 		ring.addEntry(traceEntry{[8]byte(result.ID[:]), api.TraceRequest{ReceivedMS: startTime.UnixMilli(), AnsweredMS: now.UnixMilli(), Answer: answer}})
 	}
+	s.otherTraces.mutex.Unlock()
+	s.timelyTraces.mutex.Unlock()
 	s.receiptCounts.WithLabelValues(strconv.FormatBool(isLate)).Add(float64(receiptCount))
 }
 
