@@ -36,9 +36,9 @@ type connectionBudget struct {
 	slots   *semaphore.Weighted
 	// running is a ring, in order of start, of the functions that suspend the running phones. It has no lock, because the
 	// garbage collector takes quadratic time for the thousands of goroutines that would wait for one.
-	running                                               [1 << 20]atomic.Pointer[context.CancelFunc]
+	running                              [1 << 20]atomic.Pointer[context.CancelFunc]
 	oldestIndex, nextIndex, runningCount atomic.Int64
-	suspensionCount, requestCount                         atomic.Uint64
+	suspensionCount, requestCount        atomic.Uint64
 }
 
 func newConnectionBudget(limit int, retryRate uint) *connectionBudget {
