@@ -141,16 +141,15 @@ func (f *follower) newWarning(ctx context.Context, message string) func(error) {
 
 // openLedger takes the newest of the stored state, the exported one and the genesis.
 func (f *follower) openLedger(ctx context.Context, snapshotDirectory string) (err error) {
-	var stored *position
 	certificate, statePath := f.Chain.GenesisCertificate(), ""
 	if snapshotDirectory != "" {
 		certificate, statePath, err = genesis.OpenFinalState(snapshotDirectory, f.Chain)
 	}
-	switch err = cmp.Or(err, f.store.readJSON(positionKey, &stored)); {
+	switch stored := &f.store.position; {
 	case err != nil:
-	case stored != nil && stored.Header.Number >= certificate.Header.Number:
+	case stored.EndSequence > 0 && stored.Header.Number >= certificate.Header.Number:
 		f.last = stored.Header
-		f.ledger, err = f.store.loadLedger(ctx, stored)
+		f.ledger, err = f.store.loadLedger(ctx)
 		return err
 	case statePath == "":
 		f.ledger, err = loadLedger(ctx, f.Chain, f.AccountsPath)
@@ -173,7 +172,7 @@ func (f *follower) followBlocks(ctx context.Context) {
 		var err error
 		if firstNumber, latestNumber := f.checkedNumber.Load()+1, f.getLatestNumber(); firstNumber <= latestNumber {
 			err = visitBlocks(ctx, firstNumber, latestNumber, f.fetchBlock, func(block *fetchedBlock) {
-				f.checkBlock(block)
+				f.checkBlock(ctx, block)
 				progressTime = time.Now()
 				progress.Do(func() {
 					f.logger.Info("checked a block", "number", block.Header.Number, "final_number", f.getLatestNumber())
@@ -197,7 +196,7 @@ func (f *follower) followBlocks(ctx context.Context) {
 	}
 }
 
-func (f *follower) checkBlock(block *fetchedBlock) {
+func (f *follower) checkBlock(ctx context.Context, block *fetchedBlock) {
 	header := &block.Header
 	defer f.checkedNumber.Store(header.Number)
 	if f.lists.addBlock(block); header.Number < f.last.Number {
@@ -219,7 +218,8 @@ func (f *follower) checkBlock(block *fetchedBlock) {
 		return
 	}
 	f.replayBlock(block)
-	if err := f.store.saveBlock(f.ledger, header, block.keys); err != nil {
+	if err := f.store.saveBlock(ctx, f.ledger, header, block.keys); err != nil {
+		f.ledger = nil // A prefetched block must not be stored after the gap.
 		f.findings.fail(err)
 	}
 }

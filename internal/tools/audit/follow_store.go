@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -16,13 +17,18 @@ import (
 
 // The keys of the database. The directory's format file has the version.
 const (
-	accountPrefix = 'a'
-	chainKey      = "chain"
-	positionKey   = "position"
-	findingsKey   = "findings"
-	seenPrefix    = "seen/"
-	// importBatchSize accounts are written at a time.
-	importBatchSize = 4096
+	recordPrefix = "z/"
+	chainKey     = "chain"
+	positionKey  = "position"
+	findingsKey  = "findings"
+	seenPrefix   = "seen/"
+)
+
+// A record is a sequence of keys, each with a balance and a nonce. Later ones replace earlier ones. A database key for
+// each account would cost a core in compactions (journal/monitoring.md).
+const (
+	leafSize       = 48
+	fullRecordSize = 256 << 10
 )
 
 // position describes the stored accounts.
@@ -31,12 +37,18 @@ type position struct {
 	// Root differs from the header's after an invalid block.
 	Root         protocol.Hash `json:"root"`
 	AccountCount int           `json:"account_count"`
+	// The records from FirstSequence up to EndSequence hold the accounts. LeafCount counts their leaves, and 1 for each record.
+	FirstSequence uint64 `json:"first_sequence"`
+	EndSequence   uint64 `json:"end_sequence"`
+	LeafCount     int    `json:"leaf_count"`
 }
 
 // followStore is the state directory of Follow.
 type followStore struct {
 	*storage.PebbleDatabase
 	directory *storage.Directory
+	// position is zero in a new store.
+	position position
 }
 
 func openFollowStore(path string, chainID protocol.Hash, logger *slog.Logger) (*followStore, error) {
@@ -44,12 +56,12 @@ func openFollowStore(path string, chainID protocol.Hash, logger *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	database, err := storage.OpenDatabase(directory.GetPath("database"), storage.Profile{CacheSize: 4 << 20, MemTableSize: 64 << 20, MaxCompactions: 1}, logger)
+	database, err := storage.OpenDatabase(directory.GetPath("database"), storage.Profile{CacheSize: 4 << 20, MemTableSize: 64 << 20, MaxCompactions: 1, SplitKeys: []string{recordPrefix}}, logger)
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	s, storedID := &followStore{database, directory}, chainID
-	if err = s.readJSON(chainKey, &storedID); err == nil && storedID != chainID {
+	s, storedID := &followStore{PebbleDatabase: database, directory: directory}, chainID
+	if err = cmp.Or(s.readJSON(chainKey, &storedID), s.readJSON(positionKey, &s.position)); err == nil && storedID != chainID {
 		err = fmt.Errorf("%s holds chain %s, expected %s; use another directory", path, storedID, chainID)
 	} else if err == nil {
 		err = s.Write(newJSONEntry(chainKey, chainID))
@@ -78,45 +90,67 @@ func newJSONEntry(key string, value any) storage.Entry {
 	return storage.Entry{Key: []byte(key), Value: encoded}
 }
 
-func newAccountEntry(key trie.Key, account trie.Account) storage.Entry {
-	return storage.Entry{Key: append([]byte{accountPrefix}, key[:]...), Value: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), account.Balance), account.Nonce)}
+func makeRecordKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(recordPrefix), sequence)
+}
+
+func appendLeaf(record []byte, key trie.Key, account trie.Account) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(record, key[:]...), account.Balance), account.Nonce)
+}
+
+// addRecord returns the entry of the next record.
+func (p *position) addRecord(record []byte) storage.Entry {
+	p.EndSequence, p.LeafCount = p.EndSequence+1, p.LeafCount+len(record)/leafSize+1
+	return storage.Entry{Key: makeRecordKey(p.EndSequence - 1), Value: record}
 }
 
 // saveBlock atomically advances the stored accounts by a block that l has executed. A crash only repeats the latest blocks.
-func (s *followStore) saveBlock(l *ledger, header *protocol.Header, touched []accountKeys) error {
-	entries := []storage.Entry{newJSONEntry(positionKey, position{*header, l.computeRoot(), l.accountCount})}
+func (s *followStore) saveBlock(ctx context.Context, l *ledger, header *protocol.Header, touched []accountKeys) error {
+	if s.position.LeafCount > 2*l.accountCount {
+		return s.replaceLedger(ctx, l, header)
+	}
+	var record []byte
 	for _, keys := range touched {
 		for _, key := range []trie.Key{keys.sender, keys.recipient} {
 			if account, exists := l.getAccount(key); exists {
-				entries = append(entries, newAccountEntry(key, account))
+				record = appendLeaf(record, key, account)
 			}
 		}
 	}
-	return s.Write(entries...)
+	return s.savePosition(l, header, s.position.addRecord(record))
 }
 
-// replaceLedger stores all accounts. The store has no position until that is complete.
+func (s *followStore) savePosition(l *ledger, header *protocol.Header, entries ...storage.Entry) error {
+	s.position.Header, s.position.Root, s.position.AccountCount = *header, l.computeRoot(), l.accountCount
+	return s.Write(append(entries, newJSONEntry(positionKey, s.position))...)
+}
+
+// replaceLedger appends all accounts, and then deletes the earlier records.
 func (s *followStore) replaceLedger(ctx context.Context, l *ledger, header *protocol.Header) error {
-	entries := []storage.Entry{{Key: []byte(positionKey)}, {Key: []byte{accountPrefix}, End: []byte{accountPrefix + 1}}}
-	for index, partition := range l.partitions {
+	next := position{FirstSequence: s.position.EndSequence + 1, EndSequence: s.position.EndSequence + 1}
+	var record []byte
+	for _, partition := range l.partitions {
 		for _, leaf := range partition {
-			entries = append(entries, newAccountEntry(leaf.Key, leaf.Account))
+			record = appendLeaf(record, leaf.Key, leaf.Account)
 		}
-		if len(entries) >= importBatchSize || index == len(l.partitions)-1 {
-			if err := cmp.Or(s.Write(entries...), ctx.Err()); err != nil {
+		if len(record) >= fullRecordSize {
+			if err := cmp.Or(s.Write(next.addRecord(record)), ctx.Err()); err != nil {
 				return err
 			}
-			entries = entries[:0]
+			record = record[:0]
 		}
 	}
-	return cmp.Or(s.saveBlock(l, header, nil), s.Sync())
+	s.position = next
+	return s.savePosition(l, header, s.position.addRecord(record), storage.Entry{Key: makeRecordKey(0), End: makeRecordKey(s.position.FirstSequence)})
 }
 
-func (s *followStore) loadLedger(ctx context.Context, stored *position) (*ledger, error) {
-	l := newLedger()
+func (s *followStore) loadLedger(ctx context.Context) (*ledger, error) {
+	l, stored := newLedger(), &s.position
 	l.reserveAccounts(stored.AccountCount)
-	err := s.Scan([]byte{accountPrefix}, []byte{accountPrefix + 1}, func(key, value []byte) bool {
-		l.setAccount(trie.Key(key[1:]), trie.Account{Balance: binary.BigEndian.Uint64(value), Nonce: binary.BigEndian.Uint64(value[8:])})
+	err := s.Scan(makeRecordKey(stored.FirstSequence), makeRecordKey(stored.EndSequence), func(_, record []byte) bool {
+		for leaf := range slices.Chunk(record, leafSize) {
+			l.setAccount(trie.Key(leaf), trie.Account{Balance: binary.BigEndian.Uint64(leaf[leafSize-16:]), Nonce: binary.BigEndian.Uint64(leaf[leafSize-8:])})
+		}
 		return ctx.Err() == nil
 	})
 	if err = cmp.Or(err, ctx.Err()); err == nil && l.computeRoot() != stored.Root {

@@ -23,6 +23,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 const findingMetric = "bucketchain_audit_finding_timestamp_seconds"
@@ -198,4 +199,27 @@ func TestFollowBlamesOnlyTheEndpointForAnAlteredBlock(t *testing.T) {
 	serveBlockCopy(f, func(transfer *protocol.Transfer) { transfer.Amount++ })
 	slices.Reverse(f.options.Endpoints)
 	f.startFollow(t.TempDir(), "").requireFindings(findingInvalidAnswer, f.servers[1].URL)
+}
+
+func TestStoreReloadsItsAccountsAndStaysBounded(t *testing.T) {
+	directory, l, header := t.TempDir(), newLedger(), &protocol.Header{}
+	for range 8 {
+		store, err := openFollowStore(directory, network.Chain.ID, slog.New(slog.DiscardHandler))
+		requireSuccess(t, err)
+		if loaded, err := store.loadLedger(t.Context()); err != nil || loaded.computeRoot() != l.computeRoot() || store.position.Header != *header {
+			t.Fatalf("the accounts of number %d differ: %v", header.Number, err)
+		}
+		for range 25 {
+			header.Number++
+			keys := accountKeys{trie.Key{byte(header.Number % 7)}, trie.Key{byte(header.Number % 30)}}
+			l.setAccount(keys.sender, trie.Account{Nonce: header.Number})
+			l.setAccount(keys.recipient, trie.Account{Balance: header.Number})
+			requireSuccess(t, store.saveBlock(t.Context(), l, header, []accountKeys{keys}))
+		}
+		size := 0
+		requireSuccess(t, store.Scan(makeRecordKey(0), makeRecordKey(1<<60), func(_, record []byte) bool { size += len(record); return true }))
+		if requireSuccess(t, store.Close()); size > 3*l.accountCount*leafSize {
+			t.Fatalf("%d accounts take %d bytes", l.accountCount, size)
+		}
+	}
 }
