@@ -33,7 +33,7 @@ type Settings struct {
 func NewDefaultSettings() Settings {
 	return Settings{
 		Settings:         ledger.NewDefaultSettings(),
-		WorkerCount:      8,
+		WorkerCount:      6,
 		ProposeTimeoutMS: 450,
 		Relay:            relay.NewDefaultSettings(),
 	}

@@ -115,7 +115,8 @@ func New(options Options) (*Server, error) {
 	s.producer, _ = options.Node.(service.Producer)
 	s.checker, _ = options.Node.(service.Checker)
 	if s.producer != nil {
-		s.submissions = &service.SubmissionQueue{SubmitBatch: s.producer.SubmitTransfers, MaxWorkerCount: workerCount, MaxTransferCount: settings.MaxQueuedTransfers}
+		// More workers would leave no core for the blocks during a burst (journal/pipeline.md).
+		s.submissions = &service.SubmissionQueue{SubmitBatch: s.producer.SubmitTransfers, MaxWorkerCount: max(min(workerCount, 2), workerCount/2), MaxTransferCount: settings.MaxQueuedTransfers}
 	}
 	for index := range s.syncClients {
 		s.syncClients[index] = make(workerPool, 1)

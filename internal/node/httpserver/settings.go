@@ -44,7 +44,7 @@ type Settings struct {
 	MaxGatewayFeeds     int      `toml:"max_gateway_feeds" comment:"Gateways to which each block is pushed."`
 	GatewayMiBPerSecond int      `toml:"gateway_mib_per_second" comment:"The old blocks, snapshots and buckets that all gateways together may read."`
 	MaxQueuedTransfers  int      `toml:"max_queued_transfers" comment:"Submitted transfers that wait for signature verification."`
-	WorkerCount         int      `toml:"worker_count" comment:"Cores that verify submissions. As many serve look-ups. 0 selects half of the cores."`
+	WorkerCount         int      `toml:"worker_count" comment:"Cores that serve look-ups. Up to 2, or half as many if that is more, verify submissions. 0 selects half of the cores."`
 }
 
 // NewDefaultSettings returns settings that listen on loopback only.
