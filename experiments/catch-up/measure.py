@@ -67,7 +67,7 @@ def run_episode(episode, peers_setting):
     processes["producer-3"].kill()
     time.sleep(options.downtime)
     restart_time = time.monotonic()
-    start_node("producer-3", peers_setting, f"producer.snapshot_sync_distance={20 if episode == 'snapshot' else 0}")
+    start_node("producer-3", peers_setting, f"producer.snapshot_sync_distance={100 if episode == 'snapshot' else 0}")
     first_number, start_time = wait_for_status("producer-3", lambda status: True)
     last_number, current_time = wait_for_status("producer-3", lambda status: status["final_number"] + 10 >= wait_for_status("producer-0", bool)[0])
     _, ready_time = wait_for_status("producer-3", lambda status: status["ready"])

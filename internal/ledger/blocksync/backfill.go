@@ -69,7 +69,7 @@ func (s *Syncer) requestBackfill() {
 		return exists
 	}
 	if !s.isBackfilling && s.Uptime >= s.nextBackfill && s.sources.selectNext(hasMissing) {
-		count := min(missing.Last-missing.First+1, maxBlocksPerRequest)
+		count := min(missing.Last-missing.First+1, s.requestSize)
 		s.requestBlocks(missing.Last+1-count, count)
 	}
 }

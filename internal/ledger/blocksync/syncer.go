@@ -31,6 +31,9 @@ const (
 	// maxBlocksPerRequest and maxTransfersPerAnswer bound an answer, which always has room for one block.
 	maxBlocksPerRequest   = 128
 	maxTransfersPerAnswer = 16_000
+	// minBlocksPerRequest is the size of the first request, and of one after a timeout. It grows by half after each
+	// full answer within half of blocksTimeout, so that no answer occupies a slow link for long.
+	minBlocksPerRequest = 16
 	// maxBlocksPerCommit bounds the blocks that are executed on one committed state, and synced together.
 	maxBlocksPerCommit = 32
 	// By default a snapshot replaces the blocks of snapshotLag for each snapshotLagAccounts accounts.
@@ -82,6 +85,7 @@ type Syncer struct {
 	request      *wire.BlocksRequest
 	sentUptime   time.Duration
 	timeoutCount int
+	requestSize  uint64
 	// fetched holds the consecutive verified blocks after the head.
 	fetched                                 []verifiedBlock
 	isVerifying, isExecuting, isBackfilling bool
@@ -113,7 +117,7 @@ type verifiedBlock struct {
 // NewSyncer returns an idle Syncer.
 func NewSyncer(options Options) *Syncer {
 	s := &Syncer{
-		Options: options, hasState: options.Ledger.HasState(),
+		Options: options, requestSize: minBlocksPerRequest, hasState: options.Ledger.HasState(),
 		fetchedBlocks:      options.NewCounter("fetched_blocks", "Final blocks that were fetched or rebuilt to catch up."),
 		rebuiltBlocks:      options.NewCounter("rebuilt_blocks", "Final blocks that were rebuilt from the hosts' buckets."),
 		requestedChunks:    options.NewCounter("requested_snapshot_chunks", "Requests for a chunk of a snapshot, repeated ones included."),
@@ -165,7 +169,7 @@ func (s *Syncer) IsRebuilding() bool { return s.Uptime < s.rebuildEnd }
 func (s *Syncer) Advance() {
 	if s.request != nil && s.Uptime >= s.sentUptime+s.getTimeout() {
 		s.sources.reportTimeout(s.getTimeout())
-		s.request, s.timeoutCount = nil, min(s.timeoutCount+1, maxTimeoutDoublings)
+		s.request, s.requestSize, s.timeoutCount = nil, minBlocksPerRequest, min(s.timeoutCount+1, maxTimeoutDoublings)
 	}
 	if s.download != nil {
 		s.download.advance()
@@ -239,7 +243,7 @@ func (s *Syncer) askSources(number uint64) bool {
 	isFar := !s.hasState || !s.hasInstalledSnapshot && s.Backlog.GetHighestNumber()-number >= s.getSnapshotDistance()
 	switch {
 	case !isFar && s.sources.selectNext(func(claim *wire.Heartbeat) bool { return hasBlock(claim, number) }):
-		s.requestBlocks(number, maxBlocksPerRequest)
+		s.requestBlocks(number, s.requestSize)
 	case s.Follower.IsCommitting(): // The last download's file may still be in use.
 	case s.sources.selectNext(func(claim *wire.Heartbeat) bool { return claim.FinalNumber >= number }):
 		s.startDownload()
@@ -261,6 +265,9 @@ func (s *Syncer) handleBlocks(sender wire.Peer, answer *wire.Blocks) {
 	blocks := answer.Blocks[:min(len(answer.Blocks), int(s.request.Count))]
 	if s.request = nil; s.timeoutCount > 0 && s.Uptime-s.sentUptime < s.getTimeout()/4 {
 		s.timeoutCount--
+	}
+	if uint64(len(blocks)) == s.requestSize && s.Uptime-s.sentUptime < blocksTimeout/2 {
+		s.requestSize = min(s.requestSize*3/2, maxBlocksPerRequest)
 	}
 	for offset := range blocks {
 		if blocks[offset].Certificate.Header.Number != answer.FirstNumber+uint64(offset) {
