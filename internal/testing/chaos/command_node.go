@@ -35,7 +35,7 @@ type nodeFlags struct {
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
-		Short: "Run a producer or a host of a test network, with faults",
+		Short: "Run a node of a test network, with faults",
 		Example: "  bucketchain-chaos node --config checker-7/config.toml --scenario invalid-bucket --from-number 60\n" +
 			"  bucketchain-chaos node --config producer-0/config.toml --behavior uneven-buckets --from-number 10",
 		Args: cobra.NoArgs,
@@ -63,6 +63,9 @@ func newNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if role == api.RoleGateway {
+			return node.Run(command.Context(), role, configuration, node.Hooks{})
+		}
 		return selected.runNode(command.Context(), role, configuration)
 	}
 	return command
@@ -73,6 +76,9 @@ func readRole(configPath string) (api.Role, error) {
 	configuration, err := config.Load(configPath, api.RoleChecker)
 	if err != nil {
 		return "", err
+	}
+	if configuration.Gateway.GenesisHash != "" {
+		return api.RoleGateway, nil
 	}
 	private, err := keys.LoadPrivate(configuration.KeysFile)
 	if err != nil {
@@ -114,9 +120,11 @@ func (f *nodeFlags) runNode(ctx context.Context, role api.Role, configuration *c
 			return err
 		}
 		defer listener.Close()
+		refusal := newAPIRefusal(self%2 == 0)
+		hooks.WrapAPI = refusal.wrapAPI
 		hooks.WrapHandler = func(handler wire.Handler) wire.Handler {
 			handler = injector.WrapHandler(handler)
-			go serveControl(listener, injector)
+			go serveControl(listener, injector, refusal)
 			return handler
 		}
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // A node's control interface has PUT /faults, which takes byzantine.Faults, and GET /report, which returns
-// byzantine.Report. It has no authentication, so it listens on loopback only.
+// byzantine.Report. PUT /refusal starts an apiRefusal. It has no authentication, so it listens on loopback only.
 
 const (
 	faultsFileName     = "faults.json"
@@ -36,8 +36,9 @@ func checkControlAddress(address string) error {
 }
 
 // serveControl returns when listener is closed. The injector must be attached.
-func serveControl(listener net.Listener, injector *byzantine.Injector) {
+func serveControl(listener net.Listener, injector *byzantine.Injector, refusal *apiRefusal) {
 	routes := http.NewServeMux()
+	routes.HandleFunc("PUT /refusal", func(http.ResponseWriter, *http.Request) { refusal.start() })
 	routes.HandleFunc("PUT /faults", func(writer http.ResponseWriter, request *http.Request) {
 		faults, err := decodeFaults(http.MaxBytesReader(writer, request.Body, maxControlBodySize))
 		if err == nil {

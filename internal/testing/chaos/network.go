@@ -35,7 +35,7 @@ func (r *Run) startNetwork(ctx context.Context) error {
 	if err := r.Size.Validate(); err != nil {
 		return err
 	}
-	ports, err := devnet.ReservePorts(r.Size.ProducerCount+r.Size.HostCount, nil)
+	ports, err := devnet.ReservePorts(r.Size.ProducerCount+r.Size.HostCount+r.GatewayCount, nil)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (r *Run) startNetwork(ctx context.Context) error {
 	startContext, cancel := context.WithTimeout(ctx, r.Load.ReadyTimeout)
 	defer cancel()
 	r.Network, err = devnet.Start(startContext, devnet.Options{
-		Directory: r.Directory, Size: r.Size, ReportProgress: r.PrintProgress,
+		Directory: r.Directory, Size: r.Size, GatewayCount: r.GatewayCount, ReportProgress: r.PrintProgress,
 		BuildCommand: func(index int, node devnet.Node) []string {
 			address := devnet.FormatLoopbackAddress(ports.Ports[index])
 			r.controlURLs = append(r.controlURLs, "http://"+address)
@@ -66,7 +66,11 @@ func (r *Run) startNetwork(ctx context.Context) error {
 	manifest := r.Network.GetManifest()
 	r.Chain, r.GenesisPath = r.Network.Chain, manifest.Genesis
 	for _, node := range manifest.Nodes {
-		r.Endpoints, r.endpoints = append(r.Endpoints, node.APIURL), append(r.endpoints, client.NewEndpoint(node.APIURL, nil))
+		if r.Endpoints = append(r.Endpoints, node.APIURL); node.Role == api.RoleGateway {
+			r.gatewayURLs = append(r.gatewayURLs, node.APIURL)
+		} else {
+			r.endpoints = append(r.endpoints, client.NewEndpoint(node.APIURL, nil))
+		}
 	}
 	return nil
 }
@@ -153,6 +157,11 @@ func (r *Run) AllowExit(peers ...wire.Peer) {
 func (r *Run) expectNoExits() {
 	if r.Network != nil {
 		exited := r.ListNodes(func(peer wire.Peer) bool { return !r.Network.IsRunning(int(peer)) && !r.mayExit[peer] })
+		for index := range r.gatewayURLs {
+			if peer := r.getGateway(index); !r.Network.IsRunning(int(peer)) {
+				exited = append(exited, peer)
+			}
+		}
 		r.ExpectCount("unexpected_exit_count", len(exited), 0)
 	}
 }

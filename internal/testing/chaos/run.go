@@ -45,8 +45,13 @@ type Run struct {
 	scenario *Scenario
 	// endpoints is indexed by peer. It has nil for a remote node whose URL was not given.
 	endpoints []*client.Endpoint
+	// gatewayURLs holds the last elements of Endpoints. In Network, the gateways follow the peers.
+	gatewayURLs []string
 	// controlURLs is indexed by peer, and nil for a remote network.
-	controlURLs []string
+	controlURLs    []string
+	deferredChecks []func()
+	// stopLoad ends the load. It is set from Execute on.
+	stopLoad func()
 
 	mutex        sync.Mutex
 	expectations []Expectation
@@ -113,6 +118,9 @@ func (r *Run) runOnNetwork(ctx context.Context, result *Result) (err error) {
 	result.Bench, err = r.executeUnderLoad(ctx)
 	r.Observer.stop()
 	r.expectNoExits()
+	for _, check := range r.deferredChecks {
+		check()
+	}
 	if err = errors.Join(err, r.History.Close()); ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
 	}
@@ -156,6 +164,7 @@ func (r *Run) executeUnderLoad(ctx context.Context) (result *bench.Result, err e
 		return nil, fmt.Errorf("preparing: %w", err)
 	}
 	started, stop, finished := make(chan time.Time, 1), make(chan struct{}), make(chan struct{})
+	r.stopLoad = sync.OnceFunc(func() { close(stop) })
 	options := bench.Options{
 		Load: r.Load, Chain: r.Chain, Endpoints: r.Endpoints, History: r.History, PrintProgress: r.PrintProgress,
 		OnStart: func(startTime time.Time) { started <- startTime }, Stop: stop,
@@ -186,7 +195,7 @@ func (r *Run) executeUnderLoad(ctx context.Context) (result *bench.Result, err e
 		}
 	}
 	if err != nil || r.Load.TracePath == "" {
-		close(stop)
+		r.stopLoad()
 	}
 	<-finished
 	return result, errors.Join(err, loadErr)

@@ -47,7 +47,8 @@ type Scenario struct {
 
 // Settings are the flags of one run.
 type Settings struct {
-	Size genesis.Size
+	Size         genesis.Size
+	GatewayCount int
 	// Load.Duration is a minimum.
 	Load bench.Load
 	// Timeout bounds Prepare, and then Execute.

@@ -60,9 +60,9 @@ func startCollector(ctx context.Context, nodes *nodeSet, firstNumber uint64) *co
 	return c
 }
 
-// listSampledNodes returns the producers and evenly spaced hosts. The hosts that the first call sees are the only candidates.
+// listSampledNodes returns the producers, the gateways and evenly spaced hosts. The hosts that the first call sees are the only candidates.
 func (c *collector) listSampledNodes() []*node {
-	sampled, hosts := slices.Clone(c.nodes.listNodes(api.RoleProducer)), c.nodes.listNodes(api.RoleChecker)
+	sampled, hosts := slices.Concat(c.nodes.listNodes(api.RoleProducer), c.nodes.listNodes(api.RoleGateway)), c.nodes.listNodes(api.RoleChecker)
 	if c.hostCount == 0 {
 		c.hostCount = len(hosts)
 	}

@@ -18,13 +18,13 @@ import (
 )
 
 // maxConnectionCount is below the count of Linux's ephemeral ports.
-const maxConnectionCount = 28_000
+const minConnectionCount, maxConnectionCount = 64, 28_000
 
 // getConnectionLimit returns the count of connections that the load may hold, given the limit on open files.
 func getConnectionLimit(endpointCount int) (int, error) {
 	var limit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return max(int(min(limit.Cur/8*7, maxConnectionCount))-endpointCount, 64), err
+	return max(int(min(limit.Cur/8*7, maxConnectionCount))-endpointCount, minConnectionCount), err
 }
 
 // connectionBudget shares the generator's descriptors and memory among phones, which in a halt need more than it has.

@@ -84,11 +84,19 @@ func (s *nodeSet) listNodes(role api.Role) []*node {
 	return s.byRole[role]
 }
 
-// listProducers returns the matching producers, starting with a different one at each call.
+// listTargets returns the producers, or the gateways in their place if no producer's API is known.
+func (s *nodeSet) listTargets() []*node {
+	if producers := s.listNodes(api.RoleProducer); len(producers) > 0 {
+		return producers
+	}
+	return s.listNodes(api.RoleGateway)
+}
+
+// listProducers returns the matching targets, starting with a different one at each call.
 // isMatch runs with the producer's mutex held.
 func (s *nodeSet) listProducers(isMatch func(*node) bool) []*node {
 	var matches []*node
-	for _, producer := range s.listNodes(api.RoleProducer) {
+	for _, producer := range s.listTargets() {
 		producer.mutex.Lock()
 		if isMatch(producer) {
 			matches = append(matches, producer)
@@ -143,7 +151,7 @@ func (r *runner) watchEndpoint(ctx context.Context, endpoint *client.Endpoint) {
 		r.nodes.mutex.Lock()
 		r.nodes.byRole[status.Role] = append(r.nodes.byRole[status.Role], discovered)
 		r.nodes.mutex.Unlock()
-		if status.Role == api.RoleProducer {
+		if status.Role != api.RoleChecker {
 			r.monitorProducer(ctx, discovered)
 		}
 		return

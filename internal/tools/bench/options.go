@@ -36,6 +36,8 @@ type Load struct {
 	StartTime time.Time
 	// UsesPhones sends each transfer as a wallet does, in place of batches.
 	UsesPhones bool
+	// ConnectedCount phones also hold a subscription, and the recipients are among them.
+	ConnectedCount uint64
 	// MaxRetryRate bounds the phones' requests per second, apart from the first of each transfer.
 	MaxRetryRate uint
 	// BatchSize bounds a request, which holds the transfers that became due within BatchWindow.
@@ -70,6 +72,7 @@ func (l *Load) AddFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&l.PartitionCount, "partitions", l.PartitionCount, "count of generators that share the network, each with its own senders")
 	flags.Func("start-at", "start `time` common to all generators: RFC 3339 or Unix seconds", l.parseStartTime)
 	flags.BoolVar(&l.UsesPhones, "phones", l.UsesPhones, "give each transfer its own connections, with the wallet's retries, failover and inclusion lists")
+	flags.Uint64Var(&l.ConnectedCount, "connected", l.ConnectedCount, "--phones of this generator that also hold a subscription; the recipients are among them")
 	flags.UintVar(&l.MaxRetryRate, "max-retry-rate", l.MaxRetryRate, "most retries, polls and list requests of all --phones per second; 2,500 take about one core")
 	flags.IntVar(&l.BatchSize, "batch-size", l.BatchSize, "most transfers in one request; 1 sends one request per transfer")
 	flags.DurationVar(&l.BatchWindow, "batch-window", l.BatchWindow, "longest time that a due transfer waits for others to share its request")
@@ -97,6 +100,8 @@ func (l *Load) Validate() error {
 		return fmt.Errorf("--rate is %v and --duration is %v, expected positive values of at most %v and %v", l.Rate, l.Duration, maxRate, maxOffset)
 	case !(math.Min(l.SenderSkew, l.RecipientSkew) >= 0 && math.Max(l.SenderSkew, l.RecipientSkew) <= maxSkew):
 		return fmt.Errorf("--sender-skew is %v and --recipient-skew is %v, expected 0 to %d", l.SenderSkew, l.RecipientSkew, maxSkew)
+	case l.ConnectedCount > 0 && (!l.UsesPhones || l.TracePath != "" || l.ConnectedCount < 2):
+		return fmt.Errorf("--connected is %d, expected at least 2, with --phones and without --trace", l.ConnectedCount)
 	case l.PartitionIndex >= l.PartitionCount:
 		return fmt.Errorf("--partition is %d, expected less than --partitions %d", l.PartitionIndex, l.PartitionCount)
 	case l.BatchSize < 1 || l.BatchSize > api.MaxBatchSize:
@@ -111,7 +116,7 @@ func (l *Load) Validate() error {
 type Options struct {
 	Load
 	Chain *protocol.Chain
-	// Endpoints are API URLs of both roles. Producers take the load, and hosts give timings, metrics and lists.
+	// Endpoints are API URLs of any role. Phones prefer gateways and batches prefer producers. Hosts give timings, metrics and lists.
 	Endpoints []string
 	// History may be nil. The caller closes it.
 	History *history.Writer

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -41,10 +42,14 @@ func DeliverAsWallet(ctx context.Context, phone *Phone) (*client.Receipt, error)
 	return phone.base.Fork(phone.HTTPClient).Deliver(ctx, &phone.Transfer, phone.DeliveryOptions)
 }
 
-// openPhoneClient opens the client of which each phone is a fork.
+// openPhoneClient opens the client of which each phone is a fork. If there is a gateway, it knows no producer.
 func (r *runner) openPhoneClient(ctx context.Context) (err error) {
+	urls := slices.DeleteFunc(slices.Clone(r.Endpoints), func(url string) bool {
+		isSame := func(producer *node) bool { return producer.endpoint.URL == client.NewEndpoint(url, nil).URL }
+		return len(r.nodes.listNodes(api.RoleGateway)) > 0 && slices.ContainsFunc(r.nodes.listNodes(api.RoleProducer), isSame)
+	})
 	r.phoneClient, err = client.Open(ctx, client.Config{
-		GenesisHash: r.Chain.ID, Endpoints: r.Endpoints, Store: &client.MemoryStore{}, HTTPClient: r.httpClient, OnCertificate: r.recorder.recordCertificate,
+		GenesisHash: r.Chain.ID, Endpoints: urls, Store: &client.MemoryStore{}, HTTPClient: r.httpClient, OnCertificate: r.recorder.recordCertificate,
 	})
 	return err
 }

@@ -98,6 +98,11 @@ func readTrace(input io.Reader, load *Load) (*plan, error) {
 	return trace, nil
 }
 
+// getPartitionAccount returns the account at a position among this generator's senders. The first ones are the connected phones.
+func (l *Load) getPartitionAccount(position uint64) uint64 {
+	return l.ReservedAccountCount + position*l.PartitionCount + l.PartitionIndex
+}
+
 // generatePlan returns evenly spaced transfers. Its memory grows with the distinct senders, not with the duration.
 func generatePlan(load *Load, accountCount uint64) (*plan, error) {
 	first := load.ReservedAccountCount
@@ -106,13 +111,20 @@ func generatePlan(load *Load, accountCount uint64) (*plan, error) {
 	}
 	usableCount := accountCount - first
 	senderCount := (usableCount - load.PartitionIndex + load.PartitionCount - 1) / load.PartitionCount
+	if load.ConnectedCount > senderCount {
+		return nil, fmt.Errorf("--connected is %d, but this partition has only %d accounts", load.ConnectedCount, senderCount)
+	}
+	recipientCount, getRecipient := usableCount, func(position uint64) uint64 { return first + position }
+	if load.ConnectedCount > 0 {
+		recipientCount, getRecipient = load.ConnectedCount, load.getPartitionAccount
+	}
 	generated := &plan{transferCount: max(int(math.Round(load.Rate*load.Duration.Seconds())), 1), duration: load.Duration}
 	sequences := make([]uint32, senderCount)
 	generated.transfers = func(yield func(plannedTransfer) bool) {
 		clear(sequences)
 		// Generators with one seed share their popular recipients.
 		layout := rand.New(rand.NewPCG(load.Seed, math.MaxUint64))
-		recipients := newPowerLaw(usableCount, load.RecipientSkew, layout)
+		recipients := newPowerLaw(recipientCount, load.RecipientSkew, layout)
 		senders := newPowerLaw(senderCount, load.SenderSkew, layout)
 		random := rand.New(rand.NewPCG(load.Seed, load.PartitionIndex))
 		for index := range generated.transferCount {
@@ -120,12 +132,12 @@ func generatePlan(load *Load, accountCount uint64) (*plan, error) {
 			if load.UsesPhones && load.SenderSkew == 0 {
 				position = (senders.shift + uint64(index)) % senderCount // no phone waits for another's nonce
 			}
-			sender, recipient := position*load.PartitionCount+load.PartitionIndex, recipients.sampleIndex(random)
-			if recipient == sender {
-				recipient = (recipient + 1) % usableCount
+			sender, recipient := load.getPartitionAccount(position), recipients.sampleIndex(random)
+			if getRecipient(recipient) == sender {
+				recipient = (recipient + 1) % recipientCount
 			}
 			offset := time.Duration(float64(index) / load.Rate * float64(time.Second))
-			if !yield(plannedTransfer{offset, first + sender, first + recipient, 1 + random.Uint64N(maxGeneratedAmount), uint64(sequences[position])}) {
+			if !yield(plannedTransfer{offset, sender, getRecipient(recipient), 1 + random.Uint64N(maxGeneratedAmount), uint64(sequences[position])}) {
 				return
 			}
 			sequences[position]++

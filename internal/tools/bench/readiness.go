@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -22,15 +23,16 @@ const (
 func (r *runner) waitUntilReady(ctx context.Context) error {
 	startTime, progressTime := time.Now(), time.Now()
 	for ; ctx.Err() == nil; timing.Sleep(ctx, statusInterval/4) {
-		producerCount, healthyCount := len(r.nodes.listNodes(api.RoleProducer)), len(r.nodes.listHealthyProducers())
-		isComplete := healthyCount+len(r.nodes.listNodes(api.RoleChecker)) == len(r.Endpoints)
+		producerCount, healthyCount := len(r.nodes.listTargets()), len(r.nodes.listHealthyProducers())
+		knownNodes := slices.Concat(r.nodes.listNodes(api.RoleProducer), r.nodes.listNodes(api.RoleChecker), r.nodes.listNodes(api.RoleGateway))
+		isComplete := healthyCount == producerCount && len(knownNodes) == len(r.Endpoints)
 		hasQuorum := healthyCount > 0 && healthyCount >= min(r.Chain.ProducerQuorum(), producerCount)
 		number := r.verifier.GetLatestCertificate().Header.Number
 		if hasQuorum && number > 0 && (isComplete || time.Since(startTime) > discoveryGracePeriod) {
 			return nil
 		}
 		if isComplete && producerCount == 0 {
-			return fmt.Errorf("none of the %d endpoints is a producer", len(r.Endpoints))
+			return fmt.Errorf("none of the %d endpoints is a producer or gateway", len(r.Endpoints))
 		}
 		isTimedOut := time.Since(startTime) > r.ReadyTimeout
 		if !isTimedOut && time.Since(progressTime) < discoveryGracePeriod {

@@ -26,6 +26,9 @@ type recorder struct {
 
 	mutex   sync.Mutex
 	samples Samples
+	// unnotified holds the offset of each submitted transfer whose connected recipient has no proof yet. notified holds the others.
+	unnotified map[protocol.Hash]time.Duration
+	notified   map[protocol.Hash]bool
 	// latestNumber and latestTime describe the last rise of the verified number.
 	latestNumber    uint64
 	latestTime      time.Time
@@ -105,6 +108,9 @@ func (r *recorder) recordSubmissions(transfers []openTransfer) {
 	r.samples.Submitted += uint64(len(transfers))
 	for index := range transfers {
 		r.samples.SendLag.Add(now.Sub(r.startTime) - transfers[index].offset)
+		if r.unnotified != nil {
+			r.unnotified[transfers[index].id] = transfers[index].offset
+		}
 	}
 }
 

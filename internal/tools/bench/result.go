@@ -21,6 +21,9 @@ type Counts struct {
 	RequestCount uint64 `json:"request_count"`
 	// SuspensionCount counts how often the generator suspended a phone for lack of descriptors.
 	SuspensionCount uint64 `json:"suspension_count"`
+	// MissedNotifications and RepeatedNotifications count the payments of which a connected phone was told never, and twice.
+	MissedNotifications   uint64 `json:"missed_notifications"`
+	RepeatedNotifications uint64 `json:"repeated_notifications"`
 	// WrongAnswers counts the responses that failed verification. WrongAnswerDetails describes the first few.
 	WrongAnswers       uint64   `json:"wrong_answers"`
 	WrongAnswerDetails []string `json:"wrong_answer_details,omitempty"`
@@ -34,6 +37,8 @@ func (c *Counts) addCounts(other *Counts) {
 	c.TimedOut += other.TimedOut
 	c.RequestCount += other.RequestCount
 	c.SuspensionCount += other.SuspensionCount
+	c.MissedNotifications += other.MissedNotifications
+	c.RepeatedNotifications += other.RepeatedNotifications
 	c.WrongAnswers += other.WrongAnswers
 	c.WrongAnswerDetails = append(c.WrongAnswerDetails, other.WrongAnswerDetails...)
 }
@@ -43,6 +48,7 @@ type Result struct {
 	Counts
 	FinalPerSecond   float64 `json:"final_per_second"`
 	ReceiptMS        Summary `json:"receipt_ms"`
+	NotificationMS   Summary `json:"notification_ms,omitzero"`
 	WorstWindowP99MS float64 `json:"worst_window_p99_ms"`
 	MaxBlockGapMS    float64 `json:"max_block_gap_ms"`
 	SendLagMS        Summary `json:"send_lag_ms"`
@@ -62,7 +68,7 @@ func (s *Samples) Summarize() *Result {
 		result.WindowP99MS = append(result.WindowP99MS, s.Windows[index].Summarize().P99)
 		result.WorstWindowP99MS = max(result.WorstWindowP99MS, result.WindowP99MS[index])
 	}
-	result.ReceiptMS = receipts.Summarize()
+	result.ReceiptMS, result.NotificationMS = receipts.Summarize(), s.Notification.Summarize()
 	// A network that keeps up delivers the receipts over the load's own duration, and one that does not takes longer.
 	// The floor of one second gives a meaning to a burst whose receipts all arrive together.
 	seconds := float64(max(s.DurationUS, s.LastReceiptUS-s.FirstReceiptUS, 1e6)) / 1e6
@@ -83,6 +89,9 @@ func (r *Result) CheckAnswers() error {
 func (r *Result) WriteText(writer io.Writer) {
 	fmt.Fprintf(writer, "submitted %d: executed %d, failed %d, refused %d, timed out %d; wrong answers %d\n",
 		r.Submitted, r.Executed, r.Failed, r.Refused, r.TimedOut, r.WrongAnswers)
+	if r.NotificationMS.Max > 0 {
+		fmt.Fprintf(writer, "notifications: missed %d, repeated %d\n", r.MissedNotifications, r.RepeatedNotifications)
+	}
 	if r.SuspensionCount > 0 {
 		fmt.Fprintf(writer, "the generator's connection limit suspended a phone %d times\n", r.SuspensionCount)
 	}
@@ -97,13 +106,16 @@ func (r *Result) WriteText(writer io.Writer) {
 	}
 	fmt.Fprintf(writer, "%-16s %9s %9s %9s %9s %9s\n", "ms", "p50", "p99", "max", "end p50", "end p99")
 	writeRow("send to receipt", r.ReceiptMS, nil)
+	if r.NotificationMS.Max > 0 {
+		writeRow("notification", r.NotificationMS, nil)
+	}
 	writeRow("finality", r.FinalityMS, nil)
 	writeRow("send lag", r.SendLagMS, nil)
 	for _, stage := range r.Stages {
 		writeRow("  "+stage.Name, stage.DurationMS, stage.EndMS)
 	}
 	fmt.Fprintf(writer, "\n%-16s %9s %9s %9s %11s %11s\n", "mean per node", "sampled", "cores", "peak MB", "Mbit/s out", "Mbit/s in")
-	for _, role := range []api.Role{api.RoleProducer, api.RoleChecker} {
+	for _, role := range []api.Role{api.RoleProducer, api.RoleChecker, api.RoleGateway} {
 		if used, isMeasured := r.Resources[role]; isMeasured {
 			fmt.Fprintf(writer, "%-16s %9d %9.2f %9.0f %11.1f %11.1f\n", role, used.SampledCount,
 				used.CPUCores.Mean, used.ResidentMB.Mean, used.SentMbitPerSecond.Mean, used.ReceivedMbitPerSecond.Mean)

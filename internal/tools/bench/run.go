@@ -57,6 +57,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if connectionLimit -= int(options.ConnectedCount); connectionLimit < minConnectionCount {
+		return nil, fmt.Errorf("--connected is %d, which leaves too few of the %d connections for payments; raise the limit on open files, or use more --partitions",
+			options.ConnectedCount, connectionLimit+int(options.ConnectedCount))
+	}
 	r := &runner{Options: options, nodes: nodeSet{byRole: map[api.Role][]*node{}}, connections: newConnectionBudget(connectionLimit, options.MaxRetryRate)}
 	if r.UsesPhones {
 		// Each collection scans the stacks of all phones.
@@ -78,7 +82,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	for _, url := range r.Endpoints {
 		background.Go(func() { r.watchEndpoint(backgroundContext, client.NewEndpoint(url, r.httpClient)) })
 	}
-	chunks, err := r.prepareRun(backgroundContext, traffic)
+	chunks, err := r.prepareRun(backgroundContext, traffic, &background)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +93,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		traffic.duration = stopOffset
 	}
 	lastNumber := r.recorder.finishRun()
+	r.recorder.waitForNotifications(ctx)
 	measurements := collector.finishCollection(ctx, lastNumber)
 	r.recordBalances(ctx, traffic.senders)
 	stopBackground()
@@ -127,7 +132,7 @@ func planRun(options *Options) (*plan, error) {
 }
 
 // prepareRun does everything that is kept off the timed path, and returns at the start time.
-func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan []signedTransfer, error) {
+func (r *runner) prepareRun(ctx context.Context, traffic *plan, background *sync.WaitGroup) (<-chan []signedTransfer, error) {
 	if err := r.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
@@ -136,6 +141,9 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan []signed
 	if err == nil && r.UsesPhones {
 		err = r.openPhoneClient(ctx)
 		r.httpClient.CloseIdleConnections()
+	}
+	if err == nil && r.ConnectedCount > 0 {
+		err = r.connectPhones(ctx, background)
 	}
 	if err != nil {
 		return nil, err

@@ -124,6 +124,33 @@ func TestEachPhoneHasItsOwnConnection(t *testing.T) {
 	}
 }
 
+func TestConnectedPhonesCountEachNotificationOrItsTimeout(t *testing.T) {
+	for name, expectedMisses := range map[string]uint64{"honest": 0, "omitted": transferCount} {
+		t.Run(name, func(t *testing.T) {
+			network, options := startNetwork(t)
+			if options.UsesPhones, options.ConnectedCount = true, 4; expectedMisses > 0 {
+				options.Timeout = 2 * time.Second
+				omit := testapi.EditResponse(func(list *api.TransactionList) { list.Results = nil })
+				testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					if request.URL.Query().Has("after") {
+						omit(writer, request, honest)
+					} else {
+						honest.ServeHTTP(writer, request)
+					}
+				}, network.Producers...)
+			}
+			result, err := bench.Run(t.Context(), options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			isTimeout := result.NotificationMS.P50 == bench.ConvertToMS(options.Timeout)
+			if result.MissedNotifications != expectedMisses || result.RepeatedNotifications != 0 || result.NotificationMS.P50 == 0 || isTimeout != (expectedMisses > 0) {
+				t.Errorf("the counts are %+v with notification_ms %+v, expected %d missed notifications", result.Counts, result.NotificationMS, expectedMisses)
+			}
+		})
+	}
+}
+
 func TestWrongAnswersAreCountedAndNeverAccepted(t *testing.T) {
 	for name, forge := range map[string]func(*api.TransactionList){
 		"proof":       func(list *api.TransactionList) { list.Results[0].Proof[20] ^= 1 },

@@ -26,9 +26,10 @@ type Samples struct {
 	LastReceiptUS  int64   `json:"last_receipt_us"`
 	MaxBlockGapMS  float64 `json:"max_block_gap_ms"`
 	// Windows holds the receipt times of the transfers scheduled in each 10 seconds.
-	Windows   []Histogram `json:"windows"`
-	SendLag   Histogram   `json:"send_lag"`
-	Admission Histogram   `json:"admission"`
+	Windows      []Histogram `json:"windows"`
+	SendLag      Histogram   `json:"send_lag"`
+	Admission    Histogram   `json:"admission"`
+	Notification Histogram   `json:"notification"`
 	// Delivery runs from the generator's first verified certificate of a block to each of its verified receipts.
 	Delivery Histogram `json:"delivery"`
 }
@@ -98,6 +99,7 @@ func MergeSamples(parts []*Samples) (*Samples, error) {
 		}
 		merged.SendLag.Merge(&part.SendLag)
 		merged.Admission.Merge(&part.Admission)
+		merged.Notification.Merge(&part.Notification)
 		merged.Delivery.Merge(&part.Delivery)
 		if part.TimedBlockCount > merged.TimedBlockCount {
 			merged.NodeMeasurements = part.NodeMeasurements

@@ -1,0 +1,98 @@
+package chaos
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
+)
+
+const sampledReceiptCount = 1000
+
+// useGateways is useLongChain with a load of connected phones on gatewayCount gateways.
+func useGateways(gatewayCount int) func(*Settings) {
+	return func(settings *Settings) {
+		useLongChain(settings)
+		settings.Size.CheckerCount, settings.Size.BucketCount, settings.GatewayCount = 1000, 10, gatewayCount
+		settings.Load.Rate, settings.Load.UsesPhones, settings.Load.ConnectedCount = 500, true, 500
+	}
+}
+
+// getGateway returns a gateway's index in Network.
+func (r *Run) getGateway(index int) wire.Peer { return wire.Peer(len(r.endpoints) + index) }
+
+func (r *Run) getConfigPath(peer wire.Peer) string {
+	return filepath.Join(r.Directory, r.getNode(int(peer)).Name, config.FileName)
+}
+
+func (r *Run) openClient(ctx context.Context, urls ...string) (*client.Client, error) {
+	return client.Open(ctx, client.Config{GenesisHash: r.Chain.ID, Endpoints: urls, Store: &client.MemoryStore{}, OnCertificate: r.History.RecordCertificate})
+}
+
+// waitForGateway waits until a gateway has every block that the observer has seen.
+func (r *Run) waitForGateway(ctx context.Context, index int) error {
+	return WaitUntil(ctx, "the gateway to catch up", func() bool {
+		number := r.Observer.GetLatestNumber()
+		status, err := client.NewEndpoint(r.gatewayURLs[index], nil).GetStatus(ctx)
+		return err == nil && status.FinalNumber >= number
+	})
+}
+
+// expectOldReceipts expects that the first gateway proves evenly spaced receipts of the whole load so far.
+func (r *Run) expectOldReceipts(ctx context.Context) {
+	outcomes := slices.DeleteFunc(r.listLoadOutcomes(time.Time{}, time.Now()), func(outcome bench.TransferOutcome) bool { return outcome.Number == 0 })
+	outcomes = bench.SampleEvenly(outcomes, sampledReceiptCount)
+	endpoint, verifier := client.NewEndpoint(r.gatewayURLs[0], nil), client.NewVerifier(r.Chain, nil)
+	r.ExpectCount("gateway.proved_receipt_count", countMatches(outcomes, func(outcome bench.TransferOutcome) bool {
+		answer, err := endpoint.GetTransaction(ctx, outcome.ID, 0)
+		if err != nil {
+			return false
+		}
+		receipt, err := verifier.VerifyReceipt(answer.Receipt)
+		return err == nil && receipt.ID == outcome.ID && receipt.Certificate.Header.Number == outcome.Number
+	}), sampledReceiptCount)
+}
+
+func (r *Run) expectAllNotifications(result *Result) {
+	r.expectAllReceipts(result)
+	r.ExpectCount("missed_or_repeated_notification_count", int(result.Bench.MissedNotifications+result.Bench.RepeatedNotifications), 0)
+}
+
+// apiRefusal makes a producer take transfers and claim to be ready, but serve nothing.
+type apiRefusal struct {
+	// serving is cancelled when the refusal starts, which also ends the open feeds.
+	serving context.Context
+	start   context.CancelFunc
+	// isSilent leaves requests unanswered, in place of an error.
+	isSilent bool
+}
+
+func newAPIRefusal(isSilent bool) *apiRefusal {
+	serving, start := context.WithCancel(context.Background())
+	return &apiRefusal{serving, start, isSilent}
+}
+
+func (a *apiRefusal) wrapAPI(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case a.serving.Err() == nil:
+			ctx, cancel := context.WithCancel(request.Context())
+			defer context.AfterFunc(a.serving, cancel)()
+			next.ServeHTTP(writer, request.WithContext(ctx))
+		case slices.Contains([]string{"/v1/status", "/v1/transactions", "/metrics"}, request.RequestURI):
+			next.ServeHTTP(writer, request)
+		case a.isSilent:
+			_, _ = io.Copy(io.Discard, request.Body)
+			<-request.Context().Done()
+		default:
+			writer.WriteHeader(http.StatusForbidden)
+		}
+	})
+}
