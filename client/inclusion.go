@@ -15,9 +15,7 @@ const (
 	// inclusionHostCount is the count of hosts that list one transfer at a time. Any of them may be faulty,
 	// and under censorship only a host that was asked serves the receipt.
 	inclusionHostCount = 3
-	// passingBlockCount blocks after a submission suffice for honest producers, since the first may be built already.
-	passingBlockCount = 2
-	// One new block suffices if its timestamp is submissionAllowance after the submission.
+	// The blocks in flight at a submission may lack the transfer. One whose timestamp is submissionAllowance later may not.
 	submissionAllowance = 150 * time.Millisecond
 	// finalityAllowance is the time that a healthy chain may need beyond its block intervals.
 	finalityAllowance = 500 * time.Millisecond
@@ -25,7 +23,13 @@ const (
 	maxRecoveryDelay = 20 * time.Second
 )
 
+// getInclusionDelay is no shorter with short blocks: lists can slow those by more than their interval, and would then cause more lists.
 func (c *Client) getInclusionDelay() time.Duration {
+	return max(c.getReceiptDelay(), time.Second+finalityAllowance)
+}
+
+// getReceiptDelay returns the time within which a healthy chain gives a receipt.
+func (c *Client) getReceiptDelay() time.Duration {
 	return max(c.chain.BlockInterval()+finalityAllowance, min(c.receiptTimer.GetDelay(), maxRetryDelay))
 }
 
@@ -57,7 +61,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 		latest, maxNonce := c.getLatestNumber(), d.onPoll()
 		polledNumber = c.getLatestNumber()
 		isBuiltLater := int64(c.GetLatestCertificate().Header.TimestampMS) > startTime.Add(submissionAllowance).UnixMilli()
-		if listTime.IsZero() && (latest >= startNumber+passingBlockCount || latest > knownNumber && isBuiltLater) {
+		if listTime.IsZero() && (latest > startNumber+c.chain.GetDepth() || latest > knownNumber && isBuiltLater) {
 			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.chain.BlockInterval() - finalityAllowance
 			listTime = time.Now().Add(min(lateness, maxRecoveryDelay))
 			timing.Sleep(ctx, min(lateness, minRetryDelay))

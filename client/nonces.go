@@ -47,7 +47,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 		isNonceKnown, maxAge := s.nonces.IsKnown, maxProofAge
 		// A first transfer with an outdated nonce cannot execute. One behind it could, and repeat another device's payment.
 		if len(s.byNonce) > 0 {
-			maxAge = c.getInclusionDelay()
+			maxAge = c.getReceiptDelay()
 		}
 		prepared.isNonceAssumed = !mustRead && time.Since(s.proofTime).Abs() < maxAge
 		s.mutex.Unlock()

@@ -16,7 +16,7 @@ import (
 type SenderOptions struct {
 	// InclusionDelay is the least time from a request until a transfer that blocks pass by also goes through checkers.
 	// It does not apply if every producer refuses the read of the account.
-	// Default: one block interval plus 500 ms, or the measured time to a receipt if that is longer.
+	// Default: the longest of 1.5 s, one block interval plus 500 ms, and the measured time to a receipt.
 	InclusionDelay time.Duration
 	// IsKeyUnused states that the key has signed nothing outside this store, as for a key that was just generated.
 	// The first payment then needs no read of the nonce. Without it, if producers refuse that first read,

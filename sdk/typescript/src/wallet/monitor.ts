@@ -13,9 +13,9 @@ import type { PaymentRecord } from './records.ts';
 const INCLUSION_CHECKER_COUNT = 3;
 /** The most transfers of one delivery that are listed at a time. */
 const MAX_LISTED_COUNT = 8;
-/** Honest producers include a transfer within this many blocks, since the first may be built already. */
-const PASSING_BLOCK_COUNT = 2;
-/** One new block suffices if its timestamp is this long after the submission. */
+/** Lists can slow short blocks by more than their interval, and would then cause more lists. */
+const MIN_INCLUSION_DELAY_MS = 1500;
+/** The blocks in flight at a submission may lack the transfer. One whose timestamp is this much later may not. */
 const SUBMISSION_ALLOWANCE_MS = 150;
 /** The time that a healthy chain may need beyond its block intervals. */
 const FINALITY_ALLOWANCE_MS = 500;
@@ -79,8 +79,8 @@ async function checkAccount(delivery: Delivery): Promise<bigint> {
 /** Polls one endpoint per backoff step. Blocks that pass late have a backlog behind them, so a list first waits as long again. */
 export async function watchChain(delivery: Delivery): Promise<void> {
   const { context: { client, signer, censorshipTimeoutMs }, tracker: { progress }, signal } = delivery;
-  const { producers, checkers, verifier, liveness, chain: { id: chainId, parameters: { blockIntervalMs } } } = client;
-  const firstPollMs = Math.max(blockIntervalMs + FINALITY_ALLOWANCE_MS, Math.min(client.receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
+  const { producers, checkers, verifier, liveness, chain: { id: chainId, parameters: { blockIntervalMs, pipelineDepth } } } = client;
+  const firstPollMs = Math.max(MIN_INCLUSION_DELAY_MS, blockIntervalMs + FINALITY_ALLOWANCE_MS, Math.min(client.receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
   const startMs = performance.now();
   const passingTimestampMs = Date.now() + SUBMISSION_ALLOWANCE_MS;
   const knownNumber = client.latestHeader.number;
@@ -97,7 +97,7 @@ export async function watchChain(delivery: Delivery): Promise<void> {
       liveness.observeHead(number);
       progress.isHalted = liveness.getState() === 'halted';
       if (startNumber === undefined || startNumber > number) startNumber = number;
-      if (number - startNumber < PASSING_BLOCK_COUNT && (number === knownNumber || timestampMs <= passingTimestampMs)) return;
+      if (number - startNumber <= Math.max(pipelineDepth, 1) && (number === knownNumber || timestampMs <= passingTimestampMs)) return;
       const elapsedMs = performance.now() - startMs;
       const latenessMs = elapsedMs - Number(number - startNumber + 1n) * blockIntervalMs - FINALITY_ALLOWANCE_MS;
       listing ??= delivery.attemptStep(() => submitToCheckers(delivery, Math.max(Math.min(latenessMs, MAX_RECOVERY_DELAY_MS), (censorshipTimeoutMs ?? 0) - elapsedMs)));
