@@ -49,7 +49,7 @@ func NewDefaultParameters() Parameters {
 		MaxPayloadSize:       MaxPayloadSizeLimit,
 		ListAuthorCount:      MaxListAuthorCount,
 		MaxListTransactions:  MaxListTransactionsLimit,
-		PipelineDepth:        1,
+		PipelineDepth:        2,
 	}
 }
 

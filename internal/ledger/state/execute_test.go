@@ -175,6 +175,7 @@ func TestPayloadsPassVerifyBucket(t *testing.T) {
 	var leaves []trie.Leaf
 	var transfers []protocol.Transfer
 	chain := protocol.NewChain(protocol.Spec{Parameters: protocol.NewDefaultParameters()}, nil, nil)
+	chain.PipelineDepth = 1
 	for index := range 400 {
 		key := protocol.DeriveTestAccountKey(uint64(index % 150))
 		transfer := protocol.Transfer{Recipient: protocol.Address{byte(index)}, Amount: 40, Nonce: uint64(index / 150), Expiry: 1}

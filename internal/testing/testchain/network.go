@@ -26,7 +26,7 @@ type Options struct {
 // NewOptions returns 4 producers, 6 hosts, 60 checkers, 4 buckets and 20 accounts.
 func NewOptions() Options {
 	parameters := protocol.NewDefaultParameters()
-	parameters.CheckerCount, parameters.BucketCount = 60, 4
+	parameters.CheckerCount, parameters.BucketCount, parameters.PipelineDepth = 60, 4, 1
 	return Options{Name: "testchain", ProducerCount: 4, HostCount: 6, AccountCount: 20, Parameters: parameters}
 }
 
