@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -17,7 +18,7 @@ import (
 const (
 	// maxLateCount bounds the transfers that are still resent after their timeout.
 	maxLateCount = 1 << 20
-	// refusalLimit is the count of permanent refusals that ends a transfer, so that one producer cannot.
+	// refusalLimit is the count of producers whose permanent refusals end a transfer, unless fewer are known.
 	refusalLimit = 3
 	// defaultRetryDelay applies to a temporary refusal without a Retry-After header.
 	defaultRetryDelay = time.Second
@@ -32,8 +33,9 @@ const (
 type openTransfer struct {
 	signedTransfer
 	// refusal is the code of the latest answer if that was a refusal.
-	refusal      api.ErrorCode
-	refusalCount int
+	refusal api.ErrorCode
+	// refusers holds each producer that refused the transfer permanently.
+	refusers []*node
 }
 
 // batch resends the same signed bytes until each transfer has a receipt. It belongs to one goroutine.
@@ -145,6 +147,7 @@ func (b *batch) submitTransfers(ctx context.Context) time.Duration {
 func (b *batch) applyResults(results []api.TransactionResult, receipts []*client.Receipt) (isRefused bool) {
 	b.recorder.recordReceipts(b.transfers, receipts, b.isLate)
 	var remaining, refused []openTransfer
+	refuserLimit := min(refusalLimit, len(b.nodes.listTargets()))
 	for index, transfer := range b.transfers {
 		if receipt := receipts[index]; receipt != nil && receipt.Proof.Result != protocol.ResultSkipped {
 			continue
@@ -153,11 +156,12 @@ func (b *batch) applyResults(results []api.TransactionResult, receipts []*client
 		if refusal := results[index].Error; refusal != nil {
 			transfer.refusal = refusal.Code
 			// A conflicting transfer may be evicted, an unknown sender may yet be funded, and another producer may have a pruned receipt.
-			if !refusal.IsRetryable() && refusal.Code != api.CodeNonceConflict && refusal.Code != api.CodeUnknownSender && refusal.Code != api.CodePruned {
-				transfer.refusalCount++
+			isPermanent := !refusal.IsRetryable() && refusal.Code != api.CodeNonceConflict && refusal.Code != api.CodeUnknownSender && refusal.Code != api.CodePruned
+			if isPermanent && !slices.Contains(transfer.refusers, b.producer) {
+				transfer.refusers = append(transfer.refusers, b.producer)
 			}
 		}
-		if transfer.refusalCount >= refusalLimit {
+		if len(transfer.refusers) >= refuserLimit {
 			refused = append(refused, transfer)
 		} else {
 			remaining, isRefused = append(remaining, transfer), isRefused || transfer.refusal != ""
