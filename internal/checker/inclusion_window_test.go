@@ -147,3 +147,19 @@ func TestSkippedReceiptMeetsTheEarliestDeadlineOfSeveralLists(t *testing.T) {
 		}
 	})
 }
+
+func TestDeferredRequestsExpireDuringAHalt(t *testing.T) {
+	n := newScriptedNetwork(t, useDepth1)
+	author, host := n.hosts[0], n.hosts[1]
+	countFetches := func() int {
+		n.sent = nil
+		for index := range byte(16) {
+			author.endpoint.Send(&wire.ConfirmationRequest{ProposalHash: protocol.Hash{index}}, host.peer)
+		}
+		n.scheduler.RunFor(3 * time.Second)
+		return len(listSent[wire.ListRequest](n.network, host, author.peer))
+	}
+	if first, second := countFetches(), countFetches(); first == 0 || first == 16 || second != first {
+		t.Fatalf("16 requests for unknown lists caused %d fetches, and 16 more after their timeout caused %d", first, second)
+	}
+}

@@ -128,6 +128,8 @@ func (m *Manager) HandleCertificate(certificate *protocol.Certificate) {
 // Tick retries lost steps. The host calls it about ten times a second.
 func (m *Manager) Tick() {
 	m.sweepAbandonedTransfers()
+	// A host that learns no certificate must still expire requests, because only an accepted one starts a fetch.
+	m.member.deferred.replay()
 	m.author.advanceDrafts()
 	m.advanceTransfers()
 	hasUnlisted := m.CountUnlisted() > 0
