@@ -295,13 +295,13 @@ func TestFloodingHostCostsAtMostOneVerification(t *testing.T) {
 			n := newNetwork(t, 1, nil)
 			n.startAll()
 			n.runFor(100 * time.Millisecond)
-			verified := n.Chain.Scheme.(*cachingScheme).results
-			initialCount := len(verified)
+			verificationCount := &n.Chain.Scheme.(*cachingScheme).verificationCount
+			initialCount := verificationCount.Load()
 			for index := range byte(20) {
 				n.nodes[1].endpoint.Send(newMessage(n, index), 0)
 				n.runFor(time.Duration(index%2) * 10 * time.Millisecond)
 			}
-			if count := len(verified) - initialCount; count > 1 {
+			if count := verificationCount.Load() - initialCount; count > 1 {
 				t.Errorf("the flood caused %d verifications, expected at most 1", count)
 			}
 			n.waitForReceipts(0, n.submit(0, 3), 2*time.Second)

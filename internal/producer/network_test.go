@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,7 +64,7 @@ func newNetwork(t *testing.T, producerCount int, edit func(*testchain.Options)) 
 		edit(&options)
 	}
 	n := &network{Network: testchain.New(options), t: t, scheduler: looptest.NewScheduler(1), settings: producer.NewDefaultSettings(), nonces: map[uint64]uint64{}}
-	n.Chain.Scheme = &cachingScheme{Scheme: n.Chain.Scheme, results: map[string]any{}}
+	n.Chain.Scheme = &cachingScheme{Scheme: n.Chain.Scheme}
 	n.links = wiretest.NewNetwork(n.scheduler, producerCount+options.HostCount)
 	n.links.UseCodec = true
 	for index := range producerCount + options.HostCount {
@@ -245,15 +247,19 @@ func (n *network) waitForReceipts(index int, ids []protocol.Hash, timeout time.D
 // cachingScheme verifies each signature once for the whole network, which keeps the tests quick.
 type cachingScheme struct {
 	protocol.Scheme
-	results map[string]any
+	results           sync.Map
+	verificationCount atomic.Int64
 }
 
 func getCached[T any](s *cachingScheme, compute func() T, key ...any) T {
 	text := fmt.Sprint(key...)
-	if _, isCached := s.results[text]; !isCached {
-		s.results[text] = compute()
+	result, isCached := s.results.Load(text)
+	if !isCached {
+		result = compute()
+		s.results.Store(text, result)
+		s.verificationCount.Add(1)
 	}
-	return s.results[text].(T)
+	return result.(T)
 }
 
 func (s *cachingScheme) VerifySeal(message []byte, seal protocol.Signature) bool {

@@ -175,7 +175,10 @@ func (m instanceModel) emitVotes(state instanceState, index int, header uint8, e
 	for position := producer.position; position < end && (m.variant != parentHashUnsigned || header == 0); position++ {
 		isPrecommit := position%2 == 1
 		isAllowedByLock := producer.lock == 0 || producer.header == header || m.hasQuorum(&state, header, producer.lock-1, position)
-		if isPrecommit && !m.hasQuorum(&state, header, position-1, position) || !isPrecommit && (!isAllowedByLock || !m.isQuorumPending(&state, position, header)) {
+		if isPrecommit && !m.hasQuorum(&state, header, position-1, position) {
+			continue
+		}
+		if !isPrecommit && (!isAllowedByLock || !m.isQuorumPending(&state, position, header)) {
 			continue
 		}
 		next := state
