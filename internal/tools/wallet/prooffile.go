@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,11 +36,14 @@ func decodeText(content []byte) []byte {
 	return text
 }
 
-// ParseReceiptFile returns the encoded receipt in content: canonical bytes, or a JSON object with a "receipt" field,
+// ParseReceiptFile returns the encoded receipt in content: canonical bytes, their base64 text, or a JSON object with a "receipt" field,
 // as the API and 'wallet send --json' give. It ignores the object's other fields, which prove nothing.
 func ParseReceiptFile(content []byte) ([]byte, error) {
 	if isCanonical(content) {
 		return trimLineEnding(content, &protocol.Receipt{}), nil
+	}
+	if encoded, err := base64.StdEncoding.DecodeString(string(bytes.TrimSpace(decodeText(content)))); err == nil && isCanonical(encoded) {
+		return encoded, nil
 	}
 	var object struct {
 		Receipt []byte `json:"receipt"`

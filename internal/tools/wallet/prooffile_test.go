@@ -18,6 +18,12 @@ func TestProofFilesWithoutAProofAreRefused(t *testing.T) {
 	}
 }
 
+func TestReceiptFileMayBeWrappedBase64(t *testing.T) {
+	if encoded, err := wallet.ParseReceiptFile([]byte("\ufeffAQID\r\nBA== \r\n")); err != nil || !bytes.Equal(encoded, []byte{1, 2, 3, 4}) {
+		t.Fatalf("the receipt is %v, expected the bytes 1 to 4: %v", encoded, err)
+	}
+}
+
 func FuzzProofFiles(f *testing.F) {
 	for _, seed := range []string{"\x01\x02", `{"receipt":"AQI=","proof":"AQI="}`, `{"fraud_proofs":[{"proof":"AQI="}]}`} {
 		f.Add([]byte(seed))
