@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -182,4 +183,21 @@ func TestSearchedHistoryIsNotNeededAgainAfterARestart(t *testing.T) {
 	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
 	f.sendPayment(f.openSender(client.SenderOptions{}), "order-2", 10)
 	f.requireReceived(11)
+}
+
+func TestSecondPaymentOfAnIdleDeviceDoesNotRepeatAnotherDevicesPayment(t *testing.T) {
+	f := newFixture(t)
+	idle, other := f.openDevice(), f.openDevice()
+	f.sendPayment(idle, "order-1", 1)
+	f.sendPayment(other, "order-2", 10)
+	time.Sleep(4 * time.Second) // the longest time for which a proof of the nonce serves several payments
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		time.Sleep(time.Second)
+		honest.ServeHTTP(writer, request)
+	}, historyPath), f.Producers...)
+	_, err := idle.Start(f.ctx, newRequest("order-3", 100))
+	f.requireSuccess(err)
+	f.sendPayment(idle, "order-2", 10)
+	f.sendPayment(idle, "order-3", 100)
+	f.requireReceived(111)
 }

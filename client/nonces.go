@@ -39,14 +39,15 @@ type preparation struct {
 }
 
 // prepareToSign learns the account's nonce and a recent block number, unless a producer has proved them recently
-// and mustRead is not set. Once the nonce is known, a refused or slow read delays the payment by at most two hedge delays.
+// and mustRead is not set. Once the nonce is known, a refused or slow read delays a single payment by at most two hedge delays.
 func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared preparation, err error) {
 	c, startTime := s.client, time.Now()
 	err = s.preparations.run(ctx, -1, func(ctx context.Context) error {
 		s.mutex.Lock()
 		isNonceKnown, maxAge := s.nonces.IsKnown, maxProofAge
 		// A first transfer with an outdated nonce cannot execute. One behind it could, and repeat another device's payment.
-		if len(s.byNonce) > 0 {
+		isSingle := len(s.byNonce)+int(s.unsignedCount.Load()) <= 1
+		if !isSingle {
 			maxAge = c.getReceiptDelay()
 		}
 		prepared.isNonceAssumed = !mustRead && time.Since(s.proofTime).Abs() < maxAge
@@ -55,7 +56,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 			return nil
 		}
 		readTimeout := requestTimeout / 4
-		if isNonceKnown {
+		if isNonceKnown && isSingle {
 			readTimeout = 2 * max(c.answerTimer.GetDelay(), initialHedgeDelay)
 		}
 		readContext, cancel := context.WithDeadline(ctx, startTime.Add(readTimeout))

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -46,6 +47,8 @@ type Sender struct {
 	// preparations and scans serialize the reads of the nonce and of the history.
 	preparations, scans         *sharedRequest
 	commitSignal, resolveSignal chan struct{}
+	// unsignedCount counts the requests that calls are preparing to sign.
+	unsignedCount atomic.Int64
 
 	// mutex guards the fields below and every tracker.
 	mutex  sync.Mutex

@@ -30,6 +30,8 @@ func (s *Sender) startPayments(ctx context.Context, requests []PaymentRequest) (
 	if err != nil || len(unsigned) == 0 {
 		return trackers, err
 	}
+	s.unsignedCount.Add(int64(len(unsigned)))
+	defer s.unsignedCount.Add(-int64(len(unsigned)))
 	funds := s.getFunds()
 	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return s.checkFee(request, funds) != nil }))
 	for scanError := error(nil); err == nil; {

@@ -1,7 +1,7 @@
 // One order moves money once, and only the money that the payer meant.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { convertAddressToHex, decodeText, encodeBase64, MemoryStorage, parseAddress, type PaymentState } from '../src/index.ts';
+import { convertAddressToHex, decodeText, encodeBase64, MemoryStorage, parseAddress, type Payment, type PaymentState, type Wallet } from '../src/index.ts';
 import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
 import { countDistinctTransfers, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
@@ -72,6 +72,27 @@ test('one key that two devices signed is final on both, whichever nonce paid it'
     const { id } = await tablet.send(REQUEST);
     const payment = await phone.send(REQUEST);
     assert.deepEqual([payment.state, payment.id, network.getBalance(0)], ['final', id, 990n - 10n * BigInt(earlierKeys.length)]);
+  }
+});
+
+test('several payments of an idle device do not repeat the payment of another device', async (context) => {
+  const requests = [{ ...REQUEST, idempotencyKey: 'order-2' }, REQUEST] as const;
+  const sendAfterOpenPayment = async (wallet: Wallet) => {
+    const first = await new Promise<{ result: Promise<Payment> }>((resolve) => {
+      const result: Promise<Payment> = wallet.send(requests[0], { onUpdate: () => resolve({ result }) });
+    });
+    return Promise.all([first.result, wallet.send(requests[1])]);
+  };
+  for (const sendRequests of [(wallet: Wallet) => wallet.sendBatch([...requests]), (wallet: Wallet) => Promise.all(requests.map((request) => wallet.send(request))), sendAfterOpenPayment]) {
+    const network = new MockNetwork();
+    const [idle, other] = [await openWallet(network), await openWallet(network)];
+    await idle.getAccount();
+    const { id } = await other.send(REQUEST);
+    const getTime = Date.now;
+    const clock = context.mock.method(Date, 'now', () => getTime() + 10_000);
+    const payments = await sendRequests(idle);
+    clock.mock.restore();
+    assert.deepEqual([payments.map(({ state }) => state), payments[1]?.id, network.getBalance(1)], [['final', 'final'], id, 1020n]);
   }
 });
 

@@ -1,7 +1,7 @@
 import { isEndpointFault } from '../client/endpoint.ts';
 import { FailoverError } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { waitForAbort } from '../client/timers.ts';
+import { MAX_BACKOFF_STEP_MS, waitForAbort } from '../client/timers.ts';
 import { hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import { deriveAddress } from '../protocol/hashes.ts';
@@ -16,7 +16,7 @@ import { isSigned } from './payment.ts';
 import type { PaymentRecord, PaymentTerms } from './records.ts';
 import { hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
 
-/** How long a verified account is reused, which saves a round trip and a certificate. */
+/** How long a verified account is reused for a single payment, which saves a round trip and a certificate. */
 const MAX_ACCOUNT_AGE_MS = 120_000;
 
 interface SigningOptions {
@@ -28,6 +28,8 @@ interface SigningOptions {
   maxFee: bigint;
   /** Reports whether a call is delivering the payment. */
   isActive: (idempotencyKey: string) => boolean;
+  /** Reports whether several calls are preparing to sign. */
+  hasConcurrentCalls: () => boolean;
 }
 
 /** Turns terms into stored transfers, once the account shows that they are funded and not yet paid. */
@@ -41,6 +43,10 @@ export class PaymentSigner {
   private unspentBalance = 0n;
   /** The last check of payments made no read. */
   private hasCachedNonce = false;
+  /** The last check of payments relied on an account that is older than a receipt takes. */
+  private hasOldNonce = false;
+  /** The last nonce that was signed after such a check. Another device may have used it long before. */
+  private assumedNonce: bigint | undefined;
   /** The latest number at the last read. */
   private head: { number: bigint; monotonicMs: number; wallClockMs: number } | undefined;
   private accountRequest: Promise<VerifiedAccount | undefined> | undefined;
@@ -71,16 +77,20 @@ export class PaymentSigner {
 
   /** Throws unless each of `payments` has a transfer with the same terms, here or on the chain, or all the others can be signed. */
   async checkPayments(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
-    const { chain } = this.options.client;
+    const { client: { chain, receiptTimer }, store, hasConcurrentCalls } = this.options;
     const computeCost = (selected: PaymentTerms[]) => selected.reduce((sum, { amount, fee }) => sum + amount + fee, 0n);
     let unsigned = await this.selectUnsigned(payments);
     if (unsigned.length === 0) return;
     for (const terms of unsigned) requireSignableTerms(chain, terms);
     const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(chain, terms));
-    const isCacheSufficient = !needsBalance && this.unspentBalance >= computeCost(unsigned) && this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS;
+    // A first transfer with an outdated nonce cannot execute. One behind it could, and repeat another device's payment.
+    const isOld = this.getHeadAgeMs() > Math.max(chain.parameters.blockIntervalMs + 500, Math.min(receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
+    const isOutdated = isOld && (this.getHeadAgeMs() > MAX_ACCOUNT_AGE_MS || hasConcurrentCalls() || unsigned.length + (await store.readState()).openPayments.length > 1);
+    const isCacheSufficient = !needsBalance && !isOutdated && this.unspentBalance >= computeCost(unsigned);
     const account = isCacheSufficient ? this.lastAccount : await this.waitForAccount(signal);
     if (!unsigned.every(({ isNewKey }) => isNewKey)) await this.importOtherTransfers(signal);
     this.hasCachedNonce = isCacheSufficient;
+    this.hasOldNonce = isCacheSufficient && isOld;
     // Another device, or a concurrent call, may have paid and so spent the funds.
     unsigned = await this.selectUnsigned(unsigned);
     requireCondition(account ?? !needsBalance, 'excessive_fee', 'no producer proves that the balance covers the fee, which a failed transfer burns: set allowHighFee to pay it');
@@ -95,6 +105,7 @@ export class PaymentSigner {
     // An invalid signature from an external signer would reserve the nonce for good.
     if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
     this.unspentBalance -= amount + fee;
+    if (this.hasOldNonce) this.assumedNonce = nonce;
     return { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, isNewKey, isReceived: false, hasCachedNonce: this.hasCachedNonce };
   };
 
@@ -124,7 +135,7 @@ export class PaymentSigner {
     const { accountNonce = 0n, knownNonces, openPayments } = await store.readState();
     const addNonces = (records: PaymentRecord[]) => records.map(({ transfer }) => transfer.nonce).reduce(addNonce, knownNonces);
     try {
-      await searchHistory(client, store, this.address, addNonces(openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey))), accountNonce, signal);
+      await searchHistory(client, store, this.address, addNonces(openPayments.filter(({ idempotencyKey, transfer }) => isActive(idempotencyKey) && transfer.nonce !== this.assumedNonce)), accountNonce, signal);
     } catch (error) {
       if (!isEndpointFault(error)) throw error;
       requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the history was read, and nothing was signed');

@@ -58,6 +58,7 @@ export class Wallet {
   private readonly store: PaymentStore;
   private readonly signer: PaymentSigner;
   private readonly context: WalletContext;
+  private sendingCallCount = 0;
 
   constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
     const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false, maxFee = getPlausibleFeeLimit(client.chain) } = options;
@@ -66,7 +67,7 @@ export class Wallet {
     const deliveries = new Map<string, Delivery>();
     this.client = client;
     this.store = new PaymentStore(client, signer.publicKey);
-    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
+    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey), hasConcurrentCalls: () => this.sendingCallCount > 1 });
     this.address = this.signer.address;
     this.context = { client, store: this.store, signer: this.signer, deliveries, censorshipTimeoutMs };
   }
@@ -157,8 +158,13 @@ export class Wallet {
       if (terms) requireSameTerms(payment, terms);
       onUpdate?.(payment);
     });
-    const isOnline = await this.checkPaymentsIfOnline(payments, tracker, signal);
-    await this.store.addPayments(payments, 'new', isOnline ? this.signer.signPayment : undefined);
+    this.sendingCallCount++;
+    try {
+      const isOnline = await this.checkPaymentsIfOnline(payments, tracker, signal);
+      await this.store.addPayments(payments, 'new', isOnline ? this.signer.signPayment : undefined);
+    } finally {
+      this.sendingCallCount--;
+    }
     const results = new Map((await this.deliverPayments(tracker, signal)).map((payment) => [payment.idempotencyKey, payment]));
     return payments.map((terms) => results.get(terms.idempotencyKey) ?? describeUnsigned(terms, 'unsent', 'the payment was cancelled'));
   }
