@@ -93,14 +93,14 @@ func (s *Store) ListBodies(height uint64) []protocol.Hash {
 }
 
 // GetBody returns a stored body. The error wraps ErrCorrupt if there is none.
-func (s *Store) GetBody(height uint64, headerHash protocol.Hash) (*Body, error) {
+func (t tables) GetBody(height uint64, headerHash protocol.Hash) (*Body, error) {
 	key, body := bodyKey{height, headerHash}, &Body{}
-	if err := s.requireRecord(key.encode(), body); err != nil {
+	if err := t.requireRecord(key.encode(), body); err != nil {
 		return nil, err
 	}
 	body.Transfers = make([]protocol.Transfer, 0, body.Header.TransactionCount)
 	// One scan costs far less than a Get for each bucket, when blocks are small.
-	err := s.Database.Scan(key.encodeBucket(0), key.encodeBucket(len(body.Descriptors)), func(_, value []byte) bool {
+	err := t.database.Scan(key.encodeBucket(0), key.encodeBucket(len(body.Descriptors)), func(_, value []byte) bool {
 		var transfers protocol.TransferList
 		if transfers.UnmarshalBinary(value) == nil {
 			body.Transfers = append(body.Transfers, transfers...)
@@ -113,12 +113,12 @@ func (s *Store) GetBody(height uint64, headerHash protocol.Hash) (*Body, error) 
 	return body, err
 }
 
-func (s *Store) readBucket(key bodyKey, descriptors []protocol.Descriptor, bucket int) ([]protocol.Transfer, error) {
+func (t tables) readBucket(key bodyKey, descriptors []protocol.Descriptor, bucket int) ([]protocol.Transfer, error) {
 	start, end := getBucketRange(descriptors, bucket)
 	if start == end {
 		return nil, nil
 	}
-	value, err := s.Database.Get(key.encodeBucket(bucket))
+	value, err := t.database.Get(key.encodeBucket(bucket))
 	if err != nil {
 		return nil, err
 	}

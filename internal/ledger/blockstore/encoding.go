@@ -26,6 +26,9 @@ const (
 	tableVoid        table = 'v'
 )
 
+// tables reads and writes single records, and holds no state beyond the database.
+type tables struct{ database storage.Database }
+
 func makeKey(table table, fields ...uint64) []byte {
 	key := append(make([]byte, 0, 48), 'p', byte(table))
 	for _, field := range fields {
@@ -59,8 +62,8 @@ func decodeRecord(value []byte, record any) error {
 }
 
 // getRecord decodes the value of key into record, and reports whether the key exists.
-func (s *Store) getRecord(key []byte, record any) (bool, error) {
-	value, err := s.Database.Get(key)
+func (t tables) getRecord(key []byte, record any) (bool, error) {
+	value, err := t.database.Get(key)
 	if err != nil || value == nil {
 		return false, err
 	}
@@ -68,8 +71,8 @@ func (s *Store) getRecord(key []byte, record any) (bool, error) {
 }
 
 // requireRecord is getRecord for a key that must exist.
-func (s *Store) requireRecord(key []byte, record any) error {
-	exists, err := s.getRecord(key, record)
+func (t tables) requireRecord(key []byte, record any) error {
+	exists, err := t.getRecord(key, record)
 	if err == nil && !exists {
 		return fmt.Errorf("%w: %T with key %x is missing", ErrCorrupt, record, key)
 	}

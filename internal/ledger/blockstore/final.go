@@ -87,9 +87,9 @@ func findRecent(recent []Final, number uint64) (Final, bool) {
 	return recent[number-recent[0].Block.Header.Number], true
 }
 
-func (s *Store) readFinalRecord(number uint64) (*finalRecord, error) {
+func (t tables) readFinalRecord(number uint64) (*finalRecord, error) {
 	record := &finalRecord{}
-	return record, s.requireRecord(makeKey(tableFinals, number), record)
+	return record, t.requireRecord(makeKey(tableFinals, number), record)
 }
 
 func (r *finalRecord) getResults(start, end uint32) ([]protocol.Result, error) {

@@ -11,11 +11,11 @@ import (
 // This file stores what the next blocks depend on, besides the head.
 
 // PutVoid durably stores the latest void certificate.
-func (s *Store) PutVoid(void *protocol.VoidCertificate) error {
-	if err := s.Database.Write(newRecordEntry(makeKey(tableVoid), void)); err != nil {
+func (t tables) PutVoid(void *protocol.VoidCertificate) error {
+	if err := t.database.Write(newRecordEntry(makeKey(tableVoid), void)); err != nil {
 		return err
 	}
-	return s.Database.Sync()
+	return t.database.Sync()
 }
 
 // GetVoid returns the latest void certificate if it voids a child of the head, and otherwise nil.
@@ -32,12 +32,12 @@ func makeListKey(list *protocol.CertifiedList) []byte {
 }
 
 // PutList stores a certified list, unsynced. The next final block's sync covers it.
-func (s *Store) PutList(list *protocol.CertifiedList) error {
-	return s.Database.Write(newRecordEntry(makeListKey(list), list))
+func (t tables) PutList(list *protocol.CertifiedList) error {
+	return t.database.Write(newRecordEntry(makeListKey(list), list))
 }
 
 // DeleteLists deletes lists, unsynced.
-func (s *Store) DeleteLists(lists []*protocol.CertifiedList) error {
+func (t tables) DeleteLists(lists []*protocol.CertifiedList) error {
 	if len(lists) == 0 {
 		return nil
 	}
@@ -45,12 +45,12 @@ func (s *Store) DeleteLists(lists []*protocol.CertifiedList) error {
 	for index, list := range lists {
 		entries[index].Key = makeListKey(list)
 	}
-	return s.Database.Write(entries...)
+	return t.database.Write(entries...)
 }
 
 // GetLists returns the stored lists, by slot and author.
-func (s *Store) GetLists() (lists []*protocol.CertifiedList, err error) {
-	scanErr := s.Database.Scan(makeKey(tableLists), makeKey(tableLists, math.MaxUint64), func(_, value []byte) bool {
+func (t tables) GetLists() (lists []*protocol.CertifiedList, err error) {
+	scanErr := t.database.Scan(makeKey(tableLists), makeKey(tableLists, math.MaxUint64), func(_, value []byte) bool {
 		list := &protocol.CertifiedList{}
 		lists, err = append(lists, list), decodeRecord(value, list)
 		return err == nil

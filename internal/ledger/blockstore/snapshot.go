@@ -44,26 +44,9 @@ func (s *Store) WriteSnapshot(certificate *protocol.Certificate, snapshot *state
 	return s.replaceSnapshot(snapshot.Number, func() error { return s.writeSnapshotFile(snapshotFileName, certificate, snapshot) })
 }
 
-// WriteDownload durably writes a part of a downloaded snapshot file, and truncates the file after it.
-func (s *Store) WriteDownload(offset int64, data []byte) error {
-	file, err := s.FileSystem.OpenFile(downloadFileName, offset)
-	if err != nil {
-		return err
-	}
-	_, err = syncingWriter{file}.Write(data)
-	return errors.Join(err, file.Close())
-}
-
 // CommitDownload is WriteSnapshot for the complete download of the state after number.
 func (s *Store) CommitDownload(number uint64) error {
 	return s.replaceSnapshot(number, func() error { return s.renameDurably(downloadFileName, snapshotFileName) })
-}
-
-func (s *Store) removeDownload() error {
-	if err := s.FileSystem.Remove(downloadFileName); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 func (s *Store) replaceSnapshot(number uint64, replace func() error) error {

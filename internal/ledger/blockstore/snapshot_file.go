@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
@@ -21,6 +22,12 @@ const (
 	// snapshotSyncSize bounds the unsynced bytes, so that a snapshot never queues much I/O before a vote's sync.
 	snapshotSyncSize = 4 << 20
 )
+
+// snapshotFiles reads and writes the snapshot files of one chain.
+type snapshotFiles struct {
+	fileSystem storage.FileSystem
+	chainID    protocol.Hash
+}
 
 // syncingWriter syncs file after each write.
 type syncingWriter struct{ file storage.File }
@@ -39,9 +46,9 @@ func EncodeSnapshotPrefix(certificate *protocol.Certificate) []byte {
 }
 
 // writeSnapshotFile atomically and durably replaces the file name. The caller holds snapshotMutex.
-func (s *Store) writeSnapshotFile(name string, certificate *protocol.Certificate, snapshot *state.Snapshot) error {
+func (f snapshotFiles) writeSnapshotFile(name string, certificate *protocol.Certificate, snapshot *state.Snapshot) error {
 	const temporaryName = snapshotFileName + ".tmp"
-	file, err := s.FileSystem.OpenFile(temporaryName, 0)
+	file, err := f.fileSystem.OpenFile(temporaryName, 0)
 	if err != nil {
 		return err
 	}
@@ -51,25 +58,25 @@ func (s *Store) writeSnapshotFile(name string, certificate *protocol.Certificate
 	if err := errors.Join(prefixErr, stateErr, writer.Flush(), file.Close()); err != nil {
 		return err
 	}
-	return s.renameDurably(temporaryName, name)
+	return f.renameDurably(temporaryName, name)
 }
 
-func (s *Store) renameDurably(oldName, newName string) error {
-	if err := s.FileSystem.Rename(oldName, newName); err != nil {
+func (f snapshotFiles) renameDurably(oldName, newName string) error {
+	if err := f.fileSystem.Rename(oldName, newName); err != nil {
 		return err
 	}
-	return s.FileSystem.SyncDirectory()
+	return f.fileSystem.SyncDirectory()
 }
 
-func (s *Store) readSnapshotFile(name string) (*protocol.Certificate, *state.State, error) {
-	file, size, err := s.FileSystem.OpenReader(name)
+func (f snapshotFiles) readSnapshotFile(name string) (*protocol.Certificate, *state.State, error) {
+	file, size, err := f.fileSystem.OpenReader(name)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
 	certificate, accounts, err := decodeSnapshotFile(io.NewSectionReader(file, 0, size), math.MaxUint64)
 	if err == nil {
-		err = s.checkState(accounts, &certificate.Header)
+		err = f.checkState(accounts, &certificate.Header)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", name, err)
@@ -92,9 +99,26 @@ func decodeSnapshotFile(reader io.Reader, maxNumber uint64) (*protocol.Certifica
 	return certificate, accounts, err
 }
 
-func (s *Store) checkState(accounts *state.State, header *protocol.Header) error {
-	if header.ChainID != s.Chain.ID || !accounts.IsAfter(header) {
-		return fmt.Errorf("%w: the loaded state is not that of number %d of chain %s", ErrCorrupt, header.Number, s.Chain.ID)
+func (f snapshotFiles) checkState(accounts *state.State, header *protocol.Header) error {
+	if header.ChainID != f.chainID || !accounts.IsAfter(header) {
+		return fmt.Errorf("%w: the loaded state is not that of number %d of chain %s", ErrCorrupt, header.Number, f.chainID)
+	}
+	return nil
+}
+
+// WriteDownload durably writes a part of a downloaded snapshot file, and truncates the file after it.
+func (f snapshotFiles) WriteDownload(offset int64, data []byte) error {
+	file, err := f.fileSystem.OpenFile(downloadFileName, offset)
+	if err != nil {
+		return err
+	}
+	_, err = syncingWriter{file}.Write(data)
+	return errors.Join(err, file.Close())
+}
+
+func (f snapshotFiles) removeDownload() error {
+	if err := f.fileSystem.Remove(downloadFileName); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }

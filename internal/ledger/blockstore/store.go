@@ -43,6 +43,8 @@ type Config struct {
 // Store holds the blocks of one chain. Locks are taken in the order of the fields.
 type Store struct {
 	Config
+	tables
+	snapshotFiles
 
 	snapshotMutex  sync.Mutex
 	snapshotNumber atomic.Uint64
@@ -69,7 +71,7 @@ type Store struct {
 
 // Open loads the store, and indexes the blocks without a run. Call LoadState next.
 func Open(config Config) (_ *Store, err error) {
-	s := &Store{Config: config, head: config.Chain.GenesisCertificate()}
+	s := &Store{Config: config, tables: tables{config.Database}, snapshotFiles: snapshotFiles{config.FileSystem, config.Chain.ID}, head: config.Chain.GenesisCertificate()}
 	// lru.New fails only for a size below 1.
 	s.outlines, _ = lru.New[uint64, *outline](cachedOutlineCount)
 	s.buckets, _ = lru.New[Position, *provableBucket](cachedBucketCount)
@@ -87,7 +89,7 @@ func Open(config Config) (_ *Store, err error) {
 
 // OpenForReading returns a store that supports only GetFinal. It applies no retention.
 func OpenForReading(config Config) (*Store, error) {
-	s := &Store{Config: config}
+	s := &Store{Config: config, tables: tables{config.Database}}
 	return s, s.loadMetadata()
 }
 
