@@ -63,31 +63,31 @@ func decodeFaults(input io.Reader) (faults byzantine.Faults, err error) {
 	return faults, err
 }
 
-func (r *Run) getFaultsPath(name string) string {
-	return filepath.Join(r.Directory, name, faultsFileName)
+func (n *nodeSet) getFaultsPath(name string) string {
+	return filepath.Join(n.directory, name, faultsFileName)
 }
 
 // SetFaults replaces the faults of each peer, also for its later starts. A running peer must not be paused.
-func (r *Run) SetFaults(ctx context.Context, faults byzantine.Faults, peers ...wire.Peer) error {
+func (n *nodeSet) SetFaults(ctx context.Context, faults byzantine.Faults, peers ...wire.Peer) error {
 	body, err := json.Marshal(faults)
 	if err != nil {
 		return err
 	}
 	return runForEach(peers, func(peer wire.Peer) error {
-		if err := os.WriteFile(r.getFaultsPath(r.GetName(peer)), body, 0o644); err != nil {
+		if err := os.WriteFile(n.getFaultsPath(n.GetName(peer)), body, 0o644); err != nil {
 			return err
 		}
-		_, err := r.callControl(ctx, peer, http.MethodPut, "/faults", body)
+		_, err := n.callControl(ctx, peer, http.MethodPut, "/faults", body)
 		return err
 	})
 }
 
 // CollectReports returns the sum of the reports of those peers that are running. A report starts empty at each start.
-func (r *Run) CollectReports(ctx context.Context, peers ...wire.Peer) (byzantine.Report, error) {
+func (n *nodeSet) CollectReports(ctx context.Context, peers ...wire.Peer) (byzantine.Report, error) {
 	var mutex sync.Mutex
 	total := byzantine.Report{Counts: map[string]uint64{}}
 	err := runForEach(peers, func(peer wire.Peer) error {
-		body, err := r.callControl(ctx, peer, http.MethodGet, "/report", nil)
+		body, err := n.callControl(ctx, peer, http.MethodGet, "/report", nil)
 		var report byzantine.Report
 		if err == nil && body != nil {
 			err = json.Unmarshal(body, &report)
@@ -116,24 +116,24 @@ func (r *Run) ExpectActs(ctx context.Context, names ...string) error {
 }
 
 // callControl retries while the node starts. It returns nil and no error if the node is not running.
-func (r *Run) callControl(ctx context.Context, peer wire.Peer, method, path string, body []byte) ([]byte, error) {
+func (n *nodeSet) callControl(ctx context.Context, peer wire.Peer, method, path string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	for r.Network.IsRunning(int(peer)) {
-		request, err := http.NewRequestWithContext(ctx, method, r.controlURLs[peer]+path, bytes.NewReader(body))
+	for n.Network.IsRunning(int(peer)) {
+		request, err := http.NewRequestWithContext(ctx, method, n.controlURLs[peer]+path, bytes.NewReader(body))
 		if err != nil {
 			return nil, err
 		}
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			if Sleep(ctx, pollInterval) != nil {
-				return nil, fmt.Errorf("control interface of %s: %w", r.GetName(peer), err)
+				return nil, fmt.Errorf("control interface of %s: %w", n.GetName(peer), err)
 			}
 			continue
 		}
 		answer, err := io.ReadAll(response.Body)
 		if response.StatusCode != http.StatusOK {
-			err = fmt.Errorf("control interface of %s: %s: %s", r.GetName(peer), response.Status, answer)
+			err = fmt.Errorf("control interface of %s: %s: %s", n.GetName(peer), response.Status, answer)
 		}
 		return answer, errors.Join(err, response.Body.Close())
 	}

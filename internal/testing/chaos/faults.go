@@ -12,7 +12,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
-	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 )
 
 // applyToNodes returns a step that calls action concurrently with the index of each peer.
@@ -34,9 +33,7 @@ func chainSteps(steps ...step) step {
 	}
 }
 
-func (r *Run) getNode(index int) devnet.Node { return r.Network.GetManifest().Nodes[index] }
-
-func (r *Run) removeData(index int) error { return os.RemoveAll(r.getNode(index).DataDirectory) }
+func (n *nodeSet) removeData(index int) error { return os.RemoveAll(n.getNode(index).DataDirectory) }
 
 // getFileSize returns 0 for a missing file.
 func getFileSize(path string) int {
@@ -47,62 +44,62 @@ func getFileSize(path string) int {
 }
 
 // followLog returns a function that reads what peer logs from now on, without the run's directory in paths.
-func (r *Run) followLog(peer wire.Peer) (readNewLog func() string) {
-	path := r.getNode(int(peer)).LogFile
+func (n *nodeSet) followLog(peer wire.Peer) (readNewLog func() string) {
+	path := n.getNode(int(peer)).LogFile
 	offset := getFileSize(path)
 	return func() string {
 		log, _ := os.ReadFile(path) // an unreadable log matches no expectation
-		return strings.ReplaceAll(string(log[min(offset, len(log)):]), r.Directory, "")
+		return strings.ReplaceAll(string(log[min(offset, len(log)):]), n.directory, "")
 	}
 }
 
 // newKillFault sends SIGKILL, and restarts the nodes on their disks.
-func (r *Run) newKillFault(peers ...wire.Peer) fault {
-	return fault{inject: applyToNodes(r.Network.KillNode, peers), heal: applyToNodes(r.Network.StartNode, peers)}
+func (n *nodeSet) newKillFault(peers ...wire.Peer) fault {
+	return fault{inject: applyToNodes(n.Network.KillNode, peers), heal: applyToNodes(n.Network.StartNode, peers)}
 }
 
 // newDiskFault is newKillFault with a call of editDisk while each node is down.
-func (r *Run) newDiskFault(editDisk func(index int) error, peers ...wire.Peer) fault {
-	f := r.newKillFault(peers...)
+func (n *nodeSet) newDiskFault(editDisk func(index int) error, peers ...wire.Peer) fault {
+	f := n.newKillFault(peers...)
 	f.inject = chainSteps(f.inject, applyToNodes(editDisk, peers))
 	return f
 }
 
 // newPauseFault sends SIGSTOP, and checks that the nodes do not answer.
-func (r *Run) newPauseFault(peers ...wire.Peer) fault {
+func (n *nodeSet) newPauseFault(peers ...wire.Peer) fault {
 	check := func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 		defer cancel()
 		return runForEach(peers, func(peer wire.Peer) error {
-			if err := r.GetEndpoint(peer).CheckHealth(ctx); !errors.Is(err, context.DeadlineExceeded) {
-				return errors.Join(fmt.Errorf("the health check of paused node %s did not time out", r.GetName(peer)), err)
+			if err := n.GetEndpoint(peer).CheckHealth(ctx); !errors.Is(err, context.DeadlineExceeded) {
+				return errors.Join(fmt.Errorf("the health check of paused node %s did not time out", n.GetName(peer)), err)
 			}
 			return nil
 		})
 	}
-	return fault{inject: applyToNodes(r.Network.PauseNode, peers), check: check, heal: applyToNodes(r.Network.ResumeNode, peers)}
+	return fault{inject: applyToNodes(n.Network.PauseNode, peers), check: check, heal: applyToNodes(n.Network.ResumeNode, peers)}
 }
 
 // newInjectedFault gives faults to the nodes, and removes them again.
-func (r *Run) newInjectedFault(faults byzantine.Faults, peers ...wire.Peer) fault {
+func (n *nodeSet) newInjectedFault(faults byzantine.Faults, peers ...wire.Peer) fault {
 	return fault{
-		inject: func(ctx context.Context) error { return r.SetFaults(ctx, faults, peers...) },
-		heal:   func(ctx context.Context) error { return r.SetFaults(ctx, byzantine.Faults{}, peers...) },
+		inject: func(ctx context.Context) error { return n.SetFaults(ctx, faults, peers...) },
+		heal:   func(ctx context.Context) error { return n.SetFaults(ctx, byzantine.Faults{}, peers...) },
 	}
 }
 
 // newLinkFault applies link at each of peers, and checks that it dropped or delayed a message.
 // A link without peers leads to every other node.
-func (r *Run) newLinkFault(link byzantine.LinkFault, peers ...wire.Peer) fault {
+func (n *nodeSet) newLinkFault(link byzantine.LinkFault, peers ...wire.Peer) fault {
 	if link.Peers == nil {
-		link.Peers = excludePeers(r.listAllNodes(), peers...)
+		link.Peers = excludePeers(n.listAllNodes(), peers...)
 	}
 	countMessages := func(ctx context.Context) (uint64, error) {
-		report, err := r.CollectReports(ctx, peers...)
+		report, err := n.CollectReports(ctx, peers...)
 		return report.Counts[byzantine.CountDroppedMessages] + report.Counts[byzantine.CountDelayedMessages], err
 	}
 	var earlierCount uint64
-	f := r.newInjectedFault(byzantine.Faults{Links: []byzantine.LinkFault{link}}, peers...)
+	f := n.newInjectedFault(byzantine.Faults{Links: []byzantine.LinkFault{link}}, peers...)
 	f.inject = chainSteps(func(ctx context.Context) (err error) {
 		earlierCount, err = countMessages(ctx)
 		return err
@@ -118,15 +115,15 @@ func (r *Run) newLinkFault(link byzantine.LinkFault, peers ...wire.Peer) fault {
 }
 
 // newFatalFault gives faults to the nodes and waits until each has exited with cause in its new log lines.
-func (r *Run) newFatalFault(faults byzantine.Faults, cause string, peers ...wire.Peer) fault {
+func (n *nodeSet) newFatalFault(faults byzantine.Faults, cause string, peers ...wire.Peer) fault {
 	injectAt := func(ctx context.Context, peer wire.Peer) error {
-		readNewLog := r.followLog(peer)
-		if err := r.SetFaults(ctx, faults, peer); err != nil {
+		readNewLog := n.followLog(peer)
+		if err := n.SetFaults(ctx, faults, peer); err != nil {
 			return err
 		}
-		err := WaitUntil(ctx, r.GetName(peer)+" to exit", func() bool { return !r.Network.IsRunning(int(peer)) })
+		err := WaitUntil(ctx, n.GetName(peer)+" to exit", func() bool { return !n.Network.IsRunning(int(peer)) })
 		if err == nil && !strings.Contains(readNewLog(), cause) {
-			return fmt.Errorf("%s exited without %q in its log", r.GetName(peer), cause)
+			return fmt.Errorf("%s exited without %q in its log", n.GetName(peer), cause)
 		}
 		return err
 	}
@@ -134,29 +131,27 @@ func (r *Run) newFatalFault(faults byzantine.Faults, cause string, peers ...wire
 		inject: func(ctx context.Context) error {
 			return runForEach(peers, func(peer wire.Peer) error { return injectAt(ctx, peer) })
 		},
-		heal: chainSteps(r.newInjectedFault(faults, peers...).heal, applyToNodes(r.Network.StartNode, peers)),
+		heal: chainSteps(n.newInjectedFault(faults, peers...).heal, applyToNodes(n.Network.StartNode, peers)),
 	}
 }
 
 // newStorageFault expects that each node exits with the storage error.
-func (r *Run) newStorageFault(storage byzantine.StorageFault, peers ...wire.Peer) fault {
+func (n *nodeSet) newStorageFault(storage byzantine.StorageFault, peers ...wire.Peer) fault {
 	cause := map[byzantine.StorageFault]error{byzantine.DiskFull: syscall.ENOSPC, byzantine.SyncFails: syscall.EIO}[storage]
-	return r.newFatalFault(byzantine.Faults{Storage: storage}, cause.Error(), peers...)
+	return n.newFatalFault(byzantine.Faults{Storage: storage}, cause.Error(), peers...)
 }
 
 func excludePeers(peers []wire.Peer, excluded ...wire.Peer) []wire.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool { return slices.Contains(excluded, peer) })
 }
 
-func (r *Run) listAllNodes() []wire.Peer { return r.ListNodes(func(wire.Peer) bool { return true }) }
-
 // splitNodes returns the most nodes, from the start of candidates, without which their role keeps a quorum, and
 // those with one more, without which it has none. The candidates have one role.
-func (r *Run) splitNodes(candidates []wire.Peer) (tolerated, blocking []wire.Peer) {
-	spare := int(r.Chain.CheckerCount) - r.Chain.PoolQuorum()
-	getWeight := func(peer wire.Peer) int { return int(r.Chain.Hosts[peer.HostIndex(r.Chain)].CheckerCount) }
-	if candidates[0].IsProducer(r.Chain) {
-		spare, getWeight = len(r.Chain.Producers)-r.Chain.ProducerQuorum(), func(wire.Peer) int { return 1 }
+func (n *nodeSet) splitNodes(candidates []wire.Peer) (tolerated, blocking []wire.Peer) {
+	spare := int(n.Chain.CheckerCount) - n.Chain.PoolQuorum()
+	getWeight := func(peer wire.Peer) int { return int(n.Chain.Hosts[peer.HostIndex(n.Chain)].CheckerCount) }
+	if candidates[0].IsProducer(n.Chain) {
+		spare, getWeight = len(n.Chain.Producers)-n.Chain.ProducerQuorum(), func(wire.Peer) int { return 1 }
 	}
 	count := 0
 	for ; getWeight(candidates[count]) <= spare; count++ {
@@ -190,10 +185,10 @@ func (v *victims) listTolerated() []wire.Peer {
 }
 
 // lacksSigners returns a test for a certificate without a first-draw vote from any of hosts.
-func (r *Run) lacksSigners(hosts []wire.Peer) func(*FinalBlock) bool {
+func (n *nodeSet) lacksSigners(hosts []wire.Peer) func(*FinalBlock) bool {
 	return func(block *FinalBlock) bool {
 		return !slices.ContainsFunc(block.Signers.Indexes(), func(checker uint32) bool {
-			return slices.Contains(hosts, byzantine.GetCheckerPeer(r.Chain, checker))
+			return slices.Contains(hosts, byzantine.GetCheckerPeer(n.Chain, checker))
 		})
 	}
 }

@@ -25,11 +25,8 @@ func useGateways(gatewayCount int) func(*Settings) {
 	}
 }
 
-// getGateway returns a gateway's index in Network.
-func (r *Run) getGateway(index int) wire.Peer { return wire.Peer(len(r.endpoints) + index) }
-
-func (r *Run) getConfigPath(peer wire.Peer) string {
-	return filepath.Join(r.Directory, r.getNode(int(peer)).Name, config.FileName)
+func (n *nodeSet) getConfigPath(peer wire.Peer) string {
+	return filepath.Join(n.directory, n.getNode(int(peer)).Name, config.FileName)
 }
 
 func (r *Run) openClient(ctx context.Context, urls ...string) (*client.Client, error) {

@@ -19,22 +19,22 @@ const (
 type peaks map[wire.Peer]float64
 
 // fetchMetric returns the sum of a gauge or counter over its labels.
-func (r *Run) fetchMetric(ctx context.Context, name string, peer wire.Peer) (float64, error) {
-	sums, err := bench.ReadMetrics(ctx, r.GetEndpoint(peer))
+func (n *nodeSet) fetchMetric(ctx context.Context, name string, peer wire.Peer) (float64, error) {
+	sums, err := bench.ReadMetrics(ctx, n.GetEndpoint(peer))
 	if _, exists := sums[name]; err == nil && !exists {
-		err = fmt.Errorf("%s has no metric %s", r.GetName(peer), name)
+		err = fmt.Errorf("%s has no metric %s", n.GetName(peer), name)
 	}
 	return sums[name], err
 }
 
 // samplePeaks reads a metric of each peer every samplingInterval. Its last sample is taken after isDone returned true.
-func (r *Run) samplePeaks(ctx context.Context, name string, peers []wire.Peer, isDone func() bool) (peaks, error) {
+func (n *nodeSet) samplePeaks(ctx context.Context, name string, peers []wire.Peer, isDone func() bool) (peaks, error) {
 	var mutex sync.Mutex
 	highest := peaks{}
 	return highest, runForEach(peers, func(peer wire.Peer) error {
 		for {
 			isLast := isDone()
-			value, err := r.fetchMetric(ctx, name, peer)
+			value, err := n.fetchMetric(ctx, name, peer)
 			mutex.Lock()
 			highest[peer] = max(highest[peer], value)
 			mutex.Unlock()
@@ -54,8 +54,8 @@ func newDeadlineCheck(deadline time.Time) func() bool {
 }
 
 // fetchMaxMetric returns the highest current value of a metric on any of the peers.
-func (r *Run) fetchMaxMetric(ctx context.Context, name string, peers []wire.Peer) (float64, error) {
-	current, err := r.samplePeaks(ctx, name, peers, func() bool { return true })
+func (n *nodeSet) fetchMaxMetric(ctx context.Context, name string, peers []wire.Peer) (float64, error) {
+	current, err := n.samplePeaks(ctx, name, peers, func() bool { return true })
 	return current.computeMaxGrowth(nil, peers), err
 }
 

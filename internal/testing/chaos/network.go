@@ -109,54 +109,12 @@ func (r *Run) connectToRemoteNetwork(ctx context.Context) (err error) {
 	return err
 }
 
-// GetEndpoint returns the API of a peer that one of the List methods returned.
-func (r *Run) GetEndpoint(peer wire.Peer) *client.Endpoint { return r.endpoints[peer] }
-
-// GetName returns the node's name.
-func (r *Run) GetName(peer wire.Peer) string { return config.ListNodeNames(r.Chain)[peer] }
-
-// IsHonest reports whether Scenario.AssignBehaviors gives the node no behavior.
-func (r *Run) IsHonest(peer wire.Peer) bool {
-	return len(r.scenario.listBehaviors(r.Chain, peer, 0)) == 0
-}
-
-// ListNodes returns the nodes with a known endpoint for which isIncluded returns true.
-func (r *Run) ListNodes(isIncluded func(wire.Peer) bool) (peers []wire.Peer) {
-	for index, endpoint := range r.endpoints {
-		if endpoint != nil && isIncluded(wire.Peer(index)) {
-			peers = append(peers, wire.Peer(index))
-		}
-	}
-	return peers
-}
-
-// ListProducers is ListNodes for the producers.
-func (r *Run) ListProducers() []wire.Peer {
-	return r.ListNodes(func(peer wire.Peer) bool { return peer.IsProducer(r.Chain) })
-}
-
-// ListHonestHosts is ListNodes for the honest hosts.
-func (r *Run) ListHonestHosts() []wire.Peer {
-	return r.ListNodes(func(peer wire.Peer) bool { return !peer.IsProducer(r.Chain) && r.IsHonest(peer) })
-}
-
-// ListDishonestNodes is ListNodes for the nodes that have a behavior.
-func (r *Run) ListDishonestNodes() []wire.Peer {
-	return r.ListNodes(func(peer wire.Peer) bool { return !r.IsHonest(peer) })
-}
-
-// AllowExit lets the nodes be down at the end of the scenario. Any other node that is down then fails the run.
-func (r *Run) AllowExit(peers ...wire.Peer) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, peer := range peers {
-		r.mayExit[peer] = true
-	}
-}
-
 func (r *Run) expectNoExits() {
 	if r.Network != nil {
-		exited := r.ListNodes(func(peer wire.Peer) bool { return !r.Network.IsRunning(int(peer)) && !r.mayExit[peer] })
+		exited := r.ListNodes(func(peer wire.Peer) bool {
+			_, mayExit := r.mayExit.Load(peer)
+			return !r.Network.IsRunning(int(peer)) && !mayExit
+		})
 		for index := range r.gatewayURLs {
 			if peer := r.getGateway(index); !r.Network.IsRunning(int(peer)) {
 				exited = append(exited, peer)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/tools/audit"
@@ -83,35 +84,45 @@ func (r *Result) writeText(writer io.Writer) {
 	fmt.Fprintln(writer, verdicts[r.Passed], r.Scenario)
 }
 
-func (r *Run) addExpectation(name string, measured float64, minimum, maximum *float64) {
+// expectationLog collects a run's expectations, and prints each as it is added.
+type expectationLog struct {
+	PrintProgress func(format string, arguments ...any)
+
+	mutex        sync.Mutex
+	expectations []Expectation
+}
+
+func (l *expectationLog) addExpectation(name string, measured float64, minimum, maximum *float64) {
 	isPassed := (minimum == nil || measured >= *minimum) && (maximum == nil || measured <= *maximum)
 	expectation := Expectation{Name: name, Measured: math.Round(measured*10) / 10, Minimum: minimum, Maximum: maximum, Passed: isPassed}
-	r.PrintProgress("%s", &expectation)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.expectations = append(r.expectations, expectation)
+	l.PrintProgress("%s", &expectation)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.expectations = append(l.expectations, expectation)
 }
 
 // Measure reports a value that has no bound.
-func (r *Run) Measure(name string, measured float64) { r.addExpectation(name, measured, nil, nil) }
+func (l *expectationLog) Measure(name string, measured float64) {
+	l.addExpectation(name, measured, nil, nil)
+}
 
 // ExpectAtMost fails the run, without ending it, if measured exceeds maximum. name ends in its unit.
-func (r *Run) ExpectAtMost(name string, measured, maximum float64) {
-	r.addExpectation(name, measured, nil, &maximum)
+func (l *expectationLog) ExpectAtMost(name string, measured, maximum float64) {
+	l.addExpectation(name, measured, nil, &maximum)
 }
 
 // ExpectAtLeast is ExpectAtMost for a minimum.
-func (r *Run) ExpectAtLeast(name string, measured, minimum float64) {
-	r.addExpectation(name, measured, &minimum, nil)
+func (l *expectationLog) ExpectAtLeast(name string, measured, minimum float64) {
+	l.addExpectation(name, measured, &minimum, nil)
 }
 
 // ExpectCount is ExpectAtMost for an exact count.
-func (r *Run) ExpectCount(name string, measured, expected int) {
+func (l *expectationLog) ExpectCount(name string, measured, expected int) {
 	bound := float64(expected)
-	r.addExpectation(name, float64(measured), &bound, &bound)
+	l.addExpectation(name, float64(measured), &bound, &bound)
 }
 
 // ExpectWithin is ExpectAtMost for a duration. It appends "_ms" to name.
-func (r *Run) ExpectWithin(name string, measured, maximum time.Duration) {
-	r.ExpectAtMost(name+"_ms", bench.ConvertToMS(measured), bench.ConvertToMS(maximum))
+func (l *expectationLog) ExpectWithin(name string, measured, maximum time.Duration) {
+	l.ExpectAtMost(name+"_ms", bench.ConvertToMS(measured), bench.ConvertToMS(maximum))
 }

@@ -10,15 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/audit"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
-	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -32,30 +29,19 @@ const (
 type Run struct {
 	// Settings has Directory, GenesisPath, Endpoints and Seed set, and FromNumber from Execute on.
 	Settings
-	Chain *protocol.Chain
-	// Network is nil for a remote network. Its indexes are wire.Peer values.
-	Network  *devnet.Network
+	nodeSet
+	expectationLog
 	Observer *Observer
 	// History takes the records of the scenario's own clients, for the audit.
 	History *history.Writer
 	// Random is not safe for concurrent use.
-	Random        *rand.Rand
-	PrintProgress func(format string, arguments ...any)
+	Random *rand.Rand
 
-	scenario *Scenario
-	// endpoints is indexed by peer. It has nil for a remote node whose URL was not given.
-	endpoints []*client.Endpoint
-	// gatewayURLs holds the last elements of Endpoints. In Network, the gateways follow the peers.
-	gatewayURLs []string
-	// controlURLs is indexed by peer, and nil for a remote network.
-	controlURLs    []string
 	deferredChecks []func()
 	// stopLoad ends the load. It is set from Execute on.
 	stopLoad func()
 
-	mutex        sync.Mutex
-	expectations []Expectation
-	mayExit      map[wire.Peer]bool
+	mutex sync.Mutex
 	// loadOutcomes is empty unless Scenario.KeepsLoadOutcomes is set.
 	loadOutcomes []bench.TransferOutcome
 }
@@ -67,12 +53,13 @@ func runScenario(ctx context.Context, scenario *Scenario, settings Settings, pri
 	}
 	settings.Load.Seed = settings.Seed
 	run := &Run{
-		Settings: settings, Random: rand.New(rand.NewPCG(settings.Seed, 0)), PrintProgress: printProgress,
-		scenario: scenario, mayExit: map[wire.Peer]bool{},
+		Settings: settings, Random: rand.New(rand.NewPCG(settings.Seed, 0)),
+		nodeSet: nodeSet{scenario: scenario}, expectationLog: expectationLog{PrintProgress: printProgress},
 	}
 	result := &Result{Scenario: scenario.Name, Seed: settings.Seed}
 	err := run.createDirectory()
 	if err == nil {
+		run.directory = run.Directory
 		err = run.runOnNetwork(ctx, result)
 	}
 	result.Expectations, result.Directory = run.expectations, run.Directory
