@@ -24,7 +24,7 @@ func TestCachedBucketProvesItsOtherTransactionsWithoutReads(t *testing.T) {
 	f.commit(40)
 	f.open()
 	database := &readCountingDatabase{Database: f.database}
-	f.store.Database = database
+	f.store.tables = tables{database}
 	descriptors := f.blocks[0].Block.Descriptors
 	for index := range uint32(40) {
 		position, previousCount := Position{1, index}, database.readCount
