@@ -49,6 +49,7 @@ func Execute(root *cobra.Command) int {
 	defer stopSignals()
 	context.AfterFunc(ctx, stopSignals)
 	makeIntegerFlagsDecimal(root)
+	addUsageToArgumentErrors(root)
 	root.SilenceUsage, root.SilenceErrors = true, true
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
@@ -58,6 +59,21 @@ func Execute(root *cobra.Command) int {
 		return 1
 	}
 	return 0
+}
+
+// addUsageToArgumentErrors makes a wrong argument count name the arguments that command and its subcommands take.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if check := command.Args; check != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := check(command, arguments); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
 }
 
 // newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.
