@@ -28,10 +28,9 @@ type Verifier struct {
 	stats                             Stats
 }
 
-// Stats holds a Verifier's totals, for metrics.
+// Stats holds a Verifier's totals.
 type Stats struct {
-	DecodedCount, VerificationCount, InvalidVoteCount uint64
-	SuspectCount                                      int
+	DecodedCount, VerificationCount uint64
 }
 
 // NewVerifier returns a verifier that has at most workerCount Loop.Go calls outstanding.
@@ -108,11 +107,7 @@ func (v *Verifier) recordResult(result *batchResult) {
 	v.stats.DecodedCount += result.decodedCount
 	v.stats.VerificationCount += result.verificationCount
 	for _, vote := range result.invalid {
-		v.stats.InvalidVoteCount++
-		if host := vote.slot.host; !v.isSuspect[host] {
-			v.isSuspect[host] = true
-			v.stats.SuspectCount++
-		}
+		v.isSuspect[vote.slot.host] = true
 	}
 }
 

@@ -13,7 +13,8 @@ var ErrCorrupt = errors.New("log is corrupt")
 // maxSpareSize bounds the space that is reserved at once. It exceeds the size at which the users of a log replace it.
 const maxSpareSize = 896 << 10
 
-// FileLog implements Log on a FileSystem.
+// FileLog is a checksummed append-only log of records, for state that must be durable before a signature is sent.
+// It is safe for concurrent use. After one failed write or sync, every later write fails.
 type FileLog struct {
 	fileSystem FileSystem
 	name       string
@@ -87,7 +88,7 @@ func (l *FileLog) appendAndSync(frame []byte) error {
 	return l.writeAndSync(frame, l.size, l.size+len(frame), l.reservedSize)
 }
 
-// Append implements Log. A crash keeps all the records of one call or none.
+// Append writes the records and syncs them. A crash keeps all the records of one call or none.
 func (l *FileLog) Append(records ...[]byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -100,7 +101,7 @@ func (l *FileLog) Append(records ...[]byte) error {
 	return l.failure
 }
 
-// Replace implements Log.
+// Replace atomically and durably replaces the whole log with the records.
 func (l *FileLog) Replace(records ...[]byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

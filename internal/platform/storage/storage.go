@@ -3,15 +3,6 @@
 // Every call blocks, so nodes call the methods that sync from eventloop.Loop.Go.
 package storage
 
-// Log is a checksummed append-only log of records, for state that must be durable before a signature is sent.
-// It is safe for concurrent use. After one failed write or sync, every later write fails.
-type Log interface {
-	// Append writes the records and syncs them. A crash keeps a prefix of the records.
-	Append(records ...[]byte) error
-	// Replace atomically and durably replaces the whole log with the records.
-	Replace(records ...[]byte) error
-}
-
 // Entry is one operation of an atomic write. A nil Value deletes Key. With End set, it deletes the range [Key, End).
 type Entry struct {
 	Key, Value, End []byte

@@ -17,13 +17,12 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// walletBalance is what fundCensoredKeys pays to each key.
+// walletBalance is what fundAddresses pays to each key.
 const walletBalance = 1_000_000
 
 // wallet is a phone: its own Go client, with one key. What it verifies goes into the history.
 type wallet struct {
 	*client.Sender
-	client *client.Client
 
 	mutex    sync.Mutex
 	payments map[string]*paymentTrace
@@ -50,7 +49,7 @@ func (r *Run) openWallet(ctx context.Context, key protocol.PrivateKey, isKeyUnus
 	if err != nil {
 		return nil, err
 	}
-	w, recordPayment := &wallet{client: opened, payments: map[string]*paymentTrace{}}, r.History.RecordPayments()
+	w, recordPayment := &wallet{payments: map[string]*paymentTrace{}}, r.History.RecordPayments()
 	w.Sender, err = opened.OpenSender(ctx, key, client.SenderOptions{IsKeyUnused: isKeyUnused, OnUpdate: func(payment client.Payment) {
 		recordPayment(payment)
 		w.tracePayment(payment)
