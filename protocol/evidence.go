@@ -11,7 +11,7 @@ type EvidenceKind uint8
 
 // The kinds of evidence.
 const (
-	// EvidenceDoubleSeal is two sealed headers at one height.
+	// EvidenceDoubleSeal is two sealed headers of one instance.
 	EvidenceDoubleSeal EvidenceKind = iota + 1
 	// EvidenceDoubleVote is one checker's votes for two headers at one height.
 	EvidenceDoubleVote

@@ -64,7 +64,7 @@ func NewProposalFraudProof(block *BlockContext, proposer ProposerSignature, data
 }
 
 // VerifyFraudProof returns the fraud that proof demonstrates, or an error if it demonstrates none.
-// It does not verify the parent certificate: the header commits to it, so its signers answer for it.
+// It does not verify the named certificate: the header commits to it, so its signers answer for it.
 func (c *Chain) VerifyFraudProof(proof *FraudProof) (*FraudError, error) {
 	if proof.Parent != nil && c.GetDepth() == 1 {
 		return nil, newInvalidError("the proof has a parent header, but the pipeline depth is 1")

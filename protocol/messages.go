@@ -44,7 +44,7 @@ func (c *Chain) BuildOrderingVoteMessage(instance InstanceID, round uint32, step
 	return BuildMessage("ordering vote", c.ID, c.encodeInstanceID(instance), encodeUint32(round), []byte{step}, headerHash[:])
 }
 
-// BuildSealMessage returns what a producer signs with its seal share after the header is decided.
+// BuildSealMessage returns what a producer signs with its seal share.
 func (c *Chain) BuildSealMessage(headerHash Hash) []byte {
 	return BuildMessage("seal", c.ID, headerHash[:])
 }

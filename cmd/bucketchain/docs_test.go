@@ -36,7 +36,7 @@ func TestShellBlocksOfTheReadmeRunAsWritten(t *testing.T) {
 
 // The blocks of operations.md set up a network with a key ceremony, halt it, and move a wallet to its successor.
 func TestShellBlocksOfTheOperatorDocsRunAsWritten(t *testing.T) {
-	for _, page := range []string{"configuration.md", "devnet.md", "odds.md", "operations.md"} {
+	for _, page := range []string{"configuration.md", "devnet.md", "gateways.md", "odds.md", "operations.md"} {
 		t.Run(page, func(t *testing.T) { runShellBlocks(t, page, t.TempDir()) })
 	}
 }

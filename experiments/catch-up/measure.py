@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures how producer-3 of a loaded 'genesis test' network on loopback catches up. See journal/catch-up.md."""
+"""Measures how producer-3 of a loaded 'genesis test' network on loopback catches up."""
 import argparse, asyncio, json, pathlib, re, shutil, socket, subprocess, threading, time, urllib.request
 
 parser = argparse.ArgumentParser(description=__doc__)

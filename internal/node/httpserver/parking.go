@@ -14,7 +14,7 @@ import (
 // parkingListener returns the connections of parked requests to the server.
 //
 // A request that waits within net/http holds its buffers and grown stacks, 60 KB with TLS. A parked one holds only the
-// connection and its own bytes, which the server reads again when the wait ends (journal/gateways.md).
+// connection and its own bytes, which the server reads again when the wait ends.
 type parkingListener struct {
 	net.Listener
 	resumed  chan net.Conn

@@ -25,7 +25,7 @@ const (
 )
 
 // A record is a sequence of keys, each with a balance and a nonce. Later ones replace earlier ones. A database key for
-// each account would cost a core in compactions (journal/monitoring.md).
+// each account would cost a core in compactions.
 const (
 	leafSize       = 48
 	fullRecordSize = 256 << 10
