@@ -114,3 +114,16 @@ func TestManyUndecidedHeadersArePassedOnABoundedNumberOfTimes(t *testing.T) {
 		t.Errorf("hosts forwarded %d headers, expected 1 to %d", forwardCount, limit)
 	}
 }
+
+// Each producer aggregates its own certificate of a block, and a header names its leader's.
+func TestAnnouncementOfTheCertificateBeforeTheHeadIsKept(t *testing.T) {
+	n := newScriptedNetwork(t, useDepth2)
+	named := *n.head
+	named.Certificate = n.Certify(named.Sealed, nil, n.ListCheckers()[1:])
+	n.advance(1)
+	n.send(1, &wire.Final{Certificate: *named.Certificate})
+	n.scheduler.RunFor(settleTime)
+	child := n.buildBlock(1, testchain.Edits{Named: &named})
+	n.request(child, &wire.SealedBlock{Sealed: *child.Sealed})
+	n.checkVoteCount(child, 1, n.hosts...)
+}
