@@ -83,7 +83,7 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	logger, p.hooks, p.stop = p.logger, hooks, stop
 	if err = p.openStorage(role); err == nil {
 		if err = p.openListeners(); err == nil {
-			err = p.serve(runContext)
+			err = p.serve(runContext, func() bool { return ctx.Err() != nil })
 		}
 	}
 	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) {
@@ -190,8 +190,9 @@ func (p *process) openMesh() error {
 	return err
 }
 
-// serve returns the cause of the end of ctx, once nothing uses the storage any more.
-func (p *process) serve(ctx context.Context) error {
+// serve returns the cause of the end of ctx, once nothing uses the storage any more. isGraceful reports whether
+// that end was requested, and is not a fatal error.
+func (p *process) serve(ctx context.Context, isGraceful func() bool) error {
 	machine, served, err := p.newStateMachine(ctx)
 	if err != nil {
 		return err
@@ -216,7 +217,15 @@ func (p *process) serve(ctx context.Context) error {
 	p.logger.Info("node started", "role", p.role, "chain_id", p.Chain.ID, "api_address", p.apiListener.Addr().String(), "data_directory", p.config.DataDirectory)
 	p.loop.Post(machine.Start) // before the mesh posts its first event
 	var group sync.WaitGroup
-	// The mesh outlives the API, so that every accepted transfer is forwarded.
+	// The mesh outlives the API and the loop, so that every accepted transfer is forwarded and every sealed block relayed.
+	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		if drainer, hasBlocks := machine.(interface{ Drain(onDone func()) }); hasBlocks && isGraceful() {
+			p.loop.Post(func() { drainer.Drain(stopLoop) })
+		} else {
+			stopLoop()
+		}
+	})
 	meshContext, stopMesh := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() { p.stop(p.network.Run(meshContext, applyWrapper[wire.Handler](p.hooks.WrapHandler, machine))) })
 	group.Go(func() {
@@ -225,6 +234,7 @@ func (p *process) serve(ctx context.Context) error {
 		if flusher, hasOutput := machine.(interface{ Flush() }); hasOutput {
 			flusher.Flush()
 		}
+		<-loopContext.Done()
 	})
 	if p.serveBackups != nil {
 		group.Go(func() { p.stop(p.serveBackups(ctx)) })
@@ -235,7 +245,7 @@ func (p *process) serve(ctx context.Context) error {
 	if isGCConfigured() {
 		group.Go(func() { p.collectBetweenBlocks(ctx) })
 	}
-	p.loop.Run(ctx)
+	p.loop.Run(loopContext)
 	group.Wait()
 	return context.Cause(ctx)
 }

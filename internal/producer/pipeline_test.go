@@ -1,12 +1,15 @@
 package producer_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -171,19 +174,50 @@ func TestOldLogStaysUntrustedAfterASecondRestart(t *testing.T) {
 	}
 }
 
-// Storage damage can truncate the blocks to an earlier head than the log's first height.
+// Storage damage or an old copy can leave the blocks at an earlier head than the log's first height. The log then has
+// votes in two open instances, and every quorum needs a producer with such a store.
 func TestStoreBehindTheLogCatchesUpAndVotes(t *testing.T) {
-	n := newNetwork(t, 4, useDepth2)
-	n.forbidEquivocation()
-	n.startAll()
-	oldDatabase := n.nodes[3].database.Clone()
-	ids := n.runWithLoad(0, 2)
-	n.crash(3)
-	n.nodes[3].database = oldDatabase
-	n.crash(2)
-	n.start(3)
-	n.waitUntilReady(3, 4*time.Second)
-	n.waitForReceipts(3, slices.Concat(ids, n.runWithLoad(3, 2)), 0)
+	for _, indexes := range [][]int{{3}, {0, 1, 3}} {
+		for _, isDamaged := range []bool{false, true} {
+			for _, lostCount := range []uint64{1, 2, 5} {
+				t.Run(fmt.Sprintf("producers=%v/damaged=%t/lost_blocks=%d", indexes, isDamaged, lostCount), func(t *testing.T) {
+					n := newNetwork(t, 4, useDepth2)
+					n.forbidEquivocation()
+					n.startAll()
+					ids := n.runWithLoad(0, 1)
+					n.runFor(50 * time.Millisecond)
+					headNumber, databases := n.getFinalNumber(), map[int]*storage.MemoryDatabase{}
+					for _, index := range indexes {
+						databases[index] = n.nodes[index].database.Clone()
+					}
+					ids = append(ids, n.runWithLoad(0, int(lostCount))...)
+					n.runFor(50 * time.Millisecond)
+					healedFilter := n.links.Filter
+					dropMessages(n, func(_, _ wire.Peer, _ *wire.Vote) bool { return true })
+					ids = append(ids, n.submit(0, 3)...)
+					child := n.waitForSeal(n.recordSeals(), headNumber+lostCount+2)
+					n.runFor(50 * time.Millisecond)
+					n.crash(append(indexes, 2)...)
+					n.links.Filter = healedFilter
+					for _, index := range indexes {
+						if isDamaged {
+							finalKey := binary.BigEndian.AppendUint64([]byte("pf"), headNumber+1)
+							n.check(n.nodes[index].database.Write(storage.Entry{Key: finalKey, Value: []byte{1, 0xff}}))
+						} else {
+							n.nodes[index].database = databases[index]
+						}
+						n.start(index)
+						if number := n.nodes[index].producer.GetStatus().FinalNumber; number != headNumber {
+							t.Fatalf("producer %d starts at number %d, expected %d", index, number, headNumber)
+						}
+					}
+					n.waitUntilReady(3, 5*time.Second)
+					n.waitForReceipts(3, slices.Concat(ids, n.runWithLoad(3, 2)), 0)
+					n.checkFinalHeader(3, child)
+				})
+			}
+		}
+	}
 }
 
 // A snapshot holds one certificate, and the next header names the one before it.

@@ -167,6 +167,9 @@ func (s *Session) SetSealed(sealed *protocol.SealedHeader) {
 // IsSealed reports whether SetSealed was called.
 func (s *Session) IsSealed() bool { return s.isSealed }
 
+// HasReleasedShare reports whether the instance is open, and a seal may contain this producer's share.
+func (s *Session) HasReleasedShare() bool { return s.IsOpen() && s.sealer.HasReleasedShare() }
+
 // HandleMessage takes another producer's message for this instance.
 func (s *Session) HandleMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {

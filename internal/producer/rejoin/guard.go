@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// sealQueryDelay is how long after its due time an instance in which this producer abstains counts as stalled.
+	// sealQueryDelay is how long after its due time an instance from before the start counts as stalled.
 	sealQueryDelay    = 750 * time.Millisecond
 	sealQueryInterval = 500 * time.Millisecond
 )
@@ -30,9 +30,13 @@ type Guard struct {
 	// trustedHeight is the last height of the network at which the log counts as current, or 0 if it is lost.
 	// It is above the disk's, because a crash can precede the commit of blocks that others finished.
 	trustedHeight uint64
+	// loggedHeight is the log's last height at the start. Up to it, the log may name a block that the store has lost.
+	loggedHeight uint64
 	// isSynchronized reports that log.NonVotingHeight covers every forgotten vote.
 	isSynchronized, isFinished bool
-	query                      *sealQuery
+	// isRetired is set by a graceful stop.
+	isRetired bool
+	query     *sealQuery
 	// queryDelay is 0 once a stall has shown that the other producers need this one.
 	queryDelay time.Duration
 }
@@ -48,9 +52,9 @@ type sealQuery struct {
 
 // NewGuard returns the guard of a producer whose disk lacks the outcome of height.
 func NewGuard(environment *environment.Environment, log *agreement.Log, liveness *liveness.Table, backlog *blocksync.Backlog, height uint64) *Guard {
-	g := &Guard{Environment: environment, log: log, liveness: liveness, backlog: backlog, queryDelay: sealQueryDelay}
+	g := &Guard{Environment: environment, log: log, liveness: liveness, backlog: backlog, loggedHeight: log.GetLastHeight(), queryDelay: sealQueryDelay}
 	if !log.IsLost() { // An earlier start may have fetched blocks, which does not make an old log current.
-		g.trustedHeight = min(height, log.GetLastHeight()+1) + g.Chain.GetDepth()
+		g.trustedHeight = min(height, g.loggedHeight+1) + g.Chain.GetDepth()
 	}
 	return g
 }
@@ -63,8 +67,11 @@ func (g *Guard) IsFinished() bool { return g.isFinished }
 
 // WillVote reports whether this producer votes in session once it hears from a quorum, so that its round is not skipped.
 func (g *Guard) WillVote(session *agreement.Session) bool {
-	return g.isFinished || session.IsVoting() || !g.isSynchronized && session.Height <= g.trustedHeight
+	return session.IsVoting() || !g.isRetired && (g.isFinished || !g.isSynchronized && session.Height <= g.trustedHeight)
 }
+
+// Retire makes this producer abstain in every instance in which it does not vote yet.
+func (g *Guard) Retire() { g.isRetired = true }
 
 // HandleCatchUp runs after a block was fetched, which shows that the synchronized height was not the network's.
 func (g *Guard) HandleCatchUp() { g.isSynchronized = g.isFinished }
@@ -82,7 +89,8 @@ func (g *Guard) Advance(sessions []*agreement.Session) {
 			g.activate(session)
 		}
 	}
-	if !g.isFinished && !base.IsVoting() && !base.IsSealed() && g.backlog.IsEmpty() && g.Uptime >= base.DueUptime+g.queryDelay {
+	mayHaveLostSeal := !g.isFinished && !base.IsVoting() || base.Height <= g.loggedHeight
+	if mayHaveLostSeal && !base.IsSealed() && g.backlog.IsEmpty() && g.Uptime >= base.DueUptime+g.queryDelay {
 		g.querySeal(base)
 	}
 }
@@ -103,7 +111,7 @@ func (g *Guard) synchronize(height uint64) bool {
 }
 
 func (g *Guard) activate(session *agreement.Session) {
-	if !session.IsVoting() && session.Height >= g.log.GetFirstHeight() && session.GetNumber() > g.backlog.GetHighestNumber() {
+	if !g.isRetired && !session.IsVoting() && session.Height >= g.log.GetFirstHeight() && session.GetNumber() > g.backlog.GetHighestNumber() {
 		session.Activate()
 	}
 }
@@ -131,7 +139,7 @@ func (g *Guard) HandleSealAnswer(sender wire.Peer, answer *wire.SealAnswer) *pro
 	}
 	query.hasAnswered[host] = true
 	query.checkerCount += int(g.Chain.Hosts[host].CheckerCount)
-	if query.checkerCount >= g.Chain.PoolQuorum() && !session.IsSealed() {
+	if query.checkerCount >= g.Chain.PoolQuorum() && !session.IsSealed() && !session.IsVoting() {
 		g.Logger.Warn("ordering is stalled and the hosts know no seal, so this producer votes afresh", "height", session.Height)
 		g.query, g.queryDelay = nil, 0
 		g.activate(session)

@@ -83,6 +83,9 @@ func (s *Sealer) IsReleased(hash protocol.Hash) bool {
 	return s.own[hash] != nil && s.own[hash].isReleased
 }
 
+// HasReleasedShare reports whether ReleaseShare was called.
+func (s *Sealer) HasReleasedShare() bool { return s.released != nil }
+
 // ReleaseShare sends this producer's share of the header with hash, once.
 func (s *Sealer) ReleaseShare(hash protocol.Hash) {
 	if s.PrepareShare(hash); !s.IsReleased(hash) {
