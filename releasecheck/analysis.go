@@ -33,6 +33,13 @@ type verifiedCertificate struct {
 	err        error
 }
 
+type verifiedVote struct {
+	read     *VoteRead
+	header   header
+	checkers []uint32
+	isValid  bool
+}
+
 // inclusion is one appearance of a transfer in the final chain.
 type inclusion struct {
 	number uint64
@@ -49,6 +56,7 @@ type analysis struct {
 	*Record
 	*network
 	certificates map[Hash]*verifiedCertificate
+	votes        []verifiedVote
 	// headers has the header of the first valid certificate of each number.
 	headers    map[uint64]*header
 	lastNumber uint64
@@ -56,7 +64,9 @@ type analysis struct {
 	firstSeenMS []int64
 	// blocks has the digest of a block with the header in headers.
 	blocks map[uint64]Hash
-	// sent, inclusions and nonceUsers cover the transfers and senders of this run.
+	// entries has the transfers of each subscriber's and client's account, oldest first.
+	entries map[Hash][]accountEntry
+	// sent, inclusions and nonceUsers cover the transfers and senders of this run, and inclusions also those in entries.
 	sent       map[Hash]*transfer
 	inclusions map[Hash][]inclusion
 	nonceUsers map[senderNonce][]Hash
@@ -74,8 +84,9 @@ func analyzeRecord(record *Record) (*analysis, error) {
 	}
 	a := &analysis{Record: record, network: n, certificates: map[Hash]*verifiedCertificate{}, headers: map[uint64]*header{},
 		blocks: map[uint64]Hash{}, sent: map[Hash]*transfer{}, inclusions: map[Hash][]inclusion{}, nonceUsers: map[senderNonce][]Hash{},
-		statusesByNode: make([][]StatusRead, len(record.Nodes)), notes: map[string]int{}}
+		statusesByNode: make([][]StatusRead, len(record.Nodes)), notes: map[string]int{}, entries: map[Hash][]accountEntry{}}
 	a.indexCertificates()
+	a.verifyVotes()
 	for _, read := range record.Blocks {
 		if h := a.headers[read.Number]; h != nil && readHeader(&decoder{data: record.Blobs[read.Blob]}).hash == h.hash {
 			a.blocks[read.Number] = read.Blob
@@ -93,6 +104,17 @@ func analyzeRecord(record *Record) (*analysis, error) {
 		if read.Route == "GET "+routeStatus {
 			a.statusesByNode[read.Node] = append(a.statusesByNode[read.Node], read)
 		}
+	}
+	for _, read := range record.Histories {
+		a.entries[read.Address] = nil
+	}
+	for _, read := range record.Accounts {
+		if read.IsProofOnly { // The subscriber may never have got all pages of a step.
+			a.entries[read.Address] = nil
+		}
+	}
+	for _, client := range record.Clients {
+		a.entries[client.Address] = nil
 	}
 	a.replayChain()
 	return a, nil
@@ -119,6 +141,15 @@ func (a *analysis) indexCertificates() {
 			}
 		}
 	}
+}
+
+func (a *analysis) verifyVotes() {
+	a.votes = make([]verifiedVote, len(a.Votes))
+	forEachInParallel(len(a.Votes), func(index int) {
+		sealed, headerError := decodeAll(a.Votes[index].SealedHeader, readSealedHeader)
+		v, voteError := decodeAll(a.Votes[index].Vote, readVote)
+		a.votes[index] = verifiedVote{&a.Votes[index], sealed.header, v.checkers, headerError == nil && voteError == nil && a.verifyVote(&sealed, &v)}
+	})
 }
 
 // getValidHeader returns nil unless digest names a valid certificate.

@@ -1,14 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"sort"
 )
-
-// staleIntervalCount is the "several block intervals" after which a node must stop reporting that it is ready.
-// It equals the phone client's default halt timeout.
-const staleIntervalCount = 10
 
 // workingStakePercent is the share of the stake with which finality must continue.
 const workingStakePercent = 70
@@ -35,7 +32,7 @@ func findOutages(reads []StatusRead) (outages []timeSpan) {
 	return outages
 }
 
-// findDarkSpans returns the spans of over two block intervals in which no producer of the genesis answered.
+// findDarkSpans returns the spans of over two time units in which no producer of the genesis answered.
 func (a *analysis) findDarkSpans() []timeSpan {
 	spans, producerCount := []timeSpan{{0, a.SweepStartMS}}, 0
 	for node, reads := range a.statusesByNode {
@@ -46,7 +43,7 @@ func (a *analysis) findDarkSpans() []timeSpan {
 		var common []timeSpan
 		for _, outage := range findOutages(reads) {
 			for _, span := range spans {
-				if both := (timeSpan{max(span.startMS, outage.startMS), min(span.endMS, outage.endMS)}); both.endMS-both.startMS > 2*int64(a.BlockIntervalMS) {
+				if both := (timeSpan{max(span.startMS, outage.startMS), min(span.endMS, outage.endMS)}); both.endMS-both.startMS > 2*a.computeTimeUnitMS() {
 					common = append(common, both)
 				}
 			}
@@ -62,8 +59,8 @@ func (a *analysis) findDarkSpans() []timeSpan {
 func checkDarkProducers(a *analysis, p *promiseResult) {
 	for _, span := range a.findDarkSpans() {
 		a.notes["dark_ms"] += int(span.endMS - span.startMS)
-		// One interval lets the clients read what was already final. The blocks of one pipeline depth may have been sealed before the outage.
-		before, after := a.getNumberAt(span.startMS+int64(a.BlockIntervalMS)), a.getNumberAt(span.endMS)
+		// One time unit lets the clients read what was already final. The blocks of one pipeline depth may have been sealed before the outage.
+		before, after := a.getNumberAt(span.startMS+a.computeTimeUnitMS()), a.getNumberAt(span.endMS)
 		p.expect(after <= before+uint64(max(a.PipelineDepth, 1)), "the final number rose from %d to %d while no producer answered, at %d..%d ms", before, after, span.startMS, span.endMS)
 		for _, outcome := range a.Outcomes {
 			if a.Transfers[outcome.ID].FirstSentMS > span.startMS && outcome.EndMS < span.endMS {
@@ -75,11 +72,12 @@ func checkDarkProducers(a *analysis, p *promiseResult) {
 }
 
 // checkHaltRefusals covers only the first submission of a transfer, because a retry may find it pending or final.
+// A gateway passes on the answer of a producer, which may have resumed first.
 func checkHaltRefusals(a *analysis, p *promiseResult) {
 	hasOutcome := map[Hash]bool{}
 	for _, outcome := range a.Outcomes {
 		isRetry := hasOutcome[outcome.ID] || outcome.StartMS-a.Transfers[outcome.ID].FirstSentMS >= retryDelay.Milliseconds()
-		if hasOutcome[outcome.ID] = true; isRetry || outcome.Route != "POST "+routeTransactions {
+		if hasOutcome[outcome.ID] = true; isRetry || outcome.Route != "POST "+routeTransactions || a.Nodes[outcome.Node].Role != roleProducer {
 			continue
 		}
 		if before, after := a.findSurroundingStatuses(outcome.Call); before.Body.Stalled && after.Body.Stalled && before.Body.FinalNumber == after.Body.FinalNumber {
@@ -89,10 +87,10 @@ func checkHaltRefusals(a *analysis, p *promiseResult) {
 	}
 }
 
-// checkQuorumProgress covers each period of staleIntervalCount intervals in which a node is down and a quorum works.
+// checkQuorumProgress covers each period of computeStaleMS in which a node is down and a quorum works.
 // It needs a node that is down, because polls do not show a partition among the nodes.
 func checkQuorumProgress(a *analysis, p *promiseResult) {
-	periodMS, isChecked := staleIntervalCount*int64(a.BlockIntervalMS), map[int64]bool{}
+	periodMS, isChecked := a.computeStaleMS(), map[int64]bool{}
 	for _, reads := range a.statusesByNode {
 		for _, outage := range findOutages(reads) {
 			for startMS := outage.startMS; startMS+periodMS <= outage.endMS; startMS += int64(a.BlockIntervalMS) {
@@ -121,9 +119,10 @@ func (a *analysis) hasWorkingQuorum(period timeSpan) bool {
 		if first >= end || !reads[first].Body.Ready || len(findOutages(reads[first:end])) > 0 {
 			continue
 		}
-		if a.Nodes[node].Role == roleProducer {
+		switch a.Nodes[node].Role {
+		case roleProducer:
 			producerCount++
-		} else {
+		case roleChecker:
 			checkerCount += checkerCounts[a.Nodes[node].Name]
 		}
 	}
@@ -132,7 +131,7 @@ func (a *analysis) hasWorkingQuorum(period timeSpan) bool {
 
 // checkFreshness allows an old balance from a node that is not ready, because the balance carries its number.
 func checkFreshness(a *analysis, p *promiseResult) {
-	staleMS := staleIntervalCount * int64(a.BlockIntervalMS)
+	staleMS := a.computeStaleMS()
 	for _, read := range a.Statuses {
 		if isReadinessProbe := read.Route == "GET /readyz"; read.Body.Ready || isReadinessProbe && read.Status == http.StatusOK {
 			oldNumber := a.getNumberAt(read.StartMS - staleMS)
@@ -143,7 +142,7 @@ func checkFreshness(a *analysis, p *promiseResult) {
 		}
 	}
 	for _, read := range a.Accounts {
-		if a.Nodes[read.Node].Role != roleProducer {
+		if !a.Nodes[read.Node].hasLedger() {
 			continue
 		}
 		if before, after := a.findSurroundingStatuses(read.Call); before.Body.Ready && after.Body.Ready {
@@ -163,6 +162,10 @@ func (a *analysis) hasJustLearned(read StatusRead, periodMS int64) bool {
 }
 
 func checkErrors(a *analysis, p *promiseResult) {
+	for _, run := range a.ClientRuns {
+		a.notes[fmt.Sprintf("%s_exit_%d", run.Command, run.ExitCode)]++
+		p.require(run.ParseError == "", "%s: %s", a.describeRun(run), run.ParseError)
+	}
 	for _, call := range a.Calls {
 		if call.Status == 0 {
 			a.notes["unanswered_requests"]++

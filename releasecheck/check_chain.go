@@ -68,6 +68,43 @@ func checkOneChain(a *analysis, p *promiseResult) {
 	}
 }
 
+// checkPipeline covers each named certificate that a node served, and the header of each vote.
+func checkPipeline(a *analysis, p *promiseResult) {
+	byHash := map[Hash]*verifiedCertificate{}
+	for digest, c := range a.certificates {
+		byHash[hashTagged(tagCertificate, a.Blobs[digest])] = c
+	}
+	for number, h := range a.headers {
+		if named := byHash[h.namedCertificateHash]; named != nil {
+			expected := number - min(number, uint64(max(a.PipelineDepth, 1)))
+			p.expect(named.number == expected && named.listSetHash == h.resolvedListsHash, "number %d names a certificate of number %d with list set %s, expected number %d and %s",
+				number, named.number, named.listSetHash, expected, h.resolvedListsHash)
+		}
+	}
+	for _, v := range a.votes {
+		if parent := a.headers[v.header.number-1]; v.isValid {
+			p.expect(parent != nil && parent.hash == v.header.parentHash, "%s: vote for number %d, whose parent %s never became final",
+				a.describeCall(v.read.Call), v.header.number, v.header.parentHash)
+		}
+	}
+}
+
+// checkGateways requires every block from each gateway that answers the last reads. checkOneChain compares their bytes.
+func checkGateways(a *analysis, p *promiseResult) {
+	isServed := map[[2]uint64]bool{}
+	for _, read := range a.Blocks {
+		if read.StartMS >= a.SweepStartMS {
+			isServed[[2]uint64{uint64(read.Node), read.Number}] = true
+		}
+	}
+	for _, read := range a.Statuses {
+		for number := uint64(1); a.Nodes[read.Node].Role == roleGateway && read.StartMS >= a.SweepStartMS && number <= read.Body.FinalNumber; number++ {
+			p.expect(isServed[[2]uint64{uint64(read.Node), number}], "%s: the gateway does not serve block %d, and has first_number %d",
+				a.describeCall(read.Call), number, read.Body.FirstNumber)
+		}
+	}
+}
+
 // checkNoRevert allows a lower number only from a node that says that it is not ready, as after a lost disk.
 func checkNoRevert(a *analysis, p *promiseResult) {
 	var sweptNumber, earlierNumber uint64
@@ -104,22 +141,15 @@ func checkNoDoubleVote(a *analysis, p *promiseResult) {
 			signed[h.height][h.hash][checker] = true
 		}
 	}
-	headers, votes, isValid := make([]sealedHeader, len(a.Votes)), make([]vote, len(a.Votes)), make([]bool, len(a.Votes))
-	forEachInParallel(len(a.Votes), func(index int) {
-		var headerError, voteError error
-		headers[index], headerError = decodeAll(a.Votes[index].SealedHeader, readSealedHeader)
-		votes[index], voteError = decodeAll(a.Votes[index].Vote, readVote)
-		isValid[index] = headerError == nil && voteError == nil && a.verifyVote(&headers[index], &votes[index])
-	})
-	for index, read := range a.Votes {
-		if !isValid[index] {
+	for _, v := range a.votes {
+		if !v.isValid {
 			a.notes["invalid_votes"]++
 			continue
 		}
-		p.CheckedCount += len(votes[index].checkers)
-		addSigners(&headers[index].header, votes[index].checkers)
-		err := a.compareVotedRoots(&headers[index].header, &read)
-		p.require(err == nil, "%s: %v", a.describeCall(read.Call), err)
+		p.CheckedCount += len(v.checkers)
+		addSigners(&v.header, v.checkers)
+		err := a.compareVotedRoots(&v.header, v.read)
+		p.require(err == nil, "%s: %v", a.describeCall(v.read.Call), err)
 	}
 	for _, c := range a.certificates {
 		if c.err == nil {

@@ -95,7 +95,7 @@ func checkReceiptsKept(a *analysis, p *promiseResult) {
 			p.require(outcome.State == earlier.State && outcome.Number == earlier.Number, "%s: %s is %s at number %d, and was %s at number %d",
 				a.describeCall(outcome.Call), outcome.ID, outcome.State, outcome.Number, earlier.State, earlier.Number)
 			isServedAtEnd[outcome.ID] = isServedAtEnd[outcome.ID] || outcome.StartMS >= a.SweepStartMS
-		case hasReceipt && a.Nodes[outcome.Node].Role == roleProducer && (outcome.State == "pending" || outcome.State == "skipped"):
+		case hasReceipt && a.Nodes[outcome.Node].hasLedger() && (outcome.State == "pending" || outcome.State == "skipped"):
 			before, after := a.findSurroundingStatuses(outcome.Call)
 			p.require(!before.Body.Ready || !after.Body.Ready || before.Body.FinalNumber < earlier.Number, "%s: %s is %s, although the node had reported number %d and the receipt has number %d",
 				a.describeCall(outcome.Call), outcome.ID, outcome.State, before.Body.FinalNumber, earlier.Number)

@@ -16,6 +16,7 @@ const (
 	tagResultLeaf  = 4
 	tagDescriptor  = 6
 	tagHeader      = 7
+	tagCertificate = 8
 	tagSeed        = 9
 	tagDrawKey     = 10
 	tagGenerator   = 11

@@ -27,13 +27,16 @@ const (
 // kindLongMinority is the fault that quorum_keeps_finality needs. Polls that time out hide too much of a pause.
 const kindLongMinority = "long_minority"
 
+// longOutageUnitCount exceeds computeStaleMS and the clients' halt timeouts.
+const longOutageUnitCount = 12
+
 type faultPlan struct {
 	kind      string
 	action    faultAction
 	processes []*process
-	// intervalCount is the length of the outage in block intervals.
-	intervalCount float64
-	wiped         []*process
+	// unitCount is the length of the outage in time units.
+	unitCount float64
+	wiped     []*process
 }
 
 type injector struct {
@@ -66,19 +69,19 @@ func (i *injector) countSpareHosts(workingCheckerCount int) int {
 // planRound returns every kind of fault once, in a seeded order.
 func (i *injector) planRound() []faultPlan {
 	pickMinority := func() []*process {
-		return slices.Concat(i.pickProcesses(roleProducer, 0), i.pickProcesses(roleChecker, 0))
+		return slices.Concat(i.pickProcesses(roleGateway, 1), i.pickProcesses(roleProducer, 0), i.pickProcesses(roleChecker, 0))
 	}
 	killOrPause := func() faultAction { return faultAction(i.random.IntN(2)) }
 	wiped, shuffled := pickMinority(), slices.Clone(i.devnet.Nodes)
 	i.random.Shuffle(len(shuffled), func(a, b int) { shuffled[a], shuffled[b] = shuffled[b], shuffled[a] })
 	plans := []faultPlan{
 		{"minority", actionKill, pickMinority(), 3 * i.random.Float64(), nil},
-		{"minority", actionPause, pickMinority(), staleIntervalCount + 2, nil},
-		{kindLongMinority, actionKill, pickMinority(), staleIntervalCount + 2, nil},
+		{"minority", actionPause, pickMinority(), longOutageUnitCount, nil},
+		{kindLongMinority, actionKill, pickMinority(), longOutageUnitCount, nil},
 		{"minority", actionWipe, wiped, i.random.Float64(), wiped},
-		{"producers_dark", killOrPause(), i.pickProcesses(roleProducer, len(i.devnet.Nodes)), staleIntervalCount + 2, nil},
+		{"producers_dark", killOrPause(), i.pickProcesses(roleProducer, len(i.devnet.Nodes)), longOutageUnitCount, nil},
 		{"no_producer_quorum", killOrPause(), i.pickProcesses(roleProducer, 1), 3 * i.random.Float64(), nil},
-		{"halt", actionKill, i.pickProcesses(roleProducer, 1), staleIntervalCount + 2, nil},
+		{"halt", actionKill, i.pickProcesses(roleProducer, 1), longOutageUnitCount, nil},
 		{"no_pool_quorum", killOrPause(), i.pickProcesses(roleChecker, 2), 1 + 3*i.random.Float64(), nil},
 		{"all", actionKill, i.devnet.Nodes, i.random.Float64(), nil},
 		{"all", actionWipe, i.devnet.Nodes, i.random.Float64(), pickMinority()},
@@ -100,7 +103,7 @@ func (i *injector) injectFaults(ctx context.Context) {
 	for round := 0; ; round++ {
 		for _, plan := range i.planRound() {
 			isOver := round > 0 && time.Since(i.startTime) > i.options.duration
-			if isOver || !sleepFor(ctx, i.convertIntervals(1+2*i.random.Float64())) {
+			if isOver || !sleepFor(ctx, i.convertUnits(1+2*i.random.Float64())) {
 				return
 			}
 			fault := Fault{Kind: plan.kind + []string{"/kill", "/pause", "/wipe", "/kill_in_turn"}[plan.action]}
@@ -117,8 +120,8 @@ func (i *injector) injectFaults(ctx context.Context) {
 	}
 }
 
-func (i *injector) convertIntervals(count float64) time.Duration {
-	return time.Duration(count * float64(i.BlockIntervalMS) * float64(time.Millisecond))
+func (i *injector) convertUnits(count float64) time.Duration {
+	return time.Duration(count * float64(i.computeTimeUnitMS()) * float64(time.Millisecond))
 }
 
 func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault) error {
@@ -130,7 +133,7 @@ func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault)
 	}
 	fault.StartMS = i.getElapsedMS()
 	var err error
-	switch outage := i.convertIntervals(plan.intervalCount); plan.action {
+	switch outage := i.convertUnits(plan.unitCount); plan.action {
 	case actionPause:
 		err = signalAll(plan.processes, syscall.SIGSTOP)
 		sleepFor(ctx, outage)

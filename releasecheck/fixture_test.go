@@ -9,7 +9,7 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// The fixture has one producer (node 0), a host with 24 checkers (node 1), one with none (node 2), 2 buckets and 4 accounts.
+// The fixture has one producer (node 0), a host with 24 checkers (node 1), one with none (node 2), a gateway (node 3), 2 buckets and 4 accounts.
 // Checker i has the secret key i + 1. Every transfer is in bucket 0.
 const (
 	fixtureCheckerCount = 24
@@ -90,7 +90,7 @@ func newFixture(pipelineDepth uint32) *fixture {
 		panic(err)
 	}
 	f.Record = &Record{Version: recordVersion, GenesisJSON: genesisJSON, Blobs: map[Hash][]byte{}, Transfers: map[Hash]SentTransfer{},
-		Nodes:     []Node{{Name: "producer", Role: roleProducer}, {Name: "host", Role: roleChecker}, {Name: "spare", Role: roleChecker}},
+		Nodes:     []Node{{Name: "producer", Role: roleProducer}, {Name: "host", Role: roleChecker}, {Name: "spare", Role: roleChecker}, {Name: "gateway", Role: roleGateway}},
 		LoadEndMS: 20_500, SweepStartMS: fixtureSweepMS}
 	f.headers, f.certificates = [][]byte{f.genesisCertificate}, []Hash{f.addBlob(f.genesisCertificate)}
 
@@ -113,6 +113,11 @@ func newFixture(pipelineDepth uint32) *fixture {
 	f.Outcomes = append(f.Outcomes, haltRefusal)
 	f.addAccountRead(22_000)
 	f.Certificates = append(f.Certificates, CertificateRead{createCall(0, "certificate", fixtureSweepMS), 6, f.certificates[6]})
+	f.addClients(listed)
+	for _, read := range slices.Clone(f.Blocks) {
+		f.Blocks = append(f.Blocks, BlockRead{createCall(3, "block", fixtureSweepMS), read.Number, read.Blob})
+	}
+	f.addStatus(3, fixtureSweepMS, 6)
 	f.addStatus(0, fixtureSweepMS, 6)
 	f.Calls = []Call{{Status: 503, Code: "not_ready", HasRetryAfter: true}}
 	f.Events = []EventRead{{PreviousID: 1, ID: 2}}
@@ -120,10 +125,29 @@ func newFixture(pipelineDepth uint32) *fixture {
 }
 
 func (f *fixture) createTransfer(kind string, sender, amount uint64) *transfer {
-	t := &transfer{recipient: deriveAddress(3), amount: amount, expiry: 100}
+	t := &transfer{recipient: deriveAddress(3), amount: amount, expiry: 100, memo: buildMemo(getPublicKey(deriveAccountKey(sender)), "order")}
 	f.signTransfer(t, deriveAccountKey(sender))
 	f.Transfers[f.computeTransferID(t)] = SentTransfer{t.encodeSigned(), kind, 0}
 	return t
+}
+
+// addClients adds a client of account 0 that pays one order, and one of account 3 that watches. Account 3 also has a subscriber.
+func (f *fixture) addClients(listed *transfer) {
+	entries := []ReportedTransfer{
+		{ID: f.computeTransferID(f.paid), Result: "executed", Number: 1, Balance: genesisBalance + 250},
+		{ID: f.computeTransferID(f.overdraft), Result: "failed", Number: 2, Balance: genesisBalance + 250},
+		{ID: f.computeTransferID(listed), Result: "executed", Number: 5, Balance: genesisBalance + 257},
+	}
+	f.Clients, f.Orders = []Client{{"payer", deriveAddress(0)}, {"merchant", deriveAddress(3)}}, []Order{{0, "order", deriveAddress(3), 250}}
+	f.ClientRuns = []ClientRun{
+		{Command: commandBatch, Transfers: []ReportedTransfer{{Key: "order", ID: entries[0].ID, State: "final", Number: 1}}},
+		{Client: 1, Command: commandWatch, ExitCode: -1, Transfers: []ReportedTransfer{entries[0]}},
+		{Client: 1, Command: commandWatch, Transfers: []ReportedTransfer{entries[0], entries[2]}},
+		{Client: 1, Command: commandStatement, FromNumber: 2, LastNumber: 6, Transfers: entries[1:]},
+		{Command: commandStatement, FromNumber: 2, LastNumber: 6},
+	}
+	f.Histories = []HistoryRead{{Address: deriveAddress(3), After: 1, FirstNumber: 1, LastNumber: 6,
+		Transfers: []ReportedTransfer{{ID: entries[2].ID, Result: "executed", Number: 5}, {ID: entries[1].ID, Result: "failed", Number: 2}}}}
 }
 
 func (f *fixture) addRefusal(t *transfer, code string) {
@@ -177,8 +201,10 @@ func (f *fixture) appendClaimedBlock(timeMS int64, heightStep uint64, transfers 
 	secondLeaf := hashTagged(tagDescriptor, second)
 	descriptorRoot := hashPair(hashTagged(tagDescriptor, first), secondLeaf)
 	number := parent.number + 1
+	named := hashTagged(tagCertificate, f.Blobs[f.certificates[number-min(number, uint64(max(f.PipelineDepth, 1)))]])
+	listSetHash := hashTagged(tagListSet, encodeU32(0))
 	encoded := slices.Concat([]byte{1}, f.chainID[:], encodeU64(parent.height+heightStep), encodeU64(number), encodeU64(number), parent.hash[:],
-		make([]byte, 32), f.Spec.RegistryHash[:], root[:], count, descriptorRoot[:], make([]byte, 32))
+		named[:], f.Spec.RegistryHash[:], root[:], count, descriptorRoot[:], listSetHash[:])
 	for _, t := range transfers {
 		f.proofs[f.computeTransferID(t)] = slices.Concat(t.encodeUnsigned(), results, make([]byte, 4+4+4), first, encodeU32(1), secondLeaf[:])
 	}
@@ -281,5 +307,5 @@ func (f *fixture) addAccountRead(timeMS int64) {
 	}
 	value, number := f.ledger.root.getAccount(key), len(f.headers)-1
 	f.Accounts = append(f.Accounts, AccountRead{createCall(0, "account", timeMS), address, f.certificates[number], true, value.balance, value.nonce,
-		uint64(number), slices.Concat(address[:], []byte{0}, encodeBytes(slices.Concat([]byte{byte(len(packed))}, packed, data)))})
+		uint64(number), slices.Concat(address[:], []byte{0}, encodeBytes(slices.Concat([]byte{byte(len(packed))}, packed, data))), false})
 }

@@ -42,6 +42,12 @@ func (p *Parameters) computeListLimits() (listCount, transferCount int) {
 	return int(authorCount * window), int(authorCount * window * length)
 }
 
+// computeStaleMS returns the time after which a node must stop reporting that it is ready: twice the time of a stall in docs/operations.md.
+func (p *Parameters) computeStaleMS() int64 { return 2 * max(4*int64(p.BlockIntervalMS)+1000, 2000) }
+
+// computeTimeUnitMS returns the unit of outages, which polls must be able to see at any block interval.
+func (p *Parameters) computeTimeUnitMS() int64 { return max(int64(p.BlockIntervalMS), 1000) }
+
 // Genesis is the content of genesis.json, the only input that the checks trust.
 type Genesis struct {
 	Spec struct {

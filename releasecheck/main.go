@@ -9,11 +9,9 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"os"
 	"os/signal"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -21,6 +19,7 @@ import (
 type options struct {
 	directory, genesisFile, endpoints      string
 	recordFile, checkFile, allowUnchecked  string
+	walletProgram, typescriptPackage       string
 	duration, settleTimeout                time.Duration
 	rate, seed, firstAccount, accountCount uint64
 }
@@ -30,6 +29,8 @@ func main() {
 	flag.StringVar(&o.directory, "dir", "", "a running devnet, whose nodes are killed, paused and wiped")
 	flag.StringVar(&o.genesisFile, "genesis", "", "the genesis of a network whose faults come from elsewhere")
 	flag.StringVar(&o.endpoints, "endpoints", "", "with --genesis: the API URL of every node, separated by commas")
+	flag.StringVar(&o.walletProgram, "wallet-program", "", "the bucketchain binary, whose wallet commands also pay, watch and read statements")
+	flag.StringVar(&o.typescriptPackage, "typescript-package", "", "the directory of the built TypeScript package, which does the same in Node.js")
 	flag.StringVar(&o.recordFile, "record", "", "save the record to this file")
 	flag.StringVar(&o.checkFile, "check", "", "check a saved record and contact no node")
 	flag.StringVar(&o.allowUnchecked, "allow-unchecked", "", "promises that may have a count of 0, separated by commas")
@@ -106,49 +107,4 @@ func makeRecord(o *options) (*Record, error) {
 		return nil, err
 	}
 	return r.record, ctx.Err()
-}
-
-// recordRun applies the load, lets the network settle, and makes the last reads. With a devnet, it also injects faults.
-func (r *recorder) recordRun(ctx context.Context, o *options, local *devnet) error {
-	nodeCount := len(r.record.Nodes)
-	forEachConcurrently(nodeCount, nodeCount, func(node int) { r.fetchStatus(ctx, node, routeStatus) })
-	for _, read := range r.lastStatus {
-		if read.Body.Name != "" && read.Body.ChainID != r.chainID {
-			return fmt.Errorf("%s has chain ID %s, expected %s", read.Body.Name, read.Body.ChainID, r.chainID)
-		}
-	}
-	if len(r.listNodes(roleProducer)) == 0 || len(r.listNodes(roleChecker)) == 0 {
-		return errors.New("expected an answer from at least one producer and one host")
-	}
-	firstNumber := r.finalNumber.Load()
-	observerContext, stopObservers := context.WithCancel(ctx)
-	walletContext, stopWallets := context.WithCancel(ctx)
-	loadContext, stopLoad := context.WithCancel(ctx)
-	var observers, wallets sync.WaitGroup
-	for node := range nodeCount {
-		observers.Go(func() { r.pollStatus(observerContext, node) })
-		observers.Go(func() { r.followChain(observerContext, node) })
-		observers.Go(func() { r.followEvents(observerContext, node) })
-	}
-	observers.Go(func() { r.sendInvalidRequests(observerContext, rand.New(rand.NewPCG(o.seed, 1<<62))) })
-	wallets.Go(func() { r.runWallets(walletContext, loadContext, o) })
-	if local != nil {
-		(&injector{r, local, rand.New(rand.NewPCG(o.seed, 1<<63)), o}).injectFaults(ctx)
-	} else {
-		sleepFor(ctx, o.duration)
-	}
-	stopLoad()
-	r.record.LoadEndMS = r.getElapsedMS()
-	log.Printf("load ended at number %d; waiting for receipts", r.finalNumber.Load())
-	timer := time.AfterFunc(o.settleTimeout, stopWallets)
-	wallets.Wait()
-	timer.Stop()
-	stopWallets()
-	// Every list that a wallet obtained reaches its deadline before the sweep.
-	target, sinceMS := r.finalNumber.Load()+listDeadlineDistance+1, r.getElapsedMS()
-	waitUntil(ctx, o.settleTimeout, func() bool { return r.finalNumber.Load() >= target && r.areNodesReady(sinceMS, local == nil) })
-	stopObservers()
-	observers.Wait()
-	r.sweepNodes(ctx, firstNumber)
-	return nil
 }

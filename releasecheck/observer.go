@@ -34,7 +34,7 @@ func (r *recorder) followChain(ctx context.Context, node int) {
 		r.updateRecord(func(*Record) { status = r.lastStatus[node].Body })
 		isSampled := func(index uint64) bool { return (index+uint64(node))%producerSampleStride == 0 }
 		for ; nextNumber <= status.FinalNumber && r.fetchCertificate(ctx, node, nextNumber).Status != 0; nextNumber++ {
-			if status.Role == roleProducer && nextNumber > 0 && isSampled(nextNumber) {
+			if status.Role != roleChecker && nextNumber > 0 && isSampled(nextNumber) {
 				r.fetchBlock(ctx, node, nextNumber)
 			}
 		}
@@ -106,7 +106,7 @@ func (r *recorder) readEventStream(ctx context.Context, node int, lastID uint64)
 func (r *recorder) sendInvalidRequests(ctx context.Context, random *rand.Rand) {
 	truncated := map[string]any{"transaction": []byte{1, 2, 3}}
 	for sleepFor(ctx, 4*pollInterval) {
-		producer, host := r.pickNode(random, roleProducer), r.pickNode(random, roleChecker)
+		producer, host := r.pickLedgerNode(random), r.pickNode(random, roleChecker)
 		for _, spec := range []request{
 			{node: producer, route: routeTransactions, body: "text", expectedCode: "bad_request"},
 			{node: producer, route: routeTransactions, body: truncated, expectedCode: "invalid_transfer"},
@@ -124,7 +124,7 @@ func (r *recorder) sendInvalidRequests(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// sweepNodes makes the last reads: each node's certificates, lists and accusations, each receipt again, and all missing blocks.
+// sweepNodes makes the last reads: each node's certificates, lists and accusations, each gateway's blocks, each receipt again, and all missing blocks.
 // The observers must have stopped, and the blocks come last, so that they cover every number in the record.
 func (r *recorder) sweepNodes(ctx context.Context, firstNumber uint64) {
 	r.record.SweepStartMS = r.getElapsedMS()
@@ -139,6 +139,11 @@ func (r *recorder) sweepNodes(ctx context.Context, firstNumber uint64) {
 		}
 		for number := firstNumber; number <= status.FinalNumber && r.fetchCertificate(ctx, node, number).Status != 0; {
 			number++
+		}
+		for number := uint64(1); status.Role == roleGateway && number <= status.FinalNumber; number++ {
+			for attempt := 0; attempt < sweepAttemptCount && !r.fetchBlock(ctx, node, number); attempt++ {
+				sleepFor(ctx, pollInterval/5)
+			}
 		}
 		for _, route := range []string{routeLists, routeFraudProofs, routeEvidence} {
 			r.fetchPages(ctx, node, route)

@@ -65,7 +65,9 @@ var doctoredRecords = []struct {
 	{"every_quorum_signed", "invalid seal", func(f *fixture) { f.Blobs[f.certificates[3]][100] ^= 1 }},
 	{"invalid_bucket_never_final", "differs from the replay", func(f *fixture) { mintMoney(f) }},
 	{"invalid_bucket_never_final", "valid: false", func(f *fixture) { f.appendBlock(22_000, createForgery(f)) }},
-	{"invalid_bucket_never_final", "no node served", func(f *fixture) { f.Blocks = f.Blocks[1:] }},
+	{"invalid_bucket_never_final", "no node served", func(f *fixture) {
+		f.Blocks = slices.DeleteFunc(f.Blocks, func(read BlockRead) bool { return read.Number == 1 })
+	}},
 	{"voided_height_has_fraud_proof", "skips height 7", func(f *fixture) { f.appendClaimedBlock(22_000, 2, nil, nil) }},
 	{"voided_height_has_fraud_proof", "against final number 2", func(f *fixture) { f.FraudProofs = []Accusation{{Encoded: f.headers[2]}} }},
 	{"one_final_chain", "the chain has", func(f *fixture) { f.addCertificate(9000, f.createSibling(2), listIndexes(24)) }},
@@ -74,6 +76,15 @@ var doctoredRecords = []struct {
 	{"one_final_chain", "differs from the certified", func(f *fixture) { f.Blocks[0].Blob = f.Blocks[1].Blob }},
 	{"final_never_reverts", "after it reported 6", func(f *fixture) { f.addStatus(1, 22_000, 5) }},
 	{"final_never_reverts", "no node proves more than 6", func(f *fixture) { f.appendBlock(22_000) }},
+	{"child_waits_for_final_parent", "number 7 names a certificate of number 4", func(f *fixture) {
+		f.PipelineDepth = 3
+		f.appendBlock(22_000)
+	}},
+	{"child_waits_for_final_parent", "never became final", func(f *fixture) {
+		f.headers[6] = f.createSibling(6)
+		f.appendBlock(22_000)
+		f.addVote(f.headers[7], 3)
+	}},
 	{"no_double_vote", "checker 3 signed 2 headers at height 1", func(f *fixture) { f.addVote(f.createSibling(1), 3) }},
 	{"no_double_vote", "checker 5 signed 2 headers at height 4", func(f *fixture) { f.addVote(f.createSibling(4), 5) }},
 	{"no_double_vote", "is not that of bucket", func(f *fixture) { f.Votes[0].Buckets = []VotedBucket{{Root: Hash{1}}} }},
@@ -122,6 +133,30 @@ var doctoredRecords = []struct {
 	{"errors_are_explicit", "status 202", func(f *fixture) { f.Calls[0] = Call{Status: 202, ExpectedCode: "invalid_transfer"} }},
 	{"errors_are_explicit", "not JSON", func(f *fixture) { f.Calls[0].ParseError = "not JSON" }},
 	{"events_resume_in_order", "event 2 follows event 2", func(f *fixture) { f.Events[0].PreviousID = 2 }},
+	{"subscription_misses_nothing", "1 transfers, the chain has 2", func(f *fixture) { f.Histories[0].Transfers = f.Histories[0].Transfers[:1] }},
+	{"subscription_misses_nothing", "2 transfers, the chain has 1", func(f *fixture) { f.Histories[0].After = 2 }},
+	{"subscription_misses_nothing", "transfer 0 is", func(f *fixture) { slices.Reverse(f.Histories[0].Transfers) }},
+	{"subscription_misses_nothing", "below after=7", func(f *fixture) { f.Histories[0].After = 7 }},
+	{"gateway_keeps_every_block", "does not serve block 6", func(f *fixture) { f.Blocks = f.Blocks[:len(f.Blocks)-1] }},
+	{"order_paid_exactly_once", "paid order 2 times", func(f *fixture) {
+		second := *f.paid
+		second.nonce++
+		f.signTransfer(&second, deriveAccountKey(0))
+		f.appendBlock(22_000, &second)
+	}},
+	{"order_paid_exactly_once", "which the chain lacks", func(f *fixture) { f.ClientRuns[0].Transfers[0].Number = 2 }},
+	{"order_paid_exactly_once", "is expired, and the chain pays it", func(f *fixture) { f.ClientRuns[0].Transfers[0].State = "expired" }},
+	{"order_paid_exactly_once", "exit status 0, although", func(f *fixture) { f.ClientRuns[0].Transfers[0].State = "pending" }},
+	{"order_paid_exactly_once", "has no outcome", func(f *fixture) { f.ClientRuns[0].Transfers = nil }},
+	{"order_paid_exactly_once", "paid 250 to", func(f *fixture) { f.Orders[0].Amount++ }},
+	{"watch_resumes_exactly", "resumes at payment 0, expected 1 to 1", func(f *fixture) { f.ClientRuns[1].ExitCode = 0 }},
+	{"watch_resumes_exactly", "resumes at payment 1, expected 0 to 0", func(f *fixture) { f.ClientRuns[1].Transfers = f.ClientRuns[2].Transfers[1:] }},
+	{"watch_resumes_exactly", "transfer 1 is", func(f *fixture) { f.ClientRuns[2].Transfers[1] = f.ClientRuns[2].Transfers[0] }},
+	{"watch_resumes_exactly", "printed 1 of 2", func(f *fixture) { f.ClientRuns[2].Transfers = nil }},
+	{"statement_matches_chain", "transfer 1 is", func(f *fixture) { f.ClientRuns[3].Transfers[1].Balance++ }},
+	{"statement_matches_chain", "0 transfers, the chain has 1", func(f *fixture) { f.ClientRuns[4].FromNumber = 1 }},
+	{"statement_matches_chain", "before the load did", func(f *fixture) { f.ClientRuns[4].LastNumber = 4 }},
+	{"errors_are_explicit", "unexpected EOF", func(f *fixture) { f.ClientRuns[0].ParseError = "unexpected EOF" }},
 	{"quorum_keeps_finality", "no block became final at 21900..31900", func(f *fixture) {
 		f.addStatus(1, fixtureSweepMS, 6)
 		f.addOutage(2, 31_500, 32_000)

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 )
 
 const (
 	recordVersion = 1
 	roleProducer  = "producer"
 	roleChecker   = "checker"
+	roleGateway   = "gateway"
 )
 
 // Record is everything that the clients sent and received. The checks read nothing else.
@@ -34,6 +36,10 @@ type Record struct {
 	Events       []EventRead
 	FraudProofs  []Accusation
 	Evidence     []Accusation
+	Histories    []HistoryRead
+	Clients      []Client
+	Orders       []Order
+	ClientRuns   []ClientRun
 	Faults       []Fault
 	// LoadEndMS is when new payments and injected faults ended. SweepStartMS is when the last reads began.
 	LoadEndMS, SweepStartMS int64
@@ -41,6 +47,9 @@ type Record struct {
 
 // Node is one endpoint. Its name and role are its own claims.
 type Node struct{ Name, Role, URL string }
+
+// hasLedger reports whether the node serves the routes of a producer.
+func (n Node) hasLedger() bool { return n.Role == roleProducer || n.Role == roleGateway }
 
 // Call is one HTTP request. Status is 0 if no complete response arrived.
 type Call struct {
@@ -70,6 +79,7 @@ type Status struct {
 	FinalNumber        uint64 `json:"final_number"`
 	FinalHeight        uint64 `json:"final_height"`
 	FinalHash          Hash   `json:"final_hash"`
+	FirstNumber        uint64 `json:"first_number"`
 	Height             uint64
 	Ready, Stalled     bool
 }
@@ -111,6 +121,53 @@ type AccountRead struct {
 	Exists                 bool
 	Balance, Nonce, Number uint64
 	Proof                  []byte
+	// IsProofOnly is set if the answer has no Exists, Balance and Nonce.
+	IsProofOnly bool
+}
+
+// ReportedTransfer is what a history or a light client says about one transfer. Each source sets only some fields.
+type ReportedTransfer struct {
+	Key           string `json:"idempotency_key"`
+	ID            Hash
+	State, Result string
+	Number        uint64
+	Balance       uint64 `json:",string"`
+}
+
+// isOpen reports whether a payment in this State lacks a proved outcome.
+func (t ReportedTransfer) isOpen() bool {
+	return !slices.Contains([]string{"final", "failed", "expired", "replaced"}, t.State)
+}
+
+// HistoryRead is all pages of one step of a subscription. Call is that of the first page, and FirstNumber the highest of any page.
+type HistoryRead struct {
+	Call
+	Address                        Hash
+	After, FirstNumber, LastNumber uint64
+	Transfers                      []ReportedTransfer
+}
+
+// Client is one of the product's light clients, with its account.
+type Client struct {
+	Name    string
+	Address Hash
+}
+
+// Order is a payment that a client was asked to make. Key is its idempotency key and its memo.
+type Order struct {
+	Client    int
+	Key       string
+	Recipient Hash
+	Amount    uint64
+}
+
+// ClientRun is one process of a client. ExitCode is -1 if a signal ended it. FromNumber and LastNumber bound a statement.
+type ClientRun struct {
+	Client, ExitCode           int
+	Command, Error, ParseError string
+	StartMS, EndMS             int64
+	FromNumber, LastNumber     uint64
+	Transfers                  []ReportedTransfer
 }
 
 // VotedBucket is a node's claim about which checkers of a vote signed which root.
@@ -168,6 +225,10 @@ func (r *Record) addBlob(data []byte) Hash {
 
 func (r *Record) describeCall(call Call) string {
 	return fmt.Sprintf("%s %s at %d..%d ms", r.Nodes[call.Node].Name, call.Route, call.StartMS, call.EndMS)
+}
+
+func (r *Record) describeRun(run ClientRun) string {
+	return fmt.Sprintf("%s %s at %d..%d ms", r.Clients[run.Client].Name, run.Command, run.StartMS, run.EndMS)
 }
 
 func saveRecord(path string, record *Record) error {

@@ -129,6 +129,21 @@ func (r *recorder) addCertificate(call Call, number uint64, encoded []byte) Hash
 	return digest
 }
 
+// addCertificates requires the mutex, and returns the digests by number.
+func (r *recorder) addCertificates(call Call, entries []certificateBody) map[uint64]Hash {
+	digests := map[uint64]Hash{}
+	for _, entry := range entries {
+		digests[entry.Number] = r.addCertificate(call, entry.Number, entry.Certificate)
+	}
+	return digests
+}
+
+func (r *recorder) addTransfer(t *transfer, kind string) {
+	r.updateRecord(func(record *Record) {
+		record.Transfers[r.computeTransferID(t)] = SentTransfer{t.encodeSigned(), kind, r.getElapsedMS()}
+	})
+}
+
 // listNodes returns the indexes of the nodes that have claimed role.
 func (r *recorder) listNodes(role string) (indexes []int) {
 	r.mutex.Lock()
@@ -145,6 +160,14 @@ func (r *recorder) listNodes(role string) (indexes []int) {
 func (r *recorder) pickNode(random *rand.Rand, role string) int {
 	indexes := r.listNodes(role)
 	return indexes[random.IntN(len(indexes))]
+}
+
+// pickLedgerNode returns a producer, or in half of the calls a gateway if there is one.
+func (r *recorder) pickLedgerNode(random *rand.Rand) int {
+	if len(r.listNodes(roleGateway)) > 0 && random.IntN(2) == 0 {
+		return r.pickNode(random, roleGateway)
+	}
+	return r.pickNode(random, roleProducer)
 }
 
 // areNodesReady reports whether each node's last status was requested at or after sinceMS and is ready.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"slices"
 )
 
 // statePosition is the state after one bucket of one block.
@@ -61,7 +62,7 @@ func (a *analysis) verifyAccountReads() map[statePosition][]provenAccount {
 			continue
 		}
 		value, bucket, err := a.verifyAccountProof(h, read.Address, read.Proof)
-		if claimed := (account{read.Exists, read.Balance, read.Nonce}); err != nil || value != claimed {
+		if claimed := (account{read.Exists, read.Balance, read.Nonce}); err != nil || value != claimed && !read.IsProofOnly {
 			a.replay.balances.expect(false, "%s: claims %+v and proves %+v, error %v", a.describeCall(read.Call), claimed, value, err)
 			continue
 		}
@@ -104,7 +105,7 @@ func (a *analysis) replayChain() {
 					problem = fmt.Sprintf("transfer %s is %s, the replay gives %s, valid: %t", ids[index], resultNames[claimed], resultNames[result], isValid[index])
 				}
 				leaves = append(leaves, hashTagged(tagResultLeaf, ids[index][:], []byte{claimed}))
-				a.indexTransfer(t, ids[index], inclusion{number, claimed}, isUsed)
+				a.indexTransfer(l, t, ids[index], inclusion{number, claimed}, isUsed)
 			}
 			if problem == "" && (l.root.computeHash() != d.stateRoot || computeMerkleRoot(leaves) != d.resultRoot) {
 				problem = "the state root or the result root differs from the replay"
@@ -115,8 +116,16 @@ func (a *analysis) replayChain() {
 	}
 }
 
-func (a *analysis) indexTransfer(t *transfer, id Hash, entry inclusion, isUsed map[senderNonce]bool) {
-	if a.sent[id] != nil {
+// indexTransfer requires that t is the last transfer that l executed.
+func (a *analysis) indexTransfer(l *ledger, t *transfer, id Hash, entry inclusion, isUsed map[senderNonce]bool) {
+	sender, isIndexed := computeAddress(t.senderKey), a.sent[id] != nil
+	for _, address := range slices.Compact([]Hash{sender, t.recipient}) {
+		if entries, isTracked := a.entries[address]; isTracked && entry.result != resultSkipped {
+			reported := ReportedTransfer{ID: id, Result: resultNames[entry.result], Number: entry.number, Balance: l.root.getAccount(computeTrieKey(address)).balance}
+			a.entries[address], isIndexed = append(entries, accountEntry{reported, *t, address == sender}), true
+		}
+	}
+	if isIndexed {
 		a.inclusions[id] = append(a.inclusions[id], entry)
 	}
 	if key := (senderNonce{t.senderKey, t.nonce}); entry.result != resultSkipped {

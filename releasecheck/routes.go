@@ -104,7 +104,7 @@ func (r *recorder) fetchAccount(ctx context.Context, node int, address Hash) (no
 	if ok {
 		r.updateRecord(func(record *Record) {
 			record.Accounts = append(record.Accounts, AccountRead{call, address, r.addCertificate(call, body.Number, body.Certificate),
-				body.Exists, body.Balance, body.Nonce, body.Number, body.Proof})
+				body.Exists, body.Balance, body.Nonce, body.Number, body.Proof, false})
 		})
 	}
 	return body.Nonce, ok
@@ -134,10 +134,7 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, query string, 
 			call.ParseError = fmt.Sprintf("%d results for %d transfers", len(body.Results), len(transfers))
 			record.Calls, body.Results = append(record.Calls, call), nil
 		}
-		digests := map[uint64]Hash{}
-		for _, entry := range body.Certificates {
-			digests[entry.Number] = r.addCertificate(call, entry.Number, entry.Certificate)
-		}
+		digests := r.addCertificates(call, body.Certificates)
 		for index, result := range body.Results {
 			outcomes = append(outcomes, Outcome{call, r.computeTransferID(transfers[index]), result.Status, result.Error.Code,
 				result.Number, digests[result.Number], result.Proof})

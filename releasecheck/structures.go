@@ -46,6 +46,7 @@ func readResult(d *decoder) byte {
 
 type header struct {
 	hash, chainID, parentHash, registryHash, stateRoot, descriptorRoot Hash
+	namedCertificateHash, resolvedListsHash                            Hash
 	height, number, timestampMS                                        uint64
 	transactionCount                                                   uint32
 }
@@ -54,9 +55,9 @@ func readHeader(d *decoder) (h header) {
 	start := d.offset
 	d.require(d.readU8() == 1, "version 1")
 	h.chainID, h.height, h.number, h.timestampMS, h.parentHash = d.readHash(), d.readU64(), d.readU64(), d.readU64(), d.readHash()
-	d.readHash() // parent_certificate_hash
+	h.namedCertificateHash = d.readHash()
 	h.registryHash, h.stateRoot, h.transactionCount, h.descriptorRoot = d.readHash(), d.readHash(), d.readU32(), d.readHash()
-	d.readHash() // resolved_lists_hash
+	h.resolvedListsHash = d.readHash()
 	h.hash = hashTagged(tagHeader, d.getBytesSince(start))
 	return h
 }

@@ -44,11 +44,15 @@ func collectSettledIDs(record *Record) map[Hash]bool {
 	return ids
 }
 
+func (r *recorder) createWallet(o *options, index uint64) *wallet {
+	return &wallet{recorder: r, options: o, random: rand.New(rand.NewPCG(o.seed, index)), key: deriveAccountKey(index)}
+}
+
 // runWallets starts operations at options.rate until loadContext ends, and retries them until they settle or ctx ends.
 func (r *recorder) runWallets(ctx, loadContext context.Context, o *options) {
 	idle := make(chan *wallet, o.accountCount)
 	for index := o.firstAccount; index < o.firstAccount+o.accountCount; index++ {
-		idle <- &wallet{recorder: r, options: o, random: rand.New(rand.NewPCG(o.seed, index)), key: deriveAccountKey(index)}
+		idle <- r.createWallet(o, index)
 	}
 	var group sync.WaitGroup
 	ticker := time.NewTicker(time.Second / time.Duration(o.rate))
@@ -74,6 +78,8 @@ func (w *wallet) createTransfer(kind string, nonce uint64) *transfer {
 		t.recipient = w.getAddress()
 	case 1:
 		t.recipient = hashTagged(tagAddress, t.memo)
+	case 2, 3:
+		t.recipient = deriveAddress(w.options.firstAccount + w.random.Uint64N(min(w.options.accountCount, subscribedAccountCount)))
 	default:
 		t.recipient = deriveAddress(w.options.firstAccount + w.random.Uint64N(w.options.accountCount))
 	}
@@ -92,18 +98,19 @@ func (w *wallet) createTransfer(kind string, nonce uint64) *transfer {
 	if kind == kindInvalid && t.amount != 0 {
 		t.signature[w.random.IntN(len(t.signature))] ^= 1
 	}
-	w.updateRecord(func(record *Record) {
-		record.Transfers[w.computeTransferID(t)] = SentTransfer{t.encodeSigned(), kind, w.getElapsedMS()}
-	})
+	w.addTransfer(t, kind)
 	return t
 }
 
+// readNonce may get a stale nonce, which is harmless: its transfer is refused, and the wallet reads again.
+func (w *wallet) readNonce(ctx context.Context) bool {
+	w.nonce, w.hasNonce = w.fetchAccount(ctx, w.pickLedgerNode(w.random), w.getAddress())
+	return w.hasNonce
+}
+
 func (w *wallet) runOperation(ctx context.Context) {
-	if !w.hasNonce {
-		// A stale nonce is harmless: its transfer is refused, and the wallet reads again.
-		if w.nonce, w.hasNonce = w.fetchAccount(ctx, w.pickNode(w.random, roleProducer), w.getAddress()); !w.hasNonce {
-			return
-		}
+	if !w.hasNonce && !w.readNonce(ctx) {
+		return
 	}
 	switch choice := w.random.IntN(100); {
 	case choice < 60:
@@ -129,17 +136,17 @@ func (w *wallet) runOperation(ctx context.Context) {
 		if t := w.createTransfer(kind, nonce); w.random.IntN(5) == 0 {
 			w.requestList(ctx, w.pickNode(w.random, roleChecker), t)
 		} else {
-			w.submitTransfers(ctx, w.pickNode(w.random, roleProducer), "", t)
+			w.submitTransfers(ctx, w.pickLedgerNode(w.random), "", t)
 		}
 	}
 }
 
-// payDirectly resends the same bytes to random producers until each transfer has a receipt or its nonce is used.
+// payDirectly resends the same bytes to random producers and gateways until each transfer has a receipt or its nonce is used.
 func (w *wallet) payDirectly(ctx context.Context, transfers ...*transfer) {
 	first, node := transfers[0], 0
 	w.nonce += uint64(len(transfers))
 	for {
-		node = w.pickNode(w.random, roleProducer)
+		node = w.pickLedgerNode(w.random)
 		query := []string{waitQuery, waitQuery, waitQuery, ""}[w.random.IntN(4)]
 		for _, outcome := range w.submitTransfers(ctx, node, query, transfers...) {
 			if outcome.RefusalCode == "nonce_used" {
@@ -156,7 +163,7 @@ func (w *wallet) payDirectly(ctx context.Context, transfers ...*transfer) {
 			return
 		}
 	}
-	switch other := w.pickNode(w.random, roleProducer); w.random.IntN(8) {
+	switch other := w.pickLedgerNode(w.random); w.random.IntN(8) {
 	case 0:
 		w.submitTransfers(ctx, other, "", first)
 	case 1:
@@ -176,7 +183,7 @@ func (w *wallet) payTwice(ctx context.Context) {
 		host := w.pickNode(w.random, roleChecker)
 		group.Go(func() { w.requestList(ctx, host, second) })
 	} else {
-		producer := w.pickNode(w.random, roleProducer)
+		producer := w.pickLedgerNode(w.random)
 		group.Go(func() { w.submitTransfers(ctx, producer, waitQuery, second) })
 	}
 	w.payDirectly(ctx, first)
@@ -195,7 +202,7 @@ func (w *wallet) payThroughList(ctx context.Context, t *transfer) {
 			w.fetchAccount(ctx, host, w.getAddress())
 			return
 		}
-		producer := w.pickNode(w.random, roleProducer)
+		producer := w.pickLedgerNode(w.random)
 		if nonce, _ := w.fetchAccount(ctx, producer, w.getAddress()); nonce > t.nonce {
 			w.fetchOutcome(ctx, producer, "", id)
 			w.nonce = nonce

@@ -1,0 +1,206 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	commandBatch     = "send-batch"
+	commandWatch     = "watch"
+	commandStatement = "statement"
+	// clientFunds is what each client's new account gets before its first order.
+	clientFunds = 10_000_000
+	// clientTimeout bounds each process of a client. It exceeds every injected outage.
+	clientTimeout = 40 * time.Second
+)
+
+//go:embed phone.mjs
+var phoneScript []byte
+
+// lightClient runs one of the product's wallets as processes. It owns a new account, which pays, watches and reads statements.
+type lightClient struct {
+	*recorder
+	index        int
+	accountIndex uint64
+	directory    string
+	// program is the argument vector before the command.
+	program []string
+}
+
+// createClients returns a client of each configured program for the producers, and another for the gateways.
+func (r *recorder) createClients(o *options, directory string) (clients []*lightClient, err error) {
+	scriptFile, hosts := filepath.Join(directory, "phone.mjs"), r.joinURLs(roleChecker)
+	addClient := func(name string, program ...string) {
+		// The index is beyond every genesis, and differs among runs with one seed.
+		c := &lightClient{r, len(clients), 1<<40 + rand.Uint64N(1<<40), filepath.Join(directory, name), program}
+		r.record.Clients = append(r.record.Clients, Client{name, deriveAddress(c.accountIndex)})
+		clients, err = append(clients, c), errors.Join(err, os.Mkdir(c.directory, 0o700))
+	}
+	for _, role := range []string{roleProducer, roleGateway} {
+		urls := r.joinURLs(role)
+		if urls != "" && o.walletProgram != "" {
+			addClient("go-"+role, o.walletProgram, "wallet", "--endpoints", urls+","+hosts)
+		}
+		if urls != "" && o.typescriptPackage != "" {
+			addClient("typescript-"+role, "node", scriptFile, o.typescriptPackage, urls, hosts)
+		}
+	}
+	return clients, errors.Join(err, os.WriteFile(scriptFile, phoneScript, 0o600))
+}
+
+func (r *recorder) joinURLs(role string) string {
+	var urls []string
+	for _, node := range r.listNodes(role) {
+		urls = append(urls, r.record.Nodes[node].URL)
+	}
+	return strings.Join(urls, ",")
+}
+
+// prepareClients stores each watch's position, and only then funds the accounts from the first sending account.
+func (r *recorder) prepareClients(ctx context.Context, o *options, clients []*lightClient) error {
+	failures := make([]error, len(clients))
+	forEachConcurrently(len(clients), len(clients), func(index int) {
+		if run := clients[index].catchUpWatch(ctx); run.ExitCode != 0 {
+			failures[index] = fmt.Errorf("%s: %s", r.record.describeRun(run), run.Error)
+		}
+	})
+	if err := errors.Join(failures...); err != nil || len(clients) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.settleTimeout)
+	defer cancel()
+	w := r.createWallet(o, o.firstAccount)
+	for !w.readNonce(ctx) && sleepFor(ctx, retryDelay) {
+		continue
+	}
+	var transfers []*transfer
+	for index, client := range r.record.Clients {
+		t := &transfer{recipient: client.Address, amount: clientFunds, fee: r.MinFee, nonce: w.nonce + uint64(index), expiry: r.finalNumber.Load() + 100_000}
+		r.signTransfer(t, w.key)
+		r.addTransfer(t, kindDirect)
+		transfers = append(transfers, t)
+	}
+	if w.payDirectly(ctx, transfers...); ctx.Err() != nil {
+		return fmt.Errorf("fund the clients' accounts: %w", ctx.Err())
+	}
+	return nil
+}
+
+// runCommand records one process, which gets signal after lifetime or when ctx ends. Each command has its own state directory.
+func (c *lightClient) runCommand(ctx context.Context, run ClientRun, lifetime time.Duration, signal syscall.Signal, arguments ...string) ClientRun {
+	ctx, cancel := context.WithTimeout(ctx, lifetime)
+	defer cancel()
+	command := exec.CommandContext(ctx, c.program[0], slices.Concat(c.program[1:], []string{run.Command}, arguments, []string{"--json",
+		"--genesis-hash", c.chainID.String(), "--test-account", fmt.Sprint(c.accountIndex), "--state-dir", filepath.Join(c.directory, run.Command)})...)
+	var stdout, stderr bytes.Buffer
+	command.Stdout, command.Stderr, command.WaitDelay = &stdout, &stderr, clientTimeout
+	command.Cancel = func() error { return command.Process.Signal(signal) }
+	run.Client, run.StartMS = c.index, c.getElapsedMS()
+	err := command.Run()
+	run.EndMS, run.ExitCode = c.getElapsedMS(), command.ProcessState.ExitCode()
+	if run.ExitCode != 0 {
+		run.Error = fmt.Sprintf("%v: %.600s", err, stderr.String())
+	}
+	// A killed process may leave its last value incomplete.
+	if err := parseOutput(&stdout, &run); err != nil && run.ExitCode >= 0 {
+		run.ParseError = err.Error()
+	}
+	c.updateRecord(func(record *Record) { record.ClientRuns = append(record.ClientRuns, run) })
+	return run
+}
+
+func parseOutput(output io.Reader, run *ClientRun) error {
+	for values := json.NewDecoder(output); values.More(); {
+		var value struct {
+			ReportedTransfer
+			Payments, Transactions []ReportedTransfer
+			LastNumber             uint64 `json:"last_number"`
+		}
+		if err := values.Decode(&value); err != nil {
+			return err
+		}
+		run.Transfers, run.LastNumber = append(append(run.Transfers, value.Payments...), value.Transactions...), value.LastNumber
+		if run.Command == commandWatch && value.ID != (Hash{}) {
+			run.Transfers = append(run.Transfers, value.ReportedTransfer)
+		}
+	}
+	return nil
+}
+
+// payOrders pays batches until loadContext ends. After some it deletes the store, and repeats the paid rows with the next ones.
+func (c *lightClient) payOrders(ctx, loadContext context.Context, random *rand.Rand) error {
+	var rows []string
+	for orderCount := 0; loadContext.Err() == nil; {
+		if random.IntN(4) > 0 {
+			rows = nil
+		} else if err := os.RemoveAll(filepath.Join(c.directory, commandBatch)); err != nil {
+			return err
+		}
+		for range []int{1, 1, 5, 40}[random.IntN(4)] {
+			orderCount++
+			order := Order{c.index, fmt.Sprint("order-", orderCount), c.record.Clients[random.IntN(len(c.record.Clients))].Address, 1 + random.Uint64N(100)}
+			c.updateRecord(func(record *Record) { record.Orders = append(record.Orders, order) })
+			rows = append(rows, fmt.Sprintf("%s,%s,%d,%s\n", order.Key, encodeAddress(order.Recipient), order.Amount, order.Key))
+		}
+		if err := c.payBatch(ctx, random, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// payBatch repeats the command, with the rows in a new order, until each has an outcome. It kills half of the processes.
+func (c *lightClient) payBatch(ctx context.Context, random *rand.Rand, rows []string) error {
+	path := filepath.Join(c.directory, "batch.csv")
+	for sleepFor(ctx, pollInterval) {
+		random.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
+		if err := os.WriteFile(path, []byte("id,recipient,amount,memo\n"+strings.Join(rows, "")), 0o600); err != nil {
+			return err
+		}
+		lifetime := clientTimeout
+		if random.IntN(2) == 0 {
+			lifetime = time.Duration(1+random.Int64N(int64(c.BlockIntervalMS)+600)) * time.Millisecond
+		}
+		run := c.runCommand(ctx, ClientRun{Command: commandBatch}, lifetime, syscall.SIGKILL, path)
+		if len(run.Transfers) == len(rows) && !slices.ContainsFunc(run.Transfers, ReportedTransfer.isOpen) {
+			break
+		}
+	}
+	return nil
+}
+
+// watchPayments restarts the watch every few seconds, after SIGINT or SIGKILL.
+func (c *lightClient) watchPayments(ctx context.Context, random *rand.Rand) {
+	for sleepFor(ctx, pollInterval) {
+		signal := []syscall.Signal{syscall.SIGINT, syscall.SIGKILL}[random.IntN(2)]
+		c.runCommand(ctx, ClientRun{Command: commandWatch}, time.Duration(1+random.IntN(10_000))*time.Millisecond, signal)
+	}
+}
+
+func (c *lightClient) catchUpWatch(ctx context.Context) ClientRun {
+	return c.runCommand(ctx, ClientRun{Command: commandWatch}, clientTimeout, syscall.SIGKILL, "--count", "0")
+}
+
+func (c *lightClient) readStatements(ctx context.Context, random *rand.Rand) {
+	for sleepFor(ctx, time.Duration(random.IntN(10_000))*time.Millisecond) {
+		c.readStatement(ctx, 1+random.Uint64N(c.finalNumber.Load()))
+	}
+}
+
+func (c *lightClient) readStatement(ctx context.Context, fromNumber uint64) {
+	c.runCommand(ctx, ClientRun{Command: commandStatement, FromNumber: fromNumber}, clientTimeout, syscall.SIGKILL, "--from", fmt.Sprint(fromNumber))
+}
