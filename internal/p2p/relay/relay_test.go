@@ -218,7 +218,8 @@ func TestWithheldBlockIsPulledAtBoundedRateUntilItAppears(t *testing.T) {
 		cluster.startFetches(0, []wire.Committee{{Bucket: 2}})
 		fetchCount := cluster.pendingCount
 		cluster.scheduler.RunFor(10 * time.Minute)
-		if hosts := cluster.sumStatistics(); cluster.pendingCount != fetchCount || hosts.ProducerPulls > uint64(fetchCount)*3*610 {
+		pullsPerSecond := map[bool]uint64{false: 3, true: 2}[hasManifest]
+		if hosts := cluster.sumStatistics(); cluster.pendingCount != fetchCount || hosts.PeerPulls+hosts.ProducerPulls > uint64(fetchCount)*pullsPerSecond*610 {
 			t.Fatalf("%d of %d fetches are pending after 600 s, with statistics %+v", cluster.pendingCount, fetchCount, hosts)
 		}
 		cluster.prepareBlock(cluster.distributors[5])

@@ -30,6 +30,28 @@ func TestFaultsDelayBlocksByFewTimeouts(t *testing.T) {
 	}
 }
 
+// Hosts have measured one block. Without any sample they wait for the timeout of the slowest link.
+func TestBlockInWhichRelaysFailIsRepairedAfterOneTimeout(t *testing.T) {
+	for _, fault := range faultKinds[1:3] {
+		t.Run(fault.name, func(t *testing.T) {
+			runEachLayout(t, func(t *testing.T, options clusterOptions) {
+				const maxDuration = 30 * time.Millisecond
+				options.isProcessorFree = true
+				cluster := newCluster(t, options)
+				cluster.runBlock()
+				cluster.resetTraffic()
+				fault.inject(cluster)
+				if duration := cluster.runBlock(); duration > maxDuration {
+					t.Errorf("the block took %s of simulated time, expected at most %s", duration, maxDuration)
+				}
+				if options.settings == layoutSettings["shards"] {
+					cluster.requireProducerRatio(2)
+				}
+			})
+		})
+	}
+}
+
 func TestSlowLinksAndLargeBucketsCauseNoPullStorm(t *testing.T) {
 	options := newClusterOptions()
 	options.hostCount, options.checkersPerHost, options.bucketCount, options.roundTrip = 60, 10, 10, 80*time.Millisecond

@@ -140,17 +140,9 @@ func (r *Run) payBeforeFunding(ctx context.Context, w *wallet) error {
 	if !skipped.State.IsOpen() || skipped.firstList == nil {
 		return fmt.Errorf("an unfunded payment is %s with list %v, expected an open state with a list", skipped.State, skipped.firstList != nil)
 	}
+	r.expectResultByDeadline("unfunded.skipped", skipped.SkippedReceipt, skipped.firstList)
 	if err := errors.Join(r.fundAddresses(ctx, w.Address()), WaitUntil(ctx, "the skipped payment to execute", hasEnded)); err != nil {
 		return err
-	}
-	// The wallet's receipt may be of a later list, because a host withholds a skipped result while such a list is open.
-	block, err := r.GetEndpoint(r.ListProducers()[0]).GetBlock(ctx, min(skipped.SkippedReceipt.Certificate.Header.Number, skipped.firstList.Deadline()))
-	if err != nil {
-		return err
-	}
-	index := slices.Index(block.Transfers, skipped.Transfer)
-	if _, err := r.Chain.CheckBlockCommitment(block); err != nil || index < 0 || block.Results[index] != protocol.ResultSkipped {
-		return errors.Join(fmt.Errorf("number %d does not hold the unfunded transfer %s as skipped", block.Header.Number, skipped.ID), err)
 	}
 	r.ExpectCount("unfunded.executed_after_funding_count", countMatches([]paymentTrace{getTrace()}, func(trace paymentTrace) bool {
 		return trace.State == client.StateFinal
