@@ -473,3 +473,74 @@ At the same commit on one 32-core machine, with 16 hosts and the same load for 5
 were voided, each with a fraud proof, and neither tool found a violation. The longest block gap was 1.1 s. The three promises that need an outage were unchecked.
 
 For 3 million accounts, building the replay's genesis state takes about 90 core-seconds and 0.8 GB.
+
+### Summary of those runs
+
+| Network | Machines | Hosts | Checkers | Buckets | Command | Seeds | Requests per run |
+|---|---|---|---|---|---|---|---|
+| Small | One, on 8 cores | 10 | 400 | 4 | `scripts/release-promises SEED` | 2701, 2702, 3811, 3812 | 90,000 to 105,000 |
+| Large | One, on 32 cores | 128 | 1,024 | 4 | `releasecheck --dir D --seed SEED` | 4101, 4102 | 298,000 to 308,000 |
+| Distributed | 28 of one core, and a client | 60 | 1,200 | 6 | `releasecheck --genesis G --endpoints URL,... --duration 150s --seed SEED` | 4201 | 217,000 |
+
+Each has 8 producers and 10,000 accounts. The distributed network is tunnelled on the machines' own cores, of which the median used 70%.
+
+| Fault that halts finality | Network | Repair to the next final block |
+|---|---|---|
+| SIGKILL of every node, with or without a minority's data directories deleted | Large | 2.6 to 3.5 s |
+| Every other fault of a round | Large | At most 0.8 s |
+| A partition with half of the nodes on each side | Distributed | 1.9 s |
+| Power loss on every producer | Distributed | 1.5 s |
+| Power loss on every node | Distributed | 3.5 s |
+
+A repair counts from the start of the last process on the large network, and from the repairing command, which takes up to 0.6 s, on the distributed one.
+
+| Fault that does not halt finality | Network | Longest block gap |
+|---|---|---|
+| SIGKILL of 2 producers and 30% of the hosts | Large | 1.3 s |
+| Power loss on one producer and 30% of the hosts | Distributed | 1.7 s |
+
+## Version 2, gateways and real wallets
+
+The reviewer, a model, wrote none of the product's code. The docs gave six new promises: `child_waits_for_final_parent`, `subscription_misses_nothing`,
+`gateway_keeps_every_block`, `order_paid_exactly_once`, `watch_resumes_exactly` and `statement_matches_chain`.
+
+The wallets run as processes, so SIGKILL is a real crash and the checker still imports nothing of the product. `phone.mjs` gives the TypeScript client the
+command line's flags and output, so one driver and one check serve both. Each wallet gets a new account, whose history needs no genesis balance.
+A store is deleted only after its batch has ended, because the docs allow a double payment by two devices with open payments.
+
+Outages counted block intervals, and with 100 ms blocks a pause of 1.2 s is invisible to polls with a 2 s timeout. They now last at least as long as with
+1 s blocks. The stale time was 10 intervals, which at 100 ms is below the documented stall of 2 s. It is now twice the stall: 10 s as before, and 4 s at 100 ms.
+
+| Run at 106e379 to d79d5e0 | Requests | Result |
+|---|---|---|
+| Script, 100 ms, seed 2 | 122,418 | Passed |
+| Script, 1 s, seed 1 | 94,452 | Failed once in `halt_refuses_new_transfers`, by a mistake in the check |
+| Script, version 1, seed 1 | 93,203 | Passed |
+
+In the failed run a stalled gateway answered `pending` 0.2 s after the producers had begun to accept again. It passed on a true answer, and the promise is
+about producers, so the check skips gateways. The saved record then passed.
+
+### Compatibility with ec6c716
+
+| Case | Result |
+|---|---|
+| A devnet of the old binary, killed under load and resumed by the new one | Every producer serves the same blocks, certificates and lists, and every host the same votes. `audit` with the old history and `releasecheck` pass. A new gateway fetches the whole history |
+| An old key file, receipt, Go store and TypeScript storage, with final and open payments | They open. Each key keeps its transfer ID and pays once |
+| The old wallets on new nodes | They work, but the old Go wallet ignores a gateway |
+| The shell blocks of the old configuration, devnet, odds, operations, wallet, bench and audit pages | They run after three steps of the changelog: `--data-dir`, `--accept-revert-risk` and `--any-order` |
+
+### Fault tests that changed since ec6c716
+
+| Test | Change | Verdict |
+|---|---|---|
+| `relay`: `TestSilentRelaysAreReplacedBeforeAnyPull` | Removed with the acknowledgements. A mean of 70 ms replaced its 30 ms | Weaker. A new test restores 30 ms for hosts that have measured one block, where the block takes 23 ms. Without any sample it takes 445 ms, which only the product can change |
+| `relay`: `TestWithheldBucketIsPulledAtBoundedRateUntilItAppears` | 3 pulls a second from producers, was 2 from anyone | Weaker. Restored for a block with a manifest. Without one a host does pull 3 times a second |
+| `relay`: `TestTwoFaultyProducersAreCoveredByRedundancy` | Removed with the parity shards | Weaker, as the product is: two faulty producers now cause pulls, within the mean of 70 ms |
+| Scenario `censor` | Read the deadline's block in place of the wallet's receipt | Weaker, and hid a fault that was fixed later. Restored |
+| `producer`: `sizing_test.go` | Removed with the old sizer | Weaker; see [overload.md](overload.md) |
+| `checker`: `TestIgnoredListHaltsFinalityUntilProducersComply` | A range of last numbers in place of one | As strict: the upper end is the promise, and version 2 fixes no lower one |
+| `checker`: the list after a failed slot | 400 ms plus the due delay | As strict in version 1, where that delay is 0 |
+| `producer`: the wiped producer's abstention, and the retry without its block | One more height for each block in flight; a restoring producer is not ready | As strict: the assertions are still exact |
+| `freshness` | Moved to `health` | As strict: every case remains |
+| Simulation: `single_seal`, `inclusion`, `fraud_proofs` | A share may leave with a logged precommit; a list may be resolved early; a discarded child needs no proof | They follow the protocol's rules, and the first two have planted bugs. Seed counts and progress limits are unchanged |
+| Other scenarios | Durations keep their time with short blocks | Unchanged with 1 s blocks |
