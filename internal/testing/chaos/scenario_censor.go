@@ -60,7 +60,7 @@ func executeCensor(ctx context.Context, r *Run) error {
 		_, err := r.GetEndpoint(peer).GetAccount(ctx, wallets[0].Address())
 		return err == nil
 	}), 0)
-	if err := r.payWhileListsAreIgnored(ctx, wallets[:censoredWalletCount]); err != nil {
+	if err := payWhileListsAreIgnored(ctx, r, wallets[:censoredWalletCount]); err != nil {
 		return err
 	}
 	err = runForEach([]func() error{
@@ -69,16 +69,16 @@ func executeCensor(ctx context.Context, r *Run) error {
 			r.ExpectWithin("honored.send_to_list", r.expectListedPayments("honored", traces...), maxListDelay)
 			return err
 		},
-		func() error { return r.payOverdraft(ctx, wallets[overdraftKeyIndex]) },
-		func() error { return r.listNonceGap(ctx) },
-		func() error { return r.payBeforeFunding(ctx, wallets[unfundedKeyIndex]) },
+		func() error { return payOverdraft(ctx, r, wallets[overdraftKeyIndex]) },
+		func() error { return listNonceGap(ctx, r) },
+		func() error { return payBeforeFunding(ctx, r, wallets[unfundedKeyIndex]) },
 		func() error { return r.payWithCommand(ctx, commandKeyIndex) },
 	}, func(step func() error) error { return step() })
 	return errors.Join(err, r.ExpectActs(ctx, byzantine.Censor, byzantine.RefuseReads, byzantine.Rush, byzantine.IgnoreLists, byzantine.SignAnything))
 }
 
 // payWhileListsAreIgnored makes the first lists. Finality must halt before their deadline until producers comply.
-func (r *Run) payWhileListsAreIgnored(ctx context.Context, wallets []*wallet) error {
+func payWhileListsAreIgnored(ctx context.Context, r *Run, wallets []*wallet) error {
 	firstNumber := r.Observer.GetLatestNumber()
 	traces, err := r.sendFromEach(ctx, wallets)
 	r.ExpectWithin("ignored.send_to_list", r.expectListedPayments("ignored", traces...), maxListDelay)
@@ -104,7 +104,7 @@ func (r *Run) payWhileListsAreIgnored(ctx context.Context, wallets []*wallet) er
 	return nil
 }
 
-func (r *Run) payOverdraft(ctx context.Context, w *wallet) error {
+func payOverdraft(ctx context.Context, r *Run, w *wallet) error {
 	trace, err := w.sendPayment(ctx, getMerchant(), walletBalance+1)
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func (r *Run) payOverdraft(ctx context.Context, w *wallet) error {
 }
 
 // listNonceGap lists a transfer that no wallet would sign.
-func (r *Run) listNonceGap(ctx context.Context) error {
+func listNonceGap(ctx context.Context, r *Run) error {
 	host := r.ListHonestHosts()[0]
 	listed, err := r.listTransfer(ctx, host, byzantine.DeriveCensoredKey(nonceGapKeyIndex), 1000)
 	if err != nil {
@@ -127,7 +127,7 @@ func (r *Run) listNonceGap(ctx context.Context) error {
 }
 
 // payBeforeFunding shows that a skipped payment stays open: it executes once its sender exists.
-func (r *Run) payBeforeFunding(ctx context.Context, w *wallet) error {
+func payBeforeFunding(ctx context.Context, r *Run, w *wallet) error {
 	getTrace, err := w.startPayment(ctx, getMerchant(), 1)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ func init() {
 	})
 }
 
-func (r *Run) newClockFault(offset time.Duration, peers ...wire.Peer) fault {
+func newClockFault(r *Run, offset time.Duration, peers ...wire.Peer) fault {
 	return r.newInjectedFault(byzantine.Faults{ClockOffset: offset}, peers...)
 }
 
@@ -33,7 +33,7 @@ func executeClockSkew(ctx context.Context, r *Run) error {
 		return []episode{
 			{
 				name:   "minority_beyond_limit",
-				faults: []fault{r.newClockFault(large, v.toleratedProducers[:half]...), r.newClockFault(-large, slices.Concat(v.toleratedProducers[half:], v.toleratedHosts)...)},
+				faults: []fault{newClockFault(r, large, v.toleratedProducers[:half]...), newClockFault(r, -large, slices.Concat(v.toleratedProducers[half:], v.toleratedHosts)...)},
 				whileFaulty: func(ctx context.Context, start checkpoint) error {
 					// The skewed producers lead within these blocks.
 					if _, err := r.Observer.WaitForBlocks(ctx, uint64(len(v.blockingProducers))+1); err != nil {
@@ -42,8 +42,8 @@ func executeClockSkew(ctx context.Context, r *Run) error {
 					return r.awaitBlock("a certificate without the hosts whose clocks are behind", r.lacksSigners(v.toleratedHosts))(ctx, start)
 				},
 			},
-			{name: "hosts_behind", faults: []fault{r.newClockFault(-large, v.blockingHosts...)}, haltsFinality: true},
-			{name: "hosts_ahead", faults: []fault{r.newClockFault(large, v.blockingHosts...)}},
+			{name: "hosts_behind", faults: []fault{newClockFault(r, -large, v.blockingHosts...)}, haltsFinality: true},
+			{name: "hosts_ahead", faults: []fault{newClockFault(r, large, v.blockingHosts...)}},
 		}
 	})(ctx, r)
 	if err != nil {
@@ -56,7 +56,7 @@ func executeClockSkew(ctx context.Context, r *Run) error {
 		ahead = append(ahead, pair[0])
 	}
 	return r.runEpisodes(ctx, episode{
-		name: "all_within_limit", faults: []fault{r.newClockFault(small, ahead...), r.newClockFault(-small, excludePeers(r.listAllNodes(), ahead...)...)},
+		name: "all_within_limit", faults: []fault{newClockFault(r, small, ahead...), newClockFault(r, -small, excludePeers(r.listAllNodes(), ahead...)...)},
 		maxGap: maxBlockGap, whileFaulty: r.awaitBlock("a block from a leader whose clock is ahead", func(block *FinalBlock) bool { return getTimestampLead(block) > small/2 }),
 	})
 }

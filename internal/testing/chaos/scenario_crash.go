@@ -37,14 +37,14 @@ func init() {
 }
 
 // newCrashFault ends each node when the message of phase has reached half of its receivers.
-func (r *Run) newCrashFault(name string, phase byzantine.Phase, peers ...wire.Peer) fault {
+func newCrashFault(r *Run, name string, phase byzantine.Phase, peers ...wire.Peer) fault {
 	return r.newFatalFault(byzantine.Faults{Behaviors: []byzantine.Instruction{{Name: name, Phase: phase}}}, "detail="+string(phase), peers...)
 }
 
 func executeCrash(ctx context.Context, r *Run) error {
 	for _, phase := range slices.DeleteFunc(slices.Clone(byzantine.Phases), func(phase byzantine.Phase) bool { return phase == byzantine.PhaseVote }) {
 		err := executeWithVictims(func(r *Run, v *victims) []episode {
-			crash := r.newCrashFault(byzantine.ExitAsLeader, phase, v.blockingProducers[0])
+			crash := newCrashFault(r, byzantine.ExitAsLeader, phase, v.blockingProducers[0])
 			return []episode{{name: "leader_at_" + string(phase), faults: []fault{crash}, maxGap: maxBlockGap}}
 		})(ctx, r)
 		if err != nil {
@@ -54,8 +54,8 @@ func executeCrash(ctx context.Context, r *Run) error {
 	return executeWithVictims(func(r *Run, v *victims) []episode {
 		half := len(v.toleratedHosts) / 2
 		return []episode{{name: "hosts", maxGap: maxBlockGap, faults: []fault{
-			r.newCrashFault(byzantine.Exit, byzantine.PhaseShards, v.toleratedHosts[:half]...),
-			r.newCrashFault(byzantine.Exit, byzantine.PhaseVote, v.toleratedHosts[half:]...),
+			newCrashFault(r, byzantine.Exit, byzantine.PhaseShards, v.toleratedHosts[:half]...),
+			newCrashFault(r, byzantine.Exit, byzantine.PhaseVote, v.toleratedHosts[half:]...),
 		}}}
 	})(ctx, r)
 }

@@ -39,8 +39,8 @@ func executeDamagedFiles(ctx context.Context, r *Run) error {
 
 func (r *Run) damageWallets(ctx context.Context) error {
 	// Each pattern ends at the character to change, which stays valid: a digit of the ID, the block number, and the nonce 1.
-	return errors.Join(r.damageWallet(ctx, 1, "chain_id", `"idempotency_key":"[^"]*","chain_id":"[89a-f]*\d`),
-		r.damageWallet(ctx, 2, "receipt", `"number":\d+|"receipt":".{63}`), r.damageWallet(ctx, 3, "next_nonce", `"next\w*":"1`))
+	return errors.Join(damageWallet(ctx, r, 1, "chain_id", `"idempotency_key":"[^"]*","chain_id":"[89a-f]*\d`),
+		damageWallet(ctx, r, 2, "receipt", `"number":\d+|"receipt":".{63}`), damageWallet(ctx, r, 3, "next_nonce", `"next\w*":"1`))
 }
 
 func editFile(path string, edit func(content []byte)) error {
@@ -54,7 +54,7 @@ func editFile(path string, edit func(content []byte)) error {
 
 // damageWallet changes one bit of a field in the last matching record of a wallet that has paid once. Repeating that payment and
 // making another must each give the right result or name the damage.
-func (r *Run) damageWallet(ctx context.Context, accountIndex uint64, field, pattern string) error {
+func damageWallet(ctx context.Context, r *Run, accountIndex uint64, field, pattern string) error {
 	original, err := r.runWalletSend(ctx, accountIndex, "--id", "first")
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (r *Run) damageSigningRecord(ctx context.Context) error {
 }
 
 // editConfig saves a node's configuration, with the KEY=VALUE assignments, as the file name in the same directory.
-func (r *Run) editConfig(peer wire.Peer, name string, assignments ...string) (path string, err error) {
+func editConfig(r *Run, peer wire.Peer, name string, assignments ...string) (path string, err error) {
 	directory, role := filepath.Join(r.Directory, r.GetName(peer)), byzantine.GetRole(r.Chain, peer)
 	configuration, err := config.Read(filepath.Join(directory, config.FileName), role)
 	if err != nil {
@@ -114,14 +114,14 @@ func (r *Run) editConfig(peer wire.Peer, name string, assignments ...string) (pa
 // createRecordInWrongDirectory uses a configuration that, as under systemd, does not name the host's data directory.
 func (r *Run) createRecordInWrongDirectory(ctx context.Context) error {
 	host := r.ListHonestHosts()[0]
-	path, err := r.editConfig(host, "systemd.toml", "data_directory=unused")
+	path, err := editConfig(r, host, "systemd.toml", "data_directory=unused")
 	_, commandErr := RunCommand(ctx, "checker", "record", "create", "--config", path, "--accept-double-signing-risk")
 	r.ExpectAtLeast("record_create.refusals_that_name_the_directory", float64(strings.Count(fmt.Sprint(commandErr), "unused")), 1)
 	return err
 }
 
 // startMisconfigured starts a stopped producer, and waits until it is ready or has exited.
-func (r *Run) startMisconfigured(ctx context.Context, producer wire.Peer) (isReady bool, err error) {
+func startMisconfigured(ctx context.Context, r *Run, producer wire.Peer) (isReady bool, err error) {
 	if err := r.Network.StartNode(int(producer)); err != nil {
 		return false, err
 	}
@@ -138,13 +138,13 @@ func (r *Run) omitArchiveSetting(ctx context.Context) error {
 	producer := r.ListProducers()[1]
 	sample, restart := bench.SampleEvenly(r.Observer.ListBlocks(1), sampledBlockCount), r.newKillFault(producer)
 	restart.inject = chainSteps(restart.inject, func(ctx context.Context) error {
-		_, editErr := r.editConfig(producer, config.FileName, "producer.archive=false", "producer.retention_blocks=2")
-		_, startErr := r.startMisconfigured(ctx, producer)
-		_, restoreErr := r.editConfig(producer, config.FileName, "producer.archive=true")
+		_, editErr := editConfig(r, producer, config.FileName, "producer.archive=false", "producer.retention_blocks=2")
+		_, startErr := startMisconfigured(ctx, r, producer)
+		_, restoreErr := editConfig(r, producer, config.FileName, "producer.archive=true")
 		return errors.Join(editErr, startErr, restoreErr, Sleep(ctx, minHaltTime), r.Network.StopNode(int(producer)))
 	})
 	err := r.runEpisodes(ctx, episode{name: "archive_setting", faults: []fault{restart}})
-	r.ExpectCount("archive_setting.missing_block_count", r.countMissingBlocks(ctx, producer, sample), 0)
+	r.ExpectCount("archive_setting.missing_block_count", countMissingBlocks(ctx, r, producer, sample), 0)
 	return err
 }
 
@@ -170,7 +170,7 @@ func (r *Run) useForeignOrderingLog(ctx context.Context) error {
 	path, readNewLog := filepath.Join(r.getNode(int(producer)).DataDirectory, orderingLogName), r.followLog(producer)
 	replacement := r.newDiskFault(func(int) error { return os.Rename(filepath.Join(source.DataDirectory, orderingLogName), path) }, producer)
 	replacement.heal = func(ctx context.Context) error {
-		if isReady, err := r.startMisconfigured(ctx, producer); isReady || err != nil {
+		if isReady, err := startMisconfigured(ctx, r, producer); isReady || err != nil {
 			return err
 		}
 		r.ExpectAtLeast("ordering_log.logged_cause_count", float64(strings.Count(readNewLog(), orderingLogName)), 1)
@@ -201,7 +201,7 @@ func (r *Run) damageBlockFile(ctx context.Context) error {
 	blocks, isOverdue := r.Observer.ListBlocks(1), newDeadlineCheck(time.Now().Add(maxReadyDelay))
 	var missingCount int
 	err := WaitUntil(ctx, "the repair", func() bool {
-		missingCount = r.countMissingBlocks(ctx, producer, blocks)
+		missingCount = countMissingBlocks(ctx, r, producer, blocks)
 		return missingCount == 0 || !r.Network.IsRunning(int(producer)) || isOverdue()
 	})
 	r.ExpectCount("block_file.missing_block_count", missingCount, 0)

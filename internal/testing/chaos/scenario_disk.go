@@ -34,8 +34,8 @@ func init() {
 			blocking := slices.Concat(v.blockingProducers, v.blockingHosts)
 			return []episode{
 				{name: "copy", faults: []fault{r.newDiskFault(r.backUpData, blocking...)}, haltsFinality: true},
-				{name: "restore_minority", faults: []fault{r.newRestoreFault("restore_minority", v.listTolerated())}},
-				{name: "restore_blocking", faults: []fault{r.newRestoreFault("restore_blocking", blocking)}, haltsFinality: true},
+				{name: "restore_minority", faults: []fault{newRestoreFault(r, "restore_minority", v.listTolerated())}},
+				{name: "restore_blocking", faults: []fault{newRestoreFault(r, "restore_blocking", blocking)}, haltsFinality: true},
 			}
 		}),
 	})
@@ -94,20 +94,20 @@ func executeEmptyDisk(ctx context.Context, r *Run) error {
 		})
 }
 
-func (r *Run) getBackupPath(index int) string { return r.getNode(index).DataDirectory + "-backup" }
+func getBackupPath(r *Run, index int) string { return r.getNode(index).DataDirectory + "-backup" }
 
 func (r *Run) backUpData(index int) error {
-	return os.CopyFS(r.getBackupPath(index), os.DirFS(r.getNode(index).DataDirectory))
+	return os.CopyFS(getBackupPath(r, index), os.DirFS(r.getNode(index).DataDirectory))
 }
 
 // newRestoreFault replaces each node's data with the copy of backUpData, signing record and write-ahead log included.
 // It first lets the nodes sign further blocks, which they then forget.
-func (r *Run) newRestoreFault(name string, peers []wire.Peer) fault {
+func newRestoreFault(r *Run, name string, peers []wire.Peer) fault {
 	f := r.newDiskFault(func(index int) error {
 		if err := r.removeData(index); err != nil {
 			return err
 		}
-		return os.CopyFS(r.getNode(index).DataDirectory, os.DirFS(r.getBackupPath(index)))
+		return os.CopyFS(r.getNode(index).DataDirectory, os.DirFS(getBackupPath(r, index)))
 	}, peers...)
 	f.inject = chainSteps(func(ctx context.Context) error {
 		_, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a vote that "+name+" rolls back", func(block *FinalBlock) bool {

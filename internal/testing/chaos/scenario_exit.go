@@ -94,7 +94,7 @@ func (r *Run) leaveVanishedProducers(ctx context.Context) error {
 	if err := cmp.Or(err, applyToNodes(r.Network.StopNode, stopped)(ctx)); err != nil {
 		return err
 	}
-	stateDirectory, number, err := r.exportFromGateway(ctx)
+	stateDirectory, number, err := exportFromGateway(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (r *Run) leaveVanishedProducers(ctx context.Context) error {
 		isLost := func(outcome bench.TransferOutcome) bool { return outcome.Number > number }
 		r.ExpectCount("successor.lost_payment_count", countMatches(r.listLoadOutcomes(time.Time{}, time.Now()), isLost), 0)
 	})
-	next, err := r.startSuccessor(ctx, stateDirectory)
+	next, err := startSuccessor(ctx, r, stateDirectory)
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func readSampledAccounts(ctx context.Context, chain *protocol.Chain, url string)
 }
 
 // startSuccessor runs the commands of docs/operations.md, for new keys, and starts the nodes as a devnet.
-func (r *Run) startSuccessor(ctx context.Context, stateDirectory string) (*devnet.Network, error) {
+func startSuccessor(ctx context.Context, r *Run, stateDirectory string) (*devnet.Network, error) {
 	directory, statements := filepath.Join(r.Directory, "successor"), filepath.Join(r.Directory, "statements")
 	public := filepath.Join(directory, "public")
 	var commands, deals, finishes [][]string

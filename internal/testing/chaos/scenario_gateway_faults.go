@@ -57,12 +57,12 @@ func executeGatewayFaults(ctx context.Context, r *Run) error {
 	}
 	names, healthyTime := slices.Sorted(maps.Keys(edits)), time.Now()
 	if err := runForEach(names, func(name string) error {
-		return r.watchThroughLiar(ctx, name, uint64(1+slices.Index(names, name)), edits[name])
+		return watchThroughLiar(ctx, r, name, uint64(1+slices.Index(names, name)), edits[name])
 	}); err != nil {
 		return err
 	}
 	floodTime, firstNumber := time.Now(), r.Observer.GetLatestNumber()
-	r.floodAsGateways(ctx)
+	floodAsGateways(ctx, r)
 	r.ExpectWithin("flood.max_block_gap", r.Observer.ComputeMaxGap(firstNumber), r.Chain.BlockInterval()+time.Second)
 	killTime := time.Now()
 	r.deferCheck(func() {
@@ -79,7 +79,7 @@ func newSleepStep(duration time.Duration) step {
 }
 
 // startLiar returns a proxy of the first gateway that applies edit to each page with a payment.
-func (r *Run) startLiar(edit pageEdit, editCount *atomic.Int64) *httptest.Server {
+func startLiar(r *Run, edit pageEdit, editCount *atomic.Int64) *httptest.Server {
 	target, _ := url.Parse(r.gatewayURLs[0])
 	var old atomic.Pointer[api.TransactionList]
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -101,12 +101,12 @@ func (r *Run) startLiar(edit pageEdit, editCount *atomic.Int64) *httptest.Server
 
 // watchThroughLiar pays a new address. A phone that knows only the liar must not pass the payment's block, and phones that
 // also know an honest gateway must each count the payment once.
-func (r *Run) watchThroughLiar(ctx context.Context, name string, payerIndex uint64, edit pageEdit) error {
+func watchThroughLiar(ctx context.Context, r *Run, name string, payerIndex uint64, edit pageEdit) error {
 	const amount, phoneCount = 7, 8
 	var editCount, totalCredit atomic.Int64
 	var deceivedNumber atomic.Uint64
 	var watches sync.WaitGroup
-	liar := r.startLiar(edit, &editCount)
+	liar := startLiar(r, edit, &editCount)
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() { cancel(); watches.Wait(); liar.Close() }()
 	isolated, isolatedErr := r.openClient(ctx, liar.URL)
@@ -142,7 +142,7 @@ func (r *Run) watchThroughLiar(ctx context.Context, name string, payerIndex uint
 }
 
 // floodAsGateways takes each producer's free feeds without reading them, and requests old blocks and snapshots without a pause.
-func (r *Run) floodAsGateways(ctx context.Context) {
+func floodAsGateways(ctx context.Context, r *Run) {
 	ctx, cancel := context.WithTimeout(ctx, 2*gatewayFaultDuration)
 	defer cancel()
 	var flooders sync.WaitGroup

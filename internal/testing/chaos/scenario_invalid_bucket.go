@@ -44,7 +44,7 @@ func executeInvalidBucket(ctx context.Context, r *Run) error {
 	for index, forgery := range byzantine.Forgeries {
 		numbers[index] = byzantine.GetForgeryNumber(r.Chain, r.FromNumber, index)
 		if forgery.Kind == protocol.FraudListed {
-			trace, err := r.sendOmittedTransfer(ctx, numbers[index])
+			trace, err := sendOmittedTransfer(ctx, r, numbers[index])
 			if err != nil {
 				return err
 			}
@@ -54,7 +54,7 @@ func executeInvalidBucket(ctx context.Context, r *Run) error {
 		if err != nil {
 			return err
 		}
-		if err := r.restartFirstFinder(block.Header.Height-1, finders); err != nil {
+		if err := restartFirstFinder(r, block.Header.Height-1, finders); err != nil {
 			return err
 		}
 	}
@@ -69,15 +69,15 @@ func executeInvalidBucket(ctx context.Context, r *Run) error {
 		return err
 	}
 	for height := range last.Header.Height {
-		if err := r.restartFirstFinder(height, finders); err != nil {
+		if err := restartFirstFinder(r, height, finders); err != nil {
 			return err
 		}
 	}
-	return r.expectForgeriesVoided(ctx, numbers, finders)
+	return expectForgeriesVoided(ctx, r, numbers, finders)
 }
 
 // sendOmittedTransfer pays from a censored wallet so that its deadline is not before number.
-func (r *Run) sendOmittedTransfer(ctx context.Context, number uint64) (paymentTrace, error) {
+func sendOmittedTransfer(ctx context.Context, r *Run, number uint64) (paymentTrace, error) {
 	if _, err := r.Observer.WaitForNumber(ctx, number-protocol.ListDeadlineOffset+1); err != nil {
 		return paymentTrace{}, err
 	}
@@ -94,7 +94,7 @@ func (r *Run) sendOmittedTransfer(ctx context.Context, number uint64) (paymentTr
 }
 
 // restartFirstFinder adds the host that crashed on finding fraud at height, if any, to finders, and starts it again.
-func (r *Run) restartFirstFinder(height uint64, finders map[uint64]wire.Peer) error {
+func restartFirstFinder(r *Run, height uint64, finders map[uint64]wire.Peer) error {
 	name, err := os.Readlink(filepath.Join(r.Directory, byzantine.FormatFinderClaim(height)))
 	if _, isKnown := finders[height]; err != nil || isKnown {
 		return nil
@@ -106,8 +106,8 @@ func (r *Run) restartFirstFinder(height uint64, finders map[uint64]wire.Peer) er
 }
 
 // expectForgeriesVoided takes the number that each of byzantine.Forgeries attacked.
-func (r *Run) expectForgeriesVoided(ctx context.Context, numbers []uint64, finders map[uint64]wire.Peer) error {
-	sealTimes, err := r.collectSealTimes(ctx)
+func expectForgeriesVoided(ctx context.Context, r *Run, numbers []uint64, finders map[uint64]wire.Peer) error {
+	sealTimes, err := collectSealTimes(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (r *Run) expectForgeriesVoided(ctx context.Context, numbers []uint64, finde
 }
 
 // collectSealTimes returns when the first producer had each height's seal. It is empty for a remote network.
-func (r *Run) collectSealTimes(ctx context.Context) (map[uint64]time.Time, error) {
+func collectSealTimes(ctx context.Context, r *Run) (map[uint64]time.Time, error) {
 	times := map[uint64]time.Time{}
 	if r.Network == nil {
 		return times, nil

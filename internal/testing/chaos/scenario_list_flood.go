@@ -68,7 +68,7 @@ func executeListFlood(ctx context.Context, r *Run) error {
 	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber); err != nil {
 		return err
 	}
-	stopFlood := r.startFlood(ctx, hosts)
+	stopFlood := startFlood(ctx, r, hosts)
 	defer stopFlood()
 	halfDuration := max(floodPeriod, r.Load.Duration/2)
 	endTime := time.Now().Add(2 * halfDuration)
@@ -93,11 +93,11 @@ func executeListFlood(ctx context.Context, r *Run) error {
 	r.Measure("flooded_host_memory_growth_in_second_half_mb", (floodedMemory-earlierMemory)/1e6)
 	r.ExpectAtMost("producer_memory_mb", producerMemory/1e6, maxProducerMemoryMB)
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber), maxBlockGap)
-	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, r.expectFullBlocks(ctx, firstNumber), r.ExpectActs(ctx, byzantine.Censor, byzantine.JunkLists))
+	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, expectFullBlocks(ctx, r, firstNumber), r.ExpectActs(ctx, byzantine.Censor, byzantine.JunkLists))
 }
 
 // expectFullBlocks expects that the flood took effect: in the mean, lists and blocks are nearly full.
-func (r *Run) expectFullBlocks(ctx context.Context, firstNumber uint64) error {
+func expectFullBlocks(ctx context.Context, r *Run, firstNumber uint64) error {
 	blocks := r.Observer.ListBlocks(firstNumber)
 	var otherCount float64
 	lists, junk := map[protocol.Hash]bool{}, map[protocol.Ed25519Signature]bool{}
@@ -128,7 +128,7 @@ func (r *Run) expectFullBlocks(ctx context.Context, firstNumber uint64) error {
 }
 
 // startFlood submits junk at junkRate. stop returns the count of submissions that a host answered.
-func (r *Run) startFlood(ctx context.Context, hosts []wire.Peer) (stop func() int64) {
+func startFlood(ctx context.Context, r *Run, hosts []wire.Peer) (stop func() int64) {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	var nextIndex, answeredCount atomic.Int64

@@ -39,7 +39,7 @@ func executeProducersDark(ctx context.Context, r *Run) error {
 					return err
 				}
 				r.ExpectWithin("down.send_to_list", time.Since(start.time), maxListDelay)
-				return r.waitForStalledStatus(ctx, r.ListHonestHosts())
+				return waitForStalledStatus(ctx, r, r.ListHonestHosts())
 			},
 		})
 	if err != nil {
@@ -49,7 +49,7 @@ func executeProducersDark(ctx context.Context, r *Run) error {
 }
 
 // waitForStalledStatus returns once each of peers reports that finality is stalled.
-func (r *Run) waitForStalledStatus(ctx context.Context, peers []wire.Peer) error {
+func waitForStalledStatus(ctx context.Context, r *Run, peers []wire.Peer) error {
 	return runForEach(peers, func(peer wire.Peer) error {
 		return WaitUntil(ctx, r.GetName(peer)+" to report the stall", func() bool {
 			status, err := r.GetEndpoint(peer).GetStatus(ctx)
@@ -73,7 +73,7 @@ func executeStoppedStake(ctx context.Context, r *Run) error {
 		// Blocks are final until the first committee of some bucket lacks a quorum.
 		tolerated.haltsFinality, tolerated.whileFaulty = true, nil
 		tolerated.faults[0].inject = chainSteps(tolerated.faults[0].inject, func(ctx context.Context) error {
-			return r.waitForStalledStatus(ctx, r.ListProducers())
+			return waitForStalledStatus(ctx, r, r.ListProducers())
 		})
 		err := r.runEpisodes(ctx, tolerated)
 		r.ExpectCount("certificates_with_backups", countMatches(r.Observer.ListBlocks(1), hasBackups), 0)
@@ -85,13 +85,13 @@ func executeStoppedStake(ctx context.Context, r *Run) error {
 			name: "blocking_producers", faults: []fault{r.newKillFault(v.blockingProducers...)}, haltsFinality: true,
 			whileFaulty: func(ctx context.Context, _ checkpoint) error {
 				survivors := excludePeers(r.ListProducers(), v.blockingProducers...)
-				return errors.Join(r.expectDelayOrRefusal(ctx, survivors[0]), r.waitForStalledStatus(ctx, survivors))
+				return errors.Join(expectDelayOrRefusal(ctx, r, survivors[0]), waitForStalledStatus(ctx, r, survivors))
 			},
 		})
 }
 
 // expectDelayOrRefusal submits a payment during a halt. It must stay pending, or be refused with a retryable code.
-func (r *Run) expectDelayOrRefusal(ctx context.Context, producer wire.Peer) error {
+func expectDelayOrRefusal(ctx context.Context, r *Run, producer wire.Peer) error {
 	transfer, id := r.signPayment(protocol.DeriveTestAccountKey(1), 0)
 	r.recordSubmission(transfer)
 	list, err := r.GetEndpoint(producer).SubmitTransactions(ctx, [][]byte{protocol.Encode(transfer)}, minHaltTime)

@@ -154,8 +154,8 @@ func (o *overload) expectTimelyBlocks(phase string, start checkpoint) {
 }
 
 // countLoadReceipts counts the matching executed transfers of the load that were scheduled between the two times.
-func (r *Run) countLoadReceipts(startTime, endTime time.Time, isMatch func(bench.TransferOutcome) bool) float64 {
-	return float64(countMatches(r.listLoadOutcomes(startTime, endTime), func(outcome bench.TransferOutcome) bool {
+func (o *overload) countLoadReceipts(startTime, endTime time.Time, isMatch func(bench.TransferOutcome) bool) float64 {
+	return float64(countMatches(o.listLoadOutcomes(startTime, endTime), func(outcome bench.TransferOutcome) bool {
 		return outcome.Status == history.StatusExecuted && isMatch(outcome)
 	}))
 }

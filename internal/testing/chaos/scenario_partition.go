@@ -18,7 +18,7 @@ func init() {
 			if err := executeWithVictims(listPartitions)(ctx, r); err != nil {
 				return err
 			}
-			return r.isolateListAuthor(ctx)
+			return isolateListAuthor(ctx, r)
 		},
 	})
 	registerEpisodeScenario(&Scenario{
@@ -53,7 +53,7 @@ func listPartitions(r *Run, v *victims) []episode {
 
 // isolateListAuthor cuts off the author of a list as soon as the list exists. Its transfer must still meet the
 // deadline, and a second transfer must get a list from another author.
-func (r *Run) isolateListAuthor(ctx context.Context) error {
+func isolateListAuthor(ctx context.Context, r *Run) error {
 	first, err := r.listPayment(ctx, r.ListHonestHosts()[0], 1)
 	if err != nil {
 		return err

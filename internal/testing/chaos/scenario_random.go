@@ -23,7 +23,7 @@ func init() {
 func executeRandom(ctx context.Context, r *Run) error {
 	endTime := time.Now().Add(r.Load.Duration)
 	for index := 0; index < minRandomEpisodeCount || time.Now().Before(endTime); index++ {
-		if err := r.runEpisodes(ctx, r.drawEpisode(fmt.Sprint("episode_", index))); err != nil {
+		if err := r.runEpisodes(ctx, drawEpisode(r, fmt.Sprint("episode_", index))); err != nil {
 			return err
 		}
 	}
@@ -31,7 +31,7 @@ func executeRandom(ctx context.Context, r *Run) error {
 }
 
 // drawNodes shuffles peers and splits them. Up to one node more than a quorum can spare is a victim.
-func (r *Run) drawNodes(peers []wire.Peer) (selected, others []wire.Peer, isBlocking bool) {
+func drawNodes(r *Run, peers []wire.Peer) (selected, others []wire.Peer, isBlocking bool) {
 	r.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	_, blocking := r.splitNodes(peers)
 	count := 1 + r.Random.IntN(len(blocking))
@@ -40,11 +40,11 @@ func (r *Run) drawNodes(peers []wire.Peer) (selected, others []wire.Peer, isBloc
 
 // drawEpisode depends on the seed alone. Each victim gets a fault that keeps it from voting. Another producer gets a
 // clock that is behind, and another host a slow, lossy link.
-func (r *Run) drawEpisode(name string) episode {
-	producers, otherProducers, lacksProducers := r.drawNodes(r.ListProducers())
-	hosts, otherHosts, lacksHosts := r.drawNodes(r.ListHonestHosts())
+func drawEpisode(r *Run, name string) episode {
+	producers, otherProducers, lacksProducers := drawNodes(r, r.ListProducers())
+	hosts, otherHosts, lacksHosts := drawNodes(r, r.ListHonestHosts())
 	e := episode{name: name, haltsFinality: lacksProducers || lacksHosts, faults: []fault{
-		r.newClockFault(-time.Duration(r.Random.Int64N(int64(r.Chain.MaxClockDrift()/6))), otherProducers[0]),
+		newClockFault(r, -time.Duration(r.Random.Int64N(int64(r.Chain.MaxClockDrift()/6))), otherProducers[0]),
 		r.newLinkFault(byzantine.LinkFault{Delay: time.Duration(1+r.Random.IntN(100)) * time.Millisecond, LossRate: 0.02}, otherHosts[0]),
 	}}
 	// A host may exchange no message during a halt.

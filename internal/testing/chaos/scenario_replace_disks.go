@@ -40,7 +40,7 @@ func executeReplaceDisks(ctx context.Context, r *Run) error {
 		wipe := r.newDiskFault(r.removeData, producer)
 		wipe.heal = chainSteps(wipe.heal, func(ctx context.Context) error {
 			err := WaitUntil(ctx, "/readyz", func() bool { return r.GetEndpoint(producer).CheckReadiness(ctx) == nil })
-			r.ExpectCount(r.GetName(producer)+".missing_blocks_when_ready", r.countMissingBlocks(ctx, producer, sample), 0)
+			r.ExpectCount(r.GetName(producer)+".missing_blocks_when_ready", countMissingBlocks(ctx, r, producer, sample), 0)
 			return err
 		})
 		if err := r.runEpisodes(ctx, episode{name: r.GetName(producer), faults: []fault{wipe}}); err != nil {
@@ -48,14 +48,14 @@ func executeReplaceDisks(ctx context.Context, r *Run) error {
 		}
 	}
 	for _, producer := range r.ListProducers() {
-		r.ExpectCount(r.GetName(producer)+".missing_blocks_at_end", r.countMissingBlocks(ctx, producer, sample), 0)
+		r.ExpectCount(r.GetName(producer)+".missing_blocks_at_end", countMissingBlocks(ctx, r, producer, sample), 0)
 	}
 	return nil
 }
 
 // countMissingBlocks returns the count of blocks of which producer does not serve the content or the last receipt.
 // A wrong answer fails the run.
-func (r *Run) countMissingBlocks(ctx context.Context, producer wire.Peer, blocks []*FinalBlock) int {
+func countMissingBlocks(ctx context.Context, r *Run, producer wire.Peer, blocks []*FinalBlock) int {
 	endpoint, verifier := r.GetEndpoint(producer), client.NewVerifier(r.Chain, nil)
 	return countMatches(blocks, func(final *FinalBlock) bool {
 		block, err := endpoint.GetBlock(ctx, final.Header.Number)

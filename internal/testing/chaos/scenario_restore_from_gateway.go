@@ -35,7 +35,7 @@ func (r *Run) waitForOldChain(ctx context.Context) error {
 }
 
 // exportFromGateway returns the directory and the number of the first gateway's latest state.
-func (r *Run) exportFromGateway(ctx context.Context) (directory string, _ uint64, _ error) {
+func exportFromGateway(ctx context.Context, r *Run) (directory string, _ uint64, _ error) {
 	var result struct{ Number uint64 }
 	directory = filepath.Join(r.Directory, "export")
 	output, err := RunCommand(ctx, "gateway", "export", "--config", r.getConfigPath(r.getGateway(0)), "--dir", directory, "--json")
@@ -52,7 +52,7 @@ func executeRestoreFromGateway(ctx context.Context, r *Run) error {
 		return err
 	}
 	repair := r.takeCheckpoint()
-	directory, _, err := r.exportFromGateway(ctx)
+	directory, _, err := exportFromGateway(ctx, r)
 	if err == nil {
 		_, err = RunCommand(ctx, "producer", "restore", "--config", r.getConfigPath(0), "--data-dir", r.getNode(0).DataDirectory, "--dir", directory)
 	}
