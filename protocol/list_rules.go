@@ -29,7 +29,7 @@ func (p *Parameters) GetOpenSlotCount() uint64 {
 	return uint64((p.ListAuthorCount-1)/p.GetAuthorCount()) + 1
 }
 
-// GetHoldSpan returns the distance from the number of a held vote to the final number that starts its hold.
+// GetHoldSpan returns the count of numbers for which a list may still become due after its slot has closed.
 func (p *Parameters) GetHoldSpan() uint64 {
 	if p.GetVersion() == 1 {
 		return 2

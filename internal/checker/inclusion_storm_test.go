@@ -71,3 +71,23 @@ func TestSingleTransferGetsItsListAndReceiptWithoutAWaitingClient(t *testing.T) 
 		}
 	})
 }
+
+// Late blocks would make released wallets ask for more lists, which keeps the hold enabled.
+func TestHoldDelaysNoBlockSoonAfterAStall(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newFullNetwork(t, nil, nil)
+		n.settings.AlwaysHold = true
+		n.crashHosts(n.hosts...)
+		n.startHosts(n.hosts...)
+		n.waitForBlocks(4, 8*time.Second)
+		n.isDropped = func(entry envelope) bool { _, isVote := entry.message.(*wire.Vote); return isVote }
+		n.scheduler.RunFor(5 * time.Second)
+		n.isDropped = nil
+		n.waitForBlocks(4, 8*time.Second)
+		heldSeconds := n.getMetric(n.hosts[0], "hold_seconds_total")
+		n.waitForBlocks(6, 8*time.Second)
+		if heldSeconds = n.getMetric(n.hosts[0], "hold_seconds_total") - heldSeconds; heldSeconds > 0 && n.Chain.GetVersion() > 1 {
+			t.Fatalf("votes after the fourth block since the stall were held for %.3f s", heldSeconds)
+		}
+	})
+}

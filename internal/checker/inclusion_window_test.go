@@ -163,3 +163,23 @@ func TestDeferredRequestsExpireDuringAHalt(t *testing.T) {
 		t.Fatalf("16 requests for unknown lists caused %d fetches, and 16 more after their timeout caused %d", first, second)
 	}
 }
+
+func TestListHasTimeToBecomeDueAfterItsSlotCloses(t *testing.T) {
+	n := newScriptedNetwork(t, useDepth1)
+	n.advanceAtHonestPace(3)
+	n.scheduler.RunFor(2 * n.Chain.BlockInterval())
+	n.hosts[9].endpoint.Send(&wire.ListDemand{}, wire.ListHosts(n.Chain)...)
+	slot, closeTime := n.head.Header.Number, n.scheduler.Elapsed()
+	for range n.Chain.GetListWindow() {
+		n.finalize(n.buildValidBlock())
+	}
+	rushed := n.buildValidBlock()
+	n.announce(rushed, n.hosts[:9]...)
+	n.scheduler.RunFor(closeTime + 1050*time.Millisecond - n.scheduler.Elapsed())
+	proposal := n.ProposeList(slot, 0, n.NewTransfer(10, 11, 5, 0))
+	n.requestConfirmations(proposal, n.head.Header.Number)
+	n.checkVoteCount(rushed, 0, n.hosts[:9]...)
+	if count := n.countSignatures(&proposal, true); count != 9 {
+		t.Fatalf("%d hosts confirmed 1.4 s after the slot closed, expected 9", count)
+	}
+}

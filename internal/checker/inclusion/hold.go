@@ -10,7 +10,7 @@ import (
 // holdLifetime is how long the hold stays enabled after the last sign of demand.
 const holdLifetime = 30 * time.Second
 
-// hold limits the host's votes to 4/3 of the honest rate, measured over Chain.GetHoldSpan numbers.
+// hold delays the vote that ends a slot's window, so that the slot's last proposal has time to become due.
 // It protects only the liveness of lists, so it applies while they are in demand (journal/inclusion-lists.md).
 // Its times are monotonic.
 type hold struct {
@@ -29,19 +29,25 @@ type learnedNumber struct {
 }
 
 func (h *hold) recordFinal(number uint64) {
-	h.learned = append(h.learned[max(0, len(h.learned)-int(h.Chain.GetHoldSpan())):], learnedNumber{number, h.Loop.Elapsed()})
+	h.learned = append(h.learned[max(0, len(h.learned)-int(h.getDistance())):], learnedNumber{number, h.Loop.Elapsed()})
 }
 
 func (h *hold) enable() {
 	h.enabledUntil = h.Loop.Elapsed() + holdLifetime + protocol.ListDeadlineOffset*h.Chain.BlockInterval()
 }
 
+// getDistance returns the distance from a held vote to the final number that starts its hold. In version 2 that number
+// closes the slot whose window the vote ends. A later one would keep honest blocks late for many seconds after a stall.
+func (h *hold) getDistance() uint64 {
+	return max(h.Chain.GetListWindow()+1-h.Chain.GetOpenSlotCount(), h.Chain.GetHoldSpan())
+}
+
 func (h *hold) getDelay(number uint64) time.Duration {
-	now, span := h.Loop.Elapsed(), h.Chain.GetHoldSpan()
-	if number <= h.startNumber+span || !h.isAlwaysEnabled && now >= h.enabledUntil {
+	now, distance := h.Loop.Elapsed(), h.getDistance()
+	if number <= h.startNumber+distance || !h.isAlwaysEnabled && now >= h.enabledUntil {
 		return 0
 	}
-	return max(h.getLearnTime(number-span)+time.Duration(span)*h.Chain.BlockInterval()*3/4-now, 0)
+	return max(h.getLearnTime(number-distance)+time.Duration(h.Chain.GetHoldSpan())*h.Chain.BlockInterval()*3/4-now, 0)
 }
 
 // getLearnTime returns when the host first knew a recent number to be final.
