@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -333,7 +334,7 @@ func FuzzDecodeSnapshotFile(f *testing.F) {
 	f.Add(data)
 	f.Add(data[:100])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if certificate, accounts, err := decodeSnapshotFile(bytes.NewReader(data), End.Number); err == nil && (certificate == nil || accounts == nil) {
+		if certificate, accounts, err := decodeSnapshotFile(bytes.NewReader(data), math.MaxUint64); err == nil && (certificate == nil || accounts == nil) {
 			t.Error("a decoded snapshot lacks its certificate or state")
 		}
 	})
