@@ -207,7 +207,7 @@ func checkRecovery(a *analysis, p *promiseResult) {
 				sent.Kind, id, sent.FirstSentMS, t.nonce)
 		}
 	}
-	for number := 2; number < len(a.firstSeenMS); number++ {
+	for number := 2; number < len(a.firstSeenMS) && a.firstSeenMS[number] < a.SweepStartMS; number++ {
 		a.notes["max_block_gap_ms"] = max(a.notes["max_block_gap_ms"], int(a.firstSeenMS[number]-a.firstSeenMS[number-1]))
 	}
 }
