@@ -87,3 +87,10 @@ receipt. Now there is one repeat, and none once the producer has stored the bloc
 At d73de90 no seed failed, and three reached `listed_transfer_lost_to_old_disks`. The first run, at 4f027c4, took 91 ms of CPU a seed on a
 shared machine, and its slowest recovery took 4.8 s; this one took 69 ms and 4.48 s (seed 93463).
 The run at b4d7ed9, after the change of readiness, had the same outcome and recovery times.
+
+## Seed 129600 at depth 2: a true alarm
+
+At 712951b a host raised the alarm for a missed list deadline, which `no_process_fault` forbade. The list was indeed omitted: both honest confirmers, 16 of 30
+checkers, restarted with old disks, and the observer had counted it as `listed_transfer_lost_to_old_disks`. The alarm is the specified reaction, so the check was wrong.
+It now accepts only an alarm that names a list which the observer itself found lost outside the assumption, and ends that seed, since finality has halted for good.
+The host that raised it had been recovering while the list was confirmed, so it knew the list, was not bound by it, and voted without it.

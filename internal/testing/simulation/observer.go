@@ -84,6 +84,8 @@ type list struct {
 	isAcknowledged, isBinding bool
 	// anchor is the lowest one with that quorum. confirmers has a bit for each peer that confirmed any anchor.
 	anchor, confirmers uint64
+	// isLost reports that the chain omitted the list outside the stake assumption.
+	isLost bool
 }
 
 func newObserver(s *simulation) *observer {

@@ -19,6 +19,7 @@ func (o *observer) checkInclusion(l *list) {
 	switch {
 	case slices.ContainsFunc(o.finalBlocks[l.proposal.Slot+4:deadline+1], func(b *block) bool { return o.resolvesList(b, l) }):
 	case o.isForgottenBeyondAssumption(l):
+		l.isLost = true
 		o.count(counterForgottenList)
 	default:
 		o.reportViolation(PromiseInclusion, "number %d is final without the transfers of the inclusion list %s of slot %d and anchor %d", deadline, l.hash, l.proposal.Slot, anchor)

@@ -50,7 +50,7 @@ func (s *simulation) checkProgress() {
 }
 
 func (s *simulation) requireProgress(failure string, condition func() bool) {
-	if s.result.Violation != nil || s.runUntil(progressTimeout, condition) || s.result.Violation != nil {
+	if s.hasEnded() || s.runUntil(progressTimeout, condition) || s.hasEnded() {
 		return
 	}
 	for _, n := range s.nodes {

@@ -27,7 +27,7 @@ func (o *observer) findCertifiedBlock(n *node, certificate *protocol.Certificate
 	return o.findFinalBlock(n, certificate.Header.Number, certificate.Header.Hash())
 }
 
-// checkStatus: a node's head is in the final chain, a process never lowers it, and no alarm is raised.
+// checkStatus: a node's head is in the final chain, a process never lowers it, and only a lost list raises an alarm.
 func (o *observer) checkStatus(n *node) api.Status {
 	status := n.process.GetStatus()
 	if status.FinalNumber > o.getFinalNumber() {
@@ -37,7 +37,9 @@ func (o *observer) checkStatus(n *node) api.Status {
 	if status.FinalNumber < n.process.finalNumber {
 		o.reportViolation(PromiseSingleChain, "%s reverts from number %d to %d", n.name, n.process.finalNumber, status.FinalNumber)
 	}
-	if strings.Contains(status.Detail, "alarm") {
+	if slices.ContainsFunc(o.certifiedLists, func(l *list) bool { return l.isLost && strings.Contains(status.Detail, l.hash.String()) }) {
+		o.hasTrueAlarm = true
+	} else if strings.Contains(status.Detail, "alarm") {
 		o.reportViolation(PromiseNoProcessFault, "%s raises an alarm within the stake assumption: %s", n.name, status.Detail)
 	}
 	n.process.finalNumber = status.FinalNumber

@@ -73,6 +73,8 @@ type simulation struct {
 	trace     io.Writer
 	result    Result
 	isHealed  bool
+	// hasTrueAlarm ends the seed: a node has halted for a list that was lost outside the stake assumption.
+	hasTrueAlarm bool
 
 	// nodes holds the nodes that run production code and are honest about their keys and disks.
 	nodes     []*node
@@ -112,9 +114,11 @@ func Run(seed uint64, options Options) (result Result) {
 		options.setUp(s)
 	}
 	s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= s.MaxFaultPhaseBlocks })
-	if s.result.Violation == nil {
+	if !s.hasEnded() {
 		s.heal()
 		s.checkProgress()
+	}
+	if !s.hasEnded() {
 		s.checkFraudProofsPublished()
 	}
 	return result
@@ -153,10 +157,10 @@ func (s *simulation) start(seed uint64, options Options) {
 func (s *simulation) runUntil(timeout time.Duration, condition func() bool) bool {
 	const pollInterval = 20 * time.Millisecond
 	for deadline := s.scheduler.Elapsed() + timeout; !condition(); {
-		if s.result.Violation != nil || s.scheduler.Elapsed() >= deadline {
+		if s.hasEnded() || s.scheduler.Elapsed() >= deadline {
 			return false
 		}
-		s.scheduler.RunUntil(pollInterval, func() bool { return s.result.Violation != nil })
+		s.scheduler.RunUntil(pollInterval, s.hasEnded)
 	}
 	return true
 }
@@ -178,6 +182,8 @@ func (s *simulation) reportViolation(promise Promise, format string, arguments .
 		s.writeTrace("%v", s.result.Violation)
 	}
 }
+
+func (s *simulation) hasEnded() bool { return s.result.Violation != nil || s.hasTrueAlarm }
 
 func (s *simulation) writeTrace(format string, arguments ...any) {
 	if s.trace != nil {

@@ -182,6 +182,7 @@ var regressionSeeds = []uint64{
 	50, 310, 862, 1008, 1327, // Dishonest hosts voted but withheld recovery answers, so no list reached a quorum.
 	20289, 78019, // Rolled-back confirmers of a list and dishonest stake exceed the stake assumption.
 	16117, 66689, 72912, // The first probe's receipt left a retention of 3 blocks while its producer caught up.
+	129600, // At depth 2, a host raised its alarm for a list that two rolled-back confirmers had lost.
 }
 
 func TestRegressionSeeds(t *testing.T) {
