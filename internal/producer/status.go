@@ -21,6 +21,8 @@ const (
 	maxAdmissionLag = time.Second
 )
 
+const tooSlowReason = "the other producers skip this producer's turns, because its machine or link is too slow"
+
 var errStalled = api.NewError(api.CodeNotReady, "finality is stalled")
 
 // status tells other goroutines whether the producer may serve reads and admit transfers.
@@ -40,6 +42,8 @@ type statusSnapshot struct {
 	admissionDeadline time.Duration
 	leader            *int
 	hasHalted         bool
+	// isTooSlow makes the producer refuse transfers, because another producer gives their receipts sooner.
+	isTooSlow bool
 }
 
 func newStatus(node *environment.Environment, monitor *health.Monitor) *status {
@@ -70,6 +74,9 @@ func (s *status) checkAdmission() error {
 	if s.IsStalled() {
 		return errStalled
 	}
+	if s.snapshot.Load().isTooSlow {
+		return api.NewError(api.CodeNotReady, tooSlowReason)
+	}
 	return nil
 }
 
@@ -93,7 +100,7 @@ func (p *Producer) findStaleReason() string {
 }
 
 func (p *Producer) publishStatus() {
-	snapshot := &statusSnapshot{staleReason: p.findStaleReason(), hasHalted: p.node.Loop.IsClosed()}
+	snapshot := &statusSnapshot{staleReason: p.findStaleReason(), hasHalted: p.node.Loop.IsClosed(), isTooSlow: p.liveness.IsTooSlow()}
 	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.staleReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
 		state.IsSealed = p.getBase().IsSealed()
@@ -114,7 +121,7 @@ func (p *Producer) findNotReadyReason() string {
 	case !p.guard.IsFinished():
 		return fmt.Sprintf("not voting up to height %d, at which it may have voted before it restarted", p.agreement.Log.NonVotingHeight)
 	case p.liveness.IsTooSlow():
-		return "the other producers skip this producer's turns, because its machine or link is too slow"
+		return tooSlowReason
 	}
 	return ""
 }

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ const (
 	sampleCount   = 15
 	minTimeout    = 50 * time.Millisecond
 	// A producer is skipped for penaltyFactor times as long as it was late, but for at most maxPenalty after it last was.
+	// A late height counts as at least one block interval, so that the penalty lasts until the next height is measured.
 	penaltyFactor = 4
 	maxPenalty    = 3 * time.Second
 	// minSkippedTime is how long the other producers skip this one before it reports that it is too slow.
@@ -40,10 +42,14 @@ func (t *Table) GetTimeout() time.Duration { return t.timeout }
 // start its own round late. Only its own heartbeats count against it, so no other producer can get it skipped.
 // height is this producer's, and allowance extends the timeout for large blocks.
 func (t *Table) Tick(height uint64, allowance time.Duration) {
-	isSkipping := func(heartbeat *wire.Heartbeat) bool { return heartbeat.LateProducers>>t.Self&1 == 1 }
-	if t.CountMatches(isSkipping) <= t.GetFaultLimit() {
-		t.skippedSince = t.Uptime
+	// A producer that skips more than the faulty ones sees a slow network. Ignoring it keeps some producer admitting.
+	isSkipping := func(heartbeat *wire.Heartbeat) bool {
+		return heartbeat.LateProducers>>t.Self&1 == 1 && bits.OnesCount64(heartbeat.LateProducers) <= t.GetFaultLimit()
 	}
+	if t.allowance = allowance; t.CountMatches(isSkipping) <= t.GetFaultLimit() {
+		t.skippedSince = t.Loop.Elapsed()
+	}
+	t.isTooSlow = t.Loop.Elapsed()-t.skippedSince >= minSkippedTime
 	age := t.Uptime - t.checkpoint.uptime
 	if age < t.timeout+allowance {
 		return
@@ -52,7 +58,7 @@ func (t *Table) Tick(height uint64, allowance time.Duration) {
 	for _, producer := range t.Producers {
 		if heartbeat := t.GetHeartbeat(producer); heartbeat != nil {
 			if heights = append(heights, min(heartbeat.Height, height)); heartbeat.IsVoting && heartbeat.Height < t.checkpoint.height {
-				t.Penalize(producer, penaltyFactor*age)
+				t.Penalize(producer, penaltyFactor*max(age, t.Chain.BlockInterval()))
 			}
 		}
 	}
@@ -60,6 +66,18 @@ func (t *Table) Tick(height uint64, allowance time.Duration) {
 		t.checkpoint.height = heights[len(heights)-t.Chain.ProducerQuorum()]
 	}
 	t.checkpoint.uptime = t.Uptime
+}
+
+// observeHeartbeatGap penalizes a producer whose heartbeat arrives one timeout late, while those of a quorum are on
+// time. Between long blocks, only this shows a producer that stalls often.
+func (t *Table) observeHeartbeatGap(producer wire.Peer) {
+	getGap := func(peer wire.Peer) time.Duration { return t.Uptime - t.peers[peer].lastHeard }
+	isLate := func(peer wire.Peer) bool {
+		return t.GetHeartbeat(peer) == nil || getGap(peer) > HeartbeatInterval+t.timeout+t.allowance
+	}
+	if t.GetHeartbeat(producer) != nil && isLate(producer) && 1+len(slices.DeleteFunc(slices.Clone(t.Producers), isLate)) >= t.Chain.ProducerQuorum() {
+		t.Penalize(producer, penaltyFactor*getGap(producer))
+	}
 }
 
 // Penalize extends the time for which producer is skipped by duration, within the limit.
@@ -79,4 +97,4 @@ func (t *Table) GetLateProducers() (producers uint64) {
 }
 
 // IsTooSlow reports whether more producers than can be faulty have skipped this one as late for minSkippedTime.
-func (t *Table) IsTooSlow() bool { return t.Uptime-t.skippedSince >= minSkippedTime }
+func (t *Table) IsTooSlow() bool { return t.isTooSlow }

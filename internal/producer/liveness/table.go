@@ -24,9 +24,12 @@ type Table struct {
 	// proposalDelays holds the latest arguments of ObserveProposal, from which timeout is derived.
 	proposalDelays      []time.Duration
 	timeout, maxTimeout time.Duration
-	checkpoint          checkpoint
-	// skippedSince is the last uptime at which the other producers did not count this one as late.
+	// allowance is the last argument of Tick.
+	allowance  time.Duration
+	checkpoint checkpoint
+	// skippedSince is the last value of Loop.Elapsed at which the other producers did not count this one as late.
 	skippedSince time.Duration
+	isTooSlow    bool
 }
 
 type peerState struct {
@@ -40,11 +43,15 @@ type peerState struct {
 
 // NewTable returns a table without heartbeats. maxTimeout bounds GetTimeout.
 func NewTable(environment *environment.Environment, maxTimeout time.Duration) *Table {
-	return &Table{Environment: environment, peers: make([]peerState, len(environment.Chain.Producers)), timeout: maxTimeout, maxTimeout: maxTimeout}
+	return &Table{
+		Environment: environment, peers: make([]peerState, len(environment.Chain.Producers)), timeout: maxTimeout, maxTimeout: maxTimeout,
+		skippedSince: environment.Loop.Elapsed(),
+	}
 }
 
 // HandleHeartbeat records a producer's heartbeat.
 func (t *Table) HandleHeartbeat(producer wire.Peer, heartbeat *wire.Heartbeat) {
+	t.observeHeartbeatGap(producer)
 	t.peers[producer].heartbeat, t.peers[producer].lastHeard = heartbeat, t.Uptime
 }
 
