@@ -16,8 +16,7 @@ modelled in the repository and run through the fault scenarios. No fork, double 
 | A round 0 share whose signature finished last replaced the decided header's share in resends | All | Review | The latest released share is resent |
 | Hosts dropped the announcement of the certificate before their head, and had to request it | 2 | Review | They keep it |
 
-The first six have a scripted test. The last two have none: one needs two signing jobs to finish in reverse order around a
-whole round, and the other costs only a round trip.
+Each has a scripted test. Those of the last two came later, and fail with the fix removed.
 
 ## Faults in the checks
 

@@ -32,4 +32,4 @@ Blocks of 1,000 transfers rebuilt per second, with 20,000 checkers on the same c
 | Any 3 members | 4.5 | 4.7 | 4.7 |
 | 3 connected hosts | 19.6 | 17.6 | 18.6 |
 
-Blocks are still rebuilt one at a time, at two round trips each.
+Blocks were then rebuilt one at a time, at two round trips each. `producer-recovery.md` has the later changes.
