@@ -96,7 +96,7 @@ func TestSealedBlocksAreExecutedEarlyAndServedOnlyOnceFinal(t *testing.T) {
 	transaction, _ := f.GetTransaction(transfer.ComputeID(network.Chain.ID))
 	_, err := f.GetBlock(2)
 	select {
-	case <-changed:
+	case <-changed.Done():
 		t.Error("a subscriber was notified of a block without a certificate")
 	default:
 	}
@@ -105,7 +105,7 @@ func TestSealedBlocksAreExecutedEarlyAndServedOnlyOnceFinal(t *testing.T) {
 	}
 	f.deliver(f.second, newFinal(child), newFinal(parent))
 	f.requireHead(child)
-	<-changed
+	<-changed.Done()
 	account, err := f.GetAccount(testchain.GetAddress(1))
 	f.check(err)
 	if slot, err := network.Chain.VerifyAccountProof(&child.Header, &account.Proof); err != nil || slot.Balance != protocol.TestAccountBalance+10 {
@@ -145,7 +145,7 @@ func TestGatewayThatIsBehindServesNoBalanceAndReleasesSubscribers(t *testing.T) 
 	defer stop()
 	f.deliver(f.first, newFinal(network.BuildBlock(f.head)))
 	f.scheduler.RunFor(2 * maxStaleDuration)
-	<-changed
+	<-changed.Done()
 	_, err := f.GetAccount(testchain.GetAddress(1))
 	_, errs := f.SubmitTransfers([]protocol.Transfer{network.NewTransfer(0, 1, 5, 0)})
 	if client.GetErrorCode(err) != api.CodeNotReady || client.GetErrorCode(errs[0]) != api.CodeNotReady {

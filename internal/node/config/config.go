@@ -77,7 +77,7 @@ func NewDefault(role api.Role) *Config {
 	config.HTTP.Address = fmt.Sprintf("127.0.0.1:%d", DefaultAPIPort)
 	switch role {
 	case api.RoleGateway:
-		config.HTTP.MaxConnections = 262_144
+		config.HTTP.MaxConnections, config.GCPercent = 262_144, 100
 	case api.RoleChecker:
 		config.HTTP.GatewayMiBPerSecond = 8
 	case api.RoleProducer:

@@ -49,10 +49,10 @@ func (s *Server) listAccountTransactions(writer http.ResponseWriter, request *ht
 			return answer, err
 		}
 		endWait := func() { stop(); s.subscriptions.release(client, 1) }
-		if s.parking.parkRequest(writer, request, deadline, changed, endWait) {
+		if s.parking.parkRequest(changed, writer, request, deadline, endWait) {
 			return response{isParked: true}, nil
 		}
-		mayWait = s.blockRequest(request, time.Until(deadline), changed)
+		mayWait = s.blockRequest(request, time.Until(deadline), changed.Done())
 		endWait()
 	}
 }

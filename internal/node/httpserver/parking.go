@@ -2,23 +2,48 @@ package httpserver
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// parkingListener returns the connections of parked requests to the server.
+// departureCheckInterval is the longest time for which a parked request outlives its client's connection.
+const departureCheckInterval = time.Second
+
+// parkingListener holds the connections of waiting requests, and returns each to the server when its wait ends.
 //
-// A request that waits within net/http holds its buffers and grown stacks, 60 KB with TLS. A parked one holds only the
-// connection and its own bytes, which the server reads again when the wait ends.
+// A request that waits within net/http holds its buffers and two goroutines, whose stacks every garbage collection scans.
+// A parked one holds only the connection and its own bytes, which the server reads again (journal/gateways.md).
 type parkingListener struct {
 	net.Listener
 	resumed  chan net.Conn
 	stopping <-chan struct{}
+
+	mutex sync.Mutex
+	// parked is nil unless the server is serving.
+	parked map[*parkedRequest]struct{}
+}
+
+type parkedRequest struct {
+	descriptor int32
+	// endWait resumes the request with a timeout of 0.
+	endWait context.CancelFunc
+}
+
+// start begins to accept parked requests, until stopping is closed.
+func (l *parkingListener) start(listener net.Listener, stopping <-chan struct{}) {
+	l.Listener, l.resumed, l.stopping, l.parked = listener, make(chan net.Conn), stopping, map[*parkedRequest]struct{}{}
+	go l.watchDepartures()
 }
 
 func (l *parkingListener) Accept() (net.Conn, error) {
@@ -36,8 +61,8 @@ func (l *parkingListener) Close() error { return nil }
 type resumedConnection struct{ limitedConnection }
 
 // parkRequest takes the connection of an HTTP/1 request without a body, and reports whether it did. It repeats the
-// request, with the remaining timeout, once signal is closed or at deadline. onEnd runs when the wait ends.
-func (l *parkingListener) parkRequest(writer http.ResponseWriter, request *http.Request, deadline time.Time, signal <-chan struct{}, onEnd func()) bool {
+// request, with the remaining timeout, once changed ends or at deadline. onEnd runs when the wait ends.
+func (l *parkingListener) parkRequest(changed context.Context, writer http.ResponseWriter, request *http.Request, deadline time.Time, onEnd func()) bool {
 	if l.Listener == nil || request.ContentLength != 0 {
 		return false
 	}
@@ -54,7 +79,25 @@ func (l *parkingListener) parkRequest(writer http.ResponseWriter, request *http.
 	_ = request.Header.Write(&suffix) // A buffer cannot fail.
 	unread, _ := buffers.Peek(buffers.Reader.Buffered())
 	connection.prefix = slices.Concat(suffix.Bytes(), []byte("\r\n"), unread, connection.prefix)
-	go l.resumeRequest(connection, request.Method+" "+request.URL.EscapedPath(), deadline, signal, onEnd)
+
+	target := request.Method + " " + request.URL.EscapedPath() + "?timeout="
+	waiting, endWait := context.WithDeadline(changed, deadline)
+	entry := &parkedRequest{descriptor: getDescriptor(connection), endWait: endWait}
+	l.addRequest(entry)
+	context.AfterFunc(waiting, func() {
+		var timeout time.Duration
+		if changed.Err() != nil {
+			timeout = max(time.Until(deadline), 0)
+		}
+		l.removeRequest(entry)
+		onEnd()
+		connection.prefix = slices.Concat([]byte(target+strconv.FormatInt(timeout.Milliseconds(), 10)+"ms"), connection.prefix)
+		select {
+		case l.resumed <- connection:
+		case <-l.stopping:
+			_ = connection.Close()
+		}
+	})
 	return true
 }
 
@@ -63,29 +106,78 @@ func deleteTimeout(query url.Values) string {
 	return query.Encode()
 }
 
-func (l *parkingListener) resumeRequest(connection *resumedConnection, target string, deadline time.Time, signal <-chan struct{}, onEnd func()) {
-	// The read ends at the deadline, when the client leaves, or with the first byte of a pipelined request.
-	input, readEnded := make([]byte, 1), make(chan struct{})
-	_ = connection.SetReadDeadline(deadline)
-	go func() {
-		count, _ := connection.Conn.Read(input)
-		input = input[:count]
-		close(readEnded)
-	}()
-	var timeout time.Duration
-	select {
-	case <-signal:
-		timeout = max(time.Until(deadline), 0)
-	case <-readEnded:
-	case <-l.stopping:
+// getDescriptor returns the file descriptor under connection, or -1, which poll ignores.
+func getDescriptor(connection net.Conn) int32 {
+	descriptor := int32(-1)
+	switch connection := connection.(type) {
+	case *resumedConnection:
+		return getDescriptor(connection.Conn)
+	case *limitedConnection:
+		return getDescriptor(connection.Conn)
+	case *tls.Conn:
+		return getDescriptor(connection.NetConn())
+	case syscall.Conn:
+		if raw, err := connection.SyscallConn(); err == nil {
+			_ = raw.Control(func(value uintptr) { descriptor = int32(value) }) // It fails only on a closed connection.
+		}
 	}
-	_ = connection.SetReadDeadline(time.Now())
-	<-readEnded
-	onEnd()
-	connection.prefix = slices.Concat([]byte(target+"?timeout="+strconv.FormatInt(timeout.Milliseconds(), 10)+"ms"), connection.prefix, input)
-	select {
-	case l.resumed <- connection:
-	case <-l.stopping:
-		_ = connection.Close()
+	return descriptor
+}
+
+func (l *parkingListener) addRequest(request *parkedRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.parked == nil {
+		request.endWait()
+		return
 	}
+	l.parked[request] = struct{}{}
+}
+
+func (l *parkingListener) removeRequest(request *parkedRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.parked, request)
+}
+
+// watchDepartures ends the wait of each connection that is readable, because its client has left or has sent a further
+// request, and of every connection when the server stops. A descriptor that was reused meanwhile belongs to a finished wait.
+func (l *parkingListener) watchDepartures() {
+	ticker := time.NewTicker(departureCheckInterval)
+	defer ticker.Stop()
+	var requests []*parkedRequest
+	var descriptors []unix.PollFd
+	for {
+		select {
+		case <-ticker.C:
+		case <-l.stopping:
+			l.endAllWaits()
+			return
+		}
+		clear(requests)
+		requests, descriptors = requests[:0], descriptors[:0]
+		l.mutex.Lock()
+		for request := range l.parked {
+			requests = append(requests, request)
+		}
+		l.mutex.Unlock()
+		for _, request := range requests {
+			descriptors = append(descriptors, unix.PollFd{Fd: request.descriptor, Events: unix.POLLIN})
+		}
+		_, _ = unix.Poll(descriptors, 0) // After a failure, the next check finds the same connections.
+		for index, request := range requests {
+			if descriptors[index].Revents != 0 {
+				request.endWait()
+			}
+		}
+	}
+}
+
+func (l *parkingListener) endAllWaits() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for request := range l.parked {
+		request.endWait()
+	}
+	l.parked = nil
 }

@@ -157,7 +157,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if s.tlsConfig != nil {
 		listener = tls.NewListener(listener, s.tlsConfig)
 	}
-	s.parking = parkingListener{Listener: listener, resumed: make(chan net.Conn), stopping: s.stopping}
+	s.parking.start(listener, s.stopping)
 	failure := make(chan error, 2)
 	go func() { failure <- server.Serve(&s.parking) }()
 	go func() { failure <- server.Serve(listener) }()

@@ -5,6 +5,8 @@
 package service
 
 import (
+	"context"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -71,9 +73,9 @@ type Producer interface {
 	// WatchTransactions collects the results of ids, which must not be empty, from the blocks that become final
 	// after the call. It ignores skipped results unless acceptsSkipped is set. The caller must stop the watch.
 	WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) Watch
-	// WatchAccount returns a channel that is closed by the next final block with a transaction from or to address.
+	// WatchAccount returns a context that is cancelled by the next final block with a transaction from or to address.
 	// The caller must call stop.
-	WatchAccount(address protocol.Address) (changed <-chan struct{}, stop func())
+	WatchAccount(address protocol.Address) (changed context.Context, stop func())
 	GetBlock(number uint64) (*protocol.Block, error)
 	// GetBlockCertificate returns the certificate that is stored with a block, without reading its transfers.
 	GetBlockCertificate(number uint64) (*protocol.Certificate, error)

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"sync"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -15,12 +16,13 @@ type Subscribers struct {
 
 // accountWatch is shared by the subscribers of one address.
 type accountWatch struct {
-	changed         chan struct{}
+	changed         context.Context
+	notify          context.CancelFunc
 	subscriberCount int
 }
 
 // WatchAccount implements Producer.
-func (s *Subscribers) WatchAccount(address protocol.Address) (changed <-chan struct{}, stop func()) {
+func (s *Subscribers) WatchAccount(address protocol.Address) (changed context.Context, stop func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byAddress == nil {
@@ -28,7 +30,8 @@ func (s *Subscribers) WatchAccount(address protocol.Address) (changed <-chan str
 	}
 	watch := s.byAddress[address]
 	if watch == nil {
-		watch = &accountWatch{changed: make(chan struct{})}
+		watch = &accountWatch{}
+		watch.changed, watch.notify = context.WithCancel(context.Background())
 		s.byAddress[address] = watch
 	}
 	watch.subscriberCount++
@@ -49,7 +52,7 @@ func (s *Subscribers) NotifySubscribers(transfers []protocol.Transfer) {
 		for _, address := range [...]protocol.Address{transfers[index].Recipient, transfers[index].Sender.Address()} {
 			if watch := s.byAddress[address]; watch != nil {
 				delete(s.byAddress, address)
-				close(watch.changed)
+				watch.notify()
 			}
 		}
 	}
@@ -60,7 +63,7 @@ func (s *Subscribers) NotifyAllSubscribers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, watch := range s.byAddress {
-		close(watch.changed)
+		watch.notify()
 	}
 	s.byAddress = nil
 }
