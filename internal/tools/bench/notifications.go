@@ -24,7 +24,8 @@ func (r *runner) connectPhones(ctx context.Context, background *sync.WaitGroup) 
 	// With HTTP/1.1, each waiting request has its own connection.
 	httpClient, protocols := client.NewHTTPClient(), new(http.Protocols)
 	protocols.SetHTTP1(true)
-	httpClient.Transport = &http.Transport{Protocols: protocols, MaxIdleConnsPerHost: 1024, DisableCompression: true}
+	dial := httpClient.Transport.(*http.Transport).DialContext
+	httpClient.Transport = &http.Transport{Protocols: protocols, DialContext: dial, MaxIdleConnsPerHost: 1024, DisableCompression: true}
 	context.AfterFunc(ctx, httpClient.CloseIdleConnections)
 	group, startContext := errgroup.WithContext(ctx)
 	group.SetLimit(connectingPhoneCount)
