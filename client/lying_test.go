@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -87,6 +88,23 @@ func TestClientNeverGoesBackToAnOlderBlockAfterARestart(t *testing.T) {
 	if account, err := f.openClient().GetAccount(f.ctx, address); account != nil || !errors.Is(err, client.ErrOlderBlock) {
 		t.Fatalf("the older proof gave %v, %v", account, err)
 	}
+}
+
+func TestBalanceIsReadAgainWhileEveryEndpointIsNotReady(t *testing.T) {
+	f := newFixture(t)
+	phone := f.openClient()
+	for _, producer := range f.Producers {
+		var requestCount atomic.Int64
+		testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if requestCount.Add(1) <= 2 {
+				testapi.Refuse(api.CodeNotReady)(writer, request, next)
+			} else {
+				next.ServeHTTP(writer, request)
+			}
+		}, "/v1/accounts"), producer)
+	}
+	_, err := phone.GetAccount(f.ctx, testchain.GetAddress(1))
+	f.requireSuccess(err)
 }
 
 func TestFalseSubmissionResultsAreRejected(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// olderRetryCount is how often a read is repeated while every answer is older than the client's latest block.
+// olderRetryCount is how often a read is repeated while every answer is older than the client's latest block, or not_ready.
 const olderRetryCount = 4
 
 // ErrOlderBlock is wrapped by the error for a valid answer of a block below one that the client has seen final.
@@ -54,8 +54,9 @@ func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (
 		if account != nil {
 			return account, nil
 		}
-		// An honest producer may be a moment behind the node that supplied the latest block.
-		if !errors.Is(err, ErrOlderBlock) || retryCount == olderRetryCount || ctx.Err() != nil {
+		// An honest node may be a moment behind the one that supplied the latest block, or may know that it is behind.
+		isBehind := errors.Is(err, ErrOlderBlock) || GetErrorCode(err) == api.CodeNotReady
+		if !isBehind || retryCount == olderRetryCount || ctx.Err() != nil {
 			return nil, err
 		}
 		retries.sleep(ctx, nil)
