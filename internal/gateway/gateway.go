@@ -104,9 +104,12 @@ func New(options Options) (*Gateway, error) {
 	g.maintainer = ledger.NewMaintainer(node, g.Ledger)
 	g.maintainer.KeepsSnapshots, g.startNumber = true, head().Header.Number
 	g.executor = executor{Environment: node, ledger: g.Ledger, head: &head().Header, onTimely: upstreams.ReportTimelyBlock, onExecuted: g.handleExecutedBlock}
+	// In one order, gateways that start together would all download their snapshots from the first upstream.
+	sources := upstreams.ListPeers()
+	node.Random.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
 	g.syncer = blocksync.NewSyncer(blocksync.Options{
 		Environment: node, Ledger: g.Ledger, Backlog: g.backlog, Follower: follower{g}, IsGateway: true, SkipsBackfill: !store.Archive,
-		Sources: upstreams.ListPeers(), GetClaim: upstreams.GetClaim, GetName: upstreams.GetName, SnapshotDistance: options.Settings.SnapshotSyncDistance,
+		Sources: sources, GetClaim: upstreams.GetClaim, GetName: upstreams.GetName, SnapshotDistance: options.Settings.SnapshotSyncDistance,
 	})
 	g.gossip = gossip.New(gossip.Options{
 		Chain: chain, Self: node.Self, Loop: options.Loop, Network: upstreams, Records: options.Records, Random: node.Random, Logger: node.Logger,
