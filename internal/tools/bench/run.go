@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -64,7 +65,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	r := &runner{Options: options, nodes: nodeSet{byRole: map[api.Role][]*node{}}, connections: newConnectionBudget(connectionLimit, options.MaxRetryRate)}
 	if r.UsesPhones {
 		// Each collection scans the stacks of all phones.
-		defer debug.SetGCPercent(debug.SetGCPercent(400))
+		if os.Getenv("GOGC") == "" {
+			defer debug.SetGCPercent(debug.SetGCPercent(400))
+		}
 		// Batches then only resend the transfers that timed out.
 		r.BatchSize, r.BatchWindow, connectionLimit = api.MaxBatchSize, phoneGroupWindow, connectionLimit/64
 	}
