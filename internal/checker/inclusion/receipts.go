@@ -177,7 +177,7 @@ func (r *receiptFinder) storeProofs(block *provenBlock) {
 			if block.slots[index].Exists {
 				class = classFunded
 			}
-			table.accounts.add(proof.Address, service.Account{Certificate: block.certificate, Proof: proof}, class)
+			table.accounts.add(proof.Address, service.Account{Certificate: block.certificate, Proof: proof, Slot: block.slots[index]}, class)
 		}
 	}
 	hasChanged := false

@@ -75,7 +75,8 @@ func (s *Service) GetAccount(address protocol.Address) (service.Account, error) 
 	}
 	var account service.Account
 	hasState := s.Ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
-		account = service.Account{Certificate: head, Proof: protocol.AccountProof{Address: address, Path: accounts.Prove(address.TrieKey()).Proof}}
+		proved := accounts.Prove(address.TrieKey())
+		account = service.Account{Certificate: head, Proof: protocol.AccountProof{Address: address, Path: proved.Proof}, Slot: proved.Slot}
 	})
 	if !hasState {
 		return account, api.NewError(api.CodeNotReady, "the node is loading a snapshot")

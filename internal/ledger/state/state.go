@@ -69,12 +69,16 @@ func (s *State) findSlot(key trie.Key) trie.Slot {
 	return slots[0]
 }
 
+var proofWriters = sync.Pool{New: func() any { return new(trie.ProofWriter) }}
+
 // Prove returns the state of key with a proof of presence or absence that trie.VerifyProof accepts.
 func (s *State) Prove(key trie.Key) AccountProof {
-	var writer trie.ProofWriter
+	writer := proofWriters.Get().(*trie.ProofWriter)
+	defer proofWriters.Put(writer)
+	writer.Reset()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	s.tree.writeProof(&writer, s.tree.root, []trie.Key{key}, 0)
+	s.tree.writeProof(writer, s.tree.root, []trie.Key{key}, 0)
 	return AccountProof{Number: s.number, Root: s.root, Slot: s.findSlot(key), Proof: writer.AppendProof(nil)}
 }
 

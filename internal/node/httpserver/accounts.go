@@ -24,11 +24,7 @@ func (s *Server) getAccount(_ http.ResponseWriter, request *http.Request) (respo
 	if err != nil {
 		return response{}, err
 	}
-	header := &account.Certificate.Header
-	slot, err := s.options.Chain.VerifyAccountProof(header, &account.Proof)
-	if err != nil {
-		return response{}, err
-	}
+	header, slot := &account.Certificate.Header, account.Slot
 	return newJSONResponse(http.StatusOK, api.Account{
 		Address: account.Proof.Address, Exists: slot.Exists, Balance: slot.Balance, Nonce: slot.Nonce, Number: header.Number,
 		Certificate: s.encodeCertificate(account.Certificate).Certificate, Proof: protocol.Encode(&account.Proof),

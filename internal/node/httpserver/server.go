@@ -91,10 +91,10 @@ func New(options Options) (*Server, error) {
 	if options.Metrics == nil {
 		options.Metrics = prometheus.NewRegistry()
 	}
-	workerCount := settings.getWorkerCount()
+	workerCount, lookupCount := settings.getWorkerCounts(options.ForwardTransfers != nil)
 	s := &Server{
 		options:           options,
-		lookups:           make(workerPool, max(2, workerCount)),
+		lookups:           make(workerPool, lookupCount),
 		bulkReads:         make(workerPool, max(1, workerCount/2)),
 		verifications:     make(workerPool, workerCount),
 		accusations:       make(workerPool, 1),

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -44,7 +45,7 @@ type Settings struct {
 	MaxGatewayFeeds     int      `toml:"max_gateway_feeds" comment:"Gateways to which each block is pushed."`
 	GatewayMiBPerSecond int      `toml:"gateway_mib_per_second" comment:"The old blocks, snapshots and buckets that all gateways together may read."`
 	MaxQueuedTransfers  int      `toml:"max_queued_transfers" comment:"Submitted transfers that wait for signature verification."`
-	WorkerCount         int      `toml:"worker_count" comment:"Cores that serve look-ups. Up to 2, or half as many if that is more, verify submissions. 0 selects half of the cores."`
+	WorkerCount         int      `toml:"worker_count" comment:"Cores that serve look-ups. Up to 2, or half as many if that is more, verify submissions. 0 selects half of the cores, or all on a gateway."`
 }
 
 // NewDefaultSettings returns settings that listen on loopback only.
@@ -118,11 +119,15 @@ func (s *Settings) parseOrigins() ([]string, error) {
 	return origins, nil
 }
 
-func (s *Settings) getWorkerCount() int {
-	if s.WorkerCount > 0 {
-		return s.WorkerCount
+// getWorkerCounts leaves half of a consensus node's cores to its blocks. A gateway gets two look-up workers for each
+// core, because a released slot is idle until its next holder is scheduled (journal/gateways.md).
+func (s *Settings) getWorkerCounts(isGateway bool) (workerCount, lookupCount int) {
+	if isGateway {
+		workerCount = cmp.Or(s.WorkerCount, runtime.GOMAXPROCS(0))
+		return workerCount, 2 * workerCount
 	}
-	return max(1, runtime.GOMAXPROCS(0)/2)
+	workerCount = cmp.Or(s.WorkerCount, max(1, runtime.GOMAXPROCS(0)/2))
+	return workerCount, max(2, workerCount)
 }
 
 // FormatURL returns the URL of a server with these settings that clients reach at address.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // MaxPriorityBatchSize is the largest batch of Producer.SubmitTransfers that may use the mempool's reserve, so that
@@ -27,6 +28,8 @@ type Transaction struct {
 type Account struct {
 	Certificate *protocol.Certificate
 	Proof       protocol.AccountProof
+	// Slot is what Proof proves. Only Node.GetAccount sets it.
+	Slot trie.Slot
 }
 
 // HistoryQuery selects one page of the final transactions from or to Address.

@@ -12,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // Node implements service.Node. It serves whatever it is given, valid or not, and panics if its store fails.
@@ -125,7 +126,9 @@ func (n *Node) GetTransaction(id protocol.Hash) (service.Transaction, error) {
 // GetAccount implements service.Node.
 func (n *Node) GetAccount(address protocol.Address) (service.Account, error) {
 	block := n.GetLatestBlock()
-	return service.Account{Certificate: block.Certificate, Proof: *block.ProveAccount(address)}, nil
+	proof := block.ProveAccount(address)
+	slot, err := trie.VerifyProof(block.Certificate.Header.StateRoot, address.TrieKey(), proof.Path)
+	return service.Account{Certificate: block.Certificate, Proof: *proof, Slot: slot}, err
 }
 
 // SubmitFraudProof implements service.Node.
