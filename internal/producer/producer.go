@@ -245,6 +245,7 @@ func (p *Producer) tick() {
 			p.announcer.pollIfOverdue(base.DueUptime, p.backlog.Get(base.Parent.Number))
 		}
 	}
+	p.admission.Tick()
 	p.certifier.Tick()
 	p.syncer.Advance()
 	p.syncer.Rebuilder.Tick()

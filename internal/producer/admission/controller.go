@@ -17,9 +17,6 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// sustainedBlockSize bounds the block size from which the default mempool limit is derived.
-const sustainedBlockSize = 60_000
-
 // Options holds a Controller's dependencies.
 type Options struct {
 	*environment.Environment
@@ -43,9 +40,15 @@ type Controller struct {
 	outgoing   []protocol.Transfer
 	recipients []wire.Peer
 
+	lookups lookupBudget
+
 	intake intake
-	peers  []peerState
-	sizer  blockSizer
+	// incomingCount is the last result of countIncomingTransfers.
+	incomingCount int
+	peers         []peerState
+	sizer         blockSizer
+	// lastBuildUptime is when the build of the last committed block started.
+	lastBuildUptime time.Duration
 	// retryLimit bounds the blocks from a proposal timeout until the next commit. It is 0 at other times.
 	retryLimit int
 
@@ -67,7 +70,7 @@ type peerState struct {
 
 // New returns a Controller with an empty mempool.
 func New(options Options) *Controller {
-	poolConfig := mempool.NewConfig(min(int(options.Chain.MaxBlockTransactions), sustainedBlockSize))
+	poolConfig := mempool.NewConfig(min(int(options.Chain.MaxBlockTransactions), assumedCapacity))
 	if options.MempoolTransfers > 0 {
 		poolConfig = mempool.NewConfig((options.MempoolTransfers + 2) / 3)
 	}
@@ -99,25 +102,33 @@ func (c *Controller) GetGoingFee() uint64 { return max(c.Chain.MinFee, c.Pool.Ge
 // HandleCommit runs when a block of transferCount transfers is committed. startTime is the start of its build, or
 // zero. Under overload the next blocks shrink until they are on time, so that the mempool fills and refuses the excess.
 func (c *Controller) HandleCommit(transferCount int, startTime time.Time) {
+	c.retryLimit, c.lastBuildUptime = 0, c.Uptime
 	if !startTime.IsZero() {
-		c.sizer.observeBlock(transferCount, c.Loop.Now().Sub(startTime))
+		duration := c.Loop.Now().Sub(startTime)
+		c.sizer.observeBlock(transferCount, duration)
+		c.lastBuildUptime -= duration
 	}
-	c.retryLimit = 0
 	c.updateBacklog()
 }
 
-// GetBlockLimit returns the most transfers to select.
-func (c *Controller) GetBlockLimit() int { return cmp.Or(c.retryLimit, c.sizer.getBlockLimit()) }
+// Tick raises the backlog limit during a stall.
+func (c *Controller) Tick() { c.updateBacklog() }
 
-// EstimateBlockSize returns an upper bound on the transfers that an honest leader would select now.
+// GetBlockLimit returns the most transfers to select.
+func (c *Controller) GetBlockLimit() int {
+	return cmp.Or(c.retryLimit, c.sizer.getBlockLimit(c.Pool.GetExecutableCount()))
+}
+
+// EstimateBlockSize returns an upper bound on the transfers that delay an honest leader's block. Those beyond the block
+// limit count too, because selection ranks them and their verification competes with the block.
 func (c *Controller) EstimateBlockSize() int {
-	return min(c.Pool.GetExecutableCount(), c.GetBlockLimit())
+	return min(c.Pool.GetExecutableCount()+c.incomingCount, c.sizer.maxLimit)
 }
 
 // HandleProposalTimeout runs when a running leader proposed nothing valid in time. Under overload every
 // leader would otherwise propose a block that is too large to be executed in time, and no block would become final.
 func (c *Controller) HandleProposalTimeout() {
-	if size := c.EstimateBlockSize(); size > minBlockLimit {
+	if size := min(c.Pool.GetExecutableCount(), c.GetBlockLimit()); size > minBlockLimit {
 		c.retryLimit = max(minBlockLimit, size/2)
 	}
 }

@@ -78,7 +78,8 @@ func (c *Controller) updateBacklog() {
 	for index := range c.peers {
 		lengths[index] = c.peers[index].queuedTransfers
 	}
-	c.Pool.SetBacklog(c.sizer.getBacklogLimit(), countIncomingTransfers(lengths, c.GetFaultLimit()))
+	c.incomingCount = countIncomingTransfers(lengths, c.GetFaultLimit())
+	c.Pool.SetBacklog(c.sizer.getBacklogLimit(c.Uptime-c.lastBuildUptime), c.incomingCount)
 }
 
 // countIncomingTransfers sorts and sums the lengths of the producers' queues. The faultLimit longest count as

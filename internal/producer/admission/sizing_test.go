@@ -7,145 +7,169 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// networkModel is a fluid model of a chain. A block takes fixedDuration, which blocks in flight overlap, plus
-// transferDuration for each transfer at a bottleneck that they share.
-type networkModel struct {
+// blockModel is a network whose blocks take fixedDuration plus transferDuration for each transfer.
+type blockModel struct {
 	blockSizer
-	interval, fixedDuration, transferDuration time.Duration
-	depth                                     int
-
-	now, nextBuildTime, bottleneckTime time.Duration
-	inFlight                           []modelBlock
-	// pendingCount includes the transfers in flight, and queuedCount does not.
-	pendingCount, queuedCount int
+	fixedDuration, transferDuration time.Duration
 }
 
-type modelBlock struct {
-	count                 int
-	startTime, commitTime time.Duration
-}
-
-type modelResult struct {
-	finalCount, refusedCount, maxLeftCount int
-	maxDuration                            time.Duration
-}
-
-func newNetworkModel(interval time.Duration, depth int, fixedDuration, transferDuration time.Duration) *networkModel {
+func newBlockModel(fixedDuration, transferDuration time.Duration) *blockModel {
 	chain := &protocol.Chain{}
-	chain.MaxBlockTransactions, chain.BlockIntervalMS = 100_000, uint32(interval.Milliseconds())
-	return &networkModel{blockSizer: newBlockSizer(chain), interval: interval, depth: depth, fixedDuration: fixedDuration, transferDuration: transferDuration}
+	chain.MaxBlockTransactions, chain.BlockIntervalMS = 100_000, 1000
+	m := &blockModel{newBlockSizer(chain), fixedDuration, transferDuration}
+	m.runBlocks(20, 0)
+	return m
 }
 
-// offerLoad submits rate transfers a second for duration. A refused transfer is not sent again.
-func (m *networkModel) offerLoad(rate int, duration time.Duration) (result modelResult) {
-	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
-		admittedCount := min(rate/1000, max(0, m.getBacklogLimit()-m.pendingCount))
-		m.pendingCount, m.queuedCount = m.pendingCount+admittedCount, m.queuedCount+admittedCount
-		result.refusedCount += rate/1000 - admittedCount
-		for ; len(m.inFlight) > 0 && m.inFlight[0].commitTime <= m.now; m.inFlight = m.inFlight[1:] {
-			block := m.inFlight[0]
-			m.observeBlock(block.count, m.now-block.startTime)
-			m.pendingCount, result.finalCount = m.pendingCount-block.count, result.finalCount+block.count
-			result.maxDuration = max(result.maxDuration, m.now-block.startTime)
-		}
-		if len(m.inFlight) < m.depth && m.now >= m.nextBuildTime {
-			count := min(m.queuedCount, m.getBlockLimit())
-			m.queuedCount, m.nextBuildTime = m.queuedCount-count, m.now+m.interval
-			m.bottleneckTime = max(m.bottleneckTime, m.now) + time.Duration(count)*m.transferDuration
-			m.inFlight = append(m.inFlight, modelBlock{count, m.now, m.bottleneckTime + m.fixedDuration})
-			result.maxLeftCount = max(result.maxLeftCount, m.queuedCount)
-		}
+// runBlocks runs blockCount blocks with pendingCount transfers available for each, and returns the last one's duration.
+func (m *blockModel) runBlocks(blockCount, pendingCount int) (duration time.Duration) {
+	for range blockCount {
+		count := min(pendingCount, m.getBlockLimit(pendingCount))
+		duration = m.fixedDuration + time.Duration(count)*m.transferDuration
+		m.observeBlock(count, duration)
 	}
-	return result
+	return duration
 }
 
-func forEachChain(run func(interval time.Duration, depth int)) {
-	for _, interval := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second} {
-		run(interval, 1)
-		run(interval, 2)
-	}
-}
-
-func TestOverloadKeepsTheBottleneckBusyAndBlocksOnTime(t *testing.T) {
-	const fixedDuration = 90 * time.Millisecond
-	forEachChain(func(interval time.Duration, depth int) {
-		// The last cost is that of hosts with 20 Mbit/s.
-		for _, transferDuration := range []time.Duration{12 * time.Microsecond, 60 * time.Microsecond, 200 * time.Microsecond} {
-			m, peakRate := newNetworkModel(interval, depth, fixedDuration, transferDuration), int(time.Second/transferDuration)
-			m.offerLoad(2*peakRate, 10*time.Second)
-			result, maxDuration := m.offerLoad(2*peakRate, 100*time.Second), time.Duration(depth)*max(1050*time.Millisecond, fixedDuration+minBlockLimit*transferDuration)
-			if result.finalCount < 90*peakRate || result.maxDuration > maxDuration {
-				t.Errorf("interval %s, depth %d: result is %+v, expected %d final transfers and blocks within %s", interval, depth, result, 90*peakRate, maxDuration)
-			}
-		}
-	})
-}
-
-func TestStepToASustainableRateIsNeverRefusedAtShortIntervals(t *testing.T) {
-	forEachChain(func(interval time.Duration, depth int) {
-		for _, earlierRate := range []int{0, 5000} {
-			for _, transferDuration := range []time.Duration{5 * time.Microsecond, 15 * time.Microsecond} {
-				m := newNetworkModel(min(interval, 100*time.Millisecond), depth, 150*time.Millisecond, transferDuration)
-				m.offerLoad(earlierRate, 5*time.Second)
-				if result := m.offerLoad(50_000, 10*time.Second); result.refusedCount > 0 {
-					t.Errorf("interval %s, depth %d, %s a transfer: %d refusals after %d/s", m.interval, depth, transferDuration, result.refusedCount, earlierRate)
+func TestBlockLimitConvergesJustBelowTheInterval(t *testing.T) {
+	for _, fixedDuration := range []time.Duration{0, 100 * time.Millisecond, 400 * time.Millisecond, 650 * time.Millisecond} {
+		for _, transferDuration := range []time.Duration{12 * time.Microsecond, 30 * time.Microsecond} {
+			m := newBlockModel(fixedDuration, transferDuration)
+			m.runBlocks(6, 2*m.maxLimit)
+			for range 20 {
+				if duration := m.runBlocks(1, 2*m.maxLimit); duration < 870*time.Millisecond || duration > time.Second {
+					t.Fatalf("with %s + %s per transfer a block takes %s, expected 870 ms to 1 s", fixedDuration, transferDuration, duration)
 				}
 			}
+			if limit := m.getBacklogLimit(0); limit != m.getOverloadLimit()*5/2 {
+				t.Errorf("backlog limit is %d for blocks of %d", limit, m.getOverloadLimit())
+			}
 		}
-	})
-}
-
-func TestLimitReachesAStepWithinFourLongBlocks(t *testing.T) {
-	m := newNetworkModel(time.Second, 1, 300*time.Millisecond, 8*time.Microsecond)
-	m.offerLoad(5000, 5*time.Second)
-	m.offerLoad(50_000, 4*time.Second)
-	if result := m.offerLoad(50_000, 20*time.Second); result.refusedCount > 0 {
-		t.Errorf("%d refusals, expected none", result.refusedCount)
 	}
 }
 
-func TestFloodAfterAPauseMakesNoLongBlock(t *testing.T) {
-	forEachChain(func(interval time.Duration, _ int) {
-		m := newNetworkModel(interval, 1, 100*time.Millisecond, 60*time.Microsecond)
-		m.offerLoad(0, 200*time.Second)
-		if result := m.offerLoad(200_000, 10*time.Second); result.maxDuration > time.Second {
-			t.Errorf("interval %s: a block takes %s, expected at most 1 s", interval, result.maxDuration)
-		}
-	})
+func TestBlockLimitReachesAStepInLoadWithinTwoBlocks(t *testing.T) {
+	m := newBlockModel(400*time.Millisecond, 10*time.Microsecond)
+	if limit := m.getBlockLimit(60_000); limit < 60_000 {
+		t.Fatalf("limit of an idle network is %d, expected at least 60000", limit)
+	}
+	m.observeBlock(5000, time.Second)
+	if m.getOverloadLimit() > minBlockLimit {
+		t.Fatalf("limit after a slow block is %d, expected at most %d", m.getOverloadLimit(), minBlockLimit)
+	}
+	if m.runBlocks(2, 50_000); m.getOverloadLimit() < 50_000 {
+		t.Errorf("limit is %d, expected at least 50000", m.getOverloadLimit())
+	}
+}
+
+func TestBlockLimitIsLearnedFromTimelyBlocksAndOutlastsAPause(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 60*time.Microsecond)
+	m.runBlocks(3, 10_000)
+	m.runBlocks(4, 0)
+	if duration := m.runBlocks(1, 2*m.maxLimit); duration > time.Second {
+		t.Errorf("the first block of a burst takes %s, expected at most 1 s", duration)
+	}
 }
 
 func TestFaultsDoNotLimitTheNominalLoad(t *testing.T) {
-	forEachChain(func(interval time.Duration, depth int) {
-		for _, fixedDuration := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {
-			if result := newNetworkModel(interval, depth, fixedDuration, 0).offerLoad(5000, time.Minute); result.refusedCount+result.maxLeftCount > 0 {
-				t.Errorf("interval %s, depth %d, blocks of %s: result is %+v, expected no refused or postponed transfer", interval, depth, fixedDuration, result)
-			}
+	for _, duration := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {
+		m, pendingCount := newBlockModel(duration, 0), int(5000*duration.Seconds())
+		if m.runBlocks(10, pendingCount); m.getOverloadLimit() < pendingCount {
+			t.Errorf("limit is %d with blocks of %s, expected at least %d", m.getOverloadLimit(), duration, pendingCount)
 		}
-	})
+	}
 }
 
-func TestStallLowersNoLimitAndItsBacklogDrainsAtOnce(t *testing.T) {
-	forEachChain(func(interval time.Duration, depth int) {
-		m := newNetworkModel(interval, depth, 90*time.Millisecond, 12*time.Microsecond)
-		m.offerLoad(5000, 10*time.Second)
-		// After a longer stall the producer is not ready, and admits nothing.
-		m.bottleneckTime = m.now + 4*time.Second
-		if result := m.offerLoad(5000, 6*time.Second); result.refusedCount > 0 || m.pendingCount > 6000 {
-			t.Errorf("interval %s, depth %d: %d refusals and %d pending transfers, expected none and at most 6000", interval, depth, result.refusedCount, m.pendingCount)
+func TestFloodAfterAPauseStartsWithHalfABlock(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 20*time.Microsecond)
+	m.runBlocks(10, 40_000)
+	capacity := m.getCapacity()
+	m.runBlocks(10, 0)
+	if limit := m.getBlockLimit(50_000); limit > capacity/2 {
+		t.Errorf("limit after a pause is %d, expected at most half of the capacity %d", limit, capacity)
+	}
+	for range 3 {
+		m.runBlocks(1, m.getBacklogLimit(0))
+	}
+	if limit := m.getBacklogLimit(0); limit < 2*capacity {
+		t.Errorf("backlog limit after three blocks is %d, expected at least twice the capacity %d", limit, capacity)
+	}
+}
+
+func TestLowCapacityIsForgottenAfterAMinuteOfSmallBlocks(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 100*time.Microsecond)
+	m.runBlocks(5, 10_000)
+	if m.runBlocks(59, 100); m.getCapacity() != minBlockLimit {
+		t.Errorf("capacity is %d, expected %d", m.getCapacity(), minBlockLimit)
+	}
+	if m.runBlocks(1, 100); m.getCapacity() != assumedCapacity {
+		t.Errorf("capacity is %d, expected %d", m.getCapacity(), assumedCapacity)
+	}
+}
+
+func TestStepToASustainableRateIsNeverRefused(t *testing.T) {
+	const rate = 50_000
+	for _, earlierCount := range []int{0, 5000, rate} {
+		for _, firstCount := range []int{3000, 12_000, rate} {
+			// An empty block is much faster than the intercept of the others, so small blocks underestimate the capacity.
+			m := newBlockModel(300*time.Millisecond, 8*time.Microsecond)
+			m.runBlocks(10, earlierCount)
+			for range 10 {
+				m.observeBlock(0, 100*time.Millisecond)
+			}
+			for index, pendingCount := 0, firstCount; index < 20; index++ {
+				count := min(pendingCount, m.getBlockLimit(pendingCount))
+				duration := m.fixedDuration + time.Duration(count)*m.transferDuration
+				if peak, limit := pendingCount+int(rate*duration.Seconds()), m.getBacklogLimit(0); peak > limit {
+					t.Fatalf("after blocks of %d and a first of %d, block %d has a backlog of %d, limit is %d", earlierCount, firstCount, index, peak, limit)
+				}
+				m.observeBlock(count, duration)
+				pendingCount += rate - count
+			}
 		}
-	})
+	}
 }
 
 func TestLoadNearTheCapacityLeavesNoTransferForTheNextBlock(t *testing.T) {
-	m := newNetworkModel(time.Second, 1, 100*time.Millisecond, 14*time.Microsecond)
-	m.offerLoad(50_000, 30*time.Second)
+	const rate = 50_000
+	m := newBlockModel(100*time.Millisecond, 0)
 	for index := range 30 {
 		// Blocks take 0.8 to 1.1 s.
 		m.transferDuration = time.Duration(14+index%4*2) * time.Microsecond
-		m.observeBlock(50_000, m.fixedDuration+50_000*m.transferDuration)
-		if limit := m.getBlockLimit(); limit < 50_000 {
-			t.Fatalf("limit of block %d is %d, expected at least 50000", index, limit)
+		if limit := m.getBlockLimit(rate); limit < rate {
+			t.Fatalf("selection limit of block %d is %d, expected at least %d", index, limit, rate)
 		}
+		m.runBlocks(1, rate)
+	}
+}
+
+func TestBlockLimitDoesNotFollowAlternatingDurations(t *testing.T) {
+	m := newBlockModel(0, 0)
+	for index := range 30 {
+		m.transferDuration = time.Duration(50+50*(index%2)) * time.Microsecond
+		if duration := m.runBlocks(1, 2*m.maxLimit); index >= 10 && duration > time.Second {
+			t.Fatalf("block %d takes %s, expected at most 1 s", index, duration)
+		}
+	}
+}
+
+func TestNominalLoadIsAdmittedDuringAStall(t *testing.T) {
+	m := newBlockModel(time.Second, 0)
+	m.runBlocks(10, 5000)
+	for elapsed := time.Second; elapsed < 10*time.Second; elapsed += time.Second {
+		if limit, expected := m.getBacklogLimit(elapsed), int(5000*elapsed.Seconds()); limit < expected {
+			t.Errorf("backlog limit after %s is %d, expected at least %d", elapsed, limit, expected)
+		}
+	}
+}
+
+func TestOneSlowBlockDoesNotLowerTheBacklogLimit(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 12*time.Microsecond)
+	m.runBlocks(10, 60_000)
+	expected := m.getBacklogLimit(0)
+	m.observeBlock(60_000, 10*time.Second)
+	if m.getOverloadLimit() != 30_000 || m.getBacklogLimit(0) != expected {
+		t.Errorf("limits are %d and %d, expected 30000 and %d", m.getOverloadLimit(), m.getBacklogLimit(0), expected)
 	}
 }
 

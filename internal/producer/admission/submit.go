@@ -15,6 +15,7 @@ var (
 	errUnfunded    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrUnfunded)
 	errPoolFull    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrFull)
 	errSenderLimit = api.NewError(api.CodeSenderLimit, "%v", mempool.ErrSenderLimit)
+	errLookupLimit = api.NewError(api.CodeOverloaded, "too many resubmitted transfers need a lookup in stored blocks")
 )
 
 // SubmitTransfers implements service.Producer.
@@ -75,7 +76,18 @@ func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 		code = api.CodeExpired
 	}
 	if code == api.CodeNonceUsed || code == api.CodeExpired {
-		return query.ExplainStaleTransfer(c.Ledger.Store, &entry.Transfer, entry.ID, code, cause)
+		return c.explainStaleTransfer(entry, code, cause)
 	}
 	return api.NewError(code, "%v", cause)
+}
+
+// explainStaleTransfer is query.ExplainStaleTransfer within the budget for lookups.
+func (c *Controller) explainStaleTransfer(entry *mempool.Entry, code api.ErrorCode, cause error) (refusal error) {
+	if c.Ledger.Store.FindRecentTransaction(entry.ID) != nil {
+		return nil
+	}
+	if !c.lookups.tryRun(c.Loop.Elapsed, func() { refusal = query.ExplainStaleTransfer(c.Ledger.Store, &entry.Transfer, entry.ID, code, cause) }) {
+		return errLookupLimit
+	}
+	return refusal
 }
