@@ -20,6 +20,8 @@ const (
 	bulkResponseSize = 2 * maxPageSize
 	jsonTransferSize = 512
 	cacheEntryCount  = 128
+	// bulkSubmissionSize transfers take about 15 ms to verify.
+	bulkSubmissionSize = 512
 	// transfersPerWaiter is the count of a batch's transfers that counts as one waiter.
 	transfersPerWaiter = 32
 	// accusationPauseFactor times the duration of a submitted fraud proof's verification passes before the next one starts.

@@ -116,7 +116,10 @@ func New(options Options) (*Server, error) {
 	s.checker, _ = options.Node.(service.Checker)
 	if s.producer != nil {
 		// More workers would leave no core for the blocks during a burst (journal/pipeline.md).
-		s.submissions = &service.SubmissionQueue{SubmitBatch: s.producer.SubmitTransfers, MaxWorkerCount: max(min(workerCount, 2), workerCount/2), MaxTransferCount: settings.MaxQueuedTransfers}
+		s.submissions = &service.SubmissionQueue{
+			SubmitBatch: s.producer.SubmitTransfers, BulkSize: bulkSubmissionSize,
+			MaxWorkerCount: max(min(workerCount, 2), workerCount/2), MaxTransferCount: settings.MaxQueuedTransfers,
+		}
 	}
 	for index := range s.syncClients {
 		s.syncClients[index] = make(workerPool, 1)

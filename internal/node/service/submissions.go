@@ -20,19 +20,24 @@ type submission struct {
 }
 
 // SubmissionQueue passes transfers to SubmitBatch on a bounded count of goroutines. It adds no delay while a worker
-// is free. Otherwise workers alternate between small and large requests, and merge small ones so that their signatures
-// are verified in one batch. A merged batch stays within MaxPriorityBatchSize.
+// is free. Otherwise workers alternate between small and large requests, and merge those of one class, so that they
+// share one signature batch and the waits for locks. A merged batch stays within MaxPriorityBatchSize or BulkSize.
 type SubmissionQueue struct {
 	// SubmitBatch has the contract of Producer.SubmitTransfers.
 	SubmitBatch func([]protocol.Transfer) ([]protocol.Hash, []error)
 	// Interval, if not 0, delays each batch until a multiple of it, so that requests merge while workers are free.
 	Interval                         time.Duration
 	MaxWorkerCount, MaxTransferCount int
+	// BulkSize, if not 0, bounds a merged batch of large requests. It also applies to small requests while they have that
+	// many transfers queued: those are a flood, which gets no priority.
+	BulkSize int
 
 	mutex                      sync.Mutex
 	small, large               []*submission
 	isLargeNext                bool
 	workerCount, transferCount int
+	// smallCount is the part of transferCount in small.
+	smallCount int
 }
 
 // IsFull lets a request be refused before its body is parsed.
@@ -65,6 +70,8 @@ func (q *SubmissionQueue) push(entry *submission) error {
 	queue := &q.small
 	if len(transfers) > MaxPriorityBatchSize {
 		queue = &q.large
+	} else {
+		q.smallCount += len(transfers)
 	}
 	*queue, q.transferCount = append(*queue, entry), q.transferCount+len(transfers)
 	if q.workerCount < q.MaxWorkerCount {
@@ -101,13 +108,16 @@ func (q *SubmissionQueue) takeBatch() (batch []*submission) {
 		queue = &q.large
 	}
 	q.isLargeNext = queue == &q.small
-	for count := 0; len(*queue) > 0; {
-		entry := (*queue)[0]
-		if count += len(entry.transfers); count > MaxPriorityBatchSize && len(batch) > 0 {
-			break
-		}
+	count, maxCount := 0, MaxPriorityBatchSize
+	if queue == &q.large || q.smallCount >= q.BulkSize {
+		maxCount = max(maxCount, q.BulkSize)
+	}
+	for len(*queue) > 0 && (count == 0 || count+len((*queue)[0].transfers) <= maxCount) {
+		batch, count = append(batch, (*queue)[0]), count+len((*queue)[0].transfers)
 		(*queue)[0], *queue = nil, (*queue)[1:]
-		batch, q.transferCount = append(batch, entry), q.transferCount-len(entry.transfers)
+	}
+	if q.transferCount -= count; queue == &q.small {
+		q.smallCount -= count
 	}
 	if len(batch) == 0 {
 		q.workerCount--
