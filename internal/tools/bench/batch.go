@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxLateCount bounds the transfers that are still resent after their timeout.
-	maxLateCount = 1 << 20
+	maxLateCount = 1 << 22
 	// refusalLimit is the count of producers whose permanent refusals end a transfer, unless fewer are known.
 	refusalLimit = 3
 	// defaultRetryDelay applies to a temporary refusal without a Retry-After header.
@@ -25,6 +25,8 @@ const (
 	// maxBackoffFactor bounds the growth of retry delays, and maxRepeatedWait that of waits.
 	maxBackoffFactor = 4
 	maxRepeatedWait  = 10 * time.Second
+	// latePollInterval is the time between the requests for pending transfers after their timeout.
+	latePollInterval = maxBackoffFactor * defaultRetryDelay
 	// responseMargin is how long a response may take beyond the server's wait.
 	responseMargin = 3 * time.Second
 )
@@ -38,7 +40,7 @@ type openTransfer struct {
 	refusers []*node
 }
 
-// batch resends the same signed bytes until each transfer has a receipt. It belongs to one goroutine.
+// batch resends the same signed bytes until each transfer has a receipt or is in a resendQueue. It belongs to one goroutine.
 type batch struct {
 	*runner
 	transfers []openTransfer
@@ -46,7 +48,13 @@ type batch struct {
 	// every later transfer of their senders waits for their nonces.
 	isLate bool
 	// isProbe makes the next request measure admission, by not waiting for the receipts.
-	isProbe      bool
+	isProbe bool
+	// isResend marks the request of a resendQueue, which does not wait either. keepsProducer makes it follow the
+	// previous one to the same producer, so that it cannot overtake the earlier nonces.
+	isResend, keepsProducer bool
+	// queuedCount is the count of transfers that the batch has moved to the resend queues. wasQueued marks a batch that came from there.
+	queuedCount  int
+	wasQueued    bool
 	producer     *node
 	waitTimeout  time.Duration
 	backoffCount int
@@ -60,6 +68,11 @@ func (b *batch) runBatch(ctx context.Context, onCounted func()) {
 		b.sendTogether(ctx)
 	}
 	onCounted()
+	b.resendLate(ctx)
+}
+
+// resendLate resends transfers that are already counted.
+func (b *batch) resendLate(ctx context.Context) {
 	b.isLate = true
 	lateCount := int64(len(b.transfers))
 	if b.lateCount.Add(lateCount) <= maxLateCount {
@@ -71,10 +84,14 @@ func (b *batch) runBatch(ctx context.Context, onCounted func()) {
 // sendTogether counts the outcome of every transfer, and keeps those that got no receipt.
 func (b *batch) sendTogether(ctx context.Context) {
 	b.recorder.recordSubmissions(b.transfers)
+	b.resendUntilTimeout(ctx)
+}
+
+func (b *batch) resendUntilTimeout(ctx context.Context) {
 	sendTime := b.recorder.startTime.Add(b.transfers[len(b.transfers)-1].offset)
 	ctx, cancel := context.WithDeadline(ctx, sendTime.Add(b.Timeout))
 	defer cancel()
-	if b.resendUntilDone(ctx); b.backoffCount == 0 && ctx.Err() == nil {
+	if b.resendUntilDone(ctx); b.backoffCount+b.queuedCount == 0 && !b.wasQueued && ctx.Err() == nil {
 		b.receiptTimer.Observe(time.Since(sendTime))
 	}
 	b.recorder.recordFailures(b.transfers)
@@ -82,25 +99,30 @@ func (b *batch) sendTogether(ctx context.Context) {
 
 func (b *batch) resendUntilDone(ctx context.Context) {
 	for len(b.transfers) > 0 && ctx.Err() == nil {
-		if err := b.requestSlots.Acquire(ctx, 1); err != nil {
-			return
-		}
-		delay := statusInterval
-		if producer := b.nodes.selectProducer(b.producer); producer != nil {
-			b.producer = producer
-			delay = b.submitTransfers(ctx)
-		}
-		b.requestSlots.Release(1)
-		if len(b.transfers) > 0 {
+		if delay := b.sendRequest(ctx); len(b.transfers) > 0 {
 			timing.Sleep(ctx, delay)
 		}
 	}
 }
 
+// sendRequest submits the transfers once if a producer is available, and returns the delay before the next request.
+func (b *batch) sendRequest(ctx context.Context) time.Duration {
+	if b.requestSlots.Acquire(ctx, 1) != nil {
+		return 0
+	}
+	defer b.requestSlots.Release(1)
+	if !b.keepsProducer || b.producer == nil || !b.producer.isAvailable() {
+		if b.producer = b.nodes.selectProducer(b.producer); b.producer == nil {
+			return statusInterval
+		}
+	}
+	return b.submitTransfers(ctx)
+}
+
 // getWaitTimeout returns the server's wait. The first covers the usual time to a receipt and one more block.
 // After it the transfers go to another producer, with twice the wait.
 func (b *batch) getWaitTimeout() time.Duration {
-	if b.isProbe || b.isLate || b.backoffCount > 0 && b.transfers[0].refusal != "" {
+	if b.isProbe || b.isResend || b.isLate || b.backoffCount > 0 && b.transfers[0].refusal != "" {
 		return 0
 	}
 	first := b.receiptTimer.GetDelay() + b.Chain.BlockInterval() + b.answerTimer.GetDelay()
@@ -130,23 +152,24 @@ func (b *batch) submitTransfers(ctx context.Context) time.Duration {
 	if isProbe {
 		b.recorder.recordAdmission(time.Since(sendTime))
 	}
-	isRefused := b.applyResults(list.Results, receipts)
+	isRefused, isQueued := b.applyResults(list.Results, receipts)
 	switch {
 	case isRefused:
 		return b.computeBackoff(defaultRetryDelay) - time.Since(sendTime)
 	case b.isLate:
-		return maxBackoffFactor * defaultRetryDelay
-	case waitTimeout == 0:
+		return latePollInterval
+	case waitTimeout == 0 || isQueued: // A producer does not wait after a temporary refusal.
 		return 0
 	}
 	// A server that does not wait, as for a skipped result, must not cause a busy loop.
 	return min(waitTimeout, defaultRetryDelay) - time.Since(sendTime)
 }
 
-// applyResults records and removes the finished transfers, and reports whether a remaining one was refused.
-func (b *batch) applyResults(results []api.TransactionResult, receipts []*client.Receipt) (isRefused bool) {
+// applyResults records and removes the finished transfers, and moves those that overload refused to the resend queues.
+// It reports whether a remaining one was refused, and whether it moved any.
+func (b *batch) applyResults(results []api.TransactionResult, receipts []*client.Receipt) (isRefused, isQueued bool) {
 	b.recorder.recordReceipts(b.transfers, receipts, b.isLate)
-	var remaining, refused []openTransfer
+	var remaining, refused, queued []openTransfer
 	refuserLimit := min(refusalLimit, len(b.nodes.listTargets()))
 	for index, transfer := range b.transfers {
 		if receipt := receipts[index]; receipt != nil && receipt.Proof.Result != protocol.ResultSkipped {
@@ -161,17 +184,21 @@ func (b *batch) applyResults(results []api.TransactionResult, receipts []*client
 				transfer.refusers = append(transfer.refusers, b.producer)
 			}
 		}
-		if len(transfer.refusers) >= refuserLimit {
+		switch {
+		case len(transfer.refusers) >= refuserLimit:
 			refused = append(refused, transfer)
-		} else {
+		case transfer.refusal == api.CodeOverloaded || transfer.refusal == api.CodeSenderLimit:
+			queued, b.queuedCount = append(queued, transfer), b.queuedCount+1
+		default:
 			remaining, isRefused = append(remaining, transfer), isRefused || transfer.refusal != ""
 		}
 	}
 	if !b.isLate {
 		b.recorder.recordFailures(refused)
 	}
+	b.queueResends(queued, b.isLate)
 	b.transfers = remaining
-	return isRefused
+	return isRefused, len(queued) > 0
 }
 
 // handleFailure returns the delay after a failed request. Overload delays the transfers, because producers

@@ -54,6 +54,12 @@ func (n *node) setHealthy(isHealthy bool) {
 	n.isHealthy = isHealthy
 }
 
+func (n *node) isAvailable() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.isHealthy && !time.Now().Before(n.retryTime)
+}
+
 func (n *node) abortRequests() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +17,7 @@ import (
 const connectingPhoneCount = 32
 
 // connectPhones returns once every connected phone has its first proof. Their watches run until ctx ends.
-func (r *runner) connectPhones(ctx context.Context, background *sync.WaitGroup) error {
+func (r *runner) connectPhones(ctx context.Context) error {
 	r.printProgress("connecting %d phones", r.ConnectedCount)
 	r.recorder.unnotified, r.recorder.notified = map[protocol.Hash]time.Duration{}, map[protocol.Hash]bool{}
 	// With HTTP/1.1, each waiting request has its own connection.
@@ -45,7 +44,7 @@ func (r *runner) connectPhones(ctx context.Context, background *sync.WaitGroup) 
 				r.recorder.recordNotifications(address, statement)
 				return nil
 			}}
-			background.Go(func() { options.OnError(phone.WatchPayments(ctx, address, options)) })
+			r.background.Go(func() { options.OnError(phone.WatchPayments(ctx, address, options)) })
 			<-connected.Done()
 			return nil
 		})

@@ -40,6 +40,12 @@ type runner struct {
 	requestSlots *semaphore.Weighted
 	connections  *connectionBudget
 	lateCount    atomic.Int64
+	resendQueues [resendQueueCount]resendQueue
+	// uncounted is positive while a sent transfer has no outcome.
+	uncounted sync.WaitGroup
+	// background holds the goroutines that end with backgroundContext.
+	background        sync.WaitGroup
+	backgroundContext context.Context
 	// answerTimer gives the failover delay, from the status polls. receiptTimer follows the batches' times to a receipt.
 	answerTimer, receiptTimer *client.HedgeTimer
 	// phoneClient is nil unless the load uses phones.
@@ -77,22 +83,22 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	r.verifier = client.NewVerifier(r.Chain, r.recorder.recordCertificate)
 
 	// No goroutine writes to the history or calls a hook after stopBackground.
-	var background sync.WaitGroup
 	backgroundContext, cancel := context.WithCancel(ctx)
+	r.backgroundContext = backgroundContext
 	r.httpClient = client.NewHTTPClient()
-	stopBackground := func() { cancel(); background.Wait(); r.httpClient.CloseIdleConnections() }
+	stopBackground := func() { cancel(); r.background.Wait(); r.httpClient.CloseIdleConnections() }
 	defer stopBackground()
 	for _, url := range r.Endpoints {
-		background.Go(func() { r.watchEndpoint(backgroundContext, client.NewEndpoint(url, r.httpClient)) })
+		r.background.Go(func() { r.watchEndpoint(backgroundContext, client.NewEndpoint(url, r.httpClient)) })
 	}
-	chunks, err := r.prepareRun(backgroundContext, traffic, &background)
+	chunks, err := r.prepareRun(backgroundContext, traffic)
 	if err != nil {
 		return nil, err
 	}
 	firstNumber := r.recorder.startRun() + 1
 	collector := startCollector(backgroundContext, &r.nodes, firstNumber)
-	background.Go(func() { r.reportProgress(backgroundContext, traffic.transferCount) })
-	if stopOffset := r.dispatchTransfers(backgroundContext, chunks, &background); stopOffset > 0 {
+	r.background.Go(func() { r.reportProgress(backgroundContext, traffic.transferCount) })
+	if stopOffset := r.dispatchTransfers(backgroundContext, chunks); stopOffset > 0 {
 		traffic.duration = stopOffset
 	}
 	lastNumber := r.recorder.finishRun()
@@ -135,7 +141,7 @@ func planRun(options *Options) (*plan, error) {
 }
 
 // prepareRun does everything that is kept off the timed path, and returns at the start time.
-func (r *runner) prepareRun(ctx context.Context, traffic *plan, background *sync.WaitGroup) (<-chan []signedTransfer, error) {
+func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan []signedTransfer, error) {
 	if err := r.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
@@ -146,7 +152,7 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan, background *sync
 		r.httpClient.CloseIdleConnections()
 	}
 	if err == nil && r.ConnectedCount > 0 {
-		err = r.connectPhones(ctx, background)
+		err = r.connectPhones(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -175,9 +181,8 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan, background *sync
 
 // dispatchTransfers starts each batch at its time, whatever became of earlier ones, and returns when all are counted.
 // stopOffset is 0 unless Stop ended the load.
-func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan []signedTransfer, background *sync.WaitGroup) (stopOffset time.Duration) {
+func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan []signedTransfer) (stopOffset time.Duration) {
 	slots := semaphore.NewWeighted(maxBatchCount)
-	var uncounted sync.WaitGroup
 	var probeOffset time.Duration
 	for due := range groupTransfers(chunks, r.BatchSize, r.BatchWindow) {
 		// No transfer leaves before its scheduled time. Each phone waits for its own.
@@ -188,7 +193,7 @@ func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan []signedTr
 		timing.Sleep(ctx, time.Until(r.recorder.startTime.Add(offset)))
 		select {
 		case <-r.Stop:
-			uncounted.Wait()
+			r.uncounted.Wait()
 			return offset
 		default:
 		}
@@ -200,14 +205,14 @@ func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan []signedTr
 			if next.isProbe {
 				probeOffset = offset + probeInterval
 			}
-			uncounted.Add(1)
-			background.Go(func() { next.runBatch(ctx, func() { slots.Release(1); uncounted.Done() }) })
+			r.uncounted.Add(1)
+			r.background.Go(func() { next.runBatch(ctx, func() { slots.Release(1); r.uncounted.Done() }) })
 		}
 		if ctx.Err() != nil {
 			break
 		}
 	}
-	uncounted.Wait()
+	r.uncounted.Wait()
 	return 0
 }
 

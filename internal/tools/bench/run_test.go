@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,6 +105,25 @@ func TestLoadFailsOverFromFaultyProducers(t *testing.T) {
 				t.Fatalf("the chain holds %d transfers, expected %d", count, transferCount)
 			}
 		})
+	}
+}
+
+func TestRefusedTransfersAreResentTogether(t *testing.T) {
+	network, options := startNetwork(t)
+	// The skew gives the first sender most transfers.
+	options.Rate, options.SenderSkew = 500, 3
+	const count = 5 * transferCount
+	var requestCount atomic.Int64
+	refuse := testapi.Refuse(api.CodeOverloaded)
+	testapi.SetBehavior(restrictToSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if requestCount.Add(1) <= count {
+			refuse(writer, request, honest)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}), network.Producers...)
+	if result := requireCounts(t, options, count, 0, 0, 0); result.RequestCount >= 2*count {
+		t.Errorf("%d transfers took %d requests, expected fewer than %d", count, result.RequestCount, 2*count)
 	}
 }
 

@@ -29,6 +29,8 @@ type signedTransfer struct {
 	id      protocol.Hash
 	encoded []byte
 	offset  time.Duration
+	// sender and sequence are those of the plannedTransfer.
+	sender, sequence uint64
 	// isSenderNew marks a sender outside the genesis, whose transfer may wait for the one that funds it.
 	isSenderNew bool
 	// hasSuccessor marks a transfer whose nonce a later one of the plan waits for.
@@ -83,7 +85,10 @@ func signTransfer(chain *protocol.Chain, planned *plannedTransfer, nonces nonceT
 		Recipient: recipient, Amount: planned.amount, Fee: chain.MinFee, Nonce: nonces[key.PublicKey()] + planned.sequence, Expiry: math.MaxUint64,
 	}
 	id := transfer.Sign(chain.ID, key)
-	return signedTransfer{id: id, encoded: bytes.Clone(protocol.Encode(&transfer)), offset: planned.offset, isSenderNew: planned.sender >= chain.AccountCount}
+	return signedTransfer{
+		id: id, encoded: bytes.Clone(protocol.Encode(&transfer)), offset: planned.offset,
+		sender: planned.sender, sequence: planned.sequence, isSenderNew: planned.sender >= chain.AccountCount,
+	}
 }
 
 // keyCache saves the derivation for popular accounts, which costs as much as a signature.
