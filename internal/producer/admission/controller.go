@@ -5,6 +5,7 @@ package admission
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +42,9 @@ type Controller struct {
 	recipients []wire.Peer
 
 	lookups lookupBudget
+	// arrivalCount counts the submitted and forwarded transfers since lastTickTime.
+	arrivalCount atomic.Int64
+	lastTickTime time.Duration
 
 	intake intake
 	// incomingCount is the last result of countIncomingTransfers.
@@ -111,12 +115,17 @@ func (c *Controller) HandleCommit(transferCount int, startTime time.Time) {
 	c.updateBacklog()
 }
 
-// Tick raises the backlog limit during a stall.
-func (c *Controller) Tick() { c.updateBacklog() }
+// Tick updates the arrival rate, and raises the backlog limit during a stall.
+func (c *Controller) Tick() {
+	now := c.Loop.Elapsed()
+	c.sizer.observeArrivals(int(c.arrivalCount.Swap(0)), now-c.lastTickTime)
+	c.lastTickTime = now
+	c.updateBacklog()
+}
 
 // GetBlockLimit returns the most transfers to select.
 func (c *Controller) GetBlockLimit() int {
-	return cmp.Or(c.retryLimit, c.sizer.getBlockLimit(c.Pool.GetExecutableCount()))
+	return cmp.Or(c.retryLimit, c.sizer.getBlockLimit(c.Pool.GetExecutableCount()+c.incomingCount))
 }
 
 // EstimateBlockSize returns an upper bound on the transfers that delay an honest leader's block. Those beyond the block

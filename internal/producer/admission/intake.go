@@ -66,6 +66,7 @@ func (c *Controller) HandleForwardedTransfers(sender wire.Peer, transfers []prot
 		return
 	}
 	peer.queuedTransfers += len(transfers)
+	c.arrivalCount.Add(int64(len(transfers)))
 	for batch := range slices.Chunk(transfers, intakeBatchSize) {
 		c.intake.queue = append(c.intake.queue, forwardedBatch{sender, batch})
 	}

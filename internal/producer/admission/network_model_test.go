@@ -42,6 +42,7 @@ func (m *networkModel) offerLoad(rate int, duration time.Duration) (result model
 	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
 		admittedCount := min(rate/1000, max(0, m.getBacklogLimit(m.now-m.lastBuildTime)-m.pendingCount))
 		m.pendingCount, m.queuedCount = m.pendingCount+admittedCount, m.queuedCount+admittedCount
+		m.observeArrivals(rate/1000, time.Millisecond)
 		result.refusedCount += rate/1000 - admittedCount
 		for ; len(m.inFlight) > 0 && m.inFlight[0].commitTime <= m.now; m.inFlight = m.inFlight[1:] {
 			block := m.inFlight[0]

@@ -14,6 +14,8 @@ const (
 	// assumedCapacity applies until blocks have measured the capacity, and again measurementLifetime after the last did.
 	assumedCapacity     = 60_000
 	measurementLifetime = time.Minute
+	// arrivalWindow is the time constant of the arrival rate.
+	arrivalWindow = 100 * time.Millisecond
 )
 
 // blockSizer holds the rule for overload (journal/overload.md). Each block gives an estimate: the transfers that fit
@@ -21,8 +23,9 @@ const (
 //
 //   - The capacity is the higher estimate of the last two blocks that were loaded enough to measure it. A transfer is
 //     admitted unless pipeline_depth + 1.5 capacities are ahead of it.
-//   - A block takes every pending transfer if the capacity covers them within the block interval. Otherwise the chain is
-//     overloaded, and the block holds the lower estimate of the last two blocks.
+//   - A block takes every pending transfer if the capacity covers them within the block interval, and they arrive at no
+//     more than 1.5 times that rate. Otherwise the chain is overloaded, and the block holds the lower estimate of the
+//     last two blocks.
 type blockSizer struct {
 	interval, targetDuration time.Duration
 	maxLimit, depth          int
@@ -30,6 +33,8 @@ type blockSizer struct {
 	estimates, measurements [2]int
 	// measurementAge sums the intervals of the blocks since the last loaded one.
 	measurementAge time.Duration
+	// arrivalRate is a moving average of the submitted and forwarded transfers per second.
+	arrivalRate float64
 }
 
 func newBlockSizer(chain *protocol.Chain) blockSizer {
@@ -53,6 +58,11 @@ func (s *blockSizer) observeBlock(transferCount int, duration time.Duration) {
 	}
 }
 
+// observeArrivals records transferCount transfers that arrived within duration.
+func (s *blockSizer) observeArrivals(transferCount int, duration time.Duration) {
+	s.arrivalRate = (s.arrivalRate*arrivalWindow.Seconds() + float64(transferCount)) / (arrivalWindow + duration).Seconds()
+}
+
 func (s *blockSizer) getCapacity() int {
 	return max(s.measurements[0], s.measurements[1], s.getOverloadLimit())
 }
@@ -61,8 +71,8 @@ func (s *blockSizer) getOverloadLimit() int { return min(s.estimates[0], s.estim
 
 // getBlockLimit returns the most transfers to select. pendingCount includes those of the blocks in flight.
 func (s *blockSizer) getBlockLimit(pendingCount int) int {
-	limit := s.getOverloadLimit()
-	if coveredCount := int(time.Duration(s.getCapacity()) * s.interval / s.targetDuration); pendingCount <= coveredCount {
+	limit, coveredCount := s.getOverloadLimit(), int(time.Duration(s.getCapacity())*s.interval/s.targetDuration)
+	if pendingCount <= coveredCount && s.arrivalRate*s.interval.Seconds() <= 1.5*float64(coveredCount) {
 		limit = max(limit, coveredCount)
 	}
 	return min(limit, s.maxLimit)

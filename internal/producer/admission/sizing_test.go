@@ -85,7 +85,11 @@ func TestFloodAfterAPauseStartsWithHalfABlock(t *testing.T) {
 	m.runBlocks(10, 40_000)
 	capacity := m.getCapacity()
 	m.runBlocks(10, 0)
-	if limit := m.getBlockLimit(50_000); limit > capacity/2 {
+	// The flood starts 150 ms before the build, so the capacity covers the pending transfers.
+	for range 3 {
+		m.observeArrivals(10_000, 50*time.Millisecond)
+	}
+	if limit := m.getBlockLimit(30_000); limit > capacity/2 {
 		t.Errorf("limit after a pause is %d, expected at most half of the capacity %d", limit, capacity)
 	}
 	for range 3 {
@@ -117,6 +121,7 @@ func TestStepToASustainableRateIsNeverRefused(t *testing.T) {
 			for range 10 {
 				m.observeBlock(0, 100*time.Millisecond)
 			}
+			m.observeArrivals(rate, time.Second)
 			for index, pendingCount := 0, firstCount; index < 20; index++ {
 				count := min(pendingCount, m.getBlockLimit(pendingCount))
 				duration := m.fixedDuration + time.Duration(count)*m.transferDuration
@@ -124,6 +129,7 @@ func TestStepToASustainableRateIsNeverRefused(t *testing.T) {
 					t.Fatalf("after blocks of %d and a first of %d, block %d has a backlog of %d, limit is %d", earlierCount, firstCount, index, peak, limit)
 				}
 				m.observeBlock(count, duration)
+				m.observeArrivals(rate, time.Second)
 				pendingCount += rate - count
 			}
 		}

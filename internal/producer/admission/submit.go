@@ -23,6 +23,7 @@ func (c *Controller) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.
 	if refusal := c.CheckReady(); refusal != nil {
 		return c.refuseTransfers(transfers, refusal)
 	}
+	c.arrivalCount.Add(int64(len(transfers)))
 	origin := mempool.Local
 	if len(transfers) <= service.MaxPriorityBatchSize {
 		origin = mempool.Priority
