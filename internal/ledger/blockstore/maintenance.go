@@ -10,9 +10,10 @@ import (
 )
 
 // Indexed blocks stay in memory for clients that are still polling, up to an age and a total Block.getWeight.
+// The weight covers a retry delay at the peak rate (journal/overload.md).
 const (
 	maxCachedAge    = 32 * time.Second
-	maxCachedWeight = 150_000
+	maxCachedWeight = 450_000
 )
 
 // Maintain does a bounded step of pruning, indexing, merging and scrubbing, where each is due.
