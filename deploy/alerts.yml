@@ -1,4 +1,4 @@
-# Prometheus alerting rules. The thresholds assume one block a second and 100 buckets.
+# Prometheus alerting rules. The thresholds assume 100 buckets, and hold for block intervals of up to a few seconds.
 groups:
   - name: bucketchain
     rules:
@@ -72,18 +72,18 @@ groups:
           summary: "The slowest bucket needs {{ $value | humanizeDuration }} for its quorum."
           description: "Blocks are about to be late. Look for slow or missing hosts."
       - alert: BucketchainBackupCommittees
-        expr: rate(bucketchain_producer_certified_backups_total[2m]) > 5
+        expr: rate(bucketchain_producer_certified_backups_total[2m]) / (deriv(bucketchain_node_final_number[2m]) > 0) > 5
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Certificates on {{ $labels.instance }} need {{ $value | humanize }} backup committees a second."
+          summary: "Certificates on {{ $labels.instance }} need {{ $value | humanize }} backup committees each."
           description: "Much of the stake is slow or silent. Finality halts at one third."
       - alert: BucketchainMissedVotes
-        expr: rate(bucketchain_checker_missed_votes_total[2m]) > 0.1
+        expr: rate(bucketchain_checker_missed_votes_total[2m]) / (deriv(bucketchain_node_final_number[2m]) > 0) > 0.25
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} misses {{ $value | humanize }} votes a second."
+          summary: "{{ $labels.instance }} misses its vote on {{ $value | humanizePercentage }} of the blocks."
           description: "Check its CPU, bandwidth, disk sync time and clock."
       - alert: BucketchainListBacklog
         expr: min_over_time(bucketchain_checker_list_backlog[1m]) > 100
@@ -102,8 +102,9 @@ groups:
       - alert: BucketchainHostLate
         expr: >-
           quantile by (host) (0.5, bucketchain_participation_host_claimed_vote_delay_seconds) > 1
-          or quantile by (host) (0.5, avg_over_time(bucketchain_participation_host_claimed_unresponsive[30s])) > 0.5
-        for: 10s
+          or quantile by (host) (0.5, bucketchain_participation_host_claimed_voted_ratio) < 0.5
+          or quantile by (host) (0.5, bucketchain_participation_host_claimed_unresponsive) > 0.5
+        for: 20s
         labels: {severity: warning}
         annotations:
           summary: "Producers claim that {{ $labels.host }} votes late or not at all."

@@ -92,7 +92,8 @@ tests:
       - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="b", host="late"}', values: 3x12}
       - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="a", host="healthy"}', values: 0.1x12}
       - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="absent"}', values: 1x12}
-      - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="healthy"}', values: 0x9 1 0 0}
+      - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="healthy"}', values: _x9 1 1 stale}
+      - {series: 'bucketchain_participation_host_claimed_voted_ratio{instance="a", host="paused"}', values: 0.2x12}
       - {series: 'bucketchain_participation_producer_claimed_missed_ratio{producer="slow"}', values: 0.3x12}
       - {series: 'bucketchain_participation_producer_claimed_late_ratio{producer="slow"}', values: 0.3x12}
       - {series: 'bucketchain_participation_producer_claimed_missed_ratio{producer="healthy"}', values: 0x12}
@@ -103,7 +104,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="BucketchainHostLate", host="late"}', value: 1}
           - {labels: '{alertname="BucketchainHostLate", host="absent"}', value: 1}
+          - {labels: '{alertname="BucketchainHostLate", host="paused"}', value: 1}
           - {labels: '{alertname="BucketchainProducerMissesTurns", producer="slow"}', value: 1}
+  - name: missed votes and backup committees count per block, at any block interval
+    interval: 5s
+    input_series:
+      - {series: 'bucketchain_node_final_number{instance="short"}', values: 0+50x100}
+      - {series: 'bucketchain_checker_missed_votes_total{instance="short"}', values: 0+5x100}
+      - {series: 'bucketchain_producer_certified_backups_total{instance="short"}', values: 0+100x100}
+      - {series: 'bucketchain_node_final_number{instance="long"}', values: 0+5x100}
+      - {series: 'bucketchain_checker_missed_votes_total{instance="long"}', values: 0+2x100}
+      - {series: 'bucketchain_producer_certified_backups_total{instance="long"}', values: 0+100x100}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="BucketchainMissedVotes", instance="long"}', value: 1}
+          - {labels: '{alertname="BucketchainBackupCommittees", instance="long"}', value: 1}
   - name: an audit that checks too little says so
     interval: 5s
     input_series:

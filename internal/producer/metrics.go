@@ -27,7 +27,7 @@ func newMetrics(node *environment.Environment) *metrics {
 		voidedHeights:      node.NewCounter("voided_heights", "Heights that a void certificate skipped."),
 		backups:            node.NewCounter("certified_backups", "Backup committees in committed certificates."),
 		missedVotes:        node.NewGauge("missed_votes", "Checkers without a first-draw vote in the last certificate, which is built at the first quorum."),
-		unresponsiveHosts:  node.NewGauge("unresponsive_hosts", "Hosts that are disconnected or did not vote on the last block in time."),
+		unresponsiveHosts:  node.NewGauge("unresponsive_hosts", "Hosts that are disconnected, or 2 s overdue with a vote."),
 		suspectedProducers: node.NewGauge("suspected_producers", "Producers whose rounds are skipped."),
 		finalityTime: promauto.With(node.Metrics).NewHistogram(prometheus.HistogramOpts{
 			Name: node.MetricPrefix + "finality_seconds", Help: "Time from the start of building a block to its certificate.",

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
 func TestHostNamesALateHostAndAStoppedProducerDespiteAFalseReport(t *testing.T) {
@@ -39,6 +40,23 @@ func TestHostNamesALateHostAndAStoppedProducerDespiteAFalseReport(t *testing.T) 
 		if claim, isStopped := producer.Claim, index == stoppedProducer; claim.TurnCount == 0 || claim.MissedTurnCount > 0 != isStopped || claim.IsSuspected != isStopped {
 			t.Errorf("producer %d has the claim %+v", index, claim)
 		}
+	}
+}
+
+func TestVotesThatArriveManyShortBlocksLateAreCounted(t *testing.T) {
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.BlockIntervalMS = 100 })
+	const distantHost, delayMS = 1, 700
+	n.links.ExtraDelay = func(sender, _ wire.Peer, message wire.Message) time.Duration {
+		if _, isVote := message.(*wire.Vote); isVote && sender == wire.GetHostPeer(n.Chain, distantHost) {
+			return delayMS * time.Millisecond
+		}
+		return 0
+	}
+	n.startAll()
+	n.runFor(15 * time.Second)
+	claim := n.nodes[0].producer.GetParticipation().Hosts[distantHost].Claim
+	if claim.IsUnresponsive || *claim.VotedRatio < 0.8 || claim.VoteDelayMS == nil || *claim.VoteDelayMS < delayMS-100 {
+		t.Errorf("the host with a delay of %d ms has the claim %+v and voted on %v", delayMS, claim, *claim.VotedRatio)
 	}
 }
 

@@ -9,11 +9,18 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 )
 
-// maxHostCount bounds the hosts in one node's metrics, so that scraping every node stays linear in the size of the network.
-const maxHostCount = 64
+const (
+	// These bound the hosts in one node's metrics, so that scraping every node stays linear in the size of the network.
+	MaxExportedHostCount, maxHostCountOnHost = 64, 4
+	// A host has series only beyond one of these limits, which are stricter than the alert's. Ranking healthy hosts would
+	// replace the series at every scrape.
+	minHealthyVotedRatio, maxHealthyVoteDelayMS = 0.75, 500
+)
 
-// NewCollector returns the metrics of every producer, and of the hosts that miss the most votes or are the slowest.
-func NewCollector(getView func() api.Participation) prometheus.Collector {
+var lateHostsDescription = prometheus.NewDesc("bucketchain_participation_claimed_late_hosts", "Producers' claim: count of absent or late hosts, with or without their own series.", nil, nil)
+
+// NewCollector returns the metrics of every producer, and of up to maxHostCount hosts that producers claim to be absent or late.
+func NewCollector(getView func() api.Participation, maxHostCount int) prometheus.Collector {
 	return uncheckedCollector(func(output chan<- prometheus.Metric) {
 		addGauge := func(role, member, name, help string, value *float64, scale float64) {
 			if value != nil {
@@ -22,14 +29,14 @@ func NewCollector(getView func() api.Participation) prometheus.Collector {
 			}
 		}
 		view, flagValues := getView(), map[bool]*float64{false: new(0.0), true: new(1.0)}
-		hosts := slices.SortedStableFunc(slices.Values(view.Hosts), func(a, b api.HostParticipation) int { return cmp.Compare(scoreFaults(b), scoreFaults(a)) })
+		hosts := slices.DeleteFunc(slices.Clone(view.Hosts), func(host api.HostParticipation) bool { return scoreFaults(host.Claim) == 0 })
+		slices.SortStableFunc(hosts, func(a, b api.HostParticipation) int { return cmp.Compare(scoreFaults(b.Claim), scoreFaults(a.Claim)) })
+		output <- prometheus.MustNewConstMetric(lateHostsDescription, prometheus.GaugeValue, float64(len(hosts)))
 		for _, host := range hosts[:min(len(hosts), maxHostCount)] {
 			addGauge("host", host.Name, "signed_ratio", "Share of the host's first-draw votes that are in recent certificates.", host.SignedRatio, 1)
-			if claim := host.Claim; claim != nil {
-				addGauge("host", host.Name, "claimed_voted_ratio", "Producers' claim: share of recent sealed blocks on which the host voted.", claim.VotedRatio, 1)
-				addGauge("host", host.Name, "claimed_vote_delay_seconds", "Producers' claim: mean time from a seal to the host's first vote.", claim.VoteDelayMS, 0.001)
-				addGauge("host", host.Name, "claimed_unresponsive", "Producers' claim: 1 while the host is disconnected or overdue.", flagValues[claim.IsUnresponsive], 1)
-			}
+			addGauge("host", host.Name, "claimed_voted_ratio", "Producers' claim: share of recent sealed blocks on which the host voted.", host.Claim.VotedRatio, 1)
+			addGauge("host", host.Name, "claimed_vote_delay_seconds", "Producers' claim: mean time from a seal to the host's first vote.", host.Claim.VoteDelayMS, 0.001)
+			addGauge("host", host.Name, "claimed_unresponsive", "Producers' claim: 1 while the host is disconnected or overdue.", flagValues[host.Claim.IsUnresponsive], 1)
 		}
 		for _, producer := range view.Producers {
 			if claim := producer.Claim; claim != nil {
@@ -41,15 +48,20 @@ func NewCollector(getView func() api.Participation) prometheus.Collector {
 	})
 }
 
-// scoreFaults weighs missing every vote like a delay of 1 s.
-func scoreFaults(host api.HostParticipation) float64 {
-	score := 1 - *cmp.Or(host.SignedRatio, new(1.0))
-	if claim := host.Claim; claim != nil {
-		if score += *cmp.Or(claim.VoteDelayMS, new(0.0)) / 1000; claim.IsUnresponsive {
-			score++
-		}
+// scoreFaults is 0 for a healthy host, and weighs missing every vote like a delay of 1 s. It ignores signed_ratio,
+// because a certificate is built at the first quorum and so omits many timely votes.
+func scoreFaults(claim *api.HostClaim) float64 {
+	if claim == nil {
+		return 0
 	}
-	return score
+	votedRatio, delayMS := *cmp.Or(claim.VotedRatio, new(1.0)), *cmp.Or(claim.VoteDelayMS, new(0.0))
+	switch score := 1 - votedRatio + delayMS/1000; {
+	case claim.IsUnresponsive:
+		return score + 1
+	case votedRatio < minHealthyVotedRatio || delayMS > maxHealthyVoteDelayMS:
+		return score
+	}
+	return 0
 }
 
 // uncheckedCollector describes nothing, because its metrics come and go.

@@ -15,9 +15,10 @@ import (
 
 const (
 	// pollCycle is the time in which a node asks each producer once.
-	pollCycle    = 10 * time.Second
-	maxReportAge = 2 * pollCycle
-	// maxUncountedCount bounds the certificates that are counted between two polls.
+	pollCycle = 10 * time.Second
+	// A host's cycle is one pollCycle for every hostsPerPollCycle hosts, since each report also grows with the hosts.
+	hostsPerPollCycle = 128
+	// maxUncountedCount bounds the certificates that are counted between two ticks.
 	maxUncountedCount = 256
 )
 
@@ -26,10 +27,11 @@ type Observer struct {
 	node *environment.Environment
 	// getOwnReport is nil unless the node is a producer.
 	getOwnReport func() *wire.ParticipationReport
-	pollCount    int
+	// A producer is polled on every ticksPerPoll-th tick.
+	tickCount, ticksPerPoll int
 	// isAwaited marks the producers that have not answered their last poll.
 	isAwaited [protocol.MaxProducerCount]bool
-	// uncounted holds the signers of the certificates since the last poll.
+	// uncounted holds the signers of the certificates since the last tick.
 	uncounted []protocol.Bitmap
 
 	mutex sync.Mutex
@@ -43,32 +45,40 @@ type Observer struct {
 // NewObserver returns an observer and registers its metrics. getOwnReport may be nil.
 func NewObserver(node *environment.Environment, getOwnReport func() *wire.ParticipationReport) *Observer {
 	o := &Observer{
-		node: node, getOwnReport: getOwnReport, pollCount: max(int(node.Self), 0), signatures: newWindow(len(node.Hosts) + 1),
+		node: node, getOwnReport: getOwnReport, tickCount: max(int(node.Self), 0), ticksPerPoll: 1, signatures: newWindow(len(node.Hosts) + 1),
 		reports: make([]*wire.ParticipationReport, len(node.Chain.Producers)), reportTimes: make([]time.Duration, len(node.Chain.Producers)),
 	}
+	exportedHostCount := MaxExportedHostCount
+	if slices.Contains(node.Hosts, node.Self) {
+		o.ticksPerPoll, exportedHostCount = (len(node.Hosts)+hostsPerPollCycle-1)/hostsPerPollCycle, maxHostCountOnHost
+	}
 	if node.Metrics != nil {
-		node.Metrics.MustRegister(NewCollector(o.GetParticipation))
+		node.Metrics.MustRegister(NewCollector(o.GetParticipation, exportedHostCount))
 	}
 	return o
 }
 
 // Start starts the observer's timer.
 func (o *Observer) Start() {
-	o.node.Loop.After(pollCycle/time.Duration(len(o.reports)), o.pollProducer)
+	o.node.Loop.After(pollCycle/time.Duration(len(o.reports)), o.tick)
 }
 
-func (o *Observer) pollProducer() {
+func (o *Observer) tick() {
 	o.Start()
-	o.pollCount++
-	producer := wire.Peer(o.pollCount % len(o.reports))
+	if o.tickCount++; o.tickCount%o.ticksPerPoll == 0 {
+		o.pollProducer(wire.Peer(o.tickCount / o.ticksPerPoll % len(o.reports)))
+	}
+	uncounted := o.uncounted
+	o.uncounted = nil
+	o.runLocked(func() { o.countSigners(uncounted) })
+}
+
+func (o *Observer) pollProducer(producer wire.Peer) {
 	if o.isAwaited[producer] = true; producer == o.node.Self {
 		o.HandleReport(producer, o.getOwnReport())
 	} else {
 		o.node.Network.Send(&wire.ParticipationRequest{}, producer)
 	}
-	uncounted := o.uncounted
-	o.uncounted = nil
-	o.runLocked(func() { o.countSigners(uncounted) })
 }
 
 // runLocked runs update outside the loop, which must not wait for a reader.
@@ -118,7 +128,7 @@ func (o *Observer) GetParticipation() api.Participation {
 	chain, counts, reports := o.node.Chain, o.signatures.getCounts(), make(reportSet, len(o.reports))
 	view := api.Participation{CertificateCount: counts.Get(len(chain.Hosts)), Reporters: []string{}}
 	for producer, report := range o.reports {
-		if report != nil && o.node.Loop.Elapsed()-o.reportTimes[producer] < maxReportAge {
+		if report != nil && o.node.Loop.Elapsed()-o.reportTimes[producer] < 2*pollCycle*time.Duration(o.ticksPerPoll) {
 			reports[producer], view.Reporters = report, append(view.Reporters, chain.Producers[producer].Name)
 		}
 	}

@@ -2,6 +2,7 @@ package participation
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,8 +11,22 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// reportLifetime is how long a producer reuses its report.
-const reportLifetime = 500 * time.Millisecond
+const (
+	// reportLifetime is how long a producer reuses its report.
+	reportLifetime = 500 * time.Millisecond
+	// AbsenceTimeout is the time after a seal at which a host without a vote is absent, whatever the block interval.
+	AbsenceTimeout = 2 * time.Second
+	// maxSealCount bounds the blocks on which votes are counted. It covers AbsenceTimeout at the shortest block interval.
+	maxSealCount = 512
+)
+
+// sealRecord outlives its block's certification, because with short blocks a healthy, distant host votes several heights late.
+type sealRecord struct {
+	height   uint64
+	hash     protocol.Hash
+	sealTime time.Duration
+	voters   protocol.Bitmap
+}
 
 // Recorder counts what a producer sees of votes and turns. GetReport is safe for concurrent use, and the other methods run on the loop.
 type Recorder struct {
@@ -22,6 +37,9 @@ type Recorder struct {
 	turns, missedTurns, lateTurns, proposals, proposalDelays *window
 	report                                                   atomic.Pointer[wire.ParticipationReport]
 	nextPeriod, nextReport                                   time.Duration
+	// recentSeals has ascending heights. votedHeights holds each host's highest height with a vote.
+	recentSeals  []sealRecord
+	votedHeights []uint64
 }
 
 // NewRecorder returns a recorder without events.
@@ -30,16 +48,39 @@ func NewRecorder(node *environment.Environment, isFaulty func(wire.Peer) bool) *
 	return &Recorder{
 		Environment: node, isFaulty: isFaulty, seals: newWindow(1), votes: newWindow(hostCount), voteDelays: newWindow(hostCount), turns: newWindow(producerCount),
 		missedTurns: newWindow(producerCount), lateTurns: newWindow(producerCount), proposals: newWindow(producerCount), proposalDelays: newWindow(producerCount),
+		votedHeights: make([]uint64, hostCount),
 	}
 }
 
-// RecordSeal counts a block on which hosts should vote.
-func (r *Recorder) RecordSeal() { r.seals.totals[0]++ }
+func (r *Recorder) findSeal(height uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(r.recentSeals, height, func(seal sealRecord, height uint64) int { return cmp.Compare(seal.height, height) })
+}
 
-// RecordVote counts a host's first vote on a block, which arrived delay after the seal.
-func (r *Recorder) RecordVote(host int, delay time.Duration) {
+// RecordSeal counts the first sealed block of a height, on which hosts should vote.
+func (r *Recorder) RecordSeal(height uint64, hash protocol.Hash) {
+	if index, exists := r.findSeal(height); !exists {
+		r.seals.totals[0]++
+		r.recentSeals = slices.Insert(r.recentSeals, index, sealRecord{height, hash, r.Loop.Elapsed(), protocol.NewBitmap(len(r.Hosts))})
+		r.recentSeals = r.recentSeals[max(0, len(r.recentSeals)-maxSealCount):]
+	}
+}
+
+// RecordVote counts a host's vote if it is its first one on a recorded block.
+func (r *Recorder) RecordVote(host int, height uint64, hash protocol.Hash) {
+	index, exists := r.findSeal(height)
+	if !exists || r.recentSeals[index].hash != hash || r.recentSeals[index].voters.Has(uint32(host)) {
+		return
+	}
+	r.recentSeals[index].voters.Set(uint32(host))
+	r.votedHeights[host] = max(r.votedHeights[host], height)
 	r.votes.totals[host]++
-	r.voteDelays.totals[host] += uint64(delay.Milliseconds())
+	r.voteDelays.totals[host] += uint64((r.Loop.Elapsed() - r.recentSeals[index].sealTime).Milliseconds())
+}
+
+// IsSilent reports whether a block below openHeight was sealed over AbsenceTimeout ago, and host has voted neither on it nor on a later one.
+func (r *Recorder) IsSilent(host int, openHeight uint64) bool {
+	index, _ := r.findSeal(r.votedHeights[host] + 1)
+	return index < len(r.recentSeals) && r.recentSeals[index].height < openHeight && r.Loop.Elapsed()-r.recentSeals[index].sealTime > AbsenceTimeout
 }
 
 // RecordTurn counts a round of a finished height.

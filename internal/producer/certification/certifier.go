@@ -28,8 +28,6 @@ const (
 	maxSealsPerHeight = 4
 	// keptHeightCount is the count of finished heights whose late votes are recorded.
 	keptHeightCount = 2
-	// absenceTimeout is the time after a seal at which a host without a vote is absent, even if no pool quorum has voted.
-	absenceTimeout = 2 * time.Second
 )
 
 // Options holds a Certifier's dependencies.
@@ -75,8 +73,8 @@ type sealedBlock struct {
 	sealed     *protocol.SealedHeader
 	hash       protocol.Hash
 	committees *protocol.Committees
-	// uptime and sealTime, a value of Loop.Elapsed, tell when this producer learned the seal.
-	uptime, sealTime time.Duration
+	// uptime tells when this producer learned the seal.
+	uptime time.Duration
 	// instance is nil once the block's instance has ended. aggregator is nil if it had when the seal arrived.
 	instance   *instance.Instance
 	aggregator *aggregator.Aggregator
@@ -155,11 +153,11 @@ func (c *Certifier) IsSealNeeded(header *protocol.Header) bool {
 // AddSeal starts to collect the votes for a verified seal for which IsSealNeeded holds. open is its instance, or nil
 // if that has ended. Hosts are asked to vote on the first seal of an instance only.
 func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instance) {
-	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: c.Chain.NewCommittees(sealed.Seed()), uptime: c.Uptime, sealTime: c.Loop.Elapsed(), instance: open}
+	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: c.Chain.NewCommittees(sealed.Seed()), uptime: c.Uptime, instance: open}
 	block.votes.nextWrite = c.Uptime + voteWriteInterval
 	c.sealedBlocks = append(c.sealedBlocks, block)
 	c.Gossip.ObserveSealedHeader(sealed)
-	c.Recorder.RecordSeal()
+	c.Recorder.RecordSeal(sealed.Header.Height, block.hash)
 	if open != nil {
 		c.startAggregation(block)
 	}
@@ -271,8 +269,8 @@ func (c *Certifier) IsAbsent(peer wire.Peer) bool {
 		return c.Liveness.IsSuspected(peer)
 	}
 	host := peer.HostIndex(c.Chain)
-	return !c.responsiveness.IsResponsive(host) || slices.ContainsFunc(c.sealedBlocks, func(block *sealedBlock) bool {
-		return block.sealed.Header.Height == c.height && c.Uptime-block.uptime > absenceTimeout && block.isRequested() && block.votes.checkerCounts[host] == 0
+	return !c.Network.IsConnected(peer) || c.Recorder.IsSilent(host, c.height) || slices.ContainsFunc(c.sealedBlocks, func(block *sealedBlock) bool {
+		return block.sealed.Header.Height == c.height && c.Uptime-block.uptime > participation.AbsenceTimeout && block.isRequested() && block.votes.checkerCounts[host] == 0
 	})
 }
 

@@ -67,13 +67,12 @@ func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
 		c.ReportInvalidMessage(sender, err)
 		return
 	}
+	c.Recorder.RecordVote(host, message.Height, vote.HeaderHash)
 	block := c.findVotedBlock(sender, message.Height, vote.HeaderHash, message)
 	if block == nil {
 		return
 	}
-	if block.votes.lastTime = c.Loop.Now(); block.votes.checkerCounts[host] == 0 {
-		c.Recorder.RecordVote(host, c.Loop.Elapsed()-block.sealTime)
-	}
+	block.votes.lastTime = c.Loop.Now()
 	if block.votes.add(host, int(end-first), vote) {
 		c.Gossip.ObserveVote(block.sealed, vote)
 	}

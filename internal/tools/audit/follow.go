@@ -77,7 +77,7 @@ func Follow(ctx context.Context, options FollowOptions) (err error) {
 	f.logger.Info("following the chain", "after_number", f.last.Number, "accounts", f.ledger.accountCount)
 	f.discoverHosts(ctx)
 	var view atomic.Pointer[api.Participation]
-	options.Metrics.MustRegister(participation.NewCollector(func() api.Participation { return *cmp.Or(view.Load(), &api.Participation{}) }))
+	options.Metrics.MustRegister(participation.NewCollector(func() api.Participation { return *cmp.Or(view.Load(), &api.Participation{}) }, participation.MaxExportedHostCount))
 	tasks.Go(func() {
 		for ; ctx.Err() == nil; timing.Sleep(ctx, participationInterval) {
 			view.Store(f.readParticipation(ctx))
