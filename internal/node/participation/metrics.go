@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// These bound the hosts in one node's metrics, so that scraping every node stays linear in the size of the network.
+	// MaxExportedHostCount and maxHostCountOnHost bound the hosts in one node's metrics, so that scraping every node
+	// stays linear in the size of the network.
 	MaxExportedHostCount, maxHostCountOnHost = 64, 4
 	// A host has series only beyond one of these limits, which are stricter than the alert's. Ranking healthy hosts would
 	// replace the series at every scrape.
