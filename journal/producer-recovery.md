@@ -94,7 +94,11 @@ Those logs were lost, and 36 runs of that part on contended cores passed, so the
 
 Every halt had a sealed block with transfers. In the last row, where that was counted, no host could supply a bucket of it. A producer announces a seal before a job relays the buckets,
 and the disks were lost in between. Restored producers learn the seal from a host, and may put no other block at that height. The rehearsal seems to have only
-empty blocks then, but load makes its wallet ask for a list, and a later block resolves that list. That this caused the two hangs is inferred, not observed.
+empty blocks then, but load makes its wallet ask for a list, and a later block resolves that list.
+
+That this caused the two hangs is not proven: 12 real networks with 20 ms blocks under load all survived the same stop without the fix. A second cause was in
+the test. The whole page had one timeout of 2 minutes. It takes 50 s alone, and 131 to 143 s with four copies on two cores, in which all 12 runs finished.
+Each block of the page now has that timeout.
 
 | Option | Result |
 |---|---|

@@ -15,10 +15,13 @@ const repositoryDirectory = "../.."
 var shellBlockPattern = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$")
 
 // runShellBlocks runs the sh blocks of the page at pagePath, relative to docs/, as one script in directory.
+// Each block has its own waitTimeout, because a whole page takes longer than that on a busy machine.
 func runShellBlocks(t *testing.T, pagePath, directory string) {
 	var script strings.Builder
-	for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, filepath.Join(repositoryDirectory, "docs", pagePath)), -1) {
-		script.WriteString(block[1])
+	blocks, markerDirectory := shellBlockPattern.FindAllStringSubmatch(readFile(t, filepath.Join(repositoryDirectory, "docs", pagePath)), -1), t.TempDir()
+	for index, block := range blocks {
+		// The subshell keeps the status of a final && list, which errexit ignores.
+		fmt.Fprintf(&script, "%s(exit $?); : >'%s/%d'\n", block[1], markerDirectory, index)
 	}
 	if script.Len() == 0 {
 		t.Fatal("the page has no shell block")
@@ -27,7 +30,14 @@ func runShellBlocks(t *testing.T, pagePath, directory string) {
 	command.Dir = directory
 	command.Env = append(os.Environ(),
 		"PATH="+filepath.Dir(binaryPath)+":"+os.Getenv("PATH"), fmt.Sprintf("BASE_PORT=%d", reserveConsecutivePorts(t, 20)))
-	startCommand(t, command).requireExit(t, 0)
+	shell := startCommand(t, command)
+	for index := range blocks {
+		waitUntil(t, fmt.Sprintf("block %d ends", index+1), func() bool {
+			_, err := os.Stat(filepath.Join(markerDirectory, fmt.Sprint(index)))
+			return err == nil || shell.hasExited()
+		})
+	}
+	shell.requireExit(t, 0)
 }
 
 func TestShellBlocksOfTheReadmeRunAsWritten(t *testing.T) {
