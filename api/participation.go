@@ -21,7 +21,7 @@ type HostParticipation struct {
 // HostClaim is what producers report of a host.
 type HostClaim struct {
 	VotedRatio     *float64 `json:"voted_ratio,omitempty" doc:"The share of sealed blocks on which its vote arrived."`
-	VoteDelayMS    *float64 `json:"vote_delay_ms,omitempty" doc:"The mean time from a seal to its first vote."`
+	VoteDelayMS    *float64 `json:"vote_delay_ms,omitempty" doc:"The mean time to its first vote on a sealed block with a final parent."`
 	IsUnresponsive bool     `json:"unresponsive" doc:"It is now disconnected, or overdue with a vote."`
 }
 

@@ -104,7 +104,7 @@ groups:
           quantile by (host) (0.5, bucketchain_participation_host_claimed_vote_delay_seconds) > 1
           or quantile by (host) (0.5, bucketchain_participation_host_claimed_voted_ratio) < 0.5
           or quantile by (host) (0.5, bucketchain_participation_host_claimed_unresponsive) > 0.5
-        for: 20s
+        for: 15s
         labels: {severity: warning}
         annotations:
           summary: "Producers claim that {{ $labels.host }} votes late or not at all."

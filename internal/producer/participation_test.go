@@ -60,6 +60,25 @@ func TestVotesThatArriveManyShortBlocksLateAreCounted(t *testing.T) {
 	}
 }
 
+func TestHostsThatWaitForTheParentAreNotLate(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	lateCount := len(n.Chain.Hosts) / 2
+	n.links.ExtraDelay = func(sender, _ wire.Peer, message wire.Message) time.Duration {
+		if _, isVote := message.(*wire.Vote); isVote && sender.HostIndex(n.Chain) < lateCount {
+			return 3 * time.Second
+		}
+		return 0
+	}
+	n.startAll()
+	n.runFor(25 * time.Second)
+	for index, host := range n.nodes[0].producer.GetParticipation().Hosts {
+		claim, isLate := host.Claim, index < lateCount
+		if isLate && *claim.VoteDelayMS < 2500 || !isLate && (*claim.VoteDelayMS > 300 || *claim.VotedRatio < 0.8 || claim.IsUnresponsive) {
+			t.Errorf("host %d voted on %v, took %v ms and has the claim %+v", index, *claim.VotedRatio, *claim.VoteDelayMS, claim)
+		}
+	}
+}
+
 func TestConnectedHostsThatHaltTheChainAreUnresponsive(t *testing.T) {
 	n := newNetwork(t, 4, nil)
 	n.startAll()

@@ -36,7 +36,7 @@ func NewCollector(getView func() api.Participation, maxHostCount int) prometheus
 		for _, host := range hosts[:min(len(hosts), maxHostCount)] {
 			addGauge("host", host.Name, "signed_ratio", "Share of the host's first-draw votes that are in recent certificates.", host.SignedRatio, 1)
 			addGauge("host", host.Name, "claimed_voted_ratio", "Producers' claim: share of recent sealed blocks on which the host voted.", host.Claim.VotedRatio, 1)
-			addGauge("host", host.Name, "claimed_vote_delay_seconds", "Producers' claim: mean time from a seal to the host's first vote.", host.Claim.VoteDelayMS, 0.001)
+			addGauge("host", host.Name, "claimed_vote_delay_seconds", "Producers' claim: mean time to the host's first vote on a sealed block with a final parent.", host.Claim.VoteDelayMS, 0.001)
 			addGauge("host", host.Name, "claimed_unresponsive", "Producers' claim: 1 while the host is disconnected or overdue.", flagValues[host.Claim.IsUnresponsive], 1)
 		}
 		for _, producer := range view.Producers {

@@ -14,18 +14,20 @@ import (
 const (
 	// reportLifetime is how long a producer reuses its report.
 	reportLifetime = 500 * time.Millisecond
-	// AbsenceTimeout is the time after a seal at which a host without a vote is absent, whatever the block interval.
-	AbsenceTimeout = 2 * time.Second
-	// maxSealCount bounds the blocks on which votes are counted. It covers AbsenceTimeout at the shortest block interval.
+	// absenceTimeout is the delay at which a host without a vote is absent, whatever the block interval.
+	absenceTimeout = 2 * time.Second
+	// maxSealCount bounds the blocks on which votes are counted. It covers absenceTimeout at the shortest block interval.
 	maxSealCount = 512
 )
 
 // sealRecord outlives its block's certification, because with short blocks a healthy, distant host votes several heights late.
 type sealRecord struct {
-	height   uint64
-	hash     protocol.Hash
-	sealTime time.Duration
-	voters   protocol.Bitmap
+	height uint64
+	hash   protocol.Hash
+	voters protocol.Bitmap
+	// Votes are due once the block is sealed and its parent is final. dueTime is a value of Loop.Elapsed.
+	isDue   bool
+	dueTime time.Duration
 }
 
 // Recorder counts what a producer sees of votes and turns. GetReport is safe for concurrent use, and the other methods run on the loop.
@@ -40,6 +42,7 @@ type Recorder struct {
 	// recentSeals has ascending heights. votedHeights holds each host's highest height with a vote.
 	recentSeals  []sealRecord
 	votedHeights []uint64
+	baseHeight   uint64
 }
 
 // NewRecorder returns a recorder without events.
@@ -56,12 +59,23 @@ func (r *Recorder) findSeal(height uint64) (index int, exists bool) {
 	return slices.BinarySearchFunc(r.recentSeals, height, func(seal sealRecord, height uint64) int { return cmp.Compare(seal.height, height) })
 }
 
-// RecordSeal counts the first sealed block of a height, on which hosts should vote.
+// RecordSeal takes a block on which hosts are asked to vote. It replaces a discarded block of that height.
 func (r *Recorder) RecordSeal(height uint64, hash protocol.Hash) {
-	if index, exists := r.findSeal(height); !exists {
+	index, exists := r.findSeal(height)
+	if !exists {
+		r.recentSeals = slices.Insert(r.recentSeals, index, sealRecord{})
+	}
+	r.recentSeals[index] = sealRecord{height: height, hash: hash, voters: protocol.NewBitmap(len(r.Hosts))}
+	r.recentSeals = r.recentSeals[max(0, len(r.recentSeals)-maxSealCount):]
+	r.Advance(r.baseHeight)
+}
+
+// Advance runs when every lower height than baseHeight has ended. Hosts may sign a block only from then on.
+func (r *Recorder) Advance(baseHeight uint64) {
+	r.baseHeight = baseHeight
+	if index, exists := r.findSeal(baseHeight); exists && !r.recentSeals[index].isDue {
+		r.recentSeals[index].isDue, r.recentSeals[index].dueTime = true, r.Loop.Elapsed()
 		r.seals.totals[0]++
-		r.recentSeals = slices.Insert(r.recentSeals, index, sealRecord{height, hash, r.Loop.Elapsed(), protocol.NewBitmap(len(r.Hosts))})
-		r.recentSeals = r.recentSeals[max(0, len(r.recentSeals)-maxSealCount):]
 	}
 }
 
@@ -74,13 +88,24 @@ func (r *Recorder) RecordVote(host int, height uint64, hash protocol.Hash) {
 	r.recentSeals[index].voters.Set(uint32(host))
 	r.votedHeights[host] = max(r.votedHeights[host], height)
 	r.votes.totals[host]++
-	r.voteDelays.totals[host] += uint64((r.Loop.Elapsed() - r.recentSeals[index].sealTime).Milliseconds())
+	r.voteDelays.totals[host] += uint64(r.getDelay(index).Milliseconds())
 }
 
-// IsSilent reports whether a block below openHeight was sealed over AbsenceTimeout ago, and host has voted neither on it nor on a later one.
-func (r *Recorder) IsSilent(host int, openHeight uint64) bool {
+// getDelay returns for how long votes on a block have been due.
+func (r *Recorder) getDelay(index int) time.Duration {
+	if !r.recentSeals[index].isDue {
+		return 0
+	}
+	return r.Loop.Elapsed() - r.recentSeals[index].dueTime
+}
+
+// IsSilent reports whether host's vote on the block after its last one is over absenceTimeout late.
+func (r *Recorder) IsSilent(host int) bool {
 	index, _ := r.findSeal(r.votedHeights[host] + 1)
-	return index < len(r.recentSeals) && r.recentSeals[index].height < openHeight && r.Loop.Elapsed()-r.recentSeals[index].sealTime > AbsenceTimeout
+	for index < len(r.recentSeals) && !r.recentSeals[index].isDue {
+		index++
+	}
+	return index < len(r.recentSeals) && r.getDelay(index) > absenceTimeout
 }
 
 // RecordTurn counts a round of a finished height.

@@ -109,6 +109,7 @@ func New(options Options) *Certifier {
 // Advance runs when the instance of height becomes the base. It forgets the sealed headers of old heights.
 func (c *Certifier) Advance(height uint64) {
 	c.height = height
+	c.Recorder.Advance(height)
 	c.sealedBlocks = slices.DeleteFunc(c.sealedBlocks, func(block *sealedBlock) bool {
 		isOld := block.sealed.Header.Height+keptHeightCount < height
 		if isOld {
@@ -157,7 +158,6 @@ func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instan
 	block.votes.nextWrite = c.Uptime + voteWriteInterval
 	c.sealedBlocks = append(c.sealedBlocks, block)
 	c.Gossip.ObserveSealedHeader(sealed)
-	c.Recorder.RecordSeal(sealed.Header.Height, block.hash)
 	if open != nil {
 		c.startAggregation(block)
 	}
@@ -184,6 +184,7 @@ func (c *Certifier) startAggregation(block *sealedBlock) {
 		return
 	}
 	c.requested = block
+	c.Recorder.RecordSeal(open.Height, block.hash)
 	c.requestVotes(block, listSet)
 }
 
@@ -268,10 +269,7 @@ func (c *Certifier) IsAbsent(peer wire.Peer) bool {
 	if peer.IsProducer(c.Chain) {
 		return c.Liveness.IsSuspected(peer)
 	}
-	host := peer.HostIndex(c.Chain)
-	return !c.Network.IsConnected(peer) || c.Recorder.IsSilent(host, c.height) || slices.ContainsFunc(c.sealedBlocks, func(block *sealedBlock) bool {
-		return block.sealed.Header.Height == c.height && c.Uptime-block.uptime > participation.AbsenceTimeout && block.isRequested() && block.votes.checkerCounts[host] == 0
-	})
+	return !c.Network.IsConnected(peer) || c.Recorder.IsSilent(peer.HostIndex(c.Chain))
 }
 
 // IsResponsive reports whether a producer or host is believed to be working.
