@@ -38,6 +38,9 @@ type openTransfer struct {
 	refusal api.ErrorCode
 	// refusers holds each producer that refused the transfer permanently.
 	refusers []*node
+	// mayBePending is set once a producer has accepted the transfer, or has not answered. Such a transfer joins no resend
+	// queue, in which it would wait until its receipt has left the producers' memory.
+	mayBePending bool
 }
 
 // batch resends the same signed bytes until each transfer has a receipt or is in a resendQueue. It belongs to one goroutine.
@@ -175,7 +178,7 @@ func (b *batch) applyResults(results []api.TransactionResult, receipts []*client
 		if receipt := receipts[index]; receipt != nil && receipt.Proof.Result != protocol.ResultSkipped {
 			continue
 		}
-		transfer.refusal = ""
+		transfer.refusal, transfer.mayBePending = "", transfer.mayBePending || results[index].Error == nil
 		if refusal := results[index].Error; refusal != nil {
 			transfer.refusal = refusal.Code
 			// A conflicting transfer may be evicted, an unknown sender may yet be funded, and another producer may have a pruned receipt.
@@ -187,7 +190,7 @@ func (b *batch) applyResults(results []api.TransactionResult, receipts []*client
 		switch {
 		case len(transfer.refusers) >= refuserLimit:
 			refused = append(refused, transfer)
-		case transfer.refusal == api.CodeOverloaded || transfer.refusal == api.CodeSenderLimit:
+		case !transfer.mayBePending && (transfer.refusal == api.CodeOverloaded || transfer.refusal == api.CodeSenderLimit):
 			queued, b.queuedCount = append(queued, transfer), b.queuedCount+1
 		default:
 			remaining, isRefused = append(remaining, transfer), isRefused || transfer.refusal != ""
@@ -209,6 +212,9 @@ func (b *batch) handleFailure(err error) time.Duration {
 	if !isResponse || failure.Body.Code == "" {
 		if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
 			b.producer.deferRequests(statusInterval)
+		}
+		for index := range b.transfers {
+			b.transfers[index].mayBePending = true
 		}
 		return 0
 	}
