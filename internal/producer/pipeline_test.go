@@ -211,7 +211,7 @@ func TestStoreBehindTheLogCatchesUpAndVotes(t *testing.T) {
 							t.Fatalf("producer %d starts at number %d, expected %d", index, number, headNumber)
 						}
 					}
-					n.waitUntilReady(3, 5*time.Second)
+					n.waitUntilReady(3, 4*time.Second)
 					n.waitForReceipts(3, slices.Concat(ids, n.runWithLoad(3, 2)), 0)
 					n.checkFinalHeader(3, child)
 				})
