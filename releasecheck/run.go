@@ -13,7 +13,7 @@ import (
 
 // recordRun applies the load, lets the network settle, and makes the last reads. With a devnet, it also injects faults.
 func (r *recorder) recordRun(ctx context.Context, o *options, local *devnet) error {
-	if err := r.identifyNodes(ctx); err != nil {
+	if err := r.identifyNodes(ctx, o, local); err != nil {
 		return err
 	}
 	directory, err := os.MkdirTemp("", "releasecheck")
@@ -58,8 +58,12 @@ func createRandom(o *options, stream int) *rand.Rand {
 	return rand.New(rand.NewPCG(o.seed, uint64(stream)))
 }
 
-func (r *recorder) identifyNodes(ctx context.Context) error {
-	forEachConcurrently(len(r.record.Nodes), len(r.record.Nodes), func(node int) { r.fetchStatus(ctx, node, routeStatus) })
+// identifyNodes waits until every node of a devnet is ready, because the clients' endpoints follow from the roles.
+func (r *recorder) identifyNodes(ctx context.Context, o *options, local *devnet) error {
+	waitUntil(ctx, o.settleTimeout, func() bool {
+		forEachConcurrently(len(r.record.Nodes), len(r.record.Nodes), func(node int) { r.fetchStatus(ctx, node, routeStatus) })
+		return local == nil || r.areNodesReady(0, false)
+	})
 	for _, read := range r.lastStatus {
 		if read.Body.Name != "" && read.Body.ChainID != r.chainID {
 			return fmt.Errorf("%s has chain ID %s, expected %s", read.Body.Name, read.Body.ChainID, r.chainID)
