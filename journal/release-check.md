@@ -511,11 +511,16 @@ A store is deleted only after its batch has ended, because the docs allow a doub
 Outages counted block intervals, and with 100 ms blocks a pause of 1.2 s is invisible to polls with a 2 s timeout. They now last at least as long as with
 1 s blocks. The stale time was 10 intervals, which at 100 ms is below the documented stall of 2 s. It is now twice the stall: 10 s as before, and 4 s at 100 ms.
 
-| Run at 106e379 to d79d5e0 | Requests | Result |
+| Run at 106e379 to f74d379 | Requests | Result |
 |---|---|---|
 | Script, 100 ms, seed 2 | 122,418 | Passed |
 | Script, 1 s, seed 1 | 94,452 | Failed once in `halt_refuses_new_transfers`, by a mistake in the check |
 | Script, version 1, seed 1 | 93,203 | Passed |
+| 50 nodes on loopback with `--genesis`, beside `bench` at 300 transfers/s | 172,885 | Passed |
+| Script, 1 s, seed 12, and 100 ms, seed 11 | 113,073 and 120,062 | Passed |
+| Every producer with `invalid-bucket` and 3 of 10 hosts with `sign-anything`, 1 s | 33,316 | Passed, with 29 voided heights. The three promises that need an outage were unchecked |
+| The same at 100 ms | 51,203 | 91 voided heights. Failed `no_double_vote` and `child_waits_for_final_parent`, for votes of the three dishonest hosts only |
+| Every producer with `ignore-lists,rush` and 3 hosts with `late-lists`, 100 ms | 62,444 | Failed `no_double_vote`, for double lists of the three dishonest hosts only |
 
 In the failed run a stalled gateway answered `pending` 0.2 s after the producers had begun to accept again. It passed on a true answer, and the promise is
 about producers, so the check skips gateways. The saved record then passed.
@@ -537,10 +542,18 @@ about producers, so the check skips gateways. The saved record then passed.
 | `relay`: `TestWithheldBucketIsPulledAtBoundedRateUntilItAppears` | 3 pulls a second from producers, was 2 from anyone | Weaker. Restored for a block with a manifest. Without one a host does pull 3 times a second |
 | `relay`: `TestTwoFaultyProducersAreCoveredByRedundancy` | Removed with the parity shards | Weaker, as the product is: two faulty producers now cause pulls, within the mean of 70 ms |
 | Scenario `censor` | Read the deadline's block in place of the wallet's receipt | Weaker, and hid a fault that was fixed later. Restored |
-| `producer`: `sizing_test.go` | Removed with the old sizer | Weaker; see [overload.md](overload.md) |
+| `sizing_test.go` | Removed with the old sizer, and later restored in `admission` | As strict but for two assertions, which follow the product: an idle network's first block has 60,000 transfers (was 100,000), and a flood after a pause halves the first block, not the backlog |
+| `scripts/fault-scenarios` | Ran no scenario on version 1 | Weaker. The small scenarios run on it again. They and six Byzantine ones passed on it at a6e9400 |
+| `producer`: `TestStoreBehindTheLogCatchesUpAndVotes` | 12 cases, with 5 s for readiness (was 4) | Restored: every case passes with 4 s |
+| The shell blocks of the docs | The timeout is for each block, not for the page | Accepted: it guards against a hang and is no promise, and each block's status is now checked |
 | `checker`: `TestIgnoredListHaltsFinalityUntilProducersComply` | A range of last numbers in place of one | As strict: the upper end is the promise, and version 2 fixes no lower one |
 | `checker`: the list after a failed slot | 400 ms plus the due delay | As strict in version 1, where that delay is 0 |
 | `producer`: the wiped producer's abstention, and the retry without its block | One more height for each block in flight; a restoring producer is not ready | As strict: the assertions are still exact |
 | `freshness` | Moved to `health` | As strict: every case remains |
 | Simulation: `single_seal`, `inclusion`, `fraud_proofs` | A share may leave with a logged precommit; a list may be resolved early; a discarded child needs no proof | They follow the protocol's rules, and the first two have planted bugs. Seed counts and progress limits are unchanged |
 | Other scenarios | Durations keep their time with short blocks | Unchanged with 1 s blocks |
+
+### Fuzzing
+
+All 34 targets ran for 20 s on 4 cores each. Five were new: addresses and memos, signature hints, index files, stop statements and, not kept, records of `ordering.log`.
+`FuzzDecodeSnapshotFile` failed by its own mistake, since it passed a limit on the number and then required a state. No decoder had a fault.
