@@ -66,3 +66,27 @@ left paused hosts responsive, and so eligible as relays. The timer now outlives 
 
 On simulated time, with 1,000 hosts that answer in 12 to 20 ms, the block in which 30% stop takes 70 ms and later ones 23 to 29. A minimum interval of 10 ms
 makes that 55 ms. It showed no gain above, and jitter would more often start needless backups, so the minimum stays at 25 ms.
+
+## Backups at ten blocks a second
+
+With 30% of 992 hosts paused and 100 ms blocks, the receipt p99 stayed near 700 ms for the whole pause, not only in its first block. A host
+voted 10 ms after the parent's certificate, and the next certificate came 130 ms later.
+
+These runs had 696 of the 992 hosts, eight on each 4-core machine, and 5,000/s for 16 s. One run each, on two sets of machines.
+
+| Set | Version | Receipt p50 / p99 | Finality p50 |
+|---|---|---|---|
+| 1 | Before | 430 / 585 | 314 |
+| 1 | A host sends the votes that it started together in one packet | 437 / 650 | 309 |
+| 1 | Also a predicted backup wherever the first committee has fewer than 3 spare members | 377 / 528 | 273 |
+| 1 | The same with 6, and backups with 6 to spare | 480 / 676 | 347 |
+| 2 | A host keeps every producer's early backup request; 20 cached draws in place of 8 | 359 / 542 | 252 |
+| 2 | Also the margin of 3 | 383 / 577 | 269 |
+| 2 | Also one packet, without the margin (kept) | 324 / 477 | 226 |
+
+My first guess, 3,900 packets a block at each producer, was not the main cause. A host replayed an early backup request only when the
+same producer sent it the header, and since the header comes from three producers, the other five requests waited for a 100 ms tick and a
+pull. That stalled every committee on which the producers' predictions differed. The margin had only hidden it.
+
+What remains is about 110 ms a block, against 60 for an empty one. About a dozen committees have at most two spare members, so a block waits for nearly the slowest host.
+A producer also spends 60 ms of CPU time a block on backups, partly because a quorum of 134 needs two batches of 128. A larger batch was not tried.

@@ -45,9 +45,10 @@ type drawKey struct {
 	checkerCount, bucketCount uint32
 }
 
-// recentDraws spares a certificate's verification the shuffles that the node made for its block.
+// recentDraws spares a certificate's verification the shuffles that the node made for its block. With 30% of the
+// stake absent, each of the two blocks in flight and the certificate before them needs about six.
 // New fails only for a size below 1.
-var recentDraws, _ = lru.New[drawKey, *Draw](8)
+var recentDraws, _ = lru.New[drawKey, *Draw](20)
 
 func getDraw(key drawKey) *Draw {
 	draw, isCached := recentDraws.Get(key)

@@ -148,6 +148,22 @@ func TestLateBucketGivesAPartialVoteAndThenACumulativeOne(t *testing.T) {
 	}
 }
 
+func TestBackupRequestBeforeAnotherProducersHeaderIsAnswered(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	block, host := n.buildValidBlock(), n.hosts[0]
+	bucket, _ := n.Chain.NewCommittees(block.Sealed.Seed()).Draw(1).Locate(0)
+	n.isDropped = func(e envelope) bool {
+		_, isHeader := e.message.(*wire.SealedBlock)
+		return isHeader && e.sender == 3
+	}
+	n.send(3, &wire.BackupRequest{Height: block.Header.Height, HeaderHash: block.Header.Hash(), Committees: []wire.Committee{{Draw: 1, Bucket: bucket}}}, host)
+	n.announce(block)
+	n.scheduler.RunFor(settleTime)
+	if !slices.ContainsFunc(n.listVotes(host, block), func(vote protocol.Vote) bool { return vote.Draw == 1 }) {
+		t.Fatal("the host sent no vote in draw 1")
+	}
+}
+
 func TestSpamFromTwoProducersLeavesTheOthersTheirBackupVotes(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	block, host := n.buildValidBlock(), n.hosts[0]

@@ -52,12 +52,12 @@ func (s *session) joinBackup(ballot *ballot, producer wire.Peer, committee wire.
 }
 
 // signBackupVotes signs for the committees whose bucket is valid.
-func (s *session) signBackupVotes(ballot *ballot) {
+func (s *session) signBackupVotes(ballot *ballot, batch *voteBatch) {
 	ballot.unsignedBackups = slices.DeleteFunc(ballot.unsignedBackups, func(committee wire.Committee) bool {
 		if !s.verifier.IsValid(committee.Bucket) {
 			return false
 		}
-		s.signVote(ballot, committee, s.verifier.ListMembers(committee), func(vote *wire.Vote) {
+		s.signVote(ballot, batch, committee, s.verifier.ListMembers(committee), func(vote *wire.Vote) {
 			ballot.backups[committee] = vote
 			s.backupVotes.Inc()
 		})

@@ -119,9 +119,12 @@ func (v *Voter) RequestVote(block *blocks.Block, producer wire.Peer, set protoco
 	s := v.findSession(block.Hash)
 	s.openBallot(producer, set)
 	s.resendSignatures(producer)
-	if request := v.earlyBackups[producer]; request != nil && request.HeaderHash == block.Hash {
-		v.earlyBackups[producer] = nil
-		v.HandleBackupRequest(producer, request)
+	// Every producer requests backups, but only some send this host the header.
+	for requester, request := range v.earlyBackups {
+		if request != nil && request.HeaderHash == block.Hash {
+			v.earlyBackups[requester] = nil
+			v.HandleBackupRequest(wire.Peer(requester), request)
+		}
 	}
 }
 

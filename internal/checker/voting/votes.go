@@ -35,6 +35,13 @@ type ballot struct {
 	unsignedBackups []wire.Committee
 }
 
+// voteBatch holds votes that were started together until all are signed, so that a producer gets them in one packet.
+// With 30% of the stake absent, a host has about five backup votes in each block (journal/backup-committees.md).
+type voteBatch struct {
+	startedCount int
+	signed       []*wire.Vote
+}
+
 // openBallot returns the ballot of set, or nil if set is malformed or the producer has asked for too many.
 func (s *session) openBallot(producer wire.Peer, set protocol.ListSet) *ballot {
 	if s.Chain.CheckListSet(set) != nil {
@@ -83,11 +90,12 @@ func (s *session) signVotes() {
 		return
 	}
 	s.schedulePartialVote()
+	batch := &voteBatch{}
 	for _, ballots := range s.requests {
 		for _, ballot := range ballots {
 			if s.acceptListSet(ballot) {
-				s.signFirstVote(ballot)
-				s.signBackupVotes(ballot)
+				s.signFirstVote(ballot, batch)
+				s.signBackupVotes(ballot, batch)
 			}
 		}
 	}
@@ -162,7 +170,7 @@ func (s *session) schedulePartialVote() {
 }
 
 // signFirstVote signs one cumulative draw 0 vote for every checker whose bucket is valid.
-func (s *session) signFirstVote(ballot *ballot) {
+func (s *session) signFirstVote(ballot *ballot, batch *voteBatch) {
 	progress := s.verifier.GetProgress()
 	count := progress.ValidCount
 	if count == ballot.firstCount || count < progress.NeededCount && ballot.firstCount >= s.partialCount {
@@ -174,7 +182,7 @@ func (s *session) signFirstVote(ballot *ballot) {
 		return !s.verifier.IsValid(bucket)
 	})
 	ballot.firstCount = count
-	s.signVote(ballot, wire.Committee{}, checkers, func(vote *wire.Vote) {
+	s.signVote(ballot, batch, wire.Committee{}, checkers, func(vote *wire.Vote) {
 		if ballot.first == nil || len(ballot.first.Vote.Checkers) < len(checkers) {
 			ballot.first = vote
 		}
@@ -186,15 +194,19 @@ func (s *session) signFirstVote(ballot *ballot) {
 	})
 }
 
-// signVote sends the vote of checkers to every producer, and then calls done.
-func (s *session) signVote(ballot *ballot, committee wire.Committee, checkers []uint32, done func(*wire.Vote)) {
+// signVote adds the vote of checkers to batch, and then calls done. The last vote of a batch sends all to every producer.
+func (s *session) signVote(ballot *ballot, batch *voteBatch, committee wire.Committee, checkers []uint32, done func(*wire.Vote)) {
 	err := s.Signer.SignVote(*s.block.Justification, ballot.set, committee.Draw, checkers, func(vote protocol.Vote) {
 		if s.block.IsInvalid {
 			return
 		}
 		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.Chain.Scheme.ComputeHint(vote.Signature)}
-		s.Network.Send(message, s.Producers...)
-		s.sentVotes.Inc()
+		if batch.signed = append(batch.signed, message); len(batch.signed) == batch.startedCount {
+			for _, signed := range batch.signed {
+				s.Network.Send(signed, s.Producers...)
+				s.sentVotes.Inc()
+			}
+		}
 		s.unsavedVotes = append(s.unsavedVotes, vote)
 		if s.block.IsClosed {
 			s.saveVotes()
@@ -203,7 +215,9 @@ func (s *session) signVote(ballot *ballot, committee wire.Committee, checkers []
 	})
 	if err != nil {
 		s.Logger.Debug("not voting", "height", s.block.GetHeight(), "reason", err)
+		return
 	}
+	batch.startedCount++
 }
 
 func (s *session) saveVotes() {
