@@ -42,17 +42,18 @@ type Host struct {
 	environment *environment.Environment
 	replies     *budget.Budget
 
-	finality *finality.Tracker
-	health   *health.Monitor
-	signer   *signer.Signer
-	relay    *relay.Receiver
-	gossip   *gossip.Gossip
-	lists    *inclusion.Manager
-	buckets  *bucketstore.Server
-	voter    *voting.Voter
-	blocks   *blocks.Table
-	recovery *recovery.Guard
-	observer *participation.Observer
+	finality    *finality.Tracker
+	health      *health.Monitor
+	signer      *signer.Signer
+	relay       *relay.Receiver
+	gossip      *gossip.Gossip
+	lists       *inclusion.Manager
+	listBacklog *listBacklog
+	buckets     *bucketstore.Server
+	voter       *voting.Voter
+	blocks      *blocks.Table
+	recovery    *recovery.Guard
+	observer    *participation.Observer
 
 	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
 	syncedHead   *protocol.Certificate
@@ -118,8 +119,9 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 			h.blocks.HandleFraudProof(proof)
 		},
 	})
+	h.listBacklog = &listBacklog{loop: e.Loop, isVerifying: func() bool { return h.voter.IsVerifying() }}
 	h.buckets = bucketstore.NewServer(bucketstore.ServerOptions{
-		Environment: e, Store: store, NewBudget: newBudget, ReadCertificate: h.finality.ReadCertificate,
+		Environment: e, Store: store, NewBudget: newBudget, ReadCertificate: h.finality.ReadCertificate, RunAfterVerification: h.listBacklog.add,
 		OnOwnAnswer: func(answer *wire.ReceiptAnswer) { h.lists.HandleMessage(e.Self, answer) },
 	})
 	h.lists = inclusion.New(inclusion.Options{
@@ -138,6 +140,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
 				if len(result.IDs) > 0 {
 					store.Add(block, data, result)
+					h.lists.RecordSealedTransfers(result.IDs)
 				}
 				verifiedBuckets.Inc()
 			},
@@ -208,6 +211,14 @@ func (h *Host) reportFatal(err error) {
 
 // HandleMessage implements wire.Handler.
 func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
+	if isCostlyListMessage(message) {
+		h.listBacklog.add(func() { h.routeMessage(sender, message) })
+	} else {
+		h.routeMessage(sender, message)
+	}
+}
+
+func (h *Host) routeMessage(sender wire.Peer, message wire.Message) {
 	if h.fatalErr != nil || h.relay.HandleMessage(sender, message) || h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) {
 		return
 	}

@@ -2,6 +2,7 @@ package checker_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,4 +91,59 @@ func TestHoldDelaysNoBlockSoonAfterAStall(t *testing.T) {
 			t.Fatalf("votes after the fourth block since the stall were held for %.3f s", heldSeconds)
 		}
 	})
+}
+
+func TestBusyHostListsASealedTransferOnlyIfItsClientStays(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newFullNetwork(t, nil, func(options *testchain.Options) {
+			options.HostCount, options.ListAuthorCount, options.MaxListTransactions = 4, 4, 8
+		})
+		host := n.hosts[0]
+		submitAll := func(transfers []protocol.Transfer) (lastID protocol.Hash) {
+			for index := range transfers {
+				id, err := host.SubmitForInclusion(&transfers[index], nil, "wallet")
+				n.check(err)
+				lastID = id
+			}
+			return lastID
+		}
+		var sealed, gapped []protocol.Transfer
+		for index := range uint64(64) {
+			sealed, gapped = append(sealed, n.NewTransfer(index%8, 100, 1, index/8)), append(gapped, n.NewTransfer(index%8, 100, 1, 1000+index))
+		}
+		submitAll(gapped)
+		_, errs := n.producers[0].SubmitTransfers(sealed)
+		n.check(errors.Join(errs...))
+		n.scheduler.RunFor(1500 * time.Millisecond)
+		awaitedID := submitAll(sealed)
+		n.waitUntil(6*time.Second, "the list of the awaited transfer", func() bool { return host.GetInclusionList(awaitedID) != nil })
+		for _, entry := range n.sent {
+			if message, isProposal := entry.message.(*wire.ListProposal); isProposal {
+				if slices.ContainsFunc(message.Proposal.Transfers, func(listed protocol.Transfer) bool { return slices.Contains(sealed[:63], listed) }) {
+					t.Fatalf("peer %d proposed a final transfer whose client had left", entry.sender)
+				}
+			}
+		}
+	})
+}
+
+func TestSingleTransferIsProposedByHalfOfTheAuthorsUntilItIsLate(t *testing.T) {
+	n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.PipelineDepth, options.ListAuthorCount = 2, 16 })
+	n.isDropped = func(entry envelope) bool { _, isSignature := entry.message.(*wire.ListSignature); return isSignature }
+	transfer := n.NewTransfer(3, 4, 7, 0)
+	_, err := n.hosts[0].SubmitForInclusion(&transfer, nil, "wallet")
+	n.check(err)
+	countProposals := func(duration time.Duration) int {
+		n.scheduler.RunFor(duration)
+		hashes := map[protocol.Hash]bool{}
+		for _, entry := range n.sent {
+			if message, isProposal := entry.message.(*wire.ListProposal); isProposal {
+				hashes[message.Proposal.Hash()] = true
+			}
+		}
+		return len(hashes)
+	}
+	if early, total := countProposals(750*time.Millisecond), countProposals(1250*time.Millisecond); early < 5 || early > 7 || total-early < 16 {
+		t.Fatalf("%d proposals in the first 750 ms and %d in the next 1,250 ms, expected about 6 and 20", early, total-early)
+	}
 }

@@ -30,6 +30,8 @@ type ServerOptions struct {
 	NewBudget budget.Factory
 	// ReadCertificate runs outside the loop and returns the certificate of a number, or nil.
 	ReadCertificate func(number uint64) (*protocol.Certificate, error)
+	// RunAfterVerification calls its argument on the loop, once that does not delay a vote.
+	RunAfterVerification func(func())
 	// OnOwnAnswer receives the answers to this host's own receipt queries.
 	OnOwnAnswer func(*wire.ReceiptAnswer)
 }
@@ -113,8 +115,13 @@ func (s *Server) answerNextQuery() {
 	if s.isAnswering || len(s.queries) == 0 {
 		return
 	}
+	s.isAnswering = true
+	s.RunAfterVerification(s.answerFirstQuery)
+}
+
+func (s *Server) answerFirstQuery() {
 	query := s.queries[0]
-	s.isAnswering, s.queries = true, slices.Delete(s.queries, 0, 1)
+	s.queries = slices.Delete(s.queries, 0, 1)
 	s.Loop.Go(func() func() {
 		startTime := s.Loop.Elapsed()
 		answers, err := s.Store.ProveTransactions(query.ids, s.ReadCertificate)

@@ -1,6 +1,11 @@
 package inclusion
 
-import "time"
+import (
+	"maps"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 const (
 	// A transfer is abandoned once no client has submitted or read it during abandonedSweepCount sweeps.
@@ -9,7 +14,31 @@ const (
 	// A host keeps the abandoned transfers of each class that fill this fraction of its share, and at least minAbandonedLimit.
 	abandonedShareDivisor = 3
 	minAbandonedLimit     = 8
+	// sealedDelay lets the sweeps drop a sealed transfer whose client has left, before it is forwarded.
+	sealedDelay = abandonedSweepCount*sweepInterval + sweepInterval/2
 )
+
+func (s *Service) getAbandonedLimit() int {
+	return max(int(s.Chain.ListAuthorCount)*s.Chain.GetListLengthLimit()/(abandonedShareDivisor*len(s.Hosts)), minAbandonedLimit)
+}
+
+// RecordSealedTransfers takes the IDs of each bucket that this host has verified. It keeps them only while more transfers are
+// pending than may be abandoned, so that an idle host pays nothing and a single wallet is never delayed.
+func (s *Service) RecordSealedTransfers(ids []protocol.Hash) {
+	table, expiry := s.pending, s.Loop.Elapsed()+sealedDelay+sweepInterval
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if len(table.transfers) > s.getAbandonedLimit() {
+		for _, id := range ids {
+			table.sealedExpiries[id] = expiry
+		}
+	}
+}
+
+// isPostponed reports whether a transfer is about to get a producer's receipt, and so probably to be abandoned.
+func (t *pendingTable) isPostponed(transfer *pendingTransfer, now time.Duration) bool {
+	return now-transfer.firstSubmitTime < sealedDelay && t.sealedExpiries[transfer.id] > 0
+}
 
 // sweepAbandonedTransfers drops the abandoned transfers of each class that has more of them than this host's share of
 // the open slots' lists. After a stall most wallets get their receipt from a producer and disconnect, and lists and proofs
@@ -22,13 +51,17 @@ func (s *Service) sweepAbandonedTransfers() {
 	s.nextSweepTime = now + sweepInterval
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	maps.DeleteFunc(table.sealedExpiries, func(_ protocol.Hash, expiry time.Duration) bool { return expiry <= now })
+	if len(table.sealedExpiries) == 0 {
+		table.sealedExpiries = map[protocol.Hash]time.Duration{} // An emptied map keeps its memory.
+	}
 	var counts [classCount]int
 	for _, transfer := range table.transfers {
 		if transfer.idleSweepCount++; transfer.idleSweepCount >= abandonedSweepCount {
 			counts[getClass(&transfer.ListCandidate)]++
 		}
 	}
-	limit := max(int(s.Chain.ListAuthorCount)*s.Chain.GetListLengthLimit()/(abandonedShareDivisor*len(s.Hosts)), minAbandonedLimit)
+	limit := s.getAbandonedLimit()
 	table.remove(func(transfer *pendingTransfer) bool {
 		return transfer.idleSweepCount >= abandonedSweepCount && counts[getClass(&transfer.ListCandidate)] > limit
 	})

@@ -15,8 +15,8 @@ import (
 const (
 	// proposalSpacing separates proposals, since every list costs every host three verifications and two signatures.
 	proposalSpacing = time.Second / protocol.MaxListAuthorCount
-	// Once a draft has taken candidatesPerDraft transfers, a host may still forward forwardQuota of each class.
-	candidatesPerDraft = 4096
+	// Once a draft has taken candidatesPerClass transfers of a class, which fill two lists, a host may still forward forwardQuota.
+	candidatesPerClass = 2 * protocol.MaxListTransactionsLimit
 	forwardQuota       = 8
 )
 
@@ -33,9 +33,9 @@ type draft struct {
 	proposalKey
 	candidates []*candidate
 	byID       map[protocol.Hash]*candidate
-	// counts holds the candidates of each class that each host has forwarded, and totalCount their sum.
+	// counts holds the candidates of each class that each host has forwarded, and totalCounts their sums.
 	counts                  map[wire.Peer][classCount]int
-	totalCount              int
+	totalCounts             [classCount]int
 	isScheduled, isProposed bool
 }
 
@@ -115,10 +115,10 @@ func (d *draft) isImprovedBy(entry *candidate) bool {
 // reserveRoom notes that sender awaits the list, and reports whether entry is worth its verification.
 func (d *draft) reserveRoom(sender wire.Peer, entry *candidate) bool {
 	counts, class := d.counts[sender], getClass(&entry.ListCandidate)
-	isAccepted := d.isImprovedBy(entry) && (d.totalCount < candidatesPerDraft || counts[class] < forwardQuota)
+	isAccepted := d.isImprovedBy(entry) && (d.totalCounts[class] < candidatesPerClass || counts[class] < forwardQuota)
 	if isAccepted {
 		counts[class]++
-		d.totalCount++
+		d.totalCounts[class]++
 	}
 	d.counts[sender] = counts
 	return isAccepted
@@ -159,9 +159,8 @@ func (a *author) scheduleProposal(draft *draft) {
 // getProposalDelay returns the time until the author's next phase. The authors of the open slots have distinct phases
 // of one period, which starts shortly after the slot is final, so that other hosts know it.
 func (a *author) getProposalDelay(key proposalKey) time.Duration {
-	slotCount, authors := a.Chain.GetOpenSlotCount(), a.getAuthors(key.slot)
-	rank, period := uint64(slices.Index(authors, key.author))*slotCount+key.slot%slotCount, time.Duration(int(slotCount)*len(authors))*proposalSpacing
-	phase := a.hold.getLearnTime(key.slot) + time.Duration(rank)*proposalSpacing + proposalSpacing/4
+	period := time.Duration(int(a.Chain.GetOpenSlotCount())*len(a.getAuthors(key.slot))) * proposalSpacing
+	phase := a.hold.getLearnTime(key.slot) + time.Duration(a.getRank(key))*proposalSpacing + proposalSpacing/4
 	return ((phase-a.Loop.Elapsed())%period + period) % period
 }
 

@@ -20,8 +20,8 @@ const (
 // pendingTransfer is a submitted transfer. The table's mutex guards it.
 type pendingTransfer struct {
 	candidate
-	submitTime time.Duration
-	list       *protocol.InclusionList
+	firstSubmitTime, submitTime time.Duration
+	list                        *protocol.InclusionList
 	// skippedNumber is that of an earlier submission's result. A list that could be resolved there does not count.
 	skippedNumber uint64
 	// idleSweepCount counts the sweeps since a client submitted or read the transfer.
@@ -60,8 +60,10 @@ type pendingTable struct {
 	senderCounts map[protocol.PublicKey]int
 	finished     resultCache[protocol.Hash, *pendingTransfer]
 	accounts     resultCache[protocol.Address, service.Account]
-	changed      chan struct{}
-	isWakePosted bool
+	// sealedExpiries is keyed by the IDs in recently verified buckets.
+	sealedExpiries map[protocol.Hash]time.Duration
+	changed        chan struct{}
+	isWakePosted   bool
 }
 
 func newPendingTable(limit int) *pendingTable {
@@ -69,7 +71,7 @@ func newPendingTable(limit int) *pendingTable {
 		limit: limit, byID: map[protocol.Hash]*pendingTransfer{}, clientCounts: map[string]int{}, senderCounts: map[protocol.PublicKey]int{},
 		finished: newResultCache[protocol.Hash, *pendingTransfer](limit),
 		accounts: newResultCache[protocol.Address, service.Account](limit),
-		changed:  make(chan struct{}),
+		changed:  make(chan struct{}), sealedExpiries: map[protocol.Hash]time.Duration{},
 	}
 }
 
@@ -117,7 +119,7 @@ func (t *pendingTable) admit(entry candidate, now time.Duration) error {
 		}
 		return nil
 	}
-	added := &pendingTransfer{candidate: entry, submitTime: now}
+	added := &pendingTransfer{candidate: entry, firstSubmitTime: now, submitTime: now}
 	if earlier, exists := t.finished.get(entry.id); exists {
 		if earlier.receipt.Proof != nil && earlier.receipt.Status != api.StatusSkipped {
 			return nil

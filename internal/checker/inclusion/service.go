@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// wakeDelay batches submissions, which bounds the passes over the table during a flood.
-	wakeDelay = 5 * time.Millisecond
+	// A pass over the table follows a submission after this delay, which bounds the passes' share of a core.
+	minWakeDelay         = 5 * time.Millisecond
+	wakeDelayPerTransfer = 20 * time.Microsecond
 	// unlistedLifetime is how long a transfer is retried after its last submission.
 	unlistedLifetime = 2 * time.Minute
 )
@@ -33,8 +34,8 @@ func newService(s *shared, hasProposal func(proposalKey) bool) *Service {
 	}
 }
 
-func (s *Service) wakeForSubmissions() {
-	s.Loop.After(wakeDelay, func() {
+func (s *Service) wakeForSubmissions(transferCount int) {
+	s.Loop.After(minWakeDelay+time.Duration(transferCount)*wakeDelayPerTransfer, func() {
 		s.pending.mutex.Lock()
 		s.pending.isWakePosted = false
 		s.pending.mutex.Unlock()
@@ -80,7 +81,8 @@ func (s *Service) SubmitForInclusion(transfer *protocol.Transfer, funds *service
 	}
 	if !table.isWakePosted {
 		table.isWakePosted = true
-		s.Loop.Post(s.wakeForSubmissions)
+		transferCount := len(table.transfers)
+		s.Loop.Post(func() { s.wakeForSubmissions(transferCount) })
 	}
 	return entry.id, nil
 }

@@ -163,6 +163,11 @@ func (v *Voter) Tick() {
 	}
 }
 
+// IsVerifying reports whether a bucket of an undecided block is being verified.
+func (v *Voter) IsVerifying() bool {
+	return slices.ContainsFunc(v.sessions, func(s *session) bool { return s.verifier.IsRunning() && !v.IsDecided(s.block.GetHeight()) })
+}
+
 // HasOverdueVote reports whether the latest draw 0 vote on some undecided block was sent at least delay ago.
 func (v *Voter) HasOverdueVote(delay time.Duration) bool {
 	return slices.ContainsFunc(v.sessions, func(s *session) bool {

@@ -156,6 +156,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	allowedClients, _ := s.options.Settings.parseAllowedClients() // New has validated them
+	if s.checker != nil {
+		listener = yieldingListener{listener}
+	}
 	listener = newLimitedListener(listener, s.connections, allowedClients, s.tlsConfig == nil)
 	if s.tlsConfig != nil {
 		listener = tls.NewListener(listener, s.tlsConfig)
