@@ -100,10 +100,8 @@ groups:
           summary: "At {{ $labels.instance }}, {{ $value | humanizePercentage }} of payments wait over a block interval plus 1 s."
           description: "See 'Slow receipts' in docs/monitoring.md."
       - alert: BucketchainHostLate
-        expr: >-
-          quantile by (host) (0.5, bucketchain_participation_host_claimed_vote_delay_seconds) > 1
-          or quantile by (host) (0.5, bucketchain_participation_host_claimed_voted_ratio) < 0.5
-          or quantile by (host) (0.5, bucketchain_participation_host_claimed_unresponsive) > 0.5
+        # A node exports this series only for the hosts that are late.
+        expr: count by (host) (bucketchain_participation_host_claimed_unresponsive)
         for: 15s
         labels: {severity: warning}
         annotations:

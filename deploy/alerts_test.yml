@@ -88,12 +88,10 @@ tests:
   - name: late members are named once, however many nodes report them
     interval: 5s
     input_series:
-      - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="a", host="late"}', values: 3x12}
-      - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="b", host="late"}', values: 3x12}
-      - {series: 'bucketchain_participation_host_claimed_vote_delay_seconds{instance="a", host="healthy"}', values: 0.1x12}
+      - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="late"}', values: 0x12}
+      - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="b", host="late"}', values: 0x12}
       - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="absent"}', values: 1x12}
       - {series: 'bucketchain_participation_host_claimed_unresponsive{instance="a", host="healthy"}', values: _x9 1 1 stale}
-      - {series: 'bucketchain_participation_host_claimed_voted_ratio{instance="a", host="paused"}', values: 0.2x12}
       - {series: 'bucketchain_participation_producer_claimed_missed_ratio{producer="slow"}', values: 0.3x12}
       - {series: 'bucketchain_participation_producer_claimed_late_ratio{producer="slow"}', values: 0.3x12}
       - {series: 'bucketchain_participation_producer_claimed_missed_ratio{producer="healthy"}', values: 0x12}
@@ -104,7 +102,6 @@ tests:
         exp_samples:
           - {labels: '{alertname="BucketchainHostLate", host="late"}', value: 1}
           - {labels: '{alertname="BucketchainHostLate", host="absent"}', value: 1}
-          - {labels: '{alertname="BucketchainHostLate", host="paused"}', value: 1}
           - {labels: '{alertname="BucketchainProducerMissesTurns", producer="slow"}', value: 1}
   - name: missed votes and backup committees count per block, at any block interval
     interval: 5s

@@ -56,10 +56,8 @@ func TestAlertsAndDashboardUseMetricsThatNodesExport(t *testing.T) {
 	_, auditURL := startAuditService(t)
 	// These have a sample only after misconduct, which the tests of package audit cause.
 	isExported := map[string]bool{"bucketchain_audit_finding_timestamp_seconds": true, "bucketchain_audit_listed_payments": true}
-	// These have a sample only for a late host, which the tests of package participation cause.
-	for _, name := range []string{"vote_delay_seconds", "voted_ratio", "unresponsive"} {
-		isExported["bucketchain_participation_host_claimed_"+name] = true
-	}
+	// This has a sample only for a late host, which the tests of package participation cause.
+	isExported["bucketchain_participation_host_claimed_unresponsive"] = true
 	for _, url := range []string{auditURL, manifest.Nodes[0].APIURL, manifest.Nodes[len(manifest.Nodes)-1].APIURL} {
 		for line := range strings.Lines(waitForMetric(t, url, "bucketchain_participation_producer_claimed_missed_ratio")) {
 			if !strings.HasPrefix(line, "#") {

@@ -13,9 +13,9 @@ const (
 	// MaxExportedHostCount and maxHostCountOnHost bound the hosts in one node's metrics, so that scraping every node
 	// stays linear in the size of the network.
 	MaxExportedHostCount, maxHostCountOnHost = 64, 4
-	// A host has series only beyond one of these limits, which are stricter than the alert's. Ranking healthy hosts would
-	// replace the series at every scrape.
-	minHealthyVotedRatio, maxHealthyVoteDelayMS = 0.75, 500
+	// Only a host beyond one of these limits is late and has series. Ranking healthy hosts would replace the series at every
+	// scrape. The extra delay is relative to the hosts' lower quartile, because large blocks delay every host.
+	minHealthyVotedRatio, maxHealthyExtraDelayMS = 0.75, 500
 )
 
 var lateHostsDescription = prometheus.NewDesc("bucketchain_participation_claimed_late_hosts", "Producers' claim: count of absent or late hosts, with or without their own series.", nil, nil)
@@ -30,8 +30,7 @@ func NewCollector(getView func() api.Participation, maxHostCount int) prometheus
 			}
 		}
 		view, flagValues := getView(), map[bool]*float64{false: new(0.0), true: new(1.0)}
-		hosts := slices.DeleteFunc(slices.Clone(view.Hosts), func(host api.HostParticipation) bool { return scoreFaults(host.Claim) == 0 })
-		slices.SortStableFunc(hosts, func(a, b api.HostParticipation) int { return cmp.Compare(scoreFaults(b.Claim), scoreFaults(a.Claim)) })
+		hosts := listLateHosts(view.Hosts)
 		output <- prometheus.MustNewConstMetric(lateHostsDescription, prometheus.GaugeValue, float64(len(hosts)))
 		for _, host := range hosts[:min(len(hosts), maxHostCount)] {
 			addGauge("host", host.Name, "signed_ratio", "Share of the host's first-draw votes that are in recent certificates.", host.SignedRatio, 1)
@@ -49,9 +48,28 @@ func NewCollector(getView func() api.Participation, maxHostCount int) prometheus
 	})
 }
 
+// listLateHosts returns the hosts that producers claim to be absent or late, the worst first.
+func listLateHosts(hosts []api.HostParticipation) []api.HostParticipation {
+	var delaysMS []float64
+	for _, host := range hosts {
+		if host.Claim != nil && host.Claim.VoteDelayMS != nil {
+			delaysMS = append(delaysMS, *host.Claim.VoteDelayMS)
+		}
+	}
+	var usualDelayMS float64
+	if slices.Sort(delaysMS); len(delaysMS) > 0 {
+		usualDelayMS = delaysMS[(len(delaysMS)-1)/4]
+	}
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host api.HostParticipation) bool { return scoreFaults(host.Claim, usualDelayMS) == 0 })
+	slices.SortStableFunc(hosts, func(a, b api.HostParticipation) int {
+		return cmp.Compare(scoreFaults(b.Claim, usualDelayMS), scoreFaults(a.Claim, usualDelayMS))
+	})
+	return hosts
+}
+
 // scoreFaults is 0 for a healthy host, and weighs missing every vote like a delay of 1 s. It ignores signed_ratio,
 // because a certificate is built at the first quorum and so omits many timely votes.
-func scoreFaults(claim *api.HostClaim) float64 {
+func scoreFaults(claim *api.HostClaim, usualDelayMS float64) float64 {
 	if claim == nil {
 		return 0
 	}
@@ -59,7 +77,7 @@ func scoreFaults(claim *api.HostClaim) float64 {
 	switch score := 1 - votedRatio + delayMS/1000; {
 	case claim.IsUnresponsive:
 		return score + 1
-	case votedRatio < minHealthyVotedRatio || delayMS > maxHealthyVoteDelayMS:
+	case votedRatio < minHealthyVotedRatio || delayMS > usualDelayMS+maxHealthyExtraDelayMS:
 		return score
 	}
 	return 0

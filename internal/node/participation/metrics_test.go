@@ -11,13 +11,13 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 )
 
-// newHealthyView returns hosts of which certificates omit many votes.
+// newHealthyView returns hosts that all take over 1 s for large blocks, and of which certificates omit many votes.
 func newHealthyView() api.Participation {
 	var view api.Participation
 	for index := range 992 {
 		view.Hosts = append(view.Hosts, api.HostParticipation{
 			Name: fmt.Sprint("host-", index), SignedRatio: new(float64(index%8) / 10),
-			Claim: &api.HostClaim{VotedRatio: new(0.95), VoteDelayMS: new(float64(index % 300))},
+			Claim: &api.HostClaim{VotedRatio: new(0.95), VoteDelayMS: new(float64(1000 + index%300))},
 		})
 	}
 	return view
@@ -52,12 +52,12 @@ func TestHealthyHostsHaveNoSeries(t *testing.T) {
 func TestOnlyTheWorstHostsHaveSeries(t *testing.T) {
 	view := newHealthyView()
 	for index := range 300 {
-		view.Hosts[index].Claim.VoteDelayMS = new(600.0)
+		view.Hosts[index].Claim.VoteDelayMS = new(1700.0)
 	}
-	view.Hosts[400].Claim.VoteDelayMS, view.Hosts[600].Claim.VotedRatio, view.Hosts[900].Claim.IsUnresponsive = new(3000.0), new(0.1), true
+	view.Hosts[400].Claim.VoteDelayMS, view.Hosts[600].Claim.VotedRatio, view.Hosts[900].Claim.IsUnresponsive = new(4000.0), new(0.1), true
 	series := listSeries(t, view, 3)
 	for _, expected := range []string{
-		"claimed_late_hosts 303", "host_claimed_vote_delay_seconds host-400 3", "host_claimed_voted_ratio host-600 0.1", "host_claimed_unresponsive host-900 1",
+		"claimed_late_hosts 303", "host_claimed_vote_delay_seconds host-400 4", "host_claimed_voted_ratio host-600 0.1", "host_claimed_unresponsive host-900 1",
 	} {
 		if !slices.Contains(series, expected) || len(series) != 1+3*4 {
 			t.Errorf("the series are %q, expected four for each of three hosts and %q", series, expected)

@@ -23,7 +23,6 @@ const (
 // sealRecord outlives its block's certification, because with short blocks a healthy, distant host votes several heights late.
 type sealRecord struct {
 	height uint64
-	hash   protocol.Hash
 	voters protocol.Bitmap
 	// Votes are due once the block is sealed and its parent is final. dueTime is a value of Loop.Elapsed.
 	isDue   bool
@@ -60,12 +59,12 @@ func (r *Recorder) findSeal(height uint64) (index int, exists bool) {
 }
 
 // RecordSeal takes a block on which hosts are asked to vote. It replaces a discarded block of that height.
-func (r *Recorder) RecordSeal(height uint64, hash protocol.Hash) {
+func (r *Recorder) RecordSeal(height uint64) {
 	index, exists := r.findSeal(height)
 	if !exists {
 		r.recentSeals = slices.Insert(r.recentSeals, index, sealRecord{})
 	}
-	r.recentSeals[index] = sealRecord{height: height, hash: hash, voters: protocol.NewBitmap(len(r.Hosts))}
+	r.recentSeals[index] = sealRecord{height: height, voters: protocol.NewBitmap(len(r.Hosts))}
 	r.recentSeals = r.recentSeals[max(0, len(r.recentSeals)-maxSealCount):]
 	r.Advance(r.baseHeight)
 }
@@ -79,10 +78,10 @@ func (r *Recorder) Advance(baseHeight uint64) {
 	}
 }
 
-// RecordVote counts a host's vote if it is its first one on a recorded block.
-func (r *Recorder) RecordVote(host int, height uint64, hash protocol.Hash) {
+// RecordVote counts a host's vote if it is its first one at a recorded height. It may be for another header, if producers sealed two.
+func (r *Recorder) RecordVote(host int, height uint64) {
 	index, exists := r.findSeal(height)
-	if !exists || r.recentSeals[index].hash != hash || r.recentSeals[index].voters.Has(uint32(host)) {
+	if !exists || r.recentSeals[index].voters.Has(uint32(host)) {
 		return
 	}
 	r.recentSeals[index].voters.Set(uint32(host))

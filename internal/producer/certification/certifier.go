@@ -184,7 +184,7 @@ func (c *Certifier) startAggregation(block *sealedBlock) {
 		return
 	}
 	c.requested = block
-	c.Recorder.RecordSeal(open.Height, block.hash)
+	c.Recorder.RecordSeal(open.Height)
 	c.requestVotes(block, listSet)
 }
 

@@ -67,7 +67,7 @@ func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
 		c.ReportInvalidMessage(sender, err)
 		return
 	}
-	c.Recorder.RecordVote(host, message.Height, vote.HeaderHash)
+	c.Recorder.RecordVote(host, message.Height)
 	block := c.findVotedBlock(sender, message.Height, vote.HeaderHash, message)
 	if block == nil {
 		return
