@@ -132,6 +132,51 @@ Both runs failed the scenario's latency checks. Its generator had too few descri
 intended load, and less in the second run. The two changes were not measured apart on processes. On simulated time, where work is free and the pause has no effect,
 the first alone makes `TestListsStopSoonAfterAHaltExceptForClientsThatStillWait` pass: no list is proposed later than 4 s after a 10 s halt.
 
+## The fallback storm
+
+`fallback-storm` was rewritten, with 4 producers, 10 one-core hosts and 5,000 phones a second. The changes above had not ended the collapse.
+Each row adds to the previous one, and is one run of the 10 s halt with released phones. The 32 virtual cores were shared with builds and tests,
+which the healthy p99 reflects, so neighboring rows differ by more than their change.
+
+| Change | Healthy p99, ms | p99 from 8 to 13 s after the repair, ms | Observation |
+|---|---|---|---|
+| None | 1,280 | 13,173 | One block a second, with 2.2 s of transfers pending. A host held its votes for 0.7 s of each second |
+| The hold starts at n - P - 1. Passes over a large table are rarer | 1,370 | no receipt | Hosts got 0.6 cores. Buckets were 7% of their time and HTTP handlers 34%; a block took 3 to 5 s |
+| Yield before each connection and list request | 1,425 | 10,551 | One block a second again. Buckets 21%, list checks 25%, receipt proofs 11% |
+| Forwards, proposals and arriving queries wait for verification. A draft verifies 128 candidates of a class, not 4,096. Half of the authors for few transfers | 1,311 | 1,712 | Full lists of final transfers added up to 2,000 entries to a block |
+| A busy host postpones the transfers that it has verified in a block | 1,401 | 6,791 | Every second block was late. Receipt proofs took 0.8 s beside 1.1 s of buckets |
+| Each receipt query starts only after verification | 1,317 | 1,276 | Below 1,500 ms from 5 s after the repair |
+
+The fifth change has a simulated test, but no run shows a gain from it alone. At 3,000 phones a second the first row gave 8,438 ms and the last 1,186 ms.
+Two complete runs at 5,000 then passed, with 125 and 64 ms to spare after current phones' 30 s halt. The phones that a halt refused enlarge the blocks
+for about 12 s, because the generator resumes them only as connections become free. That margin is too small for CI, which runs 3,000 a second.
+
+**The hold.** The wrong guess was that only CPU time mattered. With two blocks in flight, a late block n is built when n - 2 becomes final, which also
+started its hold. So it took at least 1.5 s, the lag shrank by at most 0.5 s in two blocks, and released wallets kept the hold enabled.
+The vote that ends slot s's window is on s + S + P + 1, and the slot closes at s + S. Starting the hold there keeps the 1.5 s for the slot's last proposal.
+Rushing producers now reach 2 blocks a second, not 1.33. `TestListDelaysAtScale` with 1 s blocks and rushing gave a list p99 of 935 and 940 ms before, and 945 and 985 ms after.
+Delaying the producers' next block instead was not built: it would give up the overlap of two blocks under load.
+
+**Votes first.** Go has no priorities, and a preempted verification goes behind every runnable request. Refusing requests at a fixed rate was not built: it would let less
+junk lock out a funded wallet, and a released wallet answers a refusal with a request to the next host. The price of yielding is that a saturated host leaves connections in the
+kernel's queue. In the third row's run, a new connection got no metrics for 20 s, and in the last rows' for up to 6 s. A step of a list waits up to 300 ms.
+
+**Fewer lists.** For 10 transfers a second all 16 authors proposed, since each repeats what is not confirmed yet. In `list-load` that took 0.19 cores of each of 70 hosts, and the
+other receipts' p99 rose by 51 ms, against a limit of 40. With every second author and votes first it took 0.13 cores and rose by 27 ms; the list's p99 was 542 ms in both runs.
+With all changes, on a quieter machine, it rose by 11 ms.
+
+| Option | Outcome |
+|---|---|
+| An author skips its turn after another's recent proposal | Not built. Dishonest authors could silence the others |
+| Forward to every fourth author | Not built. With 30% of them silent, the p99 would rise by about 700 ms |
+| Forward to every second author for 750 ms | Chosen |
+
+**Deferred requests** expired only when a number became final or a list became due. During a halt, an author's full quota thus made a host drop its later requests without fetching
+their lists (`TestDeferredRequestsExpireDuringAHalt`). They now expire on each tick. No run of `list-flood` depended on it.
+
+**A gateway's outage.** With the only gateway down for 5 s, 500 current phones a second sent each host 493 requests a second. The p99 was 301 ms in the fourth second after the
+restart, and then 87 ms, against a healthy 85 ms (`gateway-outage`).
+
 ## Limits
 
 - The index is in memory and covers minutes. A transfer that executed before that gets a skipped receipt with an account

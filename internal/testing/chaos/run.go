@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -40,6 +41,8 @@ type Run struct {
 	deferredChecks []func()
 	// stopLoad ends the load. It is set from Execute on.
 	stopLoad func()
+	// usesReleasedPhones makes the load's next phones follow the policy of version 0.1.
+	usesReleasedPhones atomic.Bool
 
 	mutex sync.Mutex
 	// loadOutcomes is empty unless Scenario.KeepsLoadOutcomes is set.
@@ -155,6 +158,7 @@ func (r *Run) executeUnderLoad(ctx context.Context) (result *bench.Result, err e
 	options := bench.Options{
 		Load: r.Load, Chain: r.Chain, Endpoints: r.Endpoints, History: r.History, PrintProgress: r.PrintProgress,
 		OnStart: func(startTime time.Time) { started <- startTime }, Stop: stop,
+		DeliverTransfer: r.deliverFromPhone,
 	}
 	if r.scenario.KeepsLoadOutcomes {
 		options.OnTransfer = func(outcome bench.TransferOutcome) {
