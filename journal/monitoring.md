@@ -40,7 +40,8 @@ One shared 32-core machine, one run each. `BucketchainDiskSpace` was pending at 
 | Network | Scraped | Result |
 |---|---|---|
 | 64 healthy hosts, 100 ms blocks, 300/s, 75 s, before the last three changes to lateness | Every node | No other alert was pending, and no host had a series |
-| `equivocate` | The audit | `double_seal` after 7 s, and `double_vote` for exactly the 21 dishonest hosts within 12 s |
+| 7 of 20 hosts paused for 4 s in 5, 1 s blocks | One gateway | `BucketchainSlowReceipts` after 15 s. `BucketchainHostLate` for exactly those seven after 50 to 55 s |
+| `equivocate` | The audit | `double_seal` after 7 s, and `double_vote` for exactly the 21 dishonest hosts within 12 s. It also named two honest hosts as late, and none in a run after the last two changes |
 | `invalid-bucket` | The audit | `invalid_sealed_block` after 7 s |
 | `censor` | The audit | Only `BucketchainSlowReceipts`. Its wallets pay twice, and the censorship alert needs three payments |
 
