@@ -150,3 +150,62 @@ in blocks, where 30,000/s was sustained.
 `fallback-storm` failed in one run, with its generator 6 s late at the median, so that run shows nothing about admission.
 
 The forwarding delay is now a fiftieth of the block interval, at most 5 ms. Its gain was not measured. At 16,000/s, signatures are 44% of a producer's CPU time.
+
+## Two estimates
+
+The mean of three blocks had passed only weakened tests: it refused a step at 1 s blocks for 4 s and the nominal load after a stall of 4 s, and
+followed alternating durations. One number cannot be both a bold admission limit and a cautious block size. `sizing.go` now admits by the higher of
+two measurements, and sizes an overloaded block by the lower of two estimates. The tests of 0.1 are back, with two differences: an idle network takes
+60,000 transfers in its first block and not 100,000, and a flood starts with a small block but not with half the backlog.
+
+One run each, on 32 shared cores. The bounds are a gap of 3,000 ms and a wallet p99 of 4,000 ms.
+
+| Version | `overload` gap at 1 s | At 100 ms | `fee-flood` p99 |
+|---|---|---|---|
+| Mean of three | Passed | 3,086 | Passed |
+| Two estimates | 3,655 | | 3,031 |
+| Also the arrival rate | 1,921 | 1,215 | 2,015 |
+
+Wrong guess: that the pending count alone shows a flood. One that starts 0.3 s before a build looks like an ordinary block, which took 2.7 s for
+30,720 transfers. So the flood detector of 0.1 is back, as a condition on the block only. A step from 5,000 to 50,000/s at 100 ms had no refusal and a worst p99 of 878 ms.
+
+## Twice the peak
+
+On 109 machines 150,000/s offered gave 35,000/s in blocks, against 75,000/s sustained. It reproduces with 4 producers and 2 hosts of 4 cores each,
+a generator of 8, 1 million accounts and 100 ms blocks. That network sustained 45,000/s and, when the machine was quieter, 56,000/s. Each row is one run of
+`bench --rate 90000 --duration 22s --timeout 5s`, and adds to the row above.
+
+| Change | In blocks, 4 to 20 s | In the last 4 s | Receipts/s | Proposal timeouts |
+|---|---|---|---|---|
+| None | 32,200 | 22,300 | 5,400 | 1 to 4 |
+| Two estimates, a budget for stored lookups, 450,000 cached transfers in place of 150,000 | 33,900 | 35,100 | 3,600 | 6 to 8 |
+| Queued submissions merge up to 512; timeouts allow for the whole backlog | 31,900 | 31,500 | 10,100 | 0 or 1 |
+| `bench` resends in nonce order | 36,100 | 35,400 | 22,800 | 0 or 1 |
+
+The changes within a row were not separated, except in runs that other jobs spoiled. The causes:
+
+- **Stored lookups.** A client retries a partly refused batch after up to 4 s, when its accepted transfers have left the blocks in memory. Each then read and
+  hashed a bucket twice: 26% of a producer's CPU time and 65% of its submission workers'. Afterwards the lookups were about 3%.
+- **The submission queue overflowed with its workers two thirds idle.** They waited for the scheduler at each lock, once for every request. The
+  random refusals opened more nonce gaps, and the mempool ran empty.
+- **Proposal timeouts** allowed 10 µs for each transfer of the block, while the verification of a tenfold backlog competed with it.
+- **Nonce gaps.** Half of the skewed traffic comes from senders that send again within a retry delay. With independent retries those advance by a few
+  nonces for each delay, and the retries grow without bound. Wrong guess: that verifying the waiting transfers is the cost. The waiting area bounds that.
+
+Signatures were never verified before a refusal, except for the stored lookups.
+
+With `--rate 100000 --duration 20s` and the default timeout, one run each:
+
+| Version | In blocks, 4 to 20 s | Receipts of 2 million | `final_per_second` |
+|---|---|---|---|
+| The last row above | 42,500 | 1,036,000 | 22,000 |
+| A transfer that may be pending joins no resend queue | 51,500 | 1,507,000 | 31,000 |
+
+The machine's load differed between the two, so not all of that gain is the change's. 51,500 is 92% of the 56,000/s that the network sustained. That
+run left a third of the producers' cores idle, so the peak is higher and the goal of 90% is not shown. Refusals and second requests take about a fifth of a producer's CPU time here.
+
+`scripts/benchmark 50000 15s --block-interval 100ms`, one run each, gave 31,400 receipts/s with a p99 of 12.6 s, and 0.1.1 gave 31,300 with 19.9 s. Neither lost a transfer.
+
+**Open: the backlog drains slowly.** After the load ends, blocks carry about 25,000/s while the producers are half idle and the waiting area stays full. The likely
+cause is that a full waiting area drops forwarded transfers, so each producer holds a different part of a busy sender's nonces. Forwarding a local transfer again when it
+becomes executable might fix that. It was not tried.
