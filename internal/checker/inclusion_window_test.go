@@ -103,6 +103,29 @@ func TestHostConfirmsOnlyFinalAnchorsFromItsFirst(t *testing.T) {
 	}
 }
 
+// Hosts have different first anchors, so a block without the list can become final while some hosts refuse it.
+func TestHostRequiresAnUnresolvedListInEveryVoteOfItsWindow(t *testing.T) {
+	t.Parallel()
+	for depth := 1; depth <= protocol.MaxPipelineDepth; depth++ {
+		t.Run(fmt.Sprint(depthPrefix, depth), func(t *testing.T) {
+			n := newScriptedNetwork(t, nil)
+			slot, confirmers := n.head.Header.Number, n.hosts[:3]
+			n.requestConfirmations(n.ProposeList(slot, 0, n.NewTransfer(10, 11, 5, 0)), slot, confirmers...)
+			for number := slot + 1; number <= n.Chain.GetLastListVoteNumber(slot)+1; number++ {
+				n.scheduler.RunFor(n.Chain.BlockInterval())
+				block, expectedCount := n.buildValidBlock(), 1
+				if n.Chain.IsListAllowed(slot, number) {
+					expectedCount = 0
+				}
+				n.announce(block)
+				n.checkVoteCount(block, expectedCount, confirmers...)
+				n.checkVoteCount(block, 1, n.hosts[len(confirmers):]...)
+				n.finalize(block)
+			}
+		})
+	}
+}
+
 func TestVoidedHeaderReleasesNoList(t *testing.T) {
 	n := newScriptedNetwork(t, useDepth1)
 	n.advanceAtHonestPace(2)
