@@ -49,6 +49,7 @@ later. The receipt check had compared with the first occurrence only.
 |---|---|---|---|
 | A signature leaves before the record's sync | Not caught in 3,000 seeds. The sync starts before the buckets are verified, so it nearly always won | Some work stalls for 200 ms. The adversary shows a header to one host, cuts its power as the vote leaves, and shows it another | Seed 304 |
 | Recovery counts recovering peers | Seed 147, then 2,728 after an unrelated change, so it depended on luck | Half of the `equivocating` seeds end by emptying every host's disk and replaying an old certificate | Seed 68 |
+| A list is required in one vote only, at depth 2 | First caught at seed 5,926 after unrelated changes. It needs confirmers with different first anchors, each group too small to refuse a block | A dishonest author shows its list to another group of hosts at each number of the window. A scripted test also covers the rule | Seed 284; 3 of 1,500 seeds |
 
 Three rejected rules have no direct counterpart in this code, so the closest one is planted:
 

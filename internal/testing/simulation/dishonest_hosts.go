@@ -119,6 +119,10 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 	if len(d.signers) == 0 || !d.observer.dishonestCheckers.Has(l.proposal.Author) && d.drawChance(0.7) {
 		return
 	}
+	if author := d.findSigner(l.proposal.Author); author != nil && d.chain.GetVersion() > 1 && d.drawChance(0.5) {
+		d.staggerFirstAnchors(author, l)
+		return
+	}
 	for range 1 + d.random.IntN(2) {
 		receivers := filterPeers(wire.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.3, 0.6, 1)))
 		d.scheduler.After(d.scheduler.DrawDuration(0, choose(d.random, 0, 4*d.chain.BlockInterval())), func() {
@@ -135,6 +139,29 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: anchor}, wire.ListHosts(d.chain)...)
 		})
 	}
+}
+
+// staggerFirstAnchors shows l to another group of hosts at each number of its window, so that no first anchor is shared by
+// enough stake to refuse a block. It requests confirmations for the window's last anchor.
+func (d *dishonestHosts) staggerFirstAnchors(author *byzantine.Signer, l *list) {
+	hosts, window := wire.ListHosts(d.chain), d.chain.GetListWindow()
+	lastAnchor := l.proposal.Slot + window - 1
+	var poll func()
+	poll = func() {
+		number := d.observer.getFinalNumber()
+		for index, host := range hosts {
+			if l.proposal.Slot+uint64(index)%window <= number {
+				author.Network.Send(&wire.CertifiedList{List: *l.certified}, host)
+			}
+		}
+		if number >= lastAnchor {
+			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: lastAnchor}, hosts...)
+		}
+		if number <= lastAnchor+1 && !l.isBinding {
+			d.scheduler.After(d.chain.BlockInterval()/2, poll)
+		}
+	}
+	poll()
 }
 
 // findSigner returns the dishonest host that runs checker, or nil.
