@@ -72,7 +72,7 @@ func New(options Options) (*Host, error) {
 	}
 	h, chain, settings := &Host{options: options}, verification.CacheSeals(options.Chain), &options.Settings
 	e := environment.New(options.Loop, environment.Options{
-		Chain: chain, Self: wire.GetHostPeer(chain, options.Index), Network: options.Network, Logger: options.Logger, Random: options.Random,
+		Chain: chain, Self: wire.GetHostPeer(chain, options.Index), Network: options.Network, Overlay: options.Overlay, Logger: options.Logger, Random: options.Random,
 		Metrics: options.Metrics, MetricPrefix: "bucketchain_checker_", Fail: h.reportFatal,
 	})
 	h.environment = e

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -25,6 +26,8 @@ type Options struct {
 	Keys    protocol.CheckerKeys
 	Loop    eventloop.Loop
 	Network wire.Network
+	// Overlay is nil without leaves. Otherwise Network must be a router.Router.
+	Overlay *membership.Overlay
 	// FileSystem holds the signing record.
 	FileSystem storage.FileSystem
 	// Database holds verified buckets under the key prefix 'c'.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -25,6 +26,8 @@ type Options struct {
 
 	Loop    eventloop.Loop
 	Network wire.Network
+	// Overlay is nil without leaves. Otherwise Network must be a router.Router.
+	Overlay *membership.Overlay
 	// FileSystem holds the write-ahead log and the state snapshot.
 	FileSystem storage.FileSystem
 	Database   storage.Database

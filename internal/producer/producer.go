@@ -103,7 +103,7 @@ func New(options Options) (*Producer, error) {
 	p := &Producer{Service: &query.Service{Chain: chain, Ledger: chainLedger}, options: options, nextRepairs: make([]time.Duration, len(chain.Producers))}
 	p.node = environment.New(options.Loop, environment.Options{
 		Chain: chain, Self: wire.Peer(options.Index), Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
+		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
 	p.early = instance.NewEarlyMessages(chain)
 	if err := p.createFollower(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -21,6 +22,8 @@ type Options struct {
 	Chain   *protocol.Chain
 	Self    wire.Peer
 	Network wire.Network
+	// Overlay is nil without leaves. Otherwise Network must route to the peers for which IsReachable holds.
+	Overlay *membership.Overlay
 	Logger  *slog.Logger
 	// Random is used only on the loop.
 	Random *rand.Rand
@@ -108,6 +111,11 @@ func (e *Environment) ReportInvalidMessage(sender wire.Peer, err error) {
 
 // GetFaultLimit returns the count of producers that may fail without stopping the others.
 func (e *Environment) GetFaultLimit() int { return len(e.Chain.Producers) - e.Chain.ProducerQuorum() }
+
+// IsReachable reports whether peer is connected, or has a route through uplinks. A routed peer may not be running.
+func (e *Environment) IsReachable(peer wire.Peer) bool {
+	return e.Network.IsConnected(peer) || peer != e.Self && (e.Overlay.IsLeaf(peer) || e.Overlay.IsLeaf(e.Self))
+}
 
 // SampleHosts returns up to count random connected hosts.
 func (e *Environment) SampleHosts(count int) []wire.Peer {

@@ -1,0 +1,104 @@
+package membership
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// A leaf has UplinkCount uplinks. The first ProducerUplinkCount are producers, and the others mesh hosts, as far as the
+// network has enough of each. The last is a pinned host, if there is one.
+const (
+	UplinkCount         = 8
+	ProducerUplinkCount = 2
+)
+
+// Overlay divides the hosts into mesh hosts, which connect to each other and to every producer, and leaves, which
+// connect only to their uplinks. Every node computes it from its address book. A nil Overlay has no leaves.
+// It is safe for concurrent use.
+type Overlay struct {
+	// isLeaf, seeds and uplinks are indexed by peer. An element of uplinks is computed at its first use.
+	isLeaf  []bool
+	seeds   []uint64
+	uplinks []atomic.Pointer[[UplinkCount]wire.Peer]
+
+	producers, unpinnedHosts, pinnedHosts []wire.Peer
+}
+
+// NewOverlay makes a leaf of each host without an address. It ignores the elements of pinnedHosts that are not mesh hosts.
+// It returns nil if there is no leaf, or no node with an address.
+func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
+	members := ListGenesisMembers(chain)
+	o := &Overlay{isLeaf: make([]bool, len(members)), seeds: make([]uint64, len(members)), uplinks: make([]atomic.Pointer[[UplinkCount]wire.Peer], len(members))}
+	for index, member := range members {
+		o.seeds[index] = binary.BigEndian.Uint64(member.Key[:])
+		switch peer := wire.Peer(index); {
+		case !hasAddress(peer):
+			o.isLeaf[peer] = member.Role == RoleHost
+		case member.Role == RoleProducer:
+			o.producers = append(o.producers, peer)
+		case slices.Contains(pinnedHosts, peer):
+			o.pinnedHosts = append(o.pinnedHosts, peer)
+		default:
+			o.unpinnedHosts = append(o.unpinnedHosts, peer)
+		}
+	}
+	if !slices.Contains(o.isLeaf, true) || len(o.producers)+len(o.unpinnedHosts)+len(o.pinnedHosts) == 0 {
+		return nil
+	}
+	return o
+}
+
+// IsLeaf reports whether peer is a leaf.
+func (o *Overlay) IsLeaf(peer wire.Peer) bool { return o != nil && o.isLeaf[peer] }
+
+// ListPinnedHosts returns the pinned mesh hosts. The caller must not modify the result.
+func (o *Overlay) ListPinnedHosts() []wire.Peer {
+	if o == nil {
+		return nil
+	}
+	return o.pinnedHosts
+}
+
+// GetUplinks returns the uplinks of leaf, which repeat if the network has fewer than UplinkCount candidates.
+// The caller must not modify the result.
+func (o *Overlay) GetUplinks(leaf wire.Peer) *[UplinkCount]wire.Peer {
+	if uplinks := o.uplinks[leaf].Load(); uplinks != nil {
+		return uplinks
+	}
+	producers := o.rankPeers(leaf, o.producers)
+	split := min(len(producers), ProducerUplinkCount)
+	pinned := o.rankPeers(leaf, o.pinnedHosts)
+	candidates := slices.Concat(producers[:split], o.rankPeers(leaf, o.unpinnedHosts), pinned, producers[split:])
+	uplinks := new([UplinkCount]wire.Peer)
+	for index := range uplinks {
+		uplinks[index] = candidates[index%len(candidates)]
+	}
+	if len(pinned) > 0 {
+		uplinks[UplinkCount-1] = pinned[0]
+	}
+	o.uplinks[leaf].Store(uplinks)
+	return uplinks
+}
+
+// rankPeers returns the UplinkCount candidates with the highest rendezvous hashes for leaf, in descending order.
+// So a change to the address book moves only the connections of the nodes that it adds or removes.
+func (o *Overlay) rankPeers(leaf wire.Peer, candidates []wire.Peer) []wire.Peer {
+	var ranked []wire.Peer
+	var scores []uint64
+	for _, candidate := range candidates {
+		score, index := rand.NewPCG(o.seeds[leaf], o.seeds[candidate]).Uint64(), len(scores)
+		for index > 0 && scores[index-1] < score {
+			index--
+		}
+		if index < UplinkCount {
+			count := min(len(ranked)+1, UplinkCount)
+			ranked, scores = slices.Insert(ranked, index, candidate)[:count], slices.Insert(scores, index, score)[:count]
+		}
+	}
+	return ranked
+}
