@@ -108,12 +108,12 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	h.replies = newBudget(repliesPerSecond, 2*repliesPerSecond)
 	h.health = health.NewMonitor(health.Options{
 		Chain: e.Chain, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
-		IsReachable: e.Network.IsConnected, MaxClockLag: e.Chain.MaxClockDrift(),
+		IsReachable: e.IsReachable, MaxClockLag: e.Chain.MaxClockDrift(),
 	}, finalNumber)
 	h.observer = participation.NewObserver(e, nil)
 	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Random: e.Random})
 	h.gossip = gossip.New(gossip.Options{
-		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
+		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
 		OnFraud: func(proof *protocol.FraudProof) {
 			h.finality.HandleFraud(proof.Header)
 			h.blocks.HandleFraudProof(proof)

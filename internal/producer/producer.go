@@ -147,7 +147,7 @@ func (p *Producer) createFollower() (err error) {
 	})
 	p.gossip = gossip.New(gossip.Options{
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Network: node.Network, Records: options.Records, Random: node.Random, Logger: node.Logger,
-		OnFraud: p.handleFraud, OnFatal: p.fail,
+		Overlay: node.Overlay, OnFraud: p.handleFraud, OnFatal: p.fail,
 	})
 	p.status = newStatus(node, health.NewMonitor(health.Options{
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,

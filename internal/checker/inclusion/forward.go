@@ -84,7 +84,7 @@ func (f *forwarder) listTargets() (targets []*outboundState) {
 	for slot := firstSlot; slot <= f.finalNumber+f.Chain.GetOpenSlotCount(); slot++ {
 		for _, author := range f.getAuthors(slot) {
 			key, peer := proposalKey{slot, author}, f.getAuthorPeer(author)
-			if f.hasProposal(key) || f.Verifications.IsBanned(peer) || peer != f.Self && !f.Network.IsConnected(peer) {
+			if f.hasProposal(key) || f.Verifications.IsBanned(peer) || peer != f.Self && !f.IsReachable(peer) {
 				continue
 			}
 			if f.outbound[key] == nil {

@@ -99,7 +99,7 @@ func (r *receiptFinder) lookUpReceipts() {
 func (r *receiptFinder) sampleLookupHosts() []wire.Peer {
 	var peers []wire.Peer
 	var checkerCount uint32
-	for peer := range wire.ShufflePeers(r.Network, r.Random, r.Hosts) {
+	for peer := range wire.ShufflePeers(r.IsReachable, r.Random, r.Hosts) {
 		if len(peers) >= minLookupHostCount && checkerCount >= checkersPerBucket*r.Chain.BucketCount {
 			break
 		}

@@ -17,7 +17,7 @@ import (
 
 const (
 	validKeyCount = 1024
-	// maxActiveCount bounds a producer's running checks; any other peer has one. maxWaitingCount bounds the queued ones.
+	// maxActiveCount bounds a producer's running checks; any other peer has one. maxWaitingCount is the default bound on the queued ones.
 	maxActiveCount  = 3
 	maxWaitingCount = 64
 	// An honest peer never sends an invalid value, so one costs the sender its checks for a time. The ban of a
@@ -36,6 +36,9 @@ func ComputeKey(value protocol.Encodable) Key {
 
 // Queue schedules checks. Its methods and callbacks run on the loop.
 type Queue struct {
+	// MaxWaitingCount bounds each peer's queued checks.
+	MaxWaitingCount int
+
 	chain   *protocol.Chain
 	loop    eventloop.Loop
 	logger  *slog.Logger
@@ -60,7 +63,7 @@ type peerState struct {
 // NewQueue returns an empty queue.
 func NewQueue(chain *protocol.Chain, loop eventloop.Loop, logger *slog.Logger) *Queue {
 	return &Queue{
-		chain: chain, loop: loop, logger: logger, valid: NewCache[Key, struct{}](validKeyCount),
+		MaxWaitingCount: maxWaitingCount, chain: chain, loop: loop, logger: logger, valid: NewCache[Key, struct{}](validKeyCount),
 		running: map[Key]*[]request{}, peers: map[wire.Peer]*peerState{},
 	}
 }
@@ -93,7 +96,7 @@ func (q *Queue) IsBanned(peer wire.Peer) bool { return q.getPeer(peer).isBanned 
 func (q *Queue) Verify(sender wire.Peer, key Key, check func() error, onValid func()) {
 	if q.valid.Contains(key) {
 		onValid()
-	} else if peer := q.getPeer(sender); !peer.isBanned && len(peer.waiting) < maxWaitingCount {
+	} else if peer := q.getPeer(sender); !peer.isBanned && len(peer.waiting) < q.MaxWaitingCount {
 		peer.waiting = append(peer.waiting, request{sender, key, check, onValid})
 		q.dispatch(peer)
 	}

@@ -126,7 +126,7 @@ func (b *Rebuilder) requestBuckets(r *rebuild) {
 	}
 	askedCounts, remainingCount := make([]int, len(r.buckets)), askedHostCount*(len(r.buckets)-r.bucketCount)
 	clear(r.isVerifying)
-	for host := range wire.ShufflePeers(b.Network, b.Random, b.Hosts) {
+	for host := range wire.ShufflePeers(b.IsReachable, b.Random, b.Hosts) {
 		request := &wire.StoredBucketsRequest{Height: r.header.Height, HeaderHash: r.hash, Buckets: protocol.NewBitmap(len(r.buckets))}
 		previousCount := remainingCount
 		for bucket := range r.listHostBuckets(b.Chain, host) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -26,6 +27,8 @@ type Options struct {
 	Network wire.Network
 	Records *records.Store
 	Random  *rand.Rand
+	// Overlay is nil without leaves.
+	Overlay *membership.Overlay
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnFraud fires once for each sealed header that is proven invalid, after the proof is durable.
@@ -40,9 +43,10 @@ type Options struct {
 // Gossip is one node's state machine. Its methods must be called on the loop, unless stated.
 type Gossip struct {
 	options Options
-	members []wire.Peer
-	peers   []peerState
-	pulls   map[wire.RecordKey]*pull
+	// members holds the producers and mesh hosts.
+	members, leaves []wire.Peer
+	peers           []peerState
+	pulls           map[wire.RecordKey]*pull
 	// urgentQueue holds proofs against sealed headers, which finality waits for. backgroundQueue holds the rest.
 	urgentQueue, backgroundQueue verificationQueue
 	// proposalBudgets limits the bytes of proposal fraud proofs that are accepted from peers, by producer index.
@@ -74,12 +78,18 @@ func New(options Options) *Gossip {
 	}
 	g := &Gossip{
 		options:         options,
-		members:         append(wire.ListProducers(options.Chain), wire.ListHosts(options.Chain)...),
 		peers:           make([]peerState, max(len(options.Chain.Producers)+len(options.Chain.Hosts), int(options.Self)+1)), // A gateway's upstreams precede it.
 		pulls:           map[wire.RecordKey]*pull{},
 		backgroundQueue: verificationQueue{pause: backgroundPause},
 		pushCount:       defaultPushCount,
 		detector:        newDetector(),
+	}
+	for _, peer := range append(wire.ListProducers(options.Chain), wire.ListHosts(options.Chain)...) {
+		if options.Overlay.IsLeaf(peer) {
+			g.leaves = append(g.leaves, peer)
+		} else {
+			g.members = append(g.members, peer)
+		}
 	}
 	for range options.Chain.Producers {
 		g.proposalBudgets = append(g.proposalBudgets, rate.NewLimiter(proposalBytesPerSecond, proposalBurstSize))

@@ -14,7 +14,7 @@ const (
 	// noticeRoundSize bounds the bytes that one round of offers can make peers request.
 	noticeRoundSize     = 16 << 20
 	noticeRoundInterval = 100 * time.Millisecond
-	// repairInterval separates the notices to one random peer that repair any loss.
+	// repairInterval separates the notices that repair any loss, to one random peer and noticeCount random leaves.
 	repairInterval = 2 * time.Second
 	// recentCount is the count of newest fraud proofs of each kind that a repair notice offers.
 	recentCount = 16

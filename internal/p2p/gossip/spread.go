@@ -14,11 +14,12 @@ import (
 // spreadRecord pushes and offers a record that this node has just stored.
 func (g *Gossip) spreadRecord(record *wire.GossipRecord) {
 	g.newestRecord = record
-	peers := g.samplePeers(g.pushCount + noticeCount)
+	peers := g.samplePeers(g.members, g.pushCount+noticeCount)
 	if len(record.Data) <= maxPushSize && record.Key.Kind == wire.KindSealedFraud {
 		g.options.Network.Send(record, peers[:min(g.pushCount, len(peers))]...)
 	}
-	g.sendOffers(wire.GossipOffer{Key: record.Key, Size: uint32(len(record.Data))}, peers)
+	// A leaf has too few links to be found by sampling, so each of its uplinks makes an offer.
+	g.sendOffers(wire.GossipOffer{Key: record.Key, Size: uint32(len(record.Data))}, append(peers, g.samplePeers(g.leaves, len(g.leaves))...))
 	g.setRepairTimer()
 }
 
@@ -31,10 +32,10 @@ func (g *Gossip) sendOffers(offer wire.GossipOffer, peers []wire.Peer) {
 	}
 }
 
-// samplePeers returns up to count random peers that are connected and not muted.
-func (g *Gossip) samplePeers(count int) []wire.Peer {
+// samplePeers returns up to count random candidates that are connected and not muted.
+func (g *Gossip) samplePeers(candidates []wire.Peer, count int) []wire.Peer {
 	var peers []wire.Peer
-	for peer := range wire.ShufflePeers(g.options.Network, g.options.Random, g.members) {
+	for peer := range wire.ShufflePeers(g.options.Network.IsConnected, g.options.Random, candidates) {
 		if !g.isMuted(peer) {
 			if peers = append(peers, peer); len(peers) == count {
 				break
@@ -51,7 +52,7 @@ func (g *Gossip) setRepairTimer() {
 	g.isRepairTimerSet = true
 	g.options.Loop.After(repairInterval, func() {
 		g.isRepairTimerSet = false
-		for _, peer := range g.samplePeers(1) {
+		for _, peer := range append(g.samplePeers(g.members, 1), g.samplePeers(g.leaves, noticeCount)...) {
 			g.sendRepairNotice(peer)
 		}
 		g.setRepairTimer()

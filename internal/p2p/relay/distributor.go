@@ -22,6 +22,7 @@ type Distributor struct {
 	isResponsive func(wire.Peer) bool
 	// checkerHosts holds each checker's host. A look-up is several times faster than Chain.FindHost.
 	checkerHosts []uint32
+	isLeaf       []bool           // Indexed by host.
 	blocks       []*outgoingBlock // In the order of their addition.
 
 	// pullBudgets is indexed by host.
@@ -61,6 +62,7 @@ func NewDistributor(options Options, settings Settings, isResponsive func(wire.P
 	d := &Distributor{Options: options, topology: newTopology(options.Chain), settings: settings, isResponsive: isResponsive}
 	for index, host := range d.Chain.Hosts {
 		d.checkerHosts = append(d.checkerHosts, slices.Repeat([]uint32{uint32(index)}, int(host.CheckerCount))...)
+		d.isLeaf = append(d.isLeaf, d.Overlay.IsLeaf(wire.GetHostPeer(d.Chain, index)))
 		d.pullBudgets = append(d.pullBudgets, newPullBudget(d.hostCount))
 	}
 	return d

@@ -16,13 +16,14 @@ import (
 type push struct {
 	block      *outgoingBlock
 	committees *protocol.Committees
-	// checkerHosts holds each checker's host. isWorking and isServed are indexed by host.
-	checkerHosts        []uint32
-	isWorking, isServed []bool
+	// checkerHosts holds each checker's host. isLeaf, isWorking and isServed are indexed by host.
+	checkerHosts                []uint32
+	isLeaf, isWorking, isServed []bool
 	topology
 	// loads holds the bytes that each host forwards.
 	loads      []int
 	deliveries []delivery
+	multicasts []multicast
 }
 
 // delivery is what this producer sends to one host.
@@ -35,7 +36,7 @@ type delivery struct {
 // newPush divides the hosts of a failed producer among the others.
 func (d *Distributor) newPush(block *outgoingBlock) *push {
 	p := &push{
-		block: block, committees: block.committees, checkerHosts: d.checkerHosts,
+		block: block, committees: block.committees, checkerHosts: d.checkerHosts, isLeaf: d.isLeaf,
 		isWorking: make([]bool, d.hostCount), isServed: make([]bool, d.hostCount),
 		topology: d.topology, loads: make([]int, d.hostCount), deliveries: make([]delivery, d.hostCount),
 	}
@@ -86,7 +87,9 @@ func (p *push) planCommittees(targets ...wire.Committee) {
 		if len(bucket.shards) == 0 {
 			continue
 		}
-		for _, group := range p.splitGroups(p.listNewHosts(target), bucket.copyCount) {
+		meshHosts, leaves := p.listNewHosts(target)
+		p.planLeaves(bucket, leaves)
+		for _, group := range p.splitGroups(meshHosts, bucket.copyCount) {
 			for index := range bucket.shards {
 				shard := &bucket.shards[index]
 				switch relay := p.chooseRelay(group, hashShardIndex(target.Bucket, index), len(shard.Data)*(len(group)-1)); {
@@ -119,22 +122,28 @@ func (p *push) replaceRelay(shard *wire.Shard, relay int, group []int) {
 
 // listNewHosts returns the distinct hosts of a committee, in ascending order. Those of a backup
 // committee that have the bucket from draw 0 are left out.
-func (p *push) listNewHosts(committee wire.Committee) []int {
+func (p *push) listNewHosts(committee wire.Committee) (meshHosts, leaves []int) {
 	checkers, isListed := p.committees.Draw(committee.Draw).Committee(committee.Bucket), protocol.NewBitmap(p.hostCount)
 	if committee.Draw > 0 {
 		for _, checker := range p.committees.Draw(0).Committee(committee.Bucket) {
 			isListed.Set(p.checkerHosts[checker])
 		}
 	}
-	hosts := make([]int, 0, min(len(checkers), p.hostCount))
+	meshHosts = make([]int, 0, min(len(checkers), p.hostCount))
 	for _, checker := range checkers {
-		if host := p.checkerHosts[checker]; !isListed.Has(host) {
-			isListed.Set(host)
-			hosts = append(hosts, int(host))
+		host := p.checkerHosts[checker]
+		switch {
+		case isListed.Has(host):
+		case p.isLeaf[host]:
+			leaves = append(leaves, int(host))
+		default:
+			meshHosts = append(meshHosts, int(host))
 		}
+		isListed.Set(host)
 	}
-	slices.Sort(hosts)
-	return hosts
+	slices.Sort(meshHosts)
+	slices.Sort(leaves)
+	return meshHosts, leaves
 }
 
 // chooseRelay adds uploadSize to the least loaded candidate, and returns it. Ties go to the first from the index start on.
@@ -169,8 +178,9 @@ func (p *push) addRoute(shard *wire.Shard, relay int, group []int) {
 	target.routed = append(target.routed, routed)
 }
 
-// sendDeliveries serves the relays first, because their shards have another hop to go.
+// sendDeliveries serves the leaves and relays first, because their shards have more hops to go.
 func (p *push) sendDeliveries(options *Options) {
+	p.sendToLeaves(options)
 	for _, isRelay := range []bool{true, false} {
 		for host, target := range p.deliveries {
 			if (len(target.routed) > 0) != isRelay {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -50,6 +51,8 @@ type Options struct {
 	Loop    eventloop.Loop
 	Network wire.Network
 	Random  *rand.Rand
+	// Overlay is nil without leaves. Only a Distributor uses it.
+	Overlay *membership.Overlay
 }
 
 // Statistics are a host's cumulative counters.

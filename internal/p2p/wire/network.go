@@ -38,7 +38,7 @@ func listPeers(first, count int) []Peer {
 // Network sends messages to peers. It is safe for concurrent use.
 type Network interface {
 	// Send encodes message once and queues it for each peer but the sender itself. It never blocks.
-	// A message may be lost, so every exchange needs a retry. Messages of one priority to one peer stay in order.
+	// A message may be lost, so every exchange needs a retry. Messages of one priority on one connection stay in order.
 	Send(message Message, peers ...Peer)
 	// IsConnected reports whether a connection to peer is open. A node is never connected to itself.
 	IsConnected(peer Peer) bool

@@ -9,7 +9,7 @@ import (
 func SamplePeers(network Network, random *rand.Rand, peers []Peer, count int) []Peer {
 	var sample []Peer
 	if count > 0 {
-		for peer := range ShufflePeers(network, random, peers) {
+		for peer := range ShufflePeers(network.IsConnected, random, peers) {
 			if sample = append(sample, peer); len(sample) == count {
 				break
 			}
@@ -18,9 +18,9 @@ func SamplePeers(network Network, random *rand.Rand, peers []Peer, count int) []
 	return sample
 }
 
-// ShufflePeers yields the connected peers among peers in uniformly random order, for callers that filter the sample
+// ShufflePeers yields the eligible elements of peers in uniformly random order, for callers that filter the sample
 // or have their own stop condition. Each peer that it examines costs O(1).
-func ShufflePeers(network Network, random *rand.Rand, peers []Peer) iter.Seq[Peer] {
+func ShufflePeers(isEligible func(Peer) bool, random *rand.Rand, peers []Peer) iter.Seq[Peer] {
 	return func(yield func(Peer) bool) {
 		// This is a Fisher-Yates shuffle whose writes go to overlay.
 		overlay := map[int]Peer{}
@@ -32,7 +32,7 @@ func ShufflePeers(network Network, random *rand.Rand, peers []Peer) iter.Seq[Pee
 		}
 		for lastIndex := len(peers) - 1; lastIndex >= 0; lastIndex-- {
 			index := random.IntN(lastIndex + 1)
-			if peer := getPeer(index); network.IsConnected(peer) && !yield(peer) {
+			if peer := getPeer(index); isEligible(peer) && !yield(peer) {
 				return
 			}
 			overlay[index] = getPeer(lastIndex)

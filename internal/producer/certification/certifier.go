@@ -95,10 +95,10 @@ func New(options Options) *Certifier {
 		slowestBucket:  options.NewGauge("slowest_bucket_seconds", "Time from the seal until the last bucket had a verified quorum, in the last own certificate."),
 	}
 	c.distributor = relay.NewDistributor(relay.Options{
-		Chain: c.Chain, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random,
+		Chain: c.Chain, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Overlay: c.Overlay,
 	}, c.Relay, c.IsResponsive)
-	for host, peer := range c.Hosts {
-		c.responsiveness.SetConnected(host, c.Network.IsConnected(peer))
+	for _, peer := range c.Hosts {
+		c.SetConnected(peer, c.Network.IsConnected(peer))
 	}
 	promauto.With(c.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: c.MetricPrefix + "relay_resent_shards_total", Help: "Shards that hosts pulled from this producer, counted once for each host.",
@@ -241,9 +241,9 @@ func (c *Certifier) handleHostMessage(sender wire.Peer, message wire.Message) {
 	}
 }
 
-// SetConnected records the state of the connection to a host.
+// SetConnected records the state of the connection to a host. A leaf needs none, and is judged by its votes alone.
 func (c *Certifier) SetConnected(host wire.Peer, isConnected bool) {
-	c.responsiveness.SetConnected(host.HostIndex(c.Chain), isConnected)
+	c.responsiveness.SetConnected(host.HostIndex(c.Chain), isConnected || c.Overlay.IsLeaf(host))
 }
 
 // GetSealedBlock returns the message that announces the first seal of an open instance, or nil if this producer has
@@ -269,7 +269,7 @@ func (c *Certifier) IsAbsent(peer wire.Peer) bool {
 	if peer.IsProducer(c.Chain) {
 		return c.Liveness.IsSuspected(peer)
 	}
-	return !c.Network.IsConnected(peer) || c.Recorder.IsSilent(peer.HostIndex(c.Chain))
+	return !c.IsReachable(peer) || c.Recorder.IsSilent(peer.HostIndex(c.Chain))
 }
 
 // IsResponsive reports whether a producer or host is believed to be working.

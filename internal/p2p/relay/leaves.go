@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// manifestGroupSize is the count of leaves that share one copy of the manifest.
+const manifestGroupSize = 32
+
+// multicast is a shard for a group of leaves. No leaf is a relay: the router passes it through a mesh host.
+type multicast struct {
+	shard  *wire.Shard
+	leaves []int
+}
+
+// planLeaves adds the shards that this producer sends to a committee's leaves. The producers that serve a group's
+// members divide its shards.
+func (p *push) planLeaves(bucket *source, leaves []int) {
+	for _, group := range p.splitGroups(leaves, bucket.copyCount) {
+		for index := range bucket.shards {
+			switch member := group[hashShardIndex(bucket.data.Bucket, index)%len(group)]; {
+			case !p.isServed[member]:
+			case len(group) == 1:
+				p.addRoute(&bucket.shards[index], member, group)
+			default:
+				p.multicasts = append(p.multicasts, multicast{&bucket.shards[index], group})
+			}
+		}
+	}
+}
+
+// sendToLeaves sends the multicasts, and the manifest to the leaves whose delivery has nothing else.
+func (p *push) sendToLeaves(options *Options) {
+	listPeers := func(hosts []int) []wire.Peer {
+		peers := make([]wire.Peer, len(hosts))
+		for index, host := range hosts {
+			peers[index] = wire.GetHostPeer(options.Chain, host)
+		}
+		return peers
+	}
+	var leaves []int
+	for host := range p.deliveries {
+		if target := &p.deliveries[host]; p.isLeaf[host] && target.hasManifest && len(target.own) == 0 {
+			leaves, target.hasManifest = append(leaves, host), false
+		}
+	}
+	for group := range slices.Chunk(listPeers(leaves), manifestGroupSize) {
+		sendShards(options.Network, wire.Shards{HeaderHash: p.block.hash, Manifest: p.block.manifest}, nil, group...)
+	}
+	for _, next := range p.multicasts {
+		sendShards(options.Network, wire.Shards{HeaderHash: p.block.hash}, []wire.Shard{*next.shard}, listPeers(next.leaves)...)
+	}
+}

@@ -1,0 +1,54 @@
+package router
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func (r *Router) signEnvelope(message wire.Message, recipients []wire.Peer) *wire.Envelope {
+	envelope := &wire.Envelope{
+		Origin: uint32(r.options.Self), Sequence: r.sequence.Add(1), IsMulticast: len(recipients) > 1,
+		Payload: wire.Encode(message), Recipients: []uint32{uint32(recipients[0])},
+	}
+	envelope.Signature = r.options.Key.Sign(buildSignedMessage(r.options.Chain, envelope))
+	return envelope
+}
+
+// buildSignedMessage binds a message for one recipient to it, so that an uplink cannot redirect the answer to one node's
+// query to another node.
+func buildSignedMessage(chain *protocol.Chain, envelope *wire.Envelope) []byte {
+	payloadHash := sha256.Sum256(envelope.Payload)
+	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(payloadHash[:], envelope.Origin), envelope.Sequence)
+	if !envelope.IsMulticast {
+		fields = binary.BigEndian.AppendUint32(fields, envelope.Recipients[0])
+	}
+	return protocol.BuildMessage("envelope", chain.ID, fields)
+}
+
+// checkFields checks all but the signature and the payload.
+func checkFields(chain *protocol.Chain, envelope *wire.Envelope) error {
+	nodeCount, recipientCount := len(chain.Producers)+len(chain.Hosts), len(envelope.Recipients)
+	if recipientCount == 0 || recipientCount > nodeCount || recipientCount > 1 && !envelope.IsMulticast {
+		return fmt.Errorf("%w: envelope with is_multicast=%t has %d recipients", protocol.ErrInvalid, envelope.IsMulticast, recipientCount)
+	}
+	if highest := max(envelope.Origin, slices.Max(envelope.Recipients)); highest >= uint32(nodeCount) {
+		return fmt.Errorf("%w: envelope names node %d of %d", protocol.ErrInvalid, highest, nodeCount)
+	}
+	if envelope.UplinkIndex >= membership.UplinkCount {
+		return fmt.Errorf("%w: envelope names uplink %d of %d", protocol.ErrInvalid, envelope.UplinkIndex, membership.UplinkCount)
+	}
+	return nil
+}
+
+func getNodeKey(chain *protocol.Chain, peer wire.Peer) protocol.PublicKey {
+	if peer.IsProducer(chain) {
+		return chain.Producers[peer].NodeKey
+	}
+	return chain.Hosts[peer.HostIndex(chain)].NodeKey
+}

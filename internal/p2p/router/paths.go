@@ -1,0 +1,106 @@
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// The uplinks below firstHostIndex are producers. The pinned one may serve every leaf, so it gets no share of the blocks.
+const (
+	firstHostIndex = membership.ProducerUplinkCount
+	pinnedIndex    = membership.UplinkCount - 1
+)
+
+// hop is the receiver of one copy of an envelope.
+type hop struct {
+	peer        wire.Peer
+	uplinkIndex int
+}
+
+// hopPlan groups recipients by hop.
+type hopPlan struct {
+	// hops is in order of first use.
+	hops       []hop
+	recipients map[hop][]uint32
+}
+
+func newHopPlan() *hopPlan { return &hopPlan{recipients: map[hop][]uint32{}} }
+
+func (p *hopPlan) addRecipient(next hop, recipient wire.Peer) {
+	if p.recipients[next] == nil {
+		p.hops = append(p.hops, next)
+	}
+	p.recipients[next] = append(p.recipients[next], uint32(recipient))
+}
+
+// chooseUplinkIndexes returns one index for each path of a message. A bulk message takes one path, because a leaf
+// can pull it from its producers. A message to or from a producer takes a producer's and a mesh host's, and its
+// repetition probably two others. Messages between hosts form inclusion lists against the producers, and take all.
+func (r *Router) chooseUplinkIndexes(sequence uint64, priority wire.Priority, recipients []wire.Peer) []int {
+	random := rand.New(rand.NewPCG(r.options.Seed, sequence))
+	hostIndex := firstHostIndex + random.IntN(pinnedIndex-firstHostIndex)
+	isHost := func(peer wire.Peer) bool { return !peer.IsProducer(r.options.Chain) }
+	if priority == wire.Bulk {
+		return []int{hostIndex}
+	}
+	if !isHost(r.options.Self) || !slices.ContainsFunc(recipients, isHost) {
+		return []int{hostIndex, random.IntN(firstHostIndex)}
+	}
+	// The pinned index is first, so that it is the one that remains of an uplink that repeats.
+	indexes := make([]int, membership.UplinkCount)
+	for index := range indexes {
+		indexes[index] = pinnedIndex - index
+	}
+	return indexes
+}
+
+func (r *Router) planFirstHops(sequence uint64, priority wire.Priority, recipients []wire.Peer) *hopPlan {
+	plan, indexes := newHopPlan(), r.chooseUplinkIndexes(sequence, priority, recipients)
+	for _, recipient := range recipients {
+		leaf, used := recipient, make([]wire.Peer, 0, membership.UplinkCount)
+		if r.isLeaf(r.options.Self) {
+			leaf = r.options.Self
+		} else if priority == wire.Bulk {
+			leaf = recipients[sequence%uint64(len(recipients))]
+		}
+		for _, index := range indexes {
+			if uplink, exists := r.findUplink(leaf, index); exists && !slices.Contains(used, uplink) {
+				used = append(used, uplink)
+				plan.addRecipient(hop{uplink, index}, recipient)
+			}
+		}
+	}
+	return plan
+}
+
+// planNextHops omits this node. Only a path's first hop may pass an envelope to another uplink, so there are no cycles.
+func (r *Router) planNextHops(envelope *wire.Envelope, isFirstHop bool) *hopPlan {
+	plan, index := newHopPlan(), int(envelope.UplinkIndex)
+	for _, position := range envelope.Recipients {
+		if recipient := wire.Peer(position); r.IsConnected(recipient) {
+			plan.addRecipient(hop{recipient, index}, recipient)
+		} else if isFirstHop && r.isLeaf(recipient) {
+			if uplink, exists := r.findUplink(recipient, index); exists {
+				plan.addRecipient(hop{uplink, index}, recipient)
+			}
+		}
+	}
+	return plan
+}
+
+// findUplink returns the uplink of leaf at index if it is connected, or else the next of its kind, or else any.
+func (r *Router) findUplink(leaf wire.Peer, index int) (uplink wire.Peer, exists bool) {
+	uplinks, start, end := r.options.Overlay.GetUplinks(leaf), firstHostIndex, max(pinnedIndex, index+1)
+	if index < firstHostIndex {
+		start, end = 0, firstHostIndex
+	}
+	for _, candidates := range [][]wire.Peer{uplinks[index:end], uplinks[start:index], uplinks[:]} {
+		if found := slices.IndexFunc(candidates, r.IsConnected); found >= 0 {
+			return candidates[found], true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,90 @@
+// Package router carries messages to and from leaves, which connect only to their uplinks (membership.Overlay).
+//
+// The origin signs a message once (envelope.go) and sends it over one or more paths (paths.go) of at most three hops:
+// to its own uplink if it is a leaf, to the recipient's uplink if that is a leaf, and to the recipient. Every node on
+// a path verifies the signature (receive.go), and a recipient drops copies and replays (replay.go). So an uplink can
+// only lose or delay a message. Routed messages may arrive out of order. journal/leaf-hosts.md has the alternatives.
+package router
+
+import (
+	"cmp"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Options are a Router's dependencies.
+type Options struct {
+	Chain *protocol.Chain
+	Self  wire.Peer
+	// Key is the node key of Self.
+	Key protocol.PrivateKey
+	// Overlay must not be nil.
+	Overlay *membership.Overlay
+	Loop    eventloop.Loop
+	// Links holds the node's direct connections.
+	Links wire.Network
+	// Seed determines the choice of paths.
+	Seed uint64
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Router implements wire.Network.
+type Router struct {
+	options Options
+	// sequence starts at the time in nanoseconds, so that it also increases across restarts.
+	sequence atomic.Uint64
+}
+
+// New returns a router that sends at once, and receives through WrapHandler.
+func New(options Options) *Router {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	r := &Router{options: options}
+	r.sequence.Store(uint64(options.Loop.Now().UnixNano()))
+	return r
+}
+
+// IsConnected implements wire.Network. It reports direct connections only.
+func (r *Router) IsConnected(peer wire.Peer) bool { return r.options.Links.IsConnected(peer) }
+
+func (r *Router) isLeaf(peer wire.Peer) bool { return r.options.Overlay.IsLeaf(peer) }
+
+// Send implements wire.Network. A bulk message for several peers is routed even to connected ones, so that its
+// origin uploads it once.
+func (r *Router) Send(message wire.Message, peers ...wire.Peer) {
+	self, priority := r.options.Self, wire.GetPriority(message)
+	var direct, routed []wire.Peer
+	for _, peer := range peers {
+		switch {
+		case peer == self:
+		case !r.isLeaf(self) && !r.isLeaf(peer), r.IsConnected(peer) && (priority == wire.Urgent || len(peers) == 1):
+			direct = append(direct, peer)
+		default:
+			routed = append(routed, peer)
+		}
+	}
+	if len(direct) > 0 {
+		r.options.Links.Send(message, direct...)
+	}
+	if len(routed) > 0 {
+		envelope := r.signEnvelope(message, routed)
+		r.sendCopies(envelope, priority, r.planFirstHops(envelope.Sequence, priority, routed))
+	}
+}
+
+func (r *Router) sendCopies(envelope *wire.Envelope, priority wire.Priority, plan *hopPlan) {
+	for _, next := range plan.hops {
+		copied := *envelope
+		copied.UplinkIndex, copied.Recipients = uint8(next.uplinkIndex), plan.recipients[next]
+		if priority == wire.Bulk {
+			r.options.Links.Send((*wire.BulkEnvelope)(&copied), next.peer)
+		} else {
+			r.options.Links.Send(&copied, next.peer)
+		}
+	}
+}
