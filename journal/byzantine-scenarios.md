@@ -125,3 +125,51 @@ These are all the runs, and each passed. At 0.1.0 the machine was shared, so the
 
 Peaks are from `ps` every second over all nodes, dishonest ones included. These scenarios have no memory limit, and the peak of
 `faulty-producers` was not profiled. The virtual machine of the fffe33e runs waited 25 to 258 core-seconds per run for its host, and that of 607976f at most 4.
+
+## Figures of protocol version 1
+
+These were measured before pipeline depth 2, and have not been repeated at these sizes.
+
+The worst episode of one run each, in ms, five scenarios at a time on 16 shared cores of an AMD EPYC virtual machine:
+
+| Scenario | Longest gap with a quorum | Repair to a new final block | Repair until all vote |
+|---|---|---|---|
+| `crash` | 1252 | 1264 | 2967 |
+| `pause` | 1281 | 847 | 942 |
+| `partition` | 1530 | 2018 | 353 |
+| `producers-dark` |  | 2108 | 1963 |
+| `restart-all` |  | 1641 | 1661 |
+| `empty-disk` | 1882 | 1009 | 3458 |
+| `old-disk` | 1326 | 1841 | 3480 |
+| `full-disk` | 1502 | 1163 | 2662 |
+| `clock-skew` | 1133 | 984 | 4027 |
+| `slow-hosts` | 1996 | 1136 | 204 |
+| `stopped-stake` | 1064 | 1033 | 3245 |
+| `stopped-stake --max-draws 1` |  | 2429 | 4416 |
+| `random --seed 1` | 1148 | 1163 | 3339 |
+| `empty-disk --accounts 3000000 --rate 5000`, alone | | 2882 | 4035, by the wiped producers |
+| `restart-all --accounts 3000000 --rate 5000`, alone | | 3834 | 6283 |
+
+### With 20,000 checkers
+
+One run each unless stated, on an otherwise idle 32-core AMD EPYC virtual machine:
+
+```text
+bucketchain-chaos run SCENARIO --checkers 20000 --buckets 100 --hosts 20 --accounts 3000000 --rate 5000
+```
+
+`list-flood` adds `--max-block-transactions 3000`. With 20 hosts, each verifies every bucket. No audit found a violation.
+
+| Scenario | Result | Worst values |
+|---|---|---|
+| `invalid-bucket` | passed | From the seal: 107 ms to the first served proof, 119 ms to half of the hosts, 396 ms to the next final block |
+| `censor` | passed | Blocks rushed at 55 ms. List after 888 ms, receipt 4 blocks after the anchor. Finality resumed 192 ms after compliance. `wallet send` took 6.9 s |
+| `equivocate` | passed | 18,000 dishonest double votes and no honest one |
+| `withhold-data` | passed | 1,055 dishonest votes and no honest one for the bucket. Final 384 ms after the release |
+| `faulty-producers` | passed | Longest gap 2,373 ms |
+| `faulty-checkers` | passed | `receipt_ms.p99` 1,507, longest gap 1,212 ms, 334 backup committees |
+| `list-flood` | passed 7 of 7 runs | Hosts 176 MB, producers 764 MB. List after 2,304 ms, receipt after 5,984 ms, longest gap 1,223 ms |
+
+`list-flood` reads resident memory at the end of the flood. With `--duration 120s --scenario-timeout 5m` it passed with 169 MB on hosts and
+876 MB on producers; the peaks in samples of `ps` every 4 s were 183 and 941 MB. The other scenarios have no memory limit, and their
+peaks were at most 193 and 1,021 MB.

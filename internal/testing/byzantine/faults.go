@@ -2,7 +2,7 @@
 //
 // An Injector applies the Faults of one node process. Each named behavior registers itself and is a set of hooks.
 // The simulation, whose seed decides when a node deviates, calls what those hooks are built on: Signer, Policy,
-// Forgeries and CorruptMessage. Nothing here uses a socket, a goroutine or the real clock.
+// Forgeries, UplinkFaults and CorruptMessage. Nothing here uses a socket, a goroutine or the real clock.
 package byzantine
 
 import (

@@ -21,6 +21,8 @@ type hooks struct {
 	send    func(message wire.Message, peers []wire.Peer, send sendFunc)
 	receive func(sender wire.Peer, message wire.Message) (isConsumed bool)
 	tick    func()
+	// sendOnLinks sees what the router sends, on any goroutine. It returns true to hide a message from the links.
+	sendOnLinks func(message wire.Message, peers []wire.Peer) (isConsumed bool)
 	PolicyHooks
 	serviceHooks
 }

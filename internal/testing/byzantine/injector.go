@@ -46,10 +46,10 @@ type node struct {
 type Injector struct {
 	options Options
 	node    node
-	// network and handler are the wrapped ones.
-	network wire.Network
-	handler wire.Handler
-	current atomic.Pointer[configuration]
+	// network, routerLinks and handler are the wrapped ones. routerLinks is nil on a network without leaves.
+	network, routerLinks wire.Network
+	handler              wire.Handler
+	current              atomic.Pointer[configuration]
 	// sealedNumber is the highest number in a SealedBlock that the node sent or received.
 	sealedNumber atomic.Uint64
 

@@ -18,7 +18,7 @@ const (
 	Inbound        Direction = "inbound"
 )
 
-// LinkFault drops or delays the messages between a node and Peers.
+// LinkFault drops or delays the messages between a node and Peers. It does not affect the envelopes that the node forwards.
 type LinkFault struct {
 	Peers     []wire.Peer `json:"peers"`
 	Direction Direction   `json:"direction,omitempty"`

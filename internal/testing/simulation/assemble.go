@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -99,6 +100,8 @@ func (o *observer) observeVote(host *node, b *block, setHash protocol.Hash, draw
 		p.hasVoted = true
 		o.countIf(host.startCount > 1, counterVoteAfterRestart)
 		o.countIf(host.hasLostDisk, counterVoteAfterEmptyDisk)
+		o.countIf(host.startCount > 1 && o.overlay.IsLeaf(host.peer), counterLeafVoteAfterRestart)
+		o.countIf(host.hasLostDisk && o.overlay.IsLeaf(host.peer), counterLeafVoteAfterEmptyDisk)
 	}
 	set := o.listSets[setHash]
 	if slices.ContainsFunc(b.certificates, func(other *protocol.Certificate) bool { return slices.Equal(other.ListSet, set) }) {
@@ -191,6 +194,7 @@ func (o *observer) observeConfirmation(host *node, fields []byte) {
 	if (!l.isBinding || anchor < l.anchor) && o.assembleQuorumSignature(o.chain.BuildConfirmationMessage(l.hash, anchor)) != nil {
 		o.writeTrace("inclusion list: slot %d, anchor %d, hash %.6s", l.proposal.Slot, anchor, l.hash)
 		o.count(counterInclusionList)
+		o.countIf(o.overlay.IsLeaf(byzantine.GetCheckerPeer(o.chain, l.proposal.Author)), counterLeafList)
 		l.isBinding, l.anchor = true, anchor
 		o.checkInclusion(l)
 	}

@@ -9,8 +9,13 @@ type Coverage map[Counter]int
 // counterForgottenList counts listed transfers that were omitted outside the stake assumption. It is too rare to require.
 const counterForgottenList Counter = "listed_transfer_lost_to_old_disks"
 
-// allCounters holds every Counter that newCounter returned, and pipelineCounters those that need pipeline depth 2.
-var allCounters, pipelineCounters []Counter
+// allCounters holds every Counter that newCounter returned. pipelineCounters need pipeline depth 2, and leafCounters leaves.
+var allCounters, pipelineCounters, leafCounters []Counter
+
+func newLeafCounter(name Counter) Counter {
+	leafCounters = append(leafCounters, name)
+	return name
+}
 
 func newPipelineCounter(name Counter) Counter {
 	pipelineCounters = append(pipelineCounters, name)
@@ -72,6 +77,15 @@ var (
 	counterPipelinedCrash      = newPipelineCounter("producer_crash_with_two_heights_open")
 	counterPipelinedLogLoss    = newPipelineCounter("log_loss_with_two_heights_open")
 )
+
+var (
+	counterLeafToLeaf             = newLeafCounter("message_between_leaves")
+	counterLeafList               = newLeafCounter("inclusion_list_of_leaf_author")
+	counterLeafVoteAfterRestart   = newLeafCounter("leaf_votes_after_restart")
+	counterLeafVoteAfterEmptyDisk = newLeafCounter("leaf_votes_after_empty_disk")
+)
+
+func getUplinkCounter(name string) Counter { return "uplink_" + Counter(name) }
 
 func (s *simulation) count(counter Counter) { s.result.Coverage[counter]++ }
 

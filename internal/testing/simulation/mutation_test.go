@@ -8,6 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
 var mutationSeedCountFlag = flag.Uint64("mutation-seeds", 12, "the count of seeds that TestMutatedMessagesStopNoNode runs")
@@ -42,11 +43,12 @@ func (m *mutator) attach(s *simulation) {
 	m.simulation = s
 	types, counts := wire.ListMessageTypes(), map[reflect.Type]int{}
 	s.network.Filter = func(sender, receiver wire.Peer, message wire.Message) bool {
-		messageType := reflect.TypeOf(message).Elem()
-		m.latest[messageType] = message
+		payload := byzantine.DecodePayload(message)
+		messageType := reflect.TypeOf(payload).Elem()
+		m.latest[messageType] = payload
 		// Rare types are always mutated. Most copies of frequent types are not, so that the chain still advances.
 		if counts[messageType]++; m.random.IntN(min(counts[messageType], 20)) < 3 {
-			m.deliverMutation(sender, receiver, message)
+			m.deliverMutation(sender, receiver, payload)
 			m.deliverMutation(sender, wire.Peer(m.random.IntN(s.getPeerCount())), m.latest[choose(m.random, types...)])
 		}
 		return s.isDelivered(sender, receiver, message)
@@ -61,7 +63,7 @@ func TestMutatedMessagesStopNoNode(t *testing.T) {
 	}
 	for offset := range *mutationSeedCountFlag {
 		seed := *firstSeedFlag + offset
-		if violation := Run(seed, Options{BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
+		if violation := Run(seed, Options{BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), HasLeaves: *leavesFlag, setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
 			t.Errorf("seed %d: %v", seed, violation)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
 // linkRule impairs the messages from senders to receivers without closing a connection.
@@ -22,7 +24,7 @@ type linkRule struct {
 }
 
 func (r *linkRule) matches(sender, receiver wire.Peer, message wire.Message) bool {
-	return r.senders[sender] && r.receivers[receiver] && (r.messageType == nil || r.messageType == reflect.TypeOf(message))
+	return r.senders[sender] && r.receivers[receiver] && (r.messageType == nil || r.messageType == reflect.TypeOf(byzantine.DecodePayload(message)))
 }
 
 func (s *simulation) getPeerCount() int { return s.ProducerCount + len(s.CheckerCounts) }
@@ -30,7 +32,8 @@ func (s *simulation) getPeerCount() int { return s.ProducerCount + len(s.Checker
 func (s *simulation) startNetwork() {
 	s.network = wiretest.NewNetwork(s.scheduler, s.getPeerCount())
 	s.network.MinDelay, s.network.MaxDelay, s.network.UseCodec = s.MaxNetworkDelay/4, s.MaxNetworkDelay, s.UsesCodec
-	s.network.Filter = s.isDelivered
+	s.overlay = s.newOverlay()
+	s.network.Filter, s.network.HasLink = s.isDelivered, s.hasLink
 	s.network.ExtraDelay = func(sender, receiver wire.Peer, message wire.Message) (delay time.Duration) {
 		for _, rule := range s.linkRules {
 			if rule.maxDelay > 0 && rule.matches(sender, receiver, message) {
@@ -41,17 +44,21 @@ func (s *simulation) startNetwork() {
 	}
 }
 
+func (s *simulation) isHiddenSeal(sender wire.Peer, message wire.Message) bool {
+	_, isSeal := message.(*wire.SealedBlock)
+	return isSeal && s.HidesSeals && !s.isHealed && !sender.IsProducer(s.chain)
+}
+
 func (s *simulation) isDelivered(sender, receiver wire.Peer, message wire.Message) bool {
-	if _, isSeal := message.(*wire.SealedBlock); isSeal && s.HidesSeals && !s.isHealed && !sender.IsProducer(s.chain) {
-		return false
-	}
-	return !slices.ContainsFunc(s.linkRules, func(rule *linkRule) bool {
+	return !s.isHiddenSeal(sender, message) && !slices.ContainsFunc(s.linkRules, func(rule *linkRule) bool {
 		return rule.lossRate > 0 && rule.matches(sender, receiver, message) && s.drawChance(rule.lossRate)
 	})
 }
 
-// port is the wire.Network of one process. It shows each message to the observer, and duplicates messages.
+// port is the wire.Network of one process. It shows each message to the observer.
 type port struct {
+	// Network is the router, or without leaves the links.
+	wire.Network
 	simulation *simulation
 	self       wire.Peer
 	endpoint   *wiretest.Endpoint
@@ -59,14 +66,24 @@ type port struct {
 	node *node
 }
 
-// attachPort connects a dishonest node, which never crashes.
-func (s *simulation) attachPort(peer wire.Peer, handler wire.Handler) *port {
+func (s *simulation) newPort(peer wire.Peer, n *node) *port {
 	endpoint := s.network.NewEndpoint(peer)
-	endpoint.Attach(s.scheduler.NewLoop(), handler)
-	return &port{simulation: s, self: peer, endpoint: endpoint}
+	return &port{Network: duplicatingLinks{endpoint, s, peer}, simulation: s, self: peer, endpoint: endpoint, node: n}
 }
 
-func (p *port) IsConnected(peer wire.Peer) bool { return p.endpoint.IsConnected(peer) }
+func (p *port) attachHandler(loop eventloop.Loop, handler wire.Handler) {
+	if p.simulation.overlay != nil {
+		handler = p.startRouter(loop, handler)
+	}
+	p.endpoint.Attach(loop, handler)
+}
+
+// attachPort connects a dishonest node, which never crashes.
+func (s *simulation) attachPort(peer wire.Peer, handler wire.Handler) *port {
+	p := s.newPort(peer, nil)
+	p.attachHandler(s.scheduler.NewLoop(), handler)
+	return p
+}
 
 func (p *port) Send(message wire.Message, peers ...wire.Peer) {
 	s := p.simulation
@@ -75,16 +92,31 @@ func (p *port) Send(message wire.Message, peers ...wire.Peer) {
 		s.writeTrace("%s -> %v %s #%x", s.getPeerName(p.self), peers, describeMessage(message), digest[:3])
 	}
 	s.observer.observeMessage(p.node, message)
-	p.endpoint.Send(message, peers...)
-	for _, rule := range s.linkRules {
-		for _, peer := range peers {
-			if rule.duplicationRate > 0 && rule.matches(p.self, peer, message) && s.drawChance(rule.duplicationRate) {
-				s.scheduler.After(s.scheduler.DrawDuration(0, 2*time.Second), func() { p.endpoint.Send(message, peer) })
-			}
-		}
+	s.observer.recordReceivers(p.self, message, peers)
+	if !s.isHiddenSeal(p.self, message) || s.overlay == nil { // isDelivered does not see a seal in an envelope
+		p.Network.Send(message, peers...)
 	}
 	if s.crashTrigger != nil && p.node != nil {
 		s.crashTrigger(p.node, message)
+	}
+}
+
+// duplicatingLinks applies the link rules that duplicate messages.
+type duplicatingLinks struct {
+	wire.Network
+	simulation *simulation
+	self       wire.Peer
+}
+
+func (l duplicatingLinks) Send(message wire.Message, peers ...wire.Peer) {
+	s := l.simulation
+	l.Network.Send(message, peers...)
+	for _, rule := range s.linkRules {
+		for _, peer := range peers {
+			if rule.duplicationRate > 0 && rule.matches(l.self, peer, message) && s.drawChance(rule.duplicationRate) {
+				s.scheduler.After(s.scheduler.DrawDuration(0, 2*time.Second), func() { l.Network.Send(message, peer) })
+			}
+		}
 	}
 }
 

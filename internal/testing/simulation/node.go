@@ -140,10 +140,9 @@ func (n *node) start() {
 	if n.process != nil {
 		return
 	}
-	s := n.simulation
-	endpoint := s.network.NewEndpoint(n.peer)
-	if n.process = n.newProcess(&port{simulation: s, self: n.peer, endpoint: endpoint, node: n}); n.process != nil {
-		endpoint.Attach(n.process.loop, n.process)
+	network := n.simulation.newPort(n.peer, n)
+	if n.process = n.newProcess(network); n.process != nil {
+		network.attachHandler(n.process.loop, n.process)
 	}
 }
 
@@ -173,8 +172,8 @@ func (n *node) newStateMachine(p *process, network wire.Network) (stateMachine, 
 	if !n.isProducer() {
 		host := n.peer.HostIndex(s.chain)
 		return checker.New(checker.Options{
-			Chain: s.chain, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, FileSystem: n.disk.files,
-			Database: n.disk.database, Records: p.records, Logger: n.newLogger(), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),
+			Chain: s.chain, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: s.overlay, FileSystem: n.disk.files,
+			Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),
 		})
 	}
 	settings := producer.NewDefaultSettings()
@@ -184,8 +183,8 @@ func (n *node) newStateMachine(p *process, network wire.Network) (stateMachine, 
 	settings.SnapshotSyncDistance = choose(s.random, 2, settings.SnapshotSyncDistance)
 	settings.FullProposalBodies = s.drawChance(0.2)
 	return producer.New(producer.Options{
-		Chain: s.chain, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network,
-		FileSystem: n.disk.files, Database: n.disk.database, Records: p.records, Logger: n.newLogger(), Random: random, OnFatal: onFatal,
+		Chain: s.chain, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network, Overlay: s.overlay,
+		FileSystem: n.disk.files, Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal,
 		Settings: settings, Policy: observedPolicy{n.policy, s.observer},
 		LoadGenesisState: func() (*state.State, error) { return state.Build(0, newGenesisAccounts().ListLeaves()) },
 	})
@@ -237,15 +236,15 @@ func (n *node) crash(isPowerLoss bool) {
 	n.isDiskFailing = false
 }
 
-func (n *node) newLogger() *slog.Logger {
-	if n.simulation.trace == nil {
+func (s *simulation) newLogger(peer wire.Peer) *slog.Logger {
+	if s.trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(n.simulation.trace, &slog.HandlerOptions{
+	return slog.New(slog.NewTextHandler(s.trace, &slog.HandlerOptions{
 		Level: slog.LevelDebug,
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
-				return slog.String(n.name, fmt.Sprintf("%.4f", n.simulation.scheduler.Elapsed().Seconds()))
+				return slog.String(s.getPeerName(peer), fmt.Sprintf("%.4f", s.scheduler.Elapsed().Seconds()))
 			}
 			return attribute
 		},

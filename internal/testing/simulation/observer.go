@@ -39,6 +39,8 @@ type observer struct {
 	signedHeaders       map[signerHeight]*block
 	orderingRecords     map[orderingPosition]protocol.Hash
 	participations      map[signerInstance]*participation
+	// allowedReceivers has a bit for each peer. It is empty without leaves.
+	allowedReceivers map[sentMessage]uint64
 }
 
 // block is what the observer knows of one header.
@@ -94,7 +96,7 @@ func newObserver(s *simulation) *observer {
 		blocks: map[protocol.Hash]*block{}, bodies: map[protocol.Hash]*body{}, certificates: map[protocol.Hash]*protocol.Certificate{},
 		listSets: map[protocol.Hash]protocol.ListSet{}, lists: map[protocol.Hash]*list{}, voids: map[uint64]*protocol.VoidCertificate{},
 		checkedCertificates: map[protocol.Hash]bool{}, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{},
-		participations: map[signerInstance]*participation{},
+		participations: map[signerInstance]*participation{}, allowedReceivers: map[sentMessage]uint64{},
 	}
 	for checker := range s.chain.CheckerCount {
 		if s.IsHostDishonest[s.chain.FindHost(checker)] {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -53,11 +54,14 @@ type scenario struct {
 	// ListRate is the share of transfers that go through checkers.
 	ListRate  float64
 	UsesCodec bool
+	// MeshHosts holds the indexes of the hosts with an address, and is empty if every host has one. The first is honest.
+	MeshHosts         []int
+	PinsFirstMeshHost bool
 }
 
 func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
-func drawScenario(random *rand.Rand) *scenario {
+func drawScenario(random *rand.Rand, hasLeaves bool) *scenario {
 	const millisecond = time.Millisecond
 	s := &scenario{
 		Mode: choose(random, modeHonestQuorum, modeHonestQuorum, modeHonestQuorum, modeColluding, modeColluding,
@@ -71,7 +75,7 @@ func drawScenario(random *rand.Rand) *scenario {
 		ListRate:        choose(random, 0, 0.5, 0.9),
 		UsesCodec:       random.IntN(16) == 0,
 	}
-	s.drawSizes(random)
+	s.drawSizes(random, hasLeaves)
 	s.MaxFaultPhaseBlocks = 16
 	s.FaultDuration = time.Duration(6+random.IntN(10)) * s.Parameters.BlockInterval()
 	if s.Mode == modeEquivocating {
@@ -85,17 +89,24 @@ func drawScenario(random *rand.Rand) *scenario {
 			s.FaultKinds = append(s.FaultKinds, index)
 		}
 	}
+	if hasLeaves {
+		s.drawMeshHosts(random)
+	}
 	return s
 }
 
-func (s *scenario) drawSizes(random *rand.Rand) {
+func (s *scenario) drawSizes(random *rand.Rand, hasLeaves bool) {
+	hostCounts, meanCheckerCount := []int{4, 4, 5, 6, 7, 7, 10}, uint32(9)
+	if hasLeaves {
+		hostCounts, meanCheckerCount = []int{12, 12, 16, 24}, 4
+	}
 	parameters := protocol.NewDefaultParameters()
 	parameters.CheckerCount = 0
 	isUniform := random.IntN(2) == 0
-	for range choose(random, 4, 4, 5, 6, 7, 7, 10) {
-		count := uint32(9)
+	for range choose(random, hostCounts...) {
+		count := meanCheckerCount
 		if !isUniform {
-			count = 6 + random.Uint32N(7)
+			count = meanCheckerCount - 3 + random.Uint32N(7)
 		}
 		s.CheckerCounts, parameters.CheckerCount = append(s.CheckerCounts, count), parameters.CheckerCount+count
 	}
@@ -150,6 +161,25 @@ func (s *scenario) drawHostRoles(random *rand.Rand) {
 			s.MayHostLoseRecord[host], unavailableBudget = true, unavailableBudget-count
 		}
 	}
+}
+
+// drawMeshHosts gives an address to fewer than half of the hosts, and in half of the seeds to the dishonest ones first.
+// An honest host is pinned if the others may stay dishonest while progress is required.
+func (s *scenario) drawMeshHosts(random *rand.Rand) {
+	var honest, dishonest []int
+	for _, host := range random.Perm(len(s.CheckerCounts)) {
+		if s.IsHostDishonest[host] {
+			dishonest = append(dishonest, host)
+		} else {
+			honest = append(honest, host)
+		}
+	}
+	others := slices.Concat(dishonest, honest[1:])
+	if random.IntN(2) == 0 {
+		random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	}
+	s.MeshHosts = slices.Concat(honest[:1], others[:random.IntN(len(others)/2)])
+	s.PinsFirstMeshHost = s.WithholdsAfterHealing || random.IntN(2) == 0
 }
 
 func (s *scenario) hasAdversary() bool { return s.Mode == modeAdversary || s.Mode == modeEquivocating }

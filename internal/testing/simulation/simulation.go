@@ -3,6 +3,7 @@
 //
 //	scenario.go, genesis.go, scheme.go     what a seed fixes, and the stand-in for BLS
 //	node.go, network.go, faults*.go        processes, disks, links and their faults
+//	overlay.go                             leaves, routers and dishonest uplinks
 //	workload.go                            clients
 //	dishonest_*.go, adversary*.go          dishonest hosts and producers
 //	observer.go, assemble.go, ledger.go    every honest signature, what can be built from them, and a naive ledger
@@ -18,6 +19,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -36,6 +38,7 @@ const (
 	PromiseReceipts       Promise = "receipts"
 	PromiseFraudProofs    Promise = "fraud_proofs"
 	PromiseSingleSeal     Promise = "single_seal"
+	PromiseRouting        Promise = "routing"
 	PromiseProgress       Promise = "progress"
 	PromiseNoProcessFault Promise = "no_process_fault"
 )
@@ -73,6 +76,8 @@ type simulation struct {
 	trace     io.Writer
 	result    Result
 	isHealed  bool
+	// overlay is nil without leaves.
+	overlay *membership.Overlay
 	// hasTrueAlarm ends the seed: a node has halted for a list that was lost outside the stake assumption.
 	hasTrueAlarm bool
 
@@ -96,6 +101,8 @@ type Options struct {
 	BlockInterval time.Duration
 	// PipelineDepth is the chain's pipeline_depth. 0 selects protocol version 1.
 	PipelineDepth uint32
+	// HasLeaves selects a network in which most hosts are leaves.
+	HasLeaves bool
 	// setUp runs before the first event.
 	setUp func(*simulation)
 }
@@ -126,7 +133,7 @@ func Run(seed uint64, options Options) (result Result) {
 
 func (s *simulation) start(seed uint64, options Options) {
 	s.random = s.scheduler.Random()
-	s.scenario = drawScenario(s.random)
+	s.scenario = drawScenario(s.random, options.HasLeaves)
 	s.Parameters.PipelineDepth = options.PipelineDepth
 	blockInterval := options.BlockInterval
 	if blockInterval == 0 && options.PipelineDepth > 0 { // Instances overlap only if finality takes longer than the interval.

@@ -27,11 +27,12 @@ var (
 	maxFailureFlag    = flag.Int("max-failures", 10, "TestSeeds stops after this many failed seeds")
 	traceFlag         = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
 	depthFlag         = flag.Uint("pipeline-depth", 0, "the chain's pipeline_depth; 0 selects protocol version 1")
+	leavesFlag        = flag.Bool("leaves", false, "make most hosts leaves")
 	blockIntervalFlag = flag.Duration("block-interval", 0, "the block interval of every seed (default: each seed draws one)")
 )
 
-func runSeed(seed uint64, trace io.Writer) Result {
-	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag)})
+func runSeed(seed uint64, hasLeaves bool, trace io.Writer) Result {
+	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), HasLeaves: hasLeaves})
 }
 
 func TestMain(m *testing.M) {
@@ -39,6 +40,9 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(1600)
 	for _, forgery := range byzantine.Forgeries {
 		newCounter(getForgeryCounter(forgery.Name))
+	}
+	for _, fault := range byzantine.UplinkFaults {
+		newLeafCounter(getUplinkCounter(fault.Name))
 	}
 	os.Exit(m.Run())
 }
@@ -95,7 +99,7 @@ func (s *summary) String() string {
 }
 
 // runSeeds runs seeds in ascending order on every core, and reports each failure as it happens.
-func runSeeds(t *testing.T, first, count uint64) *summary {
+func runSeeds(t *testing.T, first, count uint64, run func(seed uint64) Result) *summary {
 	total := &summary{coverage: Coverage{}, seedCoverage: Coverage{}}
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
@@ -106,7 +110,7 @@ func runSeeds(t *testing.T, first, count uint64) *summary {
 				if offset >= count {
 					return
 				}
-				result := runSeed(first+offset, nil)
+				result := run(first + offset)
 				if result.Violation != nil {
 					t.Errorf("seed %d: %v", first+offset, result.Violation)
 				}
@@ -121,7 +125,7 @@ func runSeeds(t *testing.T, first, count uint64) *summary {
 }
 
 func TestSeeds(t *testing.T) {
-	total := runSeeds(t, *firstSeedFlag, *seedCountFlag)
+	total := runSeeds(t, *firstSeedFlag, *seedCountFlag, func(seed uint64) Result { return runSeed(seed, *leavesFlag, nil) })
 	t.Log(total)
 	if t.Failed() || total.seedCount < defaultSeedCount {
 		return
@@ -130,11 +134,24 @@ func TestSeeds(t *testing.T) {
 	if *depthFlag == 2 {
 		requiredCounters = slices.Concat(allCounters, pipelineCounters)
 	}
-	for _, counter := range requiredCounters {
-		if total.coverage[counter] == 0 {
+	if *leavesFlag {
+		requiredCounters = slices.Concat(requiredCounters, leafCounters)
+	}
+	total.requireCoverage(t, requiredCounters)
+}
+
+func (s *summary) requireCoverage(t *testing.T, counters []Counter) {
+	for _, counter := range counters {
+		if s.coverage[counter] == 0 {
 			t.Errorf("no seed reached the state %s", counter)
 		}
 	}
+}
+
+// TestSeeds covers leaves only with -leaves. These few seeds are part of every run.
+func TestLeafSeeds(t *testing.T) {
+	total := runSeeds(t, 0, 16, func(seed uint64) Result { return Run(seed, Options{PipelineDepth: 2, HasLeaves: true}) })
+	total.requireCoverage(t, []Counter{counterLeafToLeaf, counterLeafList, counterLeafVoteAfterRestart, counterVoid, counterProgress})
 }
 
 // TestSeeds covers version 2 only with -pipeline-depth. These few seeds are part of every run.
@@ -154,16 +171,18 @@ func TestTrace(t *testing.T) {
 	if *traceFlag < 0 {
 		t.Skip("pass -trace-seed to print a trace")
 	}
-	if violation := runSeed(uint64(*traceFlag), os.Stdout).Violation; violation != nil {
+	if violation := runSeed(uint64(*traceFlag), *leavesFlag, os.Stdout).Violation; violation != nil {
 		t.Error(violation)
 	}
 }
 
 // A trace holds the time and a digest of each message, so equal traces mean equal runs.
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(12) {
+	const leafSeed = 12
+	for seed := range uint64(leafSeed + 1) {
 		var first, second bytes.Buffer
-		traced, _, untraced := runSeed(seed, &first), runSeed(seed, &second), runSeed(seed, nil)
+		hasLeaves := *leavesFlag || seed == leafSeed
+		traced, _, untraced := runSeed(seed, hasLeaves, &first), runSeed(seed, hasLeaves, &second), runSeed(seed, hasLeaves, nil)
 		firstLines, secondLines := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
 		for index, line := range firstLines {
 			if index >= len(secondLines) || line != secondLines[index] {
@@ -187,7 +206,7 @@ var regressionSeeds = []uint64{
 
 func TestRegressionSeeds(t *testing.T) {
 	for _, seed := range regressionSeeds {
-		result := runSeed(seed, nil)
+		result := runSeed(seed, *leavesFlag, nil)
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}

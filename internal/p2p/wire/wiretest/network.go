@@ -22,6 +22,8 @@ type Network struct {
 	ExtraDelay func(sender, receiver wire.Peer, message wire.Message) time.Duration
 	// UseCodec passes each message through wire.Encode and wire.Decode, and panics if that fails.
 	UseCodec bool
+	// HasLink, if not nil, limits the pairs that connect. It must be symmetric, and constant from the first Attach on.
+	HasLink func(first, second wire.Peer) bool
 
 	scheduler *looptest.Scheduler
 	endpoints []*Endpoint
@@ -99,7 +101,7 @@ func (n *Network) getLink(sender, receiver wire.Peer) *link {
 }
 
 func (n *Network) isConnected(first, second wire.Peer) bool {
-	return first != second && n.endpoints[first] != nil && n.endpoints[second] != nil &&
+	return first != second && n.endpoints[first] != nil && n.endpoints[second] != nil && (n.HasLink == nil || n.HasLink(first, second)) &&
 		(!n.getLink(first, second).isBlocked || !n.getLink(second, first).isBlocked)
 }
 
