@@ -73,7 +73,7 @@ func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, pri
 	if err := checkFields(chain, envelope); err != nil {
 		queue.Ban(sender, err)
 	}
-	if queue.IsBanned(sender) || origin == self {
+	if queue.IsBanned(sender) {
 		return
 	}
 	signed := buildSignedMessage(chain, envelope)
@@ -86,7 +86,7 @@ func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, pri
 		if !r.isLeaf(self) {
 			r.forwardEnvelope(flow{sender, origin}, envelope, priority)
 		}
-		if slices.Contains(envelope.Recipients, uint32(self)) {
+		if origin != self && slices.Contains(envelope.Recipients, uint32(self)) {
 			r.deliverPayload(origin, envelope)
 		}
 	})

@@ -1,6 +1,11 @@
 package wire
 
-import "github.com/sitarapay/bucketchain/protocol"
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // The codes 120 and 121 belong to this file.
 func init() {
@@ -22,8 +27,26 @@ type Envelope struct {
 	// UplinkIndex selects the uplink through which a leaf among Recipients is reached.
 	UplinkIndex uint8
 	// Recipients holds the nodes for which the receiver of this copy is responsible.
-	Recipients []uint32
+	Recipients PositionList
 }
 
 // BulkEnvelope is the Envelope of a bulk message.
 type BulkEnvelope Envelope
+
+// PositionList holds genesis positions. Each is encoded in 4 bytes, so decoding allocates no more than it reads.
+type PositionList []uint32
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l PositionList) MarshalBinary() ([]byte, error) {
+	return binary.Append(nil, binary.BigEndian, []uint32(l))
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *PositionList) UnmarshalBinary(data []byte) error {
+	if len(data)%4 != 0 {
+		return fmt.Errorf("position list has %d bytes, expected a multiple of 4", len(data))
+	}
+	*l = make(PositionList, len(data)/4)
+	_, err := binary.Decode(data, binary.BigEndian, []uint32(*l))
+	return err
+}

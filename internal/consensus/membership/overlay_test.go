@@ -1,0 +1,59 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// newOverlayChain has 8 producers and 2,100 hosts.
+func newOverlayChain() *protocol.Chain {
+	chain := &protocol.Chain{}
+	for index := range 2108 {
+		key := protocol.PublicKey(protocol.HashPayload([]byte{byte(index), byte(index >> 8)}))
+		if index < 8 {
+			chain.Producers = append(chain.Producers, protocol.Producer{NodeKey: key})
+		} else {
+			chain.Hosts = append(chain.Hosts, protocol.Host{NodeKey: key})
+		}
+	}
+	return chain
+}
+
+func TestUplinksAreBalancedAndSurviveAChangeOfTheAddressBook(t *testing.T) {
+	const pinned, firstLeaf = 8, 108
+	overlay := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < firstLeaf }, []wire.Peer{pinned})
+	smaller := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < firstLeaf-1 }, []wire.Peer{pinned})
+	var leafCounts [firstLeaf]int
+	for leaf := wire.Peer(firstLeaf); leaf < firstLeaf+2000; leaf++ {
+		uplinks := overlay.GetUplinks(leaf)
+		for index, uplink := range uplinks {
+			if index != slices.Index(uplinks[:], uplink) || (index < ProducerUplinkCount) != (uplink < pinned) || (index == UplinkCount-1) != (uplink == pinned) {
+				t.Fatalf("leaf %d has uplinks %v, expected 2 producers, 5 other mesh hosts and host %d", leaf, uplinks, pinned)
+			}
+			if remaining := smaller.GetUplinks(leaf); slices.Contains(remaining[:], uplink) == (uplink == firstLeaf-1) {
+				t.Fatalf("removing host %d changed uplinks %v to %v", firstLeaf-1, uplinks, remaining)
+			}
+			leafCounts[uplink]++
+		}
+	}
+	if producers, hosts := leafCounts[:pinned], leafCounts[pinned+1:]; slices.Max(producers) > 575 || slices.Max(hosts) > 140 {
+		t.Fatalf("uplinks have %v leaves, expected about 500 for a producer and 100 for a mesh host", leafCounts)
+	}
+}
+
+func TestOverlayWithoutMeshHostsUsesEveryProducer(t *testing.T) {
+	overlay := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < 8 }, nil)
+	if uplinks := slices.Sorted(slices.Values(overlay.GetUplinks(8)[:])); !slices.Equal(uplinks, []wire.Peer{0, 1, 2, 3, 4, 5, 6, 7}) {
+		t.Fatalf("uplinks are %v, expected every producer", uplinks)
+	}
+}
+
+func TestOverlayWithoutLeavesIsNil(t *testing.T) {
+	overlay := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer != 0 }, nil)
+	if overlay != nil || overlay.IsLeaf(8) {
+		t.Fatal("a producer without an address made an overlay")
+	}
+}
