@@ -99,6 +99,20 @@ Eight hosts shared each 4-core machine, which exposes the producers' costs at ha
 In the last run one slow producer's users asked for lists. The lists slowed every block, more phones passed 600 ms, and the chain stayed slow.
 Batches never show this. Wallets now wait at least 1.5 s at any interval, and count the blocks in flight before they call a transfer passed by.
 
+A second visit, at a6e9400, has its figures in `docs/performance.md`. Also from it:
+
+- At 1 s, `upload_mbit` 150, 75 and 40 gave a receipt p99 of 1,251, 1,241 and 1,245. The default stayed.
+- With phones at 1 s the `receipt` stage took 102 / 486: two gateways answer 5,000 waiting connections at once.
+- The windows after the leader was killed had 255, 271 and 257, and those with 30% paused 712 and 686.
+- `list-load` missed its 320 for other wallets (696). Its audit was cut off by the script's timeout. Lists were changed afterwards, and measured only on one machine.
+
+## The runs that produced nothing
+
+- On 109 machines for 30 s, alternating: ec6c716 at 50 ms had 146 / 245 and 154 / 229. CometBFT had 70 / 122 and 89 / 300 to inclusion, and
+  112 / 183 and 147 / 372 to the result. The new code's runs failed because its network files had not been copied, and the machines then sat idle for 94 core-hours.
+- The visit to 1,000 machines was interrupted while the mesh was forming. The machines stayed allocated until the budget ended, 447 core-hours in all, with no measurement.
+  At the last look, seconds after the start, hosts were recovering and one producer's API did not answer within 2 s. Whether that network would have started is unknown.
+
 ## Not tried
 
 - Sending short IDs before the leader executes, which would overlap 35 to 50 ms of a 550 ms block at 75,000/s.
