@@ -39,6 +39,8 @@ const (
 	tagSpec
 	tagRegistry
 	tagHosts
+	tagSurveyNonce
+	tagSurveyClaims
 )
 
 // hashTagged returns SHA-256(tag || parts...).

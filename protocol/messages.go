@@ -79,3 +79,8 @@ func (c *Chain) BuildConfirmationMessage(proposalHash Hash, anchor uint64) []byt
 	}
 	return BuildMessage("confirm", c.ID, proposalHash[:], encodeUint64(anchor))
 }
+
+// BuildSurveyMessage returns what all checkers of a host sign to answer the recovery nonces under root.
+func (c *Chain) BuildSurveyMessage(root, claimsHash Hash) []byte {
+	return BuildMessage("survey", c.ID, root[:], claimsHash[:])
+}

@@ -53,6 +53,7 @@ type Host struct {
 	voter       *voting.Voter
 	blocks      *blocks.Table
 	recovery    *recovery.Guard
+	surveyor    *recovery.Surveyor
 	observer    *participation.Observer
 
 	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
@@ -155,6 +156,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 			return records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: height}) != nil
 		},
 	})
+	h.surveyor = recovery.NewSurveyor(h.recovery, recovery.SurveyorOptions{Lists: h.lists.Store, NewBudget: newBudget, WorkerCount: h.options.WorkerCount, OnAnswers: h.advance})
 }
 
 // Start starts recovery and the host's timers. It runs on the loop.
@@ -184,6 +186,7 @@ func (h *Host) Close() error { return h.signer.Close() }
 func (h *Host) tick() {
 	h.environment.Loop.After(tickInterval, h.tick)
 	h.recovery.Tick()
+	h.surveyor.Tick()
 	h.voter.Tick()
 	h.blocks.Tick()
 	h.pollFinality()
@@ -219,7 +222,8 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 }
 
 func (h *Host) routeMessage(sender wire.Peer, message wire.Message) {
-	if h.fatalErr != nil || h.relay.HandleMessage(sender, message) || h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) {
+	if h.fatalErr != nil || h.relay.HandleMessage(sender, message) || h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) ||
+		h.surveyor.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {

@@ -9,7 +9,8 @@ import (
 
 // HandleMessage implements wire.Handler.
 func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
-	if p.gossip.HandleMessage(sender, message) || p.node.Loop.IsClosed() || p.certifier.HandleMessage(sender, message) || p.lists.HandleMessage(sender, message) {
+	if p.gossip.HandleMessage(sender, message) || p.node.Loop.IsClosed() || p.certifier.HandleMessage(sender, message) || p.lists.HandleMessage(sender, message) ||
+		p.surveys.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {

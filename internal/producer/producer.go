@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
@@ -59,6 +60,7 @@ type Producer struct {
 	agreement  *agreement.Options
 	certifier  *certification.Certifier
 	guard      *rejoin.Guard
+	surveys    *survey.Coordinator
 	maintainer *ledger.Maintainer
 	backlog    *blocksync.Backlog
 	syncer     *blocksync.Syncer
@@ -112,6 +114,9 @@ func New(options Options) (*Producer, error) {
 	if err := p.createProposer(); err != nil {
 		return nil, err
 	}
+	p.surveys = survey.NewCoordinator(survey.Options{
+		Environment: p.node, Finality: p.tracker, Lists: p.lists, Send: p.node.Network.Send, WorkerCount: options.Settings.WorkerCount,
+	})
 	p.status.SetRoleState(health.RoleState{Height: p.startInstance.Height})
 	if alarm := p.tracker.GetAlarm(); alarm != "" {
 		p.handleAlarm(alarm)

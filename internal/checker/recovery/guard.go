@@ -9,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -42,15 +43,14 @@ const (
 	phaseRecovered
 )
 
-// Finality is the part of finality.Tracker that recovery uses.
-type Finality interface {
-	GetHead() *protocol.Certificate
-	GetVoid() *protocol.VoidCertificate
-	GetDecidedHeight() uint64
-	IsDecided(height uint64) bool
-	HandleCertificate(wire.Peer, *protocol.Certificate)
-	HandleVoid(wire.Peer, *protocol.VoidCertificate)
-}
+// The flags of an answer's rank, which orders the answers of one host by their use to the guard.
+const (
+	rankProven = 1 << iota
+	rankListsKnown
+	// rankEligible is absent only in phaseQuerying, from the answer of a recovering host.
+	rankEligible
+	rankComplete = rankProven | rankListsKnown | rankEligible
+)
 
 // Headers is the part of blocks.Table that recovery uses.
 type Headers interface {
@@ -62,7 +62,7 @@ type Headers interface {
 type Options struct {
 	*environment.Environment
 	Signer   *signer.Signer
-	Finality Finality
+	Finality survey.Finality
 	Headers  Headers
 	Lists    blocks.Lists
 	// GetTimeSinceHead returns the time since the host learned a new final block, or started.
@@ -76,8 +76,8 @@ type Guard struct {
 	Options
 	phase phase
 	nonce uint64
-	// answers holds each host's latest answer, without its certificates.
-	answers []*wire.RecoveryAnswer
+	// answers holds the other hosts' answers. It is nil in phaseRecovered.
+	answers *answerTable
 	// uncertainHeight is the highest height at which the host may have forgotten a signature.
 	uncertainHeight uint64
 	// number is the final number at which phaseAwaitingHeight ended or phaseTrusting began.
@@ -89,7 +89,7 @@ type Guard struct {
 
 // NewGuard returns the guard of a host that has just started.
 func NewGuard(options Options) *Guard {
-	return &Guard{Options: options, nonce: options.Random.Uint64(), answers: make([]*wire.RecoveryAnswer, len(options.Hosts)), queryDelay: minQueryDelay}
+	return &Guard{Options: options, nonce: options.Random.Uint64(), answers: newAnswerTable(options.Chain), queryDelay: minQueryDelay}
 }
 
 // IsRecovering reports whether the signer is still disabled.
@@ -122,31 +122,60 @@ func (g *Guard) Tick() {
 	}
 }
 
-// QueryHosts queries those of peers whose answer is missing, or could still improve.
+// QueryHosts queries those of peers whose answer is missing, or could still improve. No query is routed: hosts without
+// a direct link answer through a Surveyor.
 func (g *Guard) QueryHosts(peers ...wire.Peer) {
 	if g.phase == phaseRecovered {
 		return
 	}
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool {
-		answer := g.answers[peer.HostIndex(g.Chain)]
-		return g.isProven(answer) && g.hasConfirmedLists(answer) && (g.phase != phaseQuerying || !answer.IsRecovering)
+		return g.Overlay != nil && !g.Network.IsConnected(peer) || g.rankAnswer(g.answers.getAnswer(peer)) == rankComplete
 	})
 	g.Network.Send(&wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, peers...)
 }
 
-// HandleQuery answers with what this host has signed, and what it may have signed and forgotten.
+// rankAnswer returns the sum of the rank flags of answer, which may be nil. An unproven answer has none.
+func (g *Guard) rankAnswer(answer *wire.RecoveryAnswer) int {
+	if !g.isProven(answer) {
+		return 0
+	}
+	rank := rankProven
+	if g.hasConfirmedLists(answer) {
+		rank |= rankListsKnown
+	}
+	if g.phase != phaseQuerying || !answer.IsRecovering {
+		rank |= rankEligible
+	}
+	return rank
+}
+
+// needsSurvey reports whether further answers could let the host sign sooner.
+func (g *Guard) needsSurvey() bool {
+	switch g.phase {
+	case phaseRecovered:
+		return false
+	case phaseAwaitingHeight, phaseAwaitingNumber:
+		return g.Signer.HasRecord() && g.isStalled()
+	}
+	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return g.rankAnswer(answer) == rankComplete })
+	return stake+len(g.Signer.ListCheckers()) < int(g.Chain.CheckerCount)
+}
+
+// HandleQuery answers a direct query.
 func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
+	answer := g.buildClaims()
+	answer.Nonce = query.Nonce
+	answer.Final, answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
+	g.Network.Send(answer, sender)
+}
+
+// buildClaims returns what this host has signed, and what it may have signed and forgotten.
+func (g *Guard) buildClaims() *wire.RecoveryAnswer {
 	decidedHeight := g.Finality.GetDecidedHeight()
 	answer := &wire.RecoveryAnswer{
-		Nonce: query.Nonce, IsRecovering: g.IsRecovering(), DecidedHeight: decidedHeight,
+		IsRecovering: g.IsRecovering(), DecidedHeight: decidedHeight,
 		IsResuming:   g.phase == phaseTrusting && g.Finality.GetHead().Header.Number == g.number,
 		SignedHeight: min(g.uncertainHeight, decidedHeight+1),
-	}
-	if g.Finality.GetHead().Header.Height > query.DecidedHeight {
-		answer.Final = g.Finality.GetHead()
-	}
-	if g.Finality.GetVoid() != nil && g.Finality.GetVoid().Height > max(query.DecidedHeight, g.Finality.GetHead().Header.Height) {
-		answer.Void = g.Finality.GetVoid()
 	}
 	if signed := g.Signer.GetSignedHeader(); signed != nil {
 		answer.SignedHeight = max(answer.SignedHeight, signed.Header.Height)
@@ -161,29 +190,45 @@ func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 			answer.Confirmed = append(answer.Confirmed, wire.ListReference{Slot: slot, Hash: list.Proposal.Hash()})
 		}
 	}
-	g.Network.Send(answer, sender)
+	return answer
 }
 
 // HandleAnswer takes a peer's unverified answer. Advance then counts it.
 func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
-	if sender.IsProducer(g.Chain) || g.phase == phaseRecovered || answer.Nonce != g.nonce ||
-		len(answer.Headers) > wire.MaxAnswerHeaderCount || len(answer.Confirmed) > wire.MaxAnswerListCount {
+	if sender.IsProducer(g.Chain) || g.phase == phaseRecovered || answer.Nonce != g.nonce || !survey.IsWithinLimits(answer) {
 		return
 	}
-	claims := *answer
-	claims.Final, claims.Void = nil, nil
-	g.answers[sender.HostIndex(g.Chain)] = &claims
-	if answer.Final != nil {
-		g.Finality.HandleCertificate(sender, answer.Final)
+	g.answers.setAnswer(survey.ExtractClaims(answer), sender)
+	survey.HandleCertificates(g.Finality, sender, answer.Final, answer.Void)
+	g.resolveReferences(answer, sender, sender)
+}
+
+// handleGroup takes claims that signers have signed for this host's nonce. Advance then counts them.
+// Results can be replayed and reordered, so the claims replace no answer that is complete or of a higher rank.
+func (g *Guard) handleGroup(coordinator wire.Peer, signers []wire.Peer, claims *wire.RecoveryAnswer) {
+	// The rules add this host's stake where it counts.
+	signers = slices.DeleteFunc(signers, func(peer wire.Peer) bool { return peer == g.Self })
+	if g.phase == phaseRecovered || len(signers) == 0 {
+		return
 	}
-	if answer.Void != nil {
-		g.Finality.HandleVoid(sender, answer.Void)
+	// The coordinator has not verified the seals in claims, so an invalid one must ban a signer.
+	source := signers[g.Random.IntN(len(signers))]
+	newRank, isKept := g.rankAnswer(claims), map[*wire.RecoveryAnswer]bool{}
+	for _, entry := range g.answers.entries {
+		rank := g.rankAnswer(entry.answer)
+		isKept[entry.answer] = rank == rankComplete || rank > newRank
 	}
+	g.answers.setAnswer(claims, slices.DeleteFunc(signers, func(peer wire.Peer) bool { return isKept[g.answers.getAnswer(peer)] })...)
+	g.resolveReferences(claims, source, slices.Compact([]wire.Peer{source, coordinator})...)
+}
+
+// resolveReferences has the headers in the answer of sender verified, and asks listSources for its unknown lists.
+func (g *Guard) resolveReferences(answer *wire.RecoveryAnswer, sender wire.Peer, listSources ...wire.Peer) {
 	for _, sealed := range answer.Headers {
 		g.Headers.HandleSealedBlock(sender, &wire.SealedBlock{Sealed: sealed})
 	}
 	if unknown := g.Lists.FindUnknownLists(g.listOpenHashes(answer)); len(unknown) > 0 && g.Signer.HasRecord() {
-		g.Network.Send(&wire.ListRequest{Hashes: unknown[:min(len(unknown), protocol.MaxListSetSize)]}, sender)
+		g.Network.Send(&wire.ListRequest{Hashes: unknown[:min(len(unknown), protocol.MaxListSetSize)]}, listSources...)
 	}
 }
 
@@ -209,10 +254,10 @@ func (g *Guard) hasConfirmedLists(answer *wire.RecoveryAnswer) bool {
 
 // tallyAnswers returns the stake of the other hosts whose proven answer matches, and their highest signed height.
 func (g *Guard) tallyAnswers(isMatch func(*wire.RecoveryAnswer) bool) (stake int, signedHeight uint64) {
-	for host, answer := range g.answers {
-		if g.isProven(answer) && isMatch(answer) {
-			stake += int(g.Chain.Hosts[host].CheckerCount)
-			signedHeight = max(signedHeight, answer.SignedHeight)
+	for _, entry := range g.answers.entries {
+		if g.isProven(entry.answer) && isMatch(entry.answer) {
+			stake += entry.stake
+			signedHeight = max(signedHeight, entry.answer.SignedHeight)
 		}
 	}
 	return stake, signedHeight
@@ -268,9 +313,9 @@ func (g *Guard) trustRecord() {
 		return
 	}
 	var hashes []protocol.Hash
-	for _, answer := range g.answers {
-		if g.isProven(answer) && g.hasConfirmedLists(answer) {
-			hashes = append(hashes, g.listOpenHashes(answer)...)
+	for _, entry := range g.answers.entries {
+		if g.isProven(entry.answer) && g.hasConfirmedLists(entry.answer) {
+			hashes = append(hashes, g.listOpenHashes(entry.answer)...)
 		}
 	}
 	var lists []*protocol.CertifiedList

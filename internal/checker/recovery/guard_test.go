@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/recovery"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
@@ -20,7 +21,7 @@ import (
 
 // fixture runs the guard of host 0 of 10, and implements its dependencies. No height is void.
 type fixture struct {
-	recovery.Finality
+	survey.Finality
 	recovery.Headers
 	blocks.Lists
 	wire.Network

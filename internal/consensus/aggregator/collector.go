@@ -37,11 +37,7 @@ func (c *Collector) AddSignature(host int, checkers []uint32, signature protocol
 
 // AddHostSignature is AddSignature for all checkers of host.
 func (c *Collector) AddHostSignature(host int, signature protocol.Signature) {
-	var checkers []uint32
-	for checker, end := c.group.verifier.chain.CheckerRange(host); checker < end; checker++ {
-		checkers = append(checkers, checker)
-	}
-	_ = c.AddSignature(host, checkers, signature) // The checkers are the host's.
+	_ = c.AddSignature(host, AppendCheckers(nil, c.group.verifier.chain, host), signature) // The checkers are the host's.
 }
 
 // HasSignatureOf reports whether host has sent a signature, so that a repeated request can skip it.

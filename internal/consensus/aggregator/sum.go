@@ -1,0 +1,49 @@
+package aggregator
+
+import "github.com/sitarapay/bucketchain/protocol"
+
+// HostSignature is an unverified signature by all checkers of Host, which must be its authenticated sender.
+type HostSignature struct {
+	Host      int
+	Signature protocol.Signature
+	// Hint is the sender's untrusted protocol.Scheme.ComputeHint, or nil.
+	Hint []byte
+}
+
+// SumSignatures aggregates the valid ones of distinct hosts' signatures of message, whatever their stake. It does not
+// wait for those of suspects. onSum runs once, possibly before the return, and with no hosts if none is valid.
+func SumSignatures(verifier *Verifier, message []byte, signatures []HostSignature, onSum func(hosts []int, sum protocol.Signature)) {
+	g, scheme := newGroup(verifier, message, nil, nil), verifier.chain.Scheme
+	g.onChange = func() {
+		if g.flush(); g.verified.total < g.claimed.total {
+			return
+		}
+		g.isClosed = true
+		verifier.dropClosedGroups()
+		var hosts []int
+		var points []protocol.Point
+		for _, batch := range g.batches {
+			points = append(points, batch.sum)
+			for _, vote := range batch.votes {
+				hosts = append(hosts, vote.slot.host)
+			}
+		}
+		var sum protocol.Signature
+		if len(points) > 0 {
+			sum = scheme.EncodeSignature(scheme.Aggregate(points))
+		}
+		onSum(hosts, sum)
+	}
+	for _, signed := range signatures {
+		g.addVote(signed.Host, AppendCheckers(nil, verifier.chain, signed.Host), signed.Signature, signed.Hint)
+	}
+	g.onChange()
+}
+
+// AppendCheckers appends the pool indexes of host to checkers.
+func AppendCheckers(checkers []uint32, chain *protocol.Chain, host int) []uint32 {
+	for checker, end := chain.CheckerRange(host); checker < end; checker++ {
+		checkers = append(checkers, checker)
+	}
+	return checkers
+}

@@ -1,0 +1,201 @@
+package survey
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// RoundInterval is the least time between the starts of one coordinator's rounds.
+	RoundInterval = time.Second
+	// MaxResultCount is the most results that a requester gets from one round.
+	MaxResultCount = len(resultDelays)
+)
+
+// resultDelays are the times after a round's start at which its new answers go to its requesters. A round cannot end
+// at a pool quorum of answers, because the fastest may be dishonest and useless.
+var resultDelays = [...]time.Duration{300 * time.Millisecond, 900 * time.Millisecond, 5 * time.Second}
+
+// Lists is the part of liststore.Store that a coordinator uses.
+type Lists interface {
+	GetCertifiedList(protocol.Hash) *protocol.CertifiedList
+	RequestUnknownLists(protocol.ListSet, ...wire.Peer)
+}
+
+// Options are a Coordinator's dependencies.
+type Options struct {
+	*environment.Environment
+	Finality Finality
+	Lists    Lists
+	// Send is Network.Send, except that a host also delivers to itself.
+	Send        func(wire.Message, ...wire.Peer)
+	WorkerCount int
+}
+
+// Coordinator runs survey rounds for the hosts that request them. Its methods run on the loop.
+type Coordinator struct {
+	Options
+	verifier *aggregator.Verifier
+	// pending holds each host's latest request since the last round started.
+	pending map[wire.Peer]*wire.SurveyRequest
+	// rounds holds the rounds that accept answers, by ID.
+	rounds map[uint64]*round
+	// namedLists holds the last round's shared lists, and the lists that results have named since.
+	namedLists    []wire.ListReference
+	isRateLimited bool
+	// aggregationCount is the count of results whose signatures are being verified. No round starts meanwhile.
+	aggregationCount int
+	startedRounds    prometheus.Counter
+}
+
+type round struct {
+	query    *wire.SurveyQuery
+	requests map[wire.Peer]*wire.SurveyRequest
+	// requesters is in the order of the leaves of tree.
+	requesters    []wire.Peer
+	tree          *protocol.MerkleTree
+	answeredHosts protocol.Bitmap
+	// sample holds the answers since the last result.
+	sample groupSample
+}
+
+// IsCoordinator reports whether peer may run surveys: the network has leaves, and peer is a producer or a pinned host.
+func IsCoordinator(e *environment.Environment, peer wire.Peer) bool {
+	return e.Overlay != nil && (peer.IsProducer(e.Chain) || slices.Contains(e.Overlay.ListPinnedHosts(), peer))
+}
+
+// NewCoordinator returns an idle coordinator. Unless IsCoordinator holds for this node it returns nil, which handles no message.
+func NewCoordinator(options Options) *Coordinator {
+	if !IsCoordinator(options.Environment, options.Self) {
+		return nil
+	}
+	return &Coordinator{
+		Options: options, verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
+		pending: map[wire.Peer]*wire.SurveyRequest{}, rounds: map[uint64]*round{},
+		startedRounds: options.NewCounter("survey_rounds", "Recovery survey rounds that this node started."),
+	}
+}
+
+// HandleMessage reports whether message is one that hosts send to a coordinator, and if so takes it.
+func (c *Coordinator) HandleMessage(sender wire.Peer, message wire.Message) bool {
+	if c == nil || sender.IsProducer(c.Chain) {
+		return false
+	}
+	switch message := message.(type) {
+	case *wire.SurveyRequest:
+		c.pending[sender] = message
+		c.startRoundIfDue()
+	case *wire.SurveyAnswer:
+		c.handleAnswer(sender, message)
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *Coordinator) startRoundIfDue() {
+	if len(c.pending) == 0 || c.isRateLimited || c.aggregationCount > 0 {
+		return
+	}
+	r := &round{requests: c.pending, requesters: slices.Sorted(maps.Keys(c.pending)), answeredHosts: protocol.NewBitmap(len(c.Hosts))}
+	nonceHashes := make([]protocol.Hash, len(r.requesters))
+	for index, requester := range r.requesters {
+		nonceHashes[index] = protocol.HashSurveyNonce(uint32(requester.HostIndex(c.Chain)), r.requests[requester].Nonce)
+	}
+	r.tree = protocol.NewMerkleTree(nonceHashes)
+	r.query = &wire.SurveyQuery{RoundID: c.Random.Uint64(), Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
+	c.rounds[r.query.RoundID], c.pending, c.isRateLimited = r, map[wire.Peer]*wire.SurveyRequest{}, true
+	c.Loop.After(RoundInterval, func() {
+		c.isRateLimited = false
+		c.startRoundIfDue()
+	})
+	for index, delay := range resultDelays {
+		c.Loop.After(delay, func() {
+			if index == MaxResultCount-1 {
+				delete(c.rounds, r.query.RoundID)
+			}
+			c.aggregateAnswers(r)
+		})
+	}
+	c.startedRounds.Inc()
+	c.Send(r.query, c.Hosts...)
+}
+
+// selectSharedLists returns the certified lists that earlier answers named. Without them, k lists that each reached
+// only some hosts would split the honest answers into up to 2^k groups.
+func (c *Coordinator) selectSharedLists() []wire.ListReference {
+	slices.SortFunc(c.namedLists, compareLists)
+	c.namedLists = slices.DeleteFunc(slices.Compact(c.namedLists), func(reference wire.ListReference) bool {
+		list := c.Lists.GetCertifiedList(reference.Hash)
+		return list == nil || list.Proposal.Slot != reference.Slot || c.Chain.GetLastListVoteNumber(reference.Slot) <= c.Finality.GetHead().Header.Number
+	})
+	return slices.Clone(c.namedLists[:min(len(c.namedLists), protocol.MaxListSetSize)])
+}
+
+func (c *Coordinator) handleAnswer(sender wire.Peer, signed *wire.SurveyAnswer) {
+	r, host, answer := c.rounds[signed.RoundID], sender.HostIndex(c.Chain), &signed.Answer
+	if r == nil || r.answeredHosts.Has(uint32(host)) || !IsWithinLimits(answer) || len(signed.Hint) > len(signed.Signature) {
+		return
+	}
+	r.answeredHosts.Set(uint32(host))
+	signature := aggregator.HostSignature{Host: host, Signature: signed.Signature, Hint: signed.Hint}
+	r.sample.addAnswer(HashClaims(answer, r.query.SharedLists), ExtractClaims(answer), signature, c.Random.ExpFloat64()/float64(c.Chain.Hosts[host].CheckerCount))
+	HandleCertificates(c.Finality, sender, answer.Final, answer.Void)
+}
+
+// aggregateAnswers verifies the selected groups of the round's new answers, and then sends them to its requesters.
+func (c *Coordinator) aggregateAnswers(r *round) {
+	selected := r.sample.takeGroups()
+	if len(selected) == 0 {
+		return
+	}
+	var groups []wire.SurveyGroup
+	c.aggregationCount++
+	finishGroup := eventloop.NewJoin(len(selected), func() {
+		if c.aggregationCount--; len(groups) > 0 {
+			c.sendResults(r, groups)
+		}
+		c.startRoundIfDue()
+	})
+	for _, group := range selected {
+		aggregator.SumSignatures(c.verifier, c.Chain.BuildSurveyMessage(r.query.Root, group.claimsHash), group.signatures, func(hosts []int, sum protocol.Signature) {
+			if len(hosts) > 0 {
+				signers := protocol.NewBitmap(len(c.Hosts))
+				for _, host := range hosts {
+					signers.Set(uint32(host))
+				}
+				groups = append(groups, wire.SurveyGroup{Claims: *group.claims, Hosts: signers, Signature: sum})
+				c.recordNamedLists(group.claims.Confirmed, c.Hosts[hosts[c.Random.IntN(len(hosts))]])
+			}
+			finishGroup()
+		})
+	}
+}
+
+// recordNamedLists makes lists candidates for the next round's shared lists, and fetches the unknown ones from signer.
+func (c *Coordinator) recordNamedLists(lists []wire.ListReference, signer wire.Peer) {
+	var hashes protocol.ListSet
+	for _, list := range lists[:min(len(lists), protocol.MaxListSetSize)] {
+		c.namedLists, hashes = append(c.namedLists, list), append(hashes, list.Hash)
+	}
+	c.Lists.RequestUnknownLists(protocol.NewListSet(hashes...), signer)
+}
+
+func (c *Coordinator) sendResults(r *round, groups []wire.SurveyGroup) {
+	for index, requester := range r.requesters {
+		result := &wire.SurveyResult{
+			NonceIndex: uint32(index), NonceCount: uint32(len(r.requesters)), Path: r.tree.Path(index), SharedLists: r.query.SharedLists, Groups: groups,
+		}
+		result.Final, result.Void = GetCertificatesAbove(c.Finality, r.requests[requester].DecidedHeight)
+		c.Send(result, requester)
+	}
+}

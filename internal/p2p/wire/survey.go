@@ -1,0 +1,59 @@
+package wire
+
+import "github.com/sitarapay/bucketchain/protocol"
+
+// MaxSurveyGroupCount is the most groups in one SurveyResult.
+const MaxSurveyGroupCount = 16
+
+// The codes 100 to 109 belong to this file.
+func init() {
+	register[SurveyRequest](100, Urgent, smallMessageSize)
+	register[SurveyQuery](101, Urgent, 2*listSetMessageSize)
+	register[SurveyAnswer](102, Urgent, mediumMessageSize)
+	register[SurveyResult](103, Urgent, mediumMessageSize)
+}
+
+// SurveyRequest asks a coordinator to include the sender's nonce in its next round.
+type SurveyRequest RecoveryQuery
+
+// SurveyQuery goes from a coordinator to every host, and starts a round.
+type SurveyQuery struct {
+	RoundID uint64
+	// Root is the Merkle root of the requesters' nonces.
+	Root protocol.Hash
+	// DecidedHeight is the highest height that the coordinator knows to be final or void.
+	DecidedHeight uint64
+	// SharedLists holds up to protocol.MaxListSetSize lists that count as confirmed in every answer of the round.
+	SharedLists []ListReference
+}
+
+// SurveyAnswer answers a SurveyQuery. All of the sender's checkers sign it.
+type SurveyAnswer struct {
+	RoundID uint64
+	// Answer has no nonce, and omits the round's shared lists. The signature does not cover its certificates.
+	Answer    RecoveryAnswer
+	Signature protocol.Signature
+	// Hint is protocol.Scheme.ComputeHint of Signature.
+	Hint []byte
+}
+
+// SurveyResult carries some answers of a round to one of its requesters.
+type SurveyResult struct {
+	// Path proves the requester's nonce at NonceIndex among NonceCount, and so implies the root.
+	NonceIndex, NonceCount uint32
+	Path                   []protocol.Hash
+	SharedLists            []ListReference
+	Groups                 []SurveyGroup
+	// Final and Void are the coordinator's latest certificates, if they are above the request's DecidedHeight.
+	Final *protocol.Certificate
+	Void  *protocol.VoidCertificate
+}
+
+// SurveyGroup is the aggregate of equal answers.
+type SurveyGroup struct {
+	// Claims is SurveyAnswer.Answer without its certificates.
+	Claims RecoveryAnswer
+	// Hosts holds the host indexes of the signers.
+	Hosts     protocol.Bitmap
+	Signature protocol.Signature
+}
