@@ -17,20 +17,20 @@ const (
 // descriptorBudget divides the limit on open files, so that API clients cannot take those of storage and the mesh.
 type descriptorBudget struct{ limit, database, api int }
 
-// divideDescriptors gives each of nodeCount nodes a mesh connection in each direction.
-func divideDescriptors(limit, nodeCount int) (descriptorBudget, error) {
+// divideDescriptors reserves socketCount descriptors for the mesh.
+func divideDescriptors(limit, socketCount int) (descriptorBudget, error) {
 	budget := descriptorBudget{limit: limit, database: min(max(limit/8, minDatabaseFiles), maxDatabaseFiles)}
-	reserved := budget.database + otherFileCount + 2*nodeCount
+	reserved := budget.database + otherFileCount + socketCount
 	if budget.api = limit - reserved; budget.api < minAPIFiles {
 		return budget, fmt.Errorf("the limit on open files is %d, of which storage and the mesh need %d; raise it with ulimit -n or LimitNOFILE", limit, reserved)
 	}
 	return budget, nil
 }
 
-func (p *process) getDescriptorBudget() (descriptorBudget, error) {
+func getDescriptorBudget(socketCount int) (descriptorBudget, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return descriptorBudget{}, fmt.Errorf("reading the limit on open files: %w", err)
 	}
-	return divideDescriptors(int(min(limit.Cur, math.MaxInt32)), len(p.Chain.Producers)+len(p.Chain.Hosts))
+	return divideDescriptors(int(min(limit.Cur, math.MaxInt32)), socketCount)
 }

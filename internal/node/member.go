@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
@@ -78,6 +79,13 @@ func loadGatewayMember(ctx context.Context, configuration *config.Config, logger
 		return nil, fmt.Errorf("%s holds chain %s, expected %s; use another data directory", configuration.DataDirectory, chain.ID, hash)
 	}
 	return &Member{Genesis: file.Light(), Chain: chain}, nil
+}
+
+func (m *Member) getPeer() wire.Peer {
+	if m.Keys.Role == api.RoleProducer {
+		return wire.Peer(m.Index)
+	}
+	return wire.GetHostPeer(m.Chain, m.Index)
 }
 
 // GetCheckerKeys returns the signing keys of a host.

@@ -25,6 +25,8 @@ import (
 type Hooks struct {
 	// WrapDatabase wraps the database of both the records store and the state machine.
 	WrapDatabase func(storage.Database) storage.Database
+	// WrapLinks wraps the direct connections beneath the router, which only a network with leaves has.
+	WrapLinks func(wire.Network) wire.Network
 	// EditProducerOptions and EditCheckerOptions may replace the loop, network, file system, keys and seams.
 	EditProducerOptions func(*producer.Options)
 	EditCheckerOptions  func(*checker.Options)
@@ -35,6 +37,8 @@ type Hooks struct {
 	WrapAPI func(http.Handler) http.Handler
 	// WrapHandler wraps the receiver of network events.
 	WrapHandler func(wire.Handler) wire.Handler
+	// WrapLinkHandler wraps the receiver of the direct connections' events, beneath the router.
+	WrapLinkHandler func(wire.Handler) wire.Handler
 }
 
 func applyWrapper[T any](wrap func(T) T, value T) T {
@@ -65,7 +69,7 @@ func (p *process) newStateMachine(ctx context.Context) (stateMachine, httpserver
 func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMachine, httpserver.Options, error) {
 	options := producer.Options{
 		Chain: p.Chain, Index: p.Index, NodeKey: p.Keys.NodeKey, SealKey: p.Keys.SealShare,
-		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
+		Loop: p.loop, Network: p.getRoleNetwork(), Overlay: p.overlay, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Producer,
 		LoadGenesisState: func() (*state.State, error) { return p.loadGenesisState(ctx) },
 	}
@@ -105,7 +109,7 @@ func (p *process) loadGenesisState(ctx context.Context) (*state.State, error) {
 func (p *process) newHost(random *rand.Rand) (stateMachine, httpserver.Options, error) {
 	options := checker.Options{
 		Chain: p.Chain, Index: p.Index, Keys: p.GetCheckerKeys(),
-		Loop: p.loop, Network: p.network, FileSystem: p.directory, Database: p.database, Records: p.records,
+		Loop: p.loop, Network: p.getRoleNetwork(), Overlay: p.overlay, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Checker,
 		WorkerCount: runtime.GOMAXPROCS(0),
 	}

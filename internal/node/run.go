@@ -23,7 +23,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/node/explorer"
 	"github.com/sitarapay/bucketchain/internal/node/httpserver"
-	"github.com/sitarapay/bucketchain/internal/p2p/transport"
+	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -57,7 +57,10 @@ type process struct {
 	records     *records.Store
 	loop        *eventloop.Runner
 	network     network
-	registry    *prometheus.Registry
+	// overlay and router are nil on a gateway, and without leaves.
+	overlay  *membership.Overlay
+	router   *router.Router
+	registry *prometheus.Registry
 
 	apiListener, profilingListener net.Listener
 	// serveBackups is nil on a host.
@@ -127,7 +130,7 @@ func (p *process) openStorage(role api.Role) (err error) {
 	if role != api.RoleChecker {
 		profile = storage.ProducerProfile
 	}
-	if p.descriptors, err = p.getDescriptorBudget(); err != nil {
+	if p.descriptors, err = getDescriptorBudget(0); err != nil { // openListeners subtracts the sockets
 		return err
 	}
 	profile.MaxOpenFiles = p.descriptors.database
@@ -157,36 +160,18 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 }
 
 func (p *process) openListeners() (err error) {
+	socketCount := 2 * len(p.config.Gateway.Upstreams)
 	if p.role == api.RoleGateway {
 		p.network = upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger})
-	} else if err := p.openMesh(); err != nil {
+	} else if socketCount, err = p.openMesh(); err != nil {
+		return err
+	}
+	if p.descriptors, err = getDescriptorBudget(socketCount); err != nil {
 		return err
 	}
 	if p.apiListener, err = p.listen("http.address", p.config.HTTP.Address); err == nil && p.config.ProfilingAddress != "" {
 		p.profilingListener, err = p.listen("profiling_address", p.config.ProfilingAddress)
 	}
-	return err
-}
-
-func (p *process) openMesh() error {
-	addresses, err := config.LoadPeers(p.config.PeersFile, p.Chain)
-	if err != nil {
-		return err
-	}
-	meshListener, err := p.listen("mesh_address", p.config.MeshAddress)
-	if err != nil {
-		return err
-	}
-	p.logger.Info("listening for nodes", "mesh_address", p.config.MeshAddress)
-	members, err := membership.NewDirectory(membership.ListGenesisMembers(p.Chain))
-	if err != nil {
-		return err
-	}
-	mesh, err := transport.NewNetwork(transport.Config{
-		ChainID: p.Chain.ID, Key: p.Keys.NodeKey, Directory: members, Addresses: addresses, Listener: meshListener, Logger: p.logger,
-	}, p.loop)
-	p.network = mesh
-	registerMeshMetrics(p.registry, mesh)
 	return err
 }
 
@@ -227,7 +212,7 @@ func (p *process) serve(ctx context.Context, isGraceful func() bool) error {
 		}
 	})
 	meshContext, stopMesh := context.WithCancel(context.WithoutCancel(ctx))
-	group.Go(func() { p.stop(p.network.Run(meshContext, applyWrapper[wire.Handler](p.hooks.WrapHandler, machine))) })
+	group.Go(func() { p.stop(p.network.Run(meshContext, p.wrapHandler(machine))) })
 	group.Go(func() {
 		defer stopMesh()
 		p.stop(server.Serve(ctx, p.apiListener))

@@ -74,15 +74,20 @@ func TestErrorsNameTheKey(t *testing.T) {
 	}
 }
 
-func TestAddressBookMustNameExactlyTheNodesOfTheGenesis(t *testing.T) {
+func TestAddressBookNamesEveryProducerAndPinsOnlyMeshHosts(t *testing.T) {
 	chain := &protocol.Chain{Spec: protocol.Spec{Producers: []protocol.Producer{{Name: "p"}}}, Hosts: []protocol.Host{{Name: "h"}}}
 	for entries, expected := range map[string]string{
-		"p = 'a:1'\nh = ''":               "",
-		"p = 'a:1'":                       `node "h" of the genesis has no entry`,
-		"p = 'a'\nh = 'b:1'":              `node "p": mesh address is "a"`,
-		"p = 'a:1'\nh = 'b:1'\nx = 'c:1'": `no nodes named ["x"]`,
+		"peers = {p = 'a:1', h = ''}":                 "",
+		"peers = {p = 'a:1'}":                         "",
+		"peers = {p = '', h = 'b:1'}\npinned = ['h']": "",
+		"peers = {h = 'b:1'}":                         `producer "p" of the genesis has no entry`,
+		"peers = {p = 'a', h = 'b:1'}":                `node "p": mesh address is "a"`,
+		"peers = {p = 'a:1', h = 'b:1', x = 'c:1'}":   `no nodes named ["x"]`,
+		"peers = {p = 'a:1', h = ''}\npinned = ['h']": `pinned has "h"`,
+		"peers = {p = 'a:1'}\npinned = ['p']":         `pinned has "p"`,
+		"peers = {p = 'a:1'}\npinned = ['x']":         `pinned has "x"`,
 	} {
-		_, err := LoadPeers(writeFile(t, "[peers]\n"+entries), chain)
+		_, err := LoadAddressBook(writeFile(t, entries), chain)
 		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: got %v, expected %q", entries, err, expected)
 		}

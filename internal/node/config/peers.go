@@ -9,13 +9,20 @@ import (
 	"strconv"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// AddressBook is the content of peers.toml.
+type AddressBook struct {
+	Pinned []string          `toml:"pinned,omitempty" comment:"Trusted hosts with an address. Every leaf connects to one of them."`
+	Peers  map[string]string `toml:"peers" comment:"Each node's mesh address by name. A host with an empty address or no entry is a leaf, which accepts no connection."`
+}
+
 type peersFile struct {
-	Version int               `toml:"version" comment:"Version of this file's format."`
-	Peers   map[string]string `toml:"peers" comment:"Each node's mesh address by name. A node with an empty address accepts no connection and dials the others."`
+	Version int `toml:"version" comment:"Version of this file's format."`
+	AddressBook
 }
 
 // CheckMeshAddress returns an error unless address is a host and port that a peer can dial.
@@ -27,8 +34,8 @@ func CheckMeshAddress(address string) error {
 	return nil
 }
 
-// LoadPeers returns the mesh address of each node key. The address book at path must name exactly the nodes of chain.
-func LoadPeers(path string, chain *protocol.Chain) (map[protocol.PublicKey]string, error) {
+// LoadAddressBook reads the address book at path, and validates it against chain.
+func LoadAddressBook(path string, chain *protocol.Chain) (*AddressBook, error) {
 	file := peersFile{Version: version}
 	if err := decodeFile(path, &file); err != nil {
 		return nil, err
@@ -36,28 +43,57 @@ func LoadPeers(path string, chain *protocol.Chain) (map[protocol.PublicKey]strin
 	if file.Version != version {
 		return nil, fmt.Errorf("%s: version is %d, expected %d", path, file.Version, version)
 	}
-	unmatched, addresses := maps.Clone(file.Peers), map[protocol.PublicKey]string{}
-	for _, member := range membership.ListGenesisMembers(chain) {
-		name := member.Name
-		address, isListed := file.Peers[name]
-		if !isListed {
-			return nil, fmt.Errorf("%s: node %q of the genesis has no entry", path, name)
-		}
-		if err := CheckMeshAddress(address); address != "" && err != nil {
-			return nil, fmt.Errorf("%s: node %q: %w", path, name, err)
-		}
-		addresses[member.Key] = address
-		delete(unmatched, name)
+	if err := file.Validate(membership.ListGenesisMembers(chain)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if len(unmatched) > 0 {
-		return nil, fmt.Errorf("%s: the genesis has no nodes named %q", path, slices.Sorted(maps.Keys(unmatched)))
-	}
-	return addresses, nil
+	return &file.AddressBook, nil
 }
 
-// SavePeers atomically writes an address book.
-func SavePeers(path string, addressByName map[string]string) error {
-	return durablefile.Replace(path, durablefile.Public, bytes.NewReader(encode(peersFile{Version: version, Peers: addressByName})))
+// Validate returns an error unless b names every producer in members, names only members, and pins only mesh hosts.
+func (b *AddressBook) Validate(members []membership.Member) error {
+	unmatched, isMeshHost := maps.Clone(b.Peers), map[string]bool{}
+	for _, member := range members {
+		name := member.Name
+		address, isListed := b.Peers[name]
+		if !isListed && member.Role == membership.RoleProducer {
+			return fmt.Errorf("producer %q of the genesis has no entry", name)
+		}
+		if delete(unmatched, name); address == "" {
+			continue
+		}
+		if err := CheckMeshAddress(address); err != nil {
+			return fmt.Errorf("node %q: %w", name, err)
+		}
+		isMeshHost[name] = member.Role == membership.RoleHost
+	}
+	if len(unmatched) > 0 {
+		return fmt.Errorf("the genesis has no nodes named %q", slices.Sorted(maps.Keys(unmatched)))
+	}
+	for _, name := range b.Pinned {
+		if !isMeshHost[name] {
+			return fmt.Errorf("pinned has %q, expected only hosts with an address", name)
+		}
+	}
+	return nil
+}
+
+// Resolve returns the address of each node key that has one, and the overlay, which is nil without leaves.
+func (b *AddressBook) Resolve(chain *protocol.Chain) (map[protocol.PublicKey]string, *membership.Overlay) {
+	members, addresses := membership.ListGenesisMembers(chain), map[protocol.PublicKey]string{}
+	var pinnedHosts []wire.Peer
+	for peer, member := range members {
+		if address := b.Peers[member.Name]; address != "" {
+			if addresses[member.Key] = address; slices.Contains(b.Pinned, member.Name) {
+				pinnedHosts = append(pinnedHosts, wire.Peer(peer))
+			}
+		}
+	}
+	return addresses, membership.NewOverlay(chain, func(peer wire.Peer) bool { return addresses[members[peer].Key] != "" }, pinnedHosts)
+}
+
+// Save atomically writes b to path.
+func (b *AddressBook) Save(path string) error {
+	return durablefile.Replace(path, durablefile.Public, bytes.NewReader(encode(peersFile{Version: version, AddressBook: *b})))
 }
 
 // ListNodeNames returns the names of the producers, then the hosts.

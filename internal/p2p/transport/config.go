@@ -1,11 +1,11 @@
 // Package transport connects the nodes of a membership.Directory in a full mesh of long-lived TCP connections with mutual TLS 1.3.
+// A leaf of a membership.Overlay connects only to its uplinks.
 //
 // Mesh carries byte frames. Network carries wire messages over a Mesh and delivers them on an event loop.
 package transport
 
 import (
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -24,7 +24,9 @@ type Config struct {
 	Directory *membership.Directory
 	// Addresses maps node keys to the host:port to dial. A node without an address must dial this one.
 	Addresses map[protocol.PublicKey]string
-	// Listener accepts the peers' TCP connections. Run closes it.
+	// Overlay is nil without leaves.
+	Overlay *membership.Overlay
+	// Listener accepts the peers' TCP connections. Run closes it. It is nil on a leaf.
 	Listener net.Listener
 	// Logger receives connection events.
 	Logger *slog.Logger
@@ -42,6 +44,9 @@ const (
 	// queueEntrySize is the size charged for each queued frame in addition to its bytes.
 	queueEntrySize = 64
 
+	// maxUnassignedLeafCount bounds the leaves that a node accepts although its address book gives them other uplinks.
+	maxUnassignedLeafCount = 256
+
 	maxInboundHandshakes = 256
 	connectTimeout       = 2 * time.Second
 	handshakeTimeout     = 5 * time.Second
@@ -50,7 +55,7 @@ const (
 	// flushTimeout bounds the time in which a stopping mesh delivers its queued frames.
 	flushTimeout = time.Second
 
-	// smallMeshSize is the largest peer count at which every link is timed like a producer link.
+	// smallMeshSize is the largest count of mesh nodes at which every link is timed like a producer link.
 	smallMeshSize = 64
 	// firstDialInterval limits a node to 250 handshakes a second, inbound ones included, or a third of a core.
 	firstDialInterval = 8 * time.Millisecond
@@ -65,31 +70,22 @@ type linkTiming struct {
 	readTimeout       time.Duration // The time without a read after which the peer is considered dead.
 }
 
-func (c *Config) getLinkTiming(first, second wire.Peer) linkTiming {
-	if c.Directory.CountMembers() <= smallMeshSize || c.Directory.IsProducer(first) || c.Directory.IsProducer(second) {
+// nodeClass follows from a node's own address book. The ends of a link exchange theirs in the handshake and the
+// higher applies, so their timing is equal even if their address books differ.
+type nodeClass uint8
+
+const (
+	classSmallMesh nodeClass = iota
+	classLargeMesh
+	classLeaf
+)
+
+func getLinkTiming(class nodeClass, hasProducer bool) linkTiming {
+	switch {
+	case class >= classLeaf: // An uplink has thousands of these links, and readTimeout detects a leaf's change of address.
+		return linkTiming{keepaliveInterval: 2 * time.Second, readTimeout: 6 * time.Second}
+	case class == classSmallMesh || hasProducer:
 		return linkTiming{keepaliveInterval: 500 * time.Millisecond, readTimeout: 3 * time.Second}
 	}
 	return linkTiming{keepaliveInterval: 10 * time.Second, readTimeout: 30 * time.Second}
-}
-
-// drawDialDelay returns the delay before self dials peer after failureCount consecutive failures.
-// In a large mesh, dials to hosts are spread over time; producer links still form at once because hosts dial them.
-func (c *Config) drawDialDelay(self, peer wire.Peer, failureCount int) time.Duration {
-	peerCount := c.Directory.CountMembers()
-	window := min(fastDialWindow, 20*time.Millisecond<<min(failureCount, 8))
-	if peerCount > smallMeshSize {
-		window = fastDialWindow
-		if !c.Directory.IsProducer(peer) {
-			// After every node restarts, no host signs before it has links to two thirds of the stake. In ring order,
-			// each interval adds one outbound and one inbound link, so that takes peerCount/3 intervals.
-			if failureCount == 0 {
-				return time.Duration((int(peer-self)+peerCount)%peerCount) * firstDialInterval
-			}
-			window = min(maxDialWindow, time.Duration(peerCount)*dialWindowPerPeer)
-		}
-	}
-	if failureCount == 0 {
-		return rand.N(window)
-	}
-	return window/2 + rand.N(window/2)
 }

@@ -39,12 +39,12 @@ type connection struct {
 	mesh       *Mesh
 	peer       wire.Peer
 	isProducer bool
-	timing     linkTiming
 	socket     *batchingSocket
 	stream     *tls.Conn
 
 	// Constant once the connection is installed.
 	instance        instanceID
+	timing          linkTiming
 	sequence        uint64
 	installedAt     time.Time
 	predecessorDone chan struct{}
@@ -66,7 +66,7 @@ type connection struct {
 
 func newConnection(mesh *Mesh, peer wire.Peer, socket *batchingSocket, stream *tls.Conn) *connection {
 	return &connection{
-		mesh: mesh, peer: peer, timing: mesh.config.getLinkTiming(mesh.self, peer), socket: socket, stream: stream,
+		mesh: mesh, peer: peer, socket: socket, stream: stream,
 		isProducer: mesh.config.Directory.IsProducer(peer),
 		done:       make(chan struct{}), probeReplies: make(chan [ed25519.SignatureSize]byte, 1), isWriting: true,
 	}

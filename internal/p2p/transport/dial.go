@@ -17,7 +17,7 @@ func (m *Mesh) scheduleDial(peer wire.Peer) {
 		return
 	}
 	link.isDialing = true
-	time.AfterFunc(m.config.drawDialDelay(m.self, peer, link.failureCount), func() {
+	time.AfterFunc(m.topology.drawDialDelay(peer, link.failureCount), func() {
 		m.startTask(func() { m.dial(peer) })
 	})
 }

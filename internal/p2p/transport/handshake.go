@@ -22,7 +22,13 @@ import (
 // protocolVersion covers the handshake, the chunks and the encoding of wire messages.
 const protocolVersion = 2
 
-// After TLS, both ends send their instanceID. The end with the higher key then sends a verdict, and if that
+// hello is what both ends send after TLS.
+type hello struct {
+	Instance instanceID
+	Class    nodeClass
+}
+
+// After the hellos, the end with the higher key sends a verdict, and if that
 // accepts, the other end answers with its own.
 type verdict struct {
 	Kind     uint8
@@ -121,11 +127,20 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connectio
 	if expectedPeer != anyPeer && peer != expectedPeer {
 		return nil, fmt.Errorf("the address belongs to %s, expected %s", m.getName(peer), m.getName(expectedPeer))
 	}
-	candidate := newConnection(m, peer, batching, stream)
-	if _, err := stream.Write(m.instance[:]); err != nil {
+	if m.topology.isUnassignedLeaf(peer) && m.unassignedLeafCount.Load() >= maxUnassignedLeafCount {
+		return nil, fmt.Errorf("leaf %s has other uplinks, and %d such leaves are connected", m.getName(peer), maxUnassignedLeafCount)
+	}
+	if err := binary.Write(stream, binary.BigEndian, hello{m.instance, m.topology.class}); err != nil {
 		return nil, err
 	}
-	return candidate, binary.Read(stream, binary.BigEndian, &candidate.instance)
+	var received hello
+	if err := binary.Read(stream, binary.BigEndian, &received); err != nil {
+		return nil, err
+	}
+	candidate := newConnection(m, peer, batching, stream)
+	candidate.instance = received.Instance
+	candidate.timing = getLinkTiming(max(m.topology.class, received.Class), candidate.isProducer || m.config.Directory.IsProducer(m.self))
+	return candidate, nil
 }
 
 // exchangeVerdicts returns nil if and only if it installed candidate.

@@ -38,6 +38,7 @@ type Mesh struct {
 	self      wire.Peer
 	instance  instanceID
 	tlsConfig *tls.Config
+	topology  *topology
 	links     []link
 
 	// Set by Run before it starts any goroutine.
@@ -48,8 +49,9 @@ type Mesh struct {
 	taskMutex sync.RWMutex // Orders tasks.Go before tasks.Wait.
 	tasks     sync.WaitGroup
 
-	hostWriters writerPool
-	reassembly  reassemblyBudget
+	hostWriters         writerPool
+	reassembly          reassemblyBudget
+	unassignedLeafCount atomic.Int32
 
 	sentBytes, receivedBytes, droppedFrames, connections atomic.Uint64
 }
@@ -71,7 +73,7 @@ func NewMesh(config Config) (*Mesh, error) {
 	if !exists {
 		return nil, fmt.Errorf("node key %x is not that of a member", key[:])
 	}
-	mesh := &Mesh{config: config, self: self, links: make([]link, config.Directory.CountMembers())}
+	mesh := &Mesh{config: config, self: self, topology: newTopology(config.Directory, config.Overlay, self), links: make([]link, config.Directory.CountMembers())}
 	mesh.hostWriters.maxWorkerCount = (runtime.GOMAXPROCS(0) + 1) / 2
 	_, _ = rand.Read(mesh.instance[:]) // Read never fails.
 	var err error
@@ -86,12 +88,15 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	m.handler = handler
 	m.ctx, m.stop = context.WithCancelCause(ctx)
 	defer m.stop(nil)
-	m.startTask(m.acceptConnections)
-	for peer := range m.links {
-		m.scheduleDial(wire.Peer(peer))
+	if m.config.Listener != nil {
+		m.startTask(m.acceptConnections)
 	}
-	<-m.ctx.Done()
-	_ = m.config.Listener.Close() // Closing only ends Accept.
+	for _, peer := range m.topology.dialedPeers {
+		m.scheduleDial(peer)
+	}
+	if <-m.ctx.Done(); m.config.Listener != nil {
+		_ = m.config.Listener.Close() // Closing only ends Accept.
+	}
 	m.taskMutex.Lock()
 	cause := context.Cause(m.ctx)
 	m.taskMutex.Unlock()
@@ -175,6 +180,10 @@ func (m *Mesh) serve(served *connection) {
 	defer context.AfterFunc(m.ctx, func() { served.flushAndClose(context.Cause(m.ctx)) })()
 	if served.predecessorDone != nil {
 		<-served.predecessorDone
+	}
+	if m.topology.isUnassignedLeaf(served.peer) {
+		m.unassignedLeafCount.Add(1)
+		defer m.unassignedLeafCount.Add(-1)
 	}
 	served.startWriting()
 	m.handler.HandleConnect(served.peer)

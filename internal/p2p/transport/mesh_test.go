@@ -277,35 +277,39 @@ func TestPeerThatDoesNotReadCannotPreventAStop(t *testing.T) {
 }
 
 func TestLargeMeshStaggersOnlyDialsToHosts(t *testing.T) {
-	config := Config{Directory: createDirectory(1000, 1)}
+	directory := createDirectory(1000, 1)
 	for peer := 1; peer < 1000; peer++ {
-		if delay := config.drawDialDelay(1, 0, peer); delay > fastDialWindow {
+		if delay := newTopology(directory, nil, 1).drawDialDelay(0, peer); delay > fastDialWindow {
 			t.Fatalf("the delay before dialing a producer is %v after %d failures", delay, peer)
 		}
 	}
 	for _, self := range []wire.Peer{0, 500, 999} {
+		node := newTopology(directory, nil, self)
 		for failureCount := range 2 {
 			var dialCounts [maxDialWindow / time.Second]int
 			for peer := wire.Peer(1); peer < 1000; peer++ {
-				dialCounts[max(0, config.drawDialDelay(self, peer, failureCount))/time.Second]++
+				dialCounts[max(0, node.drawDialDelay(peer, failureCount))/time.Second]++
 			}
 			if busiest := slices.Max(dialCounts[:]); busiest > 150 {
 				t.Fatalf("%d of node %d's dials after %d failures fall in one second", busiest, self, failureCount)
 			}
 		}
 	}
-	if timing := config.getLinkTiming(0, 1); timing != config.getLinkTiming(1, 0) || timing.readTimeout >= config.getLinkTiming(1, 2).readTimeout {
-		t.Fatalf("a producer link's timing %+v is asymmetric or no shorter than a host link's", timing)
+	if timing := getLinkTiming(classLargeMesh, true); timing.readTimeout >= getLinkTiming(classLargeMesh, false).readTimeout {
+		t.Fatalf("a producer link's timing %+v is no shorter than a host link's", timing)
 	}
 }
 
 func TestRestartedLargeMeshLinksEveryHostToTwoThirdsOfTheNodesWithinThreeSeconds(t *testing.T) {
 	for _, nodeCount := range []int{smallMeshSize + 1, 136, 1000} {
-		config := Config{Directory: createDirectory(nodeCount, 0)}
+		directory, nodes := createDirectory(nodeCount, 0), make([]*topology, nodeCount)
+		for self := range nodes {
+			nodes[self] = newTopology(directory, nil, wire.Peer(self))
+		}
 		for self := range wire.Peer(nodeCount) {
 			linkCount := 0
 			for peer := range wire.Peer(nodeCount) {
-				if peer != self && min(config.drawDialDelay(self, peer, 0), config.drawDialDelay(peer, self, 0)) <= 3*time.Second {
+				if peer != self && min(nodes[self].drawDialDelay(peer, 0), nodes[peer].drawDialDelay(self, 0)) <= 3*time.Second {
 					linkCount++
 				}
 			}

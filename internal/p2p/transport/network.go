@@ -33,12 +33,11 @@ func NewNetwork(config Config, loop eventloop.Loop) (*Network, error) {
 // Run calls handler on the loop until ctx is cancelled, flushes the messages sent until then, and returns nil.
 // It returns ErrDuplicateInstance if another process has this node's key, in which case the caller must stop the node.
 func (n *Network) Run(ctx context.Context, handler wire.Handler) error {
-	slots := make([]chan struct{}, len(n.mesh.links))
-	for peer := range slots {
-		slots[peer] = make(chan struct{}, deliverySlotCount)
-	}
-	return n.mesh.Run(ctx, &dispatcher{Network: n, handler: handler, slots: slots})
+	return n.mesh.Run(ctx, &dispatcher{Network: n, handler: handler, slots: make([]chan struct{}, len(n.mesh.links))})
 }
+
+// CountSockets returns the count of file descriptors to reserve for the mesh.
+func (n *Network) CountSockets() int { return n.mesh.topology.countSockets() }
 
 // Send implements wire.Network.
 func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
@@ -65,10 +64,13 @@ func (n *Network) GetStatistics() Statistics { return n.mesh.GetStatistics() }
 type dispatcher struct {
 	*Network
 	handler wire.Handler
-	slots   []chan struct{}
+	slots   []chan struct{} // A peer's element is nil until its first connection.
 }
 
 func (d *dispatcher) HandleConnect(peer wire.Peer) {
+	if d.slots[peer] == nil {
+		d.slots[peer] = make(chan struct{}, deliverySlotCount)
+	}
 	d.post(peer, 1, func() { d.handler.HandleConnect(peer) })
 }
 

@@ -21,6 +21,7 @@ type genesisBuilder struct {
 	output                           *Output
 	inputs                           genesis.Inputs
 	publicDirectory, outputDirectory string
+	pinnedHosts                      []string
 	// verify checks the assembled genesis.
 	verify func(*protocol.Genesis) error
 }
@@ -32,6 +33,7 @@ func newGenesisBuilder(command *cobra.Command) *genesisBuilder {
 	flags.StringVar(&builder.publicDirectory, "public", "", "`directory` with every node's identity file and every producer's confirmation")
 	flags.StringVar(&builder.outputDirectory, "dir", "", "output `directory` for genesis.json, accounts.bin and peers.toml")
 	flags.BoolVar(&builder.inputs.IsTestNetwork, "test-network", false, "mark the network as a test network, which may have small committees")
+	flags.StringSliceVar(&builder.pinnedHosts, "pinned", nil, "`names` of trusted hosts with an address, separated by commas; every leaf connects to one")
 	genesis.AddParameterFlags(flags, &builder.inputs.Parameters)
 	flags.Lookup("min-fee").Usage += fmt.Sprintf(" (default %d, or 0 with --test-network)", genesis.DefaultMinFee)
 	requireFlags(command, "name", "public", "dir")
@@ -46,10 +48,9 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 	if b.inputs.Members, err = genesis.LoadMembers(b.publicDirectory); err != nil {
 		return err
 	}
-	for name, address := range b.inputs.Members.MeshAddresses {
-		if err := config.CheckMeshAddress(address); err != nil {
-			return fmt.Errorf("identity of %q: %w", name, err)
-		}
+	book := config.AddressBook{Pinned: b.pinnedHosts, Peers: b.inputs.Members.MeshAddresses}
+	if err := book.Validate(b.inputs.Members.ListNodes()); err != nil {
+		return fmt.Errorf("the address book from the identity files and --pinned: %w", err)
 	}
 	b.output.PrintProgress("loading the accounts")
 	if b.inputs.Accounts, err = loadAccounts(); err != nil {
@@ -74,7 +75,7 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 	if err := b.inputs.Accounts.Create(filepath.Join(b.outputDirectory, genesis.AccountsFileName)); err != nil {
 		return err
 	}
-	if err := config.SavePeers(filepath.Join(b.outputDirectory, config.PeersFileName), b.inputs.Members.MeshAddresses); err != nil {
+	if err := book.Save(filepath.Join(b.outputDirectory, config.PeersFileName)); err != nil {
 		return err
 	}
 	if err := genesis.Create(filepath.Join(b.outputDirectory, genesis.FileName), file); err != nil {

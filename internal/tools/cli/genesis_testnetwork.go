@@ -35,6 +35,7 @@ type testNetworkNode struct {
 	ConfigFile  string   `json:"config_file"`
 	MeshAddress string   `json:"mesh_address"`
 	APIURL      string   `json:"api_url"`
+	IsLeaf      bool     `json:"leaf,omitempty"`
 }
 
 func newGenesisTestCommand() *cobra.Command {
@@ -45,6 +46,7 @@ func newGenesisTestCommand() *cobra.Command {
 
 Copy the two files and a node's directory to its machine, run 'bucketchain init' there once, and start the node.
 A gateway needs only its directory, and no init.
+The APIs of --leaf-hosts take consecutive ports above every other port, so any machine can run any of them.
 One process makes every key, and anyone can compute the keys of the accounts.`,
 		Example: "  bucketchain genesis test --dir network --producer-addresses 'producer{0..7}' --host-addresses 'host{0..989}' \\\n" +
 			"    --checkers 20000 --buckets 100 --accounts 3000000 --api-host 0.0.0.0",
@@ -74,7 +76,7 @@ One process makes every key, and anyone can compute the keys of the accounts.`,
 	return command
 }
 
-// expandAddresses returns the mesh address of each producer, then each host, and sets the node counts.
+// expandAddresses returns the mesh address of each producer, then each mesh host, and sets the node counts.
 func (o *genesisTestOptions) expandAddresses(flags *pflag.FlagSet) ([]string, error) {
 	producers, err := devnet.ExpandAddresses(o.producerPatterns, o.meshPort)
 	if err != nil {
@@ -92,34 +94,41 @@ func (o *genesisTestOptions) expandAddresses(flags *pflag.FlagSet) ([]string, er
 	return addresses, nil
 }
 
-// configureNode sets the listening addresses of the node at meshAddress, and returns its API URL.
-func (o *genesisTestOptions) configureNode(configuration *config.Config, meshAddress string) (string, error) {
-	host, portText, _ := net.SplitHostPort(meshAddress)
-	meshPort, _ := strconv.Atoi(portText)
-	apiPort := strconv.Itoa(meshPort - o.meshPort + o.apiPort)
-	configuration.ListenForPeersAt(meshAddress)
-	configuration.HTTP.Address = net.JoinHostPort(o.apiHost, apiPort)
+// configureAPI sets the API's port, applies --set, and returns the API's URL on host.
+func (o *genesisTestOptions) configureAPI(configuration *config.Config, host, port string) (string, error) {
+	configuration.HTTP.Address = net.JoinHostPort(o.apiHost, port)
 	err := configuration.Set(o.assignments...)
-	return configuration.HTTP.FormatURL(net.JoinHostPort(host, apiPort)), err
+	return configuration.HTTP.FormatURL(net.JoinHostPort(host, port)), err
 }
 
-// writeGateways writes a gateway for each API address, with every member as an upstream.
+// findHighestPort returns the highest mesh or API port of the mesh nodes and gateways.
+func (o *genesisTestOptions) findHighestPort(meshAddresses, gatewayAddresses []string) (highest int) {
+	for _, address := range meshAddresses {
+		highest = max(highest, devnet.ParsePort(address)+max(0, o.apiPort-o.meshPort))
+	}
+	for _, address := range gatewayAddresses {
+		highest = max(highest, devnet.ParsePort(address))
+	}
+	return highest
+}
+
+// writeGateways writes a gateway for each API address, with each of members as an upstream.
 func (o *genesisTestOptions) writeGateways(chainID protocol.Hash, addresses []string, members []testNetworkNode) (gateways []testNetworkNode, _ error) {
 	for index, address := range addresses {
 		configuration := devnet.NewGatewayConfig(index, chainID)
 		for _, member := range members {
 			configuration.Gateway.Upstreams = append(configuration.Gateway.Upstreams, member.APIURL)
 		}
-		_, port, _ := net.SplitHostPort(address)
-		configuration.HTTP.Address = net.JoinHostPort(o.apiHost, port)
-		if err := configuration.Set(o.assignments...); err != nil {
+		host, port, _ := net.SplitHostPort(address)
+		apiURL, err := o.configureAPI(configuration, host, port)
+		if err != nil {
 			return nil, err
 		}
 		path, err := devnet.WriteGateway(o.directory, configuration)
 		if err != nil {
 			return nil, err
 		}
-		gateways = append(gateways, testNetworkNode{configuration.Gateway.Name, api.RoleGateway, path, "", configuration.HTTP.FormatURL(address)})
+		gateways = append(gateways, testNetworkNode{configuration.Gateway.Name, api.RoleGateway, path, "", apiURL, false})
 	}
 	return gateways, nil
 }
@@ -137,19 +146,25 @@ func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, a
 	if err != nil {
 		return err
 	}
-	output.PrintProgress("writing %d nodes to %s", len(addresses), o.directory)
-	nodes := make([]testNetworkNode, len(addresses))
+	output.PrintProgress("writing %d nodes to %s", len(network.Keys), o.directory)
+	nodes, firstLeafPort := make([]testNetworkNode, len(network.Keys)), o.findHighestPort(addresses, gatewayAddresses)+1
 	layout := devnet.Layout{MeshAddresses: addresses, WriteAccounts: o.writeAccounts}
 	layout.EditConfig = func(index int, configuration *config.Config) error {
 		private := network.Keys[index]
-		apiURL, err := o.configureNode(configuration, addresses[index])
-		nodes[index] = testNetworkNode{private.Name, private.Role, filepath.Join(o.directory, private.Name, config.FileName), addresses[index], apiURL}
+		meshAddress, host, apiPort := "", "127.0.0.1", firstLeafPort+index-len(addresses)
+		if index < len(addresses) {
+			meshAddress, apiPort = addresses[index], devnet.ParsePort(addresses[index])-o.meshPort+o.apiPort
+			host, _, _ = net.SplitHostPort(meshAddress)
+			configuration.ListenForPeersAt(meshAddress)
+		}
+		apiURL, err := o.configureAPI(configuration, host, strconv.Itoa(apiPort))
+		nodes[index] = testNetworkNode{private.Name, private.Role, filepath.Join(o.directory, private.Name, config.FileName), meshAddress, apiURL, meshAddress == ""}
 		return err
 	}
 	if err := devnet.WriteNetwork(o.directory, network, layout); err != nil {
 		return err
 	}
-	gateways, err := o.writeGateways(network.Genesis.Spec.Hash(), gatewayAddresses, nodes)
+	gateways, err := o.writeGateways(network.Genesis.Spec.Hash(), gatewayAddresses, nodes[:len(addresses)])
 	if nodes = append(nodes, gateways...); err != nil {
 		return err
 	}

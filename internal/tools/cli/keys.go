@@ -36,11 +36,11 @@ The data directory gets an empty signing record or write-ahead log, because new 
 	var options keysOptions
 	flags.StringVar(&options.role, "role", "", "producer or checker")
 	flags.StringVar(&options.name, "name", "", "the node's name in the genesis")
-	flags.StringVar(&options.meshAddress, "address", "", "the `HOST:PORT` at which other nodes reach this one")
+	flags.StringVar(&options.meshAddress, "address", "", "the `HOST:PORT` at which other nodes reach this one; a checker without it is a leaf")
 	flags.StringVar(&options.directory, "dir", "", "output `directory`")
 	flags.IntVar(&options.checkerCount, "checkers", 0, "checker keys of this host, one per unit of stake")
 	addSetFlag(command, &options.assignments)
-	requireFlags(command, "role", "name", "address", "dir")
+	requireFlags(command, "role", "name", "dir")
 	command.RunE = func(*cobra.Command, []string) error {
 		configuration, private, err := options.generateNode()
 		if err != nil {
@@ -61,11 +61,16 @@ The data directory gets an empty signing record or write-ahead log, because new 
 
 func (o *keysOptions) generateNode() (*config.Config, *keys.Private, error) {
 	role, err := parseRole(o.role)
-	if err = errors.Join(err, keys.CheckName(o.name), config.CheckMeshAddress(o.meshAddress)); err != nil {
+	configuration := config.NewDefault(role)
+	if role == api.RoleProducer && o.meshAddress == "" {
+		err = errors.New("a producer needs --address")
+	} else if o.meshAddress != "" {
+		err = errors.Join(err, config.CheckMeshAddress(o.meshAddress))
+		configuration.ListenForPeersAt(o.meshAddress)
+	}
+	if err = errors.Join(err, keys.CheckName(o.name)); err != nil {
 		return nil, nil, err
 	}
-	configuration := config.NewDefault(role)
-	configuration.ListenForPeersAt(o.meshAddress)
 	if err := errors.Join(configuration.Set(o.assignments...), configuration.Validate()); err != nil {
 		return nil, nil, err
 	}

@@ -21,7 +21,7 @@ const writerCount = 32
 
 // Layout describes how WriteNetwork stores a test network.
 type Layout struct {
-	// MeshAddresses holds the address of each producer, then each host. With nil, no address book is written.
+	// MeshAddresses holds the address of each producer, then each mesh host. With nil, no address book is written.
 	MeshAddresses []string
 	// WriteAccounts writes the accounts file. Without it, each producer derives the accounts at its first start.
 	WriteAccounts bool
@@ -42,22 +42,33 @@ func WriteNetwork(directory string, network *genesis.TestNetwork, layout Layout)
 	if layout.WriteAccounts {
 		group.Go(func() error { return network.Accounts.Create(filepath.Join(directory, genesis.AccountsFileName)) })
 	}
-	addressByName := map[string]string{}
+	var names []string
 	for index, private := range network.Keys {
-		if layout.MeshAddresses != nil {
-			addressByName[private.Name] = layout.MeshAddresses[index]
-		}
+		names = append(names, private.Name)
 		group.Go(func() error { return writeNode(filepath.Join(directory, private.Name), network, index, layout) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	if layout.MeshAddresses != nil {
-		if err := config.SavePeers(filepath.Join(directory, config.PeersFileName), addressByName); err != nil {
+		if err := saveAddressBook(directory, names, layout.MeshAddresses); err != nil {
 			return err
 		}
 	}
 	return genesis.Create(filepath.Join(directory, genesis.FileName), network.Genesis)
+}
+
+// saveAddressBook assigns addresses, in order, to those of names that are not leaves.
+func saveAddressBook(directory string, names, addresses []string) error {
+	book := config.AddressBook{Peers: map[string]string{}}
+	for _, name := range names {
+		if genesis.IsLeafName(name) {
+			book.Pinned = []string{genesis.PinnedHostName}
+		} else {
+			book.Peers[name], addresses = addresses[0], addresses[1:]
+		}
+	}
+	return book.Save(filepath.Join(directory, config.PeersFileName))
 }
 
 func writeNode(directory string, network *genesis.TestNetwork, index int, layout Layout) error {

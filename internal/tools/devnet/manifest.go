@@ -28,7 +28,9 @@ type Manifest struct {
 type Node struct {
 	Name string   `json:"name"`
 	Role api.Role `json:"role"`
-	PID  int      `json:"pid"`
+	// IsLeaf marks a host without a mesh address.
+	IsLeaf bool `json:"leaf,omitempty"`
+	PID    int  `json:"pid"`
 	// Command is the argument vector that starts the node again on the same ports.
 	Command []string `json:"command"`
 	// DataDirectory holds everything but keys and configuration.
@@ -38,10 +40,10 @@ type Node struct {
 	LogFile string `json:"log_file"`
 }
 
-// ListPublicURLs returns the API URLs for wallets: those of the hosts, and of the gateways or else the producers.
+// ListPublicURLs returns the API URLs for wallets: those of the mesh hosts, and of the gateways or else the producers.
 func (m *Manifest) ListPublicURLs() (urls []string) {
 	for _, node := range m.Nodes {
-		if node.Role != api.RoleProducer || m.Nodes[len(m.Nodes)-1].Role != api.RoleGateway {
+		if !node.IsLeaf && (node.Role != api.RoleProducer || m.Nodes[len(m.Nodes)-1].Role != api.RoleGateway) {
 			urls = append(urls, node.APIURL)
 		}
 	}

@@ -64,8 +64,8 @@ func (r *PortReservation) Release() {
 // FormatLoopbackAddress returns the loopback address with port.
 func FormatLoopbackAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// parsePort returns the port of address, or 0.
-func parsePort(address string) int {
+// ParsePort returns the port of address, or 0.
+func ParsePort(address string) int {
 	_, text, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(text)
 	return port

@@ -20,7 +20,8 @@ func NewDefaultSize() genesis.Size {
 // AddSizeFlags defines the flags that set size, with its current values as the defaults.
 func AddSizeFlags(flags *pflag.FlagSet, size *genesis.Size) {
 	flags.IntVar(&size.ProducerCount, "producers", size.ProducerCount, "producer processes")
-	flags.IntVar(&size.HostCount, "hosts", size.HostCount, "host processes, which share the checkers evenly")
+	flags.IntVar(&size.HostCount, "hosts", size.HostCount, "mesh host processes; all hosts share the checkers evenly")
+	flags.IntVar(&size.LeafHostCount, "leaf-hosts", size.LeafHostCount, "further host processes, which accept no connection from nodes")
 	flags.Uint32Var(&size.CheckerCount, "checkers", size.CheckerCount, "checkers in the pool")
 	flags.Uint64Var(&size.AccountCount, "accounts", size.AccountCount, "derived accounts, each with a balance of 1000000000")
 	genesis.AddParameterFlags(flags, &size.Parameters)
@@ -29,9 +30,8 @@ func AddSizeFlags(flags *pflag.FlagSet, size *genesis.Size) {
 // checkSizeFlags returns an error for each size flag that was given with a value other than that of chain.
 func checkSizeFlags(given *pflag.FlagSet, chain *protocol.Chain) error {
 	existing := pflag.NewFlagSet("existing", pflag.ContinueOnError)
-	AddSizeFlags(existing, &genesis.Size{
-		ProducerCount: len(chain.Producers), HostCount: len(chain.Hosts), AccountCount: chain.AccountCount, Parameters: chain.Parameters,
-	})
+	size := genesis.GetSize(chain)
+	AddSizeFlags(existing, &size)
 	var conflicts []error
 	given.Visit(func(flag *pflag.Flag) {
 		if actual := existing.Lookup(flag.Name); actual != nil && actual.Value.String() != flag.Value.String() {

@@ -133,7 +133,7 @@ func (n *Network) configureNodes() error {
 		return err
 	}
 	for index, name := range slices.Concat(memberNames, gatewayNames) {
-		node := Node{Name: name, Role: api.RoleChecker, LogFile: filepath.Join(n.options.Directory, name, "node.log")}
+		node := Node{Name: name, Role: api.RoleChecker, IsLeaf: genesis.IsLeafName(name), LogFile: filepath.Join(n.options.Directory, name, "node.log")}
 		if index < len(n.Chain.Producers) {
 			node.Role = api.RoleProducer
 		} else if index >= len(memberNames) {
@@ -153,14 +153,14 @@ func (n *Network) configureNodes() error {
 		}
 		directory.Close()
 		n.manifest.Nodes, configurations = append(n.manifest.Nodes, node), append(configurations, configuration)
-		previousPorts = append(previousPorts, parsePort(configuration.MeshAddress), parsePort(configuration.HTTP.Address))
+		previousPorts = append(previousPorts, ParsePort(configuration.MeshAddress), ParsePort(configuration.HTTP.Address))
 	}
 	ports, err := ReservePorts(len(previousPorts), previousPorts)
 	if err != nil {
 		return err
 	}
 	n.ports = ports
-	addressByName, memberURLs := map[string]string{}, []string{}
+	var meshAddresses, memberURLs []string
 	for index, configuration := range configurations {
 		node := &n.manifest.Nodes[index]
 		configuration.MeshAddress, configuration.HTTP.Address = FormatLoopbackAddress(ports.Ports[2*index]), FormatLoopbackAddress(ports.Ports[2*index+1])
@@ -170,14 +170,14 @@ func (n *Network) configureNodes() error {
 		if err := n.saveConfig(index, configuration); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
 		}
-		if node.APIURL = configuration.HTTP.FormatURL(FormatLoopbackAddress(ports.Ports[2*index+1])); node.Role != api.RoleGateway {
-			addressByName[node.Name], memberURLs = FormatLoopbackAddress(ports.Ports[2*index]), append(memberURLs, node.APIURL)
+		if node.APIURL = configuration.HTTP.FormatURL(FormatLoopbackAddress(ports.Ports[2*index+1])); node.Role != api.RoleGateway && !node.IsLeaf {
+			meshAddresses, memberURLs = append(meshAddresses, FormatLoopbackAddress(ports.Ports[2*index])), append(memberURLs, node.APIURL)
 		}
 		if n.options.BuildCommand != nil {
 			node.Command = n.options.BuildCommand(index, *node)
 		}
 	}
-	return config.SavePeers(filepath.Join(n.options.Directory, config.PeersFileName), addressByName)
+	return saveAddressBook(n.options.Directory, memberNames, meshAddresses)
 }
 
 // listGateways returns the names of the gateways, and creates the missing ones.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/tools/dkg"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -40,9 +41,18 @@ func LoadMembers(directory string) (*Members, error) {
 		members.Producers = append(members.Producers, protocol.Producer{Name: producer.Name, NodeKey: producer.NodeKey, SealShareKey: result.ShareKeys[index]})
 	}
 	for _, identity := range slices.Concat(ceremony.Producers, members.Hosts) {
-		members.MeshAddresses[identity.Name] = identity.MeshAddress
+		if identity.MeshAddress != "" { // A host without one is a leaf.
+			members.MeshAddresses[identity.Name] = identity.MeshAddress
+		}
 	}
 	return members, nil
+}
+
+// ListNodes returns the producers and then the hosts.
+func (m *Members) ListNodes() []membership.Member {
+	var file protocol.Genesis
+	m.fillGenesis(&file)
+	return membership.ListGenesisMembers(&protocol.Chain{Spec: file.Spec, Hosts: file.Hosts})
 }
 
 // fillGenesis sets every field of genesis that the members determine.

@@ -3,6 +3,7 @@ package genesis
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
@@ -14,8 +15,54 @@ import (
 // Size describes a test network.
 type Size struct {
 	ProducerCount, HostCount int
-	AccountCount             uint64
+	// LeafHostCount is the count of leaves besides the HostCount mesh hosts.
+	LeafHostCount int
+	// MeshHosts holds the distinct host indexes of host-0, host-1 and so on. With nil, the mesh hosts precede the leaves.
+	MeshHosts    []int
+	AccountCount uint64
 	protocol.Parameters
+}
+
+// A genesis has no addresses, so the names of a test network mark its leaves and its pinned host.
+const (
+	leafNamePrefix = "leaf-"
+	PinnedHostName = "host-0"
+)
+
+// IsLeafName reports whether name is that of a test network's leaf.
+func IsLeafName(name string) bool { return strings.HasPrefix(name, leafNamePrefix) }
+
+// GetSize returns the size with which GenerateTestNetwork generated chain.
+func GetSize(chain *protocol.Chain) Size {
+	size := Size{ProducerCount: len(chain.Producers), AccountCount: chain.AccountCount, Parameters: chain.Parameters}
+	for _, host := range chain.Hosts {
+		if IsLeafName(host.Name) {
+			size.LeafHostCount++
+		} else {
+			size.HostCount++
+		}
+	}
+	return size
+}
+
+// CountHosts returns the count of mesh hosts and leaves.
+func (s *Size) CountHosts() int { return s.HostCount + s.LeafHostCount }
+
+func (s *Size) listHostNames() []string {
+	names, leafCount := make([]string, s.CountHosts()), 0
+	for rank := range s.HostCount {
+		index := rank
+		if s.MeshHosts != nil {
+			index = s.MeshHosts[rank]
+		}
+		names[index] = fmt.Sprint("host-", rank)
+	}
+	for index, name := range names {
+		if name == "" {
+			names[index], leafCount = fmt.Sprint(leafNamePrefix, leafCount), leafCount+1
+		}
+	}
+	return names
 }
 
 // Validate checks the node counts and the parameters.
@@ -25,6 +72,9 @@ func (s *Size) Validate() error {
 	}
 	if s.HostCount < 1 || s.HostCount > int(s.CheckerCount) {
 		return fmt.Errorf("host count is %d, expected 1 to the checker count %d", s.HostCount, s.CheckerCount)
+	}
+	if limit := int(s.CheckerCount) - s.HostCount; s.LeafHostCount < 0 || s.LeafHostCount > limit {
+		return fmt.Errorf("leaf host count is %d, expected 0 to %d, the checker count minus the host count", s.LeafHostCount, limit)
 	}
 	return s.Parameters.Validate()
 }
@@ -47,18 +97,19 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 	if err != nil {
 		return nil, err
 	}
-	network := &TestNetwork{Accounts: accounts, Keys: make([]*keys.Private, size.ProducerCount+size.HostCount)}
+	hostCount, names := size.CountHosts(), size.listHostNames()
+	network := &TestNetwork{Accounts: accounts, Keys: make([]*keys.Private, size.ProducerCount+hostCount)}
 	sealKey, shares := bls.DealShares(keys.GenerateEntropy(), protocol.Quorum(size.ProducerCount), size.ProducerCount)
-	members := &Members{SealKey: sealKey.Bytes(), Hosts: make([]*keys.Identity, size.HostCount)}
+	members := &Members{SealKey: sealKey.Bytes(), Hosts: make([]*keys.Identity, hostCount)}
 	for index, share := range shares {
 		private := keys.GenerateProducer(fmt.Sprintf("producer-%d", index))
 		private.SealShare, network.Keys[index] = share, private
 		members.Producers = append(members.Producers, protocol.Producer{Name: private.Name, NodeKey: private.NodeKey.PublicKey(), SealShareKey: share.PublicKey().Bytes()})
 	}
-	parallel.RunEach(size.HostCount, 1, func(index int) {
+	parallel.RunEach(hostCount, 1, func(index int) {
 		if ctx.Err() == nil {
 			poolSize := int(size.CheckerCount)
-			private := keys.GenerateHost(fmt.Sprintf("host-%d", index), (index+1)*poolSize/size.HostCount-index*poolSize/size.HostCount)
+			private := keys.GenerateHost(names[index], (index+1)*poolSize/hostCount-index*poolSize/hostCount)
 			network.Keys[size.ProducerCount+index], members.Hosts[index] = private, private.DeriveIdentity("")
 		}
 	})

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"math/rand/v2"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/p2p/router"
+	"github.com/sitarapay/bucketchain/internal/p2p/transport"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// openMesh sets network, overlay and router, and returns the count of file descriptors that the mesh needs.
+func (p *process) openMesh() (socketCount int, err error) {
+	book, err := config.LoadAddressBook(p.config.PeersFile, p.Chain)
+	if err != nil {
+		return 0, err
+	}
+	options := transport.Config{ChainID: p.Chain.ID, Key: p.Keys.NodeKey, Logger: p.logger}
+	if options.Directory, err = membership.NewDirectory(membership.ListGenesisMembers(p.Chain)); err != nil {
+		return 0, err
+	}
+	options.Addresses, options.Overlay = book.Resolve(p.Chain)
+	if self := p.getPeer(); options.Overlay.IsLeaf(self) {
+		var names []string
+		for _, uplink := range options.Overlay.GetUplinks(self) {
+			names = append(names, options.Directory.GetMember(uplink).Name)
+		}
+		p.logger.Info("running as a leaf, because the address book has no address for this host", "uplinks", names)
+	} else {
+		if options.Listener, err = p.listen("mesh_address", p.config.MeshAddress); err != nil {
+			return 0, err
+		}
+		p.logger.Info("listening for nodes", "mesh_address", p.config.MeshAddress)
+	}
+	mesh, err := transport.NewNetwork(options, p.loop)
+	if err != nil {
+		return 0, err
+	}
+	p.network, p.overlay = mesh, options.Overlay
+	if p.overlay != nil {
+		p.router = router.New(router.Options{
+			Chain: p.Chain, Self: p.getPeer(), Key: p.Keys.NodeKey, Overlay: p.overlay, Loop: p.loop,
+			Links: applyWrapper[wire.Network](p.hooks.WrapLinks, mesh), Seed: rand.Uint64(), Logger: p.logger,
+		})
+	}
+	registerMeshMetrics(p.registry, mesh)
+	return mesh.CountSockets(), nil
+}
+
+// getRoleNetwork returns the network on which a producer or a host sends.
+func (p *process) getRoleNetwork() wire.Network {
+	if p.router == nil {
+		return p.network
+	}
+	return p.router
+}
+
+// wrapHandler returns the receiver of the network's events.
+func (p *process) wrapHandler(machine wire.Handler) wire.Handler {
+	handler := applyWrapper(p.hooks.WrapHandler, machine)
+	if p.router == nil {
+		return handler
+	}
+	return applyWrapper(p.hooks.WrapLinkHandler, p.router.WrapHandler(handler))
+}
