@@ -33,7 +33,11 @@ func newFullNetwork(t *testing.T, policy proposal.Policy, edit func(*testchain.O
 }
 
 func startFullNetwork(t *testing.T, policy proposal.Policy, edit func(*testchain.Options)) *fullNetwork {
-	n := &fullNetwork{network: newNetwork(t, edit), policy: policy}
+	return startNodes(newNetwork(t, edit), policy)
+}
+
+func startNodes(hosts *network, policy proposal.Policy) *fullNetwork {
+	n := &fullNetwork{network: hosts, policy: policy}
 	for range n.Chain.Producers {
 		node := &producerMachine{}
 		node.replaceDisk()
@@ -52,7 +56,7 @@ func (n *fullNetwork) startProducers() {
 		logger, random := n.boot(&node.machine, wire.Peer(index))
 		var err error
 		node.Producer, err = producer.New(producer.Options{
-			Chain: n.Chain, Index: index, NodeKey: n.NodeKeys[index], SealKey: n.SealKeys[index], Loop: node.loop, Network: node.endpoint,
+			Chain: n.Chain, Index: index, NodeKey: n.NodeKeys[index], SealKey: n.SealKeys[index], Loop: node.loop, Network: node.network, Overlay: n.overlay,
 			FileSystem: node.fileSystem, Database: node.database, Records: node.records, Logger: logger, Random: random,
 			LoadGenesisState: func() (*state.State, error) { return state.Build(0, n.GenesisBlock.Accounts.ListLeaves()) },
 			OnFatal:          func(err error) { n.t.Errorf("producer %d failed: %v", index, err) },
@@ -60,7 +64,7 @@ func (n *fullNetwork) startProducers() {
 		})
 		n.check(err)
 		node.loop.Post(node.Start)
-		node.endpoint.Attach(node.loop, node.Producer)
+		node.attachHandler(node.Producer)
 	}
 }
 

@@ -15,7 +15,9 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
@@ -30,8 +32,10 @@ type machine struct {
 	database   *storage.MemoryDatabase
 	loop       *looptest.Loop
 	endpoint   *wiretest.Endpoint
-	records    *records.Store
-	fatalErr   error
+	// network is endpoint, or a router over it.
+	network  wire.Network
+	records  *records.Store
+	fatalErr error
 }
 
 type hostMachine struct {
@@ -55,6 +59,8 @@ type network struct {
 	links     *wiretest.Network
 	settings  checker.Settings
 	hosts     []*hostMachine
+	// overlay is nil without leaves.
+	overlay *membership.Overlay
 	// sent holds every message that was sent, dropped ones included.
 	sent      []envelope
 	isDropped func(envelope) bool
@@ -115,6 +121,9 @@ func (m *machine) replaceDisk() {
 func (n *network) boot(m *machine, peer wire.Peer) (*slog.Logger, *rand.Rand) {
 	var err error
 	m.loop, m.endpoint, m.fatalErr = n.scheduler.NewLoop(), n.links.NewEndpoint(peer), nil
+	if m.network = m.endpoint; n.overlay != nil {
+		m.network = router.New(router.Options{Chain: n.Chain, Self: peer, Key: n.NodeKeys[peer], Overlay: n.overlay, Loop: m.loop, Links: m.endpoint})
+	}
 	m.records, err = records.Open(m.database, n.Chain, records.NewArchiveRetention())
 	n.check(err)
 	handler := slog.DiscardHandler
@@ -129,6 +138,13 @@ func (n *network) boot(m *machine, peer wire.Peer) (*slog.Logger, *rand.Rand) {
 	return slog.New(handler).With("peer", int(peer)), rand.New(rand.NewPCG(n.scheduler.Random().Uint64(), 0))
 }
 
+func (m *machine) attachHandler(handler wire.Handler) {
+	if routed, isRouted := m.network.(*router.Router); isRouted {
+		handler = routed.WrapHandler(handler)
+	}
+	m.endpoint.Attach(m.loop, handler)
+}
+
 func (n *network) startHosts(hosts ...*hostMachine) {
 	for _, host := range hosts {
 		logger, random := n.boot(&host.machine, host.peer)
@@ -137,13 +153,13 @@ func (n *network) startHosts(hosts ...*hostMachine) {
 		chain.Scheme = host.scheme
 		var err error
 		host.Host, err = checker.New(checker.Options{
-			Chain: &chain, Index: index, Keys: n.HostKeys[index], Loop: host.loop, Network: host.endpoint, FileSystem: host.fileSystem,
+			Chain: &chain, Index: index, Keys: n.HostKeys[index], Loop: host.loop, Network: host.network, Overlay: n.overlay, FileSystem: host.fileSystem,
 			Database: host.database, Records: host.records, Logger: logger, Metrics: host.registry, Random: random,
 			OnFatal: func(err error) { host.fatalErr = err }, Settings: n.settings,
 		})
 		n.check(err)
 		host.loop.Post(host.Start)
-		host.endpoint.Attach(host.loop, host.Host)
+		host.attachHandler(host.Host)
 	}
 }
 

@@ -29,25 +29,36 @@ type fixture struct {
 	hosts         []wire.Peer
 	number, nonce uint64
 	timeSinceHead time.Duration
+	testChain     *testchain.Network
+	scheduler     *looptest.Scheduler
+	// headerSender is from the latest HandleSealedBlock, and listSources from the latest ListRequest.
+	headerSender wire.Peer
+	listSources  []wire.Peer
 }
 
 func (f *fixture) GetHead() *protocol.Certificate {
 	return &protocol.Certificate{Header: protocol.Header{Height: f.number, Number: f.number}}
 }
-func (f *fixture) GetDecidedHeight() uint64                             { return f.number }
-func (f *fixture) IsDecided(height uint64) bool                         { return height <= f.number }
-func (*fixture) ListSealedHeaders() []*protocol.SealedHeader            { return nil }
-func (*fixture) HandleSealedBlock(wire.Peer, *wire.SealedBlock)         {}
-func (*fixture) FindUnknownLists(set protocol.ListSet) protocol.ListSet { return set }
-func (f *fixture) Send(message wire.Message, _ ...wire.Peer) {
-	f.nonce = message.(*wire.RecoveryQuery).Nonce
+func (f *fixture) GetDecidedHeight() uint64                                { return f.number }
+func (f *fixture) IsDecided(height uint64) bool                            { return height <= f.number }
+func (*fixture) ListSealedHeaders() []*protocol.SealedHeader               { return nil }
+func (f *fixture) HandleSealedBlock(sender wire.Peer, _ *wire.SealedBlock) { f.headerSender = sender }
+func (*fixture) FindUnknownLists(set protocol.ListSet) protocol.ListSet    { return set }
+func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
+	switch message := message.(type) {
+	case *wire.RecoveryQuery:
+		f.nonce = message.Nonce
+	case *wire.ListRequest:
+		f.listSources = peers
+	}
 }
 
 func newFixture(t *testing.T) *fixture {
 	options := testchain.NewOptions()
 	options.HostCount, options.CheckerCount = 10, 120
-	chain, fileSystem, f := testchain.New(options).Chain, storage.NewMemoryFileSystem(), &fixture{number: 5}
-	e := environment.New(looptest.NewScheduler(1).NewLoop(), environment.Options{
+	f := &fixture{number: 5, testChain: testchain.New(options), scheduler: looptest.NewScheduler(1)}
+	chain, fileSystem := f.testChain.Chain, storage.NewMemoryFileSystem()
+	e := environment.New(f.scheduler.NewLoop(), environment.Options{
 		Chain: chain, Self: wire.GetHostPeer(chain, 0), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
 	})
 	createErr := signer.CreateRecord(fileSystem, chain.ID, chain.Hosts[0].NodeKey)

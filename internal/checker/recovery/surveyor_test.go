@@ -1,0 +1,80 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/checker/budget"
+	"github.com/sitarapay/bucketchain/internal/checker/recovery"
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const coordinator wire.Peer = 0
+
+// surveyFixture makes every host a leaf, and stalls finality.
+type surveyFixture struct {
+	*fixture
+	surveyor *recovery.Surveyor
+}
+
+func newSurveyFixture(t *testing.T) *surveyFixture {
+	f := newFixture(t)
+	g := f.guard
+	f.timeSinceHead, g.Overlay = time.Minute, membership.NewOverlay(g.Chain, func(peer wire.Peer) bool { return peer.IsProducer(g.Chain) }, nil)
+	return &surveyFixture{f, recovery.NewSurveyor(g, recovery.SurveyorOptions{NewBudget: budget.NewFactory(g.Loop, g.NewCounter("refused", "")), OnAnswers: g.Advance})}
+}
+
+// receiveGroup delivers a valid result with one group.
+func (f *surveyFixture) receiveGroup(hosts []wire.Peer, claims wire.RecoveryAnswer, sharedLists ...wire.ListReference) {
+	chain := f.guard.Chain
+	group := wire.SurveyGroup{Claims: claims, Hosts: protocol.NewBitmap(len(chain.Hosts))}
+	var checkers []uint32
+	for _, peer := range hosts {
+		group.Hosts.Set(uint32(peer.HostIndex(chain)))
+		checkers = aggregator.AppendCheckers(checkers, chain, peer.HostIndex(chain))
+	}
+	message := chain.BuildSurveyMessage(protocol.HashSurveyNonce(0, f.nonce), survey.HashClaims(&claims, sharedLists))
+	group.Signature = f.testChain.SignQuorum(message, checkers).Signature
+	f.surveyor.HandleMessage(coordinator, &wire.SurveyResult{NonceCount: 1, SharedLists: sharedLists, Groups: []wire.SurveyGroup{group}})
+	f.scheduler.RunFor(time.Second)
+}
+
+func TestHostCountsOnceAcrossDirectAnswersAndReplayedResults(t *testing.T) {
+	f := newSurveyFixture(t)
+	f.receiveAnswers(f.hosts[:2])
+	for range 3 {
+		f.receiveGroup(f.hosts[:5], wire.RecoveryAnswer{IsRecovering: true})
+	}
+	if !f.guard.IsRecovering() {
+		t.Fatal("the record is trusted with 60% of the stake")
+	}
+	if f.receiveGroup(f.hosts[5:6], wire.RecoveryAnswer{}); f.guard.IsRecovering() {
+		t.Fatal("the record is not trusted with 70% of the stake")
+	}
+}
+
+func TestAnswerWithAnUnknownListIsFetchedAndReplacesNoUsableAnswer(t *testing.T) {
+	f, claims := newSurveyFixture(t), wire.RecoveryAnswer{IsRecovering: true}
+	f.receiveGroup(f.hosts[:5], claims)
+	f.receiveGroup(f.hosts[:6], claims, wire.ListReference{Slot: f.number})
+	if !f.guard.IsRecovering() || len(f.listSources) != 2 || !slices.Contains(f.hosts[:6], f.listSources[0]) || f.listSources[1] != coordinator {
+		t.Fatalf("IsRecovering is %t, and the list was requested from %v", f.guard.IsRecovering(), f.listSources)
+	}
+	if f.receiveGroup(f.hosts[5:6], claims); f.guard.IsRecovering() {
+		t.Fatal("the record is not trusted with 70% of the stake")
+	}
+}
+
+func TestHeaderInASurveyGroupRestrictsSigningAndIsAttributedToASigner(t *testing.T) {
+	f, known, other := newSurveyFixture(t), protocol.Header{Height: 6}, protocol.Header{Height: 6, TimestampMS: 1}
+	f.receiveGroup(f.hosts[:5], wire.RecoveryAnswer{})
+	f.receiveGroup(f.hosts[5:6], wire.RecoveryAnswer{Headers: []protocol.SealedHeader{{Header: known}}})
+	if !f.guard.MaySign(&known) || f.guard.MaySign(&other) || f.headerSender != f.hosts[5] {
+		t.Fatalf("MaySign is %t for the header from peer %d and %t for another", f.guard.MaySign(&known), f.headerSender, f.guard.MaySign(&other))
+	}
+}

@@ -1,0 +1,135 @@
+package checker_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+)
+
+// newLeafNetwork returns 20 hosts, none of them started. Host 0 is pinned, and the others are leaves.
+// n.hosts omits the last 6, so every pool quorum needs all of n.hosts.
+func newLeafNetwork(t *testing.T) (n *network, stoppedHosts []*hostMachine) {
+	t.Parallel()
+	n = newNetwork(t, func(options *testchain.Options) { options.HostCount, options.BucketCount = 20, 1 })
+	pinned := n.hosts[0].peer
+	n.overlay = membership.NewOverlay(n.Chain, func(peer wire.Peer) bool { return peer <= pinned }, []wire.Peer{pinned})
+	n.links.HasLink = func(first, second wire.Peer) bool {
+		return max(first, second) <= pinned || slices.Contains(n.overlay.GetUplinks(max(first, second))[:], min(first, second))
+	}
+	n.hosts, stoppedHosts = n.hosts[:14], n.hosts[14:]
+	return n, stoppedHosts
+}
+
+// unwrapMessage returns the direct or routed message of entry if its type is M, and otherwise nil.
+func unwrapMessage[M any](entry envelope) *M {
+	if routed, isRouted := entry.message.(*wire.Envelope); isRouted {
+		entry.message, _ = wire.Decode(routed.Payload)
+	}
+	message, _ := entry.message.(*M)
+	return message
+}
+
+func (n *network) waitUntilRecovered(timeout time.Duration, hosts ...*hostMachine) {
+	n.t.Helper()
+	for deadline := n.scheduler.Elapsed() + timeout; len(hosts) > 0; {
+		if n.getMetric(hosts[0], "recovering") == 0 {
+			hosts = hosts[1:]
+		} else if n.scheduler.RunFor(100 * time.Millisecond); n.scheduler.Elapsed() > deadline {
+			n.t.Fatalf("status after the timeout of %s is %+v", timeout, hosts[0].GetStatus())
+		}
+	}
+}
+
+func TestLeavesStartAndRestartAtOnceWithThirtyPercentStopped(t *testing.T) {
+	hosts, _ := newLeafNetwork(t)
+	n := startNodes(hosts, nil)
+	n.crashHosts(n.hosts...)
+	for index, node := range n.producers {
+		n.cutPower(&node.machine, wire.Peer(index))
+	}
+	n.startHosts(n.hosts...)
+	n.startProducers()
+	n.waitForBlocks(4, 10*time.Second)
+	if slices.ContainsFunc(n.sent, func(entry envelope) bool {
+		query := unwrapMessage[wire.RecoveryQuery](entry)
+		return query != nil && entry.message != query
+	}) {
+		t.Fatal("a recovery query was routed")
+	}
+	n.sent = nil
+	n.waitForBlocks(2, 5*time.Second)
+	if slices.ContainsFunc(n.sent, func(entry envelope) bool { return unwrapMessage[wire.SurveyQuery](entry) != nil }) {
+		t.Fatal("a round started after every host had recovered")
+	}
+}
+
+func TestLeafRecoversUnderARunningChain(t *testing.T) {
+	hosts, stoppedHosts := newLeafNetwork(t)
+	n, leaf := startNodes(hosts, nil), stoppedHosts[0]
+	n.startHosts(leaf)
+	n.waitUntilRecovered(10*time.Second, leaf)
+	number := n.getFinalNumber()
+	n.wipeHosts(leaf)
+	if n.waitUntilRecovered(10*time.Second, leaf); n.getFinalNumber() < number+3 {
+		t.Fatalf("a leaf that lost its record at number %d recovered at %d", number, n.getFinalNumber())
+	}
+}
+
+func TestPinnedHostCoordinatesWithoutProducersOverSlowLinks(t *testing.T) {
+	n, _ := newLeafNetwork(t)
+	n.links.MinDelay, n.links.MaxDelay = 50*time.Millisecond, 1500*time.Millisecond
+	n.startHosts(n.hosts...)
+	n.waitUntilRecovered(20*time.Second, n.hosts...)
+}
+
+func TestOwnStakeInASurveyGroupCountsOnce(t *testing.T) {
+	n, _ := newLeafNetwork(t)
+	n.startHosts(n.hosts[:13]...)
+	n.scheduler.RunFor(6 * time.Second)
+	if resultCount := len(listSent[wire.SurveyResult](n, n.hosts[0], n.hosts[1].peer)); resultCount == 0 || n.getMetric(n.hosts[1], "recovering") == 0 {
+		t.Fatalf("status after %d results from 65%% of the stake is %+v", resultCount, n.hosts[1].GetStatus())
+	}
+}
+
+func TestSurveyResultOfAnEarlierStartDoesNotCount(t *testing.T) {
+	n, _ := newLeafNetwork(t)
+	pinned, leaf := n.hosts[0], n.hosts[1]
+	n.startHosts(n.hosts...)
+	n.waitUntilRecovered(10*time.Second, n.hosts...)
+	staleResults := listSent[wire.SurveyResult](n, pinned, leaf.peer)
+	n.isDropped = func(entry envelope) bool { return unwrapMessage[wire.SurveyRequest](entry) != nil }
+	n.scheduler.RunFor(2 * time.Second)
+	n.crashHosts(leaf)
+	n.startHosts(leaf)
+	for _, result := range staleResults {
+		pinned.network.Send(result, leaf.peer)
+	}
+	n.scheduler.RunFor(5 * time.Second)
+	if invalidCount := n.getMetric(leaf, "invalid_messages_total"); invalidCount != 1 || n.getMetric(leaf, "recovering") == 0 {
+		t.Fatalf("status after %v invalid messages is %+v", invalidCount, leaf.GetStatus())
+	}
+}
+
+func TestHostAnswersOnlyCoordinatorsAndLimitsTheirRate(t *testing.T) {
+	n, _ := newLeafNetwork(t)
+	pinned, leaf, other := n.hosts[0], n.hosts[1], n.hosts[2]
+	n.startHosts(pinned, leaf, other)
+	for range 20 {
+		pinned.network.Send(&wire.SurveyQuery{RoundID: 1}, leaf.peer)
+		other.network.Send(&wire.SurveyQuery{RoundID: 2}, leaf.peer)
+	}
+	n.scheduler.RunFor(time.Second)
+	var roundIDs []uint64
+	for _, entry := range n.sent {
+		if answer := unwrapMessage[wire.SurveyAnswer](entry); answer != nil {
+			roundIDs = append(roundIDs, answer.RoundID)
+		}
+	}
+	if expected := []uint64{1, 1, 1, 1}; !slices.Equal(roundIDs, expected) {
+		t.Fatalf("answered rounds are %v, expected %v", roundIDs, expected)
+	}
+}
