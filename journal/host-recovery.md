@@ -52,6 +52,65 @@ Step 1 counts as stalled too, after about 4 s without its quorum. The simulation
 ([simulation.md](simulation.md)): dishonest stake that votes but withholds its answers keeps finality going, so a restarted
 host stayed recovering for good, and without it no inclusion list reached a quorum. This gives an attacker nothing either.
 
+## Surveys
+
+With leaves, a message between two hosts takes about 24 link messages. If 20,000 hosts restart and each asks each, that is 800 million
+routed messages. [protocol.md](../docs/protocol.md#surveys) has the rules that replace them.
+
+| Option | Outcome |
+|---|---|
+| Ask only the uplinks, or a sample | No quorum intersection, so the bound H+1 is lost |
+| Use a recent certificate as the answer | Nothing shows that it is newer than the start, unless the clock is trusted |
+| One aggregated query for each requester | Still quadratic when every host restarts |
+| One root for all pending nonces, and aggregates of equal answers | Chosen |
+
+### Safety
+
+Both paths need three facts about an honest host's answer, and use nothing else about its delivery.
+
+| Fact | Direct answer | Survey |
+|---|---|---|
+| That host made it | The authenticated link | All of its checkers sign the claims, under their own purpose. Proofs of possession exclude rogue keys |
+| It was made after the requester's start | It repeats the nonce | The signed root commits to the nonce, and the host builds its claims after it receives the root |
+| It counts once | One table entry for each host | The same table. The requester's own bit is dropped, because the stall path adds that stake itself |
+
+The nonce must be unpredictable until the start, and need not be secret afterwards: a coordinator or uplink that sees it can only obtain
+more answers from after the start. A requester accepts no tree with more nonces than the genesis has hosts, so one made earlier contains a given 64-bit nonce
+with a probability of about 2^-48. A replayed result for the current nonce is a delayed answer, and a coordinator's choice of
+groups is message loss. The network could always do both. Shared lists only add to the lists that a trusting host enforces, and only if they are
+certified, as one dishonest answer always could.
+
+So the model needs no new rule. `emitEmptyRestart` has no messages: it reads the other honest hosts' states in the step of the restart.
+Those are the earliest answers that the three facts allow, and later ones only raise the floor. The model assumes the three facts;
+`internal/consensus/survey` and `internal/checker` test them.
+
+### Liveness
+
+| Attack or fault | Response |
+|---|---|
+| 30% of stake gives all-distinct answers | Groups are sampled by stake, so splitting gains nothing. The 16 draws miss a group with 70% with a probability of at most 0.3^16 |
+| They also use the largest claims | Two of those leave little of the 64 KiB. Both precede a group with 70% in at most 9% of results, and the next round samples again |
+| Honest hosts have more than 16 distinct answers | Taking the 16 largest would omit the same hosts every time. Samples differ, and the requester keeps answers across rounds |
+| k lists that each reached only some hosts make up to 2^k honest groups | Shared lists merge them in the following rounds |
+| Invalid signatures | The aggregator bisects once, and then no result waits for those hosts |
+| Fast, useless answers complete a quorum | A round ends by time, and has three results so that the first need not wait for slow hosts |
+| An invalid seal in valid claims | It bans one of the group's signers, never the coordinator |
+| A replay, or shared lists that do not exist | A group replaces no answer that is of more use (`rankAnswer`) |
+| A host knows a certificate that the coordinator lacks | It attaches it once it is 1 s old. Before that, most answers of a running chain would carry one |
+
+### Cost at 20,000 hosts
+
+These are computed, not measured.
+
+| One round | Cost |
+|---|---|
+| Each host | 1 query, 1 signature and 1 answer, as for a vote |
+| The coordinator's verification | That of one block's votes |
+| Each requester, for each result | At most 16 aggregate verifications |
+| Size of a result | 480 bytes of path, 2.5 KB of bitmap for each group, the claims, the shared lists and up to two certificates |
+| Upload of each of 8 producers if all hosts restart, for one result of 2 groups | About 25 MB, or 50 MB if it is routed |
+| `Guard.Advance` | Linear in the groups and direct answers |
+
 ## Checks
 
 On simulated time with real producers, finality resumes within 5 s of a power loss of every node, continues through a rolling
@@ -71,6 +130,10 @@ Each of these changes was applied on its own, to see whether the tests of `inter
 
 ## Limits
 
+- With leaves, recovery needs an honest producer or pinned host. If no host is pinned and every producer is dishonest, the producers
+  choose which restarted hosts sign again, and so can keep inclusion lists short of a quorum.
+- A survey loses an answer whose round trip exceeds 5 s.
+- A dishonest coordinator can make every host sign twice a second, and one dishonest host can keep every coordinator at one round a second.
 - An old disk, together with two seals at one height of which one is hidden from the answering quorum, counts toward the 30%.
 - For a list that it confirmed and forgot, an old disk counts toward the 30% even without a second seal: the answering quorum
   may hold no other honest confirmer ([simulation.md](simulation.md)).
