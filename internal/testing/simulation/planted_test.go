@@ -115,7 +115,7 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func TestPlantedBugsApplyToCurrentSource(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, version2Bugs, listWindowBugs) {
+	for _, bug := range slices.Concat(plantedBugs, version2Bugs, listWindowBugs, routingBugs) {
 		t.Run(bug.name, func(t *testing.T) { applyPatches(t, bug.patches) })
 	}
 }
@@ -129,14 +129,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	runPlantedBugs(t, plantedBugs, 0)
 	runPlantedBugs(t, listWindowBugs, 1)
 	runPlantedBugs(t, slices.Concat(version2Bugs, listWindowBugs), 2)
+	runPlantedBugs(t, routingBugs, 2, "-leaves")
 }
 
-func runPlantedBugs(t *testing.T, bugs []plantedBug, depth int) {
+func runPlantedBugs(t *testing.T, bugs []plantedBug, depth int, flags ...string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.patches), "-run", "^TestSeeds$", ".",
 				"-seeds", fmt.Sprint(plantedSeedCount), "-max-failures", "1", "-pipeline-depth", fmt.Sprint(depth))
+			command.Args = append(command.Args, flags...)
 			output, err := command.CombinedOutput()
 			match := violationPattern.FindStringSubmatch(string(output))
 			if err == nil || match == nil || !slices.Contains(bug.promises, Promise(match[1])) {
