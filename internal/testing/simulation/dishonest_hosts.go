@@ -3,6 +3,8 @@ package simulation
 import (
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -47,6 +49,16 @@ func (d *dishonestHosts) Sign(message []byte, checkers []uint32) protocol.Signat
 	return encodeScalar(d.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: checkers}))
 }
 
+// forgeAnswer claims to have signed nothing, which invites a double signature, or an unprovable height, which could stall recovery.
+func (d *dishonestHosts) forgeAnswer(nonce uint64) *wire.RecoveryAnswer {
+	answer := &wire.RecoveryAnswer{Nonce: nonce}
+	if d.WithholdsAfterHealing && d.drawChance(0.3) {
+		answer.SignedHeight, answer.DecidedHeight = choose[uint64](d.random, 0, 1000), choose[uint64](d.random, 0, 1000)
+		answer.Confirmed = []wire.ListReference{{Slot: d.observer.getFinalNumber()}}
+	}
+	return answer
+}
+
 func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Peer, message wire.Message) {
 	if !d.isCooperating() && d.drawChance(d.WithholdRate) {
 		return
@@ -64,13 +76,11 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 			d.sendVote(signer, sender, d.observer.blocks[m.HeaderHash], m.ListSet, committee)
 		}
 	case *wire.RecoveryQuery:
-		// Claiming to have signed nothing invites a double signature. An unprovable height could stall recovery.
-		answer := &wire.RecoveryAnswer{Nonce: m.Nonce}
-		if d.WithholdsAfterHealing && d.drawChance(0.3) {
-			answer.SignedHeight, answer.DecidedHeight = choose[uint64](d.random, 0, 1000), choose[uint64](d.random, 0, 1000)
-			answer.Confirmed = []wire.ListReference{{Slot: d.observer.getFinalNumber()}}
-		}
-		signer.Network.Send(answer, sender)
+		signer.Network.Send(d.forgeAnswer(m.Nonce), sender)
+	case *wire.SurveyQuery:
+		answer, checkers := d.forgeAnswer(0), aggregator.AppendCheckers(nil, d.chain, signer.Self.HostIndex(d.chain))
+		signature := d.Sign(d.chain.BuildSurveyMessage(m.Root, survey.HashClaims(answer, m.SharedLists)), checkers)
+		signer.Network.Send(&wire.SurveyAnswer{RoundID: m.RoundID, Answer: *answer, Signature: signature}, sender)
 	case *wire.SealQuery:
 		signer.Network.Send(&wire.SealAnswer{Nonce: m.Nonce}, sender)
 	default:

@@ -33,6 +33,9 @@ var lossTargets = []wire.Message{
 	&wire.ListProposal{}, &wire.ListSignature{}, &wire.RecoveryAnswer{}, &wire.GossipRecord{},
 }
 
+// leafLossTargets are the further ones of a network with leaves.
+var leafLossTargets = []wire.Message{&wire.SurveyQuery{}, &wire.SurveyAnswer{}, &wire.SurveyResult{}}
+
 func (s *simulation) scheduleFault() {
 	s.repeat(s.MeanFaultGap, func() {
 		if !s.isHealed && len(s.FaultKinds) > 0 {
@@ -108,7 +111,11 @@ func (s *simulation) injectLoss() {
 }
 
 func (s *simulation) injectTypeLoss() {
-	s.addLinkRule(&linkRule{lossRate: 1, messageType: reflect.TypeOf(choose(s.random, lossTargets...))})
+	targets := lossTargets
+	if s.overlay != nil {
+		targets = slices.Concat(lossTargets, leafLossTargets)
+	}
+	s.addLinkRule(&linkRule{lossRate: 1, messageType: reflect.TypeOf(choose(s.random, targets...))})
 }
 
 func (s *simulation) injectDelay() {
