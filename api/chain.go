@@ -141,3 +141,11 @@ const (
 type TimingsPage struct {
 	Timings []BlockTimings `json:"timings"`
 }
+
+// AddressBook is the body of GET /v1/peers. It is the server's claim.
+type AddressBook struct {
+	// Pinned names the trusted mesh hosts.
+	Pinned []string `json:"pinned,omitempty"`
+	// Peers maps node names to mesh addresses. A host without one is a leaf.
+	Peers map[string]string `json:"peers"`
+}

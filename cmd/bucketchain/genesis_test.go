@@ -16,9 +16,9 @@ func TestWrittenTestNetworkRunsAfterItIsMoved(t *testing.T) {
 			APIURL     string `json:"api_url"`
 		}
 	}
-	port, source, target := reserveConsecutivePorts(t, 12), filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "target")
+	port, source, target := reserveConsecutivePorts(t, 14), filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "target")
 	arguments := append([]string{
-		"genesis", "test", "--dir", source, "--mesh-port", strconv.Itoa(port), "--api-port", strconv.Itoa(port + 6),
+		"genesis", "test", "--dir", source, "--leaf-hosts", "2", "--mesh-port", strconv.Itoa(port), "--api-port", strconv.Itoa(port + 6),
 		"--producer-addresses", fmt.Sprintf("127.0.0.1:{%d..%d}", port, port+3), "--host-addresses", fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d", port+4, port+5),
 	}, smallSizeFlags...)
 	runJSON(t, &network, arguments...)
@@ -46,11 +46,12 @@ func TestGenesisCreateRefusesUnsafeNetworks(t *testing.T) {
 	t.Chdir(t.TempDir())
 	requireSuccess(t, os.Mkdir("public", 0o755))
 	createNode := func(name string, flags ...string) {
-		runBinary(t, append([]string{"keys", "new", "--name", name, "--dir", name, "--address", "127.0.0.1:7400"}, flags...)...)
+		runBinary(t, append([]string{"keys", "new", "--name", name, "--dir", name}, flags...)...)
 		requireSuccess(t, os.Link(filepath.Join(name, name+".identity.json"), filepath.Join("public", name+".identity.json")))
 	}
-	createNode("p", "--role", "producer")
-	createNode("h", "--role", "checker", "--checkers", "10")
+	requireRefusal(t, "a producer needs --address", "keys", "new", "--name", "p", "--dir", "p", "--role", "producer")
+	createNode("p", "--role", "producer", "--address", "127.0.0.1:7400")
+	createNode("h", "--role", "checker", "--checkers", "10", "--address", "127.0.0.1:7401")
 	requireRefusal(t, "new keys need a new directory", "keys", "new", "--name", "p", "--dir", "p", "--address", "127.0.0.1:7400", "--role", "producer")
 	requireSuccess(t, os.WriteFile("accounts.csv", []byte("address,balance\n"+strings.Repeat("ab", 32)+",5\n"), 0o600))
 	create := func(flags ...string) []string {
@@ -72,8 +73,12 @@ func TestGenesisCreateRefusesUnsafeNetworks(t *testing.T) {
 	requireRefusal(t, "repeats another", create("--accounts", "accounts.csv", "--buckets", "2")...)
 	requireSuccess(t, os.Remove("public/copy.identity.json"))
 
-	if summary := runBinary(t, create("--accounts", "accounts.csv", "--buckets", "2")...); !strings.Contains(summary, "min_fee 1\n") {
+	requireRefusal(t, `pinned has "i"`, create("--accounts", "accounts.csv", "--buckets", "2", "--pinned", "i")...)
+	if summary := runBinary(t, create("--accounts", "accounts.csv", "--buckets", "2", "--pinned", "h")...); !strings.Contains(summary, "min_fee 1\n") {
 		t.Errorf("the default min_fee is not 1:\n%s", summary)
+	}
+	if book := readFile(t, "network/peers.toml"); !strings.Contains(book, "pinned = ['h']") || !strings.HasSuffix(book, "[peers]\nh = '127.0.0.1:7401'\np = '127.0.0.1:7400'") {
+		t.Errorf("the address book does not pin h and omit the leaves:\n%s", book)
 	}
 	requireRefusal(t, "not that of a test network", "init", "--config", "h/config.toml", "--set", "genesis_file=network/genesis.json")
 	createNode("late", "--role", "checker", "--checkers", "1")

@@ -26,7 +26,7 @@ func NewDefaultSettings() Settings {
 
 // Validate checks each setting that has a value.
 func (s *Settings) Validate() error {
-	if _, err := s.ParseGenesisHash(); err != nil && s.GenesisHash != "" {
+	if _, err := ParseGenesisHash(s.GenesisHash); err != nil && s.GenesisHash != "" {
 		return err
 	}
 	for _, url := range s.Upstreams {
@@ -37,11 +37,11 @@ func (s *Settings) Validate() error {
 	return s.Settings.Validate()
 }
 
-// ParseGenesisHash returns GenesisHash.
-func (s *Settings) ParseGenesisHash() (protocol.Hash, error) {
-	hash, err := protocol.ParseHash(strings.TrimSpace(s.GenesisHash))
+// ParseGenesisHash parses the value of a genesis_hash key.
+func ParseGenesisHash(text string) (protocol.Hash, error) {
+	hash, err := protocol.ParseHash(strings.TrimSpace(text))
 	if err != nil {
-		return hash, fmt.Errorf("genesis_hash (--genesis-hash) is %q: %w", s.GenesisHash, err)
+		return hash, fmt.Errorf("genesis_hash (--genesis-hash) is %q: %w", text, err)
 	}
 	return hash, nil
 }

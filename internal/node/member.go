@@ -4,19 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
-	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
-	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -33,6 +28,11 @@ type Member struct {
 
 // LoadMember reads the genesis and the keys that configuration names. The keys must have the given role.
 func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
+	return loadMember(context.Background(), configuration, role, nil, nil)
+}
+
+// loadMember is LoadMember, but fetches a missing genesis from seedURLs.
+func loadMember(ctx context.Context, configuration *config.Config, role api.Role, seedURLs []string, logger *slog.Logger) (*Member, error) {
 	private, err := keys.LoadPrivate(configuration.KeysFile)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,8 @@ func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
 	if private.Role != role {
 		return nil, fmt.Errorf("%s holds the keys of a %s, expected those of a %s", configuration.KeysFile, private.Role, role)
 	}
-	file, chain, err := genesis.Load(configuration.GenesisFile)
+	source := genesisSource{role: role, dataDirectory: configuration.DataDirectory, file: configuration.GenesisFile, hash: configuration.Leaf.GenesisHash, urls: seedURLs}
+	file, chain, err := source.loadGenesis(ctx, logger)
 	if err != nil {
 		return nil, err
 	}
@@ -53,30 +54,14 @@ func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
 
 // loadGatewayMember returns the genesis in a gateway's data directory. At the first start, it fetches and stores it.
 func loadGatewayMember(ctx context.Context, configuration *config.Config, logger *slog.Logger) (*Member, error) {
-	settings, path := &configuration.Gateway, filepath.Join(configuration.DataDirectory, genesis.FileName)
+	settings := &configuration.Gateway
 	if settings.GenesisHash == "" || len(settings.Upstreams) == 0 {
 		return nil, errors.New("a gateway needs --genesis-hash and --upstreams, or a --config file with both in [gateway]")
 	}
-	hash, _ := settings.ParseGenesisHash() // The configuration is validated.
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		directory, err := storage.OpenDirectory(configuration.DataDirectory, string(api.RoleGateway))
-		if err != nil {
-			return nil, err
-		}
-		defer directory.Close()
-		fetched, err := upstream.FetchGenesis(ctx, settings.Upstreams, hash, logger)
-		if err == nil {
-			err = genesis.Create(path, fetched)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	file, chain, err := genesis.Load(path)
+	source := genesisSource{role: api.RoleGateway, dataDirectory: configuration.DataDirectory, hash: settings.GenesisHash, urls: settings.Upstreams}
+	file, chain, err := source.loadGenesis(ctx, logger)
 	if err != nil {
 		return nil, err
-	} else if chain.ID != hash {
-		return nil, fmt.Errorf("%s holds chain %s, expected %s; use another data directory", configuration.DataDirectory, chain.ID, hash)
 	}
 	return &Member{Genesis: file.Light(), Chain: chain}, nil
 }

@@ -1,18 +1,19 @@
 package node
 
 import (
+	"context"
 	"math/rand/v2"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
-	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/transport"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
-// openMesh sets network, overlay and router, and returns the count of file descriptors that the mesh needs.
-func (p *process) openMesh() (socketCount int, err error) {
-	book, err := config.LoadAddressBook(p.config.PeersFile, p.Chain)
+// openMesh sets addressBook, network, overlay and router, and returns the count of file descriptors that the mesh needs.
+func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
+	book, err := p.loadAddressBook(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -37,7 +38,7 @@ func (p *process) openMesh() (socketCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	p.network, p.overlay = mesh, options.Overlay
+	p.network, p.overlay, p.addressBook = mesh, options.Overlay, (*api.AddressBook)(book)
 	if p.overlay != nil {
 		p.router = router.New(router.Options{
 			Chain: p.Chain, Self: p.getPeer(), Key: p.Keys.NodeKey, Overlay: p.overlay, Loop: p.loop,

@@ -62,6 +62,9 @@ type process struct {
 	router   *router.Router
 	registry *prometheus.Registry
 
+	// addressBook is nil on a gateway.
+	addressBook *api.AddressBook
+
 	apiListener, profilingListener net.Listener
 	// serveBackups is nil on a host.
 	serveBackups func(context.Context) error
@@ -85,7 +88,7 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	}
 	logger, p.hooks, p.stop = p.logger, hooks, stop
 	if err = p.openStorage(role); err == nil {
-		if err = p.openListeners(); err == nil {
+		if err = p.openListeners(runContext); err == nil {
 			err = p.serve(runContext, func() bool { return ctx.Err() != nil })
 		}
 	}
@@ -104,7 +107,7 @@ func newProcess(ctx context.Context, role api.Role, configuration *config.Config
 	p = &process{role: role, name: configuration.Gateway.Name, config: configuration, loop: eventloop.NewRunner(), registry: newRegistry()}
 	if role == api.RoleGateway {
 		p.Member, err = loadGatewayMember(ctx, configuration, logger)
-	} else if p.Member, err = LoadMember(configuration, role); err == nil {
+	} else if p.Member, err = loadMember(ctx, configuration, role, configuration.Leaf.Seeds, logger); err == nil {
 		p.name = p.Keys.Name
 	}
 	p.logger = logger.With("node", p.name)
@@ -159,11 +162,11 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (p *process) openListeners() (err error) {
+func (p *process) openListeners(ctx context.Context) (err error) {
 	socketCount := 2 * len(p.config.Gateway.Upstreams)
 	if p.role == api.RoleGateway {
 		p.network = upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger})
-	} else if socketCount, err = p.openMesh(); err != nil {
+	} else if socketCount, err = p.openMesh(ctx); err != nil {
 		return err
 	}
 	if p.descriptors, err = getDescriptorBudget(socketCount); err != nil {
@@ -191,7 +194,7 @@ func (p *process) serve(ctx context.Context, isGraceful func() bool) error {
 		settings.MaxConnections = p.descriptors.api
 		p.logger.Warn("the limit on open files lowers http.max_connections", "limit", p.descriptors.limit, "max_connections", settings.MaxConnections)
 	}
-	served.Chain, served.Genesis, served.Records = p.Chain, p.Genesis, p.records
+	served.Chain, served.Genesis, served.Records, served.AddressBook = p.Chain, p.Genesis, p.records, p.addressBook
 	served.Metrics, served.Logger, served.Settings, served.Root = p.registry, p.logger, settings, explorer.NewHandler()
 	server, err := httpserver.New(served)
 	if err != nil {

@@ -26,10 +26,12 @@ const (
 // FetchGenesis returns the genesis with a pinned hash from any upstream. It waits for one that answers, and fails if
 // every upstream serves another genesis.
 func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger *slog.Logger) (*protocol.Genesis, error) {
+	httpClient := client.NewHTTPClient()
+	defer httpClient.CloseIdleConnections()
 	for warnings := (&rate.Sometimes{Interval: genesisLogInterval}); ctx.Err() == nil; timing.Sleep(ctx, genesisRetryInterval) {
 		var errs []error
 		for _, index := range rand.Perm(len(urls)) {
-			endpoint := client.NewEndpoint(urls[index], nil)
+			endpoint := client.NewEndpoint(urls[index], httpClient)
 			genesis, err := requestGenesis(ctx, endpoint, hash)
 			if err == nil {
 				return genesis, nil

@@ -39,6 +39,7 @@ type Config struct {
 	Common
 	Producer producer.Settings `toml:"producer"`
 	Checker  checker.Settings  `toml:"checker"`
+	Leaf     LeafSettings      `toml:"leaf"`
 	Gateway  gateway.Settings  `toml:"gateway"`
 }
 
@@ -51,7 +52,7 @@ type Common struct {
 	KeysFile      string `toml:"keys_file" comment:"This node's private keys, with mode 0600."`
 	DataDirectory string `toml:"data_directory" comment:"Everything that the node stores. One process uses it at a time."`
 
-	MeshAddress      string `toml:"mesh_address" comment:"The host and port to listen on for other nodes. Only nodes in the genesis pass its mutual TLS handshake."`
+	MeshAddress      string `toml:"mesh_address" comment:"The host and port to listen on for other nodes. Only nodes in the genesis pass its mutual TLS handshake. A leaf ignores it."`
 	ProfilingAddress string `toml:"profiling_address" comment:"Address of /debug/pprof, such as '127.0.0.1:6060'. It has no authentication. Empty turns it off."`
 
 	LogLevel  slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
@@ -73,6 +74,7 @@ func NewDefault(role api.Role) *Config {
 			HTTP: httpserver.NewDefaultSettings(), Retention: records.NewDefaultRetention(),
 		},
 		Producer: producer.NewDefaultSettings(), Checker: checker.NewDefaultSettings(), Gateway: gateway.NewDefaultSettings(),
+		Leaf: LeafSettings{Seeds: []string{}},
 	}
 	config.HTTP.Address = fmt.Sprintf("127.0.0.1:%d", DefaultAPIPort)
 	switch role {
@@ -138,7 +140,7 @@ func (c *Config) Validate() error {
 	for _, section := range []struct {
 		name     string
 		settings interface{ Validate() error }
-	}{{"http", &c.HTTP}, {"retention", &c.Retention}, {"producer", &c.Producer}, {"checker", &c.Checker}, {"gateway", &c.Gateway}} {
+	}{{"http", &c.HTTP}, {"retention", &c.Retention}, {"producer", &c.Producer}, {"checker", &c.Checker}, {"leaf", &c.Leaf}, {"gateway", &c.Gateway}} {
 		if err := section.settings.Validate(); err != nil {
 			faults = append(faults, fmt.Errorf("[%s] %w", section.name, err))
 		}

@@ -21,7 +21,7 @@ func TestDocsListTheCurrentDefaults(t *testing.T) {
 	host := NewDefault(api.RoleChecker)
 	hostFile := host.Encode(api.RoleChecker)
 	introduction, _, _ := bytes.Cut(page, []byte(heading))
-	expected := fmt.Appendf(nil, "%s%s\n```toml\n%s```\n\n### Host\n\nA host has `gc_percent = %d`, `http.gateway_mib_per_second = %d`, and this section in place of `[producer]`:\n\n```toml\n%s```\n",
+	expected := fmt.Appendf(nil, "%s%s\n```toml\n%s```\n\n### Host\n\nA host has `gc_percent = %d`, `http.gateway_mib_per_second = %d`, and these sections in place of `[producer]`:\n\n```toml\n%s```\n",
 		introduction, heading, NewDefault(api.RoleProducer).Encode(api.RoleProducer), host.GCPercent, host.HTTP.GatewayMiBPerSecond, hostFile[bytes.Index(hostFile, []byte("[checker]")):])
 	gateway := NewDefault(api.RoleGateway)
 	_, gatewayKeys, _ := bytes.Cut(gateway.Encode(api.RoleGateway), []byte("[gateway]"))

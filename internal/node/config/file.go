@@ -74,6 +74,7 @@ func (c *Config) Encode(role api.Role) []byte {
 		Common
 		Producer *producer.Settings `toml:"producer,omitempty"`
 		Checker  *checker.Settings  `toml:"checker,omitempty"`
+		Leaf     *LeafSettings      `toml:"leaf,omitempty"`
 		Gateway  *gateway.Settings  `toml:"gateway,omitempty"`
 	}{Common: c.Common}
 	switch role {
@@ -82,7 +83,7 @@ func (c *Config) Encode(role api.Role) []byte {
 	case api.RoleGateway:
 		file.Gateway = &c.Gateway
 	default:
-		file.Checker = &c.Checker
+		file.Checker, file.Leaf = &c.Checker, &c.Leaf
 	}
 	return encode(file)
 }

@@ -45,6 +45,15 @@ func encodeGenesisJSON(light *protocol.LightGenesis, hosts []protocol.Host) []by
 	return data
 }
 
+func (s *Server) getPeers(http.ResponseWriter, *http.Request) (response, error) {
+	if !s.options.Settings.ServePeers || s.options.AddressBook == nil {
+		return response{}, api.NewError(api.CodeNotFound, "this node is not a seed; only a producer or host with http.serve_peers publishes its address book")
+	}
+	answer, err := s.encodeAddressBook()
+	answer.isShared = true
+	return answer, err
+}
+
 func (s *Server) getCertificate(_ http.ResponseWriter, request *http.Request) (response, error) {
 	store := s.options.Records
 	if request.PathValue("number") == "latest" {

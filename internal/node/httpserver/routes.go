@@ -38,6 +38,8 @@ func (s *Server) listRoutes() []route {
 			handle: s.getStatus, output: api.Status{}},
 		{pattern: "GET /v1/genesis", operation: "get_genesis", summary: "The encoded light genesis",
 			handle: s.getGenesis, query: []string{"format"}, otherContentType: contentTypeBinary},
+		{pattern: "GET /v1/peers", operation: "get_peers", summary: "The address book, if the node is a seed for leaves",
+			handle: s.getPeers, output: api.AddressBook{}},
 		{pattern: "GET /v1/certificates/{number}", operation: "get_certificate", summary: "The certificate of a number, or of \"latest\"",
 			handle: s.getCertificate, pool: s.lookups, output: api.Certificate{}},
 		{pattern: "POST /v1/transactions", operation: "submit_transactions", summary: "Submit one or many transfers", role: api.RoleProducer,

@@ -31,6 +31,8 @@ type Options struct {
 	Chain *protocol.Chain
 	// Genesis is served at /v1/genesis.
 	Genesis *protocol.LightGenesis
+	// AddressBook is served at /v1/peers with Settings.ServePeers. It is nil on a gateway.
+	AddressBook *api.AddressBook
 	// Node is a service.Producer or a service.Checker, which selects the routes.
 	Node    service.Node
 	Records *records.Store
@@ -73,6 +75,7 @@ type Server struct {
 	certificates                     *lru.Cache[protocol.Header, *api.Certificate]
 	events                           *lru.Cache[uint64, []byte]
 	encodeGenesis, encodeGenesisJSON func() []byte
+	encodeAddressBook                func() (response, error)
 	requestCounts, receiptCounts     *prometheus.CounterVec
 	timelyTraces, otherTraces        traceRing
 	// stopping is closed when shutdown begins, which releases waiters and event streams.
@@ -110,6 +113,7 @@ func New(options Options) (*Server, error) {
 		responseMemory:    newFairSemaphore(responseMemorySize),
 		encodeGenesis:     sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
 		encodeGenesisJSON: sync.OnceValue(func() []byte { return encodeGenesisJSON(options.Genesis, options.Chain.Hosts) }),
+		encodeAddressBook: sync.OnceValues(func() (response, error) { return newJSONResponse(http.StatusOK, options.AddressBook) }),
 		stopping:          make(chan struct{}),
 	}
 	s.producer, _ = options.Node.(service.Producer)

@@ -66,6 +66,15 @@ func listen(t testing.TB, address string) net.Listener {
 	return listener
 }
 
+func dialAddress(t testing.TB, address string) net.Conn {
+	socket, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = socket.Close() })
+	return socket
+}
+
 // createConfigs returns the configurations of nodeCount hosts on loopback.
 func createConfigs(t testing.TB, nodeCount int) []Config {
 	configs, directory, addresses := make([]Config, nodeCount), createDirectory(nodeCount, 0), map[protocol.PublicKey]string{}

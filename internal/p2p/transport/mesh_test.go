@@ -191,14 +191,7 @@ func TestHandshakeRefusesOutsiders(t *testing.T) {
 	otherChain.ChainID, configs[0].Directory = protocol.Hash{1}, createDirectory(2, 0)
 	configs[0].removeAddress(1)
 	node := startNode(t, configs[0])
-	dial := func() net.Conn {
-		socket, err := net.Dial("tcp", node.getAddress(0))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = socket.Close() })
-		return socket
-	}
+	dial := func() net.Conn { return dialAddress(t, node.getAddress(0)) }
 	for name, config := range map[string]Config{"another chain": otherChain, "unknown key": outsider} {
 		if _, err := createMesh(t, config).authenticate(dial(), 0); err == nil {
 			t.Errorf("%s: the handshake succeeded", name)

@@ -31,6 +31,7 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().StringVar(&options.AccountsPath, "accounts", "", "genesis accounts `file` (default: accounts.bin beside the genesis file, or derived test accounts)")
 	command.Flags().StringSliceVar(&dishonestNames, "dishonest-hosts", nil, "`names` of hosts whose double votes are counted separately, not as violations")
 	follow := addFollowFlags(command)
+	network.includesLeaves = true
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		genesisPath, endpoints, err := network.locateNetwork()
 		if err != nil {

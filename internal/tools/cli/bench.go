@@ -25,6 +25,7 @@ func newBenchCommand() *cobra.Command {
 	samplesPath := command.Flags().String("samples", "", "write the result in the form that 'bench merge' combines to `file`")
 	command.MarkFlagsMutuallyExclusive("trace", "rate")
 	command.MarkFlagsMutuallyExclusive("trace", "duration")
+	network.includesLeaves = true
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := options.Validate(); err != nil {
 			return err

@@ -15,6 +15,8 @@ import (
 type networkFlags struct {
 	directory, genesisPath string
 	endpoints              []string
+	// includesLeaves adds the APIs of a devnet's leaves, which the clients of a real network cannot reach.
+	includesLeaves bool
 }
 
 func addNetworkFlags(command *cobra.Command) *networkFlags {
@@ -47,7 +49,9 @@ func (f *networkFlags) listEndpoints() (endpoints []string, err error) {
 		return nil, err
 	}
 	for _, node := range manifest.Nodes {
-		endpoints = append(endpoints, node.APIURL)
+		if f.includesLeaves || !node.IsLeaf {
+			endpoints = append(endpoints, node.APIURL)
+		}
 	}
 	return endpoints, nil
 }

@@ -1,10 +1,16 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node"
@@ -51,7 +57,31 @@ func (f *ConfigFlags) Load(role api.Role) (*config.Config, error) {
 			overrides = append(overrides, config.FormatAssignment(override.key, flag.Value.String()))
 		}
 	}
-	return config.Load(f.path, role, append(overrides, f.assignments...)...)
+	path := f.path
+	if leafOverrides := listLeafOverrides(f.command.Flags()); role == api.RoleChecker && len(leafOverrides) > 0 {
+		overrides = append(overrides, leafOverrides...)
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && !f.command.Flags().Changed("config") {
+			path = "" // A leaf needs only its keys.
+		}
+	}
+	return config.Load(path, role, append(overrides, f.assignments...)...)
+}
+
+// listLeafOverrides returns the assignments of --genesis-hash and --seeds.
+func listLeafOverrides(flags *pflag.FlagSet) (overrides []string) {
+	if hash, _ := flags.GetString("genesis-hash"); flags.Changed("genesis-hash") {
+		overrides = append(overrides, config.FormatAssignment("leaf.genesis_hash", hash))
+	}
+	if urls, _ := flags.GetStringSlice("seeds"); flags.Changed("seeds") {
+		var elements []string
+		for _, url := range urls {
+			if url = strings.TrimSpace(url); url != "" {
+				elements = append(elements, strconv.Quote(url))
+			}
+		}
+		overrides = append(overrides, "leaf.seeds=["+strings.Join(elements, ",")+"]")
+	}
+	return overrides
 }
 
 // parseRole returns the role that a --role flag or an argument names: one with keys, or one of otherRoles.
@@ -84,6 +114,10 @@ func newProducerCommand() *cobra.Command {
 
 func newCheckerCommand() *cobra.Command {
 	command := newNodeCommand(api.RoleChecker, "Run a host of checkers until SIGINT or SIGTERM")
+	command.Example = "  bucketchain checker --config host-1/config.toml\n" +
+		"  bucketchain checker --genesis-hash 5f1c... --seeds https://a.example,https://b.example,https://c.example"
+	command.Flags().String("genesis-hash", "", "the chain ID; overrides leaf.genesis_hash")
+	command.Flags().StringSlice("seeds", nil, "API `URLs` that supply a leaf's genesis and address book, separated by commas; overrides leaf.seeds")
 	command.AddCommand(newRecordCommand())
 	return command
 }

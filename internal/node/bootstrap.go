@@ -1,0 +1,89 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/gateway"
+	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/node/seeds"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// selectFile returns preferredPath, unless only fallbackPath exists.
+func selectFile(preferredPath, fallbackPath string) string {
+	if isMissing(preferredPath) && !isMissing(fallbackPath) {
+		return fallbackPath
+	}
+	return preferredPath
+}
+
+// genesisSource locates a node's genesis: in file, else in the data directory, else at urls.
+type genesisSource struct {
+	role          api.Role
+	dataDirectory string
+	// file and hash may be empty. urls requires hash.
+	file, hash string
+	urls       []string
+}
+
+// loadGenesis stores a genesis that it fetches in the data directory.
+func (s genesisSource) loadGenesis(ctx context.Context, logger *slog.Logger) (*protocol.Genesis, *protocol.Chain, error) {
+	hash, _ := gateway.ParseGenesisHash(s.hash) // The configuration is validated.
+	storedPath := filepath.Join(s.dataDirectory, genesis.FileName)
+	path := selectFile(cmp.Or(s.file, storedPath), storedPath)
+	if len(s.urls) > 0 && isMissing(path) {
+		directory, err := storage.OpenDirectory(s.dataDirectory, string(s.role))
+		if err != nil {
+			return nil, nil, err
+		}
+		defer directory.Close()
+		fetched, err := upstream.FetchGenesis(ctx, s.urls, hash, logger)
+		if path = storedPath; err == nil {
+			err = genesis.Create(path, fetched)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	file, chain, err := genesis.Load(path)
+	if err == nil && s.hash != "" && chain.ID != hash {
+		return nil, nil, fmt.Errorf("%s holds chain %s, expected %s; use another data directory or correct the genesis hash", path, chain.ID, hash)
+	}
+	return file, chain, err
+}
+
+// loadAddressBook reads peers_file. A leaf with seeds instead refreshes the copy in its data directory.
+func (p *process) loadAddressBook(ctx context.Context) (*config.AddressBook, error) {
+	storedPath := p.directory.GetPath(config.PeersFileName)
+	if p.role != api.RoleChecker || len(p.config.Leaf.Seeds) == 0 {
+		return config.LoadAddressBook(selectFile(p.config.PeersFile, storedPath), p.Chain)
+	}
+	stored, err := config.LoadAddressBook(selectFile(storedPath, p.config.PeersFile), p.Chain)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.logger.Warn("ignoring an invalid address book", "error", err)
+	}
+	book, err := seeds.FetchAddressBook(ctx, seeds.Options{
+		URLs: p.config.Leaf.Seeds, Members: membership.ListGenesisMembers(p.Chain), LeafName: p.name, Stored: stored, Logger: p.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return book, book.Save(storedPath)
+}

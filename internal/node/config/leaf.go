@@ -1,0 +1,31 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/gateway"
+)
+
+// LeafSettings let a leaf start without a genesis file or an address book.
+type LeafSettings struct {
+	GenesisHash string   `toml:"genesis_hash" comment:"The chain ID in hex. The host refuses any other genesis."`
+	Seeds       []string `toml:"seeds" comment:"API URLs of nodes with http.serve_peers, best 3 or more. A leaf fetches the genesis from them once, and the address book at each start."`
+}
+
+// Validate checks each setting that has a value.
+func (s *LeafSettings) Validate() error {
+	if _, err := gateway.ParseGenesisHash(s.GenesisHash); err != nil && s.GenesisHash != "" {
+		return err
+	}
+	for _, url := range s.Seeds {
+		if err := client.CheckEndpointURL(url); err != nil {
+			return fmt.Errorf("seeds: %w", err)
+		}
+	}
+	if len(s.Seeds) > 0 && s.GenesisHash == "" {
+		return errors.New("seeds (--seeds) needs genesis_hash (--genesis-hash)")
+	}
+	return nil
+}
