@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// minHeadroom keeps collections rare while the live heap is small.
-	minHeadroom = 40 << 20
+	// minHeadroom keeps collections rare while the live heap is small. A leaf relays nothing and allocates far less.
+	minHeadroom, minLeafHeadroom = 40 << 20, 4 << 20
 	// minRuntimeBase is the least size that the runtime multiplies by the GC percent.
 	minRuntimeBase = 4 << 20
 	// The idle part of a block starts 1/idleDelayDivisor intervals after finality, once the receipts are sent.
@@ -58,10 +58,16 @@ type collectionPolicy struct {
 	percent int
 	// blockAllocation is the bytes allocated in the last block.
 	blockAllocation uint64
+	isLeaf          bool
 }
 
 func (p collectionPolicy) getHeadroom(heap heapSample) uint64 {
-	return max(heap.base*uint64(p.percent)/100, minHeadroom)
+	headroom := heap.base * uint64(p.percent) / 100
+	if p.isLeaf {
+		// Two blocks fit, so that a leaf with many checkers still collects between blocks.
+		return max(headroom, minLeafHeadroom, min(2*p.blockAllocation, minHeadroom))
+	}
+	return max(headroom, minHeadroom)
 }
 
 // isCollectionDue reports whether the heap is nearer to its headroom now than after the next block, which keeps the
@@ -93,7 +99,7 @@ func (p *process) collectBetweenBlocks(ctx context.Context) {
 			return
 		}
 		heap := readHeapSample()
-		policy := collectionPolicy{percent: p.config.GCPercent, blockAllocation: heap.allocated - previous.allocated}
+		policy := collectionPolicy{percent: p.config.GCPercent, blockAllocation: heap.allocated - previous.allocated, isLeaf: p.isLeaf()}
 		previous = heap
 		if heap.used += uint64(advance * float64(policy.getHeadroom(heap))); policy.isCollectionDue(heap) {
 			runtime.GC()

@@ -20,7 +20,7 @@ const (
 
 // simulateCollections applies the policy to a constant live heap and equal blocks, with a model of the runtime's trigger.
 func simulateCollections(percent int, live, blockAllocation uint64) (idleCount, busyCount int, maxGrowth uint64) {
-	policy, heap := collectionPolicy{percent, blockAllocation}, heapSample{live: live, used: live, base: live}
+	policy, heap := collectionPolicy{percent: percent, blockAllocation: blockAllocation}, heapSample{live: live, used: live, base: live}
 	for range simulatedBlockCount {
 		trigger := live * uint64(policy.computeRuntimePercent(heap)) / 100 * triggerPercent / 100
 		growth := heap.used - live + blockAllocation
@@ -40,6 +40,15 @@ func TestBlocksThatFitTheHeadroomAreCollectedWhileIdleAtTheSameRate(t *testing.T
 		if busyCount > 0 || math.Abs(period-expected) > 0.5+expected/20 || maxGrowth > headroom+allocation/2 {
 			t.Errorf("%d bytes per block: %d collections during blocks, a growth of %d bytes and a period of %.1f blocks, expected %.1f",
 				allocation, busyCount, maxGrowth, period, expected)
+		}
+	}
+}
+
+func TestLeafHeadroomFollowsItsBlockAllocation(t *testing.T) {
+	for allocation, expected := range map[uint64]uint64{100 << 10: minLeafHeadroom, 10 << 20: 20 << 20, 100 << 20: minHeadroom} {
+		policy := collectionPolicy{percent: 60, blockAllocation: allocation, isLeaf: true}
+		if headroom := policy.getHeadroom(heapSample{base: minRuntimeBase}); headroom != expected {
+			t.Errorf("%d bytes per block give a headroom of %d, expected %d", allocation, headroom, expected)
 		}
 	}
 }

@@ -22,9 +22,9 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 		return 0, err
 	}
 	options.Addresses, options.Overlay = book.Resolve(p.Chain)
-	if self := p.getPeer(); options.Overlay.IsLeaf(self) {
+	if p.overlay = options.Overlay; p.isLeaf() {
 		var names []string
-		for _, uplink := range options.Overlay.GetUplinks(self) {
+		for _, uplink := range p.overlay.GetUplinks(p.getPeer()) {
 			names = append(names, options.Directory.GetMember(uplink).Name)
 		}
 		p.logger.Info("running as a leaf, because the address book has no address for this host", "uplinks", names)
@@ -38,7 +38,7 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	p.network, p.overlay, p.addressBook = mesh, options.Overlay, (*api.AddressBook)(book)
+	p.network, p.addressBook = mesh, (*api.AddressBook)(book)
 	if p.overlay != nil {
 		p.router = router.New(router.Options{
 			Chain: p.Chain, Self: p.getPeer(), Key: p.Keys.NodeKey, Overlay: p.overlay, Loop: p.loop,
@@ -48,6 +48,8 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	registerMeshMetrics(p.registry, mesh)
 	return mesh.CountSockets(), nil
 }
+
+func (p *process) isLeaf() bool { return p.overlay != nil && p.overlay.IsLeaf(p.getPeer()) }
 
 // getRoleNetwork returns the network on which a producer or a host sends.
 func (p *process) getRoleNetwork() wire.Network {

@@ -57,7 +57,7 @@ type Common struct {
 
 	LogLevel  slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	LogFormat string     `toml:"log_format" comment:"'text' (key=value) or 'json'. Logs go to standard error."`
-	GCPercent int        `toml:"gc_percent" comment:"Mean heap growth between garbage collections, in percent of the live heap, and at least 40 MiB. The node collects between blocks if it can. The GOGC environment variable overrides both."`
+	GCPercent int        `toml:"gc_percent" comment:"Mean heap growth between garbage collections, in percent of the live heap, and at least 40 MiB, or 4 MiB on a leaf. The node collects between blocks if it can. The GOGC environment variable overrides both."`
 
 	HTTP      httpserver.Settings `toml:"http"`
 	Retention records.Retention   `toml:"retention"`
