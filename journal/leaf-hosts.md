@@ -1,0 +1,42 @@
+# Leaf hosts
+
+## Problem
+
+Every host connected to every other. A host without an inbound port dialed the rest, but two such hosts never met, so with half of the stake
+outbound-only no restarted host got answers from a pool quorum. And 20,000 connections would cost each host 600 to 900 MB.
+
+No separate machines were available for this work. The options were compared on paper, and the result was measured on one machine.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| A leaf dials all 8 producers and a few mesh hosts | The block path does not change | 12 or more connections. Each producer holds 20,000, with 40,000 keepalives a second |
+| Two producers serve a leaf alone | No mesh host on the block path | 1.2 Gbit/s of buckets from each producer at 20,000 leaves. Two failed producers cut off 1 leaf in 28 |
+| One active mesh host for each leaf, named in a signed attachment, which aggregates its leaves' signatures | The least work for producers and authors. It is the one that reaches 20,000 | Votes, backups, voids and both list quorums each need aggregates that cannot overlap, a fallback, and a rule for changing the active host |
+| **Signed envelopes over uplinks that follow from the address book** | One component below every exchange. No protocol rule and no routing state | Producers and authors still handle each leaf's message |
+
+The last was built. Aggregation at the uplinks can be added above it.
+
+## Decisions
+
+- **Uplinks by rendezvous hashing, not by gossiped attachments.** Every node can compute a route, duplicate instances meet, and there is nothing to lie about.
+  A leaf needs no address, so there is no address gossip either. The costs: a dead uplink is not replaced, and nodes need much the same address book.
+- **Redundant paths in place of failure detection.** A leaf cannot tell that an uplink drops its votes, because a certificate holds only two thirds of them.
+  A vote takes a producer's path and a mesh host's, chosen again for each repetition. A message between hosts takes 8 paths, uplink k to uplink k, and not all 64 pairs.
+  So the pinned host of one leaf always meets that of the other.
+- **A unicast signature covers its recipient.** Otherwise a producer that forwards another's seal query could ask the same nonce about another instance,
+  and redirect the answer "none".
+- **Every hop verifies.** That costs 50 µs a hop, and lets a receiver ban whoever sends it an invalid envelope.
+- **Recovery could not use the router as it was.** All-to-all queries of 1,000 leaves are 24 million link messages a round. `host-recovery.md` has the surveys.
+
+## Wrong guesses
+
+- An origin dropped its own envelope. But it can be the recipient's uplink after a bulk multicast has left through another node.
+- Recipients as a CBOR list decoded one byte to four. The codec's allocation test refused that.
+
+## What bounds the size
+
+An author collects every host's signature twice, at about 0.2 ms each on its one core. That is 0.4 s for 1,000 hosts and 8 s for 20,000, against a window of 3 s.
+A producer verifies an envelope for three votes in four, and each link's envelopes one at a time, or three for a producer's link. So lists end this design at a
+few thousand hosts, before blocks do. These are computed figures.
