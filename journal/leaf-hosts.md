@@ -34,6 +34,11 @@ The last was built. Aggregation at the uplinks can be added above it.
 
 - An origin dropped its own envelope. But it can be the recipient's uplink after a bulk multicast has left through another node.
 - Recipients as a CBOR list decoded one byte to four. The codec's allocation test refused that.
+- Forwarding budgets for each origin alone: a leaf replayed the producers' multicasts, and made the pinned host queue 2 GB in 0.3 s. Leaves now send only their own envelopes.
+- One verification queue for each link: six flooding hosts displaced 4 of 20 honest messages on all 8 paths. Each origin now has a share.
+- A replay window that expired after 5 s of silence: old envelopes refilled it, and muted a leaf that had restarted with an earlier clock (11 of 300 messages).
+  Messages below the window are now rate-limited for each link.
+- With no pinned host, dishonest producers could stop every survey (7 of 100 simulated seeds). Four mesh hosts are now pinned by default.
 
 ## What bounds the size
 

@@ -61,7 +61,7 @@ type Settings struct {
 	// AlwaysHold applies the vote hold even while no host has a transfer to list. It saves the first list one
 	// message delay of exposure to producers that rush blocks. It is off because honest blocks then wait after every
 	// stall and late certificate. Turn it on to cap the block rate. See journal/inclusion-lists.md.
-	AlwaysHold bool `toml:"always_hold" comment:"Limit votes to 4/3 of the configured block rate even while no inclusion list is in use."`
+	AlwaysHold bool `toml:"always_hold" comment:"Limit votes to at most twice the configured block rate even while no inclusion list is in use."`
 }
 
 // NewDefaultSettings returns the settings of a small host.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,9 @@ const (
 	UplinkCount         = 8
 	ProducerUplinkCount = 2
 )
+
+// defaultPinnedCount mesh hosts are pinned if the address book pins none. With 30% dishonest, all are in 1 network of 120.
+const defaultPinnedCount = 4
 
 // Overlay divides the hosts into mesh hosts, which connect to each other and to every producer, and leaves, which
 // connect only to their uplinks. Every node computes it from its address book. A nil Overlay has no leaves.
@@ -35,7 +39,9 @@ func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHo
 	members := ListGenesisMembers(chain)
 	o := &Overlay{isLeaf: make([]bool, len(members)), seeds: make([]uint64, len(members)), uplinks: make([]atomic.Pointer[[UplinkCount]wire.Peer], len(members))}
 	for index, member := range members {
-		o.seeds[index] = binary.BigEndian.Uint64(member.Key[:])
+		// The chain ID depends on every key, so nobody can choose a key to become the uplink of a given leaf.
+		seed := sha256.Sum256(append(member.Key[:], chain.ID[:]...))
+		o.seeds[index] = binary.BigEndian.Uint64(seed[:])
 		switch peer := wire.Peer(index); {
 		case !hasAddress(peer):
 			o.isLeaf[peer] = member.Role == RoleHost
@@ -49,6 +55,10 @@ func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHo
 	}
 	if !slices.Contains(o.isLeaf, true) || len(o.producers)+len(o.unpinnedHosts)+len(o.pinnedHosts) == 0 {
 		return nil
+	}
+	if len(o.pinnedHosts) == 0 {
+		o.pinnedHosts = o.rankPeers(0, o.unpinnedHosts)[:min(len(o.unpinnedHosts), defaultPinnedCount)]
+		o.unpinnedHosts = slices.DeleteFunc(o.unpinnedHosts, func(host wire.Peer) bool { return slices.Contains(o.pinnedHosts, host) })
 	}
 	return o
 }

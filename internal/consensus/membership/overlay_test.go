@@ -57,3 +57,10 @@ func TestOverlayWithoutLeavesIsNil(t *testing.T) {
 		t.Fatal("a producer without an address made an overlay")
 	}
 }
+
+func TestOverlayPinsMeshHostsByDefault(t *testing.T) {
+	pinned := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < 108 }, nil).ListPinnedHosts()
+	if len(pinned) != defaultPinnedCount || slices.Min(pinned) < 8 || slices.Max(pinned) >= 108 {
+		t.Fatalf("pinned hosts are %v, expected %d mesh hosts", pinned, defaultPinnedCount)
+	}
+}

@@ -90,6 +90,9 @@ func (q *Queue) MarkValid(key Key) { q.valid.Add(key, struct{}{}) }
 // IsBanned reports whether peer recently sent an invalid value.
 func (q *Queue) IsBanned(peer wire.Peer) bool { return q.getPeer(peer).isBanned }
 
+// CountWaiting returns the count of the checks of peer that have not started.
+func (q *Queue) CountWaiting(peer wire.Peer) int { return len(q.getPeer(peer).waiting) }
+
 // Verify runs check outside the loop, then onValid if it passed. If key is known to be valid, onValid runs at once.
 // The request is dropped if sender is banned or has too many waiting. check must fail only on a value that no
 // honest peer sends.

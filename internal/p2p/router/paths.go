@@ -36,17 +36,20 @@ func (p *hopPlan) addRecipient(next hop, recipient wire.Peer) {
 	p.recipients[next] = append(p.recipients[next], uint32(recipient))
 }
 
-// chooseUplinkIndexes returns one index for each path of a message. A bulk message takes one path, because a leaf
-// can pull it from its producers. A message to or from a producer takes a producer's and a mesh host's, and its
-// repetition probably two others. Messages between hosts form inclusion lists against the producers, and take all.
+// chooseUplinkIndexes returns one index for each path of a message. Bucket data takes one path, because a leaf
+// can pull it from its producers. Any other message to or from a producer takes a producer's and a mesh host's, and its
+// repetition probably two others. Messages between hosts must arrive against the producers, so they take the pinned
+// host's path, and all the others if they are urgent.
 func (r *Router) chooseUplinkIndexes(sequence uint64, priority wire.Priority, recipients []wire.Peer) []int {
 	random := rand.New(rand.NewPCG(r.options.Seed, sequence))
 	hostIndex := firstHostIndex + random.IntN(pinnedIndex-firstHostIndex)
 	isHost := func(peer wire.Peer) bool { return !peer.IsProducer(r.options.Chain) }
-	if priority == wire.Bulk {
+	switch isBetweenHosts := isHost(r.options.Self) && slices.ContainsFunc(recipients, isHost); {
+	case priority == wire.Bulk && isBetweenHosts:
+		return []int{pinnedIndex, hostIndex}
+	case priority == wire.Bulk:
 		return []int{hostIndex}
-	}
-	if !isHost(r.options.Self) || !slices.ContainsFunc(recipients, isHost) {
+	case !isBetweenHosts:
 		return []int{hostIndex, random.IntN(firstHostIndex)}
 	}
 	// The pinned index is first, so that it is the one that remains of an uplink that repeats.

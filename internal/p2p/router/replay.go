@@ -3,39 +3,42 @@ package router
 import (
 	"slices"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 const (
-	// windowSize is the count of an origin's later messages that may overtake one of its messages.
+	// windowSize is the count of an origin's highest sequence numbers that a recipient remembers.
 	windowSize = 128
-	// windowLifetime is the time without a new message after which a window restarts. It bounds the time for which
-	// an origin is ignored after a restart with an earlier clock.
-	windowLifetime = 5 * time.Second
+	// A message below those is a replay, or late, or from an origin that restarted with an earlier clock. Each flow may
+	// deliver oldMessageRate of them a second. A replay is harmless to the protocol, but uses the origin's request budgets.
+	oldMessageRate = 5
 )
 
-// replayWindow holds the highest sequence numbers that one origin's delivered messages had. A repeated message is
-// harmless to the protocol, but it uses the origin's request budgets.
-type replayWindow struct {
-	// sequences is ascending.
-	sequences []uint64
-	expiry    time.Duration
+// replayFilter drops the copies of delivered messages.
+type replayFilter struct {
+	// windows holds each origin's sequence numbers in ascending order.
+	windows     map[wire.Peer][]uint64
+	oldMessages flowLimiters
 }
 
-// acceptSequence reports whether sequence is new, and records it if so. now is monotonic.
-func (w *replayWindow) acceptSequence(sequence uint64, now time.Duration) bool {
-	if now >= w.expiry {
-		w.sequences = nil
-	}
-	index, isKnown := slices.BinarySearch(w.sequences, sequence)
-	switch {
-	case isKnown || index == 0 && len(w.sequences) == windowSize:
+func newReplayFilter() *replayFilter {
+	return &replayFilter{windows: map[wire.Peer][]uint64{}, oldMessages: newFlowLimiters()}
+}
+
+// acceptSequence reports whether a message should be delivered, and records it if so.
+func (f *replayFilter) acceptSequence(source flow, sequence uint64, now time.Time) bool {
+	window := f.windows[source.origin]
+	switch index, isKnown := slices.BinarySearch(window, sequence); {
+	case isKnown:
 		return false
-	case len(w.sequences) == windowSize:
-		copy(w.sequences, w.sequences[1:index])
-		w.sequences[index-1] = sequence
+	case len(window) < windowSize:
+		f.windows[source.origin] = slices.Insert(window, index, sequence)
+	case index == 0:
+		return f.oldMessages.getLimiter(source, oldMessageRate, oldMessageRate).AllowN(now, 1)
 	default:
-		w.sequences = slices.Insert(w.sequences, index, sequence)
+		copy(window, window[1:index])
+		window[index-1] = sequence
 	}
-	w.expiry = now + windowLifetime
 	return true
 }

@@ -177,16 +177,19 @@ func TestUplinkCannotAlterOrRedirectAMessage(t *testing.T) {
 	}
 }
 
-func TestReplayIsDroppedAlsoAfterLaterMessages(t *testing.T) {
-	c := newCluster()
-	envelope := c.nodes[firstLeaf].signEnvelope(&wire.ListDemand{}, []wire.Peer{0})
-	c.nodes[firstHost].links.Send(envelope, 0)
-	for range 2 * windowSize {
-		c.nodes[firstHost].links.Send(c.nodes[firstLeaf].signEnvelope(&wire.ListDemand{}, []wire.Peer{0}), 0)
+func TestReplaysAreDroppedWithinTheWindowAndRateLimitedBelowIt(t *testing.T) {
+	c, expected := newCluster(), delivery{firstLeaf, &wire.ListDemand{}}
+	envelope := c.nodes[firstLeaf].signEnvelope(expected.message, []wire.Peer{0})
+	for range windowSize {
 		c.nodes[firstHost].links.Send(envelope, 0)
+		c.nodes[firstHost].links.Send(c.nodes[firstLeaf].signEnvelope(expected.message, []wire.Peer{0}), 0)
 		c.scheduler.RunFor(100 * time.Millisecond)
 	}
-	c.requireDelivered(t, 0, slices.Repeat([]delivery{{firstLeaf, &wire.ListDemand{}}}, 1+2*windowSize)...)
+	c.requireDelivered(t, 0, slices.Repeat([]delivery{expected}, 1+windowSize)...)
+	for range 100 {
+		c.nodes[firstHost].links.Send(envelope, 0)
+	}
+	c.requireDelivered(t, 0, slices.Repeat([]delivery{expected}, oldMessageRate)...)
 }
 
 func TestLeafIsHeardAfterARestartWithAnEarlierClock(t *testing.T) {
@@ -196,7 +199,6 @@ func TestLeafIsHeardAfterARestartWithAnEarlierClock(t *testing.T) {
 		c.requireDelivered(t, firstLeaf+1, delivery{firstLeaf, &wire.Shards{}})
 	}
 	c.startNode(firstLeaf, -time.Hour)
-	c.scheduler.RunFor(windowLifetime)
 	c.nodes[firstLeaf].Send(&wire.Shards{}, firstLeaf+1)
 	c.requireDelivered(t, firstLeaf+1, delivery{firstLeaf, &wire.Shards{}})
 }
@@ -210,7 +212,7 @@ func TestOneLeafCannotUseAnotherLeafsForwardingBudget(t *testing.T) {
 		envelope.Recipients = []uint32{0, 1, 2, 3, 4, 5, 6, 7}
 		c.nodes[leaf].links.Send((*wire.BulkEnvelope)(envelope), uplink)
 	}
-	for range burstSeconds * hostForwardRate / (8 << 20) {
+	for range forwardBurstSize / (8 << 20) {
 		sendToProducers(firstLeaf)
 		c.requireDelivered(t, 0, delivery{firstLeaf, message})
 	}

@@ -107,6 +107,12 @@ func (c *connection) enqueue(priority wire.Priority, frame []byte) bool {
 	return isQueued
 }
 
+func (c *connection) getUrgentQueueSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.sizes[wire.Urgent]
+}
+
 func (c *connection) enqueueControl(kind chunkKind, body []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -15,6 +15,10 @@ const (
 	deliverySlotSize  = 32 << 10
 )
 
+// maxEnvelopeQueueSize is the size of the urgent queue from which envelopes are dropped, so that the messages of other
+// nodes cannot fill it and close the connection.
+const maxEnvelopeQueueSize = maxQueueSize / 4
+
 // Network implements wire.Network on a Mesh.
 type Network struct {
 	mesh *Mesh
@@ -42,9 +46,10 @@ func (n *Network) CountSockets() int { return n.mesh.topology.countSockets() }
 // Send implements wire.Network.
 func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 	priority := wire.GetPriority(message)
+	_, isEnvelope := message.(*wire.Envelope)
 	var frame []byte
 	for _, peer := range peers {
-		if !n.IsConnected(peer) {
+		if current := n.mesh.links[peer].current.Load(); current == nil || isEnvelope && current.getUrgentQueueSize() >= maxEnvelopeQueueSize {
 			continue
 		}
 		if frame == nil {
