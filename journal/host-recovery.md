@@ -96,6 +96,9 @@ Those are the earliest answers that the three facts allow, and later ones only r
 | Fast, useless answers complete a quorum | A round ends by time, and has three results so that the first need not wait for slow hosts |
 | An invalid seal in valid claims | It bans one of the group's signers, never the coordinator |
 | A replay, or shared lists that do not exist | A group replaces no answer that is of more use (`rankAnswer`) |
+| An uplink replays a coordinator's queries | Round IDs increase, and old ones have their own budget. They are not refused, because a clock can be set back |
+| A result for the previous start arrives | It names its nonce, and is dropped unverified. Verifying it would ban an honest coordinator |
+| A coordinator makes a group of each host | A requester keeps the 64 groups with the most stake from each coordinator |
 | A host knows a certificate that the coordinator lacks | It attaches it once it is 1 s old. Before that, most answers of a running chain would carry one |
 
 ### Cost at 20,000 hosts
@@ -109,7 +112,7 @@ These are computed, not measured.
 | Each requester, for each result | At most 16 aggregate verifications |
 | Size of a result | 480 bytes of path, 2.5 KB of bitmap for each group, the claims, the shared lists and up to two certificates |
 | Upload of each of 8 producers if all hosts restart, for one result of 2 groups | About 25 MB, or 50 MB if it is routed |
-| `Guard.Advance` | Linear in the groups and direct answers |
+| `Guard.Advance` | Linear in the direct answers and at most 64 groups for each coordinator |
 
 ## Checks
 
@@ -133,7 +136,8 @@ Each of these changes was applied on its own, to see whether the tests of `inter
 - With leaves, recovery needs an honest producer or pinned host. If no host is pinned and every producer is dishonest, the producers
   choose which restarted hosts sign again, and so can keep inclusion lists short of a quorum.
 - A survey loses an answer whose round trip exceeds 5 s.
-- A dishonest coordinator can make every host sign twice a second, and one dishonest host can keep every coordinator at one round a second.
+- A dishonest coordinator can make every host sign 3 times a second. One dishonest host can keep every coordinator at one round a second,
+  which with 8 producers and a pinned host is 9 signatures a second on every host.
 - An old disk, together with two seals at one height of which one is hidden from the answering quorum, counts toward the 30%.
 - For a list that it confirmed and forgot, an old disk counts toward the 30% even without a second seal: the answering quorum
   may hold no other honest confirmer ([simulation.md](simulation.md)).

@@ -95,7 +95,7 @@ func TestOwnStakeInASurveyGroupCountsOnce(t *testing.T) {
 	}
 }
 
-func TestSurveyResultOfAnEarlierStartDoesNotCount(t *testing.T) {
+func TestSurveyResultOfAnEarlierStartNeitherCountsNorBansItsSender(t *testing.T) {
 	n, _ := newLeafNetwork(t)
 	pinned, leaf := n.hosts[0], n.hosts[1]
 	n.startHosts(n.hosts...)
@@ -109,7 +109,7 @@ func TestSurveyResultOfAnEarlierStartDoesNotCount(t *testing.T) {
 		pinned.network.Send(result, leaf.peer)
 	}
 	n.scheduler.RunFor(5 * time.Second)
-	if invalidCount := n.getMetric(leaf, "invalid_messages_total"); invalidCount != 1 || n.getMetric(leaf, "recovering") == 0 {
+	if invalidCount := n.getMetric(leaf, "invalid_messages_total"); invalidCount != 0 || n.getMetric(leaf, "recovering") == 0 {
 		t.Fatalf("status after %v invalid messages is %+v", invalidCount, leaf.GetStatus())
 	}
 }
@@ -118,10 +118,11 @@ func TestHostAnswersOnlyCoordinatorsAndLimitsTheirRate(t *testing.T) {
 	n, _ := newLeafNetwork(t)
 	pinned, leaf, other := n.hosts[0], n.hosts[1], n.hosts[2]
 	n.startHosts(pinned, leaf, other)
-	for range 20 {
-		pinned.network.Send(&wire.SurveyQuery{RoundID: 1}, leaf.peer)
-		other.network.Send(&wire.SurveyQuery{RoundID: 2}, leaf.peer)
+	// The replays of round 1 must leave the later rounds their budget.
+	for _, roundID := range []uint64{1, 1, 1, 1, 1, 1, 2, 3, 4, 5, 6} {
+		pinned.network.Send(&wire.SurveyQuery{RoundID: roundID}, leaf.peer)
 	}
+	other.network.Send(&wire.SurveyQuery{RoundID: 7}, leaf.peer)
 	n.scheduler.RunFor(time.Second)
 	var roundIDs []uint64
 	for _, entry := range n.sent {
@@ -129,7 +130,8 @@ func TestHostAnswersOnlyCoordinatorsAndLimitsTheirRate(t *testing.T) {
 			roundIDs = append(roundIDs, answer.RoundID)
 		}
 	}
-	if expected := []uint64{1, 1, 1, 1}; !slices.Equal(roundIDs, expected) {
+	slices.Sort(roundIDs)
+	if expected := []uint64{1, 1, 1, 2, 3, 4}; !slices.Equal(roundIDs, expected) {
 		t.Fatalf("answered rounds are %v, expected %v", roundIDs, expected)
 	}
 }

@@ -198,7 +198,7 @@ func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
 	if sender.IsProducer(g.Chain) || g.phase == phaseRecovered || answer.Nonce != g.nonce || !survey.IsWithinLimits(answer) {
 		return
 	}
-	g.answers.setAnswer(survey.ExtractClaims(answer), sender)
+	g.answers.setAnswer(sender, survey.ExtractClaims(answer), sender)
 	survey.HandleCertificates(g.Finality, sender, answer.Final, answer.Void)
 	g.resolveReferences(answer, sender, sender)
 }
@@ -214,11 +214,14 @@ func (g *Guard) handleGroup(coordinator wire.Peer, signers []wire.Peer, claims *
 	// The coordinator has not verified the seals in claims, so an invalid one must ban a signer.
 	source := signers[g.Random.IntN(len(signers))]
 	newRank, isKept := g.rankAnswer(claims), map[*wire.RecoveryAnswer]bool{}
-	for _, entry := range g.answers.entries {
-		rank := g.rankAnswer(entry.answer)
-		isKept[entry.answer] = rank == rankComplete || rank > newRank
-	}
-	g.answers.setAnswer(claims, slices.DeleteFunc(signers, func(peer wire.Peer) bool { return isKept[g.answers.getAnswer(peer)] })...)
+	g.answers.setAnswer(coordinator, claims, slices.DeleteFunc(signers, func(peer wire.Peer) bool {
+		previous := g.answers.getAnswer(peer)
+		if _, isRanked := isKept[previous]; !isRanked {
+			rank := g.rankAnswer(previous)
+			isKept[previous] = rank == rankComplete || rank > newRank
+		}
+		return isKept[previous]
+	})...)
 	g.resolveReferences(claims, source, slices.Compact([]wire.Peer{source, coordinator})...)
 }
 

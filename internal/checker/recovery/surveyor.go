@@ -14,7 +14,7 @@ import (
 const (
 	// producerOnlyRequestCount is the count of requests, one each survey.RoundInterval, before pinned hosts get them too.
 	producerOnlyRequestCount = 3
-	// roundsPerSecond limits the rounds that a host serves for one coordinator, at twice an honest one's rate.
+	// roundsPerSecond limits the new rounds that a host serves for one coordinator, at twice an honest one's rate.
 	roundsPerSecond = 2 * int(time.Second/survey.RoundInterval)
 	// minCertificateAge keeps a certificate out of the answers while it is probably on its way to the coordinator.
 	minCertificateAge = time.Second
@@ -32,10 +32,12 @@ type SurveyorOptions struct {
 // Surveyor is a host's part in surveys: it requests them for its guard and answers them. On a pinned host it also
 // holds a coordinator. Its methods run on the loop.
 type Surveyor struct {
-	guard            *Guard
-	coordinator      *survey.Coordinator
-	queries, results *budget.Budget
-	onAnswers        func()
+	guard       *Guard
+	coordinator *survey.Coordinator
+	onAnswers   func()
+	// Queries up to a coordinator's element of highestRoundIDs use oldQueries, so that replays cannot exhaust newQueries.
+	highestRoundIDs                 map[wire.Peer]uint64
+	newQueries, oldQueries, results *budget.Budget
 
 	nextRequestTime time.Duration
 	requestCount    int
@@ -45,7 +47,8 @@ type Surveyor struct {
 func NewSurveyor(guard *Guard, options SurveyorOptions) *Surveyor {
 	newBudget := func(rate int) *budget.Budget { return options.NewBudget(float64(rate), 2*rate) }
 	s := &Surveyor{
-		guard: guard, queries: newBudget(roundsPerSecond), results: newBudget(roundsPerSecond * survey.MaxResultCount),
+		guard: guard, highestRoundIDs: map[wire.Peer]uint64{},
+		newQueries: newBudget(roundsPerSecond), oldQueries: newBudget(roundsPerSecond / 2), results: newBudget(roundsPerSecond * survey.MaxResultCount),
 		onAnswers: options.OnAnswers, nextRequestTime: guard.Loop.Elapsed() + survey.RoundInterval,
 	}
 	s.coordinator = survey.NewCoordinator(survey.Options{
@@ -100,17 +103,26 @@ func (s *Surveyor) requestSurvey(coordinators []wire.Peer, attempt int) {
 func (s *Surveyor) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.SurveyQuery:
-		if survey.IsCoordinator(s.guard.Environment, sender) && s.queries.Allow(sender) {
+		if survey.IsCoordinator(s.guard.Environment, sender) && s.allowQuery(sender, message.RoundID) {
 			s.answerQuery(sender, message)
 		}
 	case *wire.SurveyResult:
-		if survey.IsCoordinator(s.guard.Environment, sender) && s.guard.phase != phaseRecovered && s.results.Allow(sender) {
+		// A result for an earlier start may be from an honest coordinator, which a failed verification would ban.
+		if survey.IsCoordinator(s.guard.Environment, sender) && s.guard.phase != phaseRecovered && message.Nonce == s.guard.nonce && s.results.Allow(sender) {
 			s.handleResult(sender, message)
 		}
 	default:
 		return s.coordinator.HandleMessage(sender, message)
 	}
 	return true
+}
+
+func (s *Surveyor) allowQuery(coordinator wire.Peer, roundID uint64) bool {
+	if roundID <= s.highestRoundIDs[coordinator] {
+		return s.oldQueries.Allow(coordinator)
+	}
+	s.highestRoundIDs[coordinator] = roundID
+	return s.newQueries.Allow(coordinator)
 }
 
 func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {

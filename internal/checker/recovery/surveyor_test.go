@@ -40,7 +40,7 @@ func (f *surveyFixture) receiveGroup(hosts []wire.Peer, claims wire.RecoveryAnsw
 	}
 	message := chain.BuildSurveyMessage(protocol.HashSurveyNonce(0, f.nonce), survey.HashClaims(&claims, sharedLists))
 	group.Signature = f.testChain.SignQuorum(message, checkers).Signature
-	f.surveyor.HandleMessage(coordinator, &wire.SurveyResult{NonceCount: 1, SharedLists: sharedLists, Groups: []wire.SurveyGroup{group}})
+	f.surveyor.HandleMessage(coordinator, &wire.SurveyResult{Nonce: f.nonce, NonceCount: 1, SharedLists: sharedLists, Groups: []wire.SurveyGroup{group}})
 	f.scheduler.RunFor(time.Second)
 }
 

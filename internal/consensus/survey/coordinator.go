@@ -48,7 +48,8 @@ type Coordinator struct {
 	// pending holds each host's latest request since the last round started.
 	pending map[wire.Peer]*wire.SurveyRequest
 	// rounds holds the rounds that accept answers, by ID.
-	rounds map[uint64]*round
+	rounds      map[uint64]*round
+	lastRoundID uint64
 	// namedLists holds the last round's shared lists, and the lists that results have named since.
 	namedLists    []wire.ListReference
 	isRateLimited bool
@@ -112,7 +113,8 @@ func (c *Coordinator) startRoundIfDue() {
 		nonceHashes[index] = protocol.HashSurveyNonce(uint32(requester.HostIndex(c.Chain)), r.requests[requester].Nonce)
 	}
 	r.tree = protocol.NewMerkleTree(nonceHashes)
-	r.query = &wire.SurveyQuery{RoundID: c.Random.Uint64(), Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
+	c.lastRoundID = max(c.lastRoundID+1, uint64(c.Loop.Now().UnixNano()))
+	r.query = &wire.SurveyQuery{RoundID: c.lastRoundID, Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
 	c.rounds[r.query.RoundID], c.pending, c.isRateLimited = r, map[wire.Peer]*wire.SurveyRequest{}, true
 	c.Loop.After(RoundInterval, func() {
 		c.isRateLimited = false
@@ -193,7 +195,8 @@ func (c *Coordinator) recordNamedLists(lists []wire.ListReference, signer wire.P
 func (c *Coordinator) sendResults(r *round, groups []wire.SurveyGroup) {
 	for index, requester := range r.requesters {
 		result := &wire.SurveyResult{
-			NonceIndex: uint32(index), NonceCount: uint32(len(r.requesters)), Path: r.tree.Path(index), SharedLists: r.query.SharedLists, Groups: groups,
+			Nonce: r.requests[requester].Nonce, NonceIndex: uint32(index), NonceCount: uint32(len(r.requesters)), Path: r.tree.Path(index),
+			SharedLists: r.query.SharedLists, Groups: groups,
 		}
 		result.Final, result.Void = GetCertificatesAbove(c.Finality, r.requests[requester].DecidedHeight)
 		c.Send(result, requester)

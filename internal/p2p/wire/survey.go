@@ -18,6 +18,7 @@ type SurveyRequest RecoveryQuery
 
 // SurveyQuery goes from a coordinator to every host, and starts a round.
 type SurveyQuery struct {
+	// RoundID increases, also across the coordinator's restarts unless its clock is set back.
 	RoundID uint64
 	// Root is the Merkle root of the requesters' nonces.
 	Root protocol.Hash
@@ -39,7 +40,8 @@ type SurveyAnswer struct {
 
 // SurveyResult carries some answers of a round to one of its requesters.
 type SurveyResult struct {
-	// Path proves the requester's nonce at NonceIndex among NonceCount, and so implies the root.
+	Nonce uint64
+	// Path proves Nonce at NonceIndex among NonceCount, and so implies the root.
 	NonceIndex, NonceCount uint32
 	Path                   []protocol.Hash
 	SharedLists            []ListReference
