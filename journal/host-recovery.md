@@ -133,11 +133,12 @@ Each of these changes was applied on its own, to see whether the tests of `inter
 
 ## Limits
 
-- With leaves, recovery needs an honest producer or pinned host. If no host is pinned and every producer is dishonest, the producers
-  choose which restarted hosts sign again, and so can keep inclusion lists short of a quorum.
+- With leaves, recovery needs an honest producer or pinned host. If all of those are dishonest, they choose which restarted hosts sign
+  again, and so can keep inclusion lists short of a quorum. The simulation showed this: 7 of 100 seeds halted with dishonest producers and no
+  pinned host. So 4 mesh hosts are pinned by default, and seeds in which every producer is dishonest pin an honest one.
 - A survey loses an answer whose round trip exceeds 5 s.
 - A dishonest coordinator can make every host sign 3 times a second. One dishonest host can keep every coordinator at one round a second,
-  which with 8 producers and a pinned host is 9 signatures a second on every host.
+  which with 8 producers and 4 pinned hosts is 12 signatures a second on every host.
 - An old disk, together with two seals at one height of which one is hidden from the answering quorum, counts toward the 30%.
 - For a list that it confirmed and forgot, an old disk counts toward the 30% even without a second seal: the answering quorum
   may hold no other honest confirmer ([simulation.md](simulation.md)).
