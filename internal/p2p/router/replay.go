@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
@@ -18,12 +21,18 @@ const (
 // replayFilter drops the copies of delivered messages.
 type replayFilter struct {
 	// windows holds each origin's sequence numbers in ascending order.
-	windows     map[wire.Peer][]uint64
-	oldMessages flowLimiters
+	windows      map[wire.Peer][]uint64
+	oldMessages  flowLimiters
+	deliveredOld *lru.Cache[messageID, struct{}]
+}
+
+type messageID struct {
+	origin   wire.Peer
+	sequence uint64
 }
 
 func newReplayFilter() *replayFilter {
-	return &replayFilter{windows: map[wire.Peer][]uint64{}, oldMessages: newFlowLimiters()}
+	return &replayFilter{windows: map[wire.Peer][]uint64{}, oldMessages: newFlowLimiters(), deliveredOld: verification.NewCache[messageID, struct{}](8 * windowSize)}
 }
 
 // acceptSequence reports whether a message should be delivered, and records it if so.
@@ -35,7 +44,11 @@ func (f *replayFilter) acceptSequence(source flow, sequence uint64, now time.Tim
 	case len(window) < windowSize:
 		f.windows[source.origin] = slices.Insert(window, index, sequence)
 	case index == 0:
-		return f.oldMessages.getLimiter(source, oldMessageRate, oldMessageRate).AllowN(now, 1)
+		id := messageID{source.origin, sequence}
+		if f.deliveredOld.Contains(id) || !f.oldMessages.getLimiter(source, oldMessageRate, oldMessageRate).AllowN(now, 1) {
+			return false
+		}
+		f.deliveredOld.Add(id, struct{}{})
 	default:
 		copy(window, window[1:index])
 		window[index-1] = sequence

@@ -179,14 +179,17 @@ func TestUplinkCannotAlterOrRedirectAMessage(t *testing.T) {
 
 func TestReplaysAreDroppedWithinTheWindowAndRateLimitedBelowIt(t *testing.T) {
 	c, expected := newCluster(), delivery{firstLeaf, &wire.ListDemand{}}
-	envelope := c.nodes[firstLeaf].signEnvelope(expected.message, []wire.Peer{0})
+	var old [100]*wire.Envelope
+	for index := range old {
+		old[index] = c.nodes[firstLeaf].signEnvelope(expected.message, []wire.Peer{0})
+	}
 	for range windowSize {
-		c.nodes[firstHost].links.Send(envelope, 0)
+		c.nodes[firstHost].links.Send(old[0], 0)
 		c.nodes[firstHost].links.Send(c.nodes[firstLeaf].signEnvelope(expected.message, []wire.Peer{0}), 0)
 		c.scheduler.RunFor(100 * time.Millisecond)
 	}
 	c.requireDelivered(t, 0, slices.Repeat([]delivery{expected}, 1+windowSize)...)
-	for range 100 {
+	for _, envelope := range old {
 		c.nodes[firstHost].links.Send(envelope, 0)
 	}
 	c.requireDelivered(t, 0, slices.Repeat([]delivery{expected}, oldMessageRate)...)
