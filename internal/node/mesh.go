@@ -65,5 +65,5 @@ func (p *process) wrapHandler(machine wire.Handler) wire.Handler {
 	if p.router == nil {
 		return handler
 	}
-	return applyWrapper(p.hooks.WrapLinkHandler, p.router.WrapHandler(handler))
+	return p.router.WrapHandler(handler)
 }

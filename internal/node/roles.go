@@ -37,8 +37,6 @@ type Hooks struct {
 	WrapAPI func(http.Handler) http.Handler
 	// WrapHandler wraps the receiver of network events.
 	WrapHandler func(wire.Handler) wire.Handler
-	// WrapLinkHandler wraps the receiver of the direct connections' events, beneath the router.
-	WrapLinkHandler func(wire.Handler) wire.Handler
 }
 
 func applyWrapper[T any](wrap func(T) T, value T) T {

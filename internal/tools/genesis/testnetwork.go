@@ -15,11 +15,9 @@ import (
 // Size describes a test network.
 type Size struct {
 	ProducerCount, HostCount int
-	// LeafHostCount is the count of leaves besides the HostCount mesh hosts.
+	// LeafHostCount leaves follow the HostCount mesh hosts.
 	LeafHostCount int
-	// MeshHosts holds the distinct host indexes of host-0, host-1 and so on. With nil, the mesh hosts precede the leaves.
-	MeshHosts    []int
-	AccountCount uint64
+	AccountCount  uint64
 	protocol.Parameters
 }
 
@@ -48,21 +46,11 @@ func GetSize(chain *protocol.Chain) Size {
 // CountHosts returns the count of mesh hosts and leaves.
 func (s *Size) CountHosts() int { return s.HostCount + s.LeafHostCount }
 
-func (s *Size) listHostNames() []string {
-	names, leafCount := make([]string, s.CountHosts()), 0
-	for rank := range s.HostCount {
-		index := rank
-		if s.MeshHosts != nil {
-			index = s.MeshHosts[rank]
-		}
-		names[index] = fmt.Sprint("host-", rank)
+func (s *Size) formatHostName(index int) string {
+	if index < s.HostCount {
+		return fmt.Sprint("host-", index)
 	}
-	for index, name := range names {
-		if name == "" {
-			names[index], leafCount = fmt.Sprint(leafNamePrefix, leafCount), leafCount+1
-		}
-	}
-	return names
+	return fmt.Sprint(leafNamePrefix, index-s.HostCount)
 }
 
 // Validate checks the node counts and the parameters.
@@ -97,7 +85,7 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 	if err != nil {
 		return nil, err
 	}
-	hostCount, names := size.CountHosts(), size.listHostNames()
+	hostCount := size.CountHosts()
 	network := &TestNetwork{Accounts: accounts, Keys: make([]*keys.Private, size.ProducerCount+hostCount)}
 	sealKey, shares := bls.DealShares(keys.GenerateEntropy(), protocol.Quorum(size.ProducerCount), size.ProducerCount)
 	members := &Members{SealKey: sealKey.Bytes(), Hosts: make([]*keys.Identity, hostCount)}
@@ -109,7 +97,7 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 	parallel.RunEach(hostCount, 1, func(index int) {
 		if ctx.Err() == nil {
 			poolSize := int(size.CheckerCount)
-			private := keys.GenerateHost(names[index], (index+1)*poolSize/hostCount-index*poolSize/hostCount)
+			private := keys.GenerateHost(size.formatHostName(index), (index+1)*poolSize/hostCount-index*poolSize/hostCount)
 			network.Keys[size.ProducerCount+index], members.Hosts[index] = private, private.DeriveIdentity("")
 		}
 	})
