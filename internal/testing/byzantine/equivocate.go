@@ -13,7 +13,7 @@ import (
 )
 
 // The behaviors with which a quorum of producers seals a second header, the twin, for their first number.
-// The hosts of CountDishonestHosts are shown both headers. Each other host is shown one, and later both.
+// The hosts of GetDishonestHosts are shown both headers. Each other host is shown one, and later both.
 const (
 	// EquivocateUnevenly shows the twin to a fifth of the other hosts, so the original can become final.
 	EquivocateUnevenly = "equivocate-unevenly"
@@ -41,7 +41,7 @@ type equivocator struct {
 	*instance
 	// twinStride selects the honest hosts that are shown the twin first.
 	twinStride     int
-	dishonestCount int
+	dishonestHosts PeerRange
 	distributor    *relay.Distributor
 	shares         []protocol.SealShare
 	original, twin *wire.SealedBlock
@@ -55,7 +55,7 @@ type equivocator struct {
 
 func newEquivocationHooks(b *instance, twinStride int) hooks {
 	e := &equivocator{
-		instance: b, twinStride: twinStride, dishonestCount: CountDishonestHosts(b.Chain), bucketsByRoot: map[protocol.Hash][]protocol.BucketData{},
+		instance: b, twinStride: twinStride, dishonestHosts: GetDishonestHosts(b.Chain, DishonestPercent), bucketsByRoot: map[protocol.Hash][]protocol.BucketData{},
 		distributor: relay.NewDistributor(relay.Options{
 			Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: b.Network, Random: b.Random,
 		}, b.RelaySettings, nil),
@@ -73,8 +73,11 @@ func (e *equivocator) keepBuckets(input proposal.BlockInput, execution *state.Ex
 
 // isShown reports whether peer is shown the twin, or else the original.
 func (e *equivocator) isShown(peer wire.Peer, isTwin bool) bool {
-	honestIndex := peer.HostIndex(e.Chain) - e.dishonestCount
-	return e.hasCrossed || honestIndex < 0 || (honestIndex%e.twinStride == 1) == isTwin
+	honestIndex := peer.HostIndex(e.Chain)
+	if peer >= e.dishonestHosts.End {
+		honestIndex -= int(e.dishonestHosts.End - e.dishonestHosts.First)
+	}
+	return e.hasCrossed || peer.IsProducer(e.Chain) || e.dishonestHosts.Contains(peer) || (honestIndex%e.twinStride == 1) == isTwin
 }
 
 func (e *equivocator) sendMessage(message wire.Message, peers []wire.Peer, send sendFunc) {

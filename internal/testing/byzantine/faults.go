@@ -99,8 +99,3 @@ func (f *Faults) Validate(chain *protocol.Chain, self wire.Peer) error {
 	}
 	return nil
 }
-
-// CountDishonestHosts returns the count of hosts, from index 0, that hold as much stake as fits in 30%.
-func CountDishonestHosts(chain *protocol.Chain) int {
-	return chain.FindHost(chain.CheckerCount * 3 / 10)
-}

@@ -109,7 +109,7 @@ func (f *nodeFlags) runNode(ctx context.Context, role api.Role, configuration *c
 	})
 	hooks := node.Hooks{
 		WrapDatabase: injector.WrapDatabase, EditProducerOptions: injector.EditProducerOptions, EditCheckerOptions: injector.EditCheckerOptions,
-		WrapProducerService: injector.WrapProducerService, WrapHandler: injector.WrapHandler,
+		WrapProducerService: injector.WrapProducerService, WrapHandler: injector.WrapHandler, WrapLinks: injector.WrapLinks,
 	}
 	if f.controlAddress != "" {
 		if err := checkControlAddress(f.controlAddress); err != nil {

@@ -176,8 +176,18 @@ func (r *Run) selectVictims(ctx context.Context) (v victims, err error) {
 	}
 	r.Random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	v.toleratedProducers, v.blockingProducers = r.splitNodes(slices.Concat(producers[*status.Leader+1:], producers[:*status.Leader+1]))
-	v.toleratedHosts, v.blockingHosts = r.splitNodes(hosts)
+	v.toleratedHosts, v.blockingHosts = r.splitNodes(r.interleaveHosts(hosts))
 	return v, nil
+}
+
+// interleaveHosts orders hosts so that every prefix has at least its share of the mesh hosts. Each kind keeps its order.
+func (n *nodeSet) interleaveHosts(hosts []wire.Peer) []wire.Peer {
+	meshHosts := slices.DeleteFunc(slices.Clone(hosts), n.isLeaf)
+	ordered := excludePeers(hosts, meshHosts...)
+	for index, host := range meshHosts {
+		ordered = slices.Insert(ordered, index*len(hosts)/len(meshHosts), host)
+	}
+	return ordered
 }
 
 func (v *victims) listTolerated() []wire.Peer {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -111,6 +113,26 @@ func TestDishonestScenariosHaveValidBehaviorsAndTheStatedSizes(t *testing.T) {
 		}
 		if producerCount != expected[0] || 100*checkerCount != expected[1]*int(chain.CheckerCount) {
 			t.Errorf("%s: %d producers and %d checkers are dishonest, expected %d and %d%%", name, producerCount, checkerCount, expected[0], expected[1])
+		}
+	}
+}
+
+func TestLeafScenariosHaveTheStatedDishonestShares(t *testing.T) {
+	for name, expectedMeshPercent := range map[string]int{"faulty-mesh-hosts": 30, "pinned-host": 90} {
+		size := scenarios[name].newSettings().Size
+		network, err := genesis.GenerateTestNetwork(t.Context(), size)
+		if err != nil {
+			t.Fatal(err)
+		}
+		nodes := nodeSet{Chain: protocol.NewChain(network.Genesis.Spec, network.Genesis.Hosts, nil), scenario: scenarios[name]}
+		hosts := wire.ListHosts(nodes.Chain)
+		dishonest := slices.DeleteFunc(slices.Clone(hosts), nodes.IsHonest)
+		meshCount := len(dishonest) - countMatches(dishonest, nodes.isLeaf)
+		if 100*len(dishonest) != 30*len(hosts) || 100*meshCount != expectedMeshPercent*size.HostCount || nodes.GetName(dishonest[0]) == genesis.PinnedHostName {
+			t.Errorf("%s: peers %v are dishonest, expected 30%% of the hosts, with %d%% of the mesh hosts and without the pinned host", name, dishonest, expectedMeshPercent)
+		}
+		if victims := nodes.interleaveHosts(hosts)[:len(dishonest)]; 100*countMatches(victims, nodes.isLeaf) != 30*size.LeafHostCount {
+			t.Errorf("%s: the first 30%% of the interleaved hosts are %v, expected 30%% of each kind", name, victims)
 		}
 	}
 }

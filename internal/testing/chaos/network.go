@@ -22,7 +22,7 @@ func (r *Run) countCores(role api.Role) int {
 	const producerCoreCount, checkersPerCore = 8, 250
 	count := producerCoreCount
 	if role == api.RoleChecker {
-		count = min(count, max(1, int(r.Size.CheckerCount)/r.Size.HostCount/checkersPerCore))
+		count = min(count, max(1, int(r.Size.CheckerCount)/r.Size.CountHosts()/checkersPerCore))
 	}
 	return min(count, runtime.GOMAXPROCS(0))
 }
@@ -35,7 +35,7 @@ func (r *Run) startNetwork(ctx context.Context) error {
 	if err := r.Size.Validate(); err != nil {
 		return err
 	}
-	ports, err := devnet.ReservePorts(r.Size.ProducerCount+r.Size.HostCount+r.GatewayCount, nil)
+	ports, err := devnet.ReservePorts(r.Size.ProducerCount+r.Size.CountHosts()+r.GatewayCount, nil)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -37,6 +38,10 @@ func (n *nodeSet) GetName(peer wire.Peer) string { return config.ListNodeNames(n
 // IsHonest reports whether Scenario.AssignBehaviors gives the node no behavior.
 func (n *nodeSet) IsHonest(peer wire.Peer) bool {
 	return len(n.scenario.listBehaviors(n.Chain, peer, 0)) == 0
+}
+
+func (n *nodeSet) isLeaf(peer wire.Peer) bool {
+	return peer.HostIndex(n.Chain) >= byzantine.CountMeshHosts(n.Chain)
 }
 
 // ListNodes returns the nodes with a known endpoint for which isIncluded returns true.

@@ -106,7 +106,15 @@ func listScenarios() (list []*Scenario) {
 
 // isDishonestHost reports whether peer is one of the hosts that hold 30% of the stake.
 func isDishonestHost(chain *protocol.Chain, peer wire.Peer) bool {
-	return !peer.IsProducer(chain) && peer.HostIndex(chain) < byzantine.CountDishonestHosts(chain)
+	return byzantine.GetDishonestHosts(chain, byzantine.DishonestPercent).Contains(peer)
+}
+
+// listInstructions turns on each of names from fromNumber on.
+func listInstructions(fromNumber uint64, names ...string) (instructions []byzantine.Instruction) {
+	for _, name := range names {
+		instructions = append(instructions, byzantine.Instruction{Name: name, FromNumber: fromNumber})
+	}
+	return instructions
 }
 
 // assignCollusion gives producerBehaviors to every producer, and makes 30% of the stake sign anything.

@@ -37,9 +37,7 @@ func init() {
 		SupportsRemote: true, Prepare: fundCensoredKeys(unfundedKeyIndex),
 		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 			instructions := []byzantine.Instruction{{Name: byzantine.IgnoreLists, FromNumber: fromNumber, Duration: haltDuration}}
-			for _, name := range []string{byzantine.Censor, byzantine.RefuseReads, byzantine.Rush} {
-				instructions = append(instructions, byzantine.Instruction{Name: name, FromNumber: fromNumber})
-			}
+			instructions = append(instructions, listInstructions(fromNumber, byzantine.Censor, byzantine.RefuseReads, byzantine.Rush)...)
 			return assignCollusion(chain, peer, fromNumber, instructions...)
 		},
 		Execute: executeCensor,

@@ -73,7 +73,7 @@ func executeEmptyDisk(ctx context.Context, r *Run) error {
 	}
 	r.ExpectAtLeast("producers.installed_snapshots", snapshotCount, float64(min(1, countMatches(v.toleratedProducers, prefersSnapshot))))
 	otherProducers, _ := r.splitNodes(excludePeers(r.ListProducers(), v.toleratedProducers...))
-	otherHosts, _ := r.splitNodes(excludePeers(r.ListHonestHosts(), v.toleratedHosts...))
+	otherHosts, _ := r.splitNodes(r.interleaveHosts(excludePeers(r.ListHonestHosts(), v.toleratedHosts...)))
 	// The wiped hosts run without records, and finality stays halted until the operator acts.
 	lostRecords := r.newDiskFault(r.removeData, v.blockingHosts...)
 	start := lostRecords.heal

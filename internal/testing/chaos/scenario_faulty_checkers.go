@@ -39,26 +39,39 @@ func init() {
 		// With the default, producers send such small blocks directly, and no host could drop or corrupt a shard.
 		EditConfig: func(_ wire.Peer, configuration *config.Config) { configuration.Producer.Relay.UploadMbit = 1 },
 		Execute:    executeFaultyCheckers,
-		Evaluate: func(r *Run, result *Result) {
-			r.ExpectAtMost("receipt_ms.p99", result.Bench.ReceiptMS.P99, bench.ConvertToMS(3*time.Second))
-			r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
-			r.ExpectCount("voided_height_count", len(result.Audit.VoidedHeights), 0)
-		},
+		Evaluate:   evaluateFaultyCheckers,
 	})
 }
 
-func executeFaultyCheckers(ctx context.Context, r *Run) error {
+func evaluateFaultyCheckers(r *Run, result *Result) {
+	r.ExpectAtMost("receipt_ms.p99", result.Bench.ReceiptMS.P99, bench.ConvertToMS(3*time.Second))
+	r.ExpectCount("fraud_proof_count", result.Audit.FraudProofCount, 0)
+	r.ExpectCount("voided_height_count", len(result.Audit.VoidedHeights), 0)
+}
+
+func expectBlocksWithoutDishonestVotes(ctx context.Context, r *Run) error {
 	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+faultyCheckerBlockCount*r.Chain.CountBlocks(time.Second)); err != nil {
 		return err
 	}
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber-1), maxBlockGap)
-	var dishonestSignerCount, backupCount, listCount int
+	var dishonestSignerCount, backupCount int
 	for _, block := range r.Observer.ListBlocks(r.FromNumber) {
 		dishonestSignerCount += countMatches(block.Signers.Indexes(), r.isDishonestChecker)
-		backupCount, listCount = backupCount+len(block.Backups), listCount+len(block.ListSet)
+		backupCount += len(block.Backups)
 	}
 	r.ExpectCount("dishonest_signers_in_certificates", dishonestSignerCount, 0)
 	r.ExpectAtLeast("backup_committees_in_certificates", float64(backupCount), 1)
+	return nil
+}
+
+func executeFaultyCheckers(ctx context.Context, r *Run) error {
+	if err := expectBlocksWithoutDishonestVotes(ctx, r); err != nil {
+		return err
+	}
+	var listCount int
+	for _, block := range r.Observer.ListBlocks(r.FromNumber) {
+		listCount += len(block.ListSet)
+	}
 	r.ExpectAtLeast("dishonest_lists_in_certificates", float64(listCount), 1)
 	r.ExpectAtLeast("served_double_list_count", float64(len(r.Observer.ListEvidence(protocol.EvidenceDoubleList))), 1)
 	return r.ExpectActs(ctx, slices.Compact(slices.Concat(hostFaults...))...)

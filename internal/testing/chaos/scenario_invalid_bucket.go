@@ -105,7 +105,8 @@ func restartFirstFinder(r *Run, height uint64, finders map[uint64]wire.Peer) err
 	return errors.Join(r.Network.KillNode(index), r.Network.StartNode(index))
 }
 
-// expectForgeriesVoided takes the number that each of byzantine.Forgeries attacked.
+// expectForgeriesVoided takes the number that each of the first byzantine.Forgeries attacked. finders is nil if
+// no finder is killed and no dishonest host votes.
 func expectForgeriesVoided(ctx context.Context, r *Run, numbers []uint64, finders map[uint64]wire.Peer) error {
 	sealTimes, err := collectSealTimes(ctx, r)
 	if err != nil {
@@ -114,7 +115,7 @@ func expectForgeriesVoided(ctx context.Context, r *Run, numbers []uint64, finder
 	var firstDelay, medianDelay, resumeDelay time.Duration
 	var provenCount, voidedCount, killedCount, blindVoteCount, honestVoteCount, offlineCount int
 	proofs := r.Observer.ListFraudProofs()
-	for index, forgery := range byzantine.Forgeries {
+	for index, forgery := range byzantine.Forgeries[:len(numbers)] {
 		found := slices.IndexFunc(proofs, func(proof ServedFraudProof) bool {
 			return proof.IsSealed && proof.Header.Number == numbers[index] && proof.Kind == forgery.Kind
 		})
@@ -152,13 +153,15 @@ func expectForgeriesVoided(ctx context.Context, r *Run, numbers []uint64, finder
 			offlineCount++
 		}
 	}
-	r.ExpectCount("proven_forgery_count", provenCount, len(byzantine.Forgeries))
-	r.ExpectCount("voided_forgery_count", voidedCount, len(byzantine.Forgeries))
-	r.ExpectCount("offline_verified_proof_count", offlineCount, len(byzantine.Forgeries))
-	if r.Network != nil {
-		r.ExpectCount("killed_first_finder_count", killedCount, len(byzantine.Forgeries))
+	r.ExpectCount("proven_forgery_count", provenCount, len(numbers))
+	r.ExpectCount("voided_forgery_count", voidedCount, len(numbers))
+	r.ExpectCount("offline_verified_proof_count", offlineCount, len(numbers))
+	if r.Network != nil && finders != nil {
+		r.ExpectCount("killed_first_finder_count", killedCount, len(numbers))
 	}
-	r.ExpectAtLeast("dishonest_votes_for_invalid_buckets", float64(blindVoteCount), 1)
+	if finders != nil {
+		r.ExpectAtLeast("dishonest_votes_for_invalid_buckets", float64(blindVoteCount), 1)
+	}
 	r.ExpectCount("honest_votes_for_invalid_buckets", honestVoteCount, 0)
 	r.ExpectWithin("seal_to_proof_on_first_host", firstDelay, time.Second)
 	r.ExpectWithin("seal_to_proof_on_half_of_hosts", medianDelay, time.Second)

@@ -19,7 +19,7 @@ func init() {
 	})
 	registerEpisodeScenario(&Scenario{
 		Name: "stopped-stake", Summary: "3 of 8 producers, 30% and 40% of the stake are stopped; with --max-draws 1, 30% halts finality",
-		Execute: executeStoppedStake,
+		KeepsLoadOutcomes: true, Execute: executeStoppedStake,
 	})
 }
 
@@ -79,6 +79,10 @@ func executeStoppedStake(ctx context.Context, r *Run) error {
 		r.ExpectCount("certificates_with_backups", countMatches(r.Observer.ListBlocks(1), hasBackups), 0)
 		return err
 	}
+	if r.Size.LeafHostCount > 0 {
+		stop := &tolerated.faults[0]
+		stop.inject = measureWorstWindow(r, tolerated.name, stop.inject)
+	}
 	return r.runEpisodes(ctx, tolerated,
 		episode{name: "blocking_hosts", faults: []fault{r.newKillFault(v.blockingHosts...)}, haltsFinality: true},
 		episode{
@@ -88,6 +92,22 @@ func executeStoppedStake(ctx context.Context, r *Run) error {
 				return errors.Join(expectDelayOrRefusal(ctx, r, survivors[0]), waitForStalledStatus(ctx, r, survivors))
 			},
 		})
+}
+
+// measureWorstWindow returns a step that runs inject, and bounds the receipt p99 of the 10 s windows that start within 2 s of it.
+func measureWorstWindow(r *Run, name string, inject step) step {
+	const windowSize, margin, maxP99MS = 10 * time.Second, 2 * time.Second, 2500
+	return func(ctx context.Context) error {
+		startTime := time.Now()
+		r.deferCheck(func() {
+			var worstP99MS float64
+			for offset := time.Duration(0); offset <= 2*margin; offset += time.Second {
+				worstP99MS = max(worstP99MS, r.computeP99MS(r.listLoadOutcomes(startTime.Add(offset), startTime.Add(offset+windowSize))))
+			}
+			r.ExpectAtMost(name+".worst_window_p99_ms", worstP99MS, maxP99MS)
+		})
+		return errors.Join(Sleep(ctx, margin), inject(ctx), Sleep(ctx, margin+windowSize))
+	}
 }
 
 // expectDelayOrRefusal submits a payment during a halt. It must stay pending, or be refused with a retryable code.

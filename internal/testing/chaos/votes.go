@@ -56,7 +56,7 @@ func (r *Run) fetchSignedBuckets(ctx context.Context, height uint64) (signed []s
 }
 
 func (r *Run) isDishonestChecker(checker uint32) bool {
-	return isDishonestHost(r.Chain, byzantine.GetCheckerPeer(r.Chain, checker))
+	return !r.IsHonest(byzantine.GetCheckerPeer(r.Chain, checker))
 }
 
 func countMatches[T any](items []T, isMatch func(T) bool) int {
