@@ -87,9 +87,9 @@ func checkHaltRefusals(a *analysis, p *promiseResult) {
 	}
 }
 
-// checkQuorumProgress covers each period of computeStaleMS in which a node is down and a quorum works.
+// findDegradedPeriods returns each period of computeStaleMS in which a node is down and a quorum works.
 // It needs a node that is down, because polls do not show a partition among the nodes.
-func checkQuorumProgress(a *analysis, p *promiseResult) {
+func (a *analysis) findDegradedPeriods() (periods []timeSpan) {
 	periodMS, isChecked := a.computeStaleMS(), map[int64]bool{}
 	for _, reads := range a.statusesByNode {
 		for _, outage := range findOutages(reads) {
@@ -98,10 +98,46 @@ func checkQuorumProgress(a *analysis, p *promiseResult) {
 				if isChecked[interval] || !a.hasWorkingQuorum(period) {
 					continue
 				}
-				isChecked[interval] = true
-				p.expect(a.getNumberAt(period.endMS) > a.getNumberAt(period.startMS), "no block became final at %d..%d ms, although a quorum of producers and %d%% of the stake worked",
-					period.startMS, period.endMS, workingStakePercent)
+				isChecked[interval], periods = true, append(periods, period)
 			}
+		}
+	}
+	return periods
+}
+
+func checkQuorumProgress(a *analysis, p *promiseResult) {
+	for _, period := range a.findDegradedPeriods() {
+		p.expect(a.getNumberAt(period.endMS) > a.getNumberAt(period.startMS), "no block became final at %d..%d ms, although a quorum of producers and %d%% of the stake worked",
+			period.startMS, period.endMS, workingStakePercent)
+	}
+}
+
+func checkListProgress(a *analysis, p *promiseResult) {
+	for _, period := range a.findDegradedPeriods() {
+		p.expect(slices.ContainsFunc(a.Lists, func(read ListRead) bool {
+			return a.Transfers[read.RequestedID].FirstSentMS > period.startMS && read.EndMS <= period.endMS
+		}), "no new transfer got a list at %d..%d ms, although a quorum of producers and %d%% of the stake worked", period.startMS, period.endMS, workingStakePercent)
+	}
+}
+
+// checkReadyHosts covers each series of consecutive ready polls of a host in which it learned the blocks of half a stale time.
+func checkReadyHosts(a *analysis, p *promiseResult) {
+	var hostNames []string // Indexed by checker.
+	for _, host := range a.Hosts {
+		hostNames = append(hostNames, slices.Repeat([]string{host.Name}, host.CheckerCount)...)
+	}
+	for node, reads := range a.statusesByNode {
+		for start, end := 0, 0; a.Nodes[node].Role == roleChecker && start < len(reads); start = end + 1 {
+			for end = start; end < len(reads) && reads[end].Body.Ready; {
+				end++
+			}
+			first, last := reads[start].Body.FinalNumber, reads[max(start, end-1)].Body.FinalNumber
+			if 2*int64(last-first)*int64(a.BlockIntervalMS) < a.computeStaleMS() {
+				continue
+			}
+			p.expect(slices.ContainsFunc(a.votes, func(v verifiedVote) bool {
+				return v.isValid && hostNames[v.checkers[0]] == a.Nodes[node].Name && v.header.number > first && v.header.number <= last
+			}), "%s was ready from number %d to %d, and has no vote for those after %[2]d", a.Nodes[node].Name, first, last)
 		}
 	}
 }

@@ -133,7 +133,7 @@ func checkRefusals(a *analysis, p *promiseResult) {
 	}
 	for _, outcome := range a.Outcomes {
 		t, kind := a.sent[outcome.ID], a.Transfers[outcome.ID].Kind
-		if outcome.State != "refused" {
+		if outcome.State != "refused" || kind == kindCensored && a.Nodes[outcome.Node].Role == roleProducer {
 			continue
 		}
 		a.notes["refused_"+outcome.RefusalCode]++

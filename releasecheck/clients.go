@@ -70,7 +70,7 @@ func (r *recorder) joinURLs(role string) string {
 	return strings.Join(urls, ",")
 }
 
-// prepareClients stores each watch's position, and only then funds the accounts from the first sending account.
+// prepareClients stores each watch's position, and only then funds the clients' and the censored accounts from the first sending account.
 func (r *recorder) prepareClients(ctx context.Context, o *options, clients []*lightClient) error {
 	failures := make([]error, len(clients))
 	forEachConcurrently(len(clients), len(clients), func(index int) {
@@ -78,7 +78,14 @@ func (r *recorder) prepareClients(ctx context.Context, o *options, clients []*li
 			failures[index] = fmt.Errorf("%s: %s", r.record.describeRun(run), run.Error)
 		}
 	})
-	if err := errors.Join(failures...); err != nil || len(clients) == 0 {
+	var addresses []Hash
+	for _, client := range r.record.Clients {
+		addresses = append(addresses, client.Address)
+	}
+	for index := uint64(0); r.record.HasCensors && index < censoredAccountCount; index++ {
+		addresses = append(addresses, deriveAddress(firstCensoredAccount+index))
+	}
+	if err := errors.Join(failures...); err != nil || len(addresses) == 0 {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.settleTimeout)
@@ -88,8 +95,8 @@ func (r *recorder) prepareClients(ctx context.Context, o *options, clients []*li
 		continue
 	}
 	var transfers []*transfer
-	for index, client := range r.record.Clients {
-		t := &transfer{recipient: client.Address, amount: clientFunds, fee: r.MinFee, nonce: w.nonce + uint64(index), expiry: r.finalNumber.Load() + 100_000}
+	for index, address := range addresses {
+		t := &transfer{recipient: address, amount: clientFunds, fee: r.MinFee, nonce: w.nonce + uint64(index), expiry: r.finalNumber.Load() + 100_000}
 		r.signTransfer(t, w.key)
 		r.addTransfer(t, kindDirect)
 		transfers = append(transfers, t)

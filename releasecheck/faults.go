@@ -24,8 +24,13 @@ const (
 	actionKillInTurn
 )
 
-// kindLongMinority is the fault that quorum_keeps_finality needs. Polls that time out hide too much of a pause.
-const kindLongMinority = "long_minority"
+// These are the faults that quorum_keeps_finality needs. Polls that time out hide too much of a pause.
+const (
+	kindLongMinority = "long_minority"
+	kindMeshHosts    = "mesh_hosts"
+)
+
+var faultKinds = []string{"minority", kindLongMinority, "producers_dark", "no_producer_quorum", "halt", "no_pool_quorum", "all", kindMeshHosts, "leaves"}
 
 // longOutageUnitCount exceeds computeStaleMS and the clients' halt timeouts.
 const longOutageUnitCount = 12
@@ -48,7 +53,7 @@ type injector struct {
 
 // pickProcesses returns random nodes of a role. They are as many as possible that leave a quorum, plus extraCount.
 func (i *injector) pickProcesses(role string, extraCount int) []*process {
-	candidates := slices.DeleteFunc(slices.Clone(i.devnet.Nodes), func(p *process) bool { return p.Role != role })
+	candidates := i.devnet.listProcesses(func(p *process) bool { return p.Role == role })
 	i.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	spareCount := len(candidates) - computeQuorum(len(candidates))
 	if role == roleChecker {
@@ -87,6 +92,7 @@ func (i *injector) planRound() []faultPlan {
 		{"all", actionWipe, i.devnet.Nodes, i.random.Float64(), pickMinority()},
 		{"all", actionKillInTurn, shuffled, 0.1 + 0.2*i.random.Float64(), nil},
 	}
+	plans = append(plans, i.planLeafFaults()...)
 	i.random.Shuffle(len(plans), func(a, b int) { plans[a], plans[b] = plans[b], plans[a] })
 	// A minority may leave less than workingStakePercent, so that quorum_keeps_finality does not apply to its outage.
 	quorumCount, workingCount := computeQuorum(int(i.CheckerCount)), (workingStakePercent*int(i.CheckerCount)+99)/100
@@ -98,10 +104,30 @@ func (i *injector) planRound() []faultPlan {
 	return plans
 }
 
+// planLeafFaults returns the faults that only a network with leaves has.
+func (i *injector) planLeafFaults() []faultPlan {
+	leaves := i.devnet.listProcesses(func(p *process) bool { return p.IsLeaf })
+	if len(leaves) == 0 {
+		return nil
+	}
+	meshHosts := i.devnet.listProcesses(func(p *process) bool { return p.Role == roleChecker && !p.IsLeaf })
+	i.random.Shuffle(len(leaves), func(a, b int) { leaves[a], leaves[b] = leaves[b], leaves[a] })
+	wiped := slices.Concat(meshHosts, leaves)[:i.countSpareHosts(computeQuorum(int(i.CheckerCount)))]
+	return []faultPlan{
+		{kindMeshHosts, actionKill, meshHosts, longOutageUnitCount, nil},
+		{kindMeshHosts, actionPause, meshHosts, 1 + 4*i.random.Float64(), nil},
+		{kindMeshHosts, actionWipe, wiped, i.random.Float64(), wiped},
+		{"leaves", actionKill, leaves, 3 * i.random.Float64(), nil},
+	}
+}
+
 // injectFaults runs one whole round, then continues until options.duration has elapsed. It stops at the first error.
 func (i *injector) injectFaults(ctx context.Context) {
-	for round := 0; ; round++ {
+	for round := 0; round == 0 || len(i.record.Faults) > 0; round++ {
 		for _, plan := range i.planRound() {
+			if slices.Contains(strings.Split(i.options.skippedFaults, ","), plan.kind) {
+				continue
+			}
 			isOver := round > 0 && time.Since(i.startTime) > i.options.duration
 			if isOver || !sleepFor(ctx, i.convertUnits(1+2*i.random.Float64())) {
 				return
@@ -128,7 +154,8 @@ func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault)
 	// Less than a third may lack its disk at one time, so every node must have recovered before a wipe.
 	// A recovering node would also leave no quorum beside the minority.
 	sinceMS, timeout := i.getElapsedMS(), i.options.settleTimeout
-	if (plan.action == actionWipe || plan.kind == kindLongMinority) && !waitUntil(ctx, timeout, func() bool { return i.areNodesReady(sinceMS, false) }) {
+	needsReadyNodes := plan.action == actionWipe || plan.kind == kindLongMinority || plan.kind == kindMeshHosts && plan.action == actionKill
+	if needsReadyNodes && !waitUntil(ctx, timeout, func() bool { return i.areNodesReady(sinceMS, false) }) {
 		return fmt.Errorf("not every node is ready after %s", timeout)
 	}
 	fault.StartMS = i.getElapsedMS()
@@ -155,7 +182,7 @@ func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault)
 
 // restartProcesses kills processes, deletes the data directories of those in wiped, and starts them after the outage.
 func restartProcesses(ctx context.Context, processes, wiped []*process, outage time.Duration) error {
-	if err := errors.Join(signalAll(processes, syscall.SIGKILL), applyToAll(processes, (*process).waitForExit)); err != nil {
+	if err := killProcesses(processes); err != nil {
 		return err
 	}
 	err := applyToAll(wiped, func(p *process) error { return os.RemoveAll(p.DataDirectory) })

@@ -28,3 +28,17 @@ func TestRoundHasLongOutagesOfTheLargestMinorityAndOfAtMostThirtyPercent(t *test
 		}
 	}
 }
+
+func TestLeafFaultsWipeEveryMeshHostButLeaveAPoolQuorum(t *testing.T) {
+	chain, meshHost := &network{}, &process{Role: roleChecker}
+	chain.CheckerCount = 30
+	nodes := slices.Concat(slices.Repeat([]*process{{Role: roleChecker, IsLeaf: true}}, 24), slices.Repeat([]*process{meshHost}, 6))
+	faults := injector{recorder: &recorder{network: chain}, devnet: &devnet{Nodes: nodes}, random: rand.New(rand.NewPCG(1, 1))}
+	var wiped []*process
+	for _, plan := range faults.planLeafFaults() {
+		wiped = append(wiped, plan.wiped...)
+	}
+	if expected := slices.Concat(nodes[24:], nodes[:3]); !slices.Equal(wiped, expected) {
+		t.Errorf("%d hosts are wiped, expected the 6 mesh hosts and 3 leaves", len(wiped))
+	}
+}

@@ -90,12 +90,12 @@ func newFixture(pipelineDepth uint32) *fixture {
 		panic(err)
 	}
 	f.Record = &Record{Version: recordVersion, GenesisJSON: genesisJSON, Blobs: map[Hash][]byte{}, Transfers: map[Hash]SentTransfer{},
-		Nodes:     []Node{{Name: "producer", Role: roleProducer}, {Name: "host", Role: roleChecker}, {Name: "spare", Role: roleChecker}, {Name: "gateway", Role: roleGateway}},
-		LoadEndMS: 20_500, SweepStartMS: fixtureSweepMS}
+		Nodes:      []Node{{Name: "producer", Role: roleProducer}, {Name: "host", Role: roleChecker}, {Name: "spare", Role: roleChecker}, {Name: "gateway", Role: roleGateway}},
+		HasCensors: true, LoadEndMS: 20_500, SweepStartMS: fixtureSweepMS}
 	f.headers, f.certificates = [][]byte{f.genesisCertificate}, []Hash{f.addBlob(f.genesisCertificate)}
 
 	f.paid, f.overdraft = f.createTransfer(kindDirect, 0, 250), f.createTransfer(kindOverdraft, 1, 2*genesisBalance)
-	listed := f.createTransfer(kindListed, 2, 7)
+	listed := f.createTransfer(kindCensored, 2, 7)
 	for index, transfers := range [][]*transfer{{f.paid}, {f.overdraft}, nil, nil, {listed}} {
 		f.appendBlock(int64(index+1)*1000, transfers...)
 	}
@@ -105,12 +105,16 @@ func newFixture(pipelineDepth uint32) *fixture {
 	f.appendBlock(21_000)
 	f.addList(1, 1, listed, listIndexes(fixtureCheckerCount))
 	f.addVote(f.headers[1], 3)
+	f.addVote(f.headers[2], 3)
+	f.addListDuringOutage(22_000)
 	for _, timeMS := range []int64{1500, fixtureSweepMS} {
 		f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(0, "receipt", timeMS), ID: f.computeTransferID(f.paid), State: "executed",
 			Number: 1, Certificate: f.certificates[1], Proof: f.proofs[f.computeTransferID(f.paid)]})
 	}
 	f.addRefusal(f.createTransfer(kindUsedNonce, 0, 251), "nonce_used")
-	f.Outcomes = append(f.Outcomes, haltRefusal)
+	f.addRefusal(listed, "expired")
+	f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(1, "receipt", fixtureSweepMS), ID: f.computeTransferID(listed), State: "executed",
+		Number: 5, Certificate: f.certificates[5], Proof: f.proofs[f.computeTransferID(listed)]}, haltRefusal)
 	f.addAccountRead(22_000)
 	f.Certificates = append(f.Certificates, CertificateRead{createCall(0, "certificate", fixtureSweepMS), 6, f.certificates[6]})
 	f.addClients(listed)
@@ -271,6 +275,14 @@ func (f *fixture) addList(slot, anchor uint64, t *transfer, signers []uint32) {
 		encoded = append(encoded, encodeU64(anchor)...)
 	}
 	f.Lists = append(f.Lists, ListRead{createCall(1, "list", 1500), f.computeTransferID(t), f.addBlob(encoded), anchor + listDeadlineDistance})
+}
+
+// addListDuringOutage adds a list that is not due yet, of a transfer that is signed at timeMS.
+func (f *fixture) addListDuringOutage(timeMS int64) {
+	t := f.createTransfer(kindUsedNonce, 0, 253)
+	f.Transfers[f.computeTransferID(t)] = SentTransfer{t.encodeSigned(), kindUsedNonce, timeMS}
+	f.addList(6, 6, t, listIndexes(fixtureCheckerCount))
+	f.Lists[len(f.Lists)-1].Call = createCall(1, "list", timeMS)
 }
 
 // addAccountRead proves account 0 in the ledger under the last certificate.

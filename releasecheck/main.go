@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ type options struct {
 	directory, genesisFile, endpoints      string
 	recordFile, checkFile, allowUnchecked  string
 	walletProgram, typescriptPackage       string
+	censorProgram, skippedFaults           string
 	duration, settleTimeout                time.Duration
 	rate, seed, firstAccount, accountCount uint64
 }
@@ -31,6 +33,8 @@ func main() {
 	flag.StringVar(&o.endpoints, "endpoints", "", "with --genesis: the API URL of every node, separated by commas")
 	flag.StringVar(&o.walletProgram, "wallet-program", "", "the bucketchain binary, whose wallet commands also pay, watch and read statements")
 	flag.StringVar(&o.typescriptPackage, "typescript-package", "", "the directory of the built TypeScript package, which does the same in Node.js")
+	flag.StringVar(&o.censorProgram, "censor-program", "", "with --dir: the bucketchain-chaos binary, which replaces every producer with a censor")
+	flag.StringVar(&o.skippedFaults, "skip-faults", "", "with --dir: kinds of fault to omit, separated by commas")
 	flag.StringVar(&o.recordFile, "record", "", "save the record to this file")
 	flag.StringVar(&o.checkFile, "check", "", "check a saved record and contact no node")
 	flag.StringVar(&o.allowUnchecked, "allow-unchecked", "", "promises that may have a count of 0, separated by commas")
@@ -74,6 +78,14 @@ func runCheck(o *options) (*summary, error) {
 func makeRecord(o *options) (*Record, error) {
 	if (o.directory == "") == (o.genesisFile == "") || (o.genesisFile == "") != (o.endpoints == "") {
 		return nil, errors.New("expected --dir, or --genesis with --endpoints, or --check")
+	}
+	if o.directory == "" && o.censorProgram+o.skippedFaults != "" {
+		return nil, errors.New("--censor-program and --skip-faults require --dir")
+	}
+	for kind := range strings.SplitSeq(o.skippedFaults, ",") {
+		if kind != "" && !slices.Contains(faultKinds, kind) {
+			return nil, fmt.Errorf("--skip-faults has %q, expected one of %v", kind, faultKinds)
+		}
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

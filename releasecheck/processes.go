@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -16,6 +17,7 @@ import (
 // process is one node of devnet.json. Its methods signal only that node's pid, or a process that they started.
 type process struct {
 	Name, Role    string
+	IsLeaf        bool `json:"leaf"`
 	PID           int
 	Command       []string
 	DataDirectory string `json:"data_directory"`
@@ -51,6 +53,10 @@ func loadDevnet(directory string) (*devnet, error) {
 		}
 	}
 	return d, nil
+}
+
+func (d *devnet) listProcesses(isMatch func(*process) bool) []*process {
+	return slices.DeleteFunc(slices.Clone(d.Nodes), func(p *process) bool { return !isMatch(p) })
 }
 
 // sendSignal refuses a pid that no longer runs the node's command.
@@ -94,6 +100,10 @@ func applyToAll(processes []*process, apply func(*process) error) (err error) {
 
 func signalAll(processes []*process, signal syscall.Signal) error {
 	return applyToAll(processes, func(p *process) error { return p.sendSignal(signal) })
+}
+
+func killProcesses(processes []*process) error {
+	return errors.Join(signalAll(processes, syscall.SIGKILL), applyToAll(processes, (*process).waitForExit))
 }
 
 // stopRestarted ends every process that startCommand started.

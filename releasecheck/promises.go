@@ -7,6 +7,9 @@ import (
 
 const maxListedViolations = 8
 
+// censorshipPromise applies only to a record with censors.
+const censorshipPromise = "censored_transfer_executes"
+
 type promiseResult struct {
 	Name           string   `json:"name"`
 	CheckedCount   int      `json:"checked_count"`
@@ -43,6 +46,7 @@ var promises = []struct {
 	{"child_waits_for_final_parent", checkPipeline},
 	{"no_double_vote", checkNoDoubleVote},
 	{"listed_transfer_lands", checkLists},
+	{censorshipPromise, checkCensorship},
 	{"dark_producers_halt_finality", checkDarkProducers},
 	{"halt_refuses_new_transfers", checkHaltRefusals},
 	{"saved_only_once_final", checkReceipts},
@@ -60,6 +64,8 @@ var promises = []struct {
 	{"watch_resumes_exactly", checkWatches},
 	{"statement_matches_chain", checkStatements},
 	{"quorum_keeps_finality", checkQuorumProgress},
+	{"quorum_keeps_lists", checkListProgress},
+	{"ready_host_votes", checkReadyHosts},
 	{"network_recovers", checkRecovery},
 }
 
@@ -80,6 +86,9 @@ func checkRecord(record *Record, allowUnchecked []string) (*summary, error) {
 	}
 	s := &summary{Passed: true, FinalNumber: a.lastNumber, RequestCount: len(record.Calls), Notes: a.notes, Faults: record.Faults}
 	for _, promise := range promises {
+		if promise.name == censorshipPromise && !record.HasCensors {
+			continue
+		}
 		var result promiseResult
 		promise.check(a, &result)
 		result.Name = promise.name

@@ -34,7 +34,7 @@ func TestHonestRecordPassesAfterSaving(t *testing.T) {
 }
 
 func TestEveryPromiseFailsOnEmptyRecord(t *testing.T) {
-	for _, promise := range mustCheckRecord(t, &Record{GenesisJSON: newFixture(0).GenesisJSON}).Promises {
+	for _, promise := range mustCheckRecord(t, &Record{GenesisJSON: newFixture(0).GenesisJSON, HasCensors: true}).Promises {
 		if promise.CheckedCount != 0 || promise.ViolationCount == 0 {
 			t.Errorf("%+v", promise)
 		}
@@ -93,6 +93,9 @@ var doctoredRecords = []struct {
 	{"listed_transfer_lands", "below the quorum", func(f *fixture) { f.addList(1, 1, f.paid, listIndexes(16)) }},
 	{"listed_transfer_lands", "lacks transfer", func(f *fixture) { f.Lists[0].RequestedID = Hash{1} }},
 	{"listed_transfer_lands", "deadline 6 for anchor 1", func(f *fixture) { f.Lists[0].Deadline++ }},
+	{"censored_transfer_executes", "never executed", func(f *fixture) { f.createTransfer(kindCensored, 3, 1) }},
+	{"censored_transfer_executes", "no host served", func(f *fixture) { f.Outcomes[len(f.Outcomes)-2].Node = 0 }},
+	{"censored_transfer_executes", "nothing to check", func(f *fixture) { f.Outcomes[len(f.Outcomes)-3].RefusalCode = "not_ready" }},
 	{"dark_producers_halt_finality", "to 5 while no producer answered", func(f *fixture) {
 		for offset := range max(f.PipelineDepth, 1) + 1 {
 			f.Certificates[4-offset].EndMS = 10_000 - 500*int64(offset)
@@ -119,6 +122,7 @@ var doctoredRecords = []struct {
 	{"refusals_are_true", "refused as expired", func(f *fixture) { f.addRefusal(f.paid, "expired") }},
 	{"refusals_are_true", "refused as unknown_sender", func(f *fixture) { f.addRefusal(f.paid, "unknown_sender") }},
 	{"refusals_are_true", "refused as invalid_transfer", func(f *fixture) { f.addRefusal(f.paid, "invalid_transfer") }},
+	{"refusals_are_true", "censored transfer", func(f *fixture) { f.Outcomes[len(f.Outcomes)-3].Node = 1 }},
 	{"balances_match_replay", "and proves", func(f *fixture) { f.Accounts[0].Balance++ }},
 	{"balances_match_replay", "expected the state root", func(f *fixture) { f.Accounts[0].Certificate = f.certificates[1] }},
 	{"balances_match_replay", "the replay has", func(f *fixture) { mintMoney(f); f.addAccountRead(23_000) }},
@@ -161,6 +165,8 @@ var doctoredRecords = []struct {
 		f.addStatus(1, fixtureSweepMS, 6)
 		f.addOutage(2, 31_500, 32_000)
 	}},
+	{"quorum_keeps_lists", "no new transfer got a list at 20900..30900", func(f *fixture) { f.Lists[1].EndMS = 31_000 }},
+	{"ready_host_votes", "host was ready from number 1 to 6", func(f *fixture) { f.Votes = f.Votes[:1] }},
 	{"network_recovers", "timeout", func(f *fixture) { f.Faults = []Fault{{Error: "timeout"}} }},
 	{"network_recovers", "no block became final", func(f *fixture) { f.LoadEndMS = 25_000 }},
 	{"network_recovers", "not ready at the end", func(f *fixture) { f.Statuses[len(f.Statuses)-1].Body.Ready = false }},
@@ -208,7 +214,7 @@ func TestListOfVersion2MayBeResolvedFromItsSlotToItsAnchor(t *testing.T) {
 		isValid      bool
 	}{{2, 1, 1, true}, {2, 0, 1, true}, {1, 1, 2, true}, {2, 0, 0, false}, {2, 2, 2, false}, {2, 2, 1, false}, {0, 1, 2, false}} {
 		f := newFixture(test.depth)
-		f.addList(test.slot, test.anchor, f.createTransfer(kindListed, 2, 7), listIndexes(fixtureCheckerCount))
+		f.addList(test.slot, test.anchor, f.createTransfer(kindCensored, 2, 7), listIndexes(fixtureCheckerCount))
 		if result := mustCheckRecord(t, f.Record); result.Passed != test.isValid {
 			t.Errorf("%+v: passed is %t for a transfer in block 5", test, result.Passed)
 		}

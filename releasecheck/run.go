@@ -13,6 +13,11 @@ import (
 
 // recordRun applies the load, lets the network settle, and makes the last reads. With a devnet, it also injects faults.
 func (r *recorder) recordRun(ctx context.Context, o *options, local *devnet) error {
+	if r.record.HasCensors = o.censorProgram != ""; r.record.HasCensors {
+		if err := local.startCensors(o.censorProgram); err != nil {
+			return err
+		}
+	}
 	if err := r.identifyNodes(ctx, o, local); err != nil {
 		return err
 	}
@@ -96,6 +101,9 @@ func (r *recorder) applyLoad(ctx context.Context, o *options, local *devnet, cli
 	loadContext, stopLoad := context.WithCancel(ctx)
 	var wallets sync.WaitGroup
 	wallets.Go(func() { r.runWallets(walletContext, loadContext, o) })
+	for index := uint64(0); r.record.HasCensors && index < censoredAccountCount; index++ {
+		wallets.Go(func() { r.createWallet(o, firstCensoredAccount+index).payUnderCensorship(walletContext, loadContext) })
+	}
 	failures := make([]error, len(clients))
 	for index, c := range clients {
 		wallets.Go(func() { failures[index] = c.payOrders(walletContext, loadContext, createRandom(o, 1<<60+index)) })

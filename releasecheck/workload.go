@@ -13,6 +13,7 @@ import (
 const (
 	kindDirect        = "direct"
 	kindListed        = "listed"
+	kindCensored      = "censored"
 	kindConflicting   = "conflicting"
 	kindOverdraft     = "overdraft"
 	kindInvalid       = "invalid"
