@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	pollInterval     = 100 * time.Millisecond
+	// pollIntervalPerNode limits a large devnet to 500 status requests a second, which share the cores with its start.
+	minPollInterval, pollIntervalPerNode = 100 * time.Millisecond, 2 * time.Millisecond
+
 	statusTimeout    = 2 * time.Second
 	progressInterval = 5 * time.Second
 	// stragglerTimeout is the wait for the last nodes to be ready, once a new block is final.
@@ -63,7 +65,7 @@ func (n *Network) waitForFinality(ctx context.Context, isNew bool) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("waiting for a final block on %d nodes (%s): %w", len(pending), summary, context.Cause(ctx))
-		case <-time.After(pollInterval):
+		case <-time.After(max(minPollInterval, time.Duration(len(nodes))*pollIntervalPerNode)):
 		}
 	}
 }
