@@ -43,7 +43,7 @@ type Options struct {
 // Gossip is one node's state machine. Its methods must be called on the loop, unless stated.
 type Gossip struct {
 	options Options
-	// members holds the producers and mesh hosts.
+	// members holds the producers and mesh hosts. leaves is empty on a leaf.
 	members, leaves []wire.Peer
 	peers           []peerState
 	pulls           map[wire.RecordKey]*pull
@@ -85,10 +85,10 @@ func New(options Options) *Gossip {
 		detector:        newDetector(),
 	}
 	for _, peer := range append(wire.ListProducers(options.Chain), wire.ListHosts(options.Chain)...) {
-		if options.Overlay.IsLeaf(peer) {
-			g.leaves = append(g.leaves, peer)
-		} else {
+		if !options.Overlay.IsLeaf(peer) {
 			g.members = append(g.members, peer)
+		} else if !options.Overlay.IsLeaf(options.Self) {
+			g.leaves = append(g.leaves, peer)
 		}
 	}
 	for range options.Chain.Producers {
