@@ -45,3 +45,6 @@ The last was built. Aggregation at the uplinks can be added above it.
 An author collects every host's signature twice, at about 0.2 ms each on its one core. That is 0.4 s for 1,000 hosts and 8 s for 20,000, against a window of 3 s.
 A producer verifies an envelope for three votes in four, and each link's envelopes one at a time, or three for a producer's link. So lists end this design at a
 few thousand hosts, before blocks do. These are computed figures.
+
+Measured with 1,000 leaves on 32 cores: envelope signatures are 38% of the CPU profile of a producer and of a mesh host while the network starts. With a genesis of
+20,000 hosts, an offline leaf used 5.7% of a core, three quarters of it shuffling all hosts to find a connected one. It now samples its uplinks.
