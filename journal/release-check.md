@@ -557,3 +557,46 @@ about producers, so the check skips gateways. The saved record then passed.
 
 All 34 targets ran for 20 s on 4 cores each. Five were new: addresses and memos, signature hints, index files, stop statements and, not kept, records of `ordering.log`.
 `FuzzDecodeSnapshotFile` failed by its own mistake, since it passed a limit on the number and then required a state. No decoder had a fault.
+
+## Leaves and censors
+
+The reviewer, a model, wrote none of the product's code. Three promises had no check: that a censored transfer executes, that lists continue while nodes
+are down, and that each ready host votes. Without the last, up to 30% of the stake could be leaves that never verify a block.
+
+The producers censor for the whole run, not as one fault, so every outage also meets censored wallets. They are then `bucketchain-chaos` and not the release binary, which is
+why censorship is optional. A network without leaves keeps each seed's faults. No fault stops the mesh hosts together with only some producers, because a leaf whose
+8 uplinks are all down answers polls, and the checks would count it as working.
+
+Every run was on one machine. A short round omits `minority`, `no_producer_quorum` and `no_pool_quorum`.
+
+| Product | Mesh hosts | Leaves | Run | Result |
+|---|---|---|---|---|
+| 9de4e4d | 3 | 7 | Censors, seed 1, `--rate 30`, only the leaf faults | Failed only by the two promises about halts being unchecked |
+| 70f68f4 | 8 | 22 | Censors, seed 1 | Failed `ready_host_votes` by a mistake in the check: the record keeps a vote's first read, which may be a producer's. The saved record passed once votes were matched by checker |
+| 3827d72 | 10 | 0 | Version 1 and depth 2 with seed 1, and 100 ms with seed 2 | Passed |
+| 3827d72, 9a7139b, 7505521 | 8 | 22 | Censors, seed 1, short round | Passed in 140, 135 and 131 s, the first two at a load average above 100 |
+| 9a7139b | 10 | 90 | Censors, one key a host, seed 3, `--rate 100`, short round without `halt` and `producers_dark` | Passed, with the two promises about halts unchecked |
+| 9a7139b | 3 | 17 | Censors at 100 ms with seed 2, and version 1 with seed 4 | Passed |
+
+On a separate devnet at 9a7139b, a leaf had 8 connections and one listening socket, its API. A second process with its keys exited, and the first stayed. With only its keys, the genesis hash
+and three seeds it was ready in 2 s, and again when no seed answered. It refused the genesis under a wrong hash. No change of address was tried.
+
+### Review of the router and the survey
+
+No path to a wrong answer, an unsafe recovery or a panic was found. `FuzzDecode` seeds every registered message, and passed 3 million runs with the new ones.
+
+| Finding | Shown by | State at 7505521 |
+|---|---|---|
+| A leaf that replayed producers' multicasts made its pinned host send 1,992 MiB | Test | Fixed |
+| Six origins filled an honest uplink's verification queue | Test | Fixed for fewer than 128 origins |
+| Replays muted an origin with an earlier clock, or displaced a message in flight | Tests | Fixed. Such an origin gets 5 messages a second on each link |
+| A forwarding burst equals the send queue whose overflow closes a link | Reading | Open |
+| Receipts never took the pinned host's path, and a chosen key could select a leaf's uplinks | Reading | Fixed |
+| A result for an earlier nonce banned an honest coordinator | Reading | Fixed |
+| Groups of one host cost quadratic time, and replayed queries used a coordinator's budget | Reading | Fixed |
+| One host can keep every coordinator at one round a second | Reading | Open |
+
+The hold of 314d142 is right: slot s closes at s + S, and the vote on s + S + P + 1 ends its window. The model has no time, so its results never depended on the hold.
+
+`fallback-storm` entered CI at 3,000 phones a second in the commit that added it, after two passes at 5,000, so no failing test was changed.
+At 5,000 it passed at 70f68f4 and 9a7139b, with 107 and 150 ms to spare.
