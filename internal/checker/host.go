@@ -112,7 +112,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		IsReachable: e.IsReachable, MaxClockLag: e.Chain.MaxClockDrift(),
 	}, finalNumber)
 	h.observer = participation.NewObserver(e, nil)
-	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Random: e.Random})
+	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
 		OnFraud: func(proof *protocol.FraudProof) {

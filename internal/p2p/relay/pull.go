@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -13,6 +14,8 @@ import (
 const (
 	// The timeout doubles with every pull after the first, up to maxPullInterval if that is more than one timeout.
 	maxPullInterval = time.Second
+	// routedSourceCount producers get a routed pull, because a faulty uplink can lose each request and each answer.
+	routedSourceCount = 3
 )
 
 // pullState times the pulls of a manifest or a bucket.
@@ -71,8 +74,10 @@ func (r *Receiver) pullManifest(block *incomingBlock, now, timeout time.Duration
 		producers := wire.ListProducers(r.Chain)
 		count := len(producers) - protocol.Quorum(len(producers)) + 1
 		pulls := pullList{}
-		for _, producer := range wire.SamplePeers(r.Network, r.Random, producers, count) {
-			pulls[producer] = nil
+		for producer := range wire.ShufflePeers(r.newProducerFilter(&block.manifestPulls), r.Random, producers) {
+			if pulls[producer] = nil; len(pulls) == count {
+				break
+			}
 		}
 		r.sendPulls(block, pulls)
 	}
@@ -87,7 +92,14 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 			continue
 		}
 		if current.startPullIfDue(now, timeout) {
-			pulls.addFetch(current, r.selectProducer(block, current, current.pullCount-1))
+			sources := []wire.Peer{r.selectProducer(block, current, current.pullCount-1)}
+			for index := 1; index < routedSourceCount && r.isRoutedPull(&current.pullState); index++ {
+				sources = append(sources, r.selectProducer(block, current, current.pullCount-1+index))
+			}
+			slices.Sort(sources)
+			for _, source := range slices.Compact(sources) {
+				pulls.addFetch(current, source)
+			}
 		}
 		nextDeadline = min(nextDeadline, current.getDeadline(timeout))
 	}
@@ -95,11 +107,24 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 	return nextDeadline
 }
 
-// selectProducer returns the connected source that is offset positions after the manifest's sender, which has the block.
+// isRoutedPull reports whether this node is a leaf whose own producers are down or have not answered.
+func (r *Receiver) isRoutedPull(state *pullState) bool {
+	return r.Overlay.IsLeaf(r.Self) && (state.pullCount > membership.ProducerUplinkCount || !slices.ContainsFunc(wire.ListProducers(r.Chain), r.Network.IsConnected))
+}
+
+// newProducerFilter accepts the connected producers, or all for a routed pull.
+func (r *Receiver) newProducerFilter(state *pullState) func(wire.Peer) bool {
+	if r.isRoutedPull(state) {
+		return func(wire.Peer) bool { return true }
+	}
+	return r.Network.IsConnected
+}
+
+// selectProducer returns the eligible source that is offset positions after the manifest's sender, which has the block.
 func (r *Receiver) selectProducer(block *incomingBlock, current *fetch, offset int) wire.Peer {
-	producers := wire.ListProducers(r.Chain)
+	producers, isEligible := wire.ListProducers(r.Chain), r.newProducerFilter(&current.pullState)
 	producers = slices.DeleteFunc(slices.Concat(producers[block.manifestSender:], producers[:block.manifestSender]), func(peer wire.Peer) bool {
-		return !r.Network.IsConnected(peer) || !current.isSource(peer)
+		return !isEligible(peer) || !current.isSource(peer)
 	})
 	if len(producers) == 0 {
 		return r.Self // Nothing is sent.

@@ -51,7 +51,7 @@ type Options struct {
 	Loop    eventloop.Loop
 	Network wire.Network
 	Random  *rand.Rand
-	// Overlay is nil without leaves. Only a Distributor uses it.
+	// Overlay is nil without leaves.
 	Overlay *membership.Overlay
 }
 
