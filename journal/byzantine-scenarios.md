@@ -173,3 +173,26 @@ bucketchain-chaos run SCENARIO --checkers 20000 --buckets 100 --hosts 20 --accou
 `list-flood` reads resident memory at the end of the flood. With `--duration 120s --scenario-timeout 5m` it passed with 169 MB on hosts and
 876 MB on producers; the peaks in samples of `ps` every 4 s were 183 and 941 MB. The other scenarios have no memory limit, and their
 peaks were at most 193 and 1,021 MB.
+
+## Leaves
+
+Every run with 220 hosts. In the first runs the load average was 120 to 380, and those of the last five scenarios ran two at a time.
+
+| Scenario | Run | Outcome |
+|---|---|---|
+| `faulty-mesh-hosts` | 1 | Passed: receipt p99 1,432 ms, longest gap 1,336 ms |
+| `pinned-host` | 1 | Passed: list after 2,895 ms |
+| | 2 | Failed on a quieter machine: list after 3,197 ms |
+| `invalid-bucket` | 1 | Passed: next final block 513 ms after the seal |
+| `restart-all` | 1 | Passed: finality after 2,876 ms |
+| `stopped-stake` | 1 | Passed: worst window 1,192 ms |
+| `censor` | 1 | Failed: list after 3,055 ms |
+| | 2 | Passed alone, on later code: 1,292 ms |
+| `empty-disk` | 1 | Failed: finality halted for 140 s, until the run was interrupted |
+| | 2 | Failed with routed pulls from one producer: gap of 6,184 ms |
+| | 3 | Passed with routed pulls from three: gap of 3,951 ms |
+
+`empty-disk` pauses 2 producers and 73 hosts, so every other host must vote. One leaf in 28 has those two producers as uplinks, and pulled buckets only
+from connected producers. A leaf now pulls through its other uplinks. Paused uplinks stay connected and lose requests and answers, so one source per retry was too slow.
+
+Open: lists in `pinned-host` take about 3 s. The suspected cause is the pinned host, which forwards every list message of 210 leaves on one core. It was not profiled.

@@ -95,3 +95,58 @@ At 712951b a host raised the alarm for a missed list deadline, which `no_process
 checkers, restarted with old disks, and the observer had counted it as `listed_transfer_lost_to_old_disks`. The alarm is the specified reaction, so the check was wrong.
 It now accepts only an alarm that names a list which the observer itself found lost outside the assumption, and ends that seed, since finality has halted for good.
 The host that raised it had been recovering while the list was confirmed, so it knew the list, was not bound by it, and voted without it.
+
+## Coverage of the long runs without leaves
+
+Seeds 0 to 99,999 at commit `b4d7ed9` simulated 260 hours. They took 5 min 3 s on the 32 cores of an AMD EPYC virtual
+machine.
+
+No seed failed. In three, a listed transfer was omitted after its confirmers' signing records were rolled back, which is outside
+the [assumption](../docs/simulation.md#limits).
+
+In the 65,280 seeds that require progress, the time from healing to the next final block had a median of 0.24 s, a p99 of 1.8 s
+and a maximum of 4.5 s.
+
+| State (`-v` prints all of them) | Seeds that reached it |
+|---|---|
+| Eight production producers | 5,148 |
+| A seal after a leader change | 30,853 |
+| Conflicting ordering messages of one producer | 16,606 |
+| A final block with a backup committee | 54,488 |
+| A void certificate | 37,209 |
+| Two seals at one height | 29,733 |
+| Honest votes for two headers at one height | 12,504 |
+| A list's deadline checked | 58,729 |
+| The same, with a void height after the anchor | 17,462 |
+| The same, with a leader change after the anchor | 17,234 |
+| The same, with binding lists of later anchors pending | 49,081 |
+| A list set certified with a backup committee | 24,222 |
+| Votes on one header over two list sets | 7,851 |
+| Acknowledgements of two proposals of one author | 25,944 |
+| A host votes again after an empty disk | 4,184 |
+| A snapshot chunk is served | 6,207 |
+| A host serves a bucket to rebuild a block | 2,301 |
+
+Seeds 0 to 29,999 with `-pipeline-depth 2` at commit `41a6aab` simulated 76 hours, and none failed. One omitted a listed transfer outside the
+assumption. The time from healing to the next final block had a median of 0.16 s, a p99 of 1.5 s and a maximum of 5.2 s.
+
+| State at depth 2 | Seeds that reached it |
+|---|---|
+| A seal before its parent is final | 21,411 |
+| A voided parent with a sealed child | 5,922 |
+| A producer crashes with two heights open | 6,548 |
+| A producer loses its log with two heights open | 1,873 |
+
+## Leaves
+
+Leaves are an option, because the planted bugs have seed budgets. 200 seeds at depth 2 printed the same summary before and after the change.
+
+| Commit | Seeds | Outcome |
+|---|---|---|
+| ea39b65, direct recovery | 400 | None failed. Healing to finality: p99 1.3 s |
+| 2b17517, surveys | 400 | Seeds in which the adversary runs every producer and no host is pinned never recover: nobody coordinates. That is a limit of the design, and such seeds now pin a host |
+| The same | | Seed 252 got no receipt: `ReceiptAnswer` is bulk, took one path, and five of six mesh hosts were dishonest. Adding only the pinned host's path to that commit makes the seed pass |
+| 14d475e | 2,000 | None failed, but seed 1495 took 30.3 s to resume: restarted hosts banned the honest coordinator for results that did not verify. 3827d72 keeps replays from doing that |
+| 27e9cc4 | 2,000 | None failed. Healing to finality: p99 4.1 s, maximum 4.7 s |
+
+No seed found that a leaf could not pull a bucket while both of its producers were down: healing restarts every producer before progress is required.
