@@ -88,7 +88,7 @@ func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 		m.Verify(sender, verification.ComputeKey(proposal), func() error { return m.Chain.VerifyListProposal(proposal) }, func() {
 			if state := m.addProposal(proposal, hash); state != nil {
 				// One more copy lets honest hosts discover an author that sends them different proposals.
-				m.Network.Send(message, m.Hosts[m.Random.IntN(len(m.Hosts))])
+				m.Network.Send(message, m.NeighborHosts[m.Random.IntN(len(m.NeighborHosts))])
 				if state.hashes[0] == hash {
 					m.acknowledgeProposal(proposal, state)
 				}

@@ -41,13 +41,13 @@ type Environment struct {
 	Loop *eventloop.Scope
 	// Producers holds every producer but Self, and Hosts every host.
 	Producers, Hosts []wire.Peer
+	// NeighborHosts is Hosts, except on a leaf, where it holds Self and the hosts among its uplinks.
+	NeighborHosts []wire.Peer
 	// Verifications checks peers' certificates, seals and lists.
 	Verifications *verification.Queue
 	// Uptime advances only in the role's ticks, so neither a pause nor a clock step affects retry timers.
 	Uptime time.Duration
 
-	// neighborHosts holds the hosts to which this node may have a connection.
-	neighborHosts   []wire.Peer
 	requests        *verification.Queue
 	invalidMessages prometheus.Counter
 }
@@ -56,8 +56,10 @@ type Environment struct {
 func New(loop eventloop.Loop, options Options) *Environment {
 	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), Hosts: wire.ListHosts(options.Chain)}
 	e.Producers = slices.DeleteFunc(wire.ListProducers(e.Chain), func(peer wire.Peer) bool { return peer == e.Self })
-	if e.neighborHosts = e.Hosts; e.Overlay.IsLeaf(e.Self) {
-		e.neighborHosts = e.FilterHosts(func(host int) bool { return slices.Contains(e.Overlay.GetUplinks(e.Self)[:], e.Hosts[host]) })
+	if e.NeighborHosts = e.Hosts; e.Overlay.IsLeaf(e.Self) {
+		e.NeighborHosts = e.FilterHosts(func(host int) bool {
+			return e.Hosts[host] == e.Self || slices.Contains(e.Overlay.GetUplinks(e.Self)[:], e.Hosts[host])
+		})
 	}
 	e.Verifications, e.requests = verification.NewQueue(e.Chain, e.Loop, e.Logger), verification.NewQueue(e.Chain, e.Loop, e.Logger)
 	e.invalidMessages = e.NewCounter("invalid_messages", "Peer messages that failed verification.")
@@ -124,7 +126,7 @@ func (e *Environment) IsReachable(peer wire.Peer) bool {
 
 // SampleHosts returns up to count random connected hosts.
 func (e *Environment) SampleHosts(count int) []wire.Peer {
-	return wire.SamplePeers(e.Network, e.Random, e.neighborHosts, count)
+	return wire.SamplePeers(e.Network, e.Random, e.NeighborHosts, count)
 }
 
 // FilterHosts returns the peers of the hosts whose index matches.

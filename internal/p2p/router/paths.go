@@ -39,7 +39,7 @@ func (p *hopPlan) addRecipient(next hop, recipient wire.Peer) {
 // chooseUplinkIndexes returns one index for each path of a message. Bucket data takes one path, because a leaf
 // can pull it from its producers. Any other message to or from a producer takes a producer's and a mesh host's, and its
 // repetition probably two others. Messages between hosts must arrive against the producers, so they take the pinned
-// host's path, and all the others if they are urgent.
+// host's path and a mesh host's. Urgent ones also take a second mesh host's and a producer's.
 func (r *Router) chooseUplinkIndexes(sequence uint64, priority wire.Priority, recipients []wire.Peer) []int {
 	random := rand.New(rand.NewPCG(r.options.Seed, sequence))
 	hostIndex := firstHostIndex + random.IntN(pinnedIndex-firstHostIndex)
@@ -53,11 +53,7 @@ func (r *Router) chooseUplinkIndexes(sequence uint64, priority wire.Priority, re
 		return []int{hostIndex, random.IntN(firstHostIndex)}
 	}
 	// The pinned index is first, so that it is the one that remains of an uplink that repeats.
-	indexes := make([]int, membership.UplinkCount)
-	for index := range indexes {
-		indexes[index] = pinnedIndex - index
-	}
-	return indexes
+	return []int{pinnedIndex, hostIndex, firstHostIndex + (hostIndex-firstHostIndex+1)%(pinnedIndex-firstHostIndex), random.IntN(firstHostIndex)}
 }
 
 func (r *Router) planFirstHops(sequence uint64, priority wire.Priority, recipients []wire.Peer) *hopPlan {
