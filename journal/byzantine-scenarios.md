@@ -195,4 +195,4 @@ Every run with 220 hosts. In the first runs the load average was 120 to 380, and
 `empty-disk` pauses 2 producers and 73 hosts, so every other host must vote. One leaf in 28 has those two producers as uplinks, and pulled buckets only
 from connected producers. A leaf now pulls through its other uplinks. Paused uplinks stay connected and lose requests and answers, so one source per retry was too slow.
 
-Open: lists in `pinned-host` take about 3 s. The suspected cause is the pinned host, which forwards every list message of 210 leaves on one core. It was not profiled.
+Lists in `pinned-host` took about 3 s until messages between hosts got fewer paths (`leaf-hosts.md`). The suspected cause was the pinned host, which forwards every list message of 210 leaves on one core. It was not profiled.

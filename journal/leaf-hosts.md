@@ -23,7 +23,7 @@ The last was built. Aggregation at the uplinks can be added above it.
 - **Uplinks by rendezvous hashing, not by gossiped attachments.** Every node can compute a route, duplicate instances meet, and there is nothing to lie about.
   A leaf needs no address, so there is no address gossip either. The costs: a dead uplink is not replaced, and nodes need much the same address book.
 - **Redundant paths in place of failure detection.** A leaf cannot tell that an uplink drops its votes, because a certificate holds only two thirds of them.
-  A vote takes a producer's path and a mesh host's, chosen again for each repetition. A message between hosts takes 8 paths, uplink k to uplink k, and not all 64 pairs.
+  A vote takes a producer's path and a mesh host's, chosen again for each repetition. A message between hosts takes 4 paths, uplink k to uplink k.
   So the pinned host of one leaf always meets that of the other.
 - **A unicast signature covers its recipient.** Otherwise a producer that forwards another's seal query could ask the same nonce about another instance,
   and redirect the answer "none".
@@ -39,6 +39,8 @@ The last was built. Aggregation at the uplinks can be added above it.
 - A replay window that expired after 5 s of silence: old envelopes refilled it, and muted a leaf that had restarted with an earlier clock (11 of 300 messages).
   Messages below the window are now rate-limited for each link.
 - With no pinned host, dishonest producers could stop every survey (7 of 100 simulated seeds). Four mesh hosts are now pinned by default.
+- All 8 paths between hosts, and a routed extra copy of each list proposal. `pinned-host` took 2,895, 3,197 and, on a quiet machine, 1,860 ms to a list. With 4 paths and
+  that copy sent to a neighbor it took 1,106 on the quiet machine. The two changes were measured together.
 
 ## What bounds the size
 

@@ -106,6 +106,21 @@ A second visit, at a6e9400, has its figures in `docs/performance.md`. Also from 
 - The windows after the leader was killed had 255, 271 and 257, and those with 30% paused 712 and 686.
 - `list-load` missed its 320 for other wallets (696). Its audit was cut off by the script's timeout. Lists were changed afterwards, and measured only on one machine.
 
+## Against ec6c716 on one quiet machine
+
+32 cores, 8 producers and 8 hosts, three alternating runs of 30 s, at 3aa67cc and 6b42018.
+
+| Measurement | ec6c716 | Pipelined |
+|---|---|---|
+| 5,000/s, 20 ms: receipt p99 | 118, 120, 121 | 64, 63, 58 |
+| Finality p99 | 57, 57, 59 | 37, 36, 34 |
+| CPU seconds of the run | 660, 623, 622 | 740, 726, 703 |
+| 50,000/s offered, 100 ms: final per second | 21,229, 23,758, 24,514 | 31,360, 36,187, 34,479 |
+| Without a receipt, of 1,500,000 | 239,752, 86,430, 59,481 | 22,599, 0, 1,676 |
+
+An earlier comparison at 106e379, on a machine short of CPU time, gave a p99 of 164, 140 and 136 against 368, 259 and 193, but only 4,500 to 7,100 of 50,000/s
+against 6,400 to 14,400. That led to the changes in `overload.md`.
+
 ## The runs that produced nothing
 
 - On 109 machines for 30 s, alternating: ec6c716 at 50 ms had 146 / 245 and 154 / 229. CometBFT had 70 / 122 and 89 / 300 to inclusion, and
