@@ -118,6 +118,8 @@ A second visit, at a6e9400, has its figures in `docs/performance.md`. Also from 
 | 50,000/s offered, 100 ms: final per second | 21,229, 23,758, 24,514 | 31,360, 36,187, 34,479 |
 | Without a receipt, of 1,500,000 | 239,752, 86,430, 59,481 | 22,599, 0, 1,676 |
 
+With 1 s blocks, the baseline e379e44 had a receipt p99 of 1,233, 1,174 and 1,192 and a finality p99 of 319, 225 and 245. 06d664b had 1,151, 1,155 and 1,147, and 160, 147 and 162.
+
 An earlier comparison at 106e379, on a machine short of CPU time, gave a p99 of 164, 140 and 136 against 368, 259 and 193, but only 4,500 to 7,100 of 50,000/s
 against 6,400 to 14,400. That led to the changes in `overload.md`.
 
