@@ -600,3 +600,25 @@ The hold of 314d142 is right: slot s closes at s + S, and the vote on s + S + P 
 
 `fallback-storm` entered CI at 3,000 phones a second in the commit that added it, after two passes at 5,000, so no failing test was changed.
 At 5,000 it passed at 70f68f4 and 9a7139b, with 107 and 150 ms to spare.
+
+## Runs at 06d664b
+
+The product is that of aef0605. The three networks ran side by side on one machine, with every kind of fault. No run was repeated.
+
+| Network | Seed | Faults | Requests | Promises | Result |
+|---|---|---|---|---|---|
+| Default | 7101 | 11 | 92,691 | 28 | Passed |
+| 100 ms blocks | 7102 | 11 | 133,281 | 28 | Passed |
+| 8 mesh hosts, 22 leaves, censors | 7103 | 15 | 159,400 | 29 | Passed |
+
+No simulation seed with `-leaves` failed: 800 from 7100000 and 354 from 7110000 at depth 2, and 900 from 7120000 on version 1.
+A planned run on every core, with and without leaves, did not start because another job held the lock for timed runs. So no fresh seed ran without leaves.
+
+No scenario from before the leaves is weaker, and `fallback-storm` rose from 3,000 to 5,000 phones a second. The findings below come from reading.
+
+| Change | Finding |
+|---|---|
+| `censor` with leaves, `pinned-host` | Left out of CI after they failed, and added by aef0605 with a product fix and the same limits. That commit also runs the scenarios with 228 processes one at a time, not two, which is a lighter load |
+| Routed pulls | No defect found, but no regression test: `empty-disk` with leaves, which found the halt, is not in CI, and no test of `relay` has an overlay |
+| Four paths | No defect found, and the pinned host's path remains. A leaf now sends its extra copy of a list proposal only to an uplink, so leaves no longer compare proposals directly |
+| `maxEnvelopeQueueSize` | Closes the finding about forwarding bursts: envelopes fill at most 10 of the urgent queue's 32 MiB, and a full bulk queue closes no link. The drop has no test and no metric |
