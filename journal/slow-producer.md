@@ -36,6 +36,9 @@ So the earlier failures were not only noise.
 - **The penalty.** The guess that refusal would fix the delayed case was wrong, although its simulated test passed. A late height cost 400 ms and
   came every 400 ms, so the producer was never skipped for 6 s in a row. The test now has a second interval.
 - The 6 s were counted in ticks, of which a stuttering producer gets a third. They are now monotonic time.
+- **Sampling.** One CI run failed the delayed case with 622 against 547. Checkpoints were taken once a timeout, so a delay between one and two timeouts was
+  seen only at some phases, and a block interval of four timeouts can keep one phase for many blocks. A checkpoint now starts when the quorum advances. A unit test
+  shows the defect. That it caused this failure is inferred.
 
 ## Not reached
 

@@ -50,14 +50,18 @@ func (t *Table) Tick(height uint64, allowance time.Duration) {
 		t.skippedSince = t.Loop.Elapsed()
 	}
 	t.isTooSlow = t.Loop.Elapsed()-t.skippedSince >= minSkippedTime
+	isBehind := func(heartbeat *wire.Heartbeat) bool {
+		return heartbeat.IsVoting && heartbeat.Height < t.checkpoint.height
+	}
+	// A checkpoint that every producer has reached is replaced at once, so the timeout starts when the quorum advances.
 	age := t.Uptime - t.checkpoint.uptime
-	if age < t.timeout+allowance {
+	if age < t.timeout+allowance && t.CountMatches(isBehind) > 0 {
 		return
 	}
 	heights := []uint64{height}
 	for _, producer := range t.Producers {
 		if heartbeat := t.GetHeartbeat(producer); heartbeat != nil {
-			if heights = append(heights, min(heartbeat.Height, height)); heartbeat.IsVoting && heartbeat.Height < t.checkpoint.height {
+			if heights = append(heights, min(heartbeat.Height, height)); isBehind(heartbeat) {
 				t.Penalize(producer, penaltyFactor*max(age, t.Chain.BlockInterval()))
 			}
 		}
