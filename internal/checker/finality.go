@@ -54,7 +54,7 @@ func (h *Host) pollFinality() {
 	if e.Loop.Elapsed() < h.nextPollTime || !isHeadOverdue && !h.voter.HasOverdueVote(pollInterval) {
 		return
 	}
-	request, peers := &wire.FinalRequest{Number: h.finality.GetHead().Header.Number + 1}, wire.SamplePeers(e.Network, e.Random, e.Producers, 1)
+	request, peers := &wire.FinalRequest{Number: h.finality.GetHead().Header.Number + 1}, wire.SamplePeers(e.Network.IsConnected, e.Random, e.Producers, 1)
 	if isHeadOverdue {
 		request.Number, peers = 0, append(peers, e.SampleHosts(1)...)
 	}

@@ -153,7 +153,7 @@ func (g *Gateway) tick() {
 	g.node.Loop.After(tickInterval, g.tick)
 	g.node.Uptime += tickInterval
 	if g.node.IsTimerDue(&g.nextPoll, pollInterval) {
-		peers := append(wire.SamplePeers(g.node.Network, g.node.Random, g.syncer.Sources, 1), g.node.SampleHosts(1)...)
+		peers := append(wire.SamplePeers(g.node.Network.IsConnected, g.node.Random, g.syncer.Sources, 1), g.node.SampleHosts(1)...)
 		g.node.Network.Send(&wire.FinalRequest{}, peers...)
 		g.node.Network.Send(&wire.GossipNotice{}, peers...)
 		g.updateGoingFee()

@@ -102,7 +102,7 @@ func (t *Table) Tick() {
 		if block.Justification != nil && block.Context != nil || t.Loop.Elapsed() < block.openTime+min(max(minRetryAge, 2*t.finalityDelay), maxRetryAge) {
 			continue
 		}
-		peers := slices.Concat([]wire.Peer{block.source}, wire.SamplePeers(t.Network, t.Random, t.Producers, 1), t.SampleHosts(1))
+		peers := slices.Concat([]wire.Peer{block.source}, wire.SamplePeers(t.Network.IsConnected, t.Random, t.Producers, 1), t.SampleHosts(1))
 		if parentNumber := block.Sealed.Header.Number - 1; t.Chain.GetDepth() > 1 && parentNumber > t.Finality.GetHead().Header.Number {
 			t.Network.Send(&wire.FinalRequest{Number: parentNumber}, peers...)
 		}

@@ -146,7 +146,7 @@ func (m *member) acceptList(sender wire.Peer, list *liststore.List) {
 	m.addProposal(&list.Proposal, list.Hash)
 	m.postponeDemand() // The acknowledging pool quorum has enabled the hold.
 	if !sender.IsProducer(m.Chain) && m.Random.IntN(int(m.Chain.CheckerCount)) < producerCopyCount*len(m.Signer.ListCheckers()) {
-		m.Network.Send(&wire.CertifiedList{List: *list.CertifiedList}, wire.SamplePeers(m.Network, m.Random, m.Producers, 1)...)
+		m.Network.Send(&wire.CertifiedList{List: *list.CertifiedList}, wire.SamplePeers(m.Network.IsConnected, m.Random, m.Producers, 1)...)
 	}
 	m.Loop.After(m.Chain.GetDueDelay(), func() {
 		if state.isDue = true; m.store.GetResolvedNumber(list.Hash) == 0 {

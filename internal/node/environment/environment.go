@@ -126,7 +126,7 @@ func (e *Environment) IsReachable(peer wire.Peer) bool {
 
 // SampleHosts returns up to count random connected hosts.
 func (e *Environment) SampleHosts(count int) []wire.Peer {
-	return wire.SamplePeers(e.Network, e.Random, e.NeighborHosts, count)
+	return wire.SamplePeers(e.Network.IsConnected, e.Random, e.NeighborHosts, count)
 }
 
 // FilterHosts returns the peers of the hosts whose index matches.

@@ -74,10 +74,8 @@ func (r *Receiver) pullManifest(block *incomingBlock, now, timeout time.Duration
 		producers := wire.ListProducers(r.Chain)
 		count := len(producers) - protocol.Quorum(len(producers)) + 1
 		pulls := pullList{}
-		for producer := range wire.ShufflePeers(r.newProducerFilter(&block.manifestPulls), r.Random, producers) {
-			if pulls[producer] = nil; len(pulls) == count {
-				break
-			}
+		for _, producer := range wire.SamplePeers(r.newProducerFilter(&block.manifestPulls), r.Random, producers, count) {
+			pulls[producer] = nil
 		}
 		r.sendPulls(block, pulls)
 	}

@@ -2,7 +2,7 @@
 //
 // The origin signs a message once (envelope.go) and sends it over one or more paths (paths.go) of at most three hops:
 // to its own uplink if it is a leaf, to the recipient's uplink if that is a leaf, and to the recipient. Every node on
-// a path verifies the signature (receive.go), and a recipient drops copies and replays (replay.go). So an uplink can
+// a path verifies the signature (queue.go), and a recipient drops copies and replays (replay.go). So an uplink can
 // only lose or delay a message. Routed messages may arrive out of order. journal/leaf-hosts.md has the alternatives.
 package router
 

@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 )
 
-// SamplePeers returns up to count distinct connected peers, drawn uniformly from peers, which it does not modify.
-func SamplePeers(network Network, random *rand.Rand, peers []Peer, count int) []Peer {
+// SamplePeers returns up to count distinct eligible peers, drawn uniformly from peers, which it does not modify.
+func SamplePeers(isEligible func(Peer) bool, random *rand.Rand, peers []Peer, count int) []Peer {
 	var sample []Peer
 	if count > 0 {
-		for peer := range ShufflePeers(network.IsConnected, random, peers) {
+		for peer := range ShufflePeers(isEligible, random, peers) {
 			if sample = append(sample, peer); len(sample) == count {
 				break
 			}

@@ -29,7 +29,7 @@ func createPeers(count int) (peers []wire.Peer) {
 func TestSampleHoldsDistinctConnectedPeers(t *testing.T) {
 	random, peers := rand.New(rand.NewPCG(1, 2)), createPeers(10)
 	for count := range 8 {
-		sample := wire.SamplePeers(&evenNetwork{}, random, peers, count)
+		sample := wire.SamplePeers((&evenNetwork{}).IsConnected, random, peers, count)
 		distinct := slices.Compact(slices.Sorted(slices.Values(sample)))
 		if len(sample) != min(count, 5) || len(distinct) != len(sample) || slices.ContainsFunc(sample, func(peer wire.Peer) bool { return peer%2 == 1 }) {
 			t.Errorf("count %d: sample is %v, expected %d distinct even peers", count, sample, min(count, 5))
@@ -45,7 +45,7 @@ func TestSampleIsUniformAndExaminesFewPeers(t *testing.T) {
 	random, peers, network := rand.New(rand.NewPCG(1, 2)), createPeers(200), &evenNetwork{}
 	frequencies := make([]int, len(peers)/2)
 	for range sampleCount {
-		for _, peer := range wire.SamplePeers(network, random, peers, sampleSize) {
+		for _, peer := range wire.SamplePeers(network.IsConnected, random, peers, sampleSize) {
 			frequencies[peer/2]++
 		}
 	}

@@ -24,8 +24,7 @@ const (
 
 const (
 	maxEnvelopeDelay = 2 * time.Second
-	// maxReplayDelay exceeds the lifetime of the router's replay window.
-	maxReplayDelay = 8 * time.Second
+	maxReplayDelay   = 8 * time.Second
 )
 
 // Uplink holds what an UplinkFault uses of its node.
