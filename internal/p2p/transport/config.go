@@ -82,8 +82,8 @@ const (
 
 func getLinkTiming(class nodeClass, hasProducer bool) linkTiming {
 	switch {
-	case class >= classLeaf: // An uplink has thousands of these links, and readTimeout detects a leaf's change of address.
-		return linkTiming{keepaliveInterval: 2 * time.Second, readTimeout: 6 * time.Second}
+	case class >= classLeaf: // An uplink has thousands of these links, and paths use a silent uplink until readTimeout.
+		return linkTiming{keepaliveInterval: time.Second, readTimeout: 3 * time.Second}
 	case class == classSmallMesh || hasProducer:
 		return linkTiming{keepaliveInterval: 500 * time.Millisecond, readTimeout: 3 * time.Second}
 	}
