@@ -41,6 +41,13 @@ The last was built. Aggregation at the uplinks can be added above it.
 - With no pinned host, dishonest producers could stop every survey (7 of 100 simulated seeds). Four mesh hosts are now pinned by default.
 - All 8 paths between hosts, and a routed extra copy of each list proposal. `pinned-host` took 2,895, 3,197 and, on a quiet machine, 1,860 ms to a list. With 4 paths and
   that copy sent to a neighbor it took 1,106 on the quiet machine. The two changes were measured together.
+- A 6 s timeout on leaf links, to save keepalives. Paths keep choosing a paused uplink until then, so with exactly a quorum running a block waited for random retries or that
+  timeout. `empty-disk` passed once with a gap of 3,951 ms, was left out of CI, and then failed at 602b7f3 with 6,648 against 5,000. With a 1 s keepalive and a 3 s timeout,
+  five runs gave 3,473, 2,993, 3,177, 3,158 and 3,278. A leaf's CPU use was not measured again.
+
+Two tests had been eased after failures, and both are restored. The leaf scenarios ran one at a time in place of two. The simulation pinned an honest host whenever the adversary ran the
+producers, which left the default pins untested. Without that, 3 of 2,000 seeds halt, each with all four default pins dishonest. That is open: letting any uplink coordinate a survey
+should fix it, but needs a bound on the signatures that 1,000 coordinators can demand.
 
 ## What bounds the size
 

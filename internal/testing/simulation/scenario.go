@@ -164,7 +164,7 @@ func (s *scenario) drawHostRoles(random *rand.Rand) {
 }
 
 // drawMeshHosts gives an address to fewer than half of the hosts, and in half of the seeds to the dishonest ones first.
-// An honest host is pinned if the others may stay dishonest while progress is required, or if no producer coordinates surveys.
+// An honest host is pinned if the others may stay dishonest while progress is required.
 func (s *scenario) drawMeshHosts(random *rand.Rand) {
 	var honest, dishonest []int
 	for _, host := range random.Perm(len(s.CheckerCounts)) {
@@ -179,7 +179,7 @@ func (s *scenario) drawMeshHosts(random *rand.Rand) {
 		random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	}
 	s.MeshHosts = slices.Concat(honest[:1], others[:random.IntN(len(others)/2)])
-	s.PinsFirstMeshHost = s.WithholdsAfterHealing || s.hasAdversary() || random.IntN(2) == 0
+	s.PinsFirstMeshHost = s.WithholdsAfterHealing || random.IntN(2) == 0
 }
 
 func (s *scenario) hasAdversary() bool { return s.Mode == modeAdversary || s.Mode == modeEquivocating }
