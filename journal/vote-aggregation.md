@@ -47,7 +47,7 @@ per vote at 30% invalid and at 100%, where bisection takes two. With the shared 
 went from 12.6 s to 9.7 s on 4 cores, one run each. On 8 cores of a dedicated VM, c114a7d takes 4,122 ms for that row,
 97 ms with known suspects, and 121 ms for the first row. Comparing pairing values would give the second half of a failed batch for
 free, and need 0.69 pairings per vote. It was not built: it needs a subgroup check of every vote and a wider `Scheme`, and would
-still take about 3 s.
+still take about 3 s. The last section revisits this.
 
 Batch size, with 20,000 separate votes (9 runs each, medians):
 
@@ -80,3 +80,72 @@ vote is one verification, about 1.3 ms. Smaller batches give every worker a bise
 
 30% of 20,000 separate votes invalid for the first time took 5.5, 5.3 and 6.5 s before, and 4.7, 4.5 and 5.3 s after (the slower of two iterations each). That remains about one pairing for each vote.
 Dividing the bisection among the producers would need them to exchange suspects, and was not built.
+
+## Invalid signatures for the first time
+
+The target is that they add at most 1 s. On 8 cores with 20,000 separate votes, that is 0.4 ms of CPU time per vote. **No option that was built meets it.**
+
+| Primitive | Miller loop of two pairs | Final exponentiation | Subgroup check | Product of two pairing values | 64-bit multiple of a signature and its key |
+|---|---|---|---|---|---|
+| ms, median of three | 0.48 | 0.36 | 0.05 | 0.0023 | 0.12 |
+
+So a check costs 0.89 ms, and the budget is 0.45 checks per vote. On a busier machine it cost 1.5 ms. Stopping at the quorum saves little: a bucket needs 134 of its 140 valid votes.
+
+The value of a failed check, its **residual**, is linear: the residual of a sum is the sum of the residuals. With 30% invalid at random:
+
+| Method | Pairings per vote | Computed time on 8 cores, pairings only |
+|---|---|---|
+| Pass-or-fail bisection, one by one while failures are dense | 1.0 to 1.1 | 2.3 s |
+| The bound for pass-or-fail tests | 0.88 | 2.0 s |
+| Bisection that subtracts residuals | 0.69, and 0.8 in the worst order | 1.5 s |
+| Position-weighted sums in groups of 8 | 0.42 | 0.9 s |
+| The bound for linear tests: one for each independent error | 0.30 | 0.7 s |
+
+### Subtracting residuals
+
+The second half of a failed batch has the residual of the whole minus that of the first half, and needs no pairing. The result is exact and uses no randomness.
+It never takes more than one pairing per vote, so the rule for dense failures is unnecessary. A valid batch takes the same one pairing as before.
+
+**Wrong guess:** that this needs a subgroup check of every vote. The difference of two checked sums is in the subgroup. A sum outside it has no residual, and both halves are then computed.
+
+`BenchmarkCertificate` on 8 cores of a busy AMD EPYC virtual machine, three alternating runs, in ms. Rows with 30% invalid have one iteration, and the others are of 11.
+
+| Votes | Pass or fail (657c994) | Subtracting residuals |
+|---|---|---|
+| 20,000, 30% invalid for the first time | 3,008, 3,005, 2,996 | 2,176, 1,980, 2,199 |
+| The same: CPU | 20,640, 19,006, 20,034 | 14,202, 14,265, 13,549 |
+| 1,000, 22% invalid for the first time | 212, 220, 202 | 141, 131, 113 |
+| 20,000, 30% invalid from known suspects | 73, 56, 57 | 60, 61, 63 |
+| 20,000 valid, at once | 82, 72, 63 | 70, 62, 61 |
+| 1,000 valid, over 20 ms: last needed vote to certificate | 1.9, 2.2, 1.8 | 2.4, 1.5, 2.0 |
+
+The earlier 4.5 to 5.3 s is the same code as the first column, on another day. With a load average of 42 and no raised priority, it took up to 9.9 s.
+
+It needs one more method in `protocol.Scheme`, and is not merged.
+
+### Position-weighted sums
+
+A group with t invalid votes is decoded from t + 1 residuals of sums that are weighted by polynomials of the position, and a search over the subsets of size t.
+A prototype on one core with 1,920 decoded votes, three runs:
+
+| Method | Pairings per vote | ms per vote |
+|---|---|---|
+| Subtracting residuals, batches of 128 | 0.69 | 0.91, 0.76, 0.84 |
+| Groups of 4 | 0.55 | 0.71, 0.71, 0.58 |
+| Groups of 8 | 0.42 | 0.66, 0.60, 0.50 |
+| Groups of 10 | 0.40 | 0.65, 0.68, 0.67 |
+| Groups of 12 | 0.38 | 1.06, 1.10, 1.12 |
+
+The search outgrows the saved pairings above 8. **The prototype is also unsound:** equal errors at positions 1 and 3 look like one error at position 2, which accepts an invalid sum and
+rejects a correct host. Secret 64-bit weights and a subgroup check of every vote would prevent that for 0.17 ms per vote, which is most of the gain. It was rejected.
+
+### Not built
+
+| Option | Estimate | Reason |
+|---|---|---|
+| Precomputed Miller lines for the message | A tenth of a check | The signature's lines change in every check. The library's loop over lines takes one pair, and loses the shared squarings |
+| Dividing the votes among 8 producers | An eighth, at best | A host can send a valid vote to the producer that checks it and invalid ones to the rest. It also needs a new message |
+| A Chaum-Pedersen proof with each vote, checked without a pairing | 0.3 to 0.4 ms per vote | Every signer pays two more multiplications before every vote. Requesting proofs after a failure avoids that, and needs two new messages |
+| Mesh hosts verify their leaves' votes, and producers batch by mesh host | Only the votes through dishonest mesh hosts are bisected | One more verification before every vote reaches a producer |
+| Eight pairings at once with AVX-512 IFMA | A fifth of the time | blst has no such code, so it would be a second pairing implementation, for some processors only |
+| More cores | Proportional: a batch is one job, and there are 157 | Subtracting residuals would need about 16 |
