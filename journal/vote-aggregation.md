@@ -121,7 +121,7 @@ It never takes more than one pairing per vote, so the rule for dense failures is
 
 The earlier 4.5 to 5.3 s is the same code as the first column, on another day. With a load average of 42 and no raised priority, it took up to 9.9 s.
 
-It needs one more method in `protocol.Scheme`, and is not merged.
+It replaced the pass-or-fail bisection, for one more method in `protocol.Scheme`.
 
 ### Position-weighted sums
 

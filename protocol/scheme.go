@@ -9,6 +9,15 @@ import (
 // Point is a decompressed signature of one Scheme. It is immutable and opaque.
 type Point any
 
+// Residual is the immutable difference between a Point and the valid signature of a SignerGroup. For one message,
+// the residual of an aggregate is the sum of the residuals of its parts.
+type Residual interface {
+	// IsZero reports whether the signature is valid.
+	IsZero() bool
+	// Subtract returns the residual of an aggregate without the part whose residual is part.
+	Subtract(part Residual) Residual
+}
+
 // SignerGroup is a message with the checkers that signed it. Checkers must be distinct, in range and not empty.
 type SignerGroup struct {
 	Message  []byte
@@ -36,6 +45,8 @@ type Scheme interface {
 	Aggregate(points []Point) Point
 	// VerifyCheckers reports whether point aggregates the signatures of exactly these groups.
 	VerifyCheckers(point Point, groups ...SignerGroup) bool
+	// ComputeResidual costs as much as VerifyCheckers. It returns nil for an invalid point that has no residual.
+	ComputeResidual(point Point, group SignerGroup) Residual
 	// VerifySeal reports whether seal is the producers' threshold signature of message.
 	VerifySeal(message []byte, seal Signature) bool
 	// VerifySealShare reports whether share is its producer's share of the signature of message.
@@ -130,6 +141,20 @@ func (s *blsScheme) VerifyCheckers(point Point, groups ...SignerGroup) bool {
 		keys[index], messages[index] = s.registry.SumKeys(group.Checkers), group.Message
 	}
 	return point.(*bls.Point).Verify(keys, messages)
+}
+
+func (s *blsScheme) ComputeResidual(point Point, group SignerGroup) Residual {
+	residual := point.(*bls.Point).ComputeResidual(s.registry.SumKeys(group.Checkers), group.Message)
+	if residual == nil {
+		return nil
+	}
+	return blsResidual{residual}
+}
+
+type blsResidual struct{ *bls.Residual }
+
+func (r blsResidual) Subtract(part Residual) Residual {
+	return blsResidual{r.Residual.Subtract(part.(blsResidual).Residual)}
 }
 
 func (s *blsScheme) VerifySeal(message []byte, seal Signature) bool {

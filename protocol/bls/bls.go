@@ -159,18 +159,6 @@ func (p *Point) Verify(keys []*PublicKey, messages [][]byte) bool {
 }
 
 func (p *Point) verifyHashes(keys []*PublicKey, hashes []*blst.P2Affine) bool {
-	if len(keys) == 0 || !p.point.SigValidate(true) {
-		return false
-	}
-	pairing := blst.PairingCtx(true, nil)
-	for index, key := range keys {
-		if key.point == (blst.P1Affine{}) {
-			return false
-		}
-		blst.PairingRawAggregate(pairing, hashes[index], &key.point)
-	}
-	// As one more pair, the signature shares the Miller loop of the keys. The product of all pairings must be one.
-	blst.PairingRawAggregate(pairing, &p.point, negatedGenerator)
-	one := blst.Fp12One()
-	return blst.Fp12FinalVerify(blst.PairingAsFp12(pairing), &one)
+	residual := p.computeResidual(keys, hashes)
+	return residual != nil && residual.IsZero()
 }

@@ -2,13 +2,6 @@ package aggregator
 
 import "github.com/sitarapay/bucketchain/protocol"
 
-// Bisection needs more than one verification per vote once over a fifth of the votes are invalid.
-// That share is estimated only from minDenseCount invalid votes.
-const (
-	denseDivisor  = 5
-	minDenseCount = 4
-)
-
 // hostVote is one host's signature for some of its checkers.
 type hostVote struct {
 	slot      *hostSlot
@@ -29,12 +22,10 @@ type batchResult struct {
 	batches                         []*verifiedBatch
 	invalid                         []*hostVote
 	decodedCount, verificationCount uint64
-	// passedCount and failedCount are the decoded votes that are in batches and in invalid.
-	passedCount, failedCount int
 }
 
 // verifyVotes partitions votes, which come from distinct hosts, into verified batches and invalid votes.
-// It costs one verification if all are valid. It runs outside the loop.
+// It costs one verification if all are valid, and at most one pairing per vote. It runs outside the loop.
 func verifyVotes(scheme protocol.Scheme, message []byte, votes []*hostVote) *batchResult {
 	result := &batchResult{}
 	decoded := make([]*hostVote, 0, len(votes))
@@ -51,47 +42,50 @@ func verifyVotes(scheme protocol.Scheme, message []byte, votes []*hostVote) *bat
 		decoded = append(decoded, vote)
 	}
 	if len(decoded) > 0 {
-		result.partitionVotes(scheme, message, decoded, false)
+		result.partitionVotes(scheme, message, decoded, nil)
 	}
 	return result
 }
 
-// tryBatch records votes as a batch if their sum is valid, and reports whether it is.
-func (r *batchResult) tryBatch(scheme protocol.Scheme, message []byte, votes []*hostVote) bool {
-	points := make([]protocol.Point, len(votes))
-	checkers := make([]uint32, 0, len(votes))
-	for i, vote := range votes {
-		points[i], checkers = vote.point, append(checkers, vote.checkers...)
+// partitionVotes records votes as a batch if their sum is valid, and bisects them otherwise. The second half costs no
+// verification: its residual is that of the whole minus that of the first half.
+// residual is that of the sum, or nil to compute it. The result is that residual, or nil if the sum has none.
+func (r *batchResult) partitionVotes(scheme protocol.Scheme, message []byte, votes []*hostVote, residual protocol.Residual) protocol.Residual {
+	var sum protocol.Point
+	if residual == nil || residual.IsZero() {
+		sum = sumVotes(scheme, votes)
 	}
-	sum := scheme.Aggregate(points)
-	r.verificationCount++
-	if !scheme.VerifyCheckers(sum, protocol.SignerGroup{Message: message, Checkers: checkers}) {
-		return false
+	if residual == nil {
+		r.verificationCount++
+		residual = scheme.ComputeResidual(sum, protocol.SignerGroup{Message: message, Checkers: concatCheckers(votes)})
 	}
-	r.batches = append(r.batches, &verifiedBatch{votes: votes, sum: sum})
-	r.passedCount += len(votes)
-	return true
-}
-
-// partitionVotes bisects votes unless their sum is valid. isSumInvalid says that it is known to be invalid.
-// While invalid votes are dense, it verifies votes one by one instead.
-func (r *batchResult) partitionVotes(scheme protocol.Scheme, message []byte, votes []*hostVote, isSumInvalid bool) {
-	if len(votes) == 1 || !r.areFailuresDense() {
-		if !isSumInvalid && r.tryBatch(scheme, message, votes) {
-			return
+	switch {
+	case residual != nil && residual.IsZero():
+		r.batches = append(r.batches, &verifiedBatch{votes: votes, sum: sum})
+	case len(votes) == 1:
+		r.invalid = append(r.invalid, votes[0])
+	default:
+		var second protocol.Residual
+		if first := r.partitionVotes(scheme, message, votes[:len(votes)/2], nil); first != nil && residual != nil {
+			second = residual.Subtract(first)
 		}
-		isSumInvalid = true
+		r.partitionVotes(scheme, message, votes[len(votes)/2:], second)
 	}
-	if len(votes) == 1 {
-		r.invalid, r.failedCount = append(r.invalid, votes[0]), r.failedCount+1
-		return
-	}
-	failedCount := r.failedCount
-	r.partitionVotes(scheme, message, votes[:len(votes)/2], false)
-	// If the first half of an invalid sum is valid, the second is not.
-	r.partitionVotes(scheme, message, votes[len(votes)/2:], isSumInvalid && r.failedCount == failedCount)
+	return residual
 }
 
-func (r *batchResult) areFailuresDense() bool {
-	return r.failedCount >= minDenseCount && r.failedCount*denseDivisor > r.failedCount+r.passedCount
+func sumVotes(scheme protocol.Scheme, votes []*hostVote) protocol.Point {
+	points := make([]protocol.Point, len(votes))
+	for i, vote := range votes {
+		points[i] = vote.point
+	}
+	return scheme.Aggregate(points)
+}
+
+func concatCheckers(votes []*hostVote) []uint32 {
+	checkers := make([]uint32, 0, len(votes))
+	for _, vote := range votes {
+		checkers = append(checkers, vote.checkers...)
+	}
+	return checkers
 }

@@ -56,6 +56,18 @@ func (linearScheme) VerifyCheckers(point protocol.Point, groups ...protocol.Sign
 	return sum == point.(uint64)
 }
 
+func (linearScheme) ComputeResidual(point protocol.Point, group protocol.SignerGroup) protocol.Residual {
+	return linearResidual(point.(uint64) - signLinear(group.Message, group.Checkers))
+}
+
+type linearResidual uint64
+
+func (r linearResidual) IsZero() bool { return r == 0 }
+
+func (r linearResidual) Subtract(part protocol.Residual) protocol.Residual {
+	return r - part.(linearResidual)
+}
+
 func (linearScheme) VerifySeal([]byte, protocol.Signature) bool { return true }
 
 // offsetSignature adds delta to a linear signature.

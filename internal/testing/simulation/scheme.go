@@ -123,6 +123,21 @@ func (s *linearScheme) VerifyCheckers(point protocol.Point, groups ...protocol.S
 	return point.(scalar) != 0 && point.(scalar) == s.signGroups(groups...)
 }
 
+func (s *linearScheme) ComputeResidual(point protocol.Point, group protocol.SignerGroup) protocol.Residual {
+	if point.(scalar) == 0 {
+		return nil
+	}
+	return linearResidual(point.(scalar).subtract(s.signGroups(group)))
+}
+
+type linearResidual scalar
+
+func (r linearResidual) IsZero() bool { return r == 0 }
+
+func (r linearResidual) Subtract(part protocol.Residual) protocol.Residual {
+	return linearResidual(scalar(r).subtract(scalar(part.(linearResidual))))
+}
+
 func (s *linearScheme) VerifySeal(message []byte, seal protocol.Signature) bool {
 	return seal == s.signSeal(message)
 }
