@@ -6,22 +6,35 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
-// newLeafNetwork returns 20 hosts, none of them started. Host 0 is pinned, and the others are leaves.
-// n.hosts omits the last 6, so every pool quorum needs all of n.hosts.
-func newLeafNetwork(t *testing.T) (n *network, stoppedHosts []*hostMachine) {
+// newLeafNetwork returns 20 hosts, none of them started. The hosts with the indexes 0 and meshHosts have an address,
+// and the last of those is pinned. n.hosts omits the last 6, so every pool quorum needs all of n.hosts.
+func newLeafNetwork(t *testing.T, meshHosts ...int) (n *network, stoppedHosts []*hostMachine) {
 	t.Parallel()
 	n = newNetwork(t, func(options *testchain.Options) { options.HostCount, options.BucketCount = 20, 1 })
-	pinned := n.hosts[0].peer
-	n.overlay = membership.NewOverlay(n.Chain, func(peer wire.Peer) bool { return peer <= pinned }, []wire.Peer{pinned})
+	meshHosts = append([]int{0}, meshHosts...)
+	hasAddress := func(peer wire.Peer) bool {
+		return peer.IsProducer(n.Chain) || slices.Contains(meshHosts, peer.HostIndex(n.Chain))
+	}
+	n.overlay = membership.NewOverlay(n.Chain, hasAddress, []wire.Peer{n.hosts[meshHosts[len(meshHosts)-1]].peer})
 	n.links.HasLink = func(first, second wire.Peer) bool {
-		return max(first, second) <= pinned || slices.Contains(n.overlay.GetUplinks(max(first, second))[:], min(first, second))
+		if !hasAddress(second) {
+			first, second = second, first
+		}
+		return hasAddress(first) || slices.Contains(n.overlay.GetUplinks(first)[:], second)
 	}
 	n.hosts, stoppedHosts = n.hosts[:14], n.hosts[14:]
 	return n, stoppedHosts
+}
+
+// repeatAction runs action now and then every 100 ms.
+func (n *network) repeatAction(action func()) {
+	action()
+	n.scheduler.After(100*time.Millisecond, func() { n.repeatAction(action) })
 }
 
 // unwrapMessage returns the direct or routed message of entry if its type is M, and otherwise nil.
@@ -114,24 +127,61 @@ func TestSurveyResultOfAnEarlierStartNeitherCountsNorBansItsSender(t *testing.T)
 	}
 }
 
-func TestHostAnswersOnlyCoordinatorsAndLimitsTheirRate(t *testing.T) {
+func TestUnpinnedHostCoordinatesWhileTheOtherMeshHostsFloodAndForwardNothing(t *testing.T) {
+	n, stoppedHosts := newLeafNetwork(t, 14, 15, 16)
+	dishonestHosts := stoppedHosts[:3]
+	n.isDropped = func(entry envelope) bool { return entry.receiver >= dishonestHosts[0].peer }
+	n.startHosts(slices.Concat(n.hosts, dishonestHosts)...)
+	n.repeatAction(func() {
+		for _, host := range dishonestHosts {
+			host.network.Send(&wire.SurveyQuery{Epoch: survey.GetEpoch(n.scheduler.Now())}, wire.ListHosts(n.Chain)...)
+		}
+	})
+	n.waitUntilRecovered(20*time.Second, n.hosts...)
+}
+
+func TestHostsRecoverWithClocksThatDifferByHours(t *testing.T) {
+	n, _ := newLeafNetwork(t, 1, 2, 3)
+	n.startHosts(n.hosts...)
+	for index, host := range n.hosts {
+		host.loop.ClockOffset = time.Duration(index) * (time.Hour + 1300*time.Millisecond)
+	}
+	n.waitUntilRecovered(20*time.Second, n.hosts...)
+}
+
+func TestMassRestartAndRequestFloodStartOneRoundPerTierAndEpoch(t *testing.T) {
+	const meshHostCount, epochCount = 8, 12
+	n, _ := newLeafNetwork(t, 1, 2, 3, 4, 5, 6, 7)
+	// 65% of the stake never recovers, so every host keeps requesting.
+	n.startHosts(n.hosts[:13]...)
+	n.repeatAction(func() { n.hosts[12].network.Send(&wire.SurveyRequest{}, wire.ListHosts(n.Chain)[:meshHostCount]...) })
+	n.scheduler.RunFor(epochCount*survey.EpochDuration - time.Millisecond)
+	roundCount := 0.0
+	for _, host := range n.hosts[:meshHostCount] {
+		roundCount += n.getMetric(host, "survey_rounds_total")
+	}
+	if roundCount != 2*epochCount {
+		t.Fatalf("the pinned and unpinned hosts started %v rounds in %d epochs, expected %d", roundCount, epochCount, 2*epochCount)
+	}
+}
+
+func TestHostAnswersAScheduledRoundOnceAndNoLeaf(t *testing.T) {
 	n, _ := newLeafNetwork(t)
 	pinned, leaf, other := n.hosts[0], n.hosts[1], n.hosts[2]
 	n.startHosts(pinned, leaf, other)
-	// The replays of round 1 must leave the later rounds their budget.
-	for _, roundID := range []uint64{1, 1, 1, 1, 1, 1, 2, 3, 4, 5, 6} {
-		pinned.network.Send(&wire.SurveyQuery{RoundID: roundID}, leaf.peer)
+	epoch := survey.GetEpoch(n.scheduler.Now())
+	for range 3 {
+		pinned.network.Send(&wire.SurveyQuery{RoundID: 1, Epoch: epoch}, leaf.peer)
 	}
-	other.network.Send(&wire.SurveyQuery{RoundID: 7}, leaf.peer)
-	n.scheduler.RunFor(time.Second)
+	other.network.Send(&wire.SurveyQuery{RoundID: 2, Epoch: epoch}, leaf.peer)
+	n.scheduler.RunFor(survey.EpochDuration / 2)
 	var roundIDs []uint64
 	for _, entry := range n.sent {
 		if answer := unwrapMessage[wire.SurveyAnswer](entry); answer != nil {
 			roundIDs = append(roundIDs, answer.RoundID)
 		}
 	}
-	slices.Sort(roundIDs)
-	if expected := []uint64{1, 1, 1, 2, 3, 4}; !slices.Equal(roundIDs, expected) {
+	if expected := []uint64{1}; !slices.Equal(roundIDs, expected) {
 		t.Fatalf("answered rounds are %v, expected %v", roundIDs, expected)
 	}
 }

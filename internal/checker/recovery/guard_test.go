@@ -31,9 +31,9 @@ type fixture struct {
 	timeSinceHead time.Duration
 	testChain     *testchain.Network
 	scheduler     *looptest.Scheduler
-	// headerSender is from the latest HandleSealedBlock, and listSources from the latest ListRequest.
-	headerSender wire.Peer
-	listSources  []wire.Peer
+	// headerSender is from the latest HandleSealedBlock, coordinator from the latest SurveyRequest, and listSources from the latest ListRequest.
+	headerSender, coordinator wire.Peer
+	listSources               []wire.Peer
 }
 
 func (f *fixture) GetHead() *protocol.Certificate {
@@ -44,10 +44,13 @@ func (f *fixture) IsDecided(height uint64) bool                            { ret
 func (*fixture) ListSealedHeaders() []*protocol.SealedHeader               { return nil }
 func (f *fixture) HandleSealedBlock(sender wire.Peer, _ *wire.SealedBlock) { f.headerSender = sender }
 func (*fixture) FindUnknownLists(set protocol.ListSet) protocol.ListSet    { return set }
+func (*fixture) IsConnected(wire.Peer) bool                                { return true }
 func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 	switch message := message.(type) {
 	case *wire.RecoveryQuery:
 		f.nonce = message.Nonce
+	case *wire.SurveyRequest:
+		f.coordinator = peers[0]
 	case *wire.ListRequest:
 		f.listSources = peers
 	}

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// producerOnlyRequestCount is the count of requests, one each survey.RoundInterval, before pinned hosts get them too.
-	producerOnlyRequestCount = 3
-	// roundsPerSecond limits the new rounds that a host serves for one coordinator, at twice an honest one's rate.
-	roundsPerSecond = 2 * int(time.Second/survey.RoundInterval)
+	// requestsPerTier is the count of epochs with a request after which the next tier of coordinators gets them too.
+	requestsPerTier = 2
+	// producerConnectTimeout is the longest that the first request waits for a connection to a producer.
+	producerConnectTimeout = time.Second
 	// minCertificateAge keeps a certificate out of the answers while it is probably on its way to the coordinator.
 	minCertificateAge = time.Second
 )
@@ -29,27 +29,29 @@ type SurveyorOptions struct {
 	OnAnswers func()
 }
 
-// Surveyor is a host's part in surveys: it requests them for its guard and answers them. On a pinned host it also
+// Surveyor is a host's part in surveys: it requests them for its guard and answers them. On a mesh host it also
 // holds a coordinator. Its methods run on the loop.
 type Surveyor struct {
 	guard       *Guard
+	schedule    *survey.Schedule
 	coordinator *survey.Coordinator
+	queries     *queryLimiter
 	onAnswers   func()
-	// Queries up to a coordinator's element of highestRoundIDs use oldQueries, so that replays cannot exhaust newQueries.
-	highestRoundIDs                 map[wire.Peer]uint64
-	newQueries, oldQueries, results *budget.Budget
+	// resultCredits holds the count of results that this host will still verify for each coordinator. Only its requests add to it.
+	resultCredits map[wire.Peer]int
 
-	nextRequestTime time.Duration
-	requestCount    int
+	connectDeadline  time.Duration
+	lastRequestEpoch uint64
+	// requestCount is the count of epochs with a request.
+	requestCount int
 }
 
 // NewSurveyor returns the surveyor of guard. Without leaves it sends and accepts nothing.
 func NewSurveyor(guard *Guard, options SurveyorOptions) *Surveyor {
-	newBudget := func(rate int) *budget.Budget { return options.NewBudget(float64(rate), 2*rate) }
+	schedule := survey.NewSchedule(guard.Environment)
 	s := &Surveyor{
-		guard: guard, highestRoundIDs: map[wire.Peer]uint64{},
-		newQueries: newBudget(roundsPerSecond), oldQueries: newBudget(roundsPerSecond / 2), results: newBudget(roundsPerSecond * survey.MaxResultCount),
-		onAnswers: options.OnAnswers, nextRequestTime: guard.Loop.Elapsed() + survey.RoundInterval,
+		guard: guard, schedule: schedule, queries: newQueryLimiter(schedule, options.NewBudget), onAnswers: options.OnAnswers,
+		resultCredits: map[wire.Peer]int{}, connectDeadline: guard.Loop.Elapsed() + producerConnectTimeout,
 	}
 	s.coordinator = survey.NewCoordinator(survey.Options{
 		Environment: guard.Environment, Finality: guard.Finality, Lists: options.Lists, Send: s.sendMessage, WorkerCount: options.WorkerCount,
@@ -57,7 +59,7 @@ func NewSurveyor(guard *Guard, options SurveyorOptions) *Surveyor {
 	return s
 }
 
-// sendMessage also delivers to this host, because a pinned host takes part in its own rounds.
+// sendMessage also delivers to this host, because a mesh host takes part in its own rounds.
 func (s *Surveyor) sendMessage(message wire.Message, peers ...wire.Peer) {
 	g := s.guard
 	if g.Network.Send(message, peers...); slices.Contains(peers, g.Self) {
@@ -65,64 +67,45 @@ func (s *Surveyor) sendMessage(message wire.Message, peers ...wire.Peer) {
 	}
 }
 
-// Tick requests a survey when one is due. The first is due as soon as a producer is connected.
+// Tick requests a survey once in each epoch in which the guard needs one.
 func (s *Surveyor) Tick() {
 	g := s.guard
-	if g.Overlay == nil || !g.needsSurvey() {
+	epoch := survey.GetEpoch(g.Loop.Now())
+	if s.schedule == nil || epoch == s.lastRequestEpoch || !g.needsSurvey() {
 		return
 	}
-	if g.Loop.Elapsed() < s.nextRequestTime && (s.requestCount > 0 || !slices.ContainsFunc(g.Producers, g.Network.IsConnected)) {
+	if g.Loop.Elapsed() < s.connectDeadline && !slices.ContainsFunc(g.Producers, g.Network.IsConnected) {
 		return
 	}
-	s.requestSurvey(g.Producers, s.requestCount)
-	if s.requestCount >= producerOnlyRequestCount {
-		s.requestSurvey(g.Overlay.ListPinnedHosts(), s.requestCount-producerOnlyRequestCount)
-	}
-	s.nextRequestTime = g.Loop.Elapsed() + survey.RoundInterval
-	s.requestCount++
-}
-
-// requestSurvey sends the nonce to one of coordinators. Successive attempts rotate through the reachable ones,
-// the connected ones first, and from an offset that differs between hosts.
-func (s *Surveyor) requestSurvey(coordinators []wire.Peer, attempt int) {
-	g := s.guard
-	var connected, routed []wire.Peer
-	for index := range coordinators {
-		if peer := coordinators[(index+int(g.Self))%len(coordinators)]; peer == g.Self || g.Network.IsConnected(peer) {
-			connected = append(connected, peer)
-		} else if g.IsReachable(peer) {
-			routed = append(routed, peer)
+	for tier := range min(1+s.requestCount/requestsPerTier, survey.TierCount) {
+		// A request that misses its epoch waits for that coordinator's next one. Later tiers can be larger, so they get it earlier.
+		if coordinators := s.schedule.ListCoordinators(epoch + 1 + uint64(tier)); tier < len(coordinators) {
+			s.resultCredits[coordinators[tier]] += survey.MaxResultCount
+			s.sendMessage(&wire.SurveyRequest{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, coordinators[tier])
 		}
 	}
-	if candidates := slices.Concat(connected, routed); len(candidates) > 0 {
-		s.sendMessage(&wire.SurveyRequest{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, candidates[attempt%len(candidates)])
-	}
+	s.lastRequestEpoch = epoch
+	s.requestCount++
 }
 
 // HandleMessage reports whether message belongs to a survey, and if so takes it.
 func (s *Surveyor) HandleMessage(sender wire.Peer, message wire.Message) bool {
+	g := s.guard
 	switch message := message.(type) {
 	case *wire.SurveyQuery:
-		if survey.IsCoordinator(s.guard.Environment, sender) && s.allowQuery(sender, message.RoundID) {
+		if s.schedule != nil && !g.Overlay.IsLeaf(sender) && s.queries.allowQuery(sender, message.Epoch, survey.GetEpoch(g.Loop.Now())) {
 			s.answerQuery(sender, message)
 		}
 	case *wire.SurveyResult:
 		// A result for an earlier start may be from an honest coordinator, which a failed verification would ban.
-		if survey.IsCoordinator(s.guard.Environment, sender) && s.guard.phase != phaseRecovered && message.Nonce == s.guard.nonce && s.results.Allow(sender) {
+		if g.phase != phaseRecovered && message.Nonce == g.nonce && s.resultCredits[sender] > 0 {
+			s.resultCredits[sender]--
 			s.handleResult(sender, message)
 		}
 	default:
 		return s.coordinator.HandleMessage(sender, message)
 	}
 	return true
-}
-
-func (s *Surveyor) allowQuery(coordinator wire.Peer, roundID uint64) bool {
-	if roundID <= s.highestRoundIDs[coordinator] {
-		return s.oldQueries.Allow(coordinator)
-	}
-	s.highestRoundIDs[coordinator] = roundID
-	return s.newQueries.Allow(coordinator)
 }
 
 func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {

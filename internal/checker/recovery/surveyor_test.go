@@ -14,8 +14,6 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const coordinator wire.Peer = 0
-
 // surveyFixture makes every host a leaf, and stalls finality.
 type surveyFixture struct {
 	*fixture
@@ -29,8 +27,13 @@ func newSurveyFixture(t *testing.T) *surveyFixture {
 	return &surveyFixture{f, recovery.NewSurveyor(g, recovery.SurveyorOptions{NewBudget: budget.NewFactory(g.Loop, g.NewCounter("refused", "")), OnAnswers: g.Advance})}
 }
 
-// receiveGroup delivers a valid result with one group.
+// receiveGroup has the host request a survey, and delivers a valid result with one group.
 func (f *surveyFixture) receiveGroup(hosts []wire.Peer, claims wire.RecoveryAnswer, sharedLists ...wire.ListReference) {
+	f.surveyor.Tick()
+	f.deliverGroup(f.coordinator, hosts, claims, sharedLists...)
+}
+
+func (f *surveyFixture) deliverGroup(coordinator wire.Peer, hosts []wire.Peer, claims wire.RecoveryAnswer, sharedLists ...wire.ListReference) {
 	chain := f.guard.Chain
 	group := wire.SurveyGroup{Claims: claims, Hosts: protocol.NewBitmap(len(chain.Hosts))}
 	var checkers []uint32
@@ -58,11 +61,26 @@ func TestHostCountsOnceAcrossDirectAnswersAndReplayedResults(t *testing.T) {
 	}
 }
 
+func TestHostVerifiesOnlyTheResultsThatItRequested(t *testing.T) {
+	f, claims := newSurveyFixture(t), wire.RecoveryAnswer{IsRecovering: true}
+	f.surveyor.Tick()
+	f.deliverGroup(f.hosts[0], f.hosts, claims)
+	for range survey.MaxResultCount {
+		f.deliverGroup(f.coordinator, f.hosts[:1], claims)
+	}
+	if f.deliverGroup(f.coordinator, f.hosts, claims); !f.guard.IsRecovering() {
+		t.Fatal("a result without a request was accepted")
+	}
+	if f.receiveGroup(f.hosts, claims); f.guard.IsRecovering() {
+		t.Fatal("the result of the second request was dropped")
+	}
+}
+
 func TestAnswerWithAnUnknownListIsFetchedAndReplacesNoUsableAnswer(t *testing.T) {
 	f, claims := newSurveyFixture(t), wire.RecoveryAnswer{IsRecovering: true}
 	f.receiveGroup(f.hosts[:5], claims)
 	f.receiveGroup(f.hosts[:6], claims, wire.ListReference{Slot: f.number})
-	if !f.guard.IsRecovering() || len(f.listSources) != 2 || !slices.Contains(f.hosts[:6], f.listSources[0]) || f.listSources[1] != coordinator {
+	if !f.guard.IsRecovering() || len(f.listSources) != 2 || !slices.Contains(f.hosts[:6], f.listSources[0]) || f.listSources[1] != f.coordinator {
 		t.Fatalf("IsRecovering is %t, and the list was requested from %v", f.guard.IsRecovering(), f.listSources)
 	}
 	if f.receiveGroup(f.hosts[5:6], claims); f.guard.IsRecovering() {

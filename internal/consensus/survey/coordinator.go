@@ -14,12 +14,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	// RoundInterval is the least time between the starts of one coordinator's rounds.
-	RoundInterval = time.Second
-	// MaxResultCount is the most results that a requester gets from one round.
-	MaxResultCount = len(resultDelays)
-)
+// MaxResultCount is the most results that a requester gets from one round.
+const MaxResultCount = len(resultDelays)
 
 // resultDelays are the times after a round's start at which its new answers go to its requesters. A round cannot end
 // at a pool quorum of answers, because the fastest may be dishonest and useless.
@@ -44,15 +40,17 @@ type Options struct {
 // Coordinator runs survey rounds for the hosts that request them. Its methods run on the loop.
 type Coordinator struct {
 	Options
+	schedule *Schedule
 	verifier *aggregator.Verifier
 	// pending holds each host's latest request since the last round started.
 	pending map[wire.Peer]*wire.SurveyRequest
 	// rounds holds the rounds that accept answers, by ID.
-	rounds      map[uint64]*round
-	lastRoundID uint64
+	rounds map[uint64]*round
+	// lastEpoch is the epoch of the last round.
+	lastEpoch uint64
 	// namedLists holds the last round's shared lists, and the lists that results have named since.
-	namedLists    []wire.ListReference
-	isRateLimited bool
+	namedLists []wire.ListReference
+	isTimerSet bool
 	// aggregationCount is the count of results whose signatures are being verified. No round starts meanwhile.
 	aggregationCount int
 	startedRounds    prometheus.Counter
@@ -69,18 +67,13 @@ type round struct {
 	sample groupSample
 }
 
-// IsCoordinator reports whether peer may run surveys: the network has leaves, and peer is a producer or a pinned host.
-func IsCoordinator(e *environment.Environment, peer wire.Peer) bool {
-	return e.Overlay != nil && (peer.IsProducer(e.Chain) || slices.Contains(e.Overlay.ListPinnedHosts(), peer))
-}
-
-// NewCoordinator returns an idle coordinator. Unless IsCoordinator holds for this node it returns nil, which handles no message.
+// NewCoordinator returns an idle coordinator. On a leaf, or in a network without leaves, it returns nil, which handles no message.
 func NewCoordinator(options Options) *Coordinator {
-	if !IsCoordinator(options.Environment, options.Self) {
+	if options.Overlay == nil || options.Overlay.IsLeaf(options.Self) {
 		return nil
 	}
 	return &Coordinator{
-		Options: options, verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
+		Options: options, schedule: NewSchedule(options.Environment), verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
 		pending: map[wire.Peer]*wire.SurveyRequest{}, rounds: map[uint64]*round{},
 		startedRounds: options.NewCounter("survey_rounds", "Recovery survey rounds that this node started."),
 	}
@@ -103,23 +96,32 @@ func (c *Coordinator) HandleMessage(sender wire.Peer, message wire.Message) bool
 	return true
 }
 
+// startRoundIfDue starts a round for the pending requests if the schedule allows one, and otherwise retries in the next epoch.
 func (c *Coordinator) startRoundIfDue() {
-	if len(c.pending) == 0 || c.isRateLimited || c.aggregationCount > 0 {
+	if len(c.pending) == 0 {
 		return
 	}
+	now := c.Loop.Now()
+	if epoch := GetEpoch(now); epoch != c.lastEpoch && c.aggregationCount == 0 && c.schedule.IsCoordinator(c.Self, epoch) {
+		c.startRound(epoch)
+	} else if !c.isTimerSet {
+		c.isTimerSet = true
+		c.Loop.After(now.Truncate(EpochDuration).Add(EpochDuration).Sub(now), func() {
+			c.isTimerSet = false
+			c.startRoundIfDue()
+		})
+	}
+}
+
+func (c *Coordinator) startRound(epoch uint64) {
 	r := &round{requests: c.pending, requesters: slices.Sorted(maps.Keys(c.pending)), answeredHosts: protocol.NewBitmap(len(c.Hosts))}
 	nonceHashes := make([]protocol.Hash, len(r.requesters))
 	for index, requester := range r.requesters {
 		nonceHashes[index] = protocol.HashSurveyNonce(uint32(requester.HostIndex(c.Chain)), r.requests[requester].Nonce)
 	}
 	r.tree = protocol.NewMerkleTree(nonceHashes)
-	c.lastRoundID = max(c.lastRoundID+1, uint64(c.Loop.Now().UnixNano()))
-	r.query = &wire.SurveyQuery{RoundID: c.lastRoundID, Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
-	c.rounds[r.query.RoundID], c.pending, c.isRateLimited = r, map[wire.Peer]*wire.SurveyRequest{}, true
-	c.Loop.After(RoundInterval, func() {
-		c.isRateLimited = false
-		c.startRoundIfDue()
-	})
+	r.query = &wire.SurveyQuery{RoundID: c.Random.Uint64(), Epoch: epoch, Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
+	c.rounds[r.query.RoundID], c.pending, c.lastEpoch = r, map[wire.Peer]*wire.SurveyRequest{}, epoch
 	for index, delay := range resultDelays {
 		c.Loop.After(delay, func() {
 			if index == MaxResultCount-1 {

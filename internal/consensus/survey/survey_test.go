@@ -87,11 +87,20 @@ func (f *fixture) signAnswer(host int, answer wire.RecoveryAnswer) *wire.SurveyA
 	return &wire.SurveyAnswer{RoundID: query.RoundID, Answer: answer, Signature: f.HostKeys[host].Sign(message, aggregator.AppendCheckers(nil, f.Chain, host))}
 }
 
+func (f *fixture) waitForQueries(count int) {
+	f.t.Helper()
+	if !f.scheduler.RunUntil(time.Minute, func() bool { return len(f.queries) >= count }) {
+		f.t.Fatalf("%d rounds started, expected %d", len(f.queries), count)
+	}
+}
+
 // runRound has every host send its answer twice. It returns the verified result and its hosts in ascending order.
 func (f *fixture) runRound(buildAnswer func(host int) *wire.SurveyAnswer) (result *wire.SurveyResult, hosts []uint32) {
 	f.t.Helper()
 	f.results = nil
+	queryCount := len(f.queries)
 	f.deliverMessage(requester, &wire.SurveyRequest{Nonce: nonce})
+	f.waitForQueries(queryCount + 1)
 	for host := range hostCount {
 		answer := buildAnswer(host)
 		f.deliverMessage(host, answer)
@@ -115,13 +124,16 @@ func countHonestHosts(hosts []uint32) int {
 	return len(hosts) - index
 }
 
-func TestRequestsAreBatchedAtABoundedRate(t *testing.T) {
+func TestRequestsAreBatchedUntilTheNextScheduledEpoch(t *testing.T) {
 	f := newFixture(t)
 	for host := range hostCount {
 		f.deliverMessage(host, &wire.SurveyRequest{Nonce: nonce - 1})
 		f.deliverMessage(host, &wire.SurveyRequest{Nonce: nonce})
 	}
-	f.scheduler.RunFor(survey.RoundInterval + time.Millisecond)
+	f.waitForQueries(2)
+	if distance := f.queries[1].Epoch - f.queries[0].Epoch; distance != uint64(len(f.Chain.Producers)) {
+		t.Fatalf("the rounds of one of %d producers are %d epochs apart", len(f.Chain.Producers), distance)
+	}
 	// The answers arrive 0, 2, 4 and 6 s after the second round's start, and it ends after 5 s.
 	for host := range 4 {
 		f.deliverMessage(host, f.signAnswer(host, wire.RecoveryAnswer{}))

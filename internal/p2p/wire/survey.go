@@ -18,8 +18,10 @@ type SurveyRequest RecoveryQuery
 
 // SurveyQuery goes from a coordinator to every host, and starts a round.
 type SurveyQuery struct {
-	// RoundID increases, also across the coordinator's restarts unless its clock is set back.
+	// RoundID is random, so that an answer to a round before the coordinator's restart matches no later one.
 	RoundID uint64
+	// Epoch is the epoch of survey.Schedule in which the round started, by the coordinator's clock.
+	Epoch uint64
 	// Root is the Merkle root of the requesters' nonces.
 	Root protocol.Hash
 	// DecidedHeight is the highest height that the coordinator knows to be final or void.

@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/checker/budget"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+)
+
+func TestFloodingCoordinatorsNeitherExceedTheTotalRateNorStarveAnHonestOne(t *testing.T) {
+	const meshHostCount, epochCount = 30, 200
+	options := testchain.NewOptions()
+	options.HostCount, options.CheckerCount = meshHostCount+1, 120
+	chain, scheduler := testchain.New(options).Chain, looptest.NewScheduler(1)
+	leaf := wire.GetHostPeer(chain, meshHostCount)
+	e := environment.New(scheduler.NewLoop(), environment.Options{
+		Chain: chain, Self: leaf, Overlay: membership.NewOverlay(chain, func(peer wire.Peer) bool { return peer < leaf }, nil),
+	})
+	schedule := survey.NewSchedule(e)
+	limiter := newQueryLimiter(schedule, budget.NewFactory(e.Loop, e.NewCounter("refused", "")))
+	honest, answerCount := schedule.ListCoordinators(survey.GetEpoch(e.Loop.Now()))[survey.TierCount-1], 0
+	for range epochCount {
+		currentEpoch := survey.GetEpoch(e.Loop.Now())
+		for peer := range leaf {
+			for epoch := currentEpoch - 2*maxEpochDistance; peer != honest && epoch <= currentEpoch+2*maxEpochDistance; epoch++ {
+				if limiter.allowQuery(peer, epoch, currentEpoch) {
+					answerCount++
+				}
+			}
+		}
+		// The honest coordinator's clock is 60 s ahead.
+		if epoch := currentEpoch + 60; schedule.IsCoordinator(honest, epoch) && !limiter.allowQuery(honest, epoch, currentEpoch) {
+			t.Fatalf("the honest round of epoch %d was refused", epoch)
+		}
+		scheduler.RunFor(survey.EpochDuration)
+	}
+	const maxBurst = survey.TierCount * (2*maxEpochDistance + 1)
+	if limit := maxBurst + epochCount*(survey.TierCount+unscheduledQueryRate); answerCount > limit || len(limiter.answered) > maxBurst {
+		t.Fatalf("%d answers and %d stored rounds, expected at most %d and %d", answerCount, len(limiter.answered), limit, maxBurst)
+	}
+}
