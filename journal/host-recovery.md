@@ -96,10 +96,44 @@ Those are the earliest answers that the three facts allow, and later ones only r
 | Fast, useless answers complete a quorum | A round ends by time, and has three results so that the first need not wait for slow hosts |
 | An invalid seal in valid claims | It bans one of the group's signers, never the coordinator |
 | A replay, or shared lists that do not exist | A group replaces no answer that is of more use (`rankAnswer`) |
-| An uplink replays a coordinator's queries | Round IDs increase, and old ones have their own budget. They are not refused, because a clock can be set back |
+| An uplink replays a coordinator's queries | A host answers a scheduled round once. Older replays use only the budget for unscheduled queries |
 | A result for the previous start arrives | It names its nonce, and is dropped unverified. Verifying it would ban an honest coordinator |
 | A coordinator makes a group of each host | A requester keeps the 64 groups with the most stake from each coordinator |
 | A host knows a certificate that the coordinator lacks | It attaches it once it is 1 s old. Before that, most answers of a running chain would carry one |
+
+### Who coordinates
+
+At first only producers and pinned hosts did, each at its own rate. At 657c994, seeds 91, 1020 and 1486 of 2,000 with leaves at depth 2 halted: every producer and
+all four default pinned hosts were dishonest, so restarted hosts never signed. One dishonest host could also keep all 12 coordinators at a round a second.
+Up to 1,000 mesh hosts must be able to coordinate, and a round costs every host a query, a signature and an answer.
+
+| Option | Outcome |
+|---|---|
+| More default pinned hosts | The halt is rarer, and the load that they can cause grows with their count |
+| A leaf asks its uplinks, and each host shares one budget fairly among coordinators | Signatures are bounded, but queries are not: a mass restart starts 1,000 rounds a second. Each host serves another few of them, so a round gets a few answers |
+| All requesters try the mesh hosts in one order, by their count of attempts | Honest requesters converge, but one dishonest host can still start a round at every coordinator |
+| A schedule by the clock, with one coordinator for each tier and second | Chosen |
+
+The schedule is the only rate limit of a coordinator, the order in which a requester tries them, and each one's share of a host's signatures.
+It has no part in safety.
+
+| With 8 producers and 4 pinned hosts | Before | With the schedule |
+|---|---|---|
+| Nodes that can coordinate | 12 | Every producer and mesh host |
+| Rounds a second that a mass restart or one dishonest host can start | 12 | 3 |
+| Signatures a second that dishonest coordinators can demand of a host | 36 | 6 |
+| Mean wait for a single host's first round | None | 0.5 s |
+| Producers that share the results of a mass restart in one second | 8 | 1 |
+
+- **Three tiers, not one list.** In one list of 1,012 nodes, a trusted pinned host would coordinate once in 17 minutes.
+- **Rendezvous hashing for the unpinned hosts.** A running leaf keeps its address book when a mesh host is added. In round-robin order it would disagree on almost every epoch.
+  The small tiers are round-robin, because k stopped members then cost at most k seconds.
+- **Clocks.** A host may vote with a clock that is 60 s behind, so it accepts epochs within 65 s. Beyond that it still answers from the shared budget, which a dishonest
+  mesh host can exhaust. A request that misses its epoch stays pending: for at most 8 s at one of 8 producers, and for about n seconds at one of n unpinned hosts.
+- **Results are paid for by requests.** A rate for each coordinator would let 1,000 of them demand 16 aggregate verifications for each result.
+
+Those 2,000 seeds now pass. A change to the messages changes what a seed does, so `TestUnpinnedHostCoordinatesWhileTheOtherMeshHostsFloodAndForwardNothing`
+keeps the case. It fails without the third tier, and with one shared budget for all queries.
 
 ### Cost at 20,000 hosts
 
@@ -111,7 +145,7 @@ These are computed, not measured.
 | The coordinator's verification | That of one block's votes |
 | Each requester, for each result | At most 16 aggregate verifications |
 | Size of a result | 480 bytes of path, 2.5 KB of bitmap for each group, the claims, the shared lists and up to two certificates |
-| Upload of each of 8 producers if all hosts restart, for one result of 2 groups | About 25 MB, or 50 MB if it is routed |
+| The coordinator's upload if all hosts restart, for one result of 2 groups | About 200 MB. Routing doubles that for a producer, and quadruples it for a mesh host |
 | `Guard.Advance` | Linear in the direct answers and at most 64 groups for each coordinator |
 
 ## Checks
@@ -133,12 +167,12 @@ Each of these changes was applied on its own, to see whether the tests of `inter
 
 ## Limits
 
-- With leaves, recovery needs an honest producer or pinned host. If all of those are dishonest, they choose which restarted hosts sign
-  again, and so can keep inclusion lists short of a quorum. The simulation showed this: 7 of 100 seeds halted with dishonest producers and no
-  pinned host. So 4 mesh hosts are pinned by default, and seeds in which every producer is dishonest pin an honest one.
+- With leaves, recovery needs an honest producer or mesh host, and routes to it. If it is the only honest one of n unpinned hosts, it coordinates once in n seconds on average,
+  and a round reaches only the leaves for which one of its four paths is honest. Answers add up across rounds.
+- Shared lists come from a coordinator's own earlier rounds, so one of many unpinned hosts rarely has any.
 - A survey loses an answer whose round trip exceeds 5 s.
-- A dishonest coordinator can make every host sign 3 times a second. One dishonest host can keep every coordinator at one round a second,
-  which with 8 producers and 4 pinned hosts is 12 signatures a second on every host.
+- One dishonest host can keep the network at 3 rounds a second, and one dishonest mesh host can make every host sign 3 more answers a second.
+  If all coordinators are dishonest, they can save the epochs of 131 s for one burst of about 400 signatures.
 - An old disk, together with two seals at one height of which one is hidden from the answering quorum, counts toward the 30%.
 - For a list that it confirmed and forgot, an old disk counts toward the 30% even without a second seal: the answering quorum
   may hold no other honest confirmer ([simulation.md](simulation.md)).

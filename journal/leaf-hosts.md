@@ -46,8 +46,8 @@ The last was built. Aggregation at the uplinks can be added above it.
   five runs gave 3,473, 2,993, 3,177, 3,158 and 3,278. A leaf's CPU use was not measured again.
 
 Two tests had been eased after failures, and both are restored. The leaf scenarios ran one at a time in place of two. The simulation pinned an honest host whenever the adversary ran the
-producers, which left the default pins untested. Without that, 3 of 2,000 seeds halt, each with all four default pins dishonest. That is open: letting any uplink coordinate a survey
-should fix it, but needs a bound on the signatures that 1,000 coordinators can demand.
+producers, which left the default pins untested. Without that, 3 of 2,000 seeds halt, each with all four default pins dishonest. Every mesh host now coordinates surveys, on a schedule:
+[host-recovery.md](host-recovery.md#who-coordinates) has the design and the runs.
 
 ## What bounds the size
 
