@@ -169,7 +169,17 @@ With all changes, on a quieter machine, it rose by 11 ms.
 |---|---|
 | An author skips its turn after another's recent proposal | Not built. Dishonest authors could silence the others |
 | Forward to every fourth author | Not built. With 30% of them silent, the p99 would rise by about 700 ms |
-| Forward to every second author for 750 ms | Chosen |
+| Forward to every second author for 750 ms | Chosen then, and replaced by the pacing below |
+
+**Pacing.** That escalation was positive feedback: once a list took over 750 ms, all 16 authors a second repeated it. `censor` with 200 leaves, beside
+`invalid-bucket` on the same 32 cores, took 3,028, 7,305 and 8,305 ms to a list against a limit of 3,000, with every core busy for a minute. The wrong guess was
+that the envelopes' signatures were the cost. They were 7% of a leaf's profile, and the lists' BLS operations half. By the profile's times, each leaf verified about 190 proposals
+in 22 s for 15 wallets, of which about 35 were confirmed.
+
+Now every author gets the forwards, and its turns are 62, 125 or 250 ms apart as much, some or none of its draft is in no known proposal. Silent authors cost what they did,
+and one that proposes and stalls can only impose the 250 ms. During a halt all 16 get a turn within 4 s. The same pair of scenarios then took 1,089 ms, and left a quarter or more of the cores idle most of the time.
+`TestListDelaysAtScale -packet-cost 100us` at depth 2 gave a list p99 of 1,015 to 1,405 ms before and 1,075 to 1,420 ms after.
+A bound on the lists in flight was not built: 30% of the authors could keep it filled.
 
 **Deferred requests** expired only when a number became final or a list became due. During a halt, an author's full quota thus made a host drop its later requests without fetching
 their lists (`TestDeferredRequestsExpireDuringAHalt`). They now expire on each tick. No run of `list-flood` depended on it.

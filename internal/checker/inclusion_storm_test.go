@@ -127,23 +127,36 @@ func TestBusyHostListsASealedTransferOnlyIfItsClientStays(t *testing.T) {
 	})
 }
 
-func TestSingleTransferIsProposedByHalfOfTheAuthorsUntilItIsLate(t *testing.T) {
-	n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.PipelineDepth, options.ListAuthorCount = 2, 16 })
-	n.isDropped = func(entry envelope) bool { _, isSignature := entry.message.(*wire.ListSignature); return isSignature }
-	transfer := n.NewTransfer(3, 4, 7, 0)
-	_, err := n.hosts[0].SubmitForInclusion(&transfer, nil, "wallet")
-	n.check(err)
-	countProposals := func(duration time.Duration) int {
-		n.scheduler.RunFor(duration)
-		hashes := map[protocol.Hash]bool{}
-		for _, entry := range n.sent {
-			if message, isProposal := entry.message.(*wire.ListProposal); isProposal {
-				hashes[message.Proposal.Hash()] = true
+func TestAuthorsProposeTheMoreOftenTheMoreIsNew(t *testing.T) {
+	const duration, step = 2 * time.Second, 50 * time.Millisecond
+	for _, test := range []struct {
+		name string
+		// firstCount transfers arrive at the start, and laterCount in each later step. No list completes.
+		firstCount, laterCount, expectedCount int
+	}{{"repeats", 1, 0, 8}, {"new transfers", 1, 1, 16}, {"full lists", 80, 80, 32}} {
+		t.Run(test.name, func(t *testing.T) {
+			n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.PipelineDepth, options.ListAuthorCount = 2, 16 })
+			n.isDropped = func(entry envelope) bool { _, isSignature := entry.message.(*wire.ListSignature); return isSignature }
+			nonce, count := uint64(0), test.firstCount
+			for range duration / step {
+				for range count {
+					transfer := n.NewTransfer(nonce%10, 11, 7, nonce/10)
+					_, err := n.hosts[nonce%uint64(len(n.hosts))].SubmitForInclusion(&transfer, nil, "wallet")
+					n.check(err)
+					nonce++
+				}
+				count = test.laterCount
+				n.scheduler.RunFor(step)
 			}
-		}
-		return len(hashes)
-	}
-	if early, total := countProposals(750*time.Millisecond), countProposals(1250*time.Millisecond); early < 5 || early > 7 || total-early < 16 {
-		t.Fatalf("%d proposals in the first 750 ms and %d in the next 1,250 ms, expected about 6 and 20", early, total-early)
+			hashes := map[protocol.Hash]bool{}
+			for _, entry := range n.sent {
+				if message, isProposal := entry.message.(*wire.ListProposal); isProposal {
+					hashes[message.Proposal.Hash()] = true
+				}
+			}
+			if len(hashes) < test.expectedCount-2 || len(hashes) > test.expectedCount+2 {
+				t.Fatalf("%d proposals in %s, expected about %d", len(hashes), duration, test.expectedCount)
+			}
+		})
 	}
 }

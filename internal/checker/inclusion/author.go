@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// proposalSpacing separates proposals, since every list costs every host three verifications and two signatures.
-	proposalSpacing = time.Second / protocol.MaxListAuthorCount
 	// Once a draft has taken candidatesPerClass transfers of a class, which fill two lists, a host may still forward forwardQuota.
 	candidatesPerClass = 2 * protocol.MaxListTransactionsLimit
 	forwardQuota       = 8
@@ -24,6 +22,7 @@ const (
 type author struct {
 	*shared
 	verifier    *aggregator.Verifier
+	pacer       *pacer
 	drafts      []*draft
 	collections []*collection
 }
@@ -34,9 +33,12 @@ type draft struct {
 	candidates []*candidate
 	byID       map[protocol.Hash]*candidate
 	// counts holds the candidates of each class that each host has forwarded, and totalCounts their sums.
-	counts                  map[wire.Peer][classCount]int
-	totalCounts             [classCount]int
-	isScheduled, isProposed bool
+	counts      map[wire.Peer][classCount]int
+	totalCounts [classCount]int
+	isProposed  bool
+	// spacing is that of the scheduled turn, or 0.
+	spacing    time.Duration
+	cancelTurn func()
 }
 
 func (a *author) isBusy() bool {
@@ -149,26 +151,33 @@ func (a *author) dropCandidates(ids []protocol.Hash) {
 	}
 }
 
+// scheduleProposal moves the draft's turn whenever its spacing changes.
 func (a *author) scheduleProposal(draft *draft) {
-	if !draft.isScheduled && len(draft.candidates) > 0 && draft.slot <= a.finalNumber && a.Signer.CheckSlot(draft.slot) == nil {
-		draft.isScheduled = true
-		a.Loop.After(a.getProposalDelay(draft.proposalKey), func() { a.proposeDraft(draft) })
+	if len(draft.candidates) == 0 || draft.slot > a.finalNumber || a.Signer.CheckSlot(draft.slot) != nil {
+		return
+	}
+	if spacing := a.pacer.getSpacing(draft.candidates); spacing != draft.spacing {
+		if draft.spacing != 0 {
+			draft.cancelTurn()
+		}
+		draft.spacing = spacing
+		draft.cancelTurn = a.Loop.After(a.pacer.getTurnDelay(draft.proposalKey, spacing), func() { a.proposeDraft(draft) })
 	}
 }
 
-// getProposalDelay returns the time until the author's next phase. The authors of the open slots have distinct phases
-// of one period, which starts shortly after the slot is final, so that other hosts know it.
-func (a *author) getProposalDelay(key proposalKey) time.Duration {
-	period := time.Duration(int(a.Chain.GetOpenSlotCount())*len(a.getAuthors(key.slot))) * proposalSpacing
-	phase := a.hold.getLearnTime(key.slot) + time.Duration(a.getRank(key))*proposalSpacing + proposalSpacing/4
-	return ((phase-a.Loop.Elapsed())%period + period) % period
+// handleProposal takes each new verified proposal of any author.
+func (a *author) handleProposal(proposal *protocol.ListProposal) {
+	a.pacer.recordProposal(proposal)
+	for _, draft := range a.drafts {
+		a.scheduleProposal(draft)
+	}
 }
 
 func (a *author) proposeDraft(draft *draft) {
 	// A transfer whose deadline has passed may be listed again, because it may have been skipped.
 	draft.removeCandidates(func(id protocol.Hash) bool { return a.listed[id] != nil && a.listed[id].Deadline() > a.finalNumber })
 	candidates := draft.candidates
-	if draft.isScheduled = false; len(candidates) == 0 || draft.slot < a.getFirstOpenSlot() {
+	if draft.spacing = 0; len(candidates) == 0 || draft.slot < a.getFirstOpenSlot() {
 		return
 	}
 	draft.isProposed, draft.candidates, draft.byID = true, nil, nil

@@ -9,14 +9,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
-const (
-	// outboundLifetime is the time after which an author that has not proposed gets its forwards again.
-	outboundLifetime = 2 * time.Second
-	// Every author proposes a transfer again during the due delay of its first list. So transfers that fit in half a list go
-	// only to every authorStride-th author, until one is unlisted for escalationDelay (journal/inclusion-lists.md).
-	authorStride    = 2
-	escalationDelay = 750 * time.Millisecond
-)
+// outboundLifetime is the time after which an author that has not proposed gets its forwards again.
+const outboundLifetime = 2 * time.Second
 
 // forwarder keeps each author of the open slots, and of as many later ones, supplied with one list's worth of unlisted
 // transfers of each class. A few transfers thus reach each of them, and many are divided among them.
@@ -49,9 +43,6 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 		return
 	}
 	targets := f.listTargets()
-	if !f.needsEveryAuthor(slices.Concat(queues[:]...)) {
-		targets = slices.DeleteFunc(targets, func(target *outboundState) bool { return f.getRank(target.proposalKey)%authorStride != 0 })
-	}
 	for class, queue := range queues {
 		limit := min(len(queue), f.Chain.GetListLengthLimit())
 		fillTargets(slices.DeleteFunc(slices.Clone(targets), func(target *outboundState) bool {
@@ -67,13 +58,6 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 			target.unsent = nil
 		}
 	}
-}
-
-func (f *forwarder) needsEveryAuthor(unlisted []*pendingTransfer) bool {
-	return f.Chain.GetDueDelay() == 0 || len(unlisted)*authorStride > f.Chain.GetListLengthLimit() ||
-		slices.ContainsFunc(unlisted, func(transfer *pendingTransfer) bool {
-			return f.Loop.Elapsed()-transfer.firstSubmitTime >= escalationDelay
-		})
 }
 
 // listTargets returns the reachable authors without a known proposal. Those of later slots propose as soon as they

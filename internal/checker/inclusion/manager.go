@@ -2,7 +2,7 @@
 //
 //   - As a member of the pool it acknowledges proposals and confirms certified lists (member.go), and holds its
 //     vote so that producers cannot outrun those steps (hold.go).
-//   - As the host of an author it gathers forwarded transfers (author.go) and collects both quorums (collection.go).
+//   - As the host of an author it gathers forwarded transfers (author.go), proposes in its turn (pacing.go), and collects both quorums (collection.go).
 //   - As a wallet's host it keeps submitted transfers (service.go, pending.go), forwards them until they are listed
 //     (forward.go), and then obtains their receipts from other hosts (receipts.go), unless their clients have left (abandoned.go).
 //
@@ -59,7 +59,8 @@ type Manager struct {
 // New returns a manager that knows the lists in the signing record.
 func New(options Options) *Manager {
 	s := newShared(options)
-	m := &Manager{shared: s, member: newMember(s), author: &author{shared: s, verifier: aggregator.NewVerifier(s.Loop, s.Chain, 2)}}
+	a := &author{shared: s, verifier: aggregator.NewVerifier(s.Loop, s.Chain, 2), pacer: &pacer{shared: s, proposedSlots: map[protocol.Hash]uint64{}}}
+	m := &Manager{shared: s, member: newMember(s, a.handleProposal), author: a}
 	m.Service = newService(s, m.member.hasProposal)
 	m.Store = liststore.New(liststore.Options{
 		Environment: s.Environment, Records: s.Records, OnList: m.member.acceptList, OnConfirmed: m.handleInclusionList,
@@ -120,6 +121,7 @@ func (m *Manager) HandleCertificate(certificate *protocol.Certificate) {
 	if number := certificate.Header.Number; number > m.shared.finalNumber {
 		m.shared.setFinalNumber(number)
 		m.member.handleFinal()
+		m.author.pacer.forgetExpiredProposals()
 		m.author.advanceDrafts()
 		m.advanceTransfers()
 	}

@@ -24,6 +24,8 @@ type member struct {
 	proposals map[proposalKey]*proposalState
 	lists     map[protocol.Hash]*listState
 	deferred  deferredQueue
+	// onOpenProposal receives each new proposal of a slot that is not past its cutoff.
+	onOpenProposal func(*protocol.ListProposal)
 }
 
 // proposalState holds the verified proposals of one author and slot.
@@ -46,9 +48,10 @@ type signatureState struct {
 	message   *wire.ListSignature
 }
 
-func newMember(s *shared) *member {
+func newMember(s *shared, onOpenProposal func(*protocol.ListProposal)) *member {
 	return &member{
-		shared: s, proposals: map[proposalKey]*proposalState{}, lists: map[protocol.Hash]*listState{},
+		onOpenProposal: onOpenProposal,
+		shared:         s, proposals: map[proposalKey]*proposalState{}, lists: map[protocol.Hash]*listState{},
 		deferred: deferredQueue{Environment: s.Environment, counts: map[wire.Peer]int{}},
 	}
 }
@@ -112,6 +115,7 @@ func (m *member) addProposal(proposal *protocol.ListProposal, hash protocol.Hash
 		return nil
 	}
 	state.hashes, m.proposals[key] = append(state.hashes, hash), state
+	m.onOpenProposal(proposal)
 	return state
 }
 

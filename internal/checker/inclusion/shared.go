@@ -83,12 +83,6 @@ func (s *shared) getAuthors(slot uint64) []uint32 {
 	return authors
 }
 
-// getRank returns the author's index in the round-robin order of the open slots' authors.
-func (s *shared) getRank(key proposalKey) uint64 {
-	slotCount := s.Chain.GetOpenSlotCount()
-	return uint64(slices.Index(s.getAuthors(key.slot), key.author))*slotCount + key.slot%slotCount
-}
-
 func (s *shared) getAuthorPeer(author uint32) wire.Peer {
 	return wire.GetHostPeer(s.Chain, s.Chain.FindHost(author))
 }

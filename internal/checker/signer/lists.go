@@ -132,10 +132,13 @@ func (s *Signer) ReleaseLists(resolved protocol.ListSet) {
 func (s *Signer) FindMissingLists(block Block, set protocol.ListSet) protocol.ListSet {
 	var missing []protocol.Hash
 	chain, number := s.options.Chain, block.getNumber()
-	for _, entry := range slices.Concat(s.dueLists, s.record.Confirmed) {
-		isRequired := number >= chain.GetListVoteNumber(entry.getFirstAnchor()) && chain.IsListAllowed(entry.getSlot(), number)
-		if isRequired && !slices.Contains(set, entry.Hash) && !slices.Contains(block.ResolvedLists, entry.Hash) {
-			missing = append(missing, entry.Hash)
+	for _, entries := range [][]requiredList{s.dueLists, s.record.Confirmed} {
+		for index := range entries {
+			entry := &entries[index]
+			isRequired := number >= chain.GetListVoteNumber(entry.getFirstAnchor()) && chain.IsListAllowed(entry.getSlot(), number)
+			if isRequired && !slices.Contains(set, entry.Hash) && !slices.Contains(block.ResolvedLists, entry.Hash) {
+				missing = append(missing, entry.Hash)
+			}
 		}
 	}
 	return protocol.NewListSet(missing...)
