@@ -96,6 +96,26 @@ checkers, restarted with old disks, and the observer had counted it as `listed_t
 It now accepts only an alarm that names a list which the observer itself found lost outside the assumption, and ends that seed, since finality has halted for good.
 The host that raised it had been recovering while the list was confirmed, so it knew the list, was not bound by it, and voted without it.
 
+## Scripts for rare states
+
+After a change to list pacing, none of the 300 seeds at depth 2 reached `stored_bucket_served`. That was chance: 28 of 2,000 seeds reached it
+both before and after the change. A new fault kind would have changed every seed's draws, the regression seeds' included, and still left the state to chance.
+So each state that fewer than 10 of 300 seeds reached in some configuration got a script. The 300 seeds print the same summary as before.
+
+| State | Fewest of 300 seeds | Configuration | Of 100 scripted seeds, at the worst depth |
+|---|---|---|---|
+| `stored_bucket_served` | 0 | Depth 2 | 100 |
+| `seal_naming_parent_without_lists` | 3 | Leaves | 100 |
+| `void_votes_and_votes_for_different_headers` | 5 | Leaves | 99 |
+| `seal_naming_certificate_of_wrong_block` | 6 | Leaves | 100 |
+| `second_header_after_power_loss_at_vote` | 9 | Leaves | 100 |
+
+Seeds empty every producer's disk only where they check safety alone. The script also requires progress, so it waits until no height is open:
+ordering logs that are lost during a height may halt finality for good.
+
+The planted bug `list_required_once` also depended on chance: 2 of 3,000 seeds caught it at depth 1, and 3 at depth 2. It got a script too.
+The next rarest, `signing_record_not_synced`, was caught by 5 of 2,282 seeds.
+
 ## Coverage of the long runs without leaves
 
 Seeds 0 to 99,999 at commit `b4d7ed9` simulated 260 hours. They took 5 min 3 s on the 32 cores of an AMD EPYC virtual

@@ -67,6 +67,9 @@ func startAdversary(s *simulation) *adversary {
 // isAttacking reports that the adversary deviates. Where progress is required, it stops at healing.
 func (a *adversary) isAttacking() bool { return !a.isHealed || !a.isProgressRequired() }
 
+// isDrawingAttacks is false with a script, whose attack a hidden certificate or an early child could preempt.
+func (a *adversary) isDrawingAttacks() bool { return a.script == nil && a.isAttacking() }
+
 func (a *adversary) isRewound(host wire.Peer) bool {
 	return a.scheduler.Elapsed() < a.rewoundUntil[host]
 }

@@ -49,7 +49,7 @@ func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
 	a.positions = append(a.positions, next)
 	receivers := slices.DeleteFunc(wire.ListHosts(a.chain), a.isRewound)
 	delay := a.chain.BlockInterval()
-	if a.isAttacking() {
+	if a.isDrawingAttacks() {
 		receivers = filterPeers(receivers, a.drawPeerSet(choose(a.random, 0, 0.5, 1, 1, 1)))
 		if a.rushes {
 			delay = a.scheduler.DrawDuration(0, choose(a.random, 0, delay))
@@ -67,7 +67,7 @@ func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
 
 // scheduleEarlyChild sometimes seals a child of o before o is final. It needs the certificate of the parent of o.
 func (a *adversary) scheduleEarlyChild(o *offer) {
-	if a.chain.GetDepth() > 1 && a.isAttacking() && len(a.observer.getNamedBlock(o.block).certificates) > 0 && a.drawChance(0.5) {
+	if a.chain.GetDepth() > 1 && a.isDrawingAttacks() && len(a.observer.getNamedBlock(o.block).certificates) > 0 && a.drawChance(0.5) {
 		a.scheduler.After(a.scheduler.DrawDuration(0, a.MaxNetworkDelay), func() { a.sealAt(o.child) })
 	}
 }
@@ -81,13 +81,15 @@ func (a *adversary) sealAt(target *position) {
 		a.sealChild(target, nil)
 		return
 	}
+	if a.script != nil {
+		a.sealScripted(target)
+		return
+	}
 	if a.attackRate > 0 && a.drawChance(0.7) && a.sealWithForgedParent(target) {
 		return
 	}
 	if a.chain.GetDepth() > 1 && a.drawChance(a.fraudRate/4) {
-		named := choose(a.random, a.observer.finalBlocks[max(0, len(a.observer.finalBlocks)-3):]...)
-		a.countIf(named != a.observer.getNamedBlock(target.parent), counterWrongNamedBlock)
-		a.seal(target, named.certificates[0], 0, nil)
+		a.sealWithWrongNamedBlock(target)
 		return
 	}
 	if a.HidesSeals && !a.isHealed && a.drawChance(a.attackRate/2) {
@@ -182,6 +184,13 @@ func (a *adversary) sealWithForgedParent(target *position) bool {
 	a.seal(target, &forged, 0, nil)
 	a.scheduler.After(4*offerGap, func() { a.sealChild(target, nil) })
 	return true
+}
+
+// sealWithWrongNamedBlock seals a child that names the certificate of any of the last three final blocks.
+func (a *adversary) sealWithWrongNamedBlock(target *position) {
+	named := choose(a.random, a.observer.finalBlocks[max(0, len(a.observer.finalBlocks)-3):]...)
+	a.countIf(named != a.observer.getNamedBlock(target.parent), counterWrongNamedBlock)
+	a.seal(target, named.certificates[0], 0, nil)
 }
 
 // seal builds, seals and offers a block skipCount heights above target, which is valid if forgery is nil.

@@ -12,6 +12,9 @@ const counterForgottenList Counter = "listed_transfer_lost_to_old_disks"
 // allCounters holds every Counter that newCounter returned. pipelineCounters need pipeline depth 2, and leafCounters leaves.
 var allCounters, pipelineCounters, leafCounters []Counter
 
+// counterStaggeredList needs protocol version 2.
+const counterStaggeredList Counter = "inclusion_list_with_staggered_first_anchors"
+
 func newLeafCounter(name Counter) Counter {
 	leafCounters = append(leafCounters, name)
 	return name

@@ -129,7 +129,7 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 	if len(d.signers) == 0 || !d.observer.dishonestCheckers.Has(l.proposal.Author) && d.drawChance(0.7) {
 		return
 	}
-	if author := d.findSigner(l.proposal.Author); author != nil && d.chain.GetVersion() > 1 && d.drawChance(0.5) {
+	if author := d.findSigner(l.proposal.Author); author != nil && d.chain.GetVersion() > 1 && (d.script != nil || d.drawChance(0.5)) {
 		d.staggerFirstAnchors(author, l)
 		return
 	}
@@ -167,7 +167,7 @@ func (d *dishonestHosts) staggerFirstAnchors(author *byzantine.Signer, l *list) 
 		if number >= lastAnchor {
 			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: lastAnchor}, hosts...)
 		}
-		if number <= lastAnchor+1 && !l.isBinding {
+		if d.countIf(l.isBinding, counterStaggeredList); number <= lastAnchor+1 && !l.isBinding {
 			d.scheduler.After(d.chain.BlockInterval()/2, poll)
 		}
 	}

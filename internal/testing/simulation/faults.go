@@ -83,8 +83,8 @@ func (s *simulation) heal() {
 	}
 }
 
-// injectTotalDiskLoss empties the disks of all producers, or of all hosts if the adversary replaces those. That can halt
-// finality for good, so it is the last fault of a run that checks only safety.
+// injectTotalDiskLoss empties the disks of all producers, or of all hosts if the adversary replaces those. During an open
+// height that can halt finality for good, so a seed without a script has it only if it checks only safety.
 func (s *simulation) injectTotalDiskLoss() {
 	for _, n := range s.nodes {
 		if n.isProducer() || s.hasAdversary() {

@@ -10,7 +10,7 @@ import (
 
 // schedulePipelineFaults makes half of the seeds at depth 2 stall a height, and fail producers that sign for its child.
 func (s *simulation) schedulePipelineFaults() {
-	if s.chain.GetDepth() == 1 || s.hasAdversary() || s.drawChance(0.5) {
+	if s.chain.GetDepth() == 1 || s.hasAdversary() || s.script != nil || s.drawChance(0.5) {
 		return
 	}
 	s.repeat(2*s.MeanFaultGap, func() {

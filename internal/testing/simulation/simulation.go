@@ -3,6 +3,7 @@
 //
 //	scenario.go, genesis.go, scheme.go     what a seed fixes, and the stand-in for BLS
 //	node.go, network.go, faults*.go        processes, disks, links and their faults
+//	scripts.go                             runs that reach rare states on purpose
 //	overlay.go                             leaves, routers and dishonest uplinks
 //	workload.go                            clients
 //	dishonest_*.go, adversary*.go          dishonest hosts and producers
@@ -17,6 +18,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
@@ -76,6 +78,8 @@ type simulation struct {
 	trace     io.Writer
 	result    Result
 	isHealed  bool
+	// script is nil if the seed draws the faults.
+	script *script
 	// overlay is nil without leaves.
 	overlay *membership.Overlay
 	// hasTrueAlarm ends the seed: a node has halted for a list that was lost outside the stake assumption.
@@ -105,11 +109,13 @@ type Options struct {
 	HasLeaves bool
 	// setUp runs before the first event.
 	setUp func(*simulation)
+	// script replaces the seed's faults and block interval.
+	script *script
 }
 
 // Run simulates seed.
 func Run(seed uint64, options Options) (result Result) {
-	s := &simulation{scheduler: looptest.NewScheduler(seed), trace: options.Trace, result: Result{Coverage: Coverage{}}}
+	s := &simulation{scheduler: looptest.NewScheduler(seed), trace: options.Trace, script: options.script, result: Result{Coverage: Coverage{}}}
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation(PromiseNoProcessFault, "panic: %v\n%s", cause, debug.Stack())
@@ -119,6 +125,9 @@ func Run(seed uint64, options Options) (result Result) {
 	s.start(seed, options)
 	if options.setUp != nil {
 		options.setUp(s)
+	}
+	if s.script != nil && s.script.inject != nil {
+		s.script.inject(s)
 	}
 	s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= s.MaxFaultPhaseBlocks })
 	if !s.hasEnded() {
@@ -134,6 +143,9 @@ func Run(seed uint64, options Options) (result Result) {
 func (s *simulation) start(seed uint64, options Options) {
 	s.random = s.scheduler.Random()
 	s.scenario = drawScenario(s.random, options.HasLeaves)
+	for s.script != nil && !slices.Contains(s.IsHostDishonest, true) { // Every script has dishonest stake.
+		s.scenario = drawScenario(s.random, options.HasLeaves)
+	}
 	s.Parameters.PipelineDepth = options.PipelineDepth
 	blockInterval := options.BlockInterval
 	if blockInterval == 0 && options.PipelineDepth > 0 { // Instances overlap only if finality takes longer than the interval.
@@ -142,6 +154,9 @@ func (s *simulation) start(seed uint64, options Options) {
 	if intervalMS := uint32(blockInterval.Milliseconds()); intervalMS > 0 {
 		s.MaxFaultPhaseBlocks = s.MaxFaultPhaseBlocks * uint64(s.Parameters.BlockIntervalMS) / uint64(intervalMS)
 		s.Parameters.BlockIntervalMS = intervalMS
+	}
+	if s.script != nil {
+		s.script.prepareScenario(s.scenario)
 	}
 	s.writeTrace("scenario %+v", *s.scenario)
 	s.scheme = newLinearScheme(s.random, int(s.Parameters.CheckerCount), s.ProducerCount)

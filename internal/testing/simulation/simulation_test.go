@@ -22,17 +22,23 @@ import (
 const defaultSeedCount = 300
 
 var (
-	firstSeedFlag     = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
-	seedCountFlag     = flag.Uint64("seeds", defaultSeedCount, "the count of seeds that TestSeeds runs")
-	maxFailureFlag    = flag.Int("max-failures", 10, "TestSeeds stops after this many failed seeds")
-	traceFlag         = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
-	depthFlag         = flag.Uint("pipeline-depth", 0, "the chain's pipeline_depth; 0 selects protocol version 1")
-	leavesFlag        = flag.Bool("leaves", false, "make most hosts leaves")
-	blockIntervalFlag = flag.Duration("block-interval", 0, "the block interval of every seed (default: each seed draws one)")
+	firstSeedFlag       = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
+	seedCountFlag       = flag.Uint64("seeds", defaultSeedCount, "the count of seeds that TestSeeds runs")
+	maxFailureFlag      = flag.Int("max-failures", 10, "TestSeeds stops after this many failed seeds")
+	traceFlag           = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
+	scriptSeedCountFlag = flag.Uint64("script-seeds", 4, "the count of seeds with which TestSeeds runs each script")
+	traceScriptFlag     = flag.String("trace-script", "", "the state whose script TestTrace runs")
+	depthFlag           = flag.Uint("pipeline-depth", 0, "the chain's pipeline_depth; 0 selects protocol version 1")
+	leavesFlag          = flag.Bool("leaves", false, "make most hosts leaves")
+	blockIntervalFlag   = flag.Duration("block-interval", 0, "the block interval of every seed (default: each seed draws one)")
 )
 
 func runSeed(seed uint64, hasLeaves bool, trace io.Writer) Result {
-	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), HasLeaves: hasLeaves})
+	return runScript(seed, nil, hasLeaves, trace)
+}
+
+func runScript(seed uint64, script *script, hasLeaves bool, trace io.Writer) Result {
+	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), HasLeaves: hasLeaves, script: script})
 }
 
 func TestMain(m *testing.M) {
@@ -125,19 +131,45 @@ func runSeeds(t *testing.T, first, count uint64, run func(seed uint64) Result) *
 }
 
 func TestSeeds(t *testing.T) {
-	total := runSeeds(t, *firstSeedFlag, *seedCountFlag, func(seed uint64) Result { return runSeed(seed, *leavesFlag, nil) })
-	t.Log(total)
-	if t.Failed() || total.seedCount < defaultSeedCount {
+	var requiredCounters []Counter
+	if *seedCountFlag >= defaultSeedCount {
+		requiredCounters = listRequiredCounters()
+	}
+	failureCount := 0
+	for _, script := range scripts {
+		if index := slices.Index(requiredCounters, script.counter); index >= 0 {
+			requiredCounters = slices.Delete(requiredCounters, index, index+1)
+			t.Run(string(script.counter), func(t *testing.T) { failureCount += checkScript(t, script) })
+		}
+	}
+	if failureCount >= *maxFailureFlag {
 		return
 	}
-	requiredCounters := allCounters
+	total := runSeeds(t, *firstSeedFlag, *seedCountFlag, func(seed uint64) Result { return runSeed(seed, *leavesFlag, nil) })
+	if t.Log(total); !t.Failed() {
+		total.requireCoverage(t, requiredCounters)
+	}
+}
+
+func listRequiredCounters() []Counter {
+	counters := slices.Clone(allCounters)
+	if *depthFlag > 0 {
+		counters = append(counters, counterStaggeredList)
+	}
 	if *depthFlag == 2 {
-		requiredCounters = slices.Concat(allCounters, pipelineCounters)
+		counters = append(counters, pipelineCounters...)
 	}
 	if *leavesFlag {
-		requiredCounters = slices.Concat(requiredCounters, leafCounters)
+		counters = append(counters, leafCounters...)
 	}
-	total.requireCoverage(t, requiredCounters)
+	return counters
+}
+
+func checkScript(t *testing.T, script *script) (failureCount int) {
+	total := runSeeds(t, *firstSeedFlag, *scriptSeedCountFlag, func(seed uint64) Result { return runScript(seed, script, *leavesFlag, nil) })
+	t.Logf("%d of %d seeds reached the state", total.seedCoverage[script.counter], total.seedCount)
+	total.requireCoverage(t, []Counter{script.counter})
+	return total.failureCount
 }
 
 func (s *summary) requireCoverage(t *testing.T, counters []Counter) {
@@ -171,7 +203,13 @@ func TestTrace(t *testing.T) {
 	if *traceFlag < 0 {
 		t.Skip("pass -trace-seed to print a trace")
 	}
-	if violation := runSeed(uint64(*traceFlag), *leavesFlag, os.Stdout).Violation; violation != nil {
+	var traced *script
+	if index := slices.IndexFunc(scripts, func(c *script) bool { return c.counter == Counter(*traceScriptFlag) }); index >= 0 {
+		traced = scripts[index]
+	} else if *traceScriptFlag != "" {
+		t.Fatalf("-trace-script %s is not the state of a script", *traceScriptFlag)
+	}
+	if violation := runScript(uint64(*traceFlag), traced, *leavesFlag, os.Stdout).Violation; violation != nil {
 		t.Error(violation)
 	}
 }

@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+)
+
+const (
+	// scriptBlockInterval leaves time between a final block and the next proposal.
+	scriptBlockInterval = time.Second
+	// firstAttackedNumber is the lowest number at which hosts have recovered and each kind of named certificate exists.
+	firstAttackedNumber = 3
+)
+
+// script replaces a seed's faults and attacks with one that reaches a state which few seeds reach.
+// The seed still draws the sizes, the dishonest stake, the workload and the timing.
+type script struct {
+	counter Counter
+	mode    producerMode
+	// editScenario may be nil.
+	editScenario func(*scenario)
+	// inject, if not nil, runs the simulation until its fault is due, and injects it.
+	inject func(*simulation)
+	// attack, if not nil, seals at each position from firstAttackedNumber on, until the run reaches counter.
+	attack func(*adversary, *position)
+}
+
+var scripts = []*script{
+	{counter: counterStoredBucket, mode: modeHonestQuorum, inject: (*simulation).injectDiskLossBetweenHeights},
+	{counter: counterConflictingVoid, mode: modeEquivocating, attack: (*adversary).sealInvalidAndValidSiblings},
+	{counter: counterRestartAttack, mode: modeEquivocating, attack: (*adversary).attackRestart},
+	{counter: counterForgedParent, mode: modeEquivocating, attack: func(a *adversary, target *position) { a.sealWithForgedParent(target) }},
+	{counter: counterWrongNamedBlock, mode: modeAdversary, attack: (*adversary).sealWithWrongNamedBlock},
+	{counter: counterStaggeredList, mode: modeAdversary, inject: (*simulation).injectCensoredList, editScenario: func(s *scenario) {
+		// A list becomes due about one block after it is shown. Any other list would end the censorship.
+		s.Parameters.BlockIntervalMS, s.Parameters.MaxDraws, s.MaxFaultPhaseBlocks, s.ListRate = 250, minLiveDraws, 24, 0
+	}},
+}
+
+func (c *script) prepareScenario(s *scenario) {
+	s.Mode, s.FaultKinds, s.HidesSeals, s.ListRate, s.PinsFirstMeshHost = c.mode, nil, true, 0.5, true
+	s.HasCorrectQuorum, s.WithholdRate = !s.hasAdversary(), 0
+	s.IsProducerDishonest = slices.Repeat([]bool{s.hasAdversary()}, s.ProducerCount)
+	s.Parameters.BlockIntervalMS = uint32(scriptBlockInterval.Milliseconds())
+	s.FaultDuration, s.MeanTransferGap, s.MaxFaultPhaseBlocks = 12*scriptBlockInterval, scriptBlockInterval/2, 10
+	if c.editScenario != nil {
+		c.editScenario(s)
+	}
+}
+
+// sealScripted seals the attack of the run's script if that is due and applies to target, and otherwise a valid block.
+func (a *adversary) sealScripted(target *position) {
+	if a.script.attack != nil && target.parent.getHeader().Number+1 >= firstAttackedNumber && a.result.Coverage[a.script.counter] == 0 {
+		a.script.attack(a, target)
+	}
+	if target.sealCount == 0 {
+		a.sealChild(target, nil)
+	}
+}
+
+// injectDiskLossBetweenHeights empties every producer's disk once a transfer is final, so that only hosts have its
+// block. It waits until no height is open, because ordering logs that are lost during one may halt finality.
+func (s *simulation) injectDiskLossBetweenHeights() {
+	isBusy := func(n *node) bool {
+		return n.isProducer() && n.process.GetStatus().Height <= max(n.process.orderingHeight, s.observer.getHead().getHeader().Height)
+	}
+	if s.runUntil(s.FaultDuration, func() bool {
+		return s.observer.getHead().getHeader().TransactionCount > 0 && !slices.ContainsFunc(s.nodes, isBusy)
+	}) {
+		s.injectTotalDiskLoss()
+	}
+}
+
+// injectCensoredList makes the next dishonest author propose one list, which the adversary omits while it can.
+func (s *simulation) injectCensoredList() {
+	s.adversary.censors = true
+	s.runUntil(s.FaultDuration, func() bool {
+		slot := s.observer.getFinalNumber()
+		for _, author := range s.chain.SampleAuthors(slot) {
+			if signer := s.dishonestHosts.findSigner(author); signer != nil && slot >= firstAttackedNumber {
+				signer.Network.Send(signer.NewListProposal(slot, author, s.workload.drawTransfer()), wire.ListHosts(s.chain)...)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// sealInvalidAndValidSiblings shows an invalid block to half of the hosts, and then a valid one to the others, which
+// receive no fraud proof until healing.
+func (a *adversary) sealInvalidAndValidSiblings(target *position) {
+	const validBlockDelay = 300 * time.Millisecond
+	forgery := slices.IndexFunc(byzantine.Forgeries, func(forgery byzantine.Forgery) bool { return forgery.Name == "wrong-root" })
+	invalid := a.sealChild(target, &byzantine.Forgeries[forgery])
+	invalid.audience, invalid.revealTime = a.drawPeerSet(0.5), a.scheduler.Elapsed()+2*scriptBlockInterval
+	a.scheduler.After(validBlockDelay, func() { a.sealChild(target, nil) })
+	allPeers := a.drawPeerSet(1)
+	a.linkRules = append(a.linkRules, &linkRule{senders: allPeers, receivers: allPeers, lossRate: 1, messageType: reflect.TypeFor[*wire.GossipRecord]()})
+}
