@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/sitarapay/bucketchain/api"
 )
 
 // batchWindow payments of a batch are open at a time, so that it neither makes one huge block nor outlives its expiry.
-const batchWindow = 8 * api.MaxBatchSize
+const batchWindow = 8 * maxCallChunk
 
 // ErrInsufficientFunds reports a batch whose new payments exceed the verified balance.
 var ErrInsufficientFunds = errors.New("the balance does not cover the batch")
@@ -23,12 +21,14 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 	if err := s.checkBatch(ctx, requests); err != nil {
 		return nil, fmt.Errorf("nothing was signed: %w", err)
 	}
+	call := s.beginCall(requests)
+	defer s.endCall(call)
 	var trackers []*tracker
 	var startError, paymentError error
 	for closedCount := 0; ; {
-		for startError == nil && len(trackers) < len(requests) && len(trackers)-len(payments)+api.MaxBatchSize <= batchWindow {
+		for startError == nil && len(trackers) < len(requests) && len(trackers)-len(payments)+maxCallChunk <= batchWindow {
 			var started []*tracker
-			started, startError = s.startPayments(ctx, requests[len(trackers):min(len(trackers)+api.MaxBatchSize, len(requests))])
+			started, startError = s.startPayments(ctx, call)
 			trackers = append(trackers, started...)
 		}
 		if len(payments) == len(trackers) {
@@ -79,6 +79,9 @@ func (s *Sender) checkBatch(ctx context.Context, requests []PaymentRequest) erro
 		if nonce >= account.Nonce {
 			available -= min(available, open.payment.Transfer.Amount+open.payment.Transfer.Fee)
 		}
+	}
+	if len(unsigned) >= minReservedCount && !s.options.IsOnlyDevice {
+		available -= min(available, s.client.chain.MinFee) // the fee of the reservation
 	}
 	for _, request := range unsigned {
 		cost := request.Amount + s.getFee(request)

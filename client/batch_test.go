@@ -36,7 +36,7 @@ func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 		defer sender.Close()
 		progress := 0
 		payments, err := sender.SendBatch(f.ctx, requests, func(closedCount int) { progress = closedCount })
-		if err == nil && (progress != paymentCount || payments[paymentCount-1].Receipt.Proof.Transfer.Nonce != paymentCount-1) {
+		if err == nil && (progress != paymentCount || payments[paymentCount-1].Receipt.Proof.Transfer.Nonce != payments[0].Transfer.Nonce+paymentCount-1) {
 			t.Errorf("progress is %d, and the last payment is %+v", progress, payments[paymentCount-1])
 		}
 		return err

@@ -20,6 +20,7 @@ import (
 
 var (
 	devnetDirectory = flag.String("devnet", "", "absolute directory of a running devnet, for BenchmarkBusySender")
+	isOnlyDevice    = flag.Bool("only-device", true, "SenderOptions.IsOnlyDevice in BenchmarkBusySender")
 	paymentRate     = flag.Int("rate", 2000, "payments per second in BenchmarkBusySender")
 )
 
@@ -42,7 +43,7 @@ func BenchmarkBusySender(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	sender, err := opened.OpenSender(b.Context(), protocol.DeriveTestAccountKey(mathrand.Uint64N(chain.AccountCount)), client.SenderOptions{})
+	sender, err := opened.OpenSender(b.Context(), protocol.DeriveTestAccountKey(mathrand.Uint64N(chain.AccountCount)), client.SenderOptions{IsOnlyDevice: *isOnlyDevice})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -36,7 +37,7 @@ func (s *Sender) scanHistory(ctx context.Context, needsUnrecorded bool) error {
 		}
 		s.mutex.Unlock()
 		position := &scanPosition{nonce: endNonce}
-		defer s.closeReplacedPayments()
+		defer s.closeReplacedPayments(endNonce)
 		countReceipts := func(next *scanPosition) uint64 { return uint64(len(next.receipts)) }
 		for err == nil && position.nonce > firstNonce {
 			var next *scanPosition
@@ -93,6 +94,10 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 			continue
 		}
 		known, err := s.findByReference(*reference)
+		// A reservation that this store signed has an idempotency key.
+		if reserved := parseReservation(receipt.Certificate.Header.ChainID, &receipt.Proof.Transfer); reserved != nil && (known == nil || known.payment.IdempotencyKey == "") {
+			s.addForeignReservation(*reserved)
+		}
 		switch isExecuted := receipt.Proof.Result == protocol.ResultExecuted; {
 		case err != nil:
 			return err
@@ -116,25 +121,35 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 }
 
 // closeReplacedPayments runs only after a whole scan, because another device may have paid the same order under any
-// of the scanned nonces.
-func (s *Sender) closeReplacedPayments() {
+// of the scanned nonces, which are below endNonce.
+func (s *Sender) closeReplacedPayments(endNonce uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	isReserved := s.checkForeignReservations() != nil
 	for _, t := range s.byNonce {
-		next := t.payment
-		switch {
-		case t.replacement == nil:
+		next, replacement := t.payment, t.replacement
+		switch t.replacement = nil; {
+		case replacement == nil:
 			continue
 		case t.duplicate != nil && haveSameIntent(&t.duplicate.Proof.Transfer, &next.Transfer):
 			next.setReceipt(t.duplicate)
-		case t.duplicate == nil && t.isNonceAssumed && s.isProvablyUnpaid(&t.request):
-			// The sender saved a request by not reading the nonce, and the caller must not pay for that with a failure.
-			next, t.preparation, t.replacement, t.searchTime = *s.signRequest(&t.request), preparation{}, nil, time.Time{}
+		case isReserved && !strings.HasPrefix(next.IdempotencyKey, GapKeyPrefix):
+			continue // the other device may be about to pay the order
+		case t.duplicate == nil && s.canSignAgain(t, replacement, endNonce):
+			next, t.preparation, t.searchTime = *s.signRequest(&t.request, noExpiryLimit), preparation{}, time.Time{}
 		default:
-			next.State, next.Replacement = StateReplaced, t.replacement
+			next.State, next.Replacement = StateReplaced, replacement
 		}
 		t.setPayment(next)
 	}
+}
+
+// canSignAgain reports whether a replaced payment gets a new nonce. The caller must not get a failure because the sender
+// saved the read of the nonce, or because another device ran a batch. The caller holds the mutex.
+func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
+	isRetryable := t.isNonceAssumed || t.request.IdempotencyKey != "" && parseReservation(t.payment.ChainID, &replacement.Proof.Transfer) != nil
+	isProvablyUnpaid := endNonce == s.nonces.Next && (t.request.IsNewKey || s.nonces.Recorded >= endNonce)
+	return isRetryable && isProvablyUnpaid && (s.options.IsOnlyDevice || len(s.byNonce) == 1)
 }
 
 func haveSameIntent(a, b *protocol.Transfer) bool {

@@ -14,7 +14,7 @@ import (
 )
 
 // GapKeyPrefix starts the idempotency key of a payment that the sender makes by itself: a transfer of 1 to its own
-// account, which takes the nonce of an expired transfer so that later ones can execute. It costs min_fee.
+// account, which takes the nonce of an expired transfer so that later ones can execute, or reserves nonces. It costs one fee.
 const GapKeyPrefix = "nonce-gap/"
 
 // maxProofAge is how long an idle sender signs without reading its nonce again.
@@ -28,35 +28,32 @@ type nonceState struct {
 	// Recorded is the lowest nonce that this store has neither signed nor read from the history.
 	// If Next is higher, another device or a lost store has made payments.
 	Recorded uint64 `json:"recorded,string"`
+	// Reservations are those of other devices that were active when the history was read.
+	Reservations []reservation `json:"reservations,omitempty"`
 }
 
 // preparation is the outcome of prepareToSign.
 type preparation struct {
-	// isNonceAssumed is set if a recent proof made the read of the account unnecessary.
+	// isNonceAssumed is set if no read of the account directly preceded the signature.
 	isNonceAssumed bool
 	// refusal is set if the read failed at every producer, other than by a timeout or an older block.
 	refusal error
 }
 
 // prepareToSign learns the account's nonce and a recent block number, unless a producer has proved them recently
-// and mustRead is not set. Once the nonce is known, a refused or slow read delays a single payment by at most two hedge delays.
+// and mustRead is not set. Once the nonce is known, a refused or slow read delays a payment by at most two hedge delays.
 func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared preparation, err error) {
 	c, startTime := s.client, time.Now()
 	err = s.preparations.run(ctx, -1, func(ctx context.Context) error {
 		s.mutex.Lock()
-		isNonceKnown, maxAge := s.nonces.IsKnown, maxProofAge
-		// A first transfer with an outdated nonce cannot execute. One behind it could, and repeat another device's payment.
-		isSingle := len(s.byNonce)+int(s.unsignedCount.Load()) <= 1
-		if !isSingle {
-			maxAge = c.getReceiptDelay()
-		}
-		prepared.isNonceAssumed = !mustRead && time.Since(s.proofTime).Abs() < maxAge
+		isNonceKnown := s.nonces.IsKnown
+		prepared.isNonceAssumed = !mustRead && time.Since(s.proofTime).Abs() < maxProofAge
 		s.mutex.Unlock()
 		if prepared.isNonceAssumed {
 			return nil
 		}
 		readTimeout := requestTimeout / 4
-		if isNonceKnown && isSingle {
+		if isNonceKnown {
 			readTimeout = 2 * max(c.answerTimer.GetDelay(), initialHedgeDelay)
 		}
 		readContext, cancel := context.WithDeadline(ctx, startTime.Add(readTimeout))
@@ -166,6 +163,6 @@ func (s *Sender) fillNonceGaps() {
 	}
 	for s.nonces.IsKnown && s.findFreeNonce() < highestNonce {
 		filler := &PaymentRequest{IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1}
-		s.trackPayment(s.deriveReference(filler.IdempotencyKey), s.signRequest(filler))
+		s.trackPayment(s.deriveReference(filler.IdempotencyKey), s.signRequest(filler, noExpiryLimit))
 	}
 }

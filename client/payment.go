@@ -48,8 +48,8 @@ var (
 	ErrUnresolved = errors.New("the payment may have executed, but no endpoint serves its receipt")
 	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount, fee or memo.
 	ErrKeyReused = errors.New("the idempotency key belongs to a different payment")
-	// ErrIncompleteHistory reports that the key has paid outside this store, and that no endpoint serves all of those
-	// transfers, so one of them may be the requested payment. See PaymentRequest.IsNewKey.
+	// ErrIncompleteHistory reports that the store lacks final transfers of the account, and that no endpoint serves all of
+	// them, so one of them may be the requested payment. See PaymentRequest.IsNewKey.
 	ErrIncompleteHistory = errors.New("no endpoint proves that the order is unpaid")
 	// ErrHighFee reports a fee that needs PaymentRequest.AllowHighFee.
 	ErrHighFee = errors.New("the fee is implausibly high")
@@ -66,8 +66,8 @@ type PaymentRequest struct {
 	// IdempotencyKey names the payment, such as an order ID, and is required. A repeated request returns
 	// the first one's payment and never pays again, also after a restart or from another store.
 	IdempotencyKey string
-	// IsNewKey states that no other store has paid under IdempotencyKey, as for a key that this device generated.
-	// The sender then does not search the payments that were made outside its store.
+	// IsNewKey states that no other store learns IdempotencyKey before this call has signed it, as for a key that this
+	// device has just generated. The sender then does not search the payments that were made outside its store.
 	IsNewKey  bool
 	Recipient protocol.Address
 	Amount    uint64
@@ -78,6 +78,7 @@ type PaymentRequest struct {
 	// Memo has at most protocol.MaxMemoTextSize bytes. The transfer's memo also holds the key's reference.
 	Memo string
 	// ExpiryBlocks is the count of blocks after the latest that may execute the transfer. The default spans 2 minutes.
+	// A payment under a reservation expires with that at the latest.
 	ExpiryBlocks uint64
 }
 

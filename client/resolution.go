@@ -96,7 +96,10 @@ func (s *Sender) searchUsedNonces() bool {
 	if len(s.listUsedPayments()) == 0 {
 		return false
 	}
-	_ = s.scanHistory(s.lifetime, false) // what it does not find is looked up below
+	isReserved := s.pollForeignReservations(s.lifetime) != nil
+	if !isReserved {
+		_ = s.scanHistory(s.lifetime, false) // what it does not find is looked up below
+	}
 	lookupCount := 0
 	for id, t := range s.listUsedPayments() {
 		receipt, err := s.client.GetReceipt(s.lifetime, id)
@@ -105,6 +108,8 @@ func (s *Sender) searchUsedNonces() bool {
 		case next.ID != id || t.scope.Err() != nil:
 		case err == nil && receipt.Proof.Result != protocol.ResultSkipped:
 			t.applyReceipt(receipt)
+		case isReserved || s.checkForeignReservations() != nil:
+			t.searchTime = time.Time{}
 		case time.Since(t.searchTime) > s.client.config.HaltTimeout:
 			next.State = StateUnresolved
 			t.setPayment(next)

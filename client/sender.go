@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -23,6 +22,9 @@ type SenderOptions struct {
 	// The first payment then needs no read of the nonce. Without it, if producers refuse that first read,
 	// the sender gets the nonce through checkers, which takes about 5 blocks.
 	IsKeyUnused bool
+	// IsOnlyDevice states that no other store ever has open payments of this key while this one does. The sender then
+	// signs each payment at once and makes no reservations. If that is false, two devices can both pay one order.
+	IsOnlyDevice bool
 	// MaxFee bounds the going fee that a request without a fee pays under congestion. Default: 10 times min_fee, or 10.
 	MaxFee uint64
 	// OnUpdate receives a payment before its transfer is first sent, and after each change of its state, list or
@@ -44,11 +46,9 @@ type Sender struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 	release  func()
-	// preparations and scans serialize the reads of the nonce and of the history.
-	preparations, scans         *sharedRequest
-	commitSignal, resolveSignal chan struct{}
-	// unsignedCount counts the requests that calls are preparing to sign.
-	unsignedCount atomic.Int64
+	// preparations and scans serialize the reads of the nonce and of the history, and reservationPolls the wait for another device.
+	preparations, scans, reservationPolls *sharedRequest
+	commitSignal, resolveSignal           chan struct{}
 
 	// mutex guards the fields below and every tracker.
 	mutex  sync.Mutex
@@ -65,6 +65,11 @@ type Sender struct {
 	byNonce     map[uint64]*tracker
 	// freeNonce is a lower bound of the nonces that no open payment holds.
 	freeNonce uint64
+	// calls may have requests to sign, and reservedCallCount of them have a reservation.
+	calls             map[*signingCall]struct{}
+	reservedCallCount int
+	// idleSignal is closed and replaced when the calls that wait for open payments should try again.
+	idleSignal chan struct{}
 	// changes await the next write, oldest first.
 	changes []change
 }
@@ -75,6 +80,7 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 		client: c, key: key, address: key.PublicKey().Address(), options: options, nonces: nonceState{IsKnown: options.IsKeyUnused},
 		preparations: newSharedRequest(), scans: newSharedRequest(), commitSignal: make(chan struct{}, 1), resolveSignal: make(chan struct{}, 1),
 		byReference: map[protocol.Reference]*tracker{}, byNonce: map[uint64]*tracker{},
+		reservationPolls: newSharedRequest(), calls: map[*signingCall]struct{}{}, idleSignal: make(chan struct{}),
 	}
 	unlock, err := c.config.Store.Lock(ctx, formatSenderKey(s.address))
 	if err != nil {
@@ -139,20 +145,21 @@ func (s *Sender) deriveReference(idempotencyKey string) protocol.Reference {
 // Send is Start followed by Wait. The error is nil only if the payment's receipt proves that the money moved.
 // After any error that does not wrap ErrNotExecuted, retry with the same request and never with a new key.
 func (s *Sender) Send(ctx context.Context, request PaymentRequest) (Payment, error) {
-	started, err := s.startPayments(ctx, []PaymentRequest{request})
+	started, err := s.startPayment(ctx, request)
 	if err != nil {
 		return Payment{}, err
 	}
-	return started[0].waitUntilClosed(ctx)
+	return started.waitUntilClosed(ctx)
 }
 
 // Start signs the transfer, stores it and starts sending it. For a known idempotency key it returns that payment.
+// Without SenderOptions.IsOnlyDevice it first waits for the open payments, and for another device's reservation.
 func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, error) {
-	started, err := s.startPayments(ctx, []PaymentRequest{request})
+	started, err := s.startPayment(ctx, request)
 	if err != nil {
 		return Payment{}, err
 	}
-	return started[0].waitUntilStored()
+	return started.waitUntilStored()
 }
 
 // findTracker returns nil if no payment has idempotencyKey. The caller holds the mutex.

@@ -45,7 +45,7 @@ func TestRestartResumesTheSignedTransfer(t *testing.T) {
 	f.requireSuccess(err)
 	sender.Close()
 
-	sender = f.openSender(client.SenderOptions{})
+	sender = f.openSender(client.SenderOptions{IsOnlyDevice: true})
 	second, err := sender.Start(f.ctx, newRequest("next", 7))
 	f.requireSuccess(err)
 	if second.Transfer.Nonce != first.Transfer.Nonce+1 {
@@ -186,7 +186,7 @@ func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
 	f.SetHalted(true)
 	testapi.SetBehavior(refuseSubmissions, f.Producers...)
 	f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
-	sender := f.openSender(client.SenderOptions{})
+	sender := f.openSender(client.SenderOptions{IsOnlyDevice: true})
 	f.startExpiringAndLaterPayments(sender)
 	f.SetHalted(false)
 	expired, err := sender.Wait(f.ctx, "expiring")
@@ -210,7 +210,7 @@ func TestNonceGapIsFilledAfterACrashAtAnyWrite(t *testing.T) {
 			crashing := &crashingStore{Store: durable, isLastApplied: isApplied}
 			crashing.remainingCount.Store(2)
 			f.config.Endpoints, f.config.Store = f.ListURLs()[:len(f.Producers)], crashing
-			sender := f.openSender(client.SenderOptions{})
+			sender := f.openSender(client.SenderOptions{IsOnlyDevice: true})
 			f.startExpiringAndLaterPayments(sender)
 			f.SetHalted(false)
 			if _, err := sender.Wait(f.ctx, "later"); !errors.Is(err, errCrash) {

@@ -9,11 +9,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
 	maxOpenPayments = 32768
+	// maxCallChunk requests of a call are signed at a time.
+	maxCallChunk = api.MaxBatchSize
 	// defaultExpiry is the default lifetime of a transfer, and minExpiryBlocks leaves time for several inclusion lists.
 	defaultExpiry   = 2 * time.Minute
 	minExpiryBlocks = 20
@@ -21,27 +24,45 @@ const (
 	smallFeeFactor = 10
 )
 
-// startPayments returns the payment of each request, and signs those that are new: all of them or none.
-// The idempotency keys must be distinct.
-func (s *Sender) startPayments(ctx context.Context, requests []PaymentRequest) ([]*tracker, error) {
+// startPayment waits for its turn, and signs request unless it has a payment.
+func (s *Sender) startPayment(ctx context.Context, request PaymentRequest) (*tracker, error) {
+	call := s.beginCall([]PaymentRequest{request})
+	defer s.endCall(call)
+	started, err := s.startPayments(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	return started[0], nil
+}
+
+// startPayments removes 1 to maxCallChunk requests from the front of call, signs those that are new, and returns their
+// payments. After an error it has signed none. The idempotency keys must be distinct.
+func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*tracker, error) {
 	s.mutex.Lock()
-	trackers, unsigned, err := s.findPayments(requests)
+	trackers, unsigned, err := s.findPayments(call.requests[:min(len(call.requests), maxCallChunk)])
+	if len(unsigned) == 0 {
+		call.requests = call.requests[len(trackers):]
+	}
 	s.mutex.Unlock()
 	if err != nil || len(unsigned) == 0 {
 		return trackers, err
 	}
-	s.unsignedCount.Add(int64(len(unsigned)))
-	defer s.unsignedCount.Add(-int64(len(unsigned)))
 	funds := s.getFunds()
 	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return s.checkFee(request, funds) != nil }))
 	for scanError := error(nil); err == nil; {
-		if trackers, err = s.signPayments(requests, prepared); err == nil {
+		s.mutex.Lock()
+		trackers, err = s.signPayments(call, prepared)
+		idleSignal := s.idleSignal
+		s.mutex.Unlock()
+		switch {
+		case err == nil:
 			return trackers, nil
-		}
-		// Even a scan that fails may find the payments.
-		if errors.Is(err, ErrIncompleteHistory) && scanError == nil {
+		case errors.Is(err, errSenderBusy) || errors.Is(err, ErrNoncesReserved):
+			prepared.isNonceAssumed, scanError, err = true, nil, s.waitForTurn(ctx, err, idleSignal)
+		case errors.Is(err, ErrIncompleteHistory) && scanError == nil:
+			// Even a scan that fails may find the payments.
 			scanError, err = s.scanHistory(ctx, true), nil
-		} else {
+		default:
 			err = errors.Join(err, scanError)
 		}
 	}
@@ -110,43 +131,46 @@ func (s *Sender) checkFee(request *PaymentRequest, funds *Account) error {
 	return nil
 }
 
-func (s *Sender) signPayments(requests []PaymentRequest, prepared preparation) ([]*tracker, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// signPayments is one attempt of startPayments. The caller holds the mutex.
+func (s *Sender) signPayments(call *signingCall, prepared preparation) ([]*tracker, error) {
 	// A concurrent request or a scan may have added a payment meanwhile.
-	trackers, unsigned, err := s.findPayments(requests)
+	trackers, unsigned, err := s.findPayments(call.requests[:min(len(call.requests), maxCallChunk)])
 	for _, request := range unsigned {
-		if err = cmp.Or(err, s.checkFee(request, s.account)); err == nil && !s.isProvablyUnpaid(request) {
-			err = fmt.Errorf("%w: payment %q may be among the nonces %d to %d, which were used outside this store", ErrIncompleteHistory, request.IdempotencyKey, s.nonces.Recorded, s.nonces.Next-1)
-		}
+		err = cmp.Or(err, s.checkFee(request, s.account))
 	}
-	if err == nil && len(s.byNonce)+len(unsigned) > maxOpenPayments {
+	var count int
+	var maxExpiry uint64
+	if err == nil && len(unsigned) > 0 {
+		count, maxExpiry, err = s.schedulePayments(call)
+	}
+	if unsigned = unsigned[:min(len(unsigned), count)]; err == nil && len(s.byNonce)+len(unsigned) > maxOpenPayments {
 		err = fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
 	}
 	if err != nil {
 		return nil, err
 	}
 	defaultFee := s.reserveFunds(unsigned)
-	for index, request := range requests {
-		if trackers[index] == nil {
-			request.Fee = cmp.Or(request.Fee, defaultFee)
-			trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), s.signRequest(&request))
-			trackers[index].request, trackers[index].preparation = request, prepared
+	for index, request := range call.requests[:len(trackers)] {
+		if trackers[index] != nil {
+			continue
 		}
+		if count--; count < 0 {
+			trackers = trackers[:index]
+			break
+		}
+		request.Fee = cmp.Or(request.Fee, defaultFee)
+		trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), s.signRequest(&request, maxExpiry))
+		trackers[index].request, trackers[index].preparation = request, prepared
 	}
+	call.requests = call.requests[len(trackers):]
 	return trackers, nil
 }
 
-// isProvablyUnpaid reports whether the store would hold any final transfer of request. The caller holds the mutex.
-func (s *Sender) isProvablyUnpaid(request *PaymentRequest) bool {
-	return request.IsNewKey || s.nonces.Recorded >= s.nonces.Next
-}
-
 // signRequest takes the lowest free nonce. The caller holds the mutex, and tracks the payment before releasing it.
-func (s *Sender) signRequest(request *PaymentRequest) *Payment {
+func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment {
 	transfer := protocol.Transfer{
 		Recipient: request.Recipient, Amount: request.Amount, Fee: s.getFee(request), Nonce: s.findFreeNonce(),
-		Expiry: s.computeExpiry(request.ExpiryBlocks), Memo: protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey)),
+		Expiry: min(s.computeExpiry(request.ExpiryBlocks), maxExpiry), Memo: protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey)),
 	}
 	for s.nonces.Recorded == transfer.Nonce || s.byNonce[s.nonces.Recorded] != nil {
 		s.nonces.Recorded++

@@ -28,7 +28,7 @@ type tracker struct {
 	isLate, isNonceSuspect bool
 	// searchTime is when the search for the transfer that used the nonce first failed.
 	searchTime time.Time
-	// replacement is another final transfer with the nonce, and duplicate is one with the reference.
+	// replacement is another final transfer with the nonce, as the running scan found it, and duplicate is one with the reference.
 	replacement, duplicate *Receipt
 }
 
@@ -57,9 +57,9 @@ func (t *tracker) setPayment(next Payment) {
 	if nonce := t.payment.Transfer.Nonce; t.payment.State.IsOpen() && (hasNewTransfer || !next.State.IsOpen()) {
 		t.cancel()
 		delete(s.byNonce, nonce)
-		// Another device may use this nonce, or may have used it. An earlier process's payment is usually unresolved
-		// only because its block is pruned, and must not block every later payment.
-		if next.State == StateExpired || next.State == StateUnresolved && t.request.IdempotencyKey != "" {
+		s.wakeCalls()
+		// Another device may use this nonce, or may have used it.
+		if next.State == StateExpired || next.State == StateUnresolved && !s.options.IsOnlyDevice {
 			s.nonces.Recorded = min(s.nonces.Recorded, nonce)
 		}
 		if next.State == StateExpired {

@@ -39,5 +39,4 @@ same history again later.
 **A cached nonce paid an order twice.** The docs said that two devices had to pay "at the same moment". The window was 2 minutes: an idle
 TypeScript wallet signed a batch, or concurrent payments, from its cached nonce n. If another device had paid one of the orders at n, the first
 transfer was replaced and the order executed again at n + 1. The Go sender read the nonce first, but gave up on the read and the history after 600 ms.
-Both now use an old nonce only for a single payment, and Go waits 2.5 s otherwise. Closing the rest of the window needs either one open payment at a
-time or references in the state, so it stays a documented limit.
+Using an old nonce only for a single payment narrowed the window to about 2 s. [Reservations](wallet-reservations.md) replaced that and closed it.

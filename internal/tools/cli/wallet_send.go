@@ -55,7 +55,7 @@ func addPayerFlags(command *cobra.Command) *payerFlags {
 	f.key.addPassphraseFlag(command)
 	command.Flags().Var(&f.fee, "fee", "the fee to burn (default: the going fee, which is min_fee, or under congestion up to 10 times that)")
 	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee even if it reaches the amount or overdraws the account")
-	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has paid the ID, so that the history is not searched for it")
+	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has been given the ID, so that the history is not searched for it")
 	command.Flags().Uint64Var(&f.request.ExpiryBlocks, "expiry-blocks", 0, "blocks after the latest that may execute the transfer (default: those of 2 minutes)")
 	return f
 }

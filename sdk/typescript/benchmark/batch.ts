@@ -9,10 +9,12 @@ const { chain_id: genesisHash } = (await (await fetch(`${producerUrl}/v1/status`
 const client = await LightClient.open({ genesisHash, producerUrls: [producerUrl], storage: new MemoryStorage() });
 const wallet = new Wallet(client, createSigner(deriveTestAccountSeed(0)));
 const requests = Array.from({ length: Number(paymentCount) }, () => ({ idempotencyKey: randomUUID(), isNewKey: true, recipient: parseAddress(randomBytes(32).toString('hex')), amount: 1n }));
-const { balance } = await wallet.getAccount();
+const { balance, nonce } = await wallet.getAccount();
 const startMs = performance.now();
 const payments = await wallet.sendBatch(requests);
 const seconds = (performance.now() - startMs) / 1000;
 assert.ok(payments.every(({ state, receipt }, index) => state === 'final' && receipt?.transfer.recipient === requests[index]?.recipient));
-assert.equal((await wallet.getAccount()).balance, balance - BigInt(requests.length) * (1n + client.chain.parameters.minFee));
+const account = await wallet.getAccount();
+// Reservations also use a nonce and pay a fee.
+assert.equal(account.balance, balance - BigInt(requests.length) - (account.nonce - nonce) * client.chain.parameters.minFee);
 console.log(`${requests.length} payments in ${seconds.toFixed(1)} s, ${Math.round(requests.length / seconds)} a second`);

@@ -51,7 +51,8 @@ test('a watch gets each payment once although its producer is paused, and a stat
 });
 
 test('overspending and a nonce taken by another device are proven failures', async () => {
-  const [wallet, otherDevice] = [new Wallet(await devnet.openClient(), getTestSigner(2)), new Wallet(await devnet.openClient(), getTestSigner(2))];
+  // With isOnlyDevice, the second payment is signed before the first has spent the balance.
+  const [wallet, otherDevice] = [new Wallet(await devnet.openClient(), getTestSigner(2), { isOnlyDevice: true }), new Wallet(await devnet.openClient(), getTestSigner(2))];
   const controller = new AbortController();
   await otherDevice.send(REQUEST, { signal: controller.signal, onUpdate: () => controller.abort() });
   const payments = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: DEVNET_BALANCE - 1n })));

@@ -163,9 +163,9 @@ test('a payment whose receipt stays hidden is unresolved, and its key finds the 
 test('the nonces of expired payments are filled once, so that a later payment executes', async () => {
   const network = new MockNetwork();
   const storage = new MemoryStorage();
-  const shortLived = await openWallet(network, { storage }, { expiryBlocks: 2 });
+  const shortLived = await openWallet(network, { storage }, { expiryBlocks: 2, isOnlyDevice: true });
   for (const idempotencyKey of ['expiring-0', 'expiring-1']) await shortLived.send({ ...REQUEST, idempotencyKey }, stopAtState('pending'));
-  const wallet = await openWallet(network, { storage, checkerUrls: [] });
+  const wallet = await openWallet(network, { storage, checkerUrls: [] }, { isOnlyDevice: true });
   await wallet.send(REQUEST, stopAtState('pending'));
   network.setProducerBehavior((request) => (request.transfer && request.transfer.expiry < 1000n ? censorTransfers(request) : undefined));
   const [payment, resumed] = await Promise.all([wallet.send(REQUEST), wallet.resumePayments()]);
@@ -200,7 +200,7 @@ test('a new payment delivers the unsent one before it, so no nonce gap remains',
 test('on a successor chain, old keys do not pay again, and only an unused nonce counts as expired', async () => {
   const network = new MockNetwork();
   const storage = new MemoryStorage();
-  const wallet = await openWallet(network, { storage });
+  const wallet = await openWallet(network, { storage }, { isOnlyDevice: true });
   await wallet.send(REQUEST);
   const unseen = await wallet.send({ ...REQUEST, idempotencyKey: 'executed-unseen' }, stopAtState('pending'));
   await wallet.send({ ...REQUEST, idempotencyKey: 'never-sent' }, stopAtState('pending'));
@@ -208,7 +208,9 @@ test('on a successor chain, old keys do not pay again, and only an unused nonce 
   const moved = await openWallet(successor, { storage });
   assert.deepEqual((await moved.resumePayments()).map(({ state }) => state), ['unresolved', 'expired']);
   assert.equal((await moved.send(REQUEST)).state, 'final');
-  assert.equal((await moved.send({ ...REQUEST, idempotencyKey: 'new' })).state, 'final');
+  const request = { ...REQUEST, idempotencyKey: 'new' };
+  await assert.rejects(moved.send(request), { code: 'incomplete_history' });
+  assert.equal((await (await openWallet(successor, { storage }, { isOnlyDevice: true })).send(request)).state, 'final');
   assert.equal(successor.getBalance(0), 970n);
 });
 

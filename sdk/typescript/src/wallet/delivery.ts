@@ -23,13 +23,16 @@ export interface WalletContext {
 export class Delivery {
   readonly context: WalletContext;
   readonly tracker: PaymentTracker;
-  /** The tracker's open payments, and those with lower nonces that no other delivery has. In nonce order. */
+  /** The tracker's open payments, and those that they or its queued ones wait for and no other delivery has. In nonce order. */
   records: PaymentRecord[] = [];
+  /** The delivery has had records. */
+  hasStarted = false;
   /** An answer suggests that a nonce is used. */
   isNonceSuspect = false;
   /** The first list whose deadline has not been checked. */
   uncheckedList: VerifiedInclusionList | undefined;
   private readonly scope: Deadline;
+  private readonly endController = new AbortController();
   private failure: { error: unknown } | undefined;
 
   constructor(context: WalletContext, tracker: PaymentTracker, signal: AbortSignal) {
@@ -38,19 +41,26 @@ export class Delivery {
     this.scope = createDeadline(Infinity, signal);
   }
 
-  /** Aborts when the delivery ends. */
+  /** Aborts when the loops must return. */
   get signal(): AbortSignal {
     return this.scope.signal;
+  }
+
+  /** Aborts when the loops have returned and the records are released. */
+  get endSignal(): AbortSignal {
+    return this.endController.signal;
   }
 
   /** Runs `loops` side by side until no payment is open or the signal aborts. It rejects on a conflict or a storage failure. */
   async run(...loops: ((delivery: Delivery) => Promise<void>)[]): Promise<void> {
     try {
       await this.refreshRecords();
-      if (this.isRunning()) await Promise.all(loops.map((runLoop) => runLoop(this)));
+      this.hasStarted = this.isRunning();
+      if (this.hasStarted) await Promise.all(loops.map((runLoop) => runLoop(this)));
     } finally {
       this.scope.cancel();
       this.setRecords([]);
+      this.endController.abort();
     }
     if (this.failure) throw this.failure.error;
     await this.tracker.updatePayments();
@@ -90,8 +100,12 @@ export class Delivery {
     await this.tracker.updatePayments();
     const openPayments = pendingKeys.size > 0 ? await store.fillNonceGaps(signer.signPayment) : [];
     const maxNonce = openPayments.reduce((max, { idempotencyKey, transfer }) => (pendingKeys.has(idempotencyKey) && transfer.nonce > max ? transfer.nonce : max), -1n);
-    if (maxNonce < 0n) this.scope.cancel();
-    if (this.isRunning()) this.setRecords(openPayments.filter(({ idempotencyKey, transfer }) => pendingKeys.has(idempotencyKey) || (transfer.nonce < maxNonce && (deliveries.get(idempotencyKey) ?? this) === this)));
+    // A queued payment waits for every open one that can still execute.
+    const blockingNonce = this.tracker.hasQueuedPayment() ? ((await store.readState()).accountNonce ?? 0n) : undefined;
+    const isAwaited = (nonce: bigint) => nonce < maxNonce || (blockingNonce !== undefined && nonce >= blockingNonce);
+    const records = openPayments.filter(({ idempotencyKey, transfer }) => pendingKeys.has(idempotencyKey) || (isAwaited(transfer.nonce) && (deliveries.get(idempotencyKey) ?? this) === this));
+    if (records.length === 0) this.scope.cancel();
+    if (this.isRunning()) this.setRecords(records);
   }
 
   private setRecords(records: PaymentRecord[]): void {

@@ -12,13 +12,13 @@ import type { PaymentStore } from './payment-store.ts';
 const MAX_PAGE_COUNT = 1000;
 
 /**
- * Saves the receipt of each transfer from `address` with a nonce below `endNonce` that `excludedNonces` lacks, or throws the
+ * Saves the receipt of each transfer from `address` with a nonce from `firstNonce` to before `endNonce` that `excludedNonces` lacks, or throws the
  * endpoints' failure. Nonces enumerate an account's transfers, so an endpoint cannot hide one.
  */
-export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, endNonce: bigint, signal: AbortSignal): Promise<void> {
+export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, firstNonce: bigint, endNonce: bigint, signal: AbortSignal): Promise<void> {
   let coveredNonces = excludedNonces;
-  const isComplete = () => findMissingNonce(coveredNonces) >= endNonce;
-  const isSelected = ({ senderKey, nonce }: UnsignedTransfer) => !hasNonce(coveredNonces, nonce) && deriveAddress(senderKey) === address;
+  const isComplete = () => findMissingNonce(coveredNonces, firstNonce) >= endNonce;
+  const isSelected = ({ senderKey, nonce }: UnsignedTransfer) => nonce >= firstNonce && !hasNonce(coveredNonces, nonce) && deriveAddress(senderKey) === address;
   if (isComplete()) return;
   await requestWithFailover([client.producers], async (endpoint, options) => {
     for (let cursor = '', pageCount = 1; ; pageCount++) {
@@ -27,7 +27,7 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
       coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
       if (isComplete()) return;
       if (nextCursor === undefined || pageCount === MAX_PAGE_COUNT) {
-        throw new BucketchainError('unavailable', `its history, with first_number ${firstNumber ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces)}`);
+        throw new BucketchainError('unavailable', `its history, with first_number ${firstNumber ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
       }
       cursor = nextCursor;
     }

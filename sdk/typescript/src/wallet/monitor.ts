@@ -67,7 +67,7 @@ async function checkAccount(delivery: Delivery): Promise<bigint> {
   await store.saveAccount(account);
   const record = delivery.listCurrentRecords().find(({ transfer }) => transfer.nonce < account.nonce && transfer.nonce >= delivery.tracker.progress.unresolvedNonce);
   if (record) {
-    await delivery.attemptStep(() => searchHistory(client, store, address, [{ start: 0n, end: record.transfer.nonce }], account.nonce, signal));
+    await delivery.attemptStep(() => searchHistory(client, store, address, [], record.transfer.nonce, account.nonce, signal));
     await delivery.attemptStep(async () => {
       const receipt = await client.getReceipt(computeTransferId(record.chainId, record.transfer), signal);
       await store.saveReceipts(receipt ? [receipt] : []);

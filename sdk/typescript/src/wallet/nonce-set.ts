@@ -15,5 +15,5 @@ export function addNonce(set: NonceSet, nonce: bigint): NonceSet {
   return [...set.filter(({ end }) => end < nonce), merged, ...set.filter(({ start }) => start > nonce + 1n)].slice(-MAX_RANGE_COUNT);
 }
 
-/** Returns the lowest nonce that `set` lacks. */
-export const findMissingNonce = ([first]: NonceSet): bigint => (first?.start === 0n ? first.end : 0n);
+/** Returns the lowest nonce from `firstNonce` on that `set` lacks. */
+export const findMissingNonce = (set: NonceSet, firstNonce: bigint): bigint => set.find(({ start, end }) => start <= firstNonce && firstNonce < end)?.end ?? firstNonce;

@@ -5,7 +5,7 @@ import { computeTransferId } from '../protocol/hashes.ts';
 import { isProvablyExpired, type VerifiedAccount, type VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference, splitMemo } from '../protocol/reference.ts';
 import { verifyTransferSignature } from '../protocol/transfer.ts';
-import { GAP_KEY_PREFIX, NO_REQUEUE_FLAGS, type PaymentRecord, type PaymentTerms } from './records.ts';
+import { GAP_KEY_PREFIX, NO_REQUEUE_FLAGS, type PaymentRecord, type QueuedPayment } from './records.ts';
 
 /** Returns the closed payment of an executed or failed transfer. A receipt has neither its idempotency key nor its signature. */
 export function convertReceipt({ block, transfer, result, bytes }: VerifiedReceipt): PaymentRecord {
@@ -35,11 +35,11 @@ export function isExpired(chain: Chain, record: PaymentRecord, sender: VerifiedA
   return isProven;
 }
 
-/** Returns the terms to sign again if `closed` provably never executes only because the device was offline or its nonce was outdated. */
-export function getRetryTerms(chain: Chain, closed: PaymentRecord): PaymentTerms | undefined {
-  const { idempotencyKey, chainId, transfer: { recipient, amount, fee, memo }, outcome, isNewKey, isReceived, hasCachedNonce } = closed;
-  const isRetryable = (outcome?.kind === 'expired' && !isReceived) || (outcome?.kind === 'replaced' && hasCachedNonce);
-  return isRetryable && chainId === chain.id && !idempotencyKey.startsWith(GAP_KEY_PREFIX) ? { idempotencyKey, recipient, amount, fee, memo: splitMemo(memo).memo, allowHighFee: true, isNewKey } : undefined;
+/** Returns the terms to sign again if `closed` provably never executes only because the device was offline, its nonce was outdated or another device ran a batch. */
+export function getRetryTerms(chain: Chain, closed: PaymentRecord, isNonceReserved: boolean): QueuedPayment | undefined {
+  const { idempotencyKey, chainId, transfer: { recipient, amount, fee, memo }, outcome, firstNonce, isReceived, hasCachedNonce } = closed;
+  const isRetryable = (outcome?.kind === 'expired' && !isReceived) || (outcome?.kind === 'replaced' && (hasCachedNonce || isNonceReserved));
+  return isRetryable && chainId === chain.id && !idempotencyKey.startsWith(GAP_KEY_PREFIX) ? { idempotencyKey, recipient, amount, fee, memo: splitMemo(memo).memo, allowHighFee: true, firstNonce } : undefined;
 }
 
 /** The verdict that a transfer cannot execute holds only if the record has the fields that were signed. */

@@ -6,18 +6,26 @@ import type { LightClient } from '../client/light-client.ts';
 import { StoredValue } from '../client/storage.ts';
 import { requireCondition } from '../errors.ts';
 import { convertAddressToHex } from '../protocol/address.ts';
-import { deriveAddress } from '../protocol/hashes.ts';
+import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference } from '../protocol/reference.ts';
 import { addNonce, hasNonce } from './nonce-set.ts';
 import { convertReceipt, getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
-import { decodeVersion1Record, decodeVersion1State, EMPTY_STATE, GAP_KEY_PREFIX, MAX_OPEN_PAYMENT_COUNT, PaymentRecord, WalletState, type PaymentTerms } from './records.ts';
+import { decodeVersion1Record, decodeVersion1State, EMPTY_STATE, GAP_KEY_PREFIX, MAX_OPEN_PAYMENT_COUNT, PaymentRecord, WalletState, type PaymentTerms, type QueuedPayment } from './records.ts';
+import { isReservationActive, parseReservation } from './reservation.ts';
 
 /** Returns the open payment of `terms`. */
 type SignPayment = (terms: PaymentTerms, nonce: bigint) => Promise<PaymentRecord>;
 
+/** Decides, under the storage's lock, what is signed. */
+export interface SigningPolicy {
+  /** Returns the terms to sign now: some of `candidates`, or a reservation. */
+  selectPayments: (state: WalletState, candidates: PaymentTerms[], findRecords: (idempotencyKeys: string[]) => Promise<unknown[]>) => Promise<PaymentTerms[]>;
+  signPayment: SignPayment;
+}
+
 /** Yields the nonces that are neither used nor reserved, in ascending order. */
-function* generateFreeNonces({ accountNonce, openPayments }: WalletState): Generator<bigint, never> {
+export function* generateFreeNonces({ accountNonce, openPayments }: WalletState): Generator<bigint, never> {
   const reservedNonces = new Set(openPayments.map(({ transfer }) => transfer.nonce));
   for (let nonce = accountNonce ?? 0n; ; nonce++) if (!reservedNonces.has(nonce)) yield nonce;
 }
@@ -49,23 +57,29 @@ export class PaymentStore {
   }
 
   /**
-   * Signs and stores, with the lowest free nonces, each of `payments` whose key has no transfer. With `source` `new` the key
-   * must not be in the queue, and with `queue` it must still be there. Without `signPayment` it queues them instead.
+   * Stores each of `payments` whose key has no transfer: signed, with the lowest free nonces, if `policy` selects it, and otherwise
+   * queued. With `source` `new` the key must not be in the queue, and with `queue` it must still be there.
    */
-  addPayments(payments: PaymentTerms[], source: 'new' | 'queue', signPayment?: SignPayment): Promise<void> {
+  addPayments(payments: PaymentTerms[], source: 'new' | 'queue', policy?: SigningPolicy): Promise<void> {
     return this.withState(async (state) => {
       const queue = new Map(state.queuedPayments.map((terms) => [terms.idempotencyKey, terms]));
       const records = await this.findInState(state, payments.map(({ idempotencyKey }) => idempotencyKey));
-      const nonces = generateFreeNonces(state);
-      const openPayments = [...state.openPayments];
+      const candidates: QueuedPayment[] = [];
       for (const [index, requested] of payments.entries()) {
         const queued = queue.get(requested.idempotencyKey);
         if (Boolean(queued) !== (source === 'queue')) continue;
-        queue.delete(requested.idempotencyKey);
-        if (records[index]) continue;
-        requireCondition(openPayments.length + queue.size < MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet would have more than ${MAX_OPEN_PAYMENT_COUNT} open payments`);
-        if (signPayment) openPayments.push(await signPayment(queued ?? requested, nonces.next().value));
-        else queue.set(requested.idempotencyKey, requested);
+        if (records[index]) queue.delete(requested.idempotencyKey);
+        else candidates.push(queued ?? { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
+      }
+      for (const terms of candidates) queue.set(terms.idempotencyKey, terms);
+      const openPayments = [...state.openPayments];
+      requireCondition(queue.size <= state.queuedPayments.length || openPayments.length + queue.size <= MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet would have more than ${MAX_OPEN_PAYMENT_COUNT} open payments`);
+      if (policy && candidates.length > 0) {
+        const nonces = generateFreeNonces(state);
+        for (const terms of await policy.selectPayments(state, candidates, (keys) => this.findInState(state, keys))) {
+          openPayments.push(await policy.signPayment(terms, nonces.next().value));
+          queue.delete(terms.idempotencyKey);
+        }
       }
       if (openPayments.length !== state.openPayments.length || queue.size !== state.queuedPayments.length) await this.state.write({ ...state, openPayments, queuedPayments: [...queue.values()] });
     });
@@ -79,7 +93,7 @@ export class PaymentStore {
       const openPayments = [...state.openPayments];
       for (const nonce of generateFreeNonces(state)) {
         if (openPayments.length === MAX_OPEN_PAYMENT_COUNT || !blocked.some(({ transfer }) => transfer.nonce > nonce)) break;
-        const terms = { idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${latestHeader.number}`, recipient: deriveAddress(this.senderKey), amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array(), allowHighFee: false, isNewKey: true };
+        const terms = { idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${latestHeader.number}`, recipient: deriveAddress(this.senderKey), amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array(), allowHighFee: false, firstNonce: nonce };
         openPayments.push(await signPayment(terms, nonce));
       }
       if (openPayments.length > state.openPayments.length) await this.state.write({ ...state, openPayments });
@@ -105,27 +119,32 @@ export class PaymentStore {
       let { accountNonce, knownNonces } = state;
       const openPayments = new Set(state.openPayments);
       const queuedPayments = [...state.queuedPayments];
+      const reservations = [...state.reservations];
       const importedReferences = new Set<Hex>();
       const paymentsByNonce = new Map(state.openPayments.map((record) => [record.transfer.nonce, record]));
       const paymentsByReference = new Map(state.openPayments.map((record) => [deriveReference(this.senderKey, record.idempotencyKey), record]));
       for (const receipt of receipts) {
         const { reference, result, transfer: { senderKey, nonce } } = receipt;
         if (senderKey !== this.senderKey || result === 'skipped' || (hasNonce(knownNonces, nonce) && !paymentsByNonce.has(nonce))) continue;
+        const holder = paymentsByNonce.get(nonce);
+        const reservation = parseReservation(receipt);
+        if (reservation) reservations.push({ ...reservation, isOwn: holder !== undefined && computeTransferId(holder.chainId, holder.transfer) === receipt.id });
+        const isNonceReserved = reservations.some(({ isOwn, endNonce }) => !isOwn && nonce < endNonce);
         const sameIntent = reference === undefined ? undefined : paymentsByReference.get(reference);
         if (reference !== undefined && !(sameIntent && openPayments.has(sameIntent))) {
           const stored = this.getClosedPayment(reference);
           importedReferences.add(reference);
           if ((await stored.read())?.outcome?.kind !== 'final') await stored.write(convertReceipt(receipt));
         }
-        for (const record of [sameIntent, paymentsByNonce.get(nonce)]) {
+        for (const record of [sameIntent, holder]) {
           const closed = record && openPayments.has(record) && resolvePayment(record, receipt);
-          if (closed && openPayments.delete(record)) await this.closePayment(closed, queuedPayments);
+          if (closed && openPayments.delete(record)) await this.closePayment(closed, queuedPayments, isNonceReserved);
         }
         knownNonces = addNonce(knownNonces, nonce);
         if (nonce >= (accountNonce ?? 0n)) accountNonce = nonce + 1n;
       }
       const isUnpaid = ({ idempotencyKey }: PaymentTerms) => !importedReferences.has(deriveReference(this.senderKey, idempotencyKey));
-      await this.state.write({ accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid) });
+      await this.state.write({ accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid), reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)) });
     });
   }
 
@@ -138,7 +157,7 @@ export class PaymentStore {
       const accountNonce = isNewest || account.nonce >= (state.accountNonce ?? 0n) ? account.nonce : state.accountNonce;
       const expired = new Set(state.openPayments.filter((record) => isExpired(chain, record, account)));
       const queuedPayments = [...state.queuedPayments];
-      for (const record of expired) await this.closePayment({ ...record, outcome: { kind: 'expired', receipt: undefined } }, queuedPayments);
+      for (const record of expired) await this.closePayment({ ...record, outcome: { kind: 'expired', receipt: undefined } }, queuedPayments, false);
       if (expired.size > 0 || accountNonce !== state.accountNonce) await this.state.write({ ...state, accountNonce, queuedPayments, openPayments: state.openPayments.filter((record) => !expired.has(record)) });
     });
   }
@@ -175,10 +194,10 @@ export class PaymentStore {
   }
 
   /** Stores a record with its outcome, or appends its retry to `queuedPayments`. */
-  private async closePayment(record: PaymentRecord, queuedPayments: PaymentTerms[]): Promise<void> {
-    const retryTerms = getRetryTerms(this.client.chain, record);
+  private async closePayment(record: PaymentRecord, queuedPayments: QueuedPayment[], isNonceReserved: boolean): Promise<void> {
+    const retryTerms = getRetryTerms(this.client.chain, record, isNonceReserved);
     if (retryTerms) queuedPayments.push(retryTerms);
-    // No app repeats the key of a payment that fills a gap.
+    // No app repeats the key of a payment that fills a gap or reserves nonces.
     else if (!record.idempotencyKey.startsWith(GAP_KEY_PREFIX)) await this.getClosedPayment(deriveReference(this.senderKey, record.idempotencyKey)).write(record);
   }
 

@@ -9,7 +9,7 @@ export const MAX_IDEMPOTENCY_KEY_SIZE = 256;
 /** Counts queued payments too. It keeps the state below the 2 MB that Android's AsyncStorage can read. */
 export const MAX_OPEN_PAYMENT_COUNT = 1280;
 
-/** Starts the key of a transfer of 1 to the wallet's own account, which takes an expired transfer's nonce so that later ones can execute. */
+/** Starts the key of a transfer of 1 to the wallet's own account, which takes an expired transfer's nonce so that later ones can execute, or reserves nonces. */
 export const GAP_KEY_PREFIX = 'nonce-gap/';
 
 const idempotencyKey = mapCodec(boundedBytes(MAX_IDEMPOTENCY_KEY_SIZE), (bytes) => decodeText(bytes) ?? '', encodeText);
@@ -30,7 +30,8 @@ const version1Fields = {
 /** One signed payment. It is open until it has an outcome. */
 export const PaymentRecord = struct({
   ...version1Fields,
-  isNewKey: bool,
+  /** No lower nonce has paid the key. It is 0 unless the request had `isNewKey`. */
+  firstNonce: u64,
   /** A node has answered a submission before the expiry. Otherwise the device was offline, and an expired payment is queued again. */
   isReceived: bool,
   /** No read of the account preceded the signature, so a replaced payment is queued again. */
@@ -39,12 +40,17 @@ export const PaymentRecord = struct({
 export type PaymentRecord = Decoded<typeof PaymentRecord>;
 
 /** The flags of a record that is never queued again. */
-export const NO_REQUEUE_FLAGS = { isNewKey: false, isReceived: true, hasCachedNonce: false };
+export const NO_REQUEUE_FLAGS = { firstNonce: 0n, isReceived: true, hasCachedNonce: false };
 
 /** A payment that waits to be signed. */
-const QueuedPayment = struct({ idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, isNewKey: bool });
-/** A request in canonical form. `needsGoingFee` is not stored. */
-export type PaymentTerms = Decoded<typeof QueuedPayment> & { needsGoingFee?: boolean };
+const QueuedPayment = struct({ idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, firstNonce: u64 });
+export type QueuedPayment = Decoded<typeof QueuedPayment>;
+/** A request in canonical form. A new key has no `firstNonce` until it is stored. `needsGoingFee` and `expiry` are not stored. */
+export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; expiry?: bigint };
+
+/** A final transfer which announces that its device signs the nonces below `endNonce` without waiting for receipts, with expiries of at most `lastNumber`. */
+const Reservation = struct({ chainId: hash, nonce: u64, endNonce: u64, lastNumber: u64, isOwn: bool });
+export type Reservation = Decoded<typeof Reservation>;
 
 /** Open payments share one value with the nonces, so that one atomic write reserves a nonce and binds its key. */
 export const WalletState = struct({
@@ -54,10 +60,12 @@ export const WalletState = struct({
   knownNonces: NonceSet,
   openPayments: list(PaymentRecord, MAX_OPEN_PAYMENT_COUNT),
   queuedPayments: list(QueuedPayment, MAX_OPEN_PAYMENT_COUNT),
+  /** Those among `knownNonces` that were active at the last receipt. */
+  reservations: list(Reservation, MAX_OPEN_PAYMENT_COUNT),
 });
 export type WalletState = Decoded<typeof WalletState>;
 
-export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [] };
+export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [], reservations: [] };
 
 const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
 const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });

@@ -23,7 +23,7 @@ export interface PaymentRequest {
   memo?: string | Uint8Array;
   /** Permits a fee above 10 times `min_fee` that is not below the amount, or that no verified balance covers. */
   allowHighFee?: boolean;
-  /** Says that no other device or lost storage has used `idempotencyKey`, which skips its look-up in the account's history. */
+  /** Says that no other device or lost storage learns `idempotencyKey` before this call stores it, which skips its look-up in the earlier history. */
   isNewKey?: boolean;
 }
 
@@ -34,7 +34,7 @@ export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, 
   requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
   requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
-  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isNewKey, needsGoingFee: namedFee === undefined };
+  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, firstNonce: isNewKey ? undefined : 0n, needsGoingFee: namedFee === undefined };
 }
 
 export function getPlausibleFeeLimit({ parameters }: Chain): bigint {

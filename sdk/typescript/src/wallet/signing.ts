@@ -1,23 +1,26 @@
 import { isEndpointFault } from '../client/endpoint.ts';
 import { FailoverError } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { MAX_BACKOFF_STEP_MS, waitForAbort } from '../client/timers.ts';
+import { sleep } from '../client/timers.ts';
 import { hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
-import { deriveAddress } from '../protocol/hashes.ts';
+import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { deriveReference, joinMemo, splitMemo } from '../protocol/reference.ts';
 import { isBuiltInSigner, signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
 import { searchHistory } from './history-search.ts';
 import { readAccountThroughCheckers } from './inclusion.ts';
-import { addNonce, findMissingNonce } from './nonce-set.ts';
+import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
 import type { PaymentStore } from './payment-store.ts';
 import { isSigned } from './payment.ts';
 import type { PaymentRecord, PaymentTerms } from './records.ts';
 import { hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
 
-/** How long a verified account is reused for a single payment, which saves a round trip and a certificate. */
+/** How long a verified account is reused, which saves a round trip and a certificate. */
 const MAX_ACCOUNT_AGE_MS = 120_000;
+
+/** The most open payments whose receipts are requested by ID after a failed search of the history. */
+const MAX_RECEIPT_LOOKUP_COUNT = 16;
 
 interface SigningOptions {
   client: LightClient;
@@ -25,11 +28,10 @@ interface SigningOptions {
   signer: Signer;
   expiryBlocks: number;
   isKeyUnused: boolean;
+  isOnlyDevice: boolean;
   maxFee: bigint;
   /** Reports whether a call is delivering the payment. */
   isActive: (idempotencyKey: string) => boolean;
-  /** Reports whether several calls are preparing to sign. */
-  hasConcurrentCalls: () => boolean;
 }
 
 /** Turns terms into stored transfers, once the account shows that they are funded and not yet paid. */
@@ -40,13 +42,9 @@ export class PaymentSigner {
   isReadDenied = false;
   private readonly options: SigningOptions;
   /** The last balance, less what has been signed since. A larger payment reads the account again. */
-  private unspentBalance = 0n;
+  unspentBalance = 0n;
   /** The last check of payments made no read. */
   private hasCachedNonce = false;
-  /** The last check of payments relied on an account that is older than a receipt takes. */
-  private hasOldNonce = false;
-  /** The last nonce that was signed after such a check. Another device may have used it long before. */
-  private assumedNonce: bigint | undefined;
   /** The latest number at the last read. */
   private head: { number: bigint; monotonicMs: number; wallClockMs: number } | undefined;
   private accountRequest: Promise<VerifiedAccount | undefined> | undefined;
@@ -76,21 +74,18 @@ export class PaymentSigner {
   }
 
   /** Throws unless each of `payments` has a transfer with the same terms, here or on the chain, or all the others can be signed. */
-  async checkPayments(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
-    const { client: { chain, receiptTimer }, store, hasConcurrentCalls } = this.options;
-    const computeCost = (selected: PaymentTerms[]) => selected.reduce((sum, { amount, fee }) => sum + amount + fee, 0n);
+  async checkPayments(payments: PaymentTerms[], signal: AbortSignal, getExtraFee?: (paymentCount: number) => bigint): Promise<void> {
+    const { chain } = this.options.client;
+    const computeCost = (selected: PaymentTerms[]) => selected.reduce((sum, { amount, fee }) => sum + amount + fee, getExtraFee?.(selected.length) ?? 0n);
     let unsigned = await this.selectUnsigned(payments);
     if (unsigned.length === 0) return;
     for (const terms of unsigned) requireSignableTerms(chain, terms);
     const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(chain, terms));
-    // A first transfer with an outdated nonce cannot execute. One behind it could, and repeat another device's payment.
-    const isOld = this.getHeadAgeMs() > Math.max(chain.parameters.blockIntervalMs + 500, Math.min(receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
-    const isOutdated = isOld && (this.getHeadAgeMs() > MAX_ACCOUNT_AGE_MS || hasConcurrentCalls() || unsigned.length + (await store.readState()).openPayments.length > 1);
-    const isCacheSufficient = !needsBalance && !isOutdated && this.unspentBalance >= computeCost(unsigned);
+    // A transfer with an outdated nonce cannot execute, and none is signed behind it.
+    const isCacheSufficient = !needsBalance && this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS && this.unspentBalance >= computeCost(unsigned);
     const account = isCacheSufficient ? this.lastAccount : await this.waitForAccount(signal);
-    if (!unsigned.every(({ isNewKey }) => isNewKey)) await this.importOtherTransfers(signal);
+    await this.importOtherTransfers(unsigned, signal);
     this.hasCachedNonce = isCacheSufficient;
-    this.hasOldNonce = isCacheSufficient && isOld;
     // Another device, or a concurrent call, may have paid and so spent the funds.
     unsigned = await this.selectUnsigned(unsigned);
     requireCondition(account ?? !needsBalance, 'excessive_fee', 'no producer proves that the balance covers the fee, which a failed transfer burns: set allowHighFee to pay it');
@@ -98,19 +93,23 @@ export class PaymentSigner {
     this.raiseToGoingFee(unsigned.filter(({ needsGoingFee }) => needsGoingFee), this.unspentBalance - computeCost(unsigned));
   }
 
-  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, isNewKey }: PaymentTerms, nonce: bigint): Promise<PaymentRecord> => {
-    const { client: { chain, latestHeader }, signer, expiryBlocks } = this.options;
-    const fields = { recipient, amount, fee, nonce, expiry: (this.estimateNumber() ?? latestHeader.number) + BigInt(expiryBlocks), memo: joinMemo(memo, deriveReference(signer.publicKey, idempotencyKey)) };
+  /** Returns the expiry of a transfer that stays valid for `blockCount` blocks. */
+  computeExpiry(blockCount = this.options.expiryBlocks): bigint {
+    return (this.estimateNumber() ?? this.options.client.latestHeader.number) + BigInt(blockCount);
+  }
+
+  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, firstNonce = 0n, expiry = this.computeExpiry() }: PaymentTerms, nonce: bigint): Promise<PaymentRecord> => {
+    const { client: { chain }, signer } = this.options;
+    const fields = { recipient, amount, fee, nonce, expiry, memo: joinMemo(memo, deriveReference(signer.publicKey, idempotencyKey)) };
     const transfer = await signTransfer(chain.id, signer, fields);
     // An invalid signature from an external signer would reserve the nonce for good.
     if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
     this.unspentBalance -= amount + fee;
-    if (this.hasOldNonce) this.assumedNonce = nonce;
-    return { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, isNewKey, isReceived: false, hasCachedNonce: this.hasCachedNonce };
+    return { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce };
   };
 
   /** Raises the fees of `payments` to the newest hint, as far as `maxFee` and `spareBalance` allow. */
-  private raiseToGoingFee(payments: PaymentTerms[], spareBalance: bigint): void {
+  raiseToGoingFee(payments: PaymentTerms[], spareBalance: bigint): void {
     const { client, maxFee } = this.options;
     const goingFee = client.producers.map((endpoint) => endpoint.goingFee).sort((left, right) => right.timeMs - left.timeMs)[0]?.value ?? 0n;
     for (const terms of payments) {
@@ -129,26 +128,39 @@ export class PaymentSigner {
     });
   }
 
-  /** Records the transfers that this storage did not sign, or throws `incomplete_history`. */
-  private async importOtherTransfers(signal: AbortSignal): Promise<void> {
-    const { client, store, isActive } = this.options;
+  /** Records the final transfers that may have paid `payments`, but for those that a delivery is resolving, or throws `incomplete_history`. */
+  private async importOtherTransfers(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
+    const { client, store, isActive, isOnlyDevice } = this.options;
     const { accountNonce = 0n, knownNonces, openPayments } = await store.readState();
-    const addNonces = (records: PaymentRecord[]) => records.map(({ transfer }) => transfer.nonce).reduce(addNonce, knownNonces);
+    const firstNonce = payments.reduce((min, terms) => ((terms.firstNonce ?? min) < min ? (terms.firstNonce ?? min) : min), accountNonce);
+    const addNonces = (set: NonceSet, records: PaymentRecord[]) => records.map(({ transfer }) => transfer.nonce).reduce(addNonce, set);
+    const excludedNonces = addNonces(knownNonces, openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey)));
     try {
-      await searchHistory(client, store, this.address, addNonces(openPayments.filter(({ idempotencyKey, transfer }) => isActive(idempotencyKey) && transfer.nonce !== this.assumedNonce)), accountNonce, signal);
+      await searchHistory(client, store, this.address, excludedNonces, firstNonce, accountNonce, signal);
     } catch (error) {
       if (!isEndpointFault(error)) throw error;
+      // Under censorship, only a checker has the receipt of a payment that an earlier call left open.
+      const usedPayments = openPayments.filter(({ transfer: { nonce } }) => nonce >= firstNonce && nonce < accountNonce && !hasNonce(excludedNonces, nonce));
+      await Promise.all(usedPayments.slice(0, isOnlyDevice ? 0 : MAX_RECEIPT_LOOKUP_COUNT).map((record) => this.importReceipt(record, signal)));
       requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the history was read, and nothing was signed');
-      // An unresolved payment of this storage must not block every later one.
-      const hasOnlyOwnTransfers = findMissingNonce(addNonces(openPayments)) >= accountNonce;
-      requireCondition(hasOnlyOwnTransfers, 'incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. If none has, set isNewKey. Cause: ${error.message}`);
+      const ownPayments = openPayments.filter(({ idempotencyKey }) => isOnlyDevice || isActive(idempotencyKey));
+      const isComplete = findMissingNonce(addNonces((await store.readState()).knownNonces, ownPayments), firstNonce) >= accountNonce;
+      requireCondition(isComplete, 'incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. If none has, set isNewKey. Cause: ${error.message}`);
     }
+  }
+
+  private async importReceipt({ chainId, transfer }: PaymentRecord, signal: AbortSignal): Promise<void> {
+    const { client, store } = this.options;
+    const receipt = await client.getReceipt(computeTransferId(chainId, transfer), signal).catch((error: unknown) => {
+      if (!isEndpointFault(error)) throw error;
+    });
+    await store.saveReceipts(receipt ? [receipt] : []);
   }
 
   private async waitForAccount(signal: AbortSignal): Promise<VerifiedAccount | undefined> {
     // Concurrent calls share the request, so one call's signal does not abort it.
     this.accountRequest ??= this.refreshAccount().finally(() => (this.accountRequest = undefined));
-    const account = await Promise.race([this.accountRequest, waitForAbort(signal).then(() => undefined)]);
+    const account = await Promise.race([this.accountRequest, sleep(Infinity, signal).then(() => undefined)]);
     requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the account was read, and nothing was signed');
     return account;
   }

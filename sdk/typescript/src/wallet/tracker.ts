@@ -41,6 +41,10 @@ export class PaymentTracker {
     return [...this.payments.values()].flatMap((payment) => (payment && isWaiting(payment) ? { ...payment, detail: this.progress.detail } : (payment ?? [])));
   }
 
+  hasQueuedPayment(): boolean {
+    return [...this.payments.values()].some((payment) => payment?.state === 'queued');
+  }
+
   /** Reads the pending payments again. Calls run in order, so no state is reported after a later one. */
   updatePayments(): Promise<void> {
     return (this.lastUpdate = this.lastUpdate.then(async () => {

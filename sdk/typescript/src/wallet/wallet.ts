@@ -1,5 +1,5 @@
 import type { LightClient } from '../client/light-client.ts';
-import { Backoff, createDeadline } from '../client/timers.ts';
+import { Backoff, createDeadline, sleep } from '../client/timers.ts';
 import { convertFailure, describeError, getElement, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
@@ -10,6 +10,7 @@ import { PaymentStore } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
 import { GAP_KEY_PREFIX, type PaymentTerms } from './records.ts';
 import { getPlausibleFeeLimit, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
+import { Scheduler } from './scheduler.ts';
 import { PaymentSigner } from './signing.ts';
 import { submitToProducers } from './submission.ts';
 import { isWaiting, PaymentTracker } from './tracker.ts';
@@ -25,6 +26,8 @@ export interface WalletOptions {
   censorshipTimeoutMs?: number;
   /** Says that the key has never paid. If producers refuse its first read, that saves the 5 blocks of a read through checkers. */
   isKeyUnused?: boolean;
+  /** Says that no other storage ever has open payments of this key while this one does, so that each is signed at once, without a reservation. */
+  isOnlyDevice?: boolean;
   /** The most that a payment without a `fee` pays under congestion. Default: 10 times `min_fee`, or 10. */
   maxFee?: bigint;
 }
@@ -58,16 +61,17 @@ export class Wallet {
   private readonly store: PaymentStore;
   private readonly signer: PaymentSigner;
   private readonly context: WalletContext;
-  private sendingCallCount = 0;
+  private readonly scheduler: Scheduler;
 
   constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
-    const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false, maxFee = getPlausibleFeeLimit(client.chain) } = options;
+    const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false, isOnlyDevice = false, maxFee = getPlausibleFeeLimit(client.chain) } = options;
     requireCondition(typeof maxFee === 'bigint', 'invalid_argument', `maxFee must be a bigint value, got ${typeof maxFee}`);
     requireCondition(Number.isSafeInteger(expiryBlocks) && expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${expiryBlocks}`);
     const deliveries = new Map<string, Delivery>();
     this.client = client;
     this.store = new PaymentStore(client, signer.publicKey);
-    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey), hasConcurrentCalls: () => this.sendingCallCount > 1 });
+    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, isOnlyDevice, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
+    this.scheduler = new Scheduler(client, this.signer, isOnlyDevice);
     this.address = this.signer.address;
     this.context = { client, store: this.store, signer: this.signer, deliveries, censorshipTimeoutMs };
   }
@@ -98,31 +102,8 @@ export class Wallet {
       return parseRequest(this.client.chain, request);
     }));
     this.client.verifier.checkConflict();
-    await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal));
-    const payments = allTerms.map((terms) => describeUnsigned(terms, 'unsent', 'the wait ended before its turn'));
-    const progress = { totalCount: requests.length, endedCount: 0, finalCount: 0 };
-    const reportUpdate = (payment: Payment) => {
-      options.onUpdate?.(payment);
-      if (isWaiting(payment)) return;
-      progress.endedCount++;
-      progress.finalCount += Number(payment.state === 'final');
-      options.onProgress?.({ ...progress });
-    };
-    const scope = createDeadline(Infinity, options.signal);
-    let nextIndex = 0;
-    const sendGroups = async () => {
-      while (nextIndex < allTerms.length && !scope.signal.aborted) {
-        const firstIndex = nextIndex;
-        const group = allTerms.slice(firstIndex, (nextIndex += BATCH_GROUP_LENGTH));
-        const results = await runWithDeadline({ ...options, signal: scope.signal }, (signal) => this.sendPayments(group, signal, reportUpdate));
-        payments.splice(firstIndex, results.length, ...results);
-        if (results.some(isWaiting)) scope.cancel();
-      }
-    };
-    const workers = [sendGroups(), sendGroups()];
-    // A failure stops the other worker, which must not outlive the call.
-    await Promise.all(workers).finally(scope.cancel).finally(() => Promise.all(workers.map((worker) => worker.catch(() => undefined))));
-    return payments;
+    await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal, this.scheduler.getReservationFee));
+    return this.scheduler.runWithWaitingPayments(allTerms, () => this.sendGroups(allTerms, options));
   }
 
   /** Resumes every open and queued payment. An app calls it at start, and when the device comes online. */
@@ -130,7 +111,8 @@ export class Wallet {
     this.client.verifier.checkConflict();
     const { openPayments, queuedPayments } = await this.store.readState();
     const keys = [...openPayments, ...queuedPayments].map(({ idempotencyKey }) => idempotencyKey).filter((key) => !key.startsWith(GAP_KEY_PREFIX));
-    return runWithDeadline(options, (signal) => this.deliverPayments(new PaymentTracker(this.client, this.store, keys, options.onUpdate), signal));
+    const tracker = new PaymentTracker(this.client, this.store, keys, options.onUpdate);
+    return this.scheduler.runWithWaitingPayments(queuedPayments, () => runWithDeadline(options, (signal) => this.deliverPayments(tracker, signal)));
   }
 
   /** Returns the stored state of a payment, without a request. */
@@ -142,12 +124,40 @@ export class Wallet {
 
   /** Removes a `queued` payment. It returns false if the payment is in any other state, which only a proof can end. */
   cancelPayment(idempotencyKey: string): Promise<boolean> {
+    this.scheduler.removeWaitingPayment(idempotencyKey);
     return this.store.dequeuePayment(idempotencyKey);
   }
 
   /** Deletes a payment that has an outcome, which frees its storage. Its key can then pay again. */
   forgetPayment(idempotencyKey: string): Promise<void> {
     return this.store.removePayment(idempotencyKey);
+  }
+
+  private async sendGroups(allTerms: PaymentTerms[], options: BatchOptions): Promise<Payment[]> {
+    const payments = allTerms.map((terms) => describeUnsigned(terms, 'unsent', 'the wait ended before its turn'));
+    const progress = { totalCount: allTerms.length, endedCount: 0, finalCount: 0 };
+    const reportUpdate = (payment: Payment) => {
+      options.onUpdate?.(payment);
+      if (isWaiting(payment)) return;
+      progress.endedCount++;
+      progress.finalCount += Number(payment.state === 'final');
+      options.onProgress?.({ ...progress });
+    };
+    const scope = createDeadline(Infinity, options.signal);
+    let nextIndex = 0;
+    const runWorker = async () => {
+      while (nextIndex < allTerms.length && !scope.signal.aborted) {
+        const firstIndex = nextIndex;
+        const group = allTerms.slice(firstIndex, (nextIndex += BATCH_GROUP_LENGTH));
+        const results = await runWithDeadline({ ...options, signal: scope.signal }, (signal) => this.sendPayments(group, signal, reportUpdate));
+        payments.splice(firstIndex, results.length, ...results);
+        if (results.some(isWaiting)) scope.cancel();
+      }
+    };
+    const workers = [runWorker(), runWorker()];
+    // A failure stops the other worker, which must not outlive the call.
+    await Promise.all(workers).finally(scope.cancel).finally(() => Promise.all(workers.map((worker) => worker.catch(() => undefined))));
+    return payments;
   }
 
   private async sendPayments(payments: PaymentTerms[], signal: AbortSignal, onUpdate: WaitOptions['onUpdate']): Promise<Payment[]> {
@@ -158,14 +168,12 @@ export class Wallet {
       if (terms) requireSameTerms(payment, terms);
       onUpdate?.(payment);
     });
-    this.sendingCallCount++;
-    try {
-      const isOnline = await this.checkPaymentsIfOnline(payments, tracker, signal);
-      await this.store.addPayments(payments, 'new', isOnline ? this.signer.signPayment : undefined);
-    } finally {
-      this.sendingCallCount--;
-    }
-    const results = new Map((await this.deliverPayments(tracker, signal)).map((payment) => [payment.idempotencyKey, payment]));
+    const delivered = await this.scheduler.runWithWaitingPayments(payments, async () => {
+      const isOnline = await this.checkPaymentsIfOnline(payments, tracker, signal).catch((error: unknown) => this.dequeueAndThrow(payments, error));
+      await this.store.addPayments(payments, 'new', isOnline ? this.scheduler : undefined);
+      return this.deliverPayments(tracker, signal);
+    });
+    const results = new Map(delivered.map((payment) => [payment.idempotencyKey, payment]));
     return payments.map((terms) => results.get(terms.idempotencyKey) ?? describeUnsigned(terms, 'unsent', 'the payment was cancelled'));
   }
 
@@ -174,35 +182,57 @@ export class Wallet {
       await this.signer.checkPayments(payments, signal);
       return true;
     } catch (error) {
-      // A refused payment must not wait in the queue until the account is funded.
-      if (isRefusal(error)) for (const { idempotencyKey } of payments) await this.store.dequeuePayment(idempotencyKey);
       tracker.progress.detail = describeError(error);
       if (hasErrorCode(error, 'unavailable', 'stale')) return false;
       throw error;
     }
   }
 
+  /** A refused payment must not wait in the queue until the account is funded. */
+  private async dequeueAndThrow(payments: PaymentTerms[], error: unknown): Promise<never> {
+    if (isRefusal(error)) for (const { idempotencyKey } of payments) await this.cancelPayment(idempotencyKey);
+    throw error;
+  }
+
+  /** Checks `payments` together, and one by one if that is refused. It removes the refused ones, and reports whether the device is online. */
+  private async checkQueuedPayments(payments: PaymentTerms[], tracker: PaymentTracker, signal: AbortSignal): Promise<boolean> {
+    try {
+      return !signal.aborted && (await this.checkPaymentsIfOnline(payments, tracker, signal));
+    } catch (error) {
+      if (!isRefusal(error)) throw error;
+    }
+    if (payments.length === 1) {
+      await this.cancelPayment(getElement(payments, 0).idempotencyKey);
+      await tracker.updatePayments();
+      return true;
+    }
+    for (const terms of payments) if (!(await this.checkQueuedPayments([terms], tracker, signal))) return false;
+    return true;
+  }
+
   private async signQueuedPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<void> {
     const queuedPayments = (await this.store.readState()).queuedPayments.filter(({ idempotencyKey }) => tracker.pendingKeys.has(idempotencyKey));
-    if (queuedPayments.length > 0) this.signer.invalidateAccount();
-    for (const terms of queuedPayments) {
-      try {
-        if (signal.aborted || !(await this.checkPaymentsIfOnline([terms], tracker, signal))) return;
-        await this.store.addPayments([terms], 'queue', this.signer.signPayment);
-      } catch (error) {
-        if (!isRefusal(error)) throw error;
-        await tracker.updatePayments();
-      }
-    }
+    if (queuedPayments.length === 0) return;
+    this.signer.invalidateAccount();
+    if (!(await this.checkQueuedPayments(queuedPayments, tracker, signal))) return;
+    await this.store.addPayments(queuedPayments, 'queue', this.scheduler);
+    tracker.progress.detail = this.scheduler.describeForeignReservation(await this.store.readState()) ?? tracker.progress.detail;
   }
 
   private async deliverPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<Payment[]> {
-    const backoff = new Backoff();
     await tracker.updatePayments();
-    do {
+    for (let backoff = new Backoff(); ; ) {
       await this.signQueuedPayments(tracker, signal);
-      await new Delivery(this.context, tracker, signal).run(submitToProducers, watchChain);
-    } while (tracker.pendingKeys.size > 0 && (await backoff.waitForRetry(signal)));
+      const delivery = new Delivery(this.context, tracker, signal);
+      await delivery.run(submitToProducers, watchChain);
+      if (tracker.pendingKeys.size === 0) break;
+      // The remaining payments are queued. The end of a delivery may be their turn.
+      const [other] = this.context.deliveries.values();
+      if (other && !delivery.hasStarted) await Promise.race([sleep(Infinity, other.endSignal), sleep(Infinity, signal)]);
+      if (other ?? delivery.hasStarted) backoff = new Backoff();
+      else await backoff.waitForRetry(signal);
+      if (signal.aborted) break;
+    }
     return tracker.listPayments();
   }
 }

@@ -59,7 +59,7 @@ export class TestChain {
   private readonly pool: number[];
 
   /** With `predecessor`, it is a successor genesis that starts from that block. */
-  constructor({ checkerCount = 24, bucketCount = 2, predecessor }: { checkerCount?: number; bucketCount?: number; predecessor?: TestBlock } = {}) {
+  constructor({ checkerCount = 24, bucketCount = 2, blockIntervalMs = 100, predecessor }: { checkerCount?: number; bucketCount?: number; blockIntervalMs?: number; predecessor?: TestBlock } = {}) {
     this.pool = Array.from({ length: checkerCount }, (_, checker) => checker);
     const step = Point.BASE.multiply(SECRET_STEP);
     let key = Point.BASE.multiply(FIRST_SECRET).subtract(step);
@@ -71,7 +71,7 @@ export class TestChain {
       version: 1,
       name: encodeText('test'),
       testNetwork: true,
-      parameters: { checkerCount, bucketCount, maxDraws: 64, blockIntervalMs: 100, maxClockDriftMs: 60_000, maxBlockTransactions: 100_000, maxPayloadSize: 4 << 20, listAuthorCount: 16, maxListTransactions: 64, minFee: 0n, pipelineDepth: 0 },
+      parameters: { checkerCount, bucketCount, maxDraws: 64, blockIntervalMs, maxClockDriftMs: 60_000, maxBlockTransactions: 100_000, maxPayloadSize: 4 << 20, listAuthorCount: 16, maxListTransactions: 64, minFee: 0n, pipelineDepth: 0 },
       timestampMs: 1n,
       stateRoot: computeStateRoot(accounts),
       accountCount: BigInt(accounts.size),

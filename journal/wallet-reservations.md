@@ -1,0 +1,50 @@
+# Reservations: one order, several devices
+
+**Problem.** Device A signs X at nonce n and order K at n + 1. Device B signs K at n. If B's transfer gets n, both execute. The same happened
+when an `unresolved` nonce counted as searched, when producers withheld the account, between overlapping batches, and for an `isNewKey`
+payment that waited offline. In the tests, the previous TypeScript wallet paid twice in four of these, and both wallets signed in the other.
+
+**Constraint.** Devices share only the chain, and producers choose among all released transfers for each nonce. A device cannot see
+another's open transfers. So it may release K behind an open nonce only if the chain has already told the others to stay away.
+
+| Option | Verdict |
+|---|---|
+| One open payment at a time | Safe, and one payment a block |
+| Pipeline only new keys | Unsafe: a restored phone retries K at n while the lost one's K waits at n + 1. It also leaves `send-batch` at one row a block |
+| Pipeline one batch, in a canonical order | Unsafe: a single payment or an overlapping batch gives K another nonce |
+| Every transfer is an implicit lease until its expiry | Safe, and devices that take turns wait 2 minutes each time |
+| References in the state | A change of the consensus rules |
+| A transfer that reserves a range of nonces until a block | Chosen |
+| Reserve more nonces than there are payments | Not built. It would give a steady stream one block of latency, but unused nonces stop other devices until the expiry, and the keys are not known in advance, which new keys need |
+
+**Argument.** Call a transfer *first* if its device knew all lower nonces to be final when it signed. Reservations and single payments are first.
+Suppose that K executes at m and again at n > m.
+
+- If the one at n is first, its device had read nonce m, and did not sign.
+- Otherwise it is under a reservation at r. The device had read every nonce below r, so r < m < n, and m is in the range. The transfer at m,
+  or its own reservation, is first. If that is above r, it was signed after the expiry of r was final, when the transfer at n had expired.
+  If it is a reservation below r, then r was signed after that had ended, and m could no longer execute.
+- A new key skips the older history, and can miss a reservation. That reservation's keys were fixed before it was signed, when only this device knew the key.
+
+**What cannot be closed.**
+
+| Case | Reason |
+|---|---|
+| A false `IsOnlyDevice` or `IsNewKey` | They skip the wait and the search by the caller's statement |
+| A copy of a store, made during a reservation and used before it ends | It is indistinguishable from a restart. Waiting there would stop every restarted batch for 2 minutes |
+| A device with version 0.1 | It writes no references and reads no reservations. Searching the nonces that its store had passed would make every upgraded wallet that is older than the retention refuse to pay |
+
+**Costs**, on a default devnet with 1 s blocks and a busy machine. The earlier figures are those recorded before, not from alternating runs.
+
+| Measurement | Before | After |
+|---|---|---|
+| `wallet send-batch`, 20,000 rows, three runs | 3.0 to 3.2 s | 3.9 s |
+| One sender at 2,000/s for 30 s, receipt p99, one run | 1,110 ms | 4,088 ms |
+| The same with `IsOnlyDevice` | | 1,075 ms |
+| TypeScript `sendBatch`, 20,000 payments, one run | 40 to 46 s, with 200 checkers | 35 s |
+
+An `unresolved` payment whose block is pruned now stops later payments, as a restored wallet's missing history does. Nothing tells it from
+another device's payment of the next order.
+
+**Wrong guess.** A queued TypeScript payment first waited for the abort of another call's delivery. That precedes the release of its records,
+so the loop never yielded to a timer. The property test hung on it.
