@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -21,8 +22,9 @@ type Watch interface {
 // The zero value is ready, and safe for concurrent use.
 type Waiters struct {
 	// mutex also guards the watches. It is never held while a proof is built.
-	mutex sync.Mutex
-	byID  map[protocol.Hash][]*waiter
+	mutex      sync.Mutex
+	byID       map[protocol.Hash][]*waiter
+	watchCount uint64
 }
 
 // waiter awaits one transfer of a watch.
@@ -35,7 +37,9 @@ type waiter struct {
 }
 
 type watch struct {
-	registry       *Waiters
+	registry *Waiters
+	// sequence is the count of earlier watches.
+	sequence       uint64
 	waiters        []waiter
 	acceptsSkipped bool
 	pendingCount   int
@@ -50,6 +54,8 @@ func (r *Waiters) WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) Wa
 	if r.byID == nil {
 		r.byID = map[protocol.Hash][]*waiter{}
 	}
+	w.sequence = r.watchCount
+	r.watchCount++
 	for index, id := range ids {
 		w.waiters[index] = waiter{watch: w, id: id}
 		r.byID[id] = append(r.byID[id], &w.waiters[index])
@@ -58,18 +64,28 @@ func (r *Waiters) WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) Wa
 }
 
 // CompleteWatches delivers the results of a final block. The owner of a watch calls prove, with an index of ids.
+// Answering thousands of requests takes long, so the oldest wake first (journal/receipt-waiters.md).
 func (r *Waiters) CompleteWatches(ids []protocol.Hash, results []protocol.Result, prove func(index int) Transaction) {
+	for _, w := range r.storeResults(ids, results, prove) {
+		close(w.done)
+	}
+}
+
+// storeResults returns the watches that it has completed, oldest first.
+func (r *Waiters) storeResults(ids []protocol.Hash, results []protocol.Result, prove func(index int) Transaction) (completed []*watch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, id := range ids {
 		r.removeWaiters(id, func(w *waiter) bool {
 			isAnswered := results[index] != protocol.ResultSkipped || w.watch.acceptsSkipped
-			if isAnswered {
-				w.complete(prove, index)
+			if isAnswered && w.storeResult(prove, index) {
+				completed = append(completed, w.watch)
 			}
 			return isAnswered
 		})
 	}
+	slices.SortFunc(completed, func(a, b *watch) int { return cmp.Compare(a.sequence, b.sequence) })
+	return completed
 }
 
 func (r *Waiters) removeWaiters(id protocol.Hash, matches func(*waiter) bool) {
@@ -81,11 +97,11 @@ func (r *Waiters) removeWaiters(id protocol.Hash, matches func(*waiter) bool) {
 	}
 }
 
-func (w *waiter) complete(prove func(int) Transaction, blockIndex int) {
+// storeResult reports whether the watch is now complete.
+func (w *waiter) storeResult(prove func(int) Transaction, blockIndex int) bool {
 	w.prove, w.blockIndex = prove, blockIndex
-	if w.watch.pendingCount--; w.watch.pendingCount == 0 {
-		close(w.watch.done)
-	}
+	w.watch.pendingCount--
+	return w.watch.pendingCount == 0
 }
 
 // unregister removes a waiter without a result, and reports whether w is one.
@@ -101,8 +117,8 @@ func (w *watch) Done() <-chan struct{} { return w.done }
 func (w *watch) SetResult(index int, transaction Transaction) {
 	w.registry.mutex.Lock()
 	defer w.registry.mutex.Unlock()
-	if w.waiters[index].unregister() {
-		w.waiters[index].complete(func(int) Transaction { return transaction }, 0)
+	if w.waiters[index].unregister() && w.waiters[index].storeResult(func(int) Transaction { return transaction }, 0) {
+		close(w.done)
 	}
 }
 

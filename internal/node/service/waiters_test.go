@@ -44,3 +44,14 @@ func TestWatchesGetTheirOwnResultsAndLeaveNoEntry(t *testing.T) {
 		t.Errorf("%d IDs remain registered", len(registry.byID))
 	}
 }
+
+func TestOldestWatchIsCompletedFirst(t *testing.T) {
+	var registry Waiters
+	var expected []*watch
+	for _, id := range []byte{3, 1, 2} {
+		expected = append(expected, registry.WatchTransactions([]protocol.Hash{{id}}, true).(*watch))
+	}
+	if completed := registry.storeResults([]protocol.Hash{{1}, {2}, {3}}, make([]protocol.Result, 3), func(int) Transaction { return Transaction{} }); !slices.Equal(completed, expected) {
+		t.Errorf("the order is %v, expected %v", completed, expected)
+	}
+}
