@@ -37,6 +37,14 @@ func TestShortBlockIntervalHolds(t *testing.T) {
 	n.checkGaps(3, 80*time.Millisecond, 120*time.Millisecond)
 }
 
+func TestShortIntervalHasNoDriftOnSlowLinks(t *testing.T) {
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.BlockIntervalMS = 100 })
+	n.setRoundTrip(30 * time.Millisecond)
+	n.startAll()
+	n.waitForBlocks(12, 2*time.Second)
+	n.checkGaps(3, 95*time.Millisecond, 105*time.Millisecond)
+}
+
 func TestClockSkewNeitherStallsNorRushes(t *testing.T) {
 	n := newNetwork(t, 4, nil)
 	for index, seconds := range []time.Duration{0, 14, -14, 5} {
