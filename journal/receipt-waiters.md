@@ -28,3 +28,16 @@ Writing, reading and closing are about 25%, which alone would take 11 ms for 625
 18 to 31 µs with its client.
 
 Tried and dropped: net/http splits a response after 4 KB, so a receipt takes two writes. Joining them saved about 5% of the CPU time, within the noise, and no latency.
+
+## Oldest first
+
+With 1 s blocks, two gateways took 58 ms at the median and 128 at p99 to answer a block's 5,000 phones, nearly all of it in system calls. They woke in block order, so a
+phone that had waited the whole interval could also be answered last. They now wake in order of arrival. The work is the same, and so is the median.
+
+| `--gateways 2`, `bench --phones`, 20 s, shared machine | Receipt p99 | Slowest finality | Receipt p99 minus that and the interval |
+|---|---|---|---|
+| Oldest first | 1,155 | 156 | -1 |
+| Block order | 1,227 | 201 | 26 |
+| Oldest first | 1,188 | 194 | -6 |
+
+Subscriptions still wake in block order, since a gateway does not know when another's phone paid.

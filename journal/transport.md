@@ -89,6 +89,29 @@ the p99 is the slowest of about 31 blocks.
 
 The last row's binary also had most of the other changes of this page, and faster certificates, which are worth a few ms. Its slowest block is 8 to 21% slower than tuned; the cause was not found.
 
+## What BBR costs at short intervals
+
+`experiments/wide-area` at an 80 ms round trip, with 300,000 accounts, 100 ms blocks and 5,000/s. These are single runs of 30 to 40 s on a machine that
+also ran tests. A cell lists the receipt p99 of each 10 s in ms, and the first starts on cold links.
+
+| Change | No loss | 0.1% loss | 1% loss |
+|---|---|---|---|
+| None | 1,608, 693, 658 | | |
+| The interval no longer drifts (kept) | 1,460, 644, 615; and 1,634, 730, 668, 633 | 1,964, 990, 1,495, 1,718 | 2,474, 1,337, 1,366, 1,481 |
+| Also 1 MB of padding from producers on each new link | 1,432, 769, 594 | | |
+| The same between hosts too | 981, 884, 773 | | |
+| Reno between producers, and no padding | 1,544, 561, 558, 560 | 1,800, 920, 923, 1,063 | **Collapse: 8 blocks in 40 s** |
+| Reno on every link, before the second row | 1,395, 1,239, 1,346 | | |
+
+- **Drift.** A follower trusted the parent's timestamp only if the body arrived within a tenth of the interval, and otherwise added the one-way delay to the interval:
+  117 ms in place of 100 at a 20 ms round trip. The bound is now half of the interval.
+- **Pacing.** BBR spreads a link's largest burst over about a third of the round trip. An empty block was final after 250 ms, and after 219 with Reno and a 60,000-byte MTU.
+- **Spikes.** Single bodies arrive 80 to 120 ms late. The probable cause is BBR's probe of the round trip, which allows four packets in flight for 200 ms of every 10 s on a link that is never idle.
+- **Cold links.** The first 8 to 10 loaded blocks are slow, because each producer serves other hosts at each height. Padding removed that from finality (p99 460 against 857), but
+  gave block gaps of up to 927 ms, probably because all links then probe together. A link is cold only once.
+
+Reno between producers is the fastest on clean links, and was rejected for its collapse. CUBIC could not be selected as the default in that namespace, and was not tried.
+
 ## Unfinished frames
 
 Hosts share 256 MiB for frames in reassembly. **Wrong guess:** that the sender whose chunk exceeds the budget is the one to disconnect.
