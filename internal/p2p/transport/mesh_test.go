@@ -236,6 +236,22 @@ func TestSlowPeerHasBoundedQueueAndBlocksNoOther(t *testing.T) {
 	sender.expectEvent(t, "disconnect", 2)
 }
 
+func TestEnvelopesForASlowPeerAreDroppedAndKeepItsConnection(t *testing.T) {
+	configs := createConfigs(t, 2)
+	sender, slow := startNode(t, configs[0]), createMesh(t, configs[1])
+	go func() {
+		_ = slow.Run(t.Context(), blockedHandler{&testNode{events: make(chan testEvent, 100)}, t.Context().Done()})
+	}()
+	sender.expectEvent(t, "connect", 1)
+	network, envelope := &Network{mesh: sender.Mesh}, &wire.Envelope{Payload: make([]byte, 1<<20)}
+	for range 2 * maxQueueSize >> 20 {
+		network.Send(envelope, 1)
+	}
+	if !sender.Send(1, wire.Urgent, []byte{1}) {
+		t.Fatal("the envelopes left no room for the node's own urgent frame")
+	}
+}
+
 func TestFullSocketsOccupyNoWriterOfOtherHosts(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The pool has one worker.
 	TestSlowPeerHasBoundedQueueAndBlocksNoOther(t)
