@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -26,15 +27,20 @@ func NewDefaultSettings() Settings {
 
 // Validate checks each setting that has a value.
 func (s *Settings) Validate() error {
-	if _, err := ParseGenesisHash(s.GenesisHash); err != nil && s.GenesisHash != "" {
+	return cmp.Or(CheckChainSource(s.GenesisHash, "upstreams", s.Upstreams), s.Settings.Validate())
+}
+
+// CheckChainSource checks genesisHash unless it is empty, and the URLs of the configuration key urlKey.
+func CheckChainSource(genesisHash, urlKey string, urls []string) error {
+	if _, err := ParseGenesisHash(genesisHash); err != nil && genesisHash != "" {
 		return err
 	}
-	for _, url := range s.Upstreams {
+	for _, url := range urls {
 		if err := client.CheckEndpointURL(url); err != nil {
-			return fmt.Errorf("upstreams: %w", err)
+			return fmt.Errorf("%s: %w", urlKey, err)
 		}
 	}
-	return s.Settings.Validate()
+	return nil
 }
 
 // ParseGenesisHash parses the value of a genesis_hash key.

@@ -2,7 +2,6 @@ package inclusion
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -89,10 +88,7 @@ func (s *shared) getAuthorPeer(author uint32) wire.Peer {
 
 // send is Network.Send, and also delivers to this host if it is among peers.
 func (s *shared) send(message wire.Message, peers ...wire.Peer) {
-	s.Network.Send(message, peers...)
-	if slices.Contains(peers, s.Self) {
-		s.Loop.Post(func() { s.deliver(s.Self, message) })
-	}
+	s.SendOrDeliver(s.deliver, message, peers...)
 }
 
 // reply sends message within the budget of peer, whose own message has prompted it.

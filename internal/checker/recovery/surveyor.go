@@ -61,10 +61,7 @@ func NewSurveyor(guard *Guard, options SurveyorOptions) *Surveyor {
 
 // sendMessage also delivers to this host, because a mesh host takes part in its own rounds.
 func (s *Surveyor) sendMessage(message wire.Message, peers ...wire.Peer) {
-	g := s.guard
-	if g.Network.Send(message, peers...); slices.Contains(peers, g.Self) {
-		g.Loop.Post(func() { s.HandleMessage(g.Self, message) })
-	}
+	s.guard.SendOrDeliver(s.HandleMessage, message, peers...)
 }
 
 // Tick requests a survey once in each epoch in which the guard needs one.

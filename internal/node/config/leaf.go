@@ -2,9 +2,7 @@ package config
 
 import (
 	"errors"
-	"fmt"
 
-	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/gateway"
 )
 
@@ -16,13 +14,8 @@ type LeafSettings struct {
 
 // Validate checks each setting that has a value.
 func (s *LeafSettings) Validate() error {
-	if _, err := gateway.ParseGenesisHash(s.GenesisHash); err != nil && s.GenesisHash != "" {
+	if err := gateway.CheckChainSource(s.GenesisHash, "seeds", s.Seeds); err != nil {
 		return err
-	}
-	for _, url := range s.Seeds {
-		if err := client.CheckEndpointURL(url); err != nil {
-			return fmt.Errorf("seeds: %w", err)
-		}
 	}
 	if len(s.Seeds) > 0 && s.GenesisHash == "" {
 		return errors.New("seeds (--seeds) needs genesis_hash (--genesis-hash)")

@@ -124,6 +124,13 @@ func (e *Environment) IsReachable(peer wire.Peer) bool {
 	return e.Network.IsConnected(peer) || peer != e.Self && (e.Overlay.IsLeaf(peer) || e.Overlay.IsLeaf(e.Self))
 }
 
+// SendOrDeliver is Network.Send, and also posts message to handle if this node is among peers.
+func (e *Environment) SendOrDeliver(handle func(wire.Peer, wire.Message) bool, message wire.Message, peers ...wire.Peer) {
+	if e.Network.Send(message, peers...); slices.Contains(peers, e.Self) {
+		e.Loop.Post(func() { handle(e.Self, message) })
+	}
+}
+
 // SampleHosts returns up to count random connected hosts.
 func (e *Environment) SampleHosts(count int) []wire.Peer {
 	return wire.SamplePeers(e.Network.IsConnected, e.Random, e.NeighborHosts, count)
