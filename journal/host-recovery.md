@@ -135,6 +135,18 @@ It has no part in safety.
 Those 2,000 seeds now pass. A change to the messages changes what a seed does, so `TestUnpinnedHostCoordinatesWhileTheOtherMeshHostsFloodAndForwardNothing`
 keeps the case. It fails without the third tier, and with one shared budget for all queries.
 
+| Commit | Leaves | Depth | Seeds | Failed | Longest time from healing to finality, s |
+|---|---|---|---|---|---|
+| 556e9ea | Yes | 2 | 0 to 6,999 and 20,000 to 29,999 | 0 | 11.3 |
+| 556e9ea | Yes | 1 | 10,000 to 12,999 | 0 | 7.3 |
+| 556e9ea | No | 2 | 200,000 to 205,999 | 0 | 3.1 |
+| 556e9ea | No | 1 | 220,000 to 221,999 | 0 | 2.3 |
+| 556e9ea | No | 0 | 210,000 to 213,999 | 0 | 3.1 |
+| 13577a2 | Yes | 2 | 0 to 1,999 and 30,000 to 34,999 | 0 | 7.1 |
+
+With `--hosts 20 --leaf-hosts 200 --checkers 220 --buckets 6` on a shared machine, `restart-all` and `empty-disk` each passed their one run. The three restarts took 2.4 to 2.8 s
+to a new final block, against 2.6 s in one run of 657c994.
+
 ### Cost at 20,000 hosts
 
 These are computed, not measured.
