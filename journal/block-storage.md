@@ -67,6 +67,67 @@ The measured 576 is at that floor; only bodies outside Pebble would lower it.
 | `GetBody` scans its buckets instead of one `Get` each | Reading and indexing 5,000 blocks of 100 transfers: 2.1 to 2.5 s instead of 4.3 to 5.5 s. A restart's replay makes the same reads |
 | A snapshot at most every 10 µs per account | Computed, not measured: with 3 million accounts at 75,000/s, 5 MB/s instead of 14. A restart then replays up to 2.25 million transfers instead of 750,000 |
 
+## Old receipts and history pages
+
+The targets are 30,000 receipts and 1,000 pages of 20 a second, on 8 cores with 100 million transfers. `BenchmarkHistory` gave 5,400 to 7,000 and 300 to 320,
+with a page cache of less than half the store. The store's code did not change here, and both targets are still missed.
+
+### The benchmark did not measure a gateway
+
+It had a producer's 4 lookup workers and 2 bulk workers, where a gateway has 16 and 4. Its live heap was a few MB, so it collected garbage far more often than a node,
+whose heap grows by at least 40 MiB. It kept 1,000 of the 1,666 tables open, and a node keeps up to 16,384. One run each, on shared cores:
+
+| Benchmark, 1 million transfers | Receipts/s | CPU per receipt, µs | Pages/s |
+|---|---|---|---|
+| As it was | 7,600 | 327 | 970 |
+| With `GOGC=2000` | 15,700 | 193 | 1,700 |
+| With a gateway's workers and 40 MiB of ballast | 23,800 | 178 | 2,320 |
+
+Reopening tables took 7% of a receipt's CPU time at 100 million. The benchmark now has all three limits of a gateway. None of this makes a node faster.
+
+### Profile and roofline
+
+A receipt at 100 million, in a run that took 393 µs of CPU time for each. A page repeats the first four rows 21 times.
+
+| Step | µs |
+|---|---|
+| Three Pebble reads of 30 KB in all: final record, descriptors and bucket | 127 |
+| Descriptor tree, 398 SHA-256 blocks | 51 |
+| The bucket's IDs and result tree, 298 SHA-256 blocks | 31 |
+| Decoding the two records | 19 |
+| Index, 7 runs | 45 |
+| Garbage collection | 28 |
+| The benchmark's client | 25 |
+| The rest: HTTP, JSON, decoding the bucket and scheduling | 67 |
+
+So hashing the bucket again, which [gateways.md](gateways.md) blamed, is 8%. This format's floor is about 150 µs: 60 for a request that finds nothing, 40 for the SHA-256 blocks
+and an estimated 50 for the system calls that read the data. That is 53,000 receipts a second, and the target allows 267 µs.
+
+The mutex profile showed what the CPU profile did not: 92% of the lock waits were for insertions into Pebble's block cache. Pebble makes 4 shards per core only if each
+gets 4 MiB, and otherwise 4 shards in all. The cache of 64 MiB therefore has 4 shards on 8 cores, and one of 128 MiB has 32.
+
+### Options
+
+`go test ./internal/ledger/query -run '^$' -bench 'History/(rec|page-of)' -benchtime 1500ms -transfers 100000000`, alternately on one store, on 8 cores of an AMD EPYC virtual machine.
+The table has every run of six rounds in which other processes took at most half a core. With 4 cores taken, the unchanged code gave 8,800 to 13,100 receipts and 370 to 650 pages.
+
+| Option | Runs | Receipts/s | Pages/s | CPU per page, ms |
+|---|---|---|---|---|
+| Unchanged | 5 | 14,200 to 14,600 | 480 to 550 | 6.4 to 7.0 |
+| Stored roots of descriptor groups (rejected) | 4 | 14,100 to 16,500 | 530 to 610 | 5.4 to 6.0 |
+| Block cache of 128 MiB | 4 | 17,300 to 18,900 | 780 to 840 | 5.3 to 5.7 |
+| That cache and 8 bulk workers | 4 | 16,300 to 19,100 | 1,250 to 1,370 | 5.2 to 5.7 |
+
+- **Group roots.** The final record held the root of each 8 descriptors, 416 bytes a block, so a path took 27 hashes instead of 199. `WriteFinal` took 200 to 216 µs instead of
+  142 to 153. At 1 million transfers, where descriptors are often cached, pages took up to 15% more CPU time. A tenth more pages does not pay for a slower commit.
+- **The cache and the bulk workers** together meet the target for pages. They are not applied yet. The cache costs 64 MiB, and needs 16 MiB per core to keep its shards.
+  The effect of 8 bulk workers on notifications was not measured. With the cache of 64 MiB they gained nothing: 540 pages in one run, with group roots and on shared cores.
+- **Not built: stored result trees.** They save at most the 31 µs above, and need a fourth read or a final record several times as large.
+- **Not built: decoding only the needed descriptors**, about 3%, and **not proving a page's 21st entry**, 5% of a page.
+- **Not built: a cache of every block's record and descriptors.** It takes 19 KB a block, 380 MB here and ten times that with blocks of 500 transfers.
+
+30,000 receipts need the three Pebble reads replaced, probably by segment files with one read for a bucket and its descriptor's path.
+
 ## Limits
 
 - Pruning keeps up to a sixteenth more than the retention, and the blocks after the snapshot.

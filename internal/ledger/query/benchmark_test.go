@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -135,7 +136,7 @@ func (acceptingProducer) SubmitTransfers(transfers []protocol.Transfer) ([]proto
 	return protocol.ComputeTransferIDs(network.Chain.ID, transfers), make([]error, len(transfers))
 }
 
-func startServer(b *testing.B, stored *ledger.Ledger, isPending func(protocol.Hash) bool) (address string, _ *Service) {
+func startServer(b *testing.B, options httpserver.Options, stored *ledger.Ledger, isPending func(protocol.Hash) bool) (address string, _ *Service) {
 	node := struct {
 		*Service
 		acceptingProducer
@@ -143,7 +144,8 @@ func startServer(b *testing.B, stored *ledger.Ledger, isPending func(protocol.Ha
 		&Service{Chain: network.Chain, Ledger: stored, IsPending: isPending, CheckCurrent: func() error { return nil }},
 		acceptingProducer{servicetest.Producer{Node: servicetest.NewNode(network, api.RoleProducer, records.NewDefaultRetention())}},
 	}
-	server := requireValue(httpserver.New(httpserver.Options{Chain: network.Chain, Node: node, Settings: httpserver.NewDefaultSettings()}))
+	options.Chain, options.Node, options.Settings = network.Chain, node, httpserver.NewDefaultSettings()
+	server := requireValue(httpserver.New(options))
 	listener, result := requireValue(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 	go func() { result <- server.Serve(b.Context(), listener) }()
 	b.Cleanup(func() { requireValue(0, <-result) })
@@ -166,7 +168,7 @@ func BenchmarkPublish(b *testing.B) {
 		b.Run(fmt.Sprintf("block=%d/batch=%d", load.blockSize, load.batchSize), func(b *testing.B) {
 			store := requireValue(blockstore.Open(blockstore.Config{Chain: network.Chain, Database: storage.NewMemoryDatabase(), FileSystem: storage.NewMemoryFileSystem()}))
 			var pending, clients sync.WaitGroup
-			address, node := startServer(b, &ledger.Ledger{Store: store}, func(protocol.Hash) bool { pending.Done(); return true })
+			address, node := startServer(b, httpserver.Options{}, &ledger.Ledger{Store: store}, func(protocol.Hash) bool { pending.Done(); return true })
 			var delays []time.Duration
 			var cpuTime time.Duration
 			requestCount := load.blockSize / 8 / load.batchSize
@@ -202,19 +204,26 @@ func BenchmarkPublish(b *testing.B) {
 	}
 }
 
-// BenchmarkHistory fills a store with synthetic blocks and reads it over loopback HTTP. The CPU time includes the clients.
+// BenchmarkHistory fills a store with synthetic blocks and reads it over loopback HTTP, from a server with a gateway's
+// limits. The CPU time includes the clients.
 func BenchmarkHistory(b *testing.B) {
 	logger := slog.New(slog.DiscardHandler)
 	directory := requireValue(storage.OpenDirectory(cmp.Or(*dataDirectory, b.TempDir()), "benchmark"))
 	defer directory.Close()
-	database := requireValue(storage.OpenDatabase(directory.GetPath("database"), storage.ProducerProfile, logger))
+	profile := storage.ProducerProfile
+	profile.MaxOpenFiles = 16_384 // that of a node whose limit on open files is at least 131,072
+	database := requireValue(storage.OpenDatabase(directory.GetPath("database"), profile, logger))
 	defer database.Close()
 	store := requireValue(blockstore.Open(blockstore.Config{Chain: network.Chain, Database: database, FileSystem: directory, Logger: logger}))
 	defer store.Close()
 	stored := &ledger.Ledger{Store: store, Records: requireValue(records.Open(database, network.Chain, records.NewDefaultRetention()))}
 	loadBlocks(stored)
 
-	address, _ := startServer(b, stored, func(protocol.Hash) bool { return false })
+	// The server has a gateway's worker counts, and a node's minimum heap growth between garbage collections.
+	ballast := make([]byte, 40<<20)
+	defer runtime.KeepAlive(ballast)
+	gatewayOptions := httpserver.Options{ForwardTransfers: func([]protocol.Transfer, []protocol.Hash, []error) {}}
+	address, _ := startServer(b, gatewayOptions, stored, func(protocol.Hash) bool { return false })
 	getPath := func(index uint64) string {
 		return "transactions/" + new(newTransfer(index)).ComputeID(network.Chain.ID).String()
 	}
