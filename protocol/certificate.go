@@ -1,6 +1,9 @@
 package protocol
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Backup names the committee of a later draw that vouches for a bucket in place of its first committee.
 type Backup struct {
@@ -73,10 +76,10 @@ func (c *Chain) VerifyCertificate(certificate *Certificate) error {
 	}
 	_, groups, err := c.countSigners(certificate)
 	if err == nil {
-		err = c.VerifySeal(certificate.SealedHeader())
-	}
-	if err == nil {
+		sealResult := make(chan error, 1)
+		go func() { sealResult <- c.VerifySeal(certificate.SealedHeader()) }()
 		err = c.VerifyCheckerSignature(certificate.Signature, groups...)
+		err = cmp.Or(<-sealResult, err)
 	}
 	if err != nil {
 		return fmt.Errorf("certificate of number %d: %w", certificate.Header.Number, err)
