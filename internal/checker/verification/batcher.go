@@ -28,8 +28,12 @@ func (b *Batcher[Bucket]) Add(bucket Bucket, transferCount uint32) {
 // StartBatches returns the batches to verify now, so that at most workerCount are running. A batch below
 // minBatchTransfers starts only if no other is running, or if isComplete says that no bucket will be added.
 func (b *Batcher[Bucket]) StartBatches(workerCount int, isComplete bool) (batches [][]Bucket) {
+	minSize := minBatchTransfers
+	if isComplete {
+		minSize = 1
+	}
 	for len(b.waiting) > 0 && (b.runningCount == 0 || b.runningCount < workerCount && (isComplete || b.waitingSize >= minBatchTransfers)) {
-		targetSize := min(max(b.waitingSize/max(workerCount-b.runningCount, 1), minBatchTransfers), maxBatchTransfers)
+		targetSize := min(max(b.waitingSize/max(workerCount-b.runningCount, 1), minSize), maxBatchTransfers)
 		count, size := 0, 0
 		for ; count < len(b.waiting) && size < targetSize; count++ {
 			size += b.sizes[count]
