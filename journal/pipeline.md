@@ -123,6 +123,22 @@ With 1 s blocks, the baseline e379e44 had a receipt p99 of 1,233, 1,174 and 1,19
 An earlier comparison at 106e379, on a machine short of CPU time, gave a p99 of 164, 140 and 136 against 368, 259 and 193, but only 4,500 to 7,100 of 50,000/s
 against 6,400 to 14,400. That led to the changes in `overload.md`.
 
+## Using idle cores on small blocks
+
+With 20 ms blocks, a host verified its 100 transfers as one batch on one core, and a client verified the seal and then the votes. Idle workers now share a block's last buckets,
+and the two signatures are verified in parallel. A one-core host or phone gains nothing. Four alternating runs of 20 s on one quiet machine, in ms:
+
+| Measurement | ff914cd | Both changes |
+|---|---|---|
+| 15 ms blocks: receipt p50 | 40, 39, 38, 38 | 36, 36, 36, 35 |
+| Receipt p99 | 70, 61, 59, 58 | 54, 57, 51, 53 |
+| 20 ms blocks: receipt p50 | 44, 41, 41, 41 | 37, 37, 38, 37 |
+| Receipt p99 | 66, 57, 59, 81 | 62, 56, 64, 59 |
+| A host's cores at 15 ms | 0.76 to 0.79 | 0.81 to 0.83 |
+
+They ran only together. By the stages, the host's median verification fell by 1 to 2 ms, and the rest of the gain is the client's. The ordering stage's tail is the shared disk:
+its p99 was 7 ms on tmpfs, and 11 to 21 on the disk.
+
 ## The runs that produced nothing
 
 - On 109 machines for 30 s, alternating: ec6c716 at 50 ms had 146 / 245 and 154 / 229. CometBFT had 70 / 122 and 89 / 300 to inclusion, and

@@ -26,14 +26,15 @@ func (b *Batcher[Bucket]) Add(bucket Bucket, transferCount uint32) {
 }
 
 // StartBatches returns the batches to verify now, so that at most workerCount are running. A batch below
-// minBatchTransfers starts only if no other is running, or if isComplete says that no bucket will be added.
+// minBatchTransfers starts only if no other is running. Once isComplete says that no bucket will be added, the idle
+// workers share the rest in batches of any size.
 func (b *Batcher[Bucket]) StartBatches(workerCount int, isComplete bool) (batches [][]Bucket) {
 	minSize := minBatchTransfers
 	if isComplete {
-		minSize = 1
+		minSize = 0
 	}
-	for len(b.waiting) > 0 && (b.runningCount == 0 || b.runningCount < workerCount && (isComplete || b.waitingSize >= minBatchTransfers)) {
-		targetSize := min(max(b.waitingSize/max(workerCount-b.runningCount, 1), minSize), maxBatchTransfers)
+	for len(b.waiting) > 0 && (b.runningCount == 0 || b.runningCount < workerCount && b.waitingSize >= minSize) {
+		targetSize := min(max(b.waitingSize/max(workerCount-b.runningCount, 1), minSize, 1), maxBatchTransfers)
 		count, size := 0, 0
 		for ; count < len(b.waiting) && size < targetSize; count++ {
 			size += b.sizes[count]

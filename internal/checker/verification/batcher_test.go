@@ -18,7 +18,7 @@ func TestBatchSizesFollowTheIdleWorkers(t *testing.T) {
 	}{
 		{"an idle host starts a small batch", 4, 0, 1, 50, false, []int{1}},
 		{"a small batch waits for a running one", 4, 1, 5, 50, false, nil},
-		{"the last small batch does not wait", 4, 1, 5, 50, true, []int{5}},
+		{"idle workers share the last few buckets", 4, 1, 5, 50, true, []int{2, 2, 1}},
 		{"one worker takes every bucket", 1, 0, 18, 50, true, []int{18}},
 		{"a busy worker takes none", 1, 1, 18, 50, true, nil},
 		{"workers share the buckets", 4, 0, 100, 50, true, []int{25, 25, 25, 25}},
