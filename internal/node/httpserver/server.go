@@ -94,11 +94,11 @@ func New(options Options) (*Server, error) {
 	if options.Metrics == nil {
 		options.Metrics = prometheus.NewRegistry()
 	}
-	workerCount, lookupCount := settings.getWorkerCounts(options.ForwardTransfers != nil)
+	workerCount, lookupCount, bulkCount := settings.getWorkerCounts(options.ForwardTransfers != nil)
 	s := &Server{
 		options:           options,
 		lookups:           make(workerPool, lookupCount),
-		bulkReads:         make(workerPool, max(1, workerCount/2)),
+		bulkReads:         make(workerPool, bulkCount),
 		verifications:     make(workerPool, workerCount),
 		accusations:       make(workerPool, 1),
 		syncs:             make(workerPool, 1),

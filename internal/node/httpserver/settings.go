@@ -122,13 +122,13 @@ func (s *Settings) parseOrigins() ([]string, error) {
 
 // getWorkerCounts leaves half of a consensus node's cores to its blocks. A gateway gets two look-up workers for each
 // core, because a released slot is idle until its next holder is scheduled (journal/gateways.md).
-func (s *Settings) getWorkerCounts(isGateway bool) (workerCount, lookupCount int) {
+func (s *Settings) getWorkerCounts(isGateway bool) (workerCount, lookupCount, bulkCount int) {
 	if isGateway {
 		workerCount = cmp.Or(s.WorkerCount, runtime.GOMAXPROCS(0))
-		return workerCount, 2 * workerCount
+		return workerCount, 2 * workerCount, workerCount
 	}
 	workerCount = cmp.Or(s.WorkerCount, max(1, runtime.GOMAXPROCS(0)/2))
-	return workerCount, max(2, workerCount)
+	return workerCount, max(2, workerCount), max(1, workerCount/2)
 }
 
 // FormatURL returns the URL of a server with these settings that clients reach at address.

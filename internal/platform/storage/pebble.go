@@ -30,9 +30,10 @@ type Profile struct {
 var (
 	// HostProfile uses at most about 20 MB.
 	HostProfile = Profile{CacheSize: 4 << 20, MemTableSize: 4 << 20, MaxCompactions: 1}
-	// ProducerProfile uses at most about 200 MB. It keeps bodies, final records, certificates and votes in their own tables:
+	// ProducerProfile uses at most about 270 MB. A smaller cache would have only 4 shards on 8 cores (journal/block-storage.md).
+	// It keeps bodies, final records, certificates and votes in their own tables:
 	// their keys ascend, so those tables overlap no other, and compactions move them without a rewrite.
-	ProducerProfile = Profile{CacheSize: 64 << 20, MemTableSize: 32 << 20, MaxCompactions: 3, SplitKeys: []string{"pc", "pg", "rc", "rd", "rv", "rw"}}
+	ProducerProfile = Profile{CacheSize: 128 << 20, MemTableSize: 32 << 20, MaxCompactions: 3, SplitKeys: []string{"pc", "pg", "rc", "rd", "rv", "rw"}}
 )
 
 // PebbleDatabase implements Database on Pebble. It repairs a damaged table when a read or a compaction finds it.
