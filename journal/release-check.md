@@ -622,3 +622,37 @@ No scenario from before the leaves is weaker, and `fallback-storm` rose from 3,0
 | Routed pulls | No defect found, but no regression test: `empty-disk` with leaves, which found the halt, is not in CI, and no test of `relay` has an overlay |
 | Four paths | No defect found, and the pinned host's path remains. A leaf now sends its extra copy of a list proposal only to an uplink, so leaves no longer compare proposals directly |
 | `maxEnvelopeQueueSize` | Closes the finding about forwarding bursts: envelopes fill at most 10 of the urgent queue's 32 MiB, and a full bulk queue closes no link. The drop has no test and no metric |
+
+## Several devices, at a4c394e
+
+`devices_pay_order_once` is new. A temporary build also added 8 accounts whose Go and TypeScript devices lose their stores under reservations, and 150 accounts
+with three in-process Go senders each. Those call `Send`, `Start` and `SendBatch` without rounds, give a twelfth of the orders an expiry of 1 to 4 blocks, and
+delay a third of their submissions by up to 5 s, also past their own end. At the end a new store pays every order. The runs shared 16 cores, at a load average of up to 200.
+
+| Seed | Build | Shared orders | Paid twice | Result |
+|---|---|---|---|---|
+| 701 | Default | 154 | 0 | Passed |
+| 702 | Temporary | 13,401 | 0 | **Failed** `receipt_never_lost` once |
+| 703 | Control: `send-batch` sets `IsOnlyDevice` | 86 | 4 | Failed `devices_pay_order_once`, as expected |
+| 704 | Temporary, 100 ms blocks | | | Stopped without a result. The overloaded chain made 4 blocks a second, so lost reservations outlasted the available time |
+
+Seed 702 had 554 reservations and 31 gap fillers. Stores were lost 386 times with open payments in process, and 136 times by unfinished commands.
+Ten control accounts with a false `IsOnlyDevice` paid 84 of 1,249 orders more than once.
+
+**The failure.** A listed transfer executed in block 21, and its later lists left `skipped` entries in blocks 24, 25, 27 and 28. A wiped gateway, ready with `first_number` 25,
+answered `GET /v1/transactions/{id}` with the `skipped` entry of block 25. That proof is valid and wallets keep such a payment open, but the protocol says that the receipt is the earlier entry.
+`GetTransaction` lacks the test for missing blocks that `ExplainStaleTransfer` has. The check is stricter than its description, which covers only a node that has the block.
+
+**`ErrNotExecuted` does not mean that the order is unpaid.** In seed 702, 1,197 transfers were reported `replaced` or `expired`. Another device paid 432 of their orders during the load,
+66 of them before that report. A caller that then pays under a new key, as both client pages allow, pays twice.
+
+### Tests that changed since 602b7f3
+
+| Change | Less strict? |
+|---|---|
+| `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` | Yes. Both crashes now precede the first payment: the account's nonce is 0 and 1 after them, against 0 and 832 with `IsOnlyDevice`. With six crashes it still pays each order once. The nonce check no longer bounds the count of reservations |
+| Seven client tests with `IsOnlyDevice` | Their assertions stay, but they no longer test the default. Those that fill nonce gaps have no twin under a reservation |
+| Simulation scripts | Slightly. The 300 seeds still check every promise, but need not reach five states, and no test notices if they stop mixing those with other faults. A script must reach its state in one of 4 seeds, and adds the requirement of progress after disk loss |
+| `TestAuthorsProposeTheMoreOftenTheMoreIsNew` | No fault test. It bounds three rates on both sides. The escalation that it no longer requires was removed, so a list that does not complete gets 4 proposals a second, not 16 |
+| Survey tests | No. Assertions are equal or exact, a replayed round gets 1 answer and not 3, and the rate limit moved to a flood test of the limiter |
+| Batcher | No. One exact expectation changed with the behavior |

@@ -130,10 +130,11 @@ func buildMemo(senderKey Hash, key string) []byte {
 	return slices.Concat([]byte(key), []byte{0xff, 0x01}, digest[:16])
 }
 
-func checkOrders(a *analysis, p *promiseResult) {
+// checkOrders covers the clients whose HasDevices equals hasDevices.
+func checkOrders(a *analysis, p *promiseResult, hasDevices bool) {
 	payments, hasOutcome, lastErrors := a.indexPayments(), map[orderKey]bool{}, map[int]string{}
 	for _, run := range a.ClientRuns {
-		if run.Command != commandBatch {
+		if run.Command != commandBatch || a.Clients[run.Client].HasDevices != hasDevices {
 			continue
 		}
 		lastErrors[run.Client] = run.Error
@@ -147,10 +148,15 @@ func checkOrders(a *analysis, p *promiseResult) {
 			}
 			a.notes["orders_reported_"+reported.State]++
 			p.require(run.ExitCode != 0, "%s: exit status 0, although %s is %s", a.describeRun(run), reported.Key, reported.State)
-			p.require(reported.isOpen() || len(payments[key]) == 0, "%s: %s is %s, and the chain pays it", a.describeRun(run), reported.Key, reported.State)
+			// Such a state describes only this device's transfer, and another device may pay the order.
+			isContradicted := slices.ContainsFunc(payments[key], func(entry accountEntry) bool { return !hasDevices || entry.ID == reported.ID })
+			p.require(reported.isOpen() || !isContradicted, "%s: %s is %s, and the chain pays it", a.describeRun(run), reported.Key, reported.State)
 		}
 	}
 	for _, order := range a.Orders {
+		if a.Clients[order.Client].HasDevices != hasDevices {
+			continue
+		}
 		key, name := orderKey{order.Client, order.Key}, a.Clients[order.Client].Name
 		p.expect(len(payments[key]) <= 1, "%s paid %s %d times", name, order.Key, len(payments[key]))
 		p.require(hasOutcome[key], "%s of %s has no outcome at the end: %s", order.Key, name, lastErrors[order.Client])

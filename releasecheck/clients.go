@@ -39,15 +39,18 @@ type lightClient struct {
 	directory    string
 	// program is the argument vector before the command.
 	program []string
+	// devices, if any, pay this account's orders in its place. Each has its own directory.
+	devices []*lightClient
 }
 
 // createClients returns a client of each configured program for the producers, and another for the gateways.
+// The last client has a device with the program and the endpoints of each other one.
 func (r *recorder) createClients(o *options, directory string) (clients []*lightClient, err error) {
 	scriptFile, hosts := filepath.Join(directory, "phone.mjs"), r.joinURLs(roleChecker)
 	addClient := func(name string, program ...string) {
 		// The index is beyond every genesis, and differs among runs with one seed.
-		c := &lightClient{r, len(clients), 1<<40 + rand.Uint64N(1<<40), filepath.Join(directory, name), program}
-		r.record.Clients = append(r.record.Clients, Client{name, deriveAddress(c.accountIndex)})
+		c := &lightClient{r, len(clients), 1<<40 + rand.Uint64N(1<<40), filepath.Join(directory, name), program, nil}
+		r.record.Clients = append(r.record.Clients, Client{Name: name, Address: deriveAddress(c.accountIndex)})
 		clients, err = append(clients, c), errors.Join(err, os.Mkdir(c.directory, 0o700))
 	}
 	for _, role := range []string{roleProducer, roleGateway} {
@@ -58,6 +61,10 @@ func (r *recorder) createClients(o *options, directory string) (clients []*light
 		if urls != "" && o.typescriptPackage != "" {
 			addClient("typescript-"+role, "node", scriptFile, o.typescriptPackage, urls, hosts)
 		}
+	}
+	if models := clients; len(models) > 0 {
+		addClient("devices", models[0].program...)
+		err = errors.Join(err, clients[len(models)].addDevices(models))
 	}
 	return clients, errors.Join(err, os.WriteFile(scriptFile, phoneScript, 0o600))
 }
@@ -150,28 +157,41 @@ func parseOutput(output io.Reader, run *ClientRun) error {
 
 // payOrders pays batches until loadContext ends. After some it deletes the store, and repeats the paid rows with the next ones.
 func (c *lightClient) payOrders(ctx, loadContext context.Context, random *rand.Rand) error {
+	if len(c.devices) > 0 {
+		return c.paySharedOrders(ctx, loadContext, random)
+	}
 	var rows []string
 	for orderCount := 0; loadContext.Err() == nil; {
 		if random.IntN(4) > 0 {
 			rows = nil
-		} else if err := os.RemoveAll(filepath.Join(c.directory, commandBatch)); err != nil {
+		} else if err := c.deleteStore(); err != nil {
 			return err
 		}
 		for range []int{1, 1, 5, 40}[random.IntN(4)] {
 			orderCount++
-			order := Order{c.index, fmt.Sprint("order-", orderCount), c.record.Clients[random.IntN(len(c.record.Clients))].Address, 1 + random.Uint64N(100)}
-			c.updateRecord(func(record *Record) { record.Orders = append(record.Orders, order) })
-			rows = append(rows, fmt.Sprintf("%s,%s,%d,%s\n", order.Key, encodeAddress(order.Recipient), order.Amount, order.Key))
+			rows = append(rows, c.createOrderRow(random, orderCount))
 		}
-		if err := c.payBatch(ctx, random, rows); err != nil {
+		if err := c.payBatch(ctx, random, rows, false); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (c *lightClient) deleteStore() error {
+	return os.RemoveAll(filepath.Join(c.directory, commandBatch))
+}
+
+// createOrderRow records a new order, and returns its row of a batch file.
+func (c *lightClient) createOrderRow(random *rand.Rand, orderNumber int) string {
+	order := Order{c.index, fmt.Sprint("order-", orderNumber), c.record.Clients[random.IntN(len(c.record.Clients))].Address, 1 + random.Uint64N(100)}
+	c.updateRecord(func(record *Record) { record.Orders = append(record.Orders, order) })
+	return fmt.Sprintf("%s,%s,%d,%s\n", order.Key, encodeAddress(order.Recipient), order.Amount, order.Key)
+}
+
 // payBatch repeats the command, with the rows in a new order, until each has an outcome. It kills half of the processes.
-func (c *lightClient) payBatch(ctx context.Context, random *rand.Rand, rows []string) error {
+// With canLoseStore, it deletes the store after half of the processes that leave a row open.
+func (c *lightClient) payBatch(ctx context.Context, random *rand.Rand, rows []string, canLoseStore bool) error {
 	path := filepath.Join(c.directory, "batch.csv")
 	for sleepFor(ctx, pollInterval) {
 		random.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
@@ -185,6 +205,11 @@ func (c *lightClient) payBatch(ctx context.Context, random *rand.Rand, rows []st
 		run := c.runCommand(ctx, ClientRun{Command: commandBatch}, lifetime, syscall.SIGKILL, path)
 		if len(run.Transfers) == len(rows) && !slices.ContainsFunc(run.Transfers, ReportedTransfer.isOpen) {
 			break
+		}
+		if canLoseStore && random.IntN(2) == 0 {
+			if err := c.deleteStore(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -136,19 +136,24 @@ func (f *fixture) createTransfer(kind string, sender, amount uint64) *transfer {
 }
 
 // addClients adds a client of account 0 that pays one order, and one of account 3 that watches. Account 3 also has a subscriber.
+// Two devices of account 2 send one order, which the listed transfer pays.
 func (f *fixture) addClients(listed *transfer) {
 	entries := []ReportedTransfer{
 		{ID: f.computeTransferID(f.paid), Result: "executed", Number: 1, Balance: genesisBalance + 250},
 		{ID: f.computeTransferID(f.overdraft), Result: "failed", Number: 2, Balance: genesisBalance + 250},
 		{ID: f.computeTransferID(listed), Result: "executed", Number: 5, Balance: genesisBalance + 257},
 	}
-	f.Clients, f.Orders = []Client{{"payer", deriveAddress(0)}, {"merchant", deriveAddress(3)}}, []Order{{0, "order", deriveAddress(3), 250}}
+	f.Clients = []Client{{"payer", deriveAddress(0), false}, {"merchant", deriveAddress(3), false}, {"devices", deriveAddress(2), true}}
+	f.Orders = []Order{{0, "order", deriveAddress(3), 250}, {2, "order", deriveAddress(3), 7}}
 	f.ClientRuns = []ClientRun{
 		{Command: commandBatch, Transfers: []ReportedTransfer{{Key: "order", ID: entries[0].ID, State: "final", Number: 1}}},
 		{Client: 1, Command: commandWatch, ExitCode: -1, Transfers: []ReportedTransfer{entries[0]}},
 		{Client: 1, Command: commandWatch, Transfers: []ReportedTransfer{entries[0], entries[2]}},
 		{Client: 1, Command: commandStatement, FromNumber: 2, LastNumber: 6, Transfers: entries[1:]},
 		{Command: commandStatement, FromNumber: 2, LastNumber: 6},
+		{Client: 2, Command: commandBatch, Transfers: []ReportedTransfer{{Key: "order", ID: entries[2].ID, State: "final", Number: 5}}},
+		{Client: 2, Command: commandBatch, ExitCode: 1, Transfers: []ReportedTransfer{{Key: "order", ID: Hash{1}, State: "replaced"}}},
+		{Client: 2, Command: commandStatement, FromNumber: 6, LastNumber: 6},
 	}
 	f.Histories = []HistoryRead{{Address: deriveAddress(3), After: 1, FirstNumber: 1, LastNumber: 6,
 		Transfers: []ReportedTransfer{{ID: entries[2].ID, Result: "executed", Number: 5}, {ID: entries[1].ID, Result: "failed", Number: 2}}}}

@@ -153,6 +153,13 @@ var doctoredRecords = []struct {
 	{"order_paid_exactly_once", "exit status 0, although", func(f *fixture) { f.ClientRuns[0].Transfers[0].State = "pending" }},
 	{"order_paid_exactly_once", "has no outcome", func(f *fixture) { f.ClientRuns[0].Transfers = nil }},
 	{"order_paid_exactly_once", "paid 250 to", func(f *fixture) { f.Orders[0].Amount++ }},
+	{"devices_pay_order_once", "paid order 2 times", func(f *fixture) {
+		second := f.createTransfer(kindDirect, 2, 7)
+		second.nonce++
+		f.signTransfer(second, deriveAccountKey(2))
+		f.appendBlock(22_000, second)
+	}},
+	{"devices_pay_order_once", "is replaced, and the chain pays it", func(f *fixture) { f.ClientRuns[6].Transfers[0].ID = f.ClientRuns[5].Transfers[0].ID }},
 	{"watch_resumes_exactly", "resumes at payment 0, expected 1 to 1", func(f *fixture) { f.ClientRuns[1].ExitCode = 0 }},
 	{"watch_resumes_exactly", "resumes at payment 1, expected 0 to 0", func(f *fixture) { f.ClientRuns[1].Transfers = f.ClientRuns[2].Transfers[1:] }},
 	{"watch_resumes_exactly", "transfer 1 is", func(f *fixture) { f.ClientRuns[2].Transfers[1] = f.ClientRuns[2].Transfers[0] }},

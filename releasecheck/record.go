@@ -153,6 +153,8 @@ type HistoryRead struct {
 type Client struct {
 	Name    string
 	Address Hash
+	// HasDevices is set if several wallets with separate stores pay each order.
+	HasDevices bool
 }
 
 // Order is a payment that a client was asked to make. Key is its idempotency key and its memo.
