@@ -87,7 +87,7 @@ func (v *Verifier) VerifyCertificate(encoded []byte) (*protocol.Certificate, err
 			if err := protocol.Decode(encoded, &certificate); err != nil {
 				return nil, err
 			}
-			return &certificate, v.chain.VerifyCertificate(&certificate)
+			return &certificate, v.chain.VerifyCertificateInParallel(&certificate)
 		})
 		if concurrent, exists, _ := v.verifications.PeekOrAdd(key, verify); exists {
 			verify = concurrent

@@ -136,7 +136,8 @@ and the two signatures are verified in parallel. A one-core host or phone gains 
 | Receipt p99 | 66, 57, 59, 81 | 62, 56, 64, 59 |
 | A host's cores at 15 ms | 0.76 to 0.79 | 0.81 to 0.83 |
 
-They ran only together. By the stages, the host's median verification fell by 1 to 2 ms, and the rest of the gain is the client's. The ordering stage's tail is the shared disk:
+They ran only together. That commit also verified in parallel on nodes, where a forged certificate then cost two pairing checks, and
+`TestFloodingHostCostsAtMostOneVerification` failed. Nodes have the seal cached, so now only clients do. By the stages, the host's median verification fell by 1 to 2 ms, and the rest of the gain is the client's. The ordering stage's tail is the shared disk:
 its p99 was 7 ms on tmpfs, and 11 to 21 on the disk.
 
 ## The runs that produced nothing

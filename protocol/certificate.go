@@ -71,15 +71,33 @@ type Tally struct {
 // VerifyCertificate checks that a quorum of every bucket's named committee signed, which gives validity,
 // and that a pool quorum signed in draw 0, which gives agreement. It needs no earlier block.
 func (c *Chain) VerifyCertificate(certificate *Certificate) error {
+	return c.verifyCertificate(certificate, func(verifySeal, verifyVotes func() error) error {
+		if err := verifySeal(); err != nil {
+			return err
+		}
+		return verifyVotes()
+	})
+}
+
+// VerifyCertificateInParallel is VerifyCertificate on two cores. A forged seal then costs two pairing checks, not one.
+func (c *Chain) VerifyCertificateInParallel(certificate *Certificate) error {
+	return c.verifyCertificate(certificate, func(verifySeal, verifyVotes func() error) error {
+		sealResult := make(chan error, 1)
+		go func() { sealResult <- verifySeal() }()
+		votesErr := verifyVotes()
+		return cmp.Or(<-sealResult, votesErr)
+	})
+}
+
+func (c *Chain) verifyCertificate(certificate *Certificate, runChecks func(verifySeal, verifyVotes func() error) error) error {
 	if certificate.Header.Number == 0 && certificate.Hash() == c.GenesisCertificate().Hash() {
 		return nil
 	}
 	_, groups, err := c.countSigners(certificate)
 	if err == nil {
-		sealResult := make(chan error, 1)
-		go func() { sealResult <- c.VerifySeal(certificate.SealedHeader()) }()
-		err = c.VerifyCheckerSignature(certificate.Signature, groups...)
-		err = cmp.Or(<-sealResult, err)
+		err = runChecks(
+			func() error { return c.VerifySeal(certificate.SealedHeader()) },
+			func() error { return c.VerifyCheckerSignature(certificate.Signature, groups...) })
 	}
 	if err != nil {
 		return fmt.Errorf("certificate of number %d: %w", certificate.Header.Number, err)
