@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
@@ -249,6 +250,26 @@ func TestListedTransferExecutesEarlyAndKeepsThatReceipt(t *testing.T) {
 	n.waitForReceipts(0, []protocol.Hash{id}, 0)
 	if len(n.nodes[0].records.ListRecords(0, 1, wire.KindInclusionList)) == 0 {
 		t.Error("the producer does not serve the inclusion list")
+	}
+}
+
+func TestSkippedEntryIsNoAnswerWhileTheExecutingBlockIsMissing(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.settings.SnapshotSyncDistance = 4
+	n.startAll()
+	n.waitForBlocks(8, 10*time.Second)
+	id, deadline := n.list(n.newTransfer(0, 1, 5))
+	futureID, _ := n.list(n.NewTransfer(1, 2, 5, 1000))
+	n.waitForReceipts(0, []protocol.Hash{id}, 2*time.Second)
+	executedNumber := n.getFinalNumber()
+	n.wipe(3)
+	dropMessages(n, func(_, _ wire.Peer, blocks *wire.Blocks) bool { return blocks.FirstNumber <= executedNumber })
+	n.start(3)
+	n.waitForBlocks(deadline+3-n.getFinalNumber(), 10*time.Second)
+	_, err := n.nodes[3].producer.GetTransaction(id)
+	n.checkErrorCode(err, api.CodePruned)
+	if transaction, err := n.nodes[3].producer.GetTransaction(futureID); transaction.Status != api.StatusSkipped && transaction.Status != api.StatusPending {
+		t.Errorf("the transfer with an unused nonce is %q: %v", transaction.Status, err)
 	}
 }
 

@@ -55,9 +55,12 @@ func (s *Service) GetTransaction(id protocol.Hash) (service.Transaction, error) 
 	if s.IsPending(id) {
 		return service.Transaction{Status: api.StatusPending}, nil
 	}
-	found, err := s.Ledger.Store.FindTransaction(id)
+	found, isComplete, err := findTransaction(s.Ledger.Store, id)
 	if err != nil {
-		return service.Transaction{}, ConvertStoreError(err)
+		return service.Transaction{}, err
+	}
+	if found != nil && found.Proof.Result == protocol.ResultSkipped && !isComplete && s.mayHaveExecuted(&found.Proof.Transfer) {
+		return service.Transaction{}, api.NewError(api.CodePruned, "transaction %s is skipped in block %d, and may have executed in a block that this node does not store", id, found.Position.Number)
 	}
 	if found != nil {
 		return newServiceTransaction(found), nil
@@ -66,6 +69,15 @@ func (s *Service) GetTransaction(id protocol.Hash) (service.Transaction, error) 
 		return service.Transaction{}, err
 	}
 	return service.Transaction{}, api.NewError(api.CodeNotFound, "transaction %s is neither pending nor in a stored block", id)
+}
+
+// mayHaveExecuted reports whether the nonce of transfer is used, and not by another transfer as far as the store shows.
+func (s *Service) mayHaveExecuted(transfer *protocol.Transfer) bool {
+	isUnused := false
+	s.Ledger.ReadHead(func(_ *protocol.Certificate, accounts *state.State) {
+		isUnused = accounts.NewView(nil).GetAccounts([]protocol.Address{transfer.Sender.Address()})[0].Nonce <= transfer.Nonce
+	})
+	return !isUnused && !s.Ledger.Store.HasOtherNonceUser(transfer)
 }
 
 // GetAccount implements service.Node.

@@ -15,15 +15,20 @@ func ExplainStaleTransfer(store *blockstore.Store, transfer *protocol.Transfer, 
 	if _, errs := store.Chain.VerifyTransfers([]protocol.Transfer{*transfer}); errs[0] != nil {
 		return api.NewError(api.CodeInvalidTransfer, "%v", errs[0])
 	}
-	// Backfilling and pruning may run during the lookup, so absence counts only if no block is missing on either side of it.
-	hadEveryBlock := store.HasEveryBlock()
-	found, err := store.FindTransaction(id)
+	found, isComplete, err := findTransaction(store, id)
 	if err != nil || found != nil && found.Proof.Result != protocol.ResultSkipped {
-		return ConvertStoreError(err)
+		return err
 	}
-	isAbsent := hadEveryBlock && store.HasEveryBlock()
-	if code == api.CodeNonceUsed && !isAbsent && !store.HasOtherNonceUser(transfer) {
+	if code == api.CodeNonceUsed && !isComplete && !store.HasOtherNonceUser(transfer) {
 		return api.NewError(api.CodePruned, "%v, possibly by this transfer, in a block that this node does not store", cause)
 	}
 	return api.NewError(code, "%v", cause)
+}
+
+// findTransaction also reports whether it has searched every final block. Backfilling and pruning may run during the
+// lookup, so no block may be missing on either side of it.
+func findTransaction(store *blockstore.Store, id protocol.Hash) (found *blockstore.Transaction, isComplete bool, err error) {
+	hadEveryBlock := store.HasEveryBlock()
+	found, err = store.FindTransaction(id)
+	return found, hadEveryBlock && store.HasEveryBlock(), ConvertStoreError(err)
 }

@@ -108,11 +108,15 @@ func (s *Server) waitForProducerTransaction(request *http.Request, timeout time.
 			return transaction, err
 		}
 		_, err = s.waitForSignal(request, timeout, 1, watch.Done())
-		if transaction = watch.Stop()[0]; transaction.Proof != nil || err != nil {
+		if transaction = watch.Stop()[0]; isTerminal(transaction.Status) || err != nil {
 			return transaction, err
 		}
 	}
-	err = s.lookups.run(request.Context(), lookUp)
+	// Only a lookup shows whether a skipped transfer has executed earlier.
+	awaited := transaction
+	if err = s.lookups.run(request.Context(), lookUp); awaited.Proof != nil && !isConclusive(transaction, err) {
+		return awaited, nil
+	}
 	return transaction, err
 }
 
