@@ -22,11 +22,12 @@ func newBatch(count int) (requests []client.PaymentRequest) {
 // The batch exceeds one request and one index record of the journal.
 func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 	t.Parallel()
-	const paymentCount = 2100
+	const paymentCount, crashCount = 2100, 6
 	options := testapi.NewOptions()
 	options.MaxBlockTransactions = 64 // each receipt of the test network hashes its whole bucket
 	durable, requests := &client.MemoryStore{}, newBatch(paymentCount)
 	f := startFixture(t, testchain.New(options), durable)
+	hasCrashedAmongPayments := false
 	sendBatch := func(store client.Store) error {
 		f.config.Store = store
 		sender, err := f.openClient().OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{InclusionDelay: time.Hour})
@@ -36,17 +37,25 @@ func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 		defer sender.Close()
 		progress := 0
 		payments, err := sender.SendBatch(f.ctx, requests, func(closedCount int) { progress = closedCount })
-		if err == nil && (progress != paymentCount || payments[paymentCount-1].Receipt.Proof.Transfer.Nonce != payments[0].Transfer.Nonce+paymentCount-1) {
-			t.Errorf("progress is %d, and the last payment is %+v", progress, payments[paymentCount-1])
+		if err != nil {
+			hasCrashedAmongPayments = hasCrashedAmongPayments || len(payments) > 0 && payments[0].State != "" && progress < paymentCount
+			return err
 		}
-		return err
+		// Each process signs at most one reservation.
+		if reservationCount := payments[paymentCount-1].Receipt.Proof.Transfer.Nonce + 1 - paymentCount; progress != paymentCount || reservationCount < 1 || reservationCount > crashCount+1 {
+			t.Errorf("progress is %d, with %d reservations, and the last payment is %+v", progress, reservationCount, payments[paymentCount-1])
+		}
+		return nil
 	}
-	for writeCount := range int64(2) {
-		crashing := &crashingStore{Store: durable, isLastApplied: writeCount == 0}
+	for writeCount := range int64(crashCount) {
+		crashing := &crashingStore{Store: durable, isLastApplied: writeCount%2 == 0}
 		crashing.remainingCount.Store(writeCount)
 		if err := sendBatch(crashing); !errors.Is(err, errCrash) {
 			t.Fatalf("the crash after %d writes gave %v", writeCount, err)
 		}
+	}
+	if !hasCrashedAmongPayments {
+		t.Fatal("no crash fell between the first payment's signature and the last payment's receipt")
 	}
 	f.requireSuccess(errors.Join(sendBatch(durable), sendBatch(durable)))
 	if index, _ := durable.Load(senderKey + "-index-0"); index == nil {

@@ -271,6 +271,48 @@ func TestBatchOutlastsItsReservation(t *testing.T) {
 	}
 }
 
+// The crash is at the write of the expiry and its filler.
+func TestNonceGapUnderAReservationIsFilled(t *testing.T) {
+	for _, fault := range []string{"no crash", "crash before the write", "crash after the write"} {
+		t.Run(fault, func(t *testing.T) {
+			m, orders := newManualChain(t), newBatch(4)
+			orders[0].Amount, orders[0].ExpiryBlocks = 100, 2
+			durable := m.config.Store
+			crashing := &crashingStore{Store: durable, isLastApplied: fault == "crash after the write"}
+			crashing.remainingCount.Store(1 << 30)
+			m.config.Store = crashing
+			sender := m.openSender(client.SenderOptions{})
+			var calls sync.WaitGroup
+			calls.Go(func() { _, _ = sender.SendBatch(m.ctx, orders, nil) })
+			m.AddBlock(m.waitForTransfers(0, 1)[0])
+			expiring := m.waitForTransfers(1, 1)[0]
+			if m.waitForTransfers(4, 1); fault != "no crash" {
+				crashing.remainingCount.Store(0)
+			}
+			for m.canExecute(expiring) {
+				m.AddBlock()
+			}
+			if fault != "no crash" {
+				if _, err := sender.Wait(m.ctx, "order-3"); !errors.Is(err, errCrash) {
+					t.Fatalf("the crash gave %v", err)
+				}
+				sender.Close()
+				m.config.Store = durable
+				sender = m.openSender(client.SenderOptions{})
+			}
+			if filler := m.waitForTransfers(1, 1)[0]; filler.Recipient != sender.Address() {
+				t.Fatalf("the transfer with the expired nonce is %+v", filler)
+			}
+			m.startBatch(&calls, sender, orders[1:]...)
+			m.executeDuring(&calls)
+			if expired, err := sender.Wait(m.ctx, "order-0"); expired.State != client.StateExpired || m.getNonce() != 5 {
+				t.Fatalf("state is %s, and the account's nonce is %d, expected 5: %v", expired.State, m.getNonce(), err)
+			}
+			m.requireReceived(3)
+		})
+	}
+}
+
 // Each seed fixes the orders of each device and the producers' choices, but not the timing.
 func TestDevicesWithOverlappingOrdersNeverPayOneTwice(t *testing.T) {
 	for seed := range uint64(8) {

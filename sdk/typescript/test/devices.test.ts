@@ -3,11 +3,11 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { getElement } from '../src/errors.ts';
-import { BucketchainError, decodeText, MemoryStorage, type ClientOptions, type PaymentRequest, type Transfer, type Wallet } from '../src/index.ts';
+import { BucketchainError, decodeText, MemoryStorage, Wallet, type ClientOptions, type PaymentRequest, type Signer, type Transfer } from '../src/index.ts';
 import { splitMemo } from '../src/protocol/reference.ts';
 import { deriveTrieKey } from '../src/protocol/trie.ts';
 import { buildRefusal, MockNetwork, type MockRequest } from './support/mock-network.ts';
-import { getTestAddress, TestChain } from './support/test-chain.ts';
+import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
 import { getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 const HISTORY_PATH = /^\/v1\/accounts\/.*\/transactions/;
@@ -173,6 +173,24 @@ test('a batch outlasts its reservation', async () => {
   while (network.blocks.length < expiry - 1n) network.executeTransfers();
   await network.executeDuring(call);
   assert.deepEqual([network.receivedAmount, network.nonce], [4n, 6n]);
+});
+
+test('the nonce of a payment that expires under a reservation is filled, so that the later ones execute', async (context) => {
+  const [network, testSigner, getTimeMs] = [new ManualNetwork(), getTestSigner(0), Date.now];
+  let signatureCount = 0;
+  const signer: Signer = { publicKey: testSigner.publicKey, signMessage: (message) => (signatureCount++, testSigner.signMessage(message)) };
+  // The device sleeps for 10 blocks after it has signed the reservation and one payment, so the others expire later.
+  context.mock.method(Date, 'now', () => getTimeMs() + (signatureCount >= 2 ? 30_000 : 0));
+  const wallet = new Wallet(await network.openClient({ checkerUrls: [] }), signer, { expiryBlocks: 5 });
+  const calls = createOrders(4).map((order) => wallet.send(order));
+  network.executeTransfers(await network.waitForTransfer(0n));
+  const expiring = await network.waitForTransfer(1n);
+  await network.waitForTransfer(4n);
+  while (network.canExecute(expiring)) network.executeTransfers();
+  assert.equal((await network.waitForTransfer(1n)).recipient, wallet.address);
+  const states = (await network.executeDuring(...calls)).map(({ state }) => state);
+  // No producer answered the submission of the expired transfer, so its payment is signed again, with nonce 5.
+  assert.deepEqual([new Set(states), network.receivedAmount, network.nonce], [new Set(['final']), 4n, 6n]);
 });
 
 /** Returns a Lehmer generator of integers below `bound`. */
