@@ -36,7 +36,7 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 		}
 		payment, err := trackers[len(payments)].waitUntilClosed(ctx)
 		if payments = append(payments, payment); err != nil && paymentError == nil {
-			// Wrapping ErrNotExecuted would claim that the whole batch may be paid again.
+			// Wrapping ErrNotExecuted would claim that no transfer of the batch executed.
 			paymentError = fmt.Errorf("payment %q: %s", requests[len(payments)-1].IdempotencyKey, err.Error())
 		}
 		if onProgress != nil && payment.State != "" && !payment.State.IsOpen() {
@@ -66,7 +66,7 @@ func (s *Sender) checkBatch(ctx context.Context, requests []PaymentRequest) erro
 	if account != nil {
 		s.observeAccount(account)
 		// Another store may have paid a part of the batch. startPayments reports a failure of this search.
-		_ = s.scanHistory(ctx, slices.ContainsFunc(requests, func(request PaymentRequest) bool { return !request.IsNewKey }))
+		_ = s.scanHistory(ctx, slices.ContainsFunc(requests, func(request PaymentRequest) bool { return request.needsHistory() }))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

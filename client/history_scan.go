@@ -106,18 +106,27 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 				known.duplicate = receipt
 			}
 		case known == nil || isExecuted && known.payment.State != StateFinal:
-			var payment Payment
-			payment.setReceipt(receipt)
-			s.trackPayment(*reference, &payment)
+			s.trackReceipt(*reference, receipt)
 		}
 	}
-	if position.nonce <= s.nonces.Recorded {
+	if position.nonce <= s.nonces.Recorded && !s.hasUnstoredDuplicate() {
 		s.nonces.Recorded = max(s.nonces.Recorded, endNonce)
 	}
 	if len(s.changes) > 0 { // the history may be pruned before the next payment would store this progress
 		s.changes[len(s.changes)-1].nonces = s.nonces
 	}
 	return nil
+}
+
+// hasUnstoredDuplicate reports whether an open payment has a duplicate that a restart would forget. One with a replacement
+// closes only by a scan, which finds the duplicate again. The caller holds the mutex.
+func (s *Sender) hasUnstoredDuplicate() bool {
+	for _, t := range s.byNonce {
+		if t.duplicate != nil && t.replacement == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // closeReplacedPayments runs only after a whole scan, because another device may have paid the same order under any
@@ -148,7 +157,7 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 // saved the read of the nonce, or because another device ran a batch. The caller holds the mutex.
 func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
 	isRetryable := t.isNonceAssumed || t.request.IdempotencyKey != "" && parseReservation(t.payment.ChainID, &replacement.Proof.Transfer) != nil
-	isProvablyUnpaid := endNonce == s.nonces.Next && (t.request.IsNewKey || s.nonces.Recorded >= endNonce)
+	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.nonces.Recorded >= endNonce)
 	return isRetryable && isProvablyUnpaid && (s.options.IsOnlyDevice || len(s.byNonce) == 1)
 }
 

@@ -37,13 +37,14 @@ const (
 // IsOpen reports whether the sender still tracks a payment in this state.
 func (s State) IsOpen() bool { return s == StatePending || s == StateListed || s == StateHalted }
 
-// IsDead reports whether the payment provably did not execute and never can, so that paying again is safe.
+// IsDead reports whether the payment's transfer provably moved no money and never can. Another device may have paid the
+// order under the same key, or may still, so pay it again only with PaymentRequest.AllowRetry.
 func (s State) IsDead() bool { return s == StateFailed || s == StateExpired || s == StateReplaced }
 
 // The errors of a Sender.
 var (
-	// ErrNotExecuted is wrapped by the error for a payment whose state IsDead.
-	ErrNotExecuted = errors.New("the payment did not execute and never can")
+	// ErrNotExecuted is wrapped by the error for a payment whose state IsDead. It describes one transfer, not the order.
+	ErrNotExecuted = errors.New("this transfer did not execute and never can")
 	// ErrUnresolved is wrapped by the error for a payment in StateUnresolved.
 	ErrUnresolved = errors.New("the payment may have executed, but no endpoint serves its receipt")
 	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount, fee or memo.
@@ -68,9 +69,12 @@ type PaymentRequest struct {
 	IdempotencyKey string
 	// IsNewKey states that no other store learns IdempotencyKey before this call has signed it, as for a key that this
 	// device has just generated. The sender then does not search the payments that were made outside its store.
-	IsNewKey  bool
-	Recipient protocol.Address
-	Amount    uint64
+	IsNewKey bool
+	// AllowRetry signs one new transfer if the state of the key's payment IsDead, unless the history shows that another
+	// device has paid the key. Fee and ExpiryBlocks may differ from the dead transfer's. It overrides IsNewKey.
+	AllowRetry bool
+	Recipient  protocol.Address
+	Amount     uint64
 	// Fee is raised to the chain's min_fee. Zero selects the going fee, up to SenderOptions.MaxFee.
 	Fee uint64
 	// AllowHighFee permits a fee above 10 times min_fee that is at least Amount, or that the balance cannot cover with it.
@@ -80,6 +84,14 @@ type PaymentRequest struct {
 	// ExpiryBlocks is the count of blocks after the latest that may execute the transfer. The default spans 2 minutes.
 	// A payment under a reservation expires with that at the latest.
 	ExpiryBlocks uint64
+}
+
+// needsHistory reports whether a transfer from outside the store may have paid the request.
+func (r *PaymentRequest) needsHistory() bool { return !r.IsNewKey || r.AllowRetry }
+
+// needsTransfer reports whether the request is to be signed, given the payment of its key or nil.
+func (r *PaymentRequest) needsTransfer(found *tracker) bool {
+	return found == nil || r.AllowRetry && found.payment.State.IsDead()
 }
 
 // Payment is a snapshot of one payment. Its pointers are shared and immutable.

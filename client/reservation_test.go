@@ -314,15 +314,22 @@ func TestNonceGapUnderAReservationIsFilled(t *testing.T) {
 }
 
 // Each seed fixes the orders of each device and the producers' choices, but not the timing.
+// From seed 8 on, every order has AllowRetry and half of them expire early.
 func TestDevicesWithOverlappingOrdersNeverPayOneTwice(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m, orders := newManualChain(t), newBatch(16)
 			m.config.HaltTimeout = time.Second
+			deviceOrders := slices.Clone(orders)
+			for index := 0; index < len(orders) && seed >= 8; index++ {
+				if deviceOrders[index].AllowRetry = true; index%2 == 0 {
+					deviceOrders[index].ExpiryBlocks = 2
+				}
+			}
 			var devices, calls sync.WaitGroup
 			for device := range uint64(3) {
 				sender, random := m.openDevice(), rand.New(rand.NewPCG(seed, device))
-				devices.Go(func() { sendRandomOrders(m.ctx, sender, random, orders) })
+				devices.Go(func() { sendRandomOrders(m.ctx, sender, random, deviceOrders) })
 			}
 			ctx, cancel := context.WithCancel(m.ctx)
 			go func() { devices.Wait(); cancel() }()

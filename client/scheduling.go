@@ -94,7 +94,7 @@ func (s *Sender) schedulePayments(call *signingCall) (count int, maxExpiry uint6
 // checkUnpaid returns ErrIncompleteHistory if the store may lack a final transfer of one of the call's requests.
 func (s *Sender) checkUnpaid(call *signingCall) error {
 	for index := 0; index < len(call.requests) && s.nonces.Recorded < s.nonces.Next; index++ {
-		if request := &call.requests[index]; !request.IsNewKey && s.isUnsigned(request) {
+		if request := &call.requests[index]; request.needsHistory() && s.isUnsigned(request) {
 			return fmt.Errorf("%w: payment %q may be among the nonces %d to %d, whose transfers this store lacks", ErrIncompleteHistory, request.IdempotencyKey, s.nonces.Recorded, s.nonces.Next-1)
 		}
 	}
@@ -104,7 +104,7 @@ func (s *Sender) checkUnpaid(call *signingCall) error {
 // isUnsigned leaves an error of the store to findPayments, which precedes each signature.
 func (s *Sender) isUnsigned(request *PaymentRequest) bool {
 	found, _ := s.findTracker(request.IdempotencyKey)
-	return found == nil
+	return request.needsTransfer(found)
 }
 
 // listWaitingCalls returns the calls whose requests are provably unpaid, and the count of those. It is exact, because a

@@ -143,7 +143,7 @@ func (s *Sender) deriveReference(idempotencyKey string) protocol.Reference {
 }
 
 // Send is Start followed by Wait. The error is nil only if the payment's receipt proves that the money moved.
-// After any error that does not wrap ErrNotExecuted, retry with the same request and never with a new key.
+// After ErrNotExecuted, repeat the request with AllowRetry, and after any other error unchanged. Never use a new key.
 func (s *Sender) Send(ctx context.Context, request PaymentRequest) (Payment, error) {
 	started, err := s.startPayment(ctx, request)
 	if err != nil {

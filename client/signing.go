@@ -48,7 +48,8 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		return trackers, err
 	}
 	funds := s.getFunds()
-	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return s.checkFee(request, funds) != nil }))
+	mustRead := slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry || s.checkFee(request, funds) != nil })
+	prepared, err := s.prepareToSign(ctx, mustRead)
 	for scanError := error(nil); err == nil; {
 		s.mutex.Lock()
 		trackers, err = s.signPayments(call, prepared)
@@ -80,10 +81,10 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 		found, err := s.findTracker(request.IdempotencyKey)
 		switch {
 		case err != nil:
-		case found == nil:
-			unsigned, err = append(unsigned, request), s.checkRequest(request)
-		case !s.matchesRequest(&found.payment, request):
+		case found != nil && !s.matchesRequest(&found.payment, request):
 			err = fmt.Errorf("%w, of %d to %s", ErrKeyReused, found.payment.Transfer.Amount, found.payment.Transfer.Recipient)
+		case request.needsTransfer(found):
+			found, unsigned, err = nil, append(unsigned, request), s.checkRequest(request)
 		case found.payment.State == StateUnresolved:
 			payment := found.payment
 			payment.State = StatePending
@@ -105,7 +106,7 @@ func (s *Sender) matchesRequest(payment *Payment, request *PaymentRequest) bool 
 	signed := &payment.Transfer
 	memo, _ := protocol.SplitMemo(signed.Memo)
 	// The fee of a payment from before a successor genesis was raised to another min_fee.
-	hasSameFee := request.Fee == 0 || payment.ChainID != s.client.chain.ID || signed.Fee == s.getFee(request)
+	hasSameFee := request.Fee == 0 || request.AllowRetry || payment.ChainID != s.client.chain.ID || signed.Fee == s.getFee(request)
 	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && memo == request.Memo && hasSameFee
 }
 

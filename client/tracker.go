@@ -40,6 +40,13 @@ func (s *Sender) trackPayment(reference protocol.Reference, payment *Payment) *t
 	return t
 }
 
+// trackReceipt queues a transfer from the account's history as the payment of reference. The caller holds the mutex.
+func (s *Sender) trackReceipt(reference protocol.Reference, receipt *Receipt) {
+	var payment Payment
+	payment.setReceipt(receipt)
+	s.trackPayment(reference, &payment)
+}
+
 // wrapClosedPayment returns the tracker of a payment whose closing is durable, and nil for nil.
 func (s *Sender) wrapClosedPayment(payment *Payment) *tracker {
 	if payment == nil {
@@ -78,6 +85,9 @@ func (t *tracker) setPayment(next Payment) {
 		queued.outgoing = t.newOutgoingTransfer()
 	}
 	s.changes = append(s.changes, queued)
+	if next.State.IsDead() && t.duplicate != nil { // the key is paid, and a retry must find that
+		s.trackReceipt(t.reference, t.duplicate)
+	}
 	sendSignal(s.commitSignal)
 }
 

@@ -46,5 +46,11 @@ Suppose that K executes at m and again at n > m.
 An `unresolved` payment whose block is pruned now stops later payments, as a restored wallet's missing history does. Nothing tells it from
 another device's payment of the next order.
 
+**Retries.** The docs advised a new key after `expired` or `replaced`. In a recorded run, another device also paid the order for 432 of 1,197 such reports.
+`AllowRetry` treats a key with a dead transfer as unsigned, so the argument above covers it, and `failed` too. It is opt-in because released programs replay
+the old key and then use a new one. It overrides `IsNewKey`, whose statement was about the first call. The Go sender used to drop an executed
+transfer of the key that it had read while its own was open, if its own then failed or had other terms. It now stores it, and until then
+does not count its nonce as searched. TypeScript's `forgetPayment` is no substitute: it also deletes another device's payment that has overwritten the dead one.
+
 **Wrong guess.** A queued TypeScript payment first waited for the abort of another call's delivery. That precedes the release of its records,
 so the loop never yielded to a timer. The property test hung on it.

@@ -50,7 +50,7 @@ func newWalletSendBatchCommand() *cobra.Command {
 			return err
 		}
 		if err != nil {
-			err = errors.Join(err, errors.New("repeat the command to continue without paying twice; give a new id only to a failed, expired or replaced payment"))
+			err = errors.Join(err, errors.New("repeat the command to continue without paying twice; add --allow-retry to sign the failed, expired and replaced payments again"))
 		}
 		view := wallet.NewBatchView(len(requests), payments)
 		return errors.Join(err, output.PrintResult(view, view.WriteText))

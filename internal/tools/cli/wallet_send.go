@@ -56,6 +56,7 @@ func addPayerFlags(command *cobra.Command) *payerFlags {
 	command.Flags().Var(&f.fee, "fee", "the fee to burn (default: the going fee, which is min_fee, or under congestion up to 10 times that)")
 	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee even if it reaches the amount or overdraws the account")
 	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has been given the ID, so that the history is not searched for it")
+	command.Flags().BoolVar(&f.request.AllowRetry, "allow-retry", false, "sign a new transfer for an ID whose transfer is failed, expired or replaced, unless another wallet has paid the ID; overrides --new-id")
 	command.Flags().Uint64Var(&f.request.ExpiryBlocks, "expiry-blocks", 0, "blocks after the latest that may execute the transfer (default: those of 2 minutes)")
 	return f
 }
@@ -151,7 +152,9 @@ func (j *sendJob) sendPayment(ctx context.Context, output *Output) error {
 	if payment.State == "" {
 		return addFlagHint(sendError)
 	}
-	if sendError != nil && !errors.Is(sendError, client.ErrNotExecuted) {
+	if errors.Is(sendError, client.ErrNotExecuted) {
+		sendError = errors.Join(sendError, fmt.Errorf("to retry without paying twice, repeat the command with --id %q --allow-retry", payment.IdempotencyKey))
+	} else if sendError != nil {
 		sendError = errors.Join(sendError, payment.LastError, fmt.Errorf("to continue without paying twice, repeat the command with --id %q", payment.IdempotencyKey))
 	}
 	view, err := wallet.NewPaymentView(j.client, &payment)

@@ -53,6 +53,19 @@ func TestRepeatedSendContinuesTheInterruptedPayment(t *testing.T) {
 	f.requireReceived(250)
 }
 
+func TestExpiredIDIsPaidOnceWithAllowRetry(t *testing.T) {
+	f := newFixture(t)
+	servers := slices.Concat(f.Producers, f.Hosts)
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeOverloaded), "/v1/transactions", "/v1/inclusion-lists"), servers...)
+	f.requireFailure(`--id "order" --allow-retry`, buildArguments(sendWords+" --id order --expiry-blocks 2", f.walletFlags))
+	testapi.SetBehavior(nil, servers...)
+	f.requireFailure("is expired", buildArguments(sendWords+" --id order", f.walletFlags))
+	for range 2 {
+		f.requireOutput(buildArguments(sendWords+" --id order --allow-retry", f.walletFlags))
+	}
+	f.requireReceived(250)
+}
+
 func TestFailedTransferFailsBothSendAndVerify(t *testing.T) {
 	f := newFixture(t)
 	words := "wallet send --test-account 0 --to-test-account 1 --amount 9000000000000000000"

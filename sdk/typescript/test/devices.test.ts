@@ -210,10 +210,10 @@ async function sendRandomOrders(wallet: Wallet, getRandom: (bound: number) => nu
   }
 }
 
-// Each seed fixes the orders of each device and the producers' choices, but not the timing.
-for (const seed of [0, 1, 2, 3]) {
+// Each seed fixes the orders of each device and the producers' choices, but not the timing. From seed 4 on, every order has `allowRetry`.
+for (const seed of [0, 1, 2, 3, 4, 5, 6, 7]) {
   test(`devices with overlapping orders never pay one twice: seed ${seed}`, async () => {
-    const [network, orders, getRandom, paidMemos] = [new ManualNetwork(), createOrders(16), createRandom(4 * seed), new Set<string>()];
+    const [network, orders, getRandom, paidMemos] = [new ManualNetwork(), createOrders(16).map((order) => ({ ...order, allowRetry: seed >= 4 })), createRandom(4 * seed), new Set<string>()];
     const executeRandomTransfer = () => {
       const transfers = network.listExecutable();
       const selected = transfers.length > 0 ? [getElement(transfers, getRandom(transfers.length))] : [];

@@ -11,7 +11,7 @@ import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference } from '../protocol/reference.ts';
 import { addNonce, hasNonce } from './nonce-set.ts';
 import { convertReceipt, getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
-import { decodeVersion1Record, decodeVersion1State, EMPTY_STATE, GAP_KEY_PREFIX, MAX_OPEN_PAYMENT_COUNT, PaymentRecord, WalletState, type PaymentTerms, type QueuedPayment } from './records.ts';
+import { decodeVersion1Record, decodeVersion1State, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, PaymentRecord, WalletState, type PaymentTerms, type QueuedPayment } from './records.ts';
 import { isReservationActive, parseReservation } from './reservation.ts';
 
 /** Returns the open payment of `terms`. */
@@ -57,7 +57,7 @@ export class PaymentStore {
   }
 
   /**
-   * Stores each of `payments` whose key has no transfer: signed, with the lowest free nonces, if `policy` selects it, and otherwise
+   * Stores each of `payments` that needs a transfer: signed, with the lowest free nonces, if `policy` selects it, and otherwise
    * queued. With `source` `new` the key must not be in the queue, and with `queue` it must still be there.
    */
   addPayments(payments: PaymentTerms[], source: 'new' | 'queue', policy?: SigningPolicy): Promise<void> {
@@ -68,7 +68,7 @@ export class PaymentStore {
       for (const [index, requested] of payments.entries()) {
         const queued = queue.get(requested.idempotencyKey);
         if (Boolean(queued) !== (source === 'queue')) continue;
-        if (records[index]) queue.delete(requested.idempotencyKey);
+        if (!needsTransfer(requested, records[index])) queue.delete(requested.idempotencyKey);
         else candidates.push(queued ?? { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
       }
       for (const terms of candidates) queue.set(terms.idempotencyKey, terms);
@@ -181,14 +181,18 @@ export class PaymentStore {
     });
   }
 
-  /** A closed payment is written before the state releases its nonce. After a crash between the two the open record wins, so that it is closed again. */
-  private findInState({ openPayments }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
+  /**
+   * A closed payment is written before the state releases its nonce. After a crash between the two the open record wins, so that it is closed again.
+   * A queued retry hides the dead record of its key.
+   */
+  private findInState({ openPayments, queuedPayments }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
     const paymentsByKey = new Map(openPayments.map((record) => [record.idempotencyKey, record]));
     return Promise.all(idempotencyKeys.map(async (idempotencyKey) => {
       let record = paymentsByKey.get(idempotencyKey);
       if (record) return record;
       for (const stored of this.listClosedValues(idempotencyKey)) record ??= await stored.read();
       requireCondition(!record?.idempotencyKey || record.idempotencyKey === idempotencyKey, 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
+      if (isDead(record) && queuedPayments.some((terms) => terms.idempotencyKey === idempotencyKey)) return undefined;
       return record && { ...record, idempotencyKey };
     }));
   }

@@ -10,7 +10,8 @@ import { resolvePayment } from './outcome.ts';
 import type { PaymentRecord, PaymentTerms } from './records.ts';
 
 /**
- * `final`, `failed`, `expired` and `replaced` are proven and permanent; only after the last three is it safe to pay again under a new key.
+ * `final`, `failed`, `expired` and `replaced` are proven for one transfer. After the last three, another device may have paid the key or may still,
+ * so pay it again only with `allowRetry`.
  * A payment that is `queued`, `pending`, `listed` or `halted` may still execute. One that is `unresolved` may have: its nonce is used,
  * and no endpoint proves by which transfer. One that is `unsent` is not stored and will not execute.
  */

@@ -39,14 +39,20 @@ export const PaymentRecord = struct({
 });
 export type PaymentRecord = Decoded<typeof PaymentRecord>;
 
+/** Reports whether the transfer of `record` provably moved no money and never can. */
+export const isDead = (record: PaymentRecord | undefined): boolean => record?.outcome !== undefined && record.outcome.kind !== 'final';
+
 /** The flags of a record that is never queued again. */
 export const NO_REQUEUE_FLAGS = { firstNonce: 0n, isReceived: true, hasCachedNonce: false };
 
 /** A payment that waits to be signed. */
 const QueuedPayment = struct({ idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, firstNonce: u64 });
 export type QueuedPayment = Decoded<typeof QueuedPayment>;
-/** A request in canonical form. A new key has no `firstNonce` until it is stored. `needsGoingFee` and `expiry` are not stored. */
-export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; expiry?: bigint };
+/** A request in canonical form. A new key has no `firstNonce` until it is stored. `needsGoingFee`, `allowRetry` and `expiry` are not stored. */
+export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; allowRetry?: boolean; expiry?: bigint };
+
+/** Reports whether `terms` are to be signed, given the record of their key. */
+export const needsTransfer = ({ allowRetry = false }: PaymentTerms, record: PaymentRecord | undefined): boolean => !record || (allowRetry && isDead(record));
 
 /** A final transfer which announces that its device signs the nonces below `endNonce` without waiting for receipts, with expiries of at most `lastNumber`. */
 const Reservation = struct({ chainId: hash, nonce: u64, endNonce: u64, lastNumber: u64, isOwn: bool });

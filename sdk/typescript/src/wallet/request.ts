@@ -25,16 +25,18 @@ export interface PaymentRequest {
   allowHighFee?: boolean;
   /** Says that no other device or lost storage learns `idempotencyKey` before this call stores it, which skips its look-up in the earlier history. */
   isNewKey?: boolean;
+  /** Signs the key again if its payment is `failed`, `expired` or `replaced`, unless the history shows that another device has paid it. It overrides `isNewKey`. */
+  allowRetry?: boolean;
 }
 
 /** Returns the terms of `request`, or throws `invalid_argument`. */
-export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee: namedFee, memo = '', allowHighFee = false, isNewKey = false }: PaymentRequest): PaymentTerms {
+export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee: namedFee, memo = '', allowHighFee = false, isNewKey = false, allowRetry = false }: PaymentRequest): PaymentTerms {
   const fee = namedFee ?? chain.parameters.minFee;
   const keySize = typeof idempotencyKey === 'string' ? encodeText(idempotencyKey).length : 0;
   requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
   requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
-  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, firstNonce: isNewKey ? undefined : 0n, needsGoingFee: namedFee === undefined };
+  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, allowRetry, firstNonce: isNewKey && !allowRetry ? undefined : 0n, needsGoingFee: namedFee === undefined };
 }
 
 export function getPlausibleFeeLimit({ parameters }: Chain): bigint {

@@ -13,7 +13,7 @@ import { readAccountThroughCheckers } from './inclusion.ts';
 import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
 import type { PaymentStore } from './payment-store.ts';
 import { isSigned } from './payment.ts';
-import type { PaymentRecord, PaymentTerms } from './records.ts';
+import { needsTransfer, type PaymentRecord, type PaymentTerms } from './records.ts';
 import { hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
 
 /** How long a verified account is reused, which saves a round trip and a certificate. */
@@ -82,7 +82,7 @@ export class PaymentSigner {
     for (const terms of unsigned) requireSignableTerms(chain, terms);
     const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(chain, terms));
     // A transfer with an outdated nonce cannot execute, and none is signed behind it.
-    const isCacheSufficient = !needsBalance && this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS && this.unspentBalance >= computeCost(unsigned);
+    const isCacheSufficient = !needsBalance && !unsigned.some(({ allowRetry }) => allowRetry) && this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS && this.unspentBalance >= computeCost(unsigned);
     const account = isCacheSufficient ? this.lastAccount : await this.waitForAccount(signal);
     await this.importOtherTransfers(unsigned, signal);
     this.hasCachedNonce = isCacheSufficient;
@@ -124,7 +124,9 @@ export class PaymentSigner {
     return payments.filter((terms, index) => {
       const stored = storedPayments[index];
       if (stored) requireSameTerms(isSigned(stored) ? { ...stored.transfer, ...splitMemo(stored.transfer.memo) } : stored, terms);
-      return !isSigned(stored);
+      // If an open payment ended after this check, its retry would be signed unchecked.
+      if (isSigned(stored) && !stored.outcome) terms.allowRetry = false;
+      return !isSigned(stored) || needsTransfer(terms, stored);
     });
   }
 
@@ -145,7 +147,7 @@ export class PaymentSigner {
       requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the history was read, and nothing was signed');
       const ownPayments = openPayments.filter(({ idempotencyKey }) => isOnlyDevice || isActive(idempotencyKey));
       const isComplete = findMissingNonce(addNonces((await store.readState()).knownNonces, ownPayments), firstNonce) >= accountNonce;
-      requireCondition(isComplete, 'incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. If none has, set isNewKey. Cause: ${error.message}`);
+      requireCondition(isComplete, 'incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. If none has, set isNewKey, without allowRetry. Cause: ${error.message}`);
     }
   }
 

@@ -83,7 +83,7 @@ export class Wallet {
 
   /**
    * Pays once for each idempotency key, and resolves with the payment's state when it has an outcome or the wait ends.
-   * After any other state or any error, call it again with the same key: it resends the stored transfer.
+   * After `failed`, `expired` or `replaced`, call it again with `allowRetry`. After a wait that ends or any error, repeat the call: it resends the stored transfer.
    */
   async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
     const terms = parseRequest(this.client.chain, request);
@@ -128,7 +128,7 @@ export class Wallet {
     return this.store.dequeuePayment(idempotencyKey);
   }
 
-  /** Deletes a payment that has an outcome, which frees its storage. Its key can then pay again. */
+  /** Deletes a payment that has an outcome, which frees its storage. Its key can then pay again, even if it is paid, so a retry uses `allowRetry` instead. */
   forgetPayment(idempotencyKey: string): Promise<void> {
     return this.store.removePayment(idempotencyKey);
   }
