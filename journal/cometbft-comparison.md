@@ -1,6 +1,6 @@
 # Comparison with CometBFT
 
-CometBFT is the closest established system that runs on one machine. [The second comparison](#second-comparison) is current. In the first, it was faster than bucketchain on both
+CometBFT is the closest established system that runs on one machine. [The payment application](#against-the-payment-application) is the current comparison. In the first, it was faster than bucketchain on both
 latency and throughput, while doing less work per transaction. Medians of three alternating 8 s runs:
 
 | Measurement | CometBFT | bucketchain | bucketchain / CometBFT |
@@ -139,3 +139,18 @@ and other 16 cores were busy with other work. Each network ran `load --duration 
 | Also two ABCI transactions a block (kept) | 85, 95, 97 | 140, 541, 146 | 323, 3,346, 442 | 25,986, 19,731, 8,503 |
 
 The kept version's second round is an outlier whose cause was not found. Not tried: the libp2p transport, Pebble, and proposals of IDs only.
+
+## Against the payment application
+
+p99 in ms at 5,000/s, from three alternating runs of 30 s on a quiet machine of 32 cores. Each row is another machine.
+
+| bucketchain | Its receipts | CometBFT's results | Its inclusions | Ratio of the medians, to the result |
+|---|---|---|---|---|
+| 06d664b, 20 ms blocks | 57 to 65, median 62 | 89 to 100, median 95 | 63 to 69 | 1.5 |
+| a4c394e, 15 ms blocks | 54, 50, 86 | 102, 112, 121 | 70, 76, 86 | 2.1 |
+| a0025bb, 15 ms blocks | 57, 58, 49 | 107, 106, 104 | 73, 71, 69 | 1.9 |
+| a0025bb, 80 ms round trip, warm | 626, 673, 632 | 815, 817, 981 | 601, 595, 745 | 1.3 |
+| The same, cold | 1,550, 1,618, 1,511 | 916, 933, 1,025 | 694, 712, 786 | 0.6 |
+
+Part of the change in the ratio is CometBFT being slower on the later machines. The second machine's processors waited up to 283 s a run for the hypervisor.
+On it, phones with 1 s blocks had 1,247, 1,227 and 1,321 at 657c994, and 1,331, 1,188 and 1,223 at a4c394e, with a slowest finality of 220, 188 and 232 against 285, 191 and 206.
