@@ -656,3 +656,69 @@ answered `GET /v1/transactions/{id}` with the `skipped` entry of block 25. That 
 | `TestAuthorsProposeTheMoreOftenTheMoreIsNew` | No fault test. It bounds three rates on both sides. The escalation that it no longer requires was removed, so a list that does not complete gets 4 proposals a second, not 16 |
 | Survey tests | No. Assertions are equal or exact, a replayed round gets 1 answer and not 3, and the rate limit moved to a flood test of the limiter |
 | Batcher | No. One exact expectation changed with the behavior |
+
+## Check of 0633281
+
+**Verdict: passed on one machine.** The reviewer, a model, wrote none of the code. The seeds were chosen beforehand, no run failed and none was repeated.
+The first four ran side by side, at a load average of up to 90 when sampled. Seed 702 overlapped their end, and the review's tests.
+
+| Network | Seed | Faults | Blocks | Requests | Shared orders | Promises | Result |
+|---|---|---|---|---|---|---|---|
+| Default | 8641 | 11 | 88 | 97,200 | 104 | 29 | Passed |
+| `BLOCK_INTERVAL=100ms` | 8642 | 11 | 649 | 136,734 | 98 | 29 | Passed |
+| `PIPELINE_DEPTH=0` | 8643 | 11 | 84 | 111,814 | 180 | 29 | Passed |
+| `HOSTS=8 LEAF_HOSTS=22 CHECKERS=120 CENSOR=1` | 8644 | 15 | 123 | 166,686 | 200 | 30 | Passed |
+| Default | 702 | 11 | 85 | 99,381 | 211 | 29 | Passed |
+
+Seed 702 repeats the faults of the failed run, but not its timing or the temporary build's extra load. So the regression test, not this run, is the evidence for a0025bb.
+One `wallet watch` process exited with status 1 in each of seeds 8644 and 702. No check counts that as a violation, and the script deletes a passing run's record, so the cause is unknown.
+
+### Review of the three fixes
+
+The Go tests of these commits pass. The TypeScript changes were only read. A mutation below is a temporary `go test -overlay`.
+
+| Commit | Fixes the finding? | Evidence |
+|---|---|---|
+| a0025bb | Yes. A producer or gateway with missing blocks answers `pruned` if the nonce is used and no other transfer is known to have used it | Its test fails with the old `query.go` |
+| 0633281 | Yes. A retry keeps its key, and passes the same history search and scheduler as a first payment. No page, comment or hint still advises a new key for a dead payment | If `AllowRetry` does not override `IsNewKey`, three tests fail, one by a double payment. One fails if the other device's transfer is not stored |
+| a698ec1 | Yes. The batch test has six crashes, not two, and fails unless one is among the payments. It bounds the reservations at 1 to 7. Both clients fill a gap under a reservation, the Go one also across a crash | Diff against the parent of 048d471 |
+
+**The tests are as strict as before 048d471, with two qualifications.** The batch's last nonce is a range and not one value, since each process may sign a reservation.
+The seven tests with `IsOnlyDevice` keep their assertions and that option, because they need several open payments without a reservation. The new tests cover gaps under the default.
+
+Two gaps remain, neither a violation:
+
+- The change of a0025bb to `waitForProducerTransaction`, which repeats the lookup when a skip ends a wait, has no regression test: the package's tests pass with the old `waiting.go`.
+- A host serves `skipped` after 8 lookups have missed an earlier result. The proof is valid and wallets keep the payment open. `receipt_never_lost` applies its `skipped` rule only to producers and gateways.
+
+### Promises, and what `releasecheck` does not check
+
+| Source | Promise | Not checked by these runs |
+|---|---|---|
+| Brief | Two thirds of every committee sign; an invalid bucket is never final and gets a fraud proof | No bucket is invalid, so no height is voided. `voided_height_has_fraud_proof` counts blocks, and passes without a proof |
+| Brief | One final chain that never reverts | Partitions, double seals and the clients' conflict alarm |
+| Brief | No checker signs two roots, even after a restart | No checker is offered two headers. SIGKILL keeps unsynced writes, and no signing record is rolled back |
+| Brief | A listed transfer lands within 4 blocks, or finality halts | The halt: no producer ignores a list. Full lists and full blocks |
+| Brief | Without producers finality halts, and only a final transfer is saved | Lists without producers |
+| Brief | 20,000 checkers, 100 buckets, 5,000 transfers/s, one block a second, relayed buckets, low capture odds | All of it: the runs have at most 400 checkers and 4 buckets on loopback, and no bound on latency or bandwidth |
+| Guarantees | Safety with 30% dishonest stake; finality with 6 producers and 70% of the stake; lists with a pool quorum | Dishonest checkers, uplinks and withheld data |
+| Guarantees | Overload is refused with bounded memory; damaged files give no false answer; a duplicated key stops; a successor reverts nothing | All of it |
+| Clients | One key pays once, across crashes and devices | `AllowRetry`, `IsNewKey`, `IsOnlyDevice`, a store lost under a reservation, pruned history, and the guards on fees and addresses |
+| Clients | Watches and statements miss nothing; a client accepts only verified answers | Endpoints that forge or omit, other than the censors' refusals |
+| Gateways | An archive keeps every block, and subscriptions have no gap | Rebuilding blocks from hosts on demand, `--from-snapshot`, export and capacity |
+| Leaf hosts | A leaf votes and lists like any host | Address changes, seeds and the limit of 8 connections |
+| API and operations | Stable errors, readiness and resumable events | Retention, HTTP limits, fee order, HTTPS, CORS, metrics, alerts and operator commands |
+
+### Results that these runs replace
+
+| Mesh hosts | Leaves | Checkers | Chain | Censors | Omitted kinds of fault | Requests | Longest recovery, ms |
+|---|---|---|---|---|---|---|---|
+| 10 | 0 | 400 | 1 s | No | | 92,691 | 1,651 |
+| 10 | 0 | 400 | 100 ms | No | | 133,281 | 1,091 |
+| 10 | 0 | 400 | Version 1 | No | | 95,378 | 1,738 |
+| 8 | 22 | 120 | 1 s | Yes | | 159,400 | 1,988 |
+| 3 | 17 | 120 | 100 ms | Yes | | 202,944 | 2,428 |
+| 3 | 17 | 120 | Version 1 | No | | 150,610 | 2,151 |
+| 10 | 90 | 100 | 1 s | Yes | All but `long_minority`, `all`, `mesh_hosts` and `leaves`, so the two promises about halts are unchecked | 158,549 | 3,201 |
+
+All precede the current timeouts for late producers and leaf links. Those with version 1, 17 leaves or 90 leaves also precede the current routing of leaves' pulls and of messages between hosts.
