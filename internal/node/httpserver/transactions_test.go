@@ -63,6 +63,28 @@ func TestWaitEndsAtANewSkipButNotAtAnOldOne(t *testing.T) {
 	}
 }
 
+// prunedProducer lacks the block in which a skipped transfer may have executed.
+type prunedProducer struct{ service.Producer }
+
+func (p prunedProducer) GetTransaction(id protocol.Hash) (service.Transaction, error) {
+	transaction, err := p.Producer.GetTransaction(id)
+	if transaction.Status == api.StatusSkipped {
+		return service.Transaction{}, api.NewError(api.CodePruned, "the block is not stored")
+	}
+	return transaction, err
+}
+
+func TestWaitDoesNotReturnASkipThatALookupRefuses(t *testing.T) {
+	f := newFixture(t, api.RoleProducer, func(options *Options) { options.Node = prunedProducer{options.Node.(service.Producer)} })
+	early := network.NewTransfer(0, 1, 5, 1)
+	waiting := runAsync(func() answer {
+		return f.send("GET /v1/transactions/"+early.ComputeID(network.Chain.ID).String()+"?wait=final", "")
+	})
+	<-f.lookups
+	f.node.Finalize(network.BuildBlock(network.GenesisBlock, early))
+	f.requireFailure(<-waiting, api.CodePruned)
+}
+
 func TestWaiterLooksUpItsTransferOnlyOnce(t *testing.T) {
 	for _, line := range []string{"POST /v1/transactions", "GET /v1/transactions/" + paymentID.String()} {
 		f := newFixture(t, api.RoleProducer)
