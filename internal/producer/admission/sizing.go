@@ -21,11 +21,11 @@ const (
 // blockSizer holds the rule for overload (journal/overload.md). Each block gives an estimate: the transfers that fit
 // in targetDuration at its rate.
 //
-//   - The capacity is the higher estimate of the last two blocks that were loaded enough to measure it. A transfer is
-//     admitted unless pipeline_depth + 1.5 capacities are ahead of it.
-//   - A block takes every pending transfer if the capacity covers them within the block interval, and they arrive at no
-//     more than 1.5 times that rate. Otherwise the chain is overloaded, and the block holds the lower estimate of the
-//     last two blocks.
+//   - The capacity is the higher estimate of the last two blocks that were loaded enough to measure it. A flood, which
+//     arrives at over 1.5 times the capacity, makes the last two blocks count, however small they were.
+//   - A transfer is admitted unless pipeline_depth + 1.5 capacities are ahead of it.
+//   - A block takes every pending transfer if the capacity covers them within the block interval. Otherwise the chain
+//     is overloaded, and the block holds the lower estimate of the last two blocks.
 type blockSizer struct {
 	interval, targetDuration time.Duration
 	maxLimit, depth          int
@@ -49,10 +49,12 @@ func newBlockSizer(chain *protocol.Chain) blockSizer {
 func (s *blockSizer) observeBlock(transferCount int, duration time.Duration) {
 	// A fault may have delayed the block, so its estimate is at least half of its size.
 	estimate := max(minBlockLimit, int(time.Duration(transferCount)*s.targetDuration/min(max(duration, time.Millisecond), 2*s.targetDuration)))
+	// A block that drains a backlog shares no cores with admission, so its rate may not be sustainable.
+	measurement := min(estimate, max(s.getCapacity(), s.getOfferedCount()))
 	s.estimates = [2]int{estimate, s.estimates[0]}
 	// The fixed cost dominates a block that is both small and fast.
 	if time.Duration(transferCount)*duration >= minBlockLimit*s.targetDuration/2 {
-		s.measurements, s.measurementAge = [2]int{estimate, s.measurements[0]}, 0
+		s.measurements, s.measurementAge = [2]int{measurement, s.measurements[0]}, 0
 	} else if s.measurementAge += s.interval; s.measurementAge >= measurementLifetime {
 		s.measurements = [2]int{assumedCapacity, assumedCapacity}
 	}
@@ -61,7 +63,13 @@ func (s *blockSizer) observeBlock(transferCount int, duration time.Duration) {
 // observeArrivals records transferCount transfers that arrived within duration.
 func (s *blockSizer) observeArrivals(transferCount int, duration time.Duration) {
 	s.arrivalRate = (s.arrivalRate*arrivalWindow.Seconds() + float64(transferCount)) / (arrivalWindow + duration).Seconds()
+	if s.getOfferedCount() > s.getCapacity()*3/2 {
+		s.measurements, s.measurementAge = s.estimates, 0
+	}
 }
+
+// getOfferedCount returns the transfers that arrive in targetDuration.
+func (s *blockSizer) getOfferedCount() int { return int(s.arrivalRate * s.targetDuration.Seconds()) }
 
 func (s *blockSizer) getCapacity() int {
 	return max(s.measurements[0], s.measurements[1], s.getOverloadLimit())
@@ -72,7 +80,7 @@ func (s *blockSizer) getOverloadLimit() int { return min(s.estimates[0], s.estim
 // getBlockLimit returns the most transfers to select. pendingCount includes those of the blocks in flight.
 func (s *blockSizer) getBlockLimit(pendingCount int) int {
 	limit, coveredCount := s.getOverloadLimit(), int(time.Duration(s.getCapacity())*s.interval/s.targetDuration)
-	if pendingCount <= coveredCount && s.arrivalRate*s.interval.Seconds() <= 1.5*float64(coveredCount) {
+	if pendingCount <= coveredCount {
 		limit = max(limit, coveredCount)
 	}
 	return min(limit, s.maxLimit)

@@ -100,6 +100,28 @@ func TestFloodAfterAPauseStartsWithHalfABlock(t *testing.T) {
 	}
 }
 
+func TestFloodThatSlowsAdmissionStillStartsWithASmallBlockAndBacklog(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 30*time.Microsecond)
+	m.runBlocks(10, 25_000)
+	m.runBlocks(5, 500)
+	// Once the cores are saturated, transfers reach admission only as fast as they are verified.
+	m.observeArrivals(15_000, 150*time.Millisecond)
+	m.observeArrivals(10_000, 400*time.Millisecond)
+	if blockLimit, backlogLimit := m.getBlockLimit(25_000), m.getBacklogLimit(0); blockLimit != minBlockLimit || backlogLimit != minBlockLimit*5/2 {
+		t.Errorf("block and backlog limits are %d and %d, expected %d and %d", blockLimit, backlogLimit, minBlockLimit, minBlockLimit*5/2)
+	}
+}
+
+func TestFastBlockAfterTheLoadEndsDoesNotRaiseTheCapacity(t *testing.T) {
+	m := newBlockModel(0, 40*time.Microsecond)
+	m.observeArrivals(25_000, time.Second)
+	m.runBlocks(10, 25_000)
+	m.observeArrivals(0, time.Second)
+	if m.observeBlock(25_000, 400*time.Millisecond); m.getCapacity() != 25_000 {
+		t.Errorf("capacity is %d, expected 25000", m.getCapacity())
+	}
+}
+
 func TestLowCapacityIsForgottenAfterAMinuteOfSmallBlocks(t *testing.T) {
 	m := newBlockModel(100*time.Millisecond, 100*time.Microsecond)
 	m.runBlocks(5, 10_000)
