@@ -63,7 +63,8 @@ func TestLeafJoinsFromSeedsWithOnlyItsKeys(t *testing.T) {
 	}
 
 	otherHash := strings.Repeat("ab", 32)
-	requireRefusal(t, "needs genesis_hash", buildArguments("", seedURLs...)...)
+	requireRefusal(t, "needs genesis_hash", "checker", "--config", "", "--seeds", seedURLs[0])
+	requireRefusal(t, "--genesis-hash is empty", buildArguments("", seedURLs...)...)
 	requireRefusal(t, otherHash, buildArguments(otherHash, seedURLs...)...)
 	requireRefusal(t, "another running process has this node's transport key", buildArguments(chain.ID.String(), seedURLs...)...)
 	requireRefusal(t, "holds chain "+chain.ID.String(), buildArguments(otherHash, seedURLs...)...)

@@ -63,6 +63,9 @@ func (s genesisSource) loadGenesis(ctx context.Context, logger *slog.Logger) (*p
 		}
 	}
 	file, chain, err := genesis.Load(path)
+	if errors.Is(err, fs.ErrNotExist) && s.role == api.RoleChecker {
+		return nil, nil, fmt.Errorf("%w; copy the network's genesis there, or start a leaf with --genesis-hash and --seeds", err)
+	}
 	if err == nil && s.hash != "" && chain.ID != hash {
 		return nil, nil, fmt.Errorf("%s holds chain %s, expected %s; use another data directory or correct the genesis hash", path, chain.ID, hash)
 	}

@@ -42,7 +42,7 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 			return nil, errs[0]
 		}
 		warnings.Do(func() {
-			logger.Warn("no upstream has supplied the genesis yet", "error", errors.Join(errs[:min(len(errs), 8)]...))
+			logger.Warn("no upstream or seed has supplied the genesis yet", "error", errors.Join(errs[:min(len(errs), 8)]...))
 		})
 	}
 	return nil, context.Cause(ctx)

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -43,7 +44,7 @@ func Load(path string, role api.Role, overrides ...string) (*Config, error) {
 		return nil, err
 	}
 	if err := config.Validate(); err != nil {
-		return nil, fmt.Errorf("configuration %s: %w", path, err)
+		return nil, fmt.Errorf("configuration %s: %w", cmp.Or(path, "from flags"), err)
 	}
 	return config, nil
 }
@@ -67,6 +68,15 @@ func (c *Config) Set(assignments ...string) error {
 
 // FormatAssignment returns the assignment for Set that gives key a string value, whatever value looks like.
 func FormatAssignment(key, value string) string { return key + "=" + strconv.Quote(value) }
+
+// FormatListAssignment is FormatAssignment for a list of strings.
+func FormatListAssignment(key string, values []string) string {
+	quoted := make([]string, len(values))
+	for index, value := range values {
+		quoted[index] = strconv.Quote(value)
+	}
+	return key + "=[" + strings.Join(quoted, ",") + "]"
+}
 
 // Encode returns the commented TOML of the common keys and the role's section.
 func (c *Config) Encode(role api.Role) []byte {

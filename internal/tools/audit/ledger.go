@@ -27,13 +27,13 @@ type accountKeys struct{ sender, recipient trie.Key }
 func loadLedger(ctx context.Context, chain *protocol.Chain, path string) (*ledger, error) {
 	input, err := openAccounts(ctx, chain, path)
 	if err != nil {
-		return nil, fmt.Errorf("%w: genesis accounts: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w; pass the network's accounts.bin as --accounts", ErrUnavailable, err)
 	}
 	defer input.Close()
 	l := newLedger()
 	l.reserveAccounts(int(chain.AccountCount))
 	if _, err := state.ScanSnapshot(bufio.NewReader(input), func(leaf trie.Leaf) error { l.setAccount(leaf.Key, leaf.Account); return ctx.Err() }); err != nil {
-		return nil, fmt.Errorf("%w: genesis accounts: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: reading %q as the network's accounts.bin: %w", ErrUnavailable, path, err)
 	}
 	if root := protocol.Hash(l.computeRoot()); root != chain.StateRoot {
 		return nil, fmt.Errorf("%w: accounts file %q gives state root %s, the genesis has %s", ErrUnavailable, path, root, chain.StateRoot)

@@ -28,7 +28,7 @@ func newAuditCommand() *cobra.Command {
 	succession := addSuccessionFlags(command, output)
 	var dishonestNames []string
 	command.Flags().StringArrayVar(&options.HistoryPaths, "history", nil, "client history `file` from bench; may be repeated")
-	command.Flags().StringVar(&options.AccountsPath, "accounts", "", "genesis accounts `file` (default: accounts.bin beside the genesis file, or derived test accounts)")
+	command.Flags().StringVar(&options.AccountsPath, "accounts", "", "the accounts.bin `file` (default: the one beside the genesis file, or derived test accounts)")
 	command.Flags().StringSliceVar(&dishonestNames, "dishonest-hosts", nil, "`names` of hosts whose double votes are counted separately, not as violations")
 	follow := addFollowFlags(command)
 	network.includesLeaves = true

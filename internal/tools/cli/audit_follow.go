@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
-	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/audit"
 )
 
@@ -51,12 +50,8 @@ func addFollowFlags(command *cobra.Command) *followFlags {
 }
 
 func (f *followFlags) runService(command *cobra.Command, options audit.Options, isJSON bool) error {
-	err := options.SuccessionError
-	for _, url := range options.Endpoints {
-		err = errors.Join(err, client.CheckEndpointURL(url))
-	}
-	if err != nil {
-		return err
+	if options.SuccessionError != nil {
+		return options.SuccessionError
 	}
 	listener, err := net.Listen("tcp", f.metricsAddress)
 	if err != nil {

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,21 +27,15 @@ A gateway needs no key. It starts from an upstream's snapshot, and then fetches 
 		Args:    cobra.NoArgs,
 	}
 	flags := newGatewayFlags(command)
-	hash := command.Flags().String("genesis-hash", "", "the chain ID; overrides gateway.genesis_hash")
-	upstreams := command.Flags().StringSlice("upstreams", nil, "API `URLs` of producers, gateways and hosts, separated by commas; overrides gateway.upstreams")
+	flags.addChainSourceFlags("gateway", "upstreams", "API `URLs` of producers, gateways and hosts")
 	isFromSnapshot := command.Flags().Bool("from-snapshot", false, "fetch no block before the snapshot, and prune old ones; sets gateway.archive=false")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		configuration, err := flags.Load(api.RoleGateway)
 		if err != nil {
 			return err
 		}
-		settings := &configuration.Gateway
-		settings.GenesisHash, settings.Archive = cmp.Or(*hash, settings.GenesisHash), settings.Archive && !*isFromSnapshot
-		if urls := slices.DeleteFunc(*upstreams, func(url string) bool { return strings.TrimSpace(url) == "" }); len(urls) > 0 {
-			settings.Upstreams = urls
-		}
-		if err := settings.Validate(); err != nil {
-			return err
+		if *isFromSnapshot {
+			configuration.Gateway.Archive = false
 		}
 		return node.Run(command.Context(), api.RoleGateway, configuration, node.Hooks{})
 	}

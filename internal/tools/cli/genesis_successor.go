@@ -14,7 +14,7 @@ func newGenesisSuccessorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "successor",
 		Short: "Assemble a genesis with new keys that starts from another chain's last final state",
-		Long: `Assemble a genesis with a new chain ID and registry from the output of 'producer export'.
+		Long: `Assemble a genesis with a new chain ID and registry from the output of 'producer export' or 'gateway export'.
 
 Each parameter without a flag keeps the predecessor's value, whatever default is shown below.
 Only a min_fee of 0 becomes the default.`,
@@ -25,7 +25,7 @@ Only a min_fee of 0 becomes the default.`,
 	builder.verify = func(file *protocol.Genesis) error {
 		return errors.Join(genesis.Verify(file), flags.verifySuccession(file))
 	}
-	stateDirectory := command.Flags().String("state", "", "`directory` that 'producer export' wrote")
+	stateDirectory := command.Flags().String("state", "", "`directory` that 'producer export' or 'gateway export' wrote")
 	requireFlags(command, "predecessor", "state")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		_, predecessor, err := genesis.Load(flags.predecessorPath)

@@ -101,6 +101,29 @@ func (o *genesisTestOptions) configureAPI(configuration *config.Config, host, po
 	return configuration.HTTP.FormatURL(net.JoinHostPort(host, port)), err
 }
 
+// getAPIAddress returns the host and API port of the node with meshAddress.
+func (o *genesisTestOptions) getAPIAddress(meshAddress string) (host string, port int) {
+	host, _, _ = net.SplitHostPort(meshAddress)
+	return host, devnet.ParsePort(meshAddress) - o.meshPort + o.apiPort
+}
+
+// checkPortConflicts returns an error if two listeners would have the same host and port.
+func (o *genesisTestOptions) checkPortConflicts(meshAddresses, gatewayAddresses []string) error {
+	addresses := slices.Concat(meshAddresses, gatewayAddresses)
+	for _, meshAddress := range meshAddresses {
+		host, port := o.getAPIAddress(meshAddress)
+		addresses = append(addresses, net.JoinHostPort(host, strconv.Itoa(port)))
+	}
+	isUsed := map[string]bool{}
+	for _, address := range addresses {
+		if isUsed[address] {
+			return fmt.Errorf("two listeners would use %s, as each API port is its mesh port %+d; change the addresses or --api-port", address, o.apiPort-o.meshPort)
+		}
+		isUsed[address] = true
+	}
+	return nil
+}
+
 // findHighestPort returns the highest mesh or API port of the mesh nodes and gateways.
 func (o *genesisTestOptions) findHighestPort(meshAddresses, gatewayAddresses []string) (highest int) {
 	for _, address := range meshAddresses {
@@ -141,6 +164,9 @@ func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, a
 	if err != nil {
 		return err
 	}
+	if err := o.checkPortConflicts(addresses, gatewayAddresses); err != nil {
+		return err
+	}
 	output.PrintProgress("generating %d checker keys and %d accounts", o.size.CheckerCount, o.size.AccountCount)
 	network, err := genesis.GenerateTestNetwork(ctx, o.size)
 	if err != nil {
@@ -153,8 +179,8 @@ func (o *genesisTestOptions) writeNetwork(ctx context.Context, output *Output, a
 		private := network.Keys[index]
 		meshAddress, host, apiPort := "", "127.0.0.1", firstLeafPort+index-len(addresses)
 		if index < len(addresses) {
-			meshAddress, apiPort = addresses[index], devnet.ParsePort(addresses[index])-o.meshPort+o.apiPort
-			host, _, _ = net.SplitHostPort(meshAddress)
+			meshAddress = addresses[index]
+			host, apiPort = o.getAPIAddress(meshAddress)
 			configuration.ListenForPeersAt(meshAddress)
 		}
 		apiURL, err := o.configureAPI(configuration, host, strconv.Itoa(apiPort))

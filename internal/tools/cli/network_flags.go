@@ -2,10 +2,12 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -38,6 +40,11 @@ func (f *networkFlags) locateGenesis() string {
 
 // listEndpoints returns --endpoints, or else the API URLs of the running devnet.
 func (f *networkFlags) listEndpoints() (endpoints []string, err error) {
+	for index, url := range f.endpoints {
+		if err := client.CheckEndpointURL(url); err != nil {
+			return nil, fmt.Errorf("--endpoints, element %d of %d: %w", index+1, len(f.endpoints), err)
+		}
+	}
 	if len(f.endpoints) > 0 {
 		return f.endpoints, nil
 	}

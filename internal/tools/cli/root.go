@@ -48,7 +48,7 @@ func Execute(root *cobra.Command) int {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stopSignals()
 	context.AfterFunc(ctx, stopSignals)
-	makeIntegerFlagsDecimal(root)
+	wrapFlagValues(root)
 	addUsageToArgumentErrors(root)
 	root.SilenceUsage, root.SilenceErrors = true, true
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

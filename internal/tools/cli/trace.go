@@ -42,9 +42,12 @@ func newTraceCommand() *cobra.Command {
 	}
 	network, output := addNetworkFlags(command), NewOutput(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		id, idError := protocol.ParseHash(arguments[0])
+		id, err := protocol.ParseHash(arguments[0])
+		if err != nil {
+			return fmt.Errorf("ID is %q, expected the transfer ID of a receipt: %w", arguments[0], err)
+		}
 		endpoints, err := network.listEndpoints()
-		if err = cmp.Or(idError, err); err != nil {
+		if err != nil {
 			return err
 		}
 		traces, errs := make([]*api.Trace, len(endpoints)), make([]error, len(endpoints))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -44,6 +45,10 @@ type Result struct {
 
 // Run writes the state and its certificate, in the form that genesis.ReadFinalState reads.
 func Run(ctx context.Context, options Options) (_ *Result, err error) {
+	// The table is written last. A refusal then would leave a state that makes the corrected command fail too.
+	if _, err := os.Lstat(options.TransfersFile); err == nil {
+		return nil, fmt.Errorf("%s: %w, and is never overwritten", options.TransfersFile, fs.ErrExist)
+	}
 	if options.Number == 0 {
 		highest, err := options.ReadBlock(0)
 		if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,11 +24,20 @@ func TestEveryIntegerFlagIsDecimal(t *testing.T) {
 		}
 	}
 	root := NewRootCommand()
-	makeIntegerFlagsDecimal(root)
+	wrapFlagValues(root)
 	checkFlags(root)
 	for _, text := range []string{"100", "0100", "+00100", " 100\r", "0_100"} {
 		if _, stdout, stderr := runCommand([]string{"odds", "--buckets", "1", "--committee-size", "00", "--checkers", text}); !strings.Contains(stdout, "Committees of 100 ") {
 			t.Errorf("--checkers %q printed %s%s", text, stdout, stderr)
 		}
+	}
+}
+
+func TestListFlagsIgnoreSpacesAndEmptyElements(t *testing.T) {
+	command := &cobra.Command{}
+	names := command.Flags().StringSlice("names", nil, "")
+	wrapFlagValues(command)
+	if err := command.ParseFlags([]string{"--names", "a, b,", "--names", "", "--names", " c\r"}); err != nil || !slices.Equal(*names, []string{"a", "b", "c"}) {
+		t.Errorf("--names is %q with error %v, expected a, b and c", *names, err)
 	}
 }
