@@ -12,7 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-func check(t *testing.T, err error) {
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -20,7 +20,7 @@ func check(t *testing.T, err error) {
 }
 
 // addBlock adds and flushes a child of parent with two transfers in each bucket.
-func addBlock(t *testing.T, network *testchain.Network, store *bucketstore.Store, parent *testchain.Block, amount uint64) *testchain.Block {
+func addBlock(t testing.TB, network *testchain.Network, store *bucketstore.Store, parent *testchain.Block, amount uint64) *testchain.Block {
 	var transfers []protocol.Transfer
 	for sender := range uint64(8) {
 		transfers = append(transfers, network.NewTransfer(sender, 100+sender, amount, parent.Header.Number))
@@ -28,11 +28,11 @@ func addBlock(t *testing.T, network *testchain.Network, store *bucketstore.Store
 	block := network.BuildBlock(parent, transfers...)
 	for index := range block.Buckets {
 		result := protocol.VerifyBuckets(block.Context, []*protocol.BucketData{&block.Buckets[index]})[0]
-		check(t, result.Err)
+		requireSuccess(t, result.Err)
 		store.Add(block.Context, &block.Buckets[index], result)
 	}
 	_, err := store.Flush(parent.Header.TimestampMS)
-	check(t, err)
+	requireSuccess(t, err)
 	return block
 }
 
@@ -46,11 +46,11 @@ func addListingBlock(t *testing.T, network *testchain.Network, store *bucketstor
 func TestOnlyListedBucketsEvictListedOnes(t *testing.T) {
 	network := testchain.New(testchain.NewOptions())
 	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), bucketstore.Limits{CacheSize: 8000})
-	check(t, err)
+	requireSuccess(t, err)
 	expectCached := func(block *testchain.Block, bucket uint32, expected bool) {
 		t.Helper()
 		data, err := store.Get(bucketstore.Key{Height: block.Header.Height, HeaderHash: block.Header.Hash(), Bucket: bucket})
-		if check(t, err); (data != nil) != expected {
+		if requireSuccess(t, err); (data != nil) != expected {
 			t.Fatalf("bucket %d of number %d is cached: %t, expected %t", bucket, block.Header.Number, data != nil, expected)
 		}
 	}
@@ -75,17 +75,17 @@ func TestDiskUseStaysBoundedAcrossRestarts(t *testing.T) {
 	blocks := []*testchain.Block{network.GenesisBlock}
 	for range 20 {
 		store, err := bucketstore.Open(network.Chain, database, bucketstore.Limits{CacheSize: 1, Retention: time.Hour, DiskSize: diskLimit})
-		check(t, err)
+		requireSuccess(t, err)
 		blocks = append(blocks, addBlock(t, network, store, blocks[len(blocks)-1], 1))
 		size := 0
-		check(t, database.Scan([]byte{0}, []byte{255}, func(_, value []byte) bool { size += len(value); return true }))
+		requireSuccess(t, database.Scan([]byte{0}, []byte{255}, func(_, value []byte) bool { size += len(value); return true }))
 		if size > diskLimit {
 			t.Fatalf("the database holds %d bytes, the limit is %d", size, diskLimit)
 		}
 		for age := 0; age < len(blocks)-1; age++ {
 			header := &blocks[len(blocks)-1-age].Header
 			data, err := store.Get(bucketstore.Key{Height: header.Height, HeaderHash: header.Hash(), Bucket: 1})
-			if check(t, err); age < 3 && data == nil || age > 10 && data != nil {
+			if requireSuccess(t, err); age < 3 && data == nil || age > 10 && data != nil {
 				t.Fatalf("the bucket of %d blocks ago is stored: %t", age, data != nil)
 			}
 		}
@@ -95,7 +95,7 @@ func TestDiskUseStaysBoundedAcrossRestarts(t *testing.T) {
 func TestProofsCoverOnlyFinalBucketsAndAccountsOnlyRecentOnes(t *testing.T) {
 	network := testchain.New(testchain.NewOptions())
 	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), bucketstore.Limits{CacheSize: 7000, Retention: time.Hour, DiskSize: 1 << 20})
-	check(t, err)
+	requireSuccess(t, err)
 	old := addBlock(t, network, store, network.GenesisBlock, 1)
 	abandoned := addBlock(t, network, store, old, 2)
 	recent := addBlock(t, network, store, old, 3)
@@ -103,18 +103,18 @@ func TestProofsCoverOnlyFinalBucketsAndAccountsOnlyRecentOnes(t *testing.T) {
 	answers, err := store.ProveTransactions(protocol.ComputeTransferIDs(network.Chain.ID, transfers), func(number uint64) (*protocol.Certificate, error) {
 		return []*protocol.Certificate{nil, old.Certificate, recent.Certificate}[number], nil
 	})
-	check(t, err)
+	requireSuccess(t, err)
 	if len(answers) != 2 || len(answers[0].Transactions) != 2 || len(answers[0].Accounts) != 4 || len(answers[1].Transactions) != 1 || len(answers[1].Accounts) != 0 {
 		t.Fatalf("answers are %+v", answers)
 	}
 	for _, answer := range answers {
 		for _, proof := range answer.Transactions {
 			_, err := network.Chain.VerifyReceipt(&protocol.Receipt{Certificate: answer.Certificate, Proof: proof})
-			check(t, err)
+			requireSuccess(t, err)
 		}
 		for _, proof := range answer.Accounts {
 			slot, err := network.Chain.VerifyAccountProof(&answer.Certificate.Header, &proof)
-			if check(t, err); slot.Account != recent.Accounts[proof.Address.TrieKey()] {
+			if requireSuccess(t, err); slot.Account != recent.Accounts[proof.Address.TrieKey()] {
 				t.Errorf("account %s is %+v", proof.Address, slot)
 			}
 		}
@@ -127,7 +127,7 @@ func TestExecutionIsProvenAfterAnyCountOfSkippedEntries(t *testing.T) {
 	options.BucketCount = 1
 	network := testchain.New(options)
 	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), bucketstore.Limits{CacheSize: 1 << 20})
-	check(t, err)
+	requireSuccess(t, err)
 	transfer, blocks := network.NewTransfer(0, 1, 1, 0), []*testchain.Block{nil, network.BuildBlock(network.GenesisBlock)}
 	for list := network.ProposeList(0, 0, transfer); len(blocks) < 140; {
 		network.SetLists(blocks[len(blocks)-1], list)
@@ -138,7 +138,7 @@ func TestExecutionIsProvenAfterAnyCountOfSkippedEntries(t *testing.T) {
 	answers, err := store.ProveTransactions([]protocol.Hash{transfer.ComputeID(network.Chain.ID)}, func(number uint64) (*protocol.Certificate, error) {
 		return blocks[number].Certificate, nil
 	})
-	if check(t, err); answers[len(answers)-1].Transactions[0].Result != protocol.ResultExecuted {
+	if requireSuccess(t, err); answers[len(answers)-1].Transactions[0].Result != protocol.ResultExecuted {
 		t.Errorf("the last of %d answers is not the execution", len(answers))
 	}
 }
@@ -152,15 +152,15 @@ func TestBucketsStayForTheRetentionTimeWithOrWithoutAStoredTimestamp(t *testing.
 		if number == upgradeNumber {
 			// Version 0.1 stored only the size.
 			var entries []storage.Entry
-			check(t, database.Scan([]byte("c\x01s"), []byte("c\x01t"), func(key, value []byte) bool {
+			requireSuccess(t, database.Scan([]byte("c\x01s"), []byte("c\x01t"), func(key, value []byte) bool {
 				_, length := binary.Uvarint(value)
 				entries = append(entries, storage.Entry{Key: slices.Clone(key), Value: slices.Clone(value[:length])})
 				return true
 			}))
-			check(t, database.Write(entries...))
+			requireSuccess(t, database.Write(entries...))
 		}
 		store, err := bucketstore.Open(network.Chain, database, bucketstore.Limits{CacheSize: 1, Retention: retentionSeconds * time.Second, DiskSize: 1 << 30})
-		check(t, err)
+		requireSuccess(t, err)
 		context.Header.Height, context.Header.TimestampMS = number, network.Chain.TimestampMS+1000*number
 		store.Add(&context, &block.Buckets[0], result)
 		if isEarly, err := store.Flush(context.Header.TimestampMS); isEarly || err != nil {
@@ -169,7 +169,7 @@ func TestBucketsStayForTheRetentionTimeWithOrWithoutAStoredTimestamp(t *testing.
 		for age := range number {
 			data, err := store.Get(bucketstore.Key{Height: number - age, HeaderHash: context.HeaderHash})
 			isExpired := min(age, number-min(number, upgradeNumber)) > retentionSeconds+3
-			if check(t, err); age <= retentionSeconds && data == nil || isExpired && data != nil {
+			if requireSuccess(t, err); age <= retentionSeconds && data == nil || isExpired && data != nil {
 				t.Fatalf("at number %d the bucket of %d s ago is stored: %t", number, age, data != nil)
 			}
 		}

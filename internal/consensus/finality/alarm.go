@@ -25,6 +25,10 @@ type alarm struct {
 	Evidence decisions
 }
 
+func (a *alarm) isWellFormed() bool {
+	return a.Version == alarmVersion && a.Reason != "" && !slices.Contains(a.Evidence.Certificates, nil) && !slices.Contains(a.Evidence.Voids, nil)
+}
+
 // GetAlarm returns the reason of the alarm, also of one before a restart, or "".
 func (t *Tracker) GetAlarm() string { return t.alarm.Reason }
 
@@ -81,7 +85,7 @@ func (t *Tracker) loadAlarm() error {
 		return err
 	}
 	if value != nil {
-		if cbor.Unmarshal(value, &t.alarm) != nil || t.alarm.Version != alarmVersion {
+		if cbor.Unmarshal(value, &t.alarm) != nil || !t.alarm.isWellFormed() {
 			return fmt.Errorf("%w: the stored alarm is not a record of version %d", storage.ErrFormat, alarmVersion)
 		}
 		t.logAlarm()

@@ -25,7 +25,7 @@ const hostCount, dishonestCount, requester, nonce = 60, 18, 59, 7
 type fixture struct {
 	survey.Finality
 	*testchain.Network
-	t           *testing.T
+	t           testing.TB
 	scheduler   *looptest.Scheduler
 	coordinator *survey.Coordinator
 	queries     []*wire.SurveyQuery
@@ -38,6 +38,10 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
+	return buildFixture(t)
+}
+
+func buildFixture(t testing.TB) *fixture {
 	options := testchain.NewOptions()
 	options.HostCount, options.CheckerCount = hostCount, 2*hostCount
 	f := &fixture{Network: testchain.New(options), t: t, scheduler: looptest.NewScheduler(1), hostLists: map[protocol.Hash]*protocol.CertifiedList{}}

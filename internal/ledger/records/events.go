@@ -2,7 +2,6 @@ package records
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -77,9 +76,9 @@ func (s *Store) ListEvents(after uint64, limit int) ([]*Metadata, error) {
 		wire.KindDoubleSeal, wire.KindDoubleVote, wire.KindDoubleList, wire.KindInclusionList)
 	events = slices.DeleteFunc(events, func(record *Metadata) bool { return record.Sequence > last })
 	end := len(events) + limit
-	err := s.database.Scan(makeKey(tableEvent, after+1), makeKey(tableEvent, last+1), func(key, value []byte) bool {
-		recordKey := wire.RecordKey{Kind: wire.KindCertificate, Height: binary.BigEndian.Uint64(value)}
-		events = append(events, &Metadata{Sequence: parseKey(key), Key: recordKey})
+	err := s.scanIntegers(makeKey(tableEvent, after+1), makeKey(tableEvent, last+1), func(sequence, number uint64) bool {
+		recordKey := wire.RecordKey{Kind: wire.KindCertificate, Height: number}
+		events = append(events, &Metadata{Sequence: sequence, Key: recordKey})
 		return len(events) < end
 	})
 	slices.SortFunc(events, func(a, b *Metadata) int { return cmp.Compare(a.Sequence, b.Sequence) })

@@ -1,7 +1,6 @@
 package records
 
 import (
-	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -87,10 +86,10 @@ func (s *Store) prune() error {
 	}
 	firstNumber := s.GetFirstNumber()
 	var firstSequence uint64
-	err := s.database.Scan(makeKey(tableEvent), makeKey(tableEvent+1), func(key, value []byte) bool {
-		isPruned := binary.BigEndian.Uint64(value) < firstNumber
+	err := s.scanIntegers(makeKey(tableEvent), makeKey(tableEvent+1), func(sequence, number uint64) bool {
+		isPruned := number < firstNumber
 		if isPruned {
-			firstSequence = parseKey(key) + 1
+			firstSequence = sequence + 1
 		}
 		return isPruned
 	})

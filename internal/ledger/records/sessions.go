@@ -50,9 +50,9 @@ func (s *Store) upgradeFormat() error {
 
 func (s *Store) startSession() error {
 	var last uint64
-	if err := s.database.Scan(makeKey(tableSession), makeKey(tableSession+1), func(key, value []byte) bool {
-		last = binary.BigEndian.Uint64(value)
-		s.sessions = append(s.sessions, session{parseKey(key), last})
+	if err := s.scanIntegers(makeKey(tableSession), makeKey(tableSession+1), func(start, sessionLast uint64) bool {
+		last = sessionLast
+		s.sessions = append(s.sessions, session{start, last})
 		return true
 	}); err != nil {
 		return err

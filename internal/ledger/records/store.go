@@ -84,6 +84,19 @@ func makeKey(table byte, integers ...uint64) []byte {
 // parseKey returns the first integer of a database key.
 func parseKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[2:]) }
 
+// scanIntegers is Database.Scan for a table whose keys and values are each one integer.
+func (s *Store) scanIntegers(start, end []byte, visit func(key, value uint64) bool) error {
+	var formatErr error
+	err := s.database.Scan(start, end, func(key, value []byte) bool {
+		if len(value) != 8 {
+			formatErr = fmt.Errorf("%w: record %x has %d bytes, expected 8", storage.ErrFormat, key, len(value))
+			return false
+		}
+		return visit(parseKey(key), binary.BigEndian.Uint64(value))
+	})
+	return errors.Join(err, formatErr)
+}
+
 // readValue returns the decoded value of key, or nil if the key does not exist.
 func readValue[T any, P interface {
 	*T

@@ -73,6 +73,10 @@ func (s *Store) GetVotes(height uint64) ([]BlockVotes, error) {
 		}
 		block := &blocks[len(blocks)-1]
 		for index, bucket := range batch.Buckets {
+			if bucket < 0 || bucket >= len(block.Roots) || index >= len(batch.Roots) {
+				decodeErr = fmt.Errorf("%w: bucket %d is out of range or has no root", storage.ErrFormat, bucket)
+				return false
+			}
 			block.Roots[bucket] = batch.Roots[index]
 		}
 		block.Votes = append(block.Votes, batch.Votes...)

@@ -148,7 +148,7 @@ func (s *followStore) loadLedger(ctx context.Context) (*ledger, error) {
 	l, stored := newLedger(), &s.position
 	l.reserveAccounts(stored.AccountCount)
 	err := s.Scan(makeRecordKey(stored.FirstSequence), makeRecordKey(stored.EndSequence), func(_, record []byte) bool {
-		for leaf := range slices.Chunk(record, leafSize) {
+		for leaf := range slices.Chunk(record[:len(record)-len(record)%leafSize], leafSize) { // The root check detects a truncated record.
 			l.setAccount(trie.Key(leaf), trie.Account{Balance: binary.BigEndian.Uint64(leaf[leafSize-16:]), Nonce: binary.BigEndian.Uint64(leaf[leafSize-8:])})
 		}
 		return ctx.Err() == nil
