@@ -27,12 +27,11 @@ type Hooks struct {
 	WrapDatabase func(storage.Database) storage.Database
 	// WrapLinks wraps the direct connections beneath the router, which only a network with leaves has.
 	WrapLinks func(wire.Network) wire.Network
-	// EditProducerOptions and EditCheckerOptions may replace the loop, network, file system, keys and seams.
+	// EditProducerOptions and EditCheckerOptions may replace any dependency, such as the loop, network, file system or keys.
 	EditProducerOptions func(*producer.Options)
 	EditCheckerOptions  func(*checker.Options)
-	// WrapProducerService and WrapCheckerService wrap what the HTTP server calls. A gateway uses the former.
+	// WrapProducerService wraps what the HTTP server of a producer calls.
 	WrapProducerService func(service.Producer) service.Producer
-	WrapCheckerService  func(service.Checker) service.Checker
 	// WrapAPI wraps the HTTP server's handler.
 	WrapAPI func(http.Handler) http.Handler
 	// WrapHandler wraps the receiver of network events.
@@ -94,8 +93,7 @@ func (p *process) newGateway(random *rand.Rand) (stateMachine, httpserver.Option
 	}
 	p.serveBackups, err = p.openBackupServer(machine.Ledger)
 	return machine, httpserver.Options{
-		Node:             applyWrapper[service.Producer](p.hooks.WrapProducerService, machine),
-		ForwardTransfers: machine.Forwarder.ForwardTransfers, AnswerGateway: machine.Server.AnswerGateway, Feed: &machine.Feed,
+		Node: machine, ForwardTransfers: machine.Forwarder.ForwardTransfers, AnswerGateway: machine.Server.AnswerGateway, Feed: &machine.Feed,
 	}, err
 }
 
@@ -118,5 +116,5 @@ func (p *process) newHost(random *rand.Rand) (stateMachine, httpserver.Options, 
 	if err != nil {
 		return nil, httpserver.Options{}, err
 	}
-	return machine, httpserver.Options{Node: applyWrapper[service.Checker](p.hooks.WrapCheckerService, machine), AnswerGateway: machine.AnswerGateway}, nil
+	return machine, httpserver.Options{Node: machine, AnswerGateway: machine.AnswerGateway}, nil
 }

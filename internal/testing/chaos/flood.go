@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -32,9 +31,6 @@ type answerTally struct {
 // add counts an answer count times. err is nil for an acceptance.
 func (t *answerTally) add(err error, count int) {
 	code := client.GetErrorCode(err)
-	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal {
-		code = refusal.Code
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {

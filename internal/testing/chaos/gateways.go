@@ -2,15 +2,10 @@ package chaos
 
 import (
 	"context"
-	"io"
-	"net/http"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
-	"github.com/sitarapay/bucketchain/internal/node/config"
-	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 )
 
@@ -23,10 +18,6 @@ func useGateways(gatewayCount int) func(*Settings) {
 		settings.Size.CheckerCount, settings.Size.BucketCount, settings.GatewayCount = 1000, 10, gatewayCount
 		settings.Load.Rate, settings.Load.UsesPhones, settings.Load.ConnectedCount = 500, true, 500
 	}
-}
-
-func (n *nodeSet) getConfigPath(peer wire.Peer) string {
-	return filepath.Join(n.directory, n.getNode(int(peer)).Name, config.FileName)
 }
 
 func (r *Run) openClient(ctx context.Context, urls ...string) (*client.Client, error) {
@@ -60,36 +51,4 @@ func (r *Run) expectOldReceipts(ctx context.Context) {
 func (r *Run) expectAllNotifications(result *Result) {
 	r.expectAllReceipts(result)
 	r.ExpectCount("missed_or_repeated_notification_count", int(result.Bench.MissedNotifications+result.Bench.RepeatedNotifications), 0)
-}
-
-// apiRefusal makes a producer take transfers and claim to be ready, but serve nothing.
-type apiRefusal struct {
-	// serving is cancelled when the refusal starts, which also ends the open feeds.
-	serving context.Context
-	start   context.CancelFunc
-	// isSilent leaves requests unanswered, in place of an error.
-	isSilent bool
-}
-
-func newAPIRefusal(isSilent bool) *apiRefusal {
-	serving, start := context.WithCancel(context.Background())
-	return &apiRefusal{serving, start, isSilent}
-}
-
-func (a *apiRefusal) wrapAPI(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case a.serving.Err() == nil:
-			ctx, cancel := context.WithCancel(request.Context())
-			defer context.AfterFunc(a.serving, cancel)()
-			next.ServeHTTP(writer, request.WithContext(ctx))
-		case slices.Contains([]string{"/v1/status", "/v1/transactions", "/metrics"}, request.RequestURI):
-			next.ServeHTTP(writer, request)
-		case a.isSilent:
-			_, _ = io.Copy(io.Discard, request.Body)
-			<-request.Context().Done()
-		default:
-			writer.WriteHeader(http.StatusForbidden)
-		}
-	})
 }

@@ -27,6 +27,11 @@ func (r *Run) countCores(role api.Role) int {
 	return min(count, runtime.GOMAXPROCS(0))
 }
 
+// buildHonestCommand is the devnet.Options.BuildCommand of a network without faults or control interfaces.
+func buildHonestCommand(_ int, node devnet.Node) []string {
+	return slices.Replace(node.Command, 1, 2, "node")
+}
+
 // startNetwork starts a new devnet whose nodes are this executable's node command.
 func (r *Run) startNetwork(ctx context.Context) error {
 	if r.scenario.EditSize != nil {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"path/filepath"
 	"sync"
 
 	"github.com/sitarapay/bucketchain/client"
@@ -84,3 +85,7 @@ func (n *nodeSet) getNode(index int) devnet.Node { return n.Network.GetManifest(
 
 // getGateway returns a gateway's index in Network.
 func (n *nodeSet) getGateway(index int) wire.Peer { return wire.Peer(len(n.endpoints) + index) }
+
+func (n *nodeSet) getConfigPath(peer wire.Peer) string {
+	return filepath.Join(n.directory, n.getNode(int(peer)).Name, config.FileName)
+}

@@ -155,7 +155,7 @@ func (r *Run) useForeignOrderingLog(ctx context.Context) error {
 	size.ProducerCount, size.HostCount, size.BlockIntervalMS = 1, 1, 10
 	other, err := devnet.Start(ctx, devnet.Options{
 		Directory: filepath.Join(r.Directory, "other-chain"), Size: size,
-		BuildCommand: func(_ int, node devnet.Node) []string { return slices.Replace(node.Command, 1, 2, "node") },
+		BuildCommand: buildHonestCommand,
 	})
 	if err != nil {
 		return err

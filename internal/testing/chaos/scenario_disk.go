@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/node/config"
@@ -80,8 +79,7 @@ func executeEmptyDisk(ctx context.Context, r *Run) error {
 	lostRecords.inject = chainSteps(lostRecords.inject, start)
 	lostRecords.heal = chainSteps(applyToNodes(r.Network.StopNode, v.blockingHosts), func(ctx context.Context) error {
 		return runForEach(v.blockingHosts, func(host wire.Peer) error {
-			configPath := filepath.Join(r.Directory, r.GetName(host), config.FileName)
-			_, err := RunCommand(ctx, "checker", "record", "create", "--config", configPath, "--accept-double-signing-risk")
+			_, err := RunCommand(ctx, "checker", "record", "create", "--config", r.getConfigPath(host), "--accept-double-signing-risk")
 			return err
 		})
 	}, start)

@@ -166,7 +166,5 @@ func startSuccessor(ctx context.Context, r *Run, stateDirectory string) (*devnet
 			return nil, err
 		}
 	}
-	return devnet.Start(ctx, devnet.Options{Directory: directory, BuildCommand: func(_ int, node devnet.Node) []string {
-		return slices.Replace(node.Command, 1, 2, "node")
-	}})
+	return devnet.Start(ctx, devnet.Options{Directory: directory, BuildCommand: buildHonestCommand})
 }

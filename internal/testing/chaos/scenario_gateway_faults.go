@@ -74,10 +74,6 @@ func executeGatewayFaults(ctx context.Context, r *Run) error {
 	return chainSteps(kill.inject, newSleepStep(gatewayFaultDuration), kill.heal, func(ctx context.Context) error { return r.waitForGateway(ctx, 1) })(ctx)
 }
 
-func newSleepStep(duration time.Duration) step {
-	return func(ctx context.Context) error { return Sleep(ctx, duration) }
-}
-
 // startLiar returns a proxy of the first gateway that applies edit to each page with a payment.
 func startLiar(r *Run, edit pageEdit, editCount *atomic.Int64) *httptest.Server {
 	target, _ := url.Parse(r.gatewayURLs[0])

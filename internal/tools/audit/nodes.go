@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 )
 
 const (
@@ -92,10 +93,9 @@ func (a *auditor) splitByBudget(index, count int) (sample, others []*node) {
 // retry calls attempt until it reports true, or RetryTimeout elapses.
 func (a *auditor) retry(ctx context.Context, attempt func() bool) {
 	for deadline := time.Now().Add(a.RetryTimeout); !attempt() && time.Now().Before(deadline); {
-		select {
-		case <-ctx.Done():
+		timing.Sleep(ctx, retryInterval)
+		if ctx.Err() != nil {
 			return
-		case <-time.After(retryInterval):
 		}
 	}
 }

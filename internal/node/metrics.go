@@ -1,33 +1,15 @@
 package node
 
 import (
-	"context"
-	"errors"
-	"io"
-	"log/slog"
-	"net"
-	"net/http"
-	"net/http/pprof"
-	"time"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/transport"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
-
-func newLogger(configuration *config.Config, output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: configuration.LogLevel}
-	if configuration.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(output, options))
-	}
-	return slog.New(slog.NewTextHandler(output, options))
-}
 
 // newRegistry returns a registry with the metrics of the process.
 func newRegistry() *prometheus.Registry {
@@ -79,23 +61,4 @@ func (p *process) registerStatusMetrics(nodeService service.Node) {
 			return count
 		})
 	}
-}
-
-// serveProfiles serves /debug/pprof on listener until ctx is cancelled.
-func serveProfiles(ctx context.Context, listener net.Listener) error {
-	routes := http.NewServeMux()
-	routes.HandleFunc("/debug/pprof/", pprof.Index)
-	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return serveRoutes(ctx, listener, routes)
-}
-
-func serveRoutes(ctx context.Context, listener net.Listener, routes http.Handler) error {
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }

@@ -1,0 +1,141 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/survey"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// The flags of an answer's rank, which orders the answers of one host by their use to the guard.
+const (
+	rankProven = 1 << iota
+	rankListsKnown
+	// rankEligible is absent only in phaseQuerying, from the answer of a recovering host.
+	rankEligible
+	rankComplete = rankProven | rankListsKnown | rankEligible
+)
+
+// Tick repeats the unanswered queries when they are due.
+func (g *Guard) Tick() {
+	if now := g.Loop.Elapsed(); g.phase != phaseRecovered && now >= g.nextQueryTime {
+		g.queryDelay = min(2*g.queryDelay, maxQueryDelay)
+		g.nextQueryTime = now + g.queryDelay
+		g.queryRoundCount++
+		g.QueryHosts(g.Hosts...)
+	}
+}
+
+// QueryHosts queries those of peers whose answer is missing, or could still improve. No query is routed: hosts without
+// a direct link answer through a Surveyor.
+func (g *Guard) QueryHosts(peers ...wire.Peer) {
+	if g.phase == phaseRecovered {
+		return
+	}
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool {
+		return g.Overlay != nil && !g.Network.IsConnected(peer) || g.rankAnswer(g.answers.getAnswer(peer)) == rankComplete
+	})
+	g.Network.Send(&wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, peers...)
+}
+
+// rankAnswer returns the sum of the rank flags of answer, which may be nil. An unproven answer has none.
+func (g *Guard) rankAnswer(answer *wire.RecoveryAnswer) int {
+	if !g.isProven(answer) {
+		return 0
+	}
+	rank := rankProven
+	if g.hasConfirmedLists(answer) {
+		rank |= rankListsKnown
+	}
+	if g.phase != phaseQuerying || !answer.IsRecovering {
+		rank |= rankEligible
+	}
+	return rank
+}
+
+// needsSurvey reports whether further answers could let the host sign sooner.
+func (g *Guard) needsSurvey() bool {
+	switch g.phase {
+	case phaseRecovered:
+		return false
+	case phaseAwaitingHeight, phaseAwaitingNumber:
+		return g.Signer.HasRecord() && g.isStalled()
+	}
+	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return g.rankAnswer(answer) == rankComplete })
+	return stake+len(g.Signer.ListCheckers()) < int(g.Chain.CheckerCount)
+}
+
+// HandleQuery answers a direct query.
+func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
+	answer := g.buildClaims()
+	answer.Nonce = query.Nonce
+	answer.Final, answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
+	g.Network.Send(answer, sender)
+}
+
+// buildClaims returns what this host has signed, and what it may have signed and forgotten.
+func (g *Guard) buildClaims() *wire.RecoveryAnswer {
+	decidedHeight := g.Finality.GetDecidedHeight()
+	answer := &wire.RecoveryAnswer{
+		IsRecovering: g.IsRecovering(), DecidedHeight: decidedHeight,
+		IsResuming:   g.phase == phaseTrusting && g.Finality.GetHead().Header.Number == g.number,
+		SignedHeight: min(g.uncertainHeight, decidedHeight+1),
+	}
+	if signed := g.Signer.GetSignedHeader(); signed != nil {
+		answer.SignedHeight = max(answer.SignedHeight, signed.Header.Height)
+	}
+	for _, sealed := range g.Headers.ListSealedHeaders() {
+		if sealed.Header.Height > decidedHeight {
+			answer.Headers = append(answer.Headers, *sealed)
+		}
+	}
+	for _, list := range g.Signer.ListConfirmed() {
+		if slot := list.Proposal.Slot; g.Chain.GetLastListVoteNumber(slot) > g.Finality.GetHead().Header.Number {
+			answer.Confirmed = append(answer.Confirmed, wire.ListReference{Slot: slot, Hash: list.Proposal.Hash()})
+		}
+	}
+	return answer
+}
+
+// HandleAnswer takes a peer's unverified answer. Advance then counts it.
+func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
+	if sender.IsProducer(g.Chain) || g.phase == phaseRecovered || answer.Nonce != g.nonce || !survey.IsWithinLimits(answer) {
+		return
+	}
+	g.answers.setAnswer(sender, survey.ExtractClaims(answer), sender)
+	survey.HandleCertificates(g.Finality, sender, answer.Final, answer.Void)
+	g.resolveReferences(answer, sender, sender)
+}
+
+// handleGroup takes claims that signers have signed for this host's nonce. Advance then counts them.
+// Results can be replayed and reordered, so the claims replace no answer that is complete or of a higher rank.
+func (g *Guard) handleGroup(coordinator wire.Peer, signers []wire.Peer, claims *wire.RecoveryAnswer) {
+	// The rules add this host's stake where it counts.
+	signers = slices.DeleteFunc(signers, func(peer wire.Peer) bool { return peer == g.Self })
+	if g.phase == phaseRecovered || len(signers) == 0 {
+		return
+	}
+	// The coordinator has not verified the seals in claims, so an invalid one must ban a signer.
+	source := signers[g.Random.IntN(len(signers))]
+	newRank, isKept := g.rankAnswer(claims), map[*wire.RecoveryAnswer]bool{}
+	g.answers.setAnswer(coordinator, claims, slices.DeleteFunc(signers, func(peer wire.Peer) bool {
+		previous := g.answers.getAnswer(peer)
+		if _, isRanked := isKept[previous]; !isRanked {
+			rank := g.rankAnswer(previous)
+			isKept[previous] = rank == rankComplete || rank > newRank
+		}
+		return isKept[previous]
+	})...)
+	g.resolveReferences(claims, source, slices.Compact([]wire.Peer{source, coordinator})...)
+}
+
+// resolveReferences has the headers in the answer of sender verified, and asks listSources for its unknown lists.
+func (g *Guard) resolveReferences(answer *wire.RecoveryAnswer, sender wire.Peer, listSources ...wire.Peer) {
+	for _, sealed := range answer.Headers {
+		g.Headers.HandleSealedBlock(sender, &wire.SealedBlock{Sealed: sealed})
+	}
+	if unknown := g.Lists.FindUnknownLists(g.listOpenHashes(answer)); len(unknown) > 0 && g.Signer.HasRecord() {
+		g.Network.Send(&wire.ListRequest{Hashes: unknown[:min(len(unknown), protocol.MaxListSetSize)]}, listSources...)
+	}
+}
