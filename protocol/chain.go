@@ -14,7 +14,7 @@ type Chain struct {
 	checkerEnds []uint32
 }
 
-// NewChain binds a valid spec to its scheme. hosts may be empty. Genesis.Open and OpenLightGenesis call it with BLS.
+// NewChain binds a valid spec to its scheme. hosts may be empty. Genesis.Open and LightGenesis.Open call it with BLS.
 func NewChain(spec Spec, hosts []Host, scheme Scheme) *Chain {
 	chain := &Chain{Spec: spec, ID: spec.Hash(), Scheme: scheme, Hosts: hosts}
 	var end uint32

@@ -71,7 +71,7 @@ func TestUnprovenOrReplayedAnswersDoNotCount(t *testing.T) {
 			}
 			n.wipeHosts(host)
 			n.checkVoteCount(n.advance(6), 0, host)
-			// Two hosts keep lying, which neither blocks nor delays recovery.
+			// Two hosts keep sending false answers, which neither blocks nor delays recovery.
 			isForging = false
 			n.checkVoteCount(n.advance(8), 1, host)
 		})

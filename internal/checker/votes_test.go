@@ -107,7 +107,7 @@ func TestHostRefusesAHeaderThatBreaksTheSigningRule(t *testing.T) {
 				n.announce(block)
 			}
 			n.checkVoteCount(block, 0, n.hosts...)
-			// The refused header has not used up the height, and the producers are heard again.
+			// The refused header has not used up the height, and the producers' messages are handled again.
 			n.scheduler.RunFor(time.Second)
 			n.checkVoteCount(n.advance(1), 1, n.hosts...)
 		})

@@ -36,7 +36,7 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// pollInterval is the time between two requests for the latest certificate and records, which reveal a lagging feed.
 	pollInterval = 500 * time.Millisecond
-	// maxStaleDuration is how long subscribers wait on a gateway that is not current, before they are sent elsewhere.
+	// maxStaleDuration is how long subscribers wait on a gateway that is not current, before their watches end and they fail over.
 	maxStaleDuration = 3 * time.Second
 )
 
@@ -104,7 +104,7 @@ func New(options Options) (*Gateway, error) {
 	g.maintainer = ledger.NewMaintainer(node, g.Ledger)
 	g.maintainer.KeepsSnapshots, g.startNumber = true, head().Header.Number
 	g.executor = executor{Environment: node, ledger: g.Ledger, head: &head().Header, onTimely: upstreams.ReportTimelyBlock, onExecuted: g.handleExecutedBlock}
-	// In one order, gateways that start together would all download their snapshots from the first upstream.
+	// Without the shuffle, gateways that start together would all download their snapshots from the first upstream.
 	sources := upstreams.ListPeers()
 	node.Random.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
 	g.syncer = blocksync.NewSyncer(blocksync.Options{

@@ -28,7 +28,7 @@ func CheckDataDirectory(path string) error {
 	return nil
 }
 
-// ReadLatestCertificate returns the verified latest certificate in the data directory of a stopped node of either role.
+// ReadLatestCertificate returns the verified latest certificate in the data directory of a stopped node of any role.
 func ReadLatestCertificate(path string, chain *protocol.Chain) (_ *protocol.Certificate, err error) {
 	if err := CheckDataDirectory(path); err != nil {
 		return nil, err

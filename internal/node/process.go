@@ -98,7 +98,7 @@ func (p *process) openStorage(role api.Role) (err error) {
 		return err
 	}
 	profile.MaxOpenFiles = p.descriptors.database
-	// Nodes write alike. With one size, they would all flush during the same block.
+	// Nodes write at the same rate. With equal MemTableSize values, they would all flush during the same block.
 	profile.MemTableSize -= rand.Uint64N(profile.MemTableSize / 3)
 	database, err := storage.OpenDatabase(p.directory.GetPath(databaseDirectoryName), profile, p.logger)
 	if err != nil {

@@ -37,7 +37,7 @@ func decodeSegment(key, value []byte) segment {
 	return segment{binary.BigEndian.Uint64(key[len(key)-8:]), int(size), timestampMS}
 }
 
-// segmentList is the account of the database's buckets.
+// segmentList tracks the size and age of the database's buckets.
 type segmentList struct {
 	limits Limits
 	// segments is ascending by height, and size is its total.

@@ -23,7 +23,7 @@ func (s *Service) getAbandonedLimit() int {
 }
 
 // RecordSealedTransfers takes the IDs of each bucket that this host has verified. It keeps them only while more transfers are
-// pending than may be abandoned, so that an idle host pays nothing and a single wallet is never delayed.
+// pending than may be abandoned, so that an idle host stores no IDs and a single wallet is never delayed.
 func (s *Service) RecordSealedTransfers(ids []protocol.Hash) {
 	table, expiry := s.pending, s.Loop.Elapsed()+sealedDelay+sweepInterval
 	table.mutex.Lock()

@@ -61,7 +61,7 @@ func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
 		if list := a.listed[entry.id]; list != nil {
 			missed = list
 		}
-		if draft.reserveRoom(sender, entry) {
+		if draft.admitCandidate(sender, entry) {
 			accepted = append(accepted, entry)
 		}
 	}
@@ -114,8 +114,8 @@ func (d *draft) isImprovedBy(entry *candidate) bool {
 	return !d.isProposed && (existing == nil || getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate))
 }
 
-// reserveRoom notes that sender awaits the list, and reports whether entry is worth its verification.
-func (d *draft) reserveRoom(sender wire.Peer, entry *candidate) bool {
+// admitCandidate notes that sender awaits the list, and reports whether entry is worth its verification.
+func (d *draft) admitCandidate(sender wire.Peer, entry *candidate) bool {
 	counts, class := d.counts[sender], getClass(&entry.ListCandidate)
 	isAccepted := d.isImprovedBy(entry) && (d.totalCounts[class] < candidatesPerClass || counts[class] < forwardQuota)
 	if isAccepted {

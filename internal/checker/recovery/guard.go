@@ -33,11 +33,11 @@ type phase int
 const (
 	// phaseQuerying waits for answers from a pool quorum of hosts that are not recovering.
 	phaseQuerying phase = iota
-	// phaseAwaitingHeight waits for a final block at recovery.uncertainHeight or above.
+	// phaseAwaitingHeight waits for a final block at Guard.uncertainHeight or above.
 	phaseAwaitingHeight
-	// phaseAwaitingNumber waits until the two numbers after recovery.number are final.
+	// phaseAwaitingNumber waits until the two numbers after Guard.number are final.
 	phaseAwaitingNumber
-	// phaseTrusting relies on the record, and checks each header up to recovery.uncertainHeight
+	// phaseTrusting relies on the record, and checks each header up to Guard.uncertainHeight
 	// against the answers.
 	phaseTrusting
 	phaseRecovered

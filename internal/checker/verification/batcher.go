@@ -19,7 +19,7 @@ type Batcher[Bucket any] struct {
 	runningCount int
 }
 
-// Add queues a bucket. transferCount may be false, which changes only the grouping.
+// Add queues a bucket. transferCount is unverified, and a wrong value changes only the grouping.
 func (b *Batcher[Bucket]) Add(bucket Bucket, transferCount uint32) {
 	size := int(min(transferCount, maxBatchTransfers))
 	b.waiting, b.sizes, b.waitingSize = append(b.waiting, bucket), append(b.sizes, size), b.waitingSize+size

@@ -33,7 +33,7 @@ func (s *session) handleBackupRequest(producer wire.Peer, request *wire.BackupRe
 	s.advance()
 }
 
-// joinBackup starts the work for a committee that has checkers of this host. Only the first producer that asks pays.
+// joinBackup starts the work for a committee that has checkers of this host. It charges only the budgets of the first producer that requests it.
 func (s *session) joinBackup(ballot *ballot, producer wire.Peer, committee wire.Committee) {
 	if committee.Draw == 0 || committee.Draw >= s.Chain.MaxDraws || committee.Bucket >= s.Chain.BucketCount {
 		return

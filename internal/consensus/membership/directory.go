@@ -44,8 +44,7 @@ type Directory struct {
 	peers   map[protocol.PublicKey]wire.Peer
 }
 
-// NewDirectory gives each member its index as its handle. members must start with ListGenesisMembers. The handles
-// of later members may differ between processes, so they must not be sent or stored.
+// NewDirectory gives each member its index as its handle. It fails if two members have the same key.
 func NewDirectory(members []Member) (*Directory, error) {
 	directory := &Directory{members: members, peers: make(map[protocol.PublicKey]wire.Peer, len(members))}
 	for index, member := range members {

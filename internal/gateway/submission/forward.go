@@ -26,7 +26,7 @@ var (
 	errBatchRefused = api.NewError(api.CodeOverloaded, "an upstream refused the batch with this transfer; send it again for the reason")
 )
 
-// forwardBatch returns nil for each transfer that any source accepts. A source that fails is replaced by the next.
+// forwardBatch returns zero IDs, and a nil error for each transfer that any source accepts. A source that fails is replaced by the next.
 func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	f.forwardedBatches.Inc()
 	f.forwardedTransfers.Add(float64(len(transfers)))

@@ -57,7 +57,7 @@ func TestForwardedBatchGetsTheBestAnswerForEachTransfer(t *testing.T) {
 		expected  codes
 	}{
 		"a silent upstream":                     {[]codes{nil, {"", ""}}, codes{"", ""}},
-		"a lying upstream":                      {[]codes{{used, used}, {"", ""}}, codes{"", ""}},
+		"a dishonest upstream":                  {[]codes{{used, used}, {"", ""}}, codes{"", ""}},
 		"an unknown code":                       {[]codes{{"", "unknown"}, {"", used}}, codes{"", used}},
 		"one ready upstream of four":            {[]codes{{notReady, notReady}, {notReady, notReady}, {notReady, notReady}, {"", ""}}, codes{"", ""}},
 		"no ready upstream":                     {[]codes{{notReady, notReady}}, codes{notReady, notReady}},

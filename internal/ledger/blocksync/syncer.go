@@ -153,7 +153,7 @@ func (s *Syncer) HandleMessage(sender wire.Peer, message wire.Message) bool {
 // AddCertificate takes an accepted certificate, and returns what Backlog.Add does.
 func (s *Syncer) AddCertificate(certificate *protocol.Certificate, isNewHead bool) bool {
 	isFirst := s.Backlog.Add(certificate)
-	if isNewHead && s.Backlog.IsBehind() { // An export must not pass the stored state off as the last final one.
+	if isNewHead && s.Backlog.IsBehind() { // An export detects from this certificate that the stored state is stale.
 		s.Write(func() error {
 			return cmp.Or(s.Ledger.Records.PutHighestCertificate(certificate), s.Ledger.Store.Database.Sync())
 		}, nil)
@@ -201,7 +201,7 @@ func (s *Syncer) extendRebuilding() {
 	s.rebuildEnd = s.Uptime + s.Chain.BlockInterval() + rebuildDuration
 }
 
-// sampleProgress makes a gateway ask hosts unless it gains on the chain, whatever its sources claim or send.
+// sampleProgress makes a gateway ask hosts unless its lag has decreased since the last sample, whatever its sources claim or send.
 func (s *Syncer) sampleProgress() {
 	if !s.IsGateway || !s.IsTimerDue(&s.nextSample, rebuildDelay) {
 		return

@@ -1,4 +1,4 @@
-// Package records stores what both roles serve to clients and auditors: certificates, votes, fraud proofs,
+// Package records stores what every role serves to clients and auditors: certificates, votes, fraud proofs,
 // evidence, inclusion lists and timings, with a resumable sequence of events.
 //
 // A Store verifies nothing: callers pass verified values, except to PutVotes. Writes are unsynced unless stated.

@@ -1,6 +1,6 @@
 // Package health decides, for every role, whether a node is ready and whether finality is stalled, and names the cause.
 //
-// A node is ready if its role has no objection and it serves a current head: one that it learned after its start,
+// A node is ready if its role sets no NotReadyReason and it serves a current head: one that it learned after its start,
 // that did not arrive late (age.go), and that is younger than the stall timeout.
 package health
 
@@ -31,8 +31,8 @@ const (
 	// It stays so for at least resumeDelay, in which the queued messages arrive.
 	pauseThreshold = time.Second
 	resumeDelay    = 300 * time.Millisecond
-	// surveyInterval is the time between two counts of the reachable peers.
-	surveyInterval = 500 * time.Millisecond
+	// reachabilityInterval is the time between two counts of the reachable peers.
+	reachabilityInterval = 500 * time.Millisecond
 	// logInterval is the time between two log lines about a fault that continues.
 	logInterval = 10 * time.Second
 )
@@ -66,8 +66,8 @@ type Monitor struct {
 	stallTimeout time.Duration
 	startNumber  uint64
 	lateness     *Lateness
-	// nextSurveyTime and nextLogTime belong to the loop. nextLogTime is 0 unless a logged fault continues.
-	nextSurveyTime, nextLogTime time.Duration
+	// nextReachabilityTime and nextLogTime belong to the loop. nextLogTime is 0 unless a logged fault continues.
+	nextReachabilityTime, nextLogTime time.Duration
 
 	mutex        sync.RWMutex
 	number       uint64
@@ -140,8 +140,8 @@ func (m *Monitor) tick() {
 	m.options.Loop.After(tickInterval, m.tick)
 	// Only the loop writes the guarded fields, so it reads them without the mutex.
 	now, reachability := m.options.Loop.Elapsed(), m.reachability
-	if now >= m.nextSurveyTime {
-		m.nextSurveyTime, reachability = now+surveyInterval, surveyPeers(&m.options)
+	if now >= m.nextReachabilityTime {
+		m.nextReachabilityTime, reachability = now+reachabilityInterval, countReachablePeers(&m.options)
 	}
 	// A paused peer's connection can outlast the stall timeout, so the first log line may not have named it.
 	if reachability.hosts.weight < m.reachability.hosts.weight || reachability.producers.weight < m.reachability.producers.weight {

@@ -18,7 +18,7 @@ type tally struct {
 	missingNames        []string
 }
 
-func surveyPeers(options *Options) (r reachability) {
+func countReachablePeers(options *Options) (r reachability) {
 	add := func(t *tally, peer wire.Peer, name string, weight int) {
 		if t.totalWeight += weight; peer == options.Self || options.IsReachable(peer) {
 			t.weight += weight

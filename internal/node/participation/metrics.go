@@ -83,7 +83,7 @@ func scoreFaults(claim *api.HostClaim, usualDelayMS float64) float64 {
 	return 0
 }
 
-// uncheckedCollector describes nothing, because its metrics come and go.
+// uncheckedCollector has no descriptors, because its set of series changes between scrapes.
 type uncheckedCollector func(chan<- prometheus.Metric)
 
 func (uncheckedCollector) Describe(chan<- *prometheus.Desc)          {}

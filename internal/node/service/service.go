@@ -53,7 +53,7 @@ type History struct {
 	Account *Account
 }
 
-// Node is the part that both roles implement.
+// Node is the part that every role implements.
 type Node interface {
 	GetStatus() api.Status
 	GetParticipation() api.Participation
@@ -65,7 +65,7 @@ type Node interface {
 	SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error)
 }
 
-// Producer is a producer's service.
+// Producer is the service of a producer or a gateway.
 type Producer interface {
 	Node
 	// SubmitTransfers returns each transfer's ID, and nil if it is pending or already final.
@@ -88,7 +88,7 @@ type Producer interface {
 // Checker is a host's service.
 type Checker interface {
 	Node
-	// SubmitForInclusion makes the host pursue an inclusion list for transfer, and then its receipt.
+	// SubmitForInclusion makes the host obtain an inclusion list for transfer, and then its receipt.
 	// It is idempotent. funds is optional and unverified. client identifies the caller for fair sharing.
 	SubmitForInclusion(transfer *protocol.Transfer, funds *Account, client string) (protocol.Hash, error)
 	// GetInclusionList returns the newest inclusion list of a submitted transfer, or nil.

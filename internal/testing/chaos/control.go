@@ -103,8 +103,8 @@ func (n *nodeSet) CollectReports(ctx context.Context, peers ...wire.Peer) (byzan
 	return total, err
 }
 
-// ExpectActs expects that the dishonest nodes have counted each name. It does nothing on a remote network.
-func (r *Run) ExpectActs(ctx context.Context, names ...string) error {
+// ExpectBehaviorCounts expects that the dishonest nodes have counted each name. It does nothing on a remote network.
+func (r *Run) ExpectBehaviorCounts(ctx context.Context, names ...string) error {
 	if r.Network == nil {
 		return nil
 	}

@@ -53,7 +53,7 @@ func TestFailedExpectationAndUnexpectedExitFailTheRunWhichKeepsItsLogs(t *testin
 			if _, err := r.Observer.WaitForBlocks(ctx, 4); err != nil {
 				return err
 			}
-			return r.ExpectActs(ctx, byzantine.WithholdVotes)
+			return r.ExpectBehaviorCounts(ctx, byzantine.WithholdVotes)
 		},
 	})
 	defer delete(scenarios, "test-failure")

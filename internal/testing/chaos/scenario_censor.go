@@ -72,7 +72,7 @@ func executeCensor(ctx context.Context, r *Run) error {
 		func() error { return payBeforeFunding(ctx, r, wallets[unfundedKeyIndex]) },
 		func() error { return r.payWithCommand(ctx, commandKeyIndex) },
 	}, func(step func() error) error { return step() })
-	return errors.Join(err, r.ExpectActs(ctx, byzantine.Censor, byzantine.RefuseReads, byzantine.Rush, byzantine.IgnoreLists, byzantine.SignAnything))
+	return errors.Join(err, r.ExpectBehaviorCounts(ctx, byzantine.Censor, byzantine.RefuseReads, byzantine.Rush, byzantine.IgnoreLists, byzantine.SignAnything))
 }
 
 // payWhileListsAreIgnored makes the first lists. Finality must halt before their deadline until producers comply.

@@ -74,5 +74,5 @@ func executeFaultyCheckers(ctx context.Context, r *Run) error {
 	}
 	r.ExpectAtLeast("dishonest_lists_in_certificates", float64(listCount), 1)
 	r.ExpectAtLeast("served_double_list_count", float64(len(r.Observer.ListEvidence(protocol.EvidenceDoubleList))), 1)
-	return r.ExpectActs(ctx, slices.Compact(slices.Concat(hostFaults...))...)
+	return r.ExpectBehaviorCounts(ctx, slices.Compact(slices.Concat(hostFaults...))...)
 }

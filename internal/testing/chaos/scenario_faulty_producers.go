@@ -66,5 +66,5 @@ func executeFaultyProducers(ctx context.Context, r *Run) error {
 		}), 0)
 		err = errors.Join(err, reportErr)
 	}
-	return errors.Join(err, r.ExpectActs(ctx, append([]string{byzantine.SpamVoteRequests}, leaderFaults...)...))
+	return errors.Join(err, r.ExpectBehaviorCounts(ctx, append([]string{byzantine.SpamVoteRequests}, leaderFaults...)...))
 }

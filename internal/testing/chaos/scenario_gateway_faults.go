@@ -57,7 +57,7 @@ func executeGatewayFaults(ctx context.Context, r *Run) error {
 	}
 	names, healthyTime := slices.Sorted(maps.Keys(edits)), time.Now()
 	if err := runForEach(names, func(name string) error {
-		return watchThroughLiar(ctx, r, name, uint64(1+slices.Index(names, name)), edits[name])
+		return watchThroughForgingProxy(ctx, r, name, uint64(1+slices.Index(names, name)), edits[name])
 	}); err != nil {
 		return err
 	}
@@ -74,8 +74,8 @@ func executeGatewayFaults(ctx context.Context, r *Run) error {
 	return chainSteps(kill.inject, newSleepStep(gatewayFaultDuration), kill.heal, func(ctx context.Context) error { return r.waitForGateway(ctx, 1) })(ctx)
 }
 
-// startLiar returns a proxy of the first gateway that applies edit to each page with a payment.
-func startLiar(r *Run, edit pageEdit, editCount *atomic.Int64) *httptest.Server {
+// startForgingProxy returns a proxy of the first gateway that applies edit to each page with a payment.
+func startForgingProxy(r *Run, edit pageEdit, editCount *atomic.Int64) *httptest.Server {
 	target, _ := url.Parse(r.gatewayURLs[0])
 	var old atomic.Pointer[api.TransactionList]
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -95,18 +95,18 @@ func startLiar(r *Run, edit pageEdit, editCount *atomic.Int64) *httptest.Server 
 	return httptest.NewServer(proxy)
 }
 
-// watchThroughLiar pays a new address. A phone that knows only the liar must not pass the payment's block, and phones that
+// watchThroughForgingProxy pays a new address. A phone that knows only the proxy must not pass the payment's block, and phones that
 // also know an honest gateway must each count the payment once.
-func watchThroughLiar(ctx context.Context, r *Run, name string, payerIndex uint64, edit pageEdit) error {
+func watchThroughForgingProxy(ctx context.Context, r *Run, name string, payerIndex uint64, edit pageEdit) error {
 	const amount, phoneCount = 7, 8
 	var editCount, totalCredit atomic.Int64
-	var deceivedNumber atomic.Uint64
+	var isolatedNumber atomic.Uint64
 	var watches sync.WaitGroup
-	liar := startLiar(r, edit, &editCount)
+	proxy := startForgingProxy(r, edit, &editCount)
 	ctx, cancel := context.WithCancel(ctx)
-	defer func() { cancel(); watches.Wait(); liar.Close() }()
-	isolated, isolatedErr := r.openClient(ctx, liar.URL)
-	connected, connectedErr := r.openClient(ctx, liar.URL, r.gatewayURLs[1])
+	defer func() { cancel(); watches.Wait(); proxy.Close() }()
+	isolated, isolatedErr := r.openClient(ctx, proxy.URL)
+	connected, connectedErr := r.openClient(ctx, proxy.URL, r.gatewayURLs[1])
 	payer, err := r.openWallet(ctx, protocol.DeriveTestAccountKey(payerIndex), false)
 	if err := errors.Join(isolatedErr, connectedErr, err); err != nil {
 		return err
@@ -116,7 +116,7 @@ func watchThroughLiar(ctx context.Context, r *Run, name string, payerIndex uint6
 		options := client.WatchOptions{Start: &start, OnUpdate: func(statement *client.Statement) error { onUpdate(statement); return nil }}
 		watches.Go(func() { _ = phone.WatchPayments(ctx, start.Address, options) })
 	}
-	startWatch(isolated, func(statement *client.Statement) { deceivedNumber.Store(statement.End.Number) })
+	startWatch(isolated, func(statement *client.Statement) { isolatedNumber.Store(statement.End.Number) })
 	for range phoneCount {
 		startWatch(connected.Fork(nil), func(statement *client.Statement) {
 			for _, entry := range statement.ListIncoming() {
@@ -124,7 +124,7 @@ func watchThroughLiar(ctx context.Context, r *Run, name string, payerIndex uint6
 			}
 		})
 	}
-	if err := WaitUntil(ctx, "the first page of the liar", func() bool { return deceivedNumber.Load() > 0 }); err != nil {
+	if err := WaitUntil(ctx, "the first page of the proxy", func() bool { return isolatedNumber.Load() > 0 }); err != nil {
 		return err
 	}
 	payment, err := payer.sendPayment(ctx, start.Address, amount)
@@ -132,7 +132,7 @@ func watchThroughLiar(ctx context.Context, r *Run, name string, payerIndex uint6
 		return cmp.Or(err, fmt.Errorf("the payment is %s", payment.State))
 	}
 	r.ExpectAtLeast(name+".false_page_count", float64(editCount.Load()), 1)
-	r.ExpectAtMost(name+".checkpoint_of_the_deceived_phone", float64(deceivedNumber.Load()), float64(payment.Receipt.Certificate.Header.Number-1))
+	r.ExpectAtMost(name+".checkpoint_of_the_deceived_phone", float64(isolatedNumber.Load()), float64(payment.Receipt.Certificate.Header.Number-1))
 	r.ExpectCount(name+".credit_of_the_other_phones", int(totalCredit.Load()), amount*phoneCount)
 	return nil
 }

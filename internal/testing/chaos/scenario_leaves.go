@@ -59,7 +59,7 @@ func executeFaultyMeshHosts(ctx context.Context, r *Run) error {
 	for _, fault := range byzantine.UplinkFaults {
 		names = append(names, fault.Name)
 	}
-	return errors.Join(expectBlocksWithoutDishonestVotes(ctx, r), r.ExpectActs(ctx, names...))
+	return errors.Join(expectBlocksWithoutDishonestVotes(ctx, r), r.ExpectBehaviorCounts(ctx, names...))
 }
 
 // assignMeshCollusion leaves only the honest mesh hosts as a path between leaves. Producers still forward votes and blocks.
@@ -93,5 +93,5 @@ func executePinnedHost(ctx context.Context, r *Run) error {
 	traces, err := r.sendFromEach(ctx, wallets)
 	r.ExpectWithin("censored.send_to_list", r.expectListedPayments("censored", traces...), maxListDelay)
 	return errors.Join(err, expectForgeriesVoided(ctx, r, numbers, nil),
-		r.ExpectActs(ctx, byzantine.Censor, byzantine.RefuseReads, byzantine.DropHostEnvelopes, byzantine.DropEnvelopes, byzantine.WithholdVotes, byzantine.HideFraud))
+		r.ExpectBehaviorCounts(ctx, byzantine.Censor, byzantine.RefuseReads, byzantine.DropHostEnvelopes, byzantine.DropEnvelopes, byzantine.WithholdVotes, byzantine.HideFraud))
 }

@@ -93,7 +93,7 @@ func executeListFlood(ctx context.Context, r *Run) error {
 	r.Measure("flooded_host_memory_growth_in_second_half_mb", (floodedMemory-earlierMemory)/1e6)
 	r.ExpectAtMost("producer_memory_mb", producerMemory/1e6, maxProducerMemoryMB)
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber), maxBlockGap)
-	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, expectFullBlocks(ctx, r, firstNumber), r.ExpectActs(ctx, byzantine.Censor, byzantine.JunkLists))
+	return errors.Join(hostErr, floodedErr, producerErr, pendingErr, expectFullBlocks(ctx, r, firstNumber), r.ExpectBehaviorCounts(ctx, byzantine.Censor, byzantine.JunkLists))
 }
 
 // expectFullBlocks expects that the flood took effect: in the mean, lists and blocks are nearly full.

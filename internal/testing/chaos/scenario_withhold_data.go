@@ -65,5 +65,5 @@ func executeWithholdData(ctx context.Context, r *Run) error {
 	if _, err := r.Observer.WaitForBlocks(ctx, 2); err != nil {
 		return err
 	}
-	return r.ExpectActs(ctx, byzantine.WithholdData, byzantine.SignAnything)
+	return r.ExpectBehaviorCounts(ctx, byzantine.WithholdData, byzantine.SignAnything)
 }

@@ -46,9 +46,9 @@ type follower struct {
 	*streamReader
 	store  *followStore
 	logger *slog.Logger
-	// last is the header after which the ledger stands, or without a ledger the last one checked.
+	// last is the header of the last block that the ledger executed or, without a ledger, that was checked.
 	last protocol.Header
-	// checkedNumber is the last block that was visited. After a start it is below that of last, for the sake of open lists.
+	// checkedNumber is the last block that was visited. After a start it is below last.Number, because the checks of open lists need those blocks.
 	checkedNumber atomic.Uint64
 	isReplaying   prometheus.Gauge
 	transferCount prometheus.Counter

@@ -38,7 +38,7 @@ type source struct {
 	isHost atomic.Bool
 }
 
-// discoverHosts saves asking hosts for blocks.
+// discoverHosts sets source.isHost, so that fetchBlock skips the endpoints that store no blocks.
 func (s *sourceSet) discoverHosts(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()

@@ -24,8 +24,8 @@ const (
 	seenPrefix   = "seen/"
 )
 
-// A record is a sequence of keys, each with a balance and a nonce. Later ones replace earlier ones. A database key for
-// each account would cost a core in compactions.
+// A record is a sequence of keys, each with a balance and a nonce. Later ones replace earlier ones. With one database key for
+// each account, compactions would use a whole core.
 const (
 	leafSize       = 48
 	fullRecordSize = 256 << 10

@@ -33,7 +33,7 @@ func certifyByHalf(block *testchain.Block) *protocol.Certificate {
 	return network.Certify(block.Sealed, nil, network.ListCheckers()[:30])
 }
 
-func TestDoctoredHistoryIsAViolation(t *testing.T) {
+func TestForgedHistoryIsAViolation(t *testing.T) {
 	runViolationCases(t, []violationCase{
 		{"receipt of an absent transfer", func(f *fixture) { f.recordOutcome(payment, history.StatusExecuted, f.extend()) }, []string{PromiseReceipts}},
 		{"executed receipt of a failed transfer", func(f *fixture) { f.recordOutcome(overdraft, history.StatusExecuted, f.extend(overdraft)) }, []string{PromiseReceipts}},

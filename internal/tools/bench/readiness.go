@@ -64,7 +64,7 @@ func (r *runner) waitForPendingTransfers(ctx context.Context) {
 	previousCounts := map[*node]float64{}
 	for ; time.Now().Before(deadline) && ctx.Err() == nil; timing.Sleep(ctx, 2*statusInterval) {
 		var maxCount float64
-		var hasRisen bool
+		var hasIncreased bool
 		for _, producer := range r.nodes.listHealthyProducers() {
 			requestContext, cancel := context.WithTimeout(ctx, collectionTimeout)
 			metrics, err := ReadMetrics(requestContext, producer.endpoint)
@@ -73,9 +73,9 @@ func (r *runner) waitForPendingTransfers(ctx context.Context) {
 			}
 			previous, isKnown := previousCounts[producer]
 			count := metrics[pendingMetric]
-			maxCount, hasRisen, previousCounts[producer] = max(maxCount, count), hasRisen || isKnown && count > previous, count
+			maxCount, hasIncreased, previousCounts[producer] = max(maxCount, count), hasIncreased || isKnown && count > previous, count
 		}
-		if maxCount == 0 || hasRisen {
+		if maxCount == 0 || hasIncreased {
 			break
 		}
 		if time.Since(progressTime) > progressInterval {

@@ -105,12 +105,12 @@ func TestMissingAndAlteredDealsNameTheirAuthor(t *testing.T) {
 
 func TestSignedInvalidShareStopsTheCeremonyAndStoresNothing(t *testing.T) {
 	f := newFixture(t, 4)
-	cheater, err := f.newDealer(f.privates[2])
+	dishonestDealer, err := f.newDealer(f.privates[2])
 	requireSuccess(t, err)
-	cheater.bundle.Public[1] = f.suite.Point().Base()
-	cheater.bundle.Signature, err = f.newConfig().Auth.Sign(f.suite.Scalar().SetBytes(f.privates[2].DeriveCeremonyKey().Bytes()), cheater.bundle.Hash())
+	dishonestDealer.bundle.Public[1] = f.suite.Point().Base()
+	dishonestDealer.bundle.Signature, err = f.newConfig().Auth.Sign(f.suite.Scalar().SetBytes(f.privates[2].DeriveCeremonyKey().Bytes()), dishonestDealer.bundle.Hash())
 	requireSuccess(t, err)
-	file, err := encodeDeal(cheater.bundle)
+	file, err := encodeDeal(dishonestDealer.bundle)
 	requireSuccess(t, err)
 	requireSuccess(t, durablefile.Replace(f.getPath(2, dealKind), durablefile.Public, durablefile.JSON{Value: file}))
 	_, _, err = f.Finish(f.keyPaths[0])
