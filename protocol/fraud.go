@@ -26,7 +26,8 @@ func (p *FraudProof) transcode(c *codec) {
 	if p.Parent != nil {
 		flags |= parentFlag
 	}
-	if c.codeUint8(&flags); flags > sealedFlag|parentFlag {
+	c.codeUint8(&flags)
+	if flags > sealedFlag|parentFlag {
 		c.fail("fraud proof flags are %d, expected 0 to 3", flags)
 	}
 	if c.isDecoding {

@@ -90,7 +90,8 @@ func (l *InclusionList) transcode(c *codec) {
 	if c.isDecoding && len(c.data) == 0 {
 		l.Anchor = l.Proposal.Slot
 	} else if c.isDecoding || l.Anchor != l.Proposal.Slot {
-		if c.codeUint64(&l.Anchor); l.Anchor <= l.Proposal.Slot {
+		c.codeUint64(&l.Anchor)
+		if l.Anchor <= l.Proposal.Slot {
 			c.fail("anchor is %d, expected none or one above the slot %d", l.Anchor, l.Proposal.Slot)
 		}
 	}

@@ -82,7 +82,8 @@ func (f follower) AcceptCertificate(certificate *protocol.Certificate, onAccepte
 
 // CommitFetchedBlocks also passes current blocks on, so that other gateways can follow one that depends on hosts.
 func (f follower) CommitFetchedBlocks(blocks []ledger.FinalBlock) {
-	if f.commitBlocks(blocks); f.backlog.IsBehind() {
+	f.commitBlocks(blocks)
+	if f.backlog.IsBehind() {
 		return
 	}
 	for _, block := range blocks {

@@ -133,11 +133,13 @@ func New(options Options) (*Gateway, error) {
 
 // Start begins the gateway's work. It must be called once, on the loop.
 func (g *Gateway) Start() {
-	if g.health.Start(); g.tracker.GetAlarm() != "" {
+	g.health.Start()
+	if g.tracker.GetAlarm() != "" {
 		g.halt()
 		return
 	}
-	if g.backlog.Add(g.tracker.GetHead()); g.Ledger.HasState() {
+	g.backlog.Add(g.tracker.GetHead())
+	if g.Ledger.HasState() {
 		g.executor.resume(g.executor.head)
 	}
 	g.observer.Start()
@@ -162,7 +164,8 @@ func (g *Gateway) tick() {
 	}
 	g.syncer.Advance()
 	g.Server.Tick()
-	if g.publishStatus(); g.checkCurrent() == nil {
+	g.publishStatus()
+	if g.checkCurrent() == nil {
 		g.releaseDeadline = g.node.Uptime + maxStaleDuration
 	} else if g.node.IsTimerDue(&g.releaseDeadline, maxStaleDuration) {
 		g.NotifyAllSubscribers()

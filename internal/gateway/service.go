@@ -78,7 +78,8 @@ func (g *Gateway) updateGoingFee() {
 			fees = append(fees, *status.GoingFee)
 		}
 	}
-	if slices.Sort(fees); len(fees) > 0 {
+	slices.Sort(fees)
+	if len(fees) > 0 {
 		g.goingFee.Store(fees[(len(fees)-1)/2])
 	}
 }

@@ -95,7 +95,8 @@ func (p *process) collectBetweenBlocks(ctx context.Context) {
 	advance := rand.Float64()
 	for {
 		waitForFinalBlock(ctx, p.records, stallIntervalCount*max(interval, time.Second))
-		if timing.Sleep(ctx, interval/idleDelayDivisor); ctx.Err() != nil {
+		timing.Sleep(ctx, interval/idleDelayDivisor)
+		if ctx.Err() != nil {
 			return
 		}
 		heap := readHeapSample()

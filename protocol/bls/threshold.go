@@ -71,7 +71,8 @@ func interpolate[E groupElement[E]](sum E, indexes []int, shares []E) E {
 	}
 	for position, share := range shares {
 		numerator := coefficients[position].Mul(coefficients[position], denominator).Num()
-		if share.MultAssign(encodeLittleEndian(numerator), numerator.BitLen()); numerator.Sign() > 0 {
+		share.MultAssign(encodeLittleEndian(numerator), numerator.BitLen())
+		if numerator.Sign() > 0 {
 			sum.AddAssign(share)
 		} else {
 			sum.SubAssign(share)

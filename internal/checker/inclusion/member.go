@@ -111,7 +111,8 @@ func (m *member) addProposal(proposal *protocol.ListProposal, hash protocol.Hash
 		return nil
 	}
 	m.OnProposal(proposal)
-	if m.hold.enable(); m.isPastCutoff(key.slot) || key.slot > m.finalNumber {
+	m.hold.enable()
+	if m.isPastCutoff(key.slot) || key.slot > m.finalNumber {
 		return nil
 	}
 	state.hashes, m.proposals[key] = append(state.hashes, hash), state

@@ -152,7 +152,8 @@ func (v *Voter) ResendSignatures(producer wire.Peer) {
 // Tick stores new votes, and repeats the steps that a lost message has interrupted.
 func (v *Voter) Tick() {
 	for _, s := range v.sessions {
-		if s.saveVotes(); !v.IsDecided(s.block.GetHeight()) {
+		s.saveVotes()
+		if !v.IsDecided(s.block.GetHeight()) {
 			s.repeatVoidVote()
 		}
 	}

@@ -38,7 +38,8 @@ func (s *Store) AddListSet(set protocol.ListSet) {
 }
 
 func (s *Store) updateSet(hash protocol.Hash, known recentSet) {
-	if s.recentSets.Add(hash, known); len(known.set) > 0 && known.resolvedNumber > 0 {
+	s.recentSets.Add(hash, known)
+	if len(known.set) > 0 && known.resolvedNumber > 0 {
 		s.markResolved(known.set, known.resolvedNumber)
 	}
 }

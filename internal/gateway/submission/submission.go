@@ -128,7 +128,8 @@ func (f *Forwarder) ForwardTransfers(transfers []protocol.Transfer, ids []protoc
 		if errs[index] = err; err == nil {
 			errs[index] = refusals[position]
 		}
-		if entries[position].nextForward.Store(int64(f.Loop.Elapsed() + minForwardInterval)); errs[index] != nil {
+		entries[position].nextForward.Store(int64(f.Loop.Elapsed() + minForwardInterval))
+		if errs[index] != nil {
 			f.pending.Remove(ids[index])
 		}
 	}

@@ -87,10 +87,12 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 	for isFailing := false; ctx.Err() == nil; {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := node.GetStatus(requestContext)
-		if cancel(); err == nil && status.ChainID != s.Chain.ID {
+		cancel()
+		if err == nil && status.ChainID != s.Chain.ID {
 			status, err = nil, fmt.Errorf("it serves chain %s, expected %s", status.ChainID, s.Chain.ID)
 		}
-		if node.status.Store(status); err != nil && !isFailing && ctx.Err() == nil {
+		node.status.Store(status)
+		if err != nil && !isFailing && ctx.Err() == nil {
 			s.Logger.Warn("an upstream does not answer", "upstream", node.URL, "error", err)
 		}
 		interval := sourcePollInterval

@@ -162,7 +162,8 @@ func (b *Rebuilder) handleBuckets(sender wire.Peer, message *wire.StoredBuckets)
 		b.Verify(sender, verification.Key{}, func() error {
 			return parallel.RunChunks(len(received), 1, func(index, _ int) error { return received[index].verify(b.Chain, &r.header) })
 		}, func() {
-			if r.addBuckets(received...); r.block != nil {
+			r.addBuckets(received...)
+			if r.block != nil {
 				b.Tick()
 				b.onFinalBlock()
 			}

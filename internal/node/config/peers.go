@@ -58,7 +58,8 @@ func (b *AddressBook) Validate(members []membership.Member) error {
 		if !isListed && member.Role == membership.RoleProducer {
 			return fmt.Errorf("producer %q of the genesis has no entry", name)
 		}
-		if delete(unmatched, name); address == "" {
+		delete(unmatched, name)
+		if address == "" {
 			continue
 		}
 		if err := CheckMeshAddress(address); err != nil {

@@ -126,7 +126,8 @@ func (e *Environment) IsReachable(peer wire.Peer) bool {
 
 // SendOrDeliver is Network.Send, and also posts message to handle if this node is among peers.
 func (e *Environment) SendOrDeliver(handle func(wire.Peer, wire.Message) bool, message wire.Message, peers ...wire.Peer) {
-	if e.Network.Send(message, peers...); slices.Contains(peers, e.Self) {
+	e.Network.Send(message, peers...)
+	if slices.Contains(peers, e.Self) {
 		e.Loop.Post(func() { handle(e.Self, message) })
 	}
 }

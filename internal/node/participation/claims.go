@@ -31,7 +31,8 @@ func (s reportSet) findMedian(getQuotient func(*report) (dividend, divisor uint6
 			}
 		}
 	}
-	if slices.Sort(values); len(values) == 0 {
+	slices.Sort(values)
+	if len(values) == 0 {
 		return nil
 	}
 	return &values[len(values)/2]

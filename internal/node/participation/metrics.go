@@ -57,7 +57,8 @@ func listLateHosts(hosts []api.HostParticipation) []api.HostParticipation {
 		}
 	}
 	var usualDelayMS float64
-	if slices.Sort(delaysMS); len(delaysMS) > 0 {
+	slices.Sort(delaysMS)
+	if len(delaysMS) > 0 {
 		usualDelayMS = delaysMS[(len(delaysMS)-1)/4]
 	}
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host api.HostParticipation) bool { return scoreFaults(host.Claim, usualDelayMS) == 0 })

@@ -56,7 +56,8 @@ func useSmallNetwork(settings *Settings) {
 func registerEpisodeScenario(scenario *Scenario) {
 	editDefaults := scenario.EditDefaults
 	scenario.EditDefaults = func(settings *Settings) {
-		if useSmallNetwork(settings); editDefaults != nil {
+		useSmallNetwork(settings)
+		if editDefaults != nil {
 			editDefaults(settings)
 		}
 	}

@@ -51,13 +51,15 @@ func (r *Run) deliverFromPhone(ctx context.Context, phone *bench.Phone) (final *
 	defer startFallback()
 	var workers sync.WaitGroup
 	workers.Go(func() { p.submitToProducers(ctx, startFallback) })
-	if <-fallback.Done(); ctx.Err() == nil {
+	<-fallback.Done()
+	if ctx.Err() == nil {
 		hosts := p.shuffleEndpoints(r.ListHonestHosts())
 		for worker := range min(releasedHostCount, len(hosts)) {
 			workers.Go(func() { p.submitToHosts(ctx, hosts, worker) })
 		}
 	}
-	if workers.Wait(); final == nil {
+	workers.Wait()
+	if final == nil {
 		return nil, ctx.Err()
 	}
 	return final, nil

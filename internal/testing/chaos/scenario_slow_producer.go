@@ -130,7 +130,8 @@ func (r *Run) computeSteadyQuantileMS(startTime time.Time, quantile float64) flo
 		for _, outcome := range r.listLoadOutcomes(windowStart, windowStart.Add(windowDuration)) {
 			latencies = append(latencies, outcome.GetLatency(r.Load.Timeout))
 		}
-		if slices.Sort(latencies); len(latencies) > 0 {
+		slices.Sort(latencies)
+		if len(latencies) > 0 {
 			quantiles[window] = latencies[int(quantile*float64(len(latencies)))]
 		}
 	}

@@ -167,7 +167,8 @@ func (d *dishonestHosts) staggerFirstAnchors(author *byzantine.Signer, l *list) 
 		if number >= lastAnchor {
 			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: lastAnchor}, hosts...)
 		}
-		if d.countIf(l.isBinding, counterStaggeredList); number <= lastAnchor+1 && !l.isBinding {
+		d.countIf(l.isBinding, counterStaggeredList)
+		if number <= lastAnchor+1 && !l.isBinding {
 			d.scheduler.After(d.chain.BlockInterval()/2, poll)
 		}
 	}

@@ -59,7 +59,8 @@ func (s *simulation) scheduleRestart(n *node) {
 		n.start()
 	}
 	s.scheduleUndo(func() {
-		if n.start(); s.adversary != nil {
+		n.start()
+		if s.adversary != nil {
 			s.adversary.handleHostRestart(n)
 		}
 	})

@@ -173,7 +173,8 @@ func (o *observer) markSealed(b *block) {
 		case o.chain.GetDepth() > 1 && other.getHeader().ParentHash != b.getHeader().ParentHash:
 			o.countIf(!o.hasAdversary(), counterReorderedHeight)
 		default:
-			if o.count(counterDoubleSeal); o.isProgressRequired() {
+			o.count(counterDoubleSeal)
+			if o.isProgressRequired() {
 				o.reportViolation(PromiseSingleSeal, "headers %s and %s are both sealed at height %d", other.hash, b.hash, height)
 			}
 		}

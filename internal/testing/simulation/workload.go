@@ -105,7 +105,8 @@ func (w *workload) readNodes() {
 	submitted := choose(w.random, w.submissions...)
 	for _, source := range []*node{n, submitted.node} {
 		if source.isResponsive() {
-			if w.observer.checkReceipt(source, submitted.id); !source.isProducer() {
+			w.observer.checkReceipt(source, submitted.id)
+			if !source.isProducer() {
 				w.observer.checkServedList(source, submitted.id)
 			}
 		}

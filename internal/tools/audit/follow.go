@@ -199,7 +199,8 @@ func (f *follower) followBlocks(ctx context.Context) {
 func (f *follower) checkBlock(ctx context.Context, block *fetchedBlock) {
 	header := &block.Header
 	defer f.checkedNumber.Store(header.Number)
-	if f.lists.addBlock(block); header.Number < f.last.Number {
+	f.lists.addBlock(block)
+	if header.Number < f.last.Number {
 		return
 	}
 	if header.Number == f.last.Number && *header != f.last || header.Number == f.last.Number+1 && header.ParentHash != f.last.Hash() {

@@ -134,7 +134,8 @@ func (s *sourceSet) readParticipation(ctx context.Context) *api.Participation {
 	for _, endpoint := range s.endpoints[:min(len(s.endpoints), streamCount)] {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		view, err := endpoint.GetParticipation(requestContext)
-		if cancel(); err != nil || len(view.Hosts) != len(s.Chain.Hosts) || len(view.Producers) != len(s.Chain.Producers) {
+		cancel()
+		if err != nil || len(view.Hosts) != len(s.Chain.Hosts) || len(view.Producers) != len(s.Chain.Producers) {
 			continue
 		}
 		for index, host := range s.Chain.Hosts {

@@ -94,7 +94,8 @@ func (b *batch) resendUntilTimeout(ctx context.Context) {
 	sendTime := b.recorder.startTime.Add(b.transfers[len(b.transfers)-1].offset)
 	ctx, cancel := context.WithDeadline(ctx, sendTime.Add(b.Timeout))
 	defer cancel()
-	if b.resendUntilDone(ctx); b.backoffCount+b.queuedCount == 0 && !b.wasQueued && ctx.Err() == nil {
+	b.resendUntilDone(ctx)
+	if b.backoffCount+b.queuedCount == 0 && !b.wasQueued && ctx.Err() == nil {
 		b.receiptTimer.Observe(time.Since(sendTime))
 	}
 	b.recorder.recordFailures(b.transfers)

@@ -54,7 +54,8 @@ func (b *connectionBudget) admitResumption() bool {
 func (b *connectionBudget) addPhone(suspend context.CancelFunc) (remove func()) {
 	index := b.nextIndex.Add(1) - 1
 	b.suspendPhone(index)
-	if b.running[index%int64(len(b.running))].Store(&suspend); b.runningCount.Add(1) > b.limit {
+	b.running[index%int64(len(b.running))].Store(&suspend)
+	if b.runningCount.Add(1) > b.limit {
 		b.suspendOldestPhone()
 	}
 	return func() { b.suspendPhone(index) }
@@ -81,7 +82,8 @@ func (b *connectionBudget) suspendOldestPhone() {
 // needs three more goroutines for each connection (journal/phone-load.md).
 func (b *connectionBudget) sendRequest(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
-	if b.requestCount.Add(1); !b.slots.TryAcquire(1) {
+	b.requestCount.Add(1)
+	if !b.slots.TryAcquire(1) {
 		b.suspendOldestPhone()
 		if err := b.slots.Acquire(ctx, 1); err != nil {
 			return nil, err

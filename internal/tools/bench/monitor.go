@@ -49,7 +49,8 @@ func (r *runner) monitorProducer(ctx context.Context, producer *node) {
 		// An overdue poll continues, so that the delay adapts when every answer is slow.
 		overdue := time.AfterFunc(r.answerTimer.GetDelay(), func() { r.nodes.markFaulty(producer, fmt.Errorf("%s does not answer", producer.endpoint.URL)) })
 		status, err := r.getStatus(ctx, producer.endpoint, responseMargin)
-		if overdue.Stop(); err == nil {
+		overdue.Stop()
+		if err == nil {
 			r.answerTimer.Observe(time.Since(pollTime))
 		}
 		if err == nil && status.FinalNumber > r.verifier.GetLatestCertificate().Header.Number {

@@ -81,7 +81,8 @@ func (r *recorder) waitForNotifications(ctx context.Context) {
 			}
 		}
 		remainingCount := len(r.unnotified)
-		if r.mutex.Unlock(); remainingCount == 0 {
+		r.mutex.Unlock()
+		if remainingCount == 0 {
 			return
 		}
 	}

@@ -68,7 +68,8 @@ func (r *runner) waitForPendingTransfers(ctx context.Context) {
 		for _, producer := range r.nodes.listHealthyProducers() {
 			requestContext, cancel := context.WithTimeout(ctx, collectionTimeout)
 			metrics, err := ReadMetrics(requestContext, producer.endpoint)
-			if cancel(); err != nil {
+			cancel()
+			if err != nil {
 				continue
 			}
 			previous, isKnown := previousCounts[producer]
