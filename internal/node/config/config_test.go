@@ -116,3 +116,11 @@ func TestRelayKeysOfTheFirstReleaseAreIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestMeshAddressWithWhitespaceIsRefused(t *testing.T) {
+	for _, address := range []string{" node.example:7400", "node.example\u00a0:7400", "node.example:7400 "} {
+		if CheckMeshAddress(address) == nil {
+			t.Errorf("%q is accepted, although no peer can dial it", address)
+		}
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -28,7 +30,7 @@ type peersFile struct {
 // CheckMeshAddress returns an error unless address is a host and port that a peer can dial.
 func CheckMeshAddress(address string) error {
 	host, portText, _ := net.SplitHostPort(address)
-	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || host == "" || port == 0 {
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || host == "" || strings.ContainsFunc(host, unicode.IsSpace) || port == 0 {
 		return fmt.Errorf("mesh address is %q, expected host:port, such as \"node1.example.com:%d\"", address, DefaultMeshPort)
 	}
 	return nil
