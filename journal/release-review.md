@@ -198,3 +198,53 @@ The fixture has one node of each role, so no peer can hide a failure to read. A 
 each fail the test. The release was built for it with `time.Now` set back three years through `go build -overlay`, because a chain cannot continue
 on a machine whose clock is behind its last block. The first fixture lacked its last bucket: SIGKILL came before the host's unsynced write.
 It holds no fraud proof, void certificate, evidence, key ceremony file or TypeScript storage.
+
+## Gateways, leaves and monitoring
+
+Non-test Go had grown from 56,000 to 79,000 lines. A third reader went through the gateway, the host, the router, the transport, the relay, block sync,
+the audit, the commands other than the wallet's, and most of the bench and the fault scenarios. The operator pages were then followed on loopback with
+mistakes put in. The producer, the clients, the block store, the HTTP server and the simulator were only searched with tools.
+
+### Faults
+
+None loses data or gives a wrong answer.
+
+| Fault | Fix |
+|---|---|
+| `checker --genesis-hash ""`, as from an unset variable, replaced the configured hash and so turned the check off | Refused, also by `gateway`. Both commands now share that code |
+| `genesis test` wrote networks in which one node's API had another's mesh port | Refused before anything is written |
+| `keys new` and `peers.toml` accepted a host with a leading space, which nobody can dial | Refused |
+| `gateway export` with an existing `--transfers` file failed after writing the state, which the corrected command would not overwrite | Checked first |
+| Spaces and a trailing comma worked in `--seeds` and `--upstreams`. `--pinned` and `audit --follow` refused one of them, and `audit` counted an unreachable node | One wrapper on every list flag |
+| A malformed event, session, vote batch, alarm or audit record caused a panic, and an alarm without a reason was ignored. The database has checksums, so only a bug could have written one | Errors |
+| Errors named neither value nor fix: a leaf without a genesis, a payment key given to `trace`, a CSV file as `audit --accounts`, an endpoint without a scheme, and `configuration :` without a file | Reworded |
+
+The accounts table, `config.toml`, `genesis.json` and an identity file were each rewritten in 28 to 59 ways. None was misread.
+Every test, benchmark, flag and alert that the docs name exists.
+
+### Dead and repeated code
+
+The guess was that much of the growth was removable. It was not.
+
+| Search | Result |
+|---|---|
+| `deadcode -test` | Nothing. Without tests, only fixtures |
+| Fields and methods without a reader or a writer, from the type checker | `Hooks.WrapCheckerService`, removed. The others are below |
+| Clones of 60 tokens or 6 lines | Two pairs of 7 lines outside tests. One pager for the two audits was started and dropped: its adapters were longer than the loops |
+
+| Left as it is | Reason |
+|---|---|
+| `wire.Vote.Bucket` and `wire.VoidVote.ParentHash` are sent and never read | Removing them changes the mesh protocol |
+| `bucketchain_checker_finality_age_seconds` and its producer twin nearly repeat `bucketchain_node_finality_age_seconds` | They were released |
+| `gossip.Options.OnEvidence` is set only by a test, and nothing reads the mempool's `SenderCount` | Not changed in this pass |
+| `audit --follow` exits on SIGHUP, which nodes ignore | Its unit restarts it, and it resumes |
+
+### Fuzzing
+
+Twelve new targets cover the configuration, the address book, seeds' answers, identity files, the accounts table, survey results, participation
+reports, the audit's events and stored accounts, the alarm, the records and the stored buckets. Their seeds exposed the panics above. All 45 targets then ran
+for 10 s each without a failing input. `FuzzDamagedRunGivesNoWrongValue` once ended with the fuzzer's own "context deadline exceeded" and no input,
+and passed 60,000 inputs with a count as the limit. The records target skips a version 1 format record of over 1,000 starts, whose upgrade takes linear time.
+
+No target of their own exists for `decodeLogRecord` in `agreement`, `decodeRecord` in `blockstore`, `parseCursor` in `query`, the event cursor and history query in
+`httpserver`, the record envelope and `parseReservation` in `client`, the router's envelopes and the fixed-size handshake messages.
