@@ -207,8 +207,6 @@ mistakes put in. The producer, the clients, the block store, the HTTP server and
 
 ### Faults
 
-None loses data or gives a wrong answer.
-
 | Fault | Fix |
 |---|---|
 | `checker --genesis-hash ""`, as from an unset variable, replaced the configured hash and so turned the check off | Refused, also by `gateway`. Both commands now share that code |
@@ -221,6 +219,13 @@ None loses data or gives a wrong answer.
 
 The accounts table, `config.toml`, `genesis.json` and an identity file were each rewritten in 28 to 59 ways. None was misread.
 Every test, benchmark, flag and alert that the docs name exists.
+
+Two more showed as rare test failures, and were not fixed in this pass:
+
+| Fault | Evidence |
+|---|---|
+| **A read during the repair of a damaged table can report an intact key as missing.** Reads take no lock, and probably see the excised range before the ingested table | `TestDamagedTableLosesOnlyUnreadableKeys` failed once with the race detector. A concurrent reader missed its key in 94 of 500 repairs, and in none of 1,000 with `repairMutex` read-locked in `Get` |
+| `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` expects a crash after 5 writes, but that batch sometimes succeeds | 4 of 40 runs at 6bf598d |
 
 ### Dead and repeated code
 
