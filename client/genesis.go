@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +14,10 @@ const (
 	genesisHedgeDelay = 5 * time.Second
 	genesisTimeout    = 2 * time.Minute
 )
+
+// ErrGenesisUnavailable is wrapped if no endpoint served the pinned genesis. It is the only error of Open that endpoints
+// can cause, and a later call may succeed.
+var ErrGenesisUnavailable = errors.New("no endpoint served the genesis")
 
 func formatGenesisKey(hash protocol.Hash) string { return "genesis-" + hash.String() }
 
@@ -65,7 +70,7 @@ func DownloadGenesis(ctx context.Context, config Config) (*protocol.LightGenesis
 func (c *Client) downloadGenesis(ctx context.Context) (*protocol.LightGenesis, error) {
 	genesis, err := hedgeRequests(ctx, c, c.endpoints.listEndpoints(anyRole), genesisHedgeDelay, genesisTimeout, c.readGenesis)
 	if err != nil {
-		return nil, fmt.Errorf("downloading the genesis %s: %w", c.config.GenesisHash, err)
+		return nil, fmt.Errorf("%w %s: %w", ErrGenesisUnavailable, c.config.GenesisHash, err)
 	}
 	return genesis, nil
 }

@@ -72,7 +72,8 @@ func checkStatements(a *analysis, p *promiseResult) {
 	}
 }
 
-// checkWatches requires each process to print consecutive incoming payments. Only the one after a killed process may repeat some.
+// checkWatches requires each process to print consecutive incoming payments, and to exit only when it is told to.
+// Only the one after a killed process may repeat some.
 func checkWatches(a *analysis, p *promiseResult) {
 	for client, identity := range a.Clients {
 		var incoming []ReportedTransfer
@@ -87,6 +88,8 @@ func checkWatches(a *analysis, p *promiseResult) {
 			if run.Client != client || run.Command != commandWatch {
 				continue
 			}
+			p.require(run.isDocumentedWatchExit(), "%s: undocumented exit with status %d and signal %d, after it was sent signal %d: %s",
+				a.describeRun(run), run.ExitCode, run.ExitSignal, run.SentSignal, run.Error)
 			if lastError = run.Error; len(run.Transfers) == 0 {
 				continue
 			}

@@ -122,10 +122,16 @@ func (c *lightClient) runCommand(ctx context.Context, run ClientRun, lifetime ti
 		"--genesis-hash", c.chainID.String(), "--test-account", fmt.Sprint(c.accountIndex), "--state-dir", filepath.Join(c.directory, run.Command)})...)
 	var stdout, stderr bytes.Buffer
 	command.Stdout, command.Stderr, command.WaitDelay = &stdout, &stderr, clientTimeout
-	command.Cancel = func() error { return command.Process.Signal(signal) }
+	command.Cancel = func() error {
+		run.SentSignal = signal
+		return command.Process.Signal(signal)
+	}
 	run.Client, run.StartMS = c.index, c.getElapsedMS()
 	err := command.Run()
 	run.EndMS, run.ExitCode = c.getElapsedMS(), command.ProcessState.ExitCode()
+	if run.ExitCode < 0 && command.ProcessState != nil {
+		run.ExitSignal = command.ProcessState.Sys().(syscall.WaitStatus).Signal()
+	}
 	if run.ExitCode != 0 {
 		run.Error = fmt.Sprintf("%v: %.600s", err, stderr.String())
 	}
@@ -219,7 +225,7 @@ func (c *lightClient) payBatch(ctx context.Context, random *rand.Rand, rows []st
 func (c *lightClient) watchPayments(ctx context.Context, random *rand.Rand) {
 	for sleepFor(ctx, pollInterval) {
 		signal := []syscall.Signal{syscall.SIGINT, syscall.SIGKILL}[random.IntN(2)]
-		c.runCommand(ctx, ClientRun{Command: commandWatch}, time.Duration(1+random.IntN(10_000))*time.Millisecond, signal)
+		c.runCommand(ctx, ClientRun{Command: commandWatch, RunsUntilSignal: true}, time.Duration(1+random.IntN(10_000))*time.Millisecond, signal)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -163,6 +164,11 @@ var doctoredRecords = []struct {
 	{"watch_resumes_exactly", "resumes at payment 0, expected 1 to 1", func(f *fixture) { f.ClientRuns[1].ExitCode = 0 }},
 	{"watch_resumes_exactly", "resumes at payment 1, expected 0 to 0", func(f *fixture) { f.ClientRuns[1].Transfers = f.ClientRuns[2].Transfers[1:] }},
 	{"watch_resumes_exactly", "transfer 1 is", func(f *fixture) { f.ClientRuns[2].Transfers[1] = f.ClientRuns[2].Transfers[0] }},
+	{"watch_resumes_exactly", "undocumented exit with status 1", func(f *fixture) { f.ClientRuns[2].ExitCode, f.ClientRuns[2].SentSignal = 1, syscall.SIGINT }},
+	{"watch_resumes_exactly", "undocumented exit with status 0", func(f *fixture) { f.ClientRuns[2].RunsUntilSignal = true }},
+	{"watch_resumes_exactly", "signal 9, after it was sent signal 2", func(f *fixture) {
+		f.ClientRuns[1].ExitSignal, f.ClientRuns[1].SentSignal = syscall.SIGKILL, syscall.SIGINT
+	}},
 	{"watch_resumes_exactly", "printed 1 of 2", func(f *fixture) { f.ClientRuns[2].Transfers = nil }},
 	{"statement_matches_chain", "transfer 1 is", func(f *fixture) { f.ClientRuns[3].Transfers[1].Balance++ }},
 	{"statement_matches_chain", "0 transfers, the chain has 1", func(f *fixture) { f.ClientRuns[4].FromNumber = 1 }},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -172,6 +173,18 @@ type ClientRun struct {
 	StartMS, EndMS             int64
 	FromNumber, LastNumber     uint64
 	Transfers                  []ReportedTransfer
+	// SentSignal is the signal that the process was sent, and ExitSignal the one that ended it. Each may be 0.
+	SentSignal, ExitSignal syscall.Signal
+	// RunsUntilSignal is set for a watch without --count.
+	RunsUntilSignal bool
+}
+
+// isDocumentedWatchExit accepts an exit by SIGINT, because that may arrive before the process has a handler.
+func (r ClientRun) isDocumentedWatchExit() bool {
+	if r.ExitCode < 0 {
+		return r.ExitSignal == r.SentSignal
+	}
+	return r.ExitCode == 0 && (r.SentSignal != 0 || !r.RunsUntilSignal)
 }
 
 // VotedBucket is a node's claim about which checkers of a vote signed which root.

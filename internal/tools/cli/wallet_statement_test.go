@@ -43,17 +43,3 @@ func TestBoundAcceptsTimesAsPeopleTypeThem(t *testing.T) {
 		}
 	}
 }
-
-func TestWatchPrintsEachPaymentInExactlyOneRun(t *testing.T) {
-	f := newFixture(t)
-	for _, memo := range []string{"first", "second"} {
-		if output := f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags)); output != "" {
-			t.Fatalf("output is %q, expected none", output)
-		}
-		f.requireOutput(buildArguments(sendWords, f.walletFlags, "--memo", memo))
-		var view wallet.EntryView
-		if f.requireJSON(&view, buildArguments("wallet watch --test-account 1 --count 1", f.walletFlags)); view.Memo != memo || view.Credit != 250 {
-			t.Fatalf("the payment is %+v", view)
-		}
-	}
-}

@@ -11,7 +11,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+)
+
+// The delay between downloads of the genesis doubles, because with a wrong hash each attempt reads 2 MB from every endpoint.
+const (
+	minGenesisRetryDelay = 250 * time.Millisecond
+	maxGenesisRetryDelay = 30 * time.Second
 )
 
 func newWalletWatchCommand() *cobra.Command {
@@ -27,13 +34,24 @@ func newWalletWatchCommand() *cobra.Command {
 	var count decimalFlag
 	command.Flags().Var(&count, "count", "exit once it has caught up and printed at least this many payments")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		address, lightClient, err := openAccountClient(command, network, key, arguments)
-		if err != nil {
-			return err
-		}
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		writer, warnings := bufio.NewWriter(command.OutOrStdout()), rate.Sometimes{Interval: 30 * time.Second}
+		reportDelay := func(err error) {
+			warnings.Do(func() { output.PrintProgress("Payments may be delayed: %v", addFlagHint(err)) })
+		}
+		address, lightClient, err := openAccountClient(command, network, key, arguments)
+		for delay := minGenesisRetryDelay; errors.Is(err, client.ErrGenesisUnavailable); delay = min(2*delay, maxGenesisRetryDelay) {
+			if ctx.Err() != nil {
+				return nil
+			}
+			reportDelay(err)
+			timing.Sleep(ctx, delay)
+			address, lightClient, err = openAccountClient(command, network, key, arguments)
+		}
+		if err != nil {
+			return ignoreCancellation(err)
+		}
 		printedCount, isWatching := uint64(0), false
 		err = lightClient.WatchPayments(ctx, address, client.WatchOptions{
 			OnUpdate: func(statement *client.Statement) error {
@@ -56,14 +74,16 @@ func newWalletWatchCommand() *cobra.Command {
 				}
 				return writer.Flush()
 			},
-			OnError: func(err error) {
-				warnings.Do(func() { output.PrintProgress("Payments may be delayed: %v", addFlagHint(err)) })
-			},
+			OnError: reportDelay,
 		})
-		if errors.Is(err, context.Canceled) {
-			return nil
-		}
-		return err
+		return ignoreCancellation(err)
 	}
 	return command
+}
+
+func ignoreCancellation(err error) error {
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
 }

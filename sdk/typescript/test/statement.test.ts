@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { getElement } from '../src/errors.ts';
 import { MemoryStorage, type Receipt, type StatementOptions, type WatchOptions } from '../src/index.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
-import { MockNetwork, type Behavior } from './support/mock-network.ts';
+import { buildRefusal, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain, type TestBlock } from './support/test-chain.ts';
 
 /** A test account that the genesis does not fund. */
@@ -98,6 +98,32 @@ test('a watch passes no omitted payment, leaves a lagging endpoint, and repeats 
   await assert.rejects(network.watchOnce({ onUpdate: () => Promise.reject(new Error('the app failed')) }), /the app failed/);
   assert.deepEqual((await Promise.all([network.watchOnce(), network.watchOnce()])).flat(), [1n, 2n]);
   assert.deepEqual(await network.watchOnce(), []);
+});
+
+test('a watch reports each endpoint failure and continues, with and without a stored position', async () => {
+  const failures: Behavior[] = [() => Promise.reject(new TypeError('fetch failed')), () => buildRefusal(503, 'not_ready'), () => new Response('{"results": ['), () => Response.json({})];
+  await Promise.all(failures.map(async (failure) => {
+    const network = new MerchantNetwork();
+    for (const expectedAmounts of [[], [7n]]) {
+      await network.addTransfers([0, MERCHANT_INDEX, 7n, BigInt(expectedAmounts.length)]);
+      network.setProducerBehavior(failure);
+      assert.deepEqual(await network.watchOnce({ onError: () => network.setProducerBehavior(undefined) }), expectedAmounts);
+    }
+  }));
+});
+
+test('a watch resolves if it is aborted during an unanswered request, with and without a stored position', async () => {
+  for (const hasPosition of [false, true]) {
+    const [network, controller] = [new MerchantNetwork(), new AbortController()];
+    if (hasPosition) await network.watchOnce();
+    const client = await network.openClient({ storage: network.storage });
+    network.setProducerBehavior((request) => {
+      queueMicrotask(() => controller.abort());
+      return neverRespond(request);
+    });
+    await client.watchPayments(MERCHANT, { onUpdate: () => assert.fail('expected no update'), onError: assert.ifError, signal: controller.signal });
+    assert.ok(controller.signal.aborted);
+  }
 });
 
 test('a watch continues on a successor only without a gap', async () => {
