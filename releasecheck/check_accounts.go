@@ -135,34 +135,45 @@ func buildMemo(senderKey Hash, key string) []byte {
 
 // checkOrders covers the clients whose HasDevices equals hasDevices.
 func checkOrders(a *analysis, p *promiseResult, hasDevices bool) {
-	payments, hasOutcome, lastErrors := a.indexPayments(), map[orderKey]bool{}, map[int]string{}
-	for _, run := range a.ClientRuns {
+	payments, isReportedFinal, lastRuns := a.indexPayments(), map[orderKey]bool{}, make([]ClientRun, len(a.Clients))
+	for runIndex, run := range a.ClientRuns {
 		if run.Command != commandBatch || a.Clients[run.Client].HasDevices != hasDevices {
 			continue
 		}
-		lastErrors[run.Client] = run.Error
+		lastRuns[run.Client] = run
 		for _, reported := range run.Transfers {
 			key := orderKey{run.Client, reported.Key}
-			hasOutcome[key] = hasOutcome[key] || !reported.isOpen()
 			isPaid := slices.ContainsFunc(payments[key], func(entry accountEntry) bool { return entry.ID == reported.ID && entry.Number == reported.Number })
 			if reported.State == "final" {
+				isReportedFinal[key] = true
 				p.require(isPaid, "%s: %s is final as %s at number %d, which the chain lacks", a.describeRun(run), reported.Key, reported.ID, reported.Number)
 				continue
 			}
 			a.notes["orders_reported_"+reported.State]++
 			p.require(run.ExitCode != 0, "%s: exit status 0, although %s is %s", a.describeRun(run), reported.Key, reported.State)
-			// Such a state describes only this device's transfer, and another device may pay the order.
-			isContradicted := slices.ContainsFunc(payments[key], func(entry accountEntry) bool { return !hasDevices || entry.ID == reported.ID })
-			p.require(reported.isOpen() || !isContradicted, "%s: %s is %s, and the chain pays it", a.describeRun(run), reported.Key, reported.State)
+			if !reported.needsRetry() {
+				continue
+			}
+			a.notes["retries_"+a.Clients[run.Client].Name]++
+			// Such a state describes only one transfer. Another device may pay the order at any time, and this one in a later retry.
+			isContradicted := slices.ContainsFunc(payments[key], func(entry accountEntry) bool {
+				return entry.ID == reported.ID || !hasDevices && !slices.ContainsFunc(a.ClientRuns[runIndex+1:], func(later ClientRun) bool {
+					return later.Client == run.Client && later.AllowsRetry && a.getNumberAt(later.StartMS) < entry.Number
+				})
+			})
+			p.require(!isContradicted, "%s: %s is %s, and the chain pays it", a.describeRun(run), reported.Key, reported.State)
 		}
+	}
+	for _, run := range lastRuns {
+		p.require(run.ExitCode == 0, "%s: the last batch is unfinished: %s", a.describeRun(run), run.Error)
 	}
 	for _, order := range a.Orders {
 		if a.Clients[order.Client].HasDevices != hasDevices {
 			continue
 		}
 		key, name := orderKey{order.Client, order.Key}, a.Clients[order.Client].Name
-		p.expect(len(payments[key]) <= 1, "%s paid %s %d times", name, order.Key, len(payments[key]))
-		p.require(hasOutcome[key], "%s of %s has no outcome at the end: %s", order.Key, name, lastErrors[order.Client])
+		p.expect(len(payments[key]) == 1, "%s paid %s %d times", name, order.Key, len(payments[key]))
+		p.require(isReportedFinal[key], "%s never reported %s as final", name, order.Key)
 		for _, entry := range payments[key] {
 			t := &entry.transfer
 			p.require(t.recipient == order.Recipient && t.amount == order.Amount && bytes.Equal(t.memo, buildMemo(t.senderKey, order.Key)),

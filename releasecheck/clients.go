@@ -26,6 +26,8 @@ const (
 	clientFunds = 10_000_000
 	// clientTimeout bounds each process of a client. It exceeds every injected outage.
 	clientTimeout = 40 * time.Second
+	// expiryTimeout bounds a process that waits for its transfer to expire.
+	expiryTimeout = 8 * time.Second
 )
 
 //go:embed phone.mjs
@@ -39,6 +41,8 @@ type lightClient struct {
 	directory    string
 	// program is the argument vector before the command.
 	program []string
+	// endpoints are the values of --endpoints: the URLs of producers or gateways, and then any of hosts.
+	endpoints []string
 	// devices, if any, pay this account's orders in its place. Each has its own directory.
 	devices []*lightClient
 }
@@ -47,23 +51,23 @@ type lightClient struct {
 // The last client has a device with the program and the endpoints of each other one.
 func (r *recorder) createClients(o *options, directory string) (clients []*lightClient, err error) {
 	scriptFile, hosts := filepath.Join(directory, "phone.mjs"), r.joinURLs(roleChecker)
-	addClient := func(name string, program ...string) {
+	addClient := func(name string, endpoints []string, program ...string) {
 		// The index is beyond every genesis, and differs among runs with one seed.
-		c := &lightClient{r, len(clients), 1<<40 + rand.Uint64N(1<<40), filepath.Join(directory, name), program, nil}
+		c := &lightClient{r, len(clients), 1<<40 + rand.Uint64N(1<<40), filepath.Join(directory, name), program, endpoints, nil}
 		r.record.Clients = append(r.record.Clients, Client{Name: name, Address: deriveAddress(c.accountIndex)})
 		clients, err = append(clients, c), errors.Join(err, os.Mkdir(c.directory, 0o700))
 	}
 	for _, role := range []string{roleProducer, roleGateway} {
 		urls := r.joinURLs(role)
 		if urls != "" && o.walletProgram != "" {
-			addClient("go-"+role, o.walletProgram, "wallet", "--endpoints", urls+","+hosts)
+			addClient("go-"+role, []string{urls, hosts}, o.walletProgram, "wallet")
 		}
 		if urls != "" && o.typescriptPackage != "" {
-			addClient("typescript-"+role, "node", scriptFile, o.typescriptPackage, urls, hosts)
+			addClient("typescript-"+role, []string{urls, hosts}, "node", scriptFile, o.typescriptPackage)
 		}
 	}
 	if models := clients; len(models) > 0 {
-		addClient("devices", models[0].program...)
+		addClient("devices", models[0].endpoints, models[0].program...)
 		err = errors.Join(err, clients[len(models)].addDevices(models))
 	}
 	return clients, errors.Join(err, os.WriteFile(scriptFile, phoneScript, 0o600))
@@ -118,6 +122,9 @@ func (r *recorder) prepareClients(ctx context.Context, o *options, clients []*li
 func (c *lightClient) runCommand(ctx context.Context, run ClientRun, lifetime time.Duration, signal syscall.Signal, arguments ...string) ClientRun {
 	ctx, cancel := context.WithTimeout(ctx, lifetime)
 	defer cancel()
+	for _, urls := range c.endpoints {
+		arguments = append(arguments, "--endpoints", urls)
+	}
 	command := exec.CommandContext(ctx, c.program[0], slices.Concat(c.program[1:], []string{run.Command}, arguments, []string{"--json",
 		"--genesis-hash", c.chainID.String(), "--test-account", fmt.Sprint(c.accountIndex), "--state-dir", filepath.Join(c.directory, run.Command)})...)
 	var stdout, stderr bytes.Buffer
@@ -177,7 +184,7 @@ func (c *lightClient) payOrders(ctx, loadContext context.Context, random *rand.R
 			orderCount++
 			rows = append(rows, c.createOrderRow(random, orderCount))
 		}
-		if err := c.payBatch(ctx, random, rows, false); err != nil {
+		if err := c.payBatch(ctx, random, rows, false, len(rows) == 1 && random.IntN(2) == 0); err != nil {
 			return err
 		}
 	}
@@ -195,23 +202,32 @@ func (c *lightClient) createOrderRow(random *rand.Rand, orderNumber int) string 
 	return fmt.Sprintf("%s,%s,%d,%s\n", order.Key, encodeAddress(order.Recipient), order.Amount, order.Key)
 }
 
-// payBatch repeats the command, with the rows in a new order, until each has an outcome. It kills half of the processes.
-// With canLoseStore, it deletes the store after half of the processes that leave a row open.
-func (c *lightClient) payBatch(ctx context.Context, random *rand.Rand, rows []string, canLoseStore bool) error {
+// payBatch repeats the command, with the rows in a new order, until it succeeds. It kills half of the processes.
+// With canLoseStore, it deletes the store after half of the processes that fail.
+// With mustExpire, the first process reaches only the read-only proxy, so what it signs expires.
+func (c *lightClient) payBatch(ctx context.Context, random *rand.Rand, rows []string, canLoseStore, mustExpire bool) error {
 	path := filepath.Join(c.directory, "batch.csv")
-	for sleepFor(ctx, pollInterval) {
+	// allowRetry is never reset, because only a retry uses the nonces that an earlier retry has reserved.
+	for allowRetry := random.IntN(4) == 0; sleepFor(ctx, pollInterval); {
 		random.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
 		if err := os.WriteFile(path, []byte("id,recipient,amount,memo\n"+strings.Join(rows, "")), 0o600); err != nil {
 			return err
 		}
-		lifetime := clientTimeout
-		if random.IntN(2) == 0 {
+		payer, lifetime, arguments := *c, clientTimeout, []string{path}
+		if allowRetry {
+			arguments = append(arguments, "--allow-retry")
+		}
+		if mustExpire {
+			payer.endpoints, lifetime, mustExpire = []string{c.readOnlyURL}, expiryTimeout, false
+			arguments = append(arguments, "--expiry-blocks", "1")
+		} else if random.IntN(2) == 0 {
 			lifetime = time.Duration(1+random.Int64N(int64(c.BlockIntervalMS)+600)) * time.Millisecond
 		}
-		run := c.runCommand(ctx, ClientRun{Command: commandBatch}, lifetime, syscall.SIGKILL, path)
-		if len(run.Transfers) == len(rows) && !slices.ContainsFunc(run.Transfers, ReportedTransfer.isOpen) {
+		run := payer.runCommand(ctx, ClientRun{Command: commandBatch, AllowsRetry: allowRetry}, lifetime, syscall.SIGKILL, arguments...)
+		if run.ExitCode == 0 {
 			break
 		}
+		allowRetry = allowRetry || slices.ContainsFunc(run.Transfers, ReportedTransfer.needsRetry)
 		if canLoseStore && random.IntN(2) == 0 {
 			if err := c.deleteStore(); err != nil {
 				return err

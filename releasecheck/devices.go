@@ -17,7 +17,8 @@ const minReservedRowCount = 4
 func (c *lightClient) addDevices(models []*lightClient) (err error) {
 	c.record.Clients[c.index].HasDevices = true
 	for index := range max(len(models), 2) {
-		device := &lightClient{c.recorder, c.index, c.accountIndex, filepath.Join(c.directory, fmt.Sprint("device-", index)), models[index%len(models)].program, nil}
+		model := models[index%len(models)]
+		device := &lightClient{c.recorder, c.index, c.accountIndex, filepath.Join(c.directory, fmt.Sprint("device-", index)), model.program, model.endpoints, nil}
 		c.devices, err = append(c.devices, device), errors.Join(err, os.Mkdir(device.directory, 0o700))
 	}
 	return err
@@ -35,6 +36,8 @@ func (c *lightClient) paySharedOrders(ctx, loadContext context.Context, random *
 				batches[device] = append(batches[device], rows[len(rows)-1])
 			}
 		}
+		// A single new order expires on all of its devices, so that their retries race.
+		mustExpire := len(rows) == firstIndex+1
 		failures, seed := make([]error, len(batches)), random.Uint64()
 		forEachConcurrently(len(batches), len(batches), func(device int) {
 			batch, random := batches[device], rand.New(rand.NewPCG(seed, uint64(device)))
@@ -42,7 +45,7 @@ func (c *lightClient) paySharedOrders(ctx, loadContext context.Context, random *
 				batch = append(batch, rows[random.IntN(firstIndex)])
 			}
 			if len(batch) > 0 && sleepFor(ctx, time.Duration(random.Uint32N(c.BlockIntervalMS))*time.Millisecond) {
-				failures[device] = c.devices[device].payBatch(ctx, random, batch, len(batch) < minReservedRowCount)
+				failures[device] = c.devices[device].payBatch(ctx, random, batch, len(batch) < minReservedRowCount, mustExpire)
 			}
 		})
 		if err := errors.Join(failures...); err != nil {

@@ -151,8 +151,8 @@ func (f *fixture) addClients(listed *transfer) {
 		{Client: 1, Command: commandWatch, Transfers: []ReportedTransfer{entries[0], entries[2]}},
 		{Client: 1, Command: commandStatement, FromNumber: 2, LastNumber: 6, Transfers: entries[1:]},
 		{Command: commandStatement, FromNumber: 2, LastNumber: 6},
-		{Client: 2, Command: commandBatch, Transfers: []ReportedTransfer{{Key: "order", ID: entries[2].ID, State: "final", Number: 5}}},
 		{Client: 2, Command: commandBatch, ExitCode: 1, Transfers: []ReportedTransfer{{Key: "order", ID: Hash{1}, State: "replaced"}}},
+		{Client: 2, Command: commandBatch, Transfers: []ReportedTransfer{{Key: "order", ID: entries[2].ID, State: "final", Number: 5}}},
 		{Client: 2, Command: commandStatement, FromNumber: 6, LastNumber: 6},
 	}
 	f.Histories = []HistoryRead{{Address: deriveAddress(3), After: 1, FirstNumber: 1, LastNumber: 6,

@@ -152,7 +152,11 @@ var doctoredRecords = []struct {
 	{"order_paid_exactly_once", "which the chain lacks", func(f *fixture) { f.ClientRuns[0].Transfers[0].Number = 2 }},
 	{"order_paid_exactly_once", "is expired, and the chain pays it", func(f *fixture) { f.ClientRuns[0].Transfers[0].State = "expired" }},
 	{"order_paid_exactly_once", "exit status 0, although", func(f *fixture) { f.ClientRuns[0].Transfers[0].State = "pending" }},
-	{"order_paid_exactly_once", "has no outcome", func(f *fixture) { f.ClientRuns[0].Transfers = nil }},
+	{"order_paid_exactly_once", "never reported order as final", func(f *fixture) { f.ClientRuns[0].Transfers = nil }},
+	{"order_paid_exactly_once", "paid unpaid 0 times", func(f *fixture) { f.Orders = append(f.Orders, Order{Key: "unpaid"}) }},
+	{"order_paid_exactly_once", "is expired, and the chain pays it", func(f *fixture) { f.addRetry().AllowsRetry = false }},
+	{"order_paid_exactly_once", "is expired, and the chain pays it", func(f *fixture) { f.addRetry().StartMS = fixtureSweepMS }},
+	{"devices_pay_order_once", "the last batch is unfinished", func(f *fixture) { slices.Reverse(f.ClientRuns[5:7]) }},
 	{"order_paid_exactly_once", "paid 250 to", func(f *fixture) { f.Orders[0].Amount++ }},
 	{"devices_pay_order_once", "paid order 2 times", func(f *fixture) {
 		second := f.createTransfer(kindDirect, 2, 7)
@@ -160,7 +164,7 @@ var doctoredRecords = []struct {
 		f.signTransfer(second, deriveAccountKey(2))
 		f.appendBlock(22_000, second)
 	}},
-	{"devices_pay_order_once", "is replaced, and the chain pays it", func(f *fixture) { f.ClientRuns[6].Transfers[0].ID = f.ClientRuns[5].Transfers[0].ID }},
+	{"devices_pay_order_once", "is replaced, and the chain pays it", func(f *fixture) { f.ClientRuns[5].Transfers[0].ID = f.ClientRuns[6].Transfers[0].ID }},
 	{"watch_resumes_exactly", "resumes at payment 0, expected 1 to 1", func(f *fixture) { f.ClientRuns[1].ExitCode = 0 }},
 	{"watch_resumes_exactly", "resumes at payment 1, expected 0 to 0", func(f *fixture) { f.ClientRuns[1].Transfers = f.ClientRuns[2].Transfers[1:] }},
 	{"watch_resumes_exactly", "transfer 1 is", func(f *fixture) { f.ClientRuns[2].Transfers[1] = f.ClientRuns[2].Transfers[0] }},
@@ -217,6 +221,23 @@ func TestEveryPromiseFailsOnDoctoredRecord(t *testing.T) {
 		if !isCovered[promise.name] {
 			t.Errorf("promise %s has no doctored record", promise.name)
 		}
+	}
+}
+
+// addRetry makes the first client report an expired transfer, and returns the later process that pays its order.
+func (f *fixture) addRetry() *ClientRun {
+	retry := f.ClientRuns[0]
+	retry.AllowsRetry = true
+	f.ClientRuns[0] = ClientRun{Command: commandBatch, ExitCode: 1, Transfers: []ReportedTransfer{{Key: "order", ID: Hash{1}, State: "expired"}}}
+	f.ClientRuns = append(f.ClientRuns, retry)
+	return &f.ClientRuns[len(f.ClientRuns)-1]
+}
+
+func TestRetryMayPayAnExpiredOrder(t *testing.T) {
+	f := newFixture(0)
+	f.addRetry()
+	if result := mustCheckRecord(t, f.Record); !result.Passed {
+		t.Errorf("expected no violation: %+v", result.Promises)
 	}
 }
 

@@ -137,9 +137,9 @@ type ReportedTransfer struct {
 	Balance       uint64 `json:",string"`
 }
 
-// isOpen reports whether a payment in this State lacks a proved outcome.
-func (t ReportedTransfer) isOpen() bool {
-	return !slices.Contains([]string{"final", "failed", "expired", "replaced"}, t.State)
+// needsRetry reports whether a transfer in this State has not paid its order and never will.
+func (t ReportedTransfer) needsRetry() bool {
+	return slices.Contains([]string{"failed", "expired", "replaced"}, t.State)
 }
 
 // HistoryRead is all pages of one step of a subscription. Call is that of the first page, and FirstNumber the highest of any page.
@@ -175,8 +175,8 @@ type ClientRun struct {
 	Transfers                  []ReportedTransfer
 	// SentSignal is the signal that the process was sent, and ExitSignal the one that ended it. Each may be 0.
 	SentSignal, ExitSignal syscall.Signal
-	// RunsUntilSignal is set for a watch without --count.
-	RunsUntilSignal bool
+	// RunsUntilSignal is set for a watch without --count, and AllowsRetry for a batch with --allow-retry.
+	RunsUntilSignal, AllowsRetry bool
 }
 
 // isDocumentedWatchExit accepts an exit by SIGINT, because that may arrive before the process has a handler.

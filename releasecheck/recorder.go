@@ -26,6 +26,8 @@ type recorder struct {
 	*network
 	httpClient *http.Client
 	startTime  time.Time
+	// readOnlyURL is that of startReadOnlyProxy.
+	readOnlyURL string
 	// finalNumber is the highest number that any node has claimed.
 	finalNumber atomic.Uint64
 

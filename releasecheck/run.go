@@ -26,6 +26,9 @@ func (r *recorder) recordRun(ctx context.Context, o *options, local *devnet) err
 		return err
 	}
 	defer os.RemoveAll(directory)
+	proxy := r.startReadOnlyProxy()
+	defer proxy.Close()
+	r.readOnlyURL = proxy.URL
 	firstNumber := r.finalNumber.Load()
 	clients, err := r.createClients(o, directory)
 	if err != nil {
