@@ -56,3 +56,12 @@ test('a refused or cancelled retry keeps the dead payment, and a queued one is p
   const restarted = await openWallet(network, options);
   assert.deepEqual([(await restarted.resumePayments()).map(({ state }) => state), (await restarted.send(RETRY)).state, network.getBalance(1)], [['final'], 'final', 1011n]);
 });
+
+test('an old account state from a checker does not hide that a transfer is replaced', async () => {
+  const network = new MockNetwork();
+  const { storage } = await createDeadPayment(network, 'replaced');
+  // The refusals of the only producer put it behind the checker.
+  const wallet = await openWallet(network, { storage, producerUrls: ['http://producer0.invalid'], checkerUrls: ['http://checker0.invalid'] }, { censorshipTimeoutMs: 20 });
+  network.behaviors.checker0 = ({ path }) => (path.startsWith('/v1/accounts/') ? network.buildAccountAnswer(network.testChain.genesisBlock, wallet.address) : undefined);
+  assert.equal((await wallet.send(REQUEST)).state, 'replaced');
+});

@@ -1,5 +1,5 @@
 // What a delivery does when its receipts are late: it watches the chain, and goes through checkers if blocks pass it by.
-import { readLatestBlock } from '../client/answers.ts';
+import { readAccount, readLatestBlock } from '../client/answers.ts';
 import { listEndpoints, penalizeEndpoint, requestWithFailover, shuffleEndpoints, type EndpointPool } from '../client/failover.ts';
 import { Backoff, MAX_BACKOFF_STEP_MS, sleep } from '../client/timers.ts';
 import { getElement } from '../errors.ts';
@@ -61,11 +61,15 @@ async function submitToCheckers(delivery: Delivery, delayMs: number): Promise<vo
 /** Closes the payments that the account proves expired, searches for the transfers that used the nonces of others, and returns the account's nonce. */
 async function checkAccount(delivery: Delivery): Promise<bigint> {
   const { context: { client, store, signer: { address } }, signal } = delivery;
-  // Nonces only rise, so an old state is safe here. A checker has no other.
-  const minNumber = delivery.listCurrentRecords().find(({ transfer }) => transfer.expiry <= client.latestHeader.number)?.transfer.expiry ?? 0n;
-  const account = await client.getAccount(address, { minNumber, signal });
+  const latestNumber = client.latestHeader.number;
+  const passedExpiry = delivery.listCurrentRecords().find(({ transfer }) => transfer.expiry <= latestNumber)?.transfer.expiry;
+  const findUsedRecord = (accountNonce: bigint) => delivery.listCurrentRecords().find(({ transfer }) => transfer.nonce < accountNonce && transfer.nonce >= delivery.tracker.progress.unresolvedNonce);
+  // A checker has only an old state. Nonces only rise, so that can prove a nonce used, but not that it is still unused.
+  const account = await requestWithFailover([client.producers, client.checkers], (endpoint, options) => readAccount(client.verifier, endpoint, address, passedExpiry ?? 0n, options), {
+    isSufficient: ({ number, nonce }) => number >= (passedExpiry ?? latestNumber) || findUsedRecord(nonce) !== undefined, hedgeTimer: client.answerTimer, signal,
+  });
   await store.saveAccount(account);
-  const record = delivery.listCurrentRecords().find(({ transfer }) => transfer.nonce < account.nonce && transfer.nonce >= delivery.tracker.progress.unresolvedNonce);
+  const record = findUsedRecord(account.nonce);
   if (record) {
     await delivery.attemptStep(() => searchHistory(client, store, address, [], record.transfer.nonce, account.nonce, signal));
     await delivery.attemptStep(async () => {
