@@ -722,3 +722,69 @@ Two gaps remain, neither a violation:
 | 10 | 90 | 100 | 1 s | Yes | All but `long_minority`, `all`, `mesh_hosts` and `leaves`, so the two promises about halts are unchecked | 158,549 | 3,201 |
 
 All precede the current timeouts for late producers and leaf links. Those with version 1, 17 leaves or 90 leaves also precede the current routing of leaves' pulls and of messages between hosts.
+
+## Watch exits and retries
+
+The checker, a model, wrote none of the clients, but made the fixes below.
+
+### Why a watch exited with status 1
+
+Seed 702 with its record kept repeated it: `waiting for the holder of .../chain.lock: context canceled`, 52 ms after the start. It was `releasecheck`'s own SIGINT.
+The command treated a cancellation as success only after `client.Open`, whose role discovery waits up to 300 ms for silent nodes. No payment was missed.
+Seed 8644 was not repeated. Its schedule also has early SIGINTs to Go watches, after 24 and 116 ms.
+
+The code had one more exit that nodes could cause: a first watch with `--genesis-hash` failed if no endpoint served the genesis. It now retries.
+So a wrong hash gives warnings and no exit, as a wrong `--genesis` file already did. Exiting when an endpoint serves another genesis would let that endpoint end a watch.
+
+| 3,000 first watches on a silent endpoint, SIGINT within 40 ms | Status 0 | Status 1 | Ended by the signal, before its handler exists |
+|---|---|---|---|
+| 6bf598d | 0 | 2,050 | 950 |
+| cb02325 | 2,113 | 0 | 887 |
+
+`watchPayments` in TypeScript had neither defect: its two new tests pass on the old code. Its `open` throws the documented `unavailable`.
+
+### Causing retries
+
+| Option | Outcome |
+|---|---|
+| Rely on the faults | Seed 702 reported one dead transfer in the whole run |
+| First attempt: `--expiry-blocks 1` for half of the killed processes | 3 processes a run reported one, none of them in TypeScript |
+| A proxy that refuses submissions, with that expiry | Chosen. Each of the five clients retried in every run of cb02325 |
+
+A promise that counts retries would depend on timing, so they are notes. The two promises about orders now require exactly one payment, not at most one.
+
+### Finding: the TypeScript wallet did not notice that its nonce was used
+
+In seed 9104, two processes of a device ended at their 30 s timeout as `queued` and `listed`, 11 and 21 s after other devices had paid the orders. No promise bounds that time.
+The wallet took the first account proof of any age. Each `nonce_used` refusal puts a producer behind the checkers, and a checker has only the state at a transfer that it listed.
+A test with such a checker gives the same `listed` after 30 s, and `replaced` in 0.5 s since 8486454. The record has no wallet requests, so that is the only evidence that this was the cause in the run.
+The Go client reads that account from producers, at the latest block.
+
+A delay of 16 s in seed 9102 may have the same cause. The first guess, a refusal that the wallet missed inside a batch answer, was wrong: a single transfer gets status 409.
+After the fix, every process of 30 s or more overlapped two faults that halt finality.
+
+### Runs
+
+All ran on 8 cores of a shared machine, one at a time except 9101 and 9102. Leaves and censors is `HOSTS=8 LEAF_HOSTS=22 CHECKERS=120 CENSOR=1`.
+
+| Code | Network | Seed | Blocks | Requests | Orders | Reported `expired` | Reported `replaced` | Watches with status 1 | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 6bf598d | Default | 702 | 92 | 99,224 | 1,747 | 0 | 1 | 1 | Passed |
+| First attempt | Default | 9101 | 102 | 85,308 | 933 | 2 | 1 | 0 | Passed |
+| First attempt | 100 ms | 9102 | 550 | 108,781 | 701 | 41 | 1 | 0 | Passed |
+| Proxy, each device by itself | Default | 9103 | 85 | 92,936 | 1,253 | 21 | 7 | 0 | Passed |
+| Proxy | 100 ms | 9104 | 701 | 140,789 | 1,345 | 20 | 0 | 0 | Passed |
+| Both fixes | Leaves and censors, with the faults of `.ci/run` | 1 | 103 | 141,901 | 446 | 6 | 4 | 0 | Passed |
+| Both fixes | `PIPELINE_DEPTH=0` | 1 | 89 | 93,210 | 1,582 | 17 | 5 | 0 | Passed |
+| Both fixes | `PIPELINE_DEPTH=2` | 1 | 88 | 96,402 | 1,181 | 25 | 5 | 0 | Passed |
+| Both fixes | 100 ms | 2 | 561 | 120,779 | 1,255 | 39 | 0 | 0 | Passed |
+| cb02325 | Default | 9105 | 79 | 107,429 | 1,211 | 26 | 2 | 0 | Passed |
+| cb02325 | 100 ms | 9106 | 594 | 118,466 | 1,837 | 24 | 3 | 0 | Passed |
+| cb02325 | Default | 9108 | 85 | 111,184 | 1,102 | 31 | 0 | 0 | Passed |
+| cb02325 | 100 ms | 9107 | 600 | 116,220 | 1,576 | 37 | 1 | 0 | Passed |
+| cb02325, mutated | Default | 702 | 89 | 100,101 | 1,915 | 21 | 1 | 1 | Failed, as intended |
+| cb02325 | `PIPELINE_DEPTH=0` | 9109 | 89 | 94,492 | 1,449 | 27 | 1 | 0 | Passed |
+| cb02325 | Leaves and censors | 9110 | 129 | 152,572 | 1,741 | 27 | 3 | 0 | Passed |
+
+The mutation restored the old `wallet watch`, and made the Go client's `AllowRetry` skip the history search. `order_paid_exactly_once` had 96 violations,
+`devices_pay_order_once` 27 and `watch_resumes_exactly` 1.
