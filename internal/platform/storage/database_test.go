@@ -31,6 +31,11 @@ func checkContent(t *rapid.T, database Database, model map[string]string) {
 		if value, err := database.Get([]byte(key)); err != nil || (value != nil) != exists || string(value) != expected {
 			t.Fatalf("Get(%q) = %q, %v, expected %q", key, value, err, expected)
 		}
+		var visited []string
+		err := database.View([]byte(key), func(value []byte) { visited = append(visited, string(value)) })
+		if err != nil || (visited != nil) != exists || exists && !slices.Equal(visited, []string{expected}) {
+			t.Fatalf("View(%q) visited %q with the error %v, expected %q", key, visited, err, expected)
+		}
 	}
 }
 

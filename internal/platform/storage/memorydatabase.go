@@ -42,6 +42,16 @@ func (m *MemoryDatabase) Get(key []byte) ([]byte, error) {
 	return nil, nil
 }
 
+// View implements Database.
+func (m *MemoryDatabase) View(key []byte, visit func(value []byte)) error {
+	value, err := m.Get(key)
+	if value != nil {
+		visit(value)
+		clear(value) // A test then fails if visit has retained value.
+	}
+	return err
+}
+
 // Scan implements Database.
 func (m *MemoryDatabase) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	m.mutex.Lock()

@@ -100,23 +100,26 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 
 // Get implements Database.
 func (p *PebbleDatabase) Get(key []byte) (value []byte, err error) {
-	err = p.readWithRepair(func() (err error) {
-		value, err = p.getValue(key)
-		return err
-	})
+	err = p.View(key, func(stored []byte) { value = append([]byte{}, stored...) })
 	return value, err
 }
 
-func (p *PebbleDatabase) getValue(key []byte) ([]byte, error) {
+// View implements Database.
+func (p *PebbleDatabase) View(key []byte, visit func(value []byte)) error {
+	return p.readWithRepair(func() error { return p.visitValue(key, visit) })
+}
+
+func (p *PebbleDatabase) visitValue(key []byte, visit func(value []byte)) error {
 	value, closer, err := p.database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+		return nil
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer closer.Close()
-	return append([]byte{}, value...), nil
+	visit(value)
+	return nil
 }
 
 // Scan implements Database.
@@ -143,7 +146,13 @@ func (p *PebbleDatabase) Scan(start, end []byte, visit func(key, value []byte) b
 
 // Write implements Database.
 func (p *PebbleDatabase) Write(entries ...Entry) error {
-	batch := p.database.NewBatch()
+	// A batch that grows copies its content at each doubling.
+	const batchHeaderSize, maxEntryHeaderSize = 12, 11
+	size := batchHeaderSize
+	for _, entry := range entries {
+		size += maxEntryHeaderSize + len(entry.Key) + len(entry.Value) + len(entry.End)
+	}
+	batch := p.database.NewBatchWithSize(size)
 	defer batch.Close()
 	for _, entry := range entries {
 		var err error

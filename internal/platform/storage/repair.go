@@ -124,12 +124,10 @@ func (p *PebbleDatabase) replaceRange(span pebble.KeyRange, keys [][]byte) error
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.options.MakeWriterOptions(0, p.database.TableFormat()))
 	err = writer.DeleteRange(span.Start, span.End) // Pebble ignores an empty table.
 	for _, key := range keys {
-		value, getErr := p.getValue(key)
-		if value != nil {
-			getErr = writer.Set(key, value)
-		}
-		if getErr != nil && !pebble.IsCorruptionError(getErr) {
-			return errors.Join(getErr, writer.Close())
+		var setErr error
+		getErr := p.visitValue(key, func(value []byte) { setErr = writer.Set(key, value) })
+		if setErr != nil || getErr != nil && !pebble.IsCorruptionError(getErr) {
+			return errors.Join(setErr, getErr, writer.Close())
 		}
 	}
 	if err := errors.Join(err, writer.Close()); err != nil {
