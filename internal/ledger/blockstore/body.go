@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -47,11 +48,14 @@ func getBucketRange(descriptors []protocol.Descriptor, bucket int) (start, end u
 func (b *Body) encode() []storage.Entry {
 	key := getBodyKey(&b.Header)
 	entries := []storage.Entry{newRecordEntry(key.encode(), b)}
-	for bucket := range b.Descriptors {
-		if start, end := getBucketRange(b.Descriptors, bucket); start < end {
-			transfers := protocol.TransferList(b.Transfers[start:end])
-			value, _ := transfers.MarshalBinary() // Encoding cannot fail.
-			entries = append(entries, storage.Entry{Key: key.encodeBucket(bucket), Value: value})
+	getTree := sync.OnceValue(func() *protocol.MerkleTree { return protocol.NewDescriptorTree(b.Descriptors) })
+	for index := range b.Descriptors {
+		if start, end := getBucketRange(b.Descriptors, index); start < end {
+			bucket := storedBucket{transfers: b.Transfers[start:end]}
+			if end-start >= minProofTransferCount {
+				bucket.descriptor = &protocol.DescriptorProof{Descriptor: b.Descriptors[index], Path: getTree().Path(index)}
+			}
+			entries = append(entries, storage.Entry{Key: key.encodeBucket(index), Value: bucket.encode()})
 		}
 	}
 	return entries
@@ -101,9 +105,9 @@ func (t tables) GetBody(height uint64, headerHash protocol.Hash) (*Body, error) 
 	body.Transfers = make([]protocol.Transfer, 0, body.Header.TransactionCount)
 	// One scan costs far less than a Get for each bucket, when blocks are small.
 	err := t.database.Scan(key.encodeBucket(0), key.encodeBucket(len(body.Descriptors)), func(_, value []byte) bool {
-		var transfers protocol.TransferList
-		if transfers.UnmarshalBinary(value) == nil {
-			body.Transfers = append(body.Transfers, transfers...)
+		var bucket storedBucket
+		if bucket.decode(value) == nil {
+			body.Transfers = append(body.Transfers, bucket.transfers...)
 		}
 		return true
 	})
@@ -111,22 +115,6 @@ func (t tables) GetBody(height uint64, headerHash protocol.Hash) (*Body, error) 
 		err = fmt.Errorf("%w: height %d has %d of %d transfers", ErrCorrupt, height, len(body.Transfers), count)
 	}
 	return body, err
-}
-
-func (t tables) readBucket(key bodyKey, descriptors []protocol.Descriptor, bucket int) ([]protocol.Transfer, error) {
-	start, end := getBucketRange(descriptors, bucket)
-	if start == end {
-		return nil, nil
-	}
-	value, err := t.database.Get(key.encodeBucket(bucket))
-	if err != nil {
-		return nil, err
-	}
-	var transfers protocol.TransferList
-	if err := transfers.UnmarshalBinary(value); err != nil || len(transfers) != int(end-start) {
-		return nil, fmt.Errorf("%w: bucket %d at height %d does not have %d transfers", ErrCorrupt, bucket, key.height, end-start)
-	}
-	return transfers, nil
 }
 
 func (s *Store) loadUnfinalized() error {

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -62,12 +63,9 @@ func decodeRecord(value []byte, record any) error {
 }
 
 // getRecord decodes the value of key into record, and reports whether the key exists.
-func (t tables) getRecord(key []byte, record any) (bool, error) {
-	value, err := t.database.Get(key)
-	if err != nil || value == nil {
-		return false, err
-	}
-	return true, decodeRecord(value, record)
+func (t tables) getRecord(key []byte, record any) (exists bool, err error) {
+	readErr := t.database.View(key, func(value []byte) { exists, err = true, decodeRecord(value, record) })
+	return exists, cmp.Or(readErr, err)
 }
 
 // requireRecord is getRecord for a key that must exist.

@@ -12,6 +12,8 @@ import (
 type finalRecord struct {
 	Certificate protocol.Certificate
 	Results     []byte
+	// EndIndexes has that field of each descriptor, so that a receipt does not read them. It is absent before layout 3.
+	EndIndexes []uint32
 	// Size is the block's part of metadata.StoredBytes.
 	Size uint64
 }
@@ -39,11 +41,17 @@ func (s *Store) WriteFinal(final Final, hasBody bool) error {
 }
 
 func encodeFinal(final Final, hasBody bool) (entries []storage.Entry, size uint64) {
-	// A descriptor, two certificates, and each transfer with its result and three index entries.
-	const descriptorSize, certificateSize, transferOverhead = 110, 6 << 10, 1 + 3*16
+	// A descriptor, its proof, two certificates, and each transfer with its result and three index entries.
+	const descriptorSize, descriptorProofSize, certificateSize, transferOverhead = 110, 340, 6 << 10, 1 + 3*16
 	block := final.Block
 	record := finalRecord{Certificate: *final.Certificate, Results: make([]byte, len(block.Results))}
 	record.Size = uint64(len(block.Descriptors)*descriptorSize + certificateSize)
+	for bucket := range block.Descriptors {
+		start, end := getBucketRange(block.Descriptors, bucket)
+		if record.EndIndexes = append(record.EndIndexes, end); end-start >= minProofTransferCount {
+			record.Size += descriptorProofSize
+		}
+	}
 	for index, result := range block.Results {
 		record.Results[index] = byte(result)
 		record.Size += uint64(block.Transfers[index].Size() + transferOverhead)

@@ -9,7 +9,8 @@ import (
 )
 
 // layoutVersion 1 had no metadata.Layout or metadata.IsArchive, and kept the index in the database.
-const layoutVersion = 2
+// Layout 2 had no finalRecord.EndIndexes or storedBucket.descriptor.
+const layoutVersion = 3
 
 // Range is an inclusive range of block numbers.
 type Range = runindex.Range

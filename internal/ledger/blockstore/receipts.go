@@ -15,17 +15,19 @@ const (
 
 // outline is a stored final block without its transfers. It is immutable.
 type outline struct {
-	record         *finalRecord
-	key            bodyKey
+	record     *finalRecord
+	key        bodyKey
+	endIndexes []uint32
+	// descriptors and descriptorTree are loaded only if the record has no EndIndexes or a bucket has no descriptor proof.
 	descriptors    []protocol.Descriptor
 	descriptorTree *protocol.MerkleTree
 }
 
-// provableBucket is a stored bucket with its result tree. It is immutable.
+// provableBucket is a stored bucket with its descriptor proof and result tree. It is immutable.
 type provableBucket struct {
-	transfers []protocol.Transfer
-	results   []protocol.Result
-	tree      *protocol.MerkleTree
+	storedBucket
+	results []protocol.Result
+	tree    *protocol.MerkleTree
 }
 
 // readTransaction proves a final transaction, with the errors of GetFinal. It reads only the transaction's bucket.
@@ -39,17 +41,16 @@ func (s *Store) readTransaction(position Position) (transaction *Transaction, er
 		if err != nil {
 			return err
 		}
-		bucketIndex := FindBucket(block.descriptors, position.Index)
-		if bucketIndex == len(block.descriptors) {
+		bucketIndex, start, end := block.findBucket(position.Index)
+		if start == end {
 			return fmt.Errorf("%w: number %d has no transaction %d", ErrCorrupt, position.Number, position.Index)
 		}
-		bucket, err := s.readProvableBucket(block, bucketIndex)
+		bucket, err := s.readProvableBucket(block, bucketIndex, start, end)
 		if err != nil {
 			return err
 		}
-		start, _ := getBucketRange(block.descriptors, bucketIndex)
-		index, descriptor := int(position.Index-start), protocol.DescriptorProof{Descriptor: block.descriptors[bucketIndex], Path: block.descriptorTree.Path(bucketIndex)}
-		proof := protocol.NewTransactionProof(uint32(bucketIndex), descriptor, bucket.tree, index, bucket.transfers[index], bucket.results[index])
+		index := int(position.Index - start)
+		proof := protocol.NewTransactionProof(uint32(bucketIndex), *bucket.descriptor, bucket.tree, index, bucket.transfers[index], bucket.results[index])
 		transaction = &Transaction{Certificate: &block.record.Certificate, Proof: &proof, Position: position}
 		return nil
 	})
@@ -64,31 +65,63 @@ func (s *Store) readOutline(number uint64) (*outline, error) {
 	if err != nil {
 		return nil, err
 	}
-	var body struct{ Descriptors []protocol.Descriptor }
-	key := getBodyKey(&record.Certificate.Header)
-	if err := s.requireRecord(key.encode(), &body); err != nil {
-		return nil, err
+	block := &outline{record: record, key: getBodyKey(&record.Certificate.Header), endIndexes: record.EndIndexes}
+	if len(block.endIndexes) == 0 {
+		return s.loadDescriptors(block)
 	}
-	block := &outline{record, key, body.Descriptors, protocol.NewDescriptorTree(body.Descriptors)}
 	s.outlines.Add(number, block)
 	return block, nil
 }
 
-func (s *Store) readProvableBucket(block *outline, index int) (*provableBucket, error) {
-	start, end := getBucketRange(block.descriptors, index)
+// loadDescriptors returns block if it has its descriptors, and otherwise a copy with them, which it caches.
+func (s *Store) loadDescriptors(block *outline) (*outline, error) {
+	if block.descriptorTree != nil {
+		return block, nil
+	}
+	var body struct{ Descriptors []protocol.Descriptor }
+	if err := s.requireRecord(block.key.encode(), &body); err != nil {
+		return nil, err
+	}
+	endIndexes := make([]uint32, len(body.Descriptors))
+	for index := range endIndexes {
+		endIndexes[index] = body.Descriptors[index].EndIndex
+	}
+	block = &outline{block.record, block.key, endIndexes, body.Descriptors, protocol.NewDescriptorTree(body.Descriptors)}
+	s.outlines.Add(block.record.Certificate.Header.Number, block)
+	return block, nil
+}
+
+// findBucket returns the bucket of the transaction at index, with its range [start, end). The range is empty if there is none.
+func (o *outline) findBucket(index uint32) (bucket int, start, end uint32) {
+	for bucket, end = range o.endIndexes {
+		if index < end {
+			break
+		}
+		start = end
+	}
+	return bucket, start, end
+}
+
+func (s *Store) readProvableBucket(block *outline, index int, start, end uint32) (*provableBucket, error) {
 	key := Position{block.record.Certificate.Header.Number, start}
 	if bucket, isCached := s.buckets.Get(key); isCached {
 		return bucket, nil
 	}
-	transfers, err := s.readBucket(block.key, block.descriptors, index)
+	stored, err := s.readBucket(block.key, index, start, end)
 	if err != nil {
 		return nil, err
+	}
+	if stored.descriptor == nil {
+		if block, err = s.loadDescriptors(block); err != nil {
+			return nil, err
+		}
+		stored.descriptor = &protocol.DescriptorProof{Descriptor: block.descriptors[index], Path: block.descriptorTree.Path(index)}
 	}
 	results, err := block.record.getResults(start, end)
 	if err != nil {
 		return nil, err
 	}
-	bucket := &provableBucket{transfers, results, protocol.NewResultTree(protocol.ComputeTransferIDs(s.Chain.ID, transfers), results)}
+	bucket := &provableBucket{stored, results, protocol.NewResultTree(protocol.ComputeTransferIDs(s.Chain.ID, stored.transfers), results)}
 	s.buckets.Add(key, bucket)
 	return bucket, nil
 }

@@ -8,15 +8,15 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-// readCountingDatabase counts Get calls. It is not safe for concurrent use.
+// readCountingDatabase counts View calls. It is not safe for concurrent use.
 type readCountingDatabase struct {
 	storage.Database
 	readCount int
 }
 
-func (d *readCountingDatabase) Get(key []byte) ([]byte, error) {
+func (d *readCountingDatabase) View(key []byte, visit func(value []byte)) error {
 	d.readCount++
-	return d.Database.Get(key)
+	return d.Database.View(key, visit)
 }
 
 func TestCachedBucketProvesItsOtherTransactionsWithoutReads(t *testing.T) {
