@@ -174,8 +174,9 @@ func (s *Server) getTransaction(_ http.ResponseWriter, request *http.Request) (r
 	}
 	answer := api.Transaction{ID: id, Status: transaction.Status}
 	if transaction.Proof != nil {
-		certificate := s.encodeCertificate(transaction.Certificate)
-		answer.Number, answer.Receipt = certificate.Number, slices.Concat(certificate.Certificate, protocol.Encode(transaction.Proof))
+		// An old receipt would miss the cache of encodeCertificate, and evict a recent certificate from it.
+		receipt := protocol.Receipt{Certificate: *transaction.Certificate, Proof: *transaction.Proof}
+		answer.Number, answer.Receipt = receipt.Certificate.Header.Number, protocol.Encode(&receipt)
 	}
 	return newJSONResponse(http.StatusOK, answer)
 }
