@@ -128,6 +128,75 @@ The table has every run of six rounds in which other processes took at most half
 
 30,000 receipts need the three Pebble reads replaced, probably by segment files with one read for a bucket and its descriptor's path.
 
+## Descriptor proofs in the buckets
+
+The last guess above was too large: dropping one of the three reads gives most of the gain. These runs used 8 cores of a 32-core Intel Xeon virtual machine
+(2.6 GHz, SHA-NI, 125 GB), shared by the server and its clients. Other jobs kept the remaining cores at a load of 15 to over 100, and one binary varied by a factor of 1.8.
+
+### Profile and roofline
+
+CPU time of a receipt at 100 million transfers, in µs, from one profile each. The second was a slow run. The floors are estimates: 5 GB/s for a copy
+of cold memory, 1 µs for a system call, 55 ns for a SHA-256 block, and the measured cost of a request that finds nothing.
+
+| Step | Before | After | Floor | What bounds it |
+|---|---|---|---|---|
+| Index | 33 | 31 | 15 | 8 reads of 4 KB with their checksums |
+| Pebble | 128 | 84 | 15 | Two values of 9 KB and an index block. Only a quarter of Pebble's time is the reads: the rest is mostly its caches and iterators |
+| Decoding | 33 | 19 | 4 | Copying 18 KB |
+| Descriptor tree | 39 | 0 | 0 | |
+| IDs and result tree | 32 | 30 | 16 | 298 SHA-256 blocks |
+| Encoding and JSON | 18 | 16 | 5 | Base64 of 3.6 KB |
+| HTTP, garbage collection and scheduling | 113 | 96 | 30 | `net/http` and the kernel |
+| The benchmark's client | 24 | 19 | 15 | |
+| Total | 420 | 295 | 100 | The target allows 267 |
+
+No step dominates, but the descriptors cost a read, most of the decoding, a tree and over a third of the 95 KB that a receipt allocated, to yield 336 bytes.
+
+### Changes
+
+Layout 3 stores those bytes before the bucket's transfers, and the buckets' end indexes in the final record. Only a bucket of at least 16 transfers has the proof.
+An honest leader cuts no smaller bucket from a block of 16 or more, unless `max_payload_size` forces it to. Other buckets, and those of earlier layouts, read the descriptors as before.
+
+`-bench History/receipt -transfers 100000000 -directory DIR`, 14 alternating rounds of 3 s or 100,000 requests. Each row adds one change to the row above.
+The disk had room for one store, so the first row is the old code with a patch that skips the stored proof. Without the patch, on its own store, it gave 10,700, 15,600 and 16,700.
+
+| Change | Receipts/s, median | Range |
+|---|---|---|
+| Three reads | 19,800 | 16,300 to 21,600 |
+| The descriptor proof in the bucket | 26,100 | 22,500 to 31,900 |
+| `Database.View` decodes Pebble's buffer without a copy | 28,900 | 23,600 to 35,900 |
+| One receipt is encoded without the certificate cache, which took 8 µs and 5% of the lock waits. The gain is within the noise | 29,200 | 25,600 to 35,800 |
+
+With 11 more rounds of the first and last rows, all 25 have medians of 18,000 (13,500 to 22,000) and 28,900 (20,900 to 37,800). **Nine of the 25 reach the target, and the median misses it.**
+In those 11, pages of 20 rose from 1,230 to 1,670 a second to 2,220 to 2,720.
+
+### Cost
+
+`-bench History/none -block-size B`, medians of three alternating runs, or of five with 5,000 transfers. The benchmark always cuts 100 buckets.
+
+| Transfers per block | `PutBody` before, ms | After, ms | Note |
+|---|---|---|---|
+| 100 | 0.81 | 0.76 | No bucket has a proof. With one in each, a transfer wrote 1,725 bytes instead of 793, which is why there is a minimum |
+| 5,000 | 2.9 | 3.7 | Joining the proof and the list copies the transfers. An `AppendBinary` of `TransferList` avoids that: 3.4 |
+| 50,000 | 25.1 | 23.2 | 26.0 before Pebble's batch was allocated at its final size, which gains nothing at 5,000 |
+
+Encoding an honestly cut block of 75 transfers takes 87 µs instead of 40. At 100 million, a transfer writes 605 bytes instead of 591.
+
+### Tried and not kept
+
+Prototypes, in nine alternating rounds in which the unchanged code had a median of 30,200 (25,900 to 36,000). The profile gives each of the first three 2 to 4%, which these runs cannot resolve.
+
+| Option | Receipts/s, median |
+|---|---|
+| Vectorized SHA-256 for the result tree's branches | 29,400 |
+| Searching the largest runs first, and stopping at the first entry | 29,300 |
+| One socket write for a response, where the 4 KB buffer of `net/http` makes two | 28,700 |
+| A block cache of 512 MiB | 31,900 |
+| `GOGC=400`. An operator with spare memory can set `gc_percent` | 34,100 |
+
+- **No new format.** The last two changes alone gave 12,800 and 15,200 on a store of layout 2, beside 10,700 for the old code.
+- **Wrong guess: the benchmark's order matters.** Six of seven runs after `unknown-id` gave only 20,900 to 26,300. On a refilled store, the same order gave 27,200 to 38,000. The cause of the slow runs is not known.
+
 ## Limits
 
 - Pruning keeps up to a sixteenth more than the retention, and the blocks after the snapshot.

@@ -42,4 +42,5 @@ Loading those took 25.1 ms of CPU per block of 5,000 and 819 bytes per transfer 
 
 30,000 a second on 8 cores allow 266 µs each. One takes 530 to 890, of which 100 are the HTTP exchange with its client. In a profile with 8 million transfers, three
 Pebble reads take 20%, the descriptor tree 9%, the result tree 8%, decoding 7%, and the index 4%. Each receipt reads about 30 KB and computes 350 hashes to return 14.
-Storing each bucket with its descriptor path and results would remove one read and 200 hashes, but would triple the size of a bucket with one transfer. Not built.
+Storing each bucket with its descriptor path and results would remove one read and 200 hashes, but would triple the size of a bucket with one transfer.
+[block-storage.md](block-storage.md#descriptor-proofs-in-the-buckets) later stored the path with buckets of 16 transfers or more.
