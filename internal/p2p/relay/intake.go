@@ -46,7 +46,7 @@ func (r *Receiver) handleShards(message *arrival) {
 		return
 	}
 	// Any producer can be first with false roots, so the assigned producer's manifest replaces another's.
-	isManifestNeeded := block.descriptorList == nil && sender.IsProducer(r.Chain) || sender == block.assignedProducer && sender != block.manifestSender
+	isManifestNeeded := block.descriptorList == nil && sender.IsProducer(r.Chain) || sender == r.assignedProducer && sender != block.manifestSender
 	if isManifestNeeded && message.Manifest != nil && r.acceptManifest(block, message) {
 		defer r.updateBlock(block)
 	}
@@ -64,7 +64,7 @@ func (r *Receiver) handleShards(message *arrival) {
 // handleShard returns false if the shard may fit the roots of a manifest that is still to come.
 func (r *Receiver) handleShard(block *incomingBlock, current *fetch, message *arrival, shard wire.Shard) bool {
 	if !block.isShardValid(&shard) {
-		if block.manifestSender != block.assignedProducer {
+		if block.manifestSender != r.assignedProducer {
 			return false
 		}
 		r.statistics.RejectedShards++

@@ -70,11 +70,11 @@ func (t topology) splitGroups(hosts []int, copyCount int) [][]int {
 	return groups
 }
 
-// findAssignedProducer returns the producer that serves host at height, unless it has failed. Each producer has a range
-// of hosts, in rotation. A group is a range too, so a producer that fails unnoticed delays few hosts beyond its own.
-func findAssignedProducer(chain *protocol.Chain, host int, height uint64) wire.Peer {
-	producerCount := len(chain.Producers)
-	return wire.Peer((uint64(host*producerCount/len(chain.Hosts)) + height) % uint64(producerCount))
+// findAssignedProducer returns the producer that serves host, unless it has failed. Each producer has a range of hosts.
+// A group is a range too, so a producer that fails unnoticed delays few hosts beyond its own. The ranges are constant,
+// so that a rising load waits for TCP's slow start on one link of a host, not on each (journal/transport.md).
+func findAssignedProducer(chain *protocol.Chain, host int) wire.Peer {
+	return wire.Peer(host * len(chain.Producers) / len(chain.Hosts))
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -45,7 +45,7 @@ func (d *Distributor) newPush(block *outgoingBlock) *push {
 	}
 	producers := slices.DeleteFunc(wire.ListProducers(d.Chain), func(peer wire.Peer) bool { return !isWorking(peer) })
 	for host := range d.hostCount {
-		producer := findAssignedProducer(d.Chain, host, block.height)
+		producer := findAssignedProducer(d.Chain, host)
 		if !slices.Contains(producers, producer) {
 			producer = producers[host*len(d.Chain.Producers)%d.hostCount*len(producers)/d.hostCount]
 		}

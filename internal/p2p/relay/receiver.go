@@ -15,8 +15,9 @@ type Receiver struct {
 	blocks     []*incomingBlock // In the order of their addition.
 	early      map[protocol.Hash]*earlyMessages
 	// heldSizes holds the memory that each sender's early messages occupy.
-	heldSizes []int
-	history   latencyHistory
+	heldSizes        []int
+	history          latencyHistory
+	assignedProducer wire.Peer
 }
 
 type incomingBlock struct {
@@ -27,8 +28,8 @@ type incomingBlock struct {
 	isReleased bool
 	// descriptorList is nil until the manifest has arrived.
 	*descriptorList
-	manifestPulls                    pullState
-	assignedProducer, manifestSender wire.Peer
+	manifestPulls  pullState
+	manifestSender wire.Peer
 	// isUpdatePosted is set while new fetches wait for updateBlock.
 	isUpdatePosted bool
 	progress       progress
@@ -56,7 +57,8 @@ type fetch struct {
 func NewReceiver(options Options) *Receiver {
 	return &Receiver{
 		Options: options, topology: newTopology(options.Chain), early: map[protocol.Hash]*earlyMessages{},
-		heldSizes: make([]int, len(options.Chain.Producers)+len(options.Chain.Hosts)),
+		heldSizes:        make([]int, len(options.Chain.Producers)+len(options.Chain.Hosts)),
+		assignedProducer: findAssignedProducer(options.Chain, options.Self.HostIndex(options.Chain)),
 	}
 }
 
@@ -95,7 +97,6 @@ func (r *Receiver) openBlock(header *protocol.Header) *incomingBlock {
 	}
 	block := &incomingBlock{hash: header.Hash(), header: *header, cancelTimer: func() {}}
 	block.manifestPulls.startTime, block.progress.size = r.Loop.Elapsed(), r.getMeanSize(int(header.TransactionCount)*assumedTransactionSize)
-	block.assignedProducer = findAssignedProducer(r.Chain, r.Self.HostIndex(r.Chain), header.Height)
 	r.blocks = append(r.blocks, block)
 	return block
 }
