@@ -27,3 +27,8 @@ table and index file, and after damage to the end of each, and `audit` passed.
 ## Limits
 
 Votes, events, fraud proofs and a host's buckets in a damaged block are not fetched again by this mechanism. A damaged manifest, write-ahead log or state snapshot still needs the operator.
+
+## Reads during a repair
+
+**Wrong guess:** that `IngestAndExcise` is atomic for readers, so that only writes need the repair's lock. A concurrent `Get` missed an intact key in 94 of 500 repairs,
+and in none of 1,000 with the read lock. Reads now wait for a repair (`TestIntactKeyStaysReadableDuringARepair`).

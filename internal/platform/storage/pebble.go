@@ -42,7 +42,8 @@ type PebbleDatabase struct {
 	options  *pebble.Options
 	path     string
 	logger   *slog.Logger
-	// repairMutex is held for writing during a repair and Close, and for reading during a Write. It guards isClosed.
+	// repairMutex is held for writing during a repair and Close, and for reading during a Write or a lookup, which could
+	// otherwise miss a key of the range that a repair replaces. It guards isClosed.
 	repairMutex     sync.RWMutex
 	isClosed        bool
 	isRepairPending atomic.Bool
@@ -106,7 +107,11 @@ func (p *PebbleDatabase) Get(key []byte) (value []byte, err error) {
 
 // View implements Database.
 func (p *PebbleDatabase) View(key []byte, visit func(value []byte)) error {
-	return p.readWithRepair(func() error { return p.visitValue(key, visit) })
+	return p.readWithRepair(func() error {
+		p.repairMutex.RLock()
+		defer p.repairMutex.RUnlock()
+		return p.visitValue(key, visit)
+	})
 }
 
 func (p *PebbleDatabase) visitValue(key []byte, visit func(value []byte)) error {
@@ -129,7 +134,9 @@ func (p *PebbleDatabase) Scan(start, end []byte, visit func(key, value []byte) b
 	}
 	nextKey := bytes.Clone(start)
 	return p.readWithRepair(func() error {
+		p.repairMutex.RLock()
 		iterator, err := p.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		p.repairMutex.RUnlock()
 		if err != nil {
 			return err
 		}

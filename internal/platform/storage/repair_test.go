@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -125,5 +127,26 @@ func TestDamagedTableLosesOnlyUnreadableKeys(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestIntactKeyStaysReadableDuringARepair(t *testing.T) {
+	for range 100 {
+		database, _ := openDamagedDatabase(t, 99_000)
+		intact := newTableEntry(0, 1)
+		var isRepaired atomic.Bool
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			for !isRepaired.Load() {
+				if value, err := database.Get(intact.Key); !bytes.Equal(value, intact.Value) {
+					t.Errorf("an intact key has the value %.4x and the error %v", value, err)
+					return
+				}
+			}
+		})
+		countIntactKeys(t, database)
+		isRepaired.Store(true)
+		reader.Wait()
+		requireNoError(t, database.Close())
 	}
 }

@@ -15,7 +15,7 @@ const RepairKey = "repair"
 type Database interface {
 	// Get returns a copy of the value, or nil if the key does not exist.
 	Get(key []byte) ([]byte, error)
-	// View calls visit once with the value if the key exists, without a copy. value is valid only during the call.
+	// View calls visit once with the value if the key exists, without a copy. visit must not retain value or use the database.
 	View(key []byte, visit func(value []byte)) error
 	// Scan visits the keys in [start, end) in ascending order until visit returns false.
 	// key and value are valid only during the call.
