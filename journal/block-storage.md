@@ -154,7 +154,7 @@ No step dominates, but the descriptors cost a read, most of the decoding, a tree
 
 ### Changes
 
-Layout 3 stores those bytes before the bucket's transfers, and the buckets' end indexes in the final record. Only a bucket of at least 16 transfers has the proof.
+The new layout, which is version 2 because the earlier layout 2 was never released, stores those bytes before the bucket's transfers, and the buckets' end indexes in the final record. Only a bucket of at least 16 transfers has the proof.
 An honest leader cuts no smaller bucket from a block of 16 or more, unless `max_payload_size` forces it to. Other buckets, and those of earlier layouts, read the descriptors as before.
 
 `-bench History/receipt -transfers 100000000 -directory DIR`, 14 alternating rounds of 3 s or 100,000 requests. Each row adds one change to the row above.

@@ -1,6 +1,9 @@
 package protocol
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // TransferList is a list of transfers that encodes as one value: a count, then each transfer.
 type TransferList []Transfer
@@ -9,13 +12,16 @@ func (l *TransferList) transcode(c *codec) {
 	codeList(c, (*[]Transfer)(l), math.MaxInt32, MinTransferSize, (*Transfer).transcode)
 }
 
-// MarshalBinary implements encoding.BinaryMarshaler, in one allocation.
-func (l *TransferList) MarshalBinary() ([]byte, error) {
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l *TransferList) MarshalBinary() ([]byte, error) { return l.AppendBinary(nil) }
+
+// AppendBinary implements encoding.BinaryAppender, in one allocation.
+func (l *TransferList) AppendBinary(data []byte) ([]byte, error) {
 	size := 4
 	for index := range *l {
 		size += (*l)[index].Size()
 	}
-	c := codec{data: make([]byte, 0, size)}
+	c := codec{data: slices.Grow(data, size)}
 	l.transcode(&c)
 	return c.data, nil
 }

@@ -3,7 +3,6 @@ package blockstore
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -19,18 +18,18 @@ const (
 
 // storedBucket is a bucket with at least one transfer.
 type storedBucket struct {
-	// descriptor is nil below minProofTransferCount transfers, and in a value from before layout 3.
+	// descriptor is nil below minProofTransferCount transfers, and in a value of layout 1.
 	descriptor *protocol.DescriptorProof
 	transfers  protocol.TransferList
 }
 
-func (b *storedBucket) encode() []byte {
-	transfers, _ := b.transfers.MarshalBinary() // Encoding cannot fail.
-	if b.descriptor == nil {
-		return transfers
+func (b *storedBucket) encode() (value []byte) {
+	if b.descriptor != nil {
+		proof := protocol.Encode(b.descriptor)
+		value = append(binary.BigEndian.AppendUint16([]byte{bucketVersion}, uint16(len(proof))), proof...)
 	}
-	proof := protocol.Encode(b.descriptor)
-	return slices.Concat(binary.BigEndian.AppendUint16([]byte{bucketVersion}, uint16(len(proof))), proof, transfers)
+	value, _ = b.transfers.AppendBinary(value) // Encoding cannot fail.
+	return value
 }
 
 // decode does not retain value.

@@ -9,8 +9,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// writeLayout2Buckets replaces the buckets of final with plain transfer lists.
-func (f *fixture) writeLayout2Buckets(final Final) {
+// writeLayout1Buckets replaces the buckets of final with plain transfer lists.
+func (f *fixture) writeLayout1Buckets(final Final) {
 	block := final.Block
 	for bucket := range block.Descriptors {
 		if start, end := getBucketRange(block.Descriptors, bucket); start < end {
@@ -20,8 +20,8 @@ func (f *fixture) writeLayout2Buckets(final Final) {
 	}
 }
 
-// writeLayout2Record replaces the final record of final with one that has no EndIndexes key.
-func (f *fixture) writeLayout2Record(final Final) {
+// writeLayout1Record replaces the final record of final with one that has no EndIndexes key.
+func (f *fixture) writeLayout1Record(final Final) {
 	var record struct {
 		Certificate protocol.Certificate
 		Results     []byte
@@ -33,30 +33,19 @@ func (f *fixture) writeLayout2Record(final Final) {
 }
 
 // An upgrade between PutBody and WriteFinal leaves a block with values of both layouts.
-func TestLayout2ValuesAreServedInEveryCombinationWithCurrentOnes(t *testing.T) {
+func TestLayout1ValuesAreServedInEveryCombinationWithCurrentOnes(t *testing.T) {
 	f := newFixture(t, 1, nil)
 	for index := range 16 {
 		f.commit([]int{0, 2, 4*minProofTransferCount - 2, 100}[index/4])
 		if index&1 != 0 {
-			f.writeLayout2Buckets(f.blocks[index])
+			f.writeLayout1Buckets(f.blocks[index])
 		}
 		if index&2 != 0 {
-			f.writeLayout2Record(f.blocks[index])
+			f.writeLayout1Record(f.blocks[index])
 		}
 	}
-	f.check(f.store.updateMetadata(nil, func(next *metadata) { next.Layout = 2 }))
 	f.open()
 	f.compareWithModel()
-}
-
-func TestLayout2StoreAboveItsRetentionDoesNotBecomeAnArchive(t *testing.T) {
-	f := newFixture(t, 1, nil)
-	f.commitBlocks(10)
-	f.check(f.store.updateMetadata(nil, func(next *metadata) { next.Layout = 2 }))
-	f.config.RetentionBlocks = 2
-	if f.open(); f.store.metadata.IsArchive || f.store.metadata.Layout != layoutVersion {
-		t.Errorf("metadata is %+v, expected layout %d and no archive", f.store.metadata, layoutVersion)
-	}
 }
 
 func TestReceiptReadsDescriptorsOnlyForASmallBucket(t *testing.T) {

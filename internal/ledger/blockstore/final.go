@@ -12,7 +12,7 @@ import (
 type finalRecord struct {
 	Certificate protocol.Certificate
 	Results     []byte
-	// EndIndexes has that field of each descriptor, so that a receipt does not read them. It is absent before layout 3.
+	// EndIndexes has that field of each descriptor, so that a receipt does not read them. It is absent in layout 1.
 	EndIndexes []uint32
 	// Size is the block's part of metadata.StoredBytes.
 	Size uint64

@@ -9,8 +9,8 @@ import (
 )
 
 // layoutVersion 1 had no metadata.Layout or metadata.IsArchive, and kept the index in the database.
-// Layout 2 had no finalRecord.EndIndexes or storedBucket.descriptor.
-const layoutVersion = 3
+// Its blocks, which are still read, have no finalRecord.EndIndexes or storedBucket.descriptor.
+const layoutVersion = 2
 
 // Range is an inclusive range of block numbers.
 type Range = runindex.Range

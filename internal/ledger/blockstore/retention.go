@@ -15,7 +15,7 @@ const pruneFraction = 16
 func (s *Store) applyRetention() error {
 	var entries []storage.Entry
 	wasArchive := s.metadata.IsArchive
-	if s.metadata.Layout <= 1 {
+	if s.metadata.Layout < layoutVersion {
 		s.Logger.Info("converting the index of the stored blocks", "first_number", s.metadata.First, "last_number", s.metadata.Head)
 		wasArchive = s.metadata.First == 1 && (s.isOverBlockLimit(&s.metadata) || s.isOverByteLimit(&s.metadata))
 		entries = []storage.Entry{newRangeDeletion(tableOldIDs, math.MaxUint64), newRangeDeletion(tableOldAccounts, math.MaxUint64)}
