@@ -9,13 +9,12 @@ import (
 )
 
 // Every list costs every host three verifications and two signatures. So the authors of the open slots take turns, which
-// are the further apart the less a proposal adds. A dishonest author can only impose the longest spacing
+// are close together only while the lists would be full. A dishonest author can only impose the longer spacing
 // (journal/inclusion-lists.md).
 const (
-	// fullSpacing applies if over half of a list would be new, newSpacing if any of it, and repeatSpacing otherwise.
+	// fullSpacing applies if over half of a list would be new, and sparseSpacing otherwise.
 	fullSpacing   = time.Second / protocol.MaxListAuthorCount
-	newSpacing    = 2 * fullSpacing
-	repeatSpacing = 4 * fullSpacing
+	sparseSpacing = 4 * fullSpacing
 	// firstTurnDelay lets other hosts learn that the slot is final.
 	firstTurnDelay = fullSpacing / 4
 )
@@ -44,13 +43,10 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 			newCount++
 		}
 	}
-	switch {
-	case 2*newCount > p.Chain.GetListLengthLimit(), p.Chain.GetVersion() == 1: // Version 1 leaves no time for a late turn.
+	if 2*newCount > p.Chain.GetListLengthLimit() || p.Chain.GetVersion() == 1 { // Version 1 leaves no time for a late turn.
 		return fullSpacing
-	case newCount > 0:
-		return newSpacing
 	}
-	return repeatSpacing
+	return sparseSpacing
 }
 
 // getTurnDelay returns the time until the author's next turn at spacing.
