@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,10 +22,55 @@ func newBatch(count int) (requests []client.PaymentRequest) {
 	return requests
 }
 
+type writeMatcher func(key string, value []byte) bool
+
+// matchPaymentWrite matches a journal segment with a payment in state whose idempotency key starts with keyPrefix.
+func matchPaymentWrite(keyPrefix string, state client.State) writeMatcher {
+	stateField := fmt.Appendf(nil, `"state":%q`, state)
+	return func(_ string, value []byte) bool {
+		// json.Unmarshal of every segment is slow under the race detector.
+		for _, payment := range bytes.Split(value, []byte(`"idempotency_key":"`))[1:] {
+			encodedKey, _, _ := bytes.Cut(payment, []byte(`"`))
+			key, err := base64.StdEncoding.DecodeString(string(encodedKey))
+			if err == nil && strings.HasPrefix(string(key), keyPrefix) && bytes.Contains(payment, stateField) {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// matchingCrashStore is a crashingStore that selects the failing write by content. The index of a batch's write depends
+// on timing, because one write holds all queued changes.
+type matchingCrashStore struct {
+	crashingStore
+	isMatch writeMatcher
+}
+
+func (s *matchingCrashStore) Save(key string, value []byte) error {
+	if hasCrashed := s.remainingCount.Load() < 0; hasCrashed || s.isMatch(key, value) {
+		return s.crashingStore.Save(key, value)
+	}
+	return s.Store.Save(key, value)
+}
+
 // The batch exceeds one request and one index record of the journal.
 func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 	t.Parallel()
-	const paymentCount, crashCount = 2100, 6
+	const paymentCount = 2100
+	crashes := []struct {
+		name      string
+		isMatch   writeMatcher
+		isApplied bool
+	}{
+		{"the reservation", matchPaymentWrite(client.GapKeyPrefix, client.StatePending), true},
+		{"the reservation's receipt", matchPaymentWrite(client.GapKeyPrefix, client.StateFinal), false},
+		{"the first payments", matchPaymentWrite("order-", client.StatePending), false},
+		{"the first payments", matchPaymentWrite("order-", client.StatePending), true},
+		{"the first receipts", matchPaymentWrite("order-", client.StateFinal), false},
+		{"the index record", func(key string, _ []byte) bool { return strings.HasPrefix(key, senderKey+"-index-") }, true},
+		{"the last payment's receipt", matchPaymentWrite(fmt.Sprint("order-", paymentCount-1), client.StateFinal), false},
+	}
 	options := testapi.NewOptions()
 	options.MaxBlockTransactions = 64 // each receipt of the test network hashes its whole bucket
 	durable, requests := &client.MemoryStore{}, newBatch(paymentCount)
@@ -41,17 +89,16 @@ func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 			hasCrashedAmongPayments = hasCrashedAmongPayments || len(payments) > 0 && payments[0].State != "" && progress < paymentCount
 			return err
 		}
-		// Each process signs at most one reservation.
-		if reservationCount := payments[paymentCount-1].Receipt.Proof.Transfer.Nonce + 1 - paymentCount; progress != paymentCount || reservationCount < 1 || reservationCount > crashCount+1 {
+		// Each crashed process signs at most one reservation, and the later ones sign nothing.
+		if reservationCount := payments[paymentCount-1].Receipt.Proof.Transfer.Nonce + 1 - paymentCount; progress != paymentCount || reservationCount < 1 || reservationCount > uint64(len(crashes)) {
 			t.Errorf("progress is %d, with %d reservations, and the last payment is %+v", progress, reservationCount, payments[paymentCount-1])
 		}
 		return nil
 	}
-	for writeCount := range int64(crashCount) {
-		crashing := &crashingStore{Store: durable, isLastApplied: writeCount%2 == 0}
-		crashing.remainingCount.Store(writeCount)
+	for _, crash := range crashes {
+		crashing := &matchingCrashStore{crashingStore{Store: durable, isLastApplied: crash.isApplied}, crash.isMatch}
 		if err := sendBatch(crashing); !errors.Is(err, errCrash) {
-			t.Fatalf("the crash after %d writes gave %v", writeCount, err)
+			t.Fatalf("the crash at the write of %s, applied %t, gave %v", crash.name, crash.isApplied, err)
 		}
 	}
 	if !hasCrashedAmongPayments {
