@@ -88,11 +88,12 @@ func (m *Mesh) identifyPeer(state tls.ConnectionState) (wire.Peer, error) {
 
 // establish performs the handshake on socket, which it owns, and starts serving the connection.
 func (m *Mesh) establish(socket net.Conn, expectedPeer wire.Peer) error {
-	defer context.AfterFunc(m.ctx, func() { _ = socket.Close() })()
+	stopCloseOnCancel := context.AfterFunc(m.ctx, func() { _ = socket.Close() })
 	candidate, err := m.authenticate(socket, expectedPeer)
 	if err == nil {
 		err = m.exchangeVerdicts(candidate)
 	}
+	stopCloseOnCancel() // This must precede serve, whose queued frames a stopping mesh flushes before it closes socket.
 	if err != nil {
 		_ = socket.Close() // The handshake error is the cause.
 		return err
