@@ -107,6 +107,9 @@ func (r *runner) countTimeouts(ctx context.Context, queue *resendQueue) {
 	queue.mutex.Lock()
 	expired := queue.timely.popWhile(len(queue.timely), func(transfer *openTransfer) bool { return ctx.Err() != nil || transfer.offset+r.Timeout <= elapsed })
 	queue.mutex.Unlock()
+	if len(expired) == 0 {
+		return // Even uncounted.Add(0) can panic if it is concurrent with the last Done.
+	}
 	r.recorder.recordFailures(expired)
 	r.queueResends(expired, true)
 	r.uncounted.Add(-len(expired))
