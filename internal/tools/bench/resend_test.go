@@ -2,9 +2,24 @@ package bench
 
 import (
 	"container/heap"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node/httpserver"
+	"github.com/sitarapay/bucketchain/internal/node/service/servicetest"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func TestResendQueueYieldsLateTransfersFirstAndEachInPlanOrder(t *testing.T) {
@@ -26,4 +41,88 @@ func TestResendQueueYieldsLateTransfersFirstAndEachInPlanOrder(t *testing.T) {
 			t.Errorf("request %d has %v with isLate %t and isRunning %t, expected %v", index, sequences, isLate, queue.isRunning, expected)
 		}
 	}
+}
+
+// handlerTransport serves requests without a socket, which would stop the clock of synctest.
+type handlerTransport http.HandlerFunc
+
+func (handle handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := httptest.NewRecorder()
+	handle(response, request)
+	return response.Result(), nil
+}
+
+// newOverloadedProducer refuses the first refusalCount requests, and answers later ones with receipts from block.
+func newOverloadedProducer(t *testing.T, network *testchain.Network, block *testchain.Block, refusalCount int64) handlerTransport {
+	producer := servicetest.Producer{Node: servicetest.NewNode(network, api.RoleProducer, records.NewArchiveRetention())}
+	producer.Finalize(block)
+	honest, err := httpserver.New(httpserver.Options{
+		Chain: network.Chain, Genesis: network.Genesis.Light(), Node: producer, Records: producer.Records, Settings: httpserver.NewDefaultSettings(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var requestCount atomic.Int64
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= refusalCount {
+			testapi.Refuse(api.CodeOverloaded)(writer, request, honest)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}
+}
+
+// newStartedRunner returns a runner with three healthy producers behind transport.
+func newStartedRunner(t *testing.T, options Options, transport http.RoundTripper) *runner {
+	r := &runner{
+		Options: options, nodes: nodeSet{byRole: map[api.Role][]*node{}}, backgroundContext: t.Context(),
+		connections: newConnectionBudget(maxConnectionCount, options.MaxRetryRate), requestSlots: semaphore.NewWeighted(maxConnectionCount),
+	}
+	r.answerTimer, r.receiptTimer = client.NewHedgeTimers(r.Chain, 0)
+	r.recorder = &recorder{options: &r.Options, startTime: time.Now()}
+	r.verifier = client.NewVerifier(r.Chain, r.recorder.recordCertificate)
+	for range 3 {
+		endpoint := client.NewEndpoint("http://producer.invalid", &http.Client{Transport: transport})
+		r.nodes.byRole[api.RoleProducer] = append(r.nodes.byRole[api.RoleProducer], &node{endpoint: endpoint, role: api.RoleProducer, isHealthy: true})
+	}
+	r.recorder.startRun()
+	return r
+}
+
+// On a real clock, the count of requests also grows with the time for which accepted transfers await their receipts.
+func TestRefusedTransfersAreResentTogether(t *testing.T) {
+	t.Parallel()
+	const transferCount = 200
+	network := testchain.New(testapi.NewOptions())
+	options := Options{Load: NewDefaultLoad(), Chain: network.Chain}
+	// The skew gives the first sender most transfers.
+	options.Rate, options.Duration, options.Seed, options.SenderSkew = 500, 400*time.Millisecond, 1, 3
+	traffic, err := newPlan(&options.Load, network.Chain.AccountCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var signed []signedTransfer
+	for chunk := range startSigning(t.Context(), network.Chain, traffic, nonceTable{}, transferCount) {
+		signed = append(signed, chunk...)
+	}
+	transfers := make([]protocol.Transfer, len(signed))
+	for index := range signed {
+		if err := protocol.Decode(signed[index].encoded, &transfers[index]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	block := network.BuildBlock(network.GenesisBlock, transfers...)
+	synctest.Test(t, func(t *testing.T) {
+		r := newStartedRunner(t, options, newOverloadedProducer(t, network, block, transferCount))
+		chunks := make(chan []signedTransfer, 1)
+		chunks <- signed
+		close(chunks)
+		r.dispatchTransfers(t.Context(), chunks)
+		r.background.Wait()
+		counts, _ := r.recorder.getCounts()
+		const maxRequestCount = transferCount + resendQueueCount
+		if requestCount := r.connections.requestCount.Load(); counts.Executed != transferCount || requestCount > maxRequestCount {
+			t.Errorf("%d transfers executed in %d requests, expected %d in at most %d", counts.Executed, requestCount, transferCount, maxRequestCount)
+		}
+	})
 }
