@@ -72,7 +72,7 @@ func TestBatchPaysOnceAcrossCrashesAndADamagedIndex(t *testing.T) {
 		{"the last payment's receipt", matchPaymentWrite(fmt.Sprint("order-", paymentCount-1), client.StateFinal), false},
 	}
 	options := testapi.NewOptions()
-	options.MaxBlockTransactions = 64 // each receipt of the test network hashes its whole bucket
+	options.MaxBlockTransactions = 64 // the batch spans many blocks
 	durable, requests := &client.MemoryStore{}, newBatch(paymentCount)
 	f := startFixture(t, testchain.New(options), durable)
 	hasCrashedAmongPayments := false

@@ -140,11 +140,27 @@ func executeBucket(accounts Accounts, number uint64, transfers []protocol.Transf
 // BuildReceipt returns the receipt of the block's transaction at index.
 func (b *Block) BuildReceipt(index int) *protocol.Receipt {
 	bucket := slices.IndexFunc(b.Descriptors, func(descriptor protocol.Descriptor) bool { return index < int(descriptor.EndIndex) })
+	return &protocol.Receipt{Certificate: *b.Certificate, Proof: b.newBucketProver(bucket)(index)}
+}
+
+// ProveTransfers returns the proof of each transfer. It hashes each bucket once.
+func (b *Block) ProveTransfers() (proofs []protocol.TransactionProof) {
+	for bucket := 0; len(proofs) < len(b.Transfers); bucket++ {
+		for prove := b.newBucketProver(bucket); len(proofs) < int(b.Descriptors[bucket].EndIndex); {
+			proofs = append(proofs, prove(len(proofs)))
+		}
+	}
+	return proofs
+}
+
+// newBucketProver returns a function that proves a transfer of bucket by its index in the block.
+func (b *Block) newBucketProver(bucket int) func(index int) protocol.TransactionProof {
 	end := int(b.Descriptors[bucket].EndIndex)
 	start := end - int(b.Descriptors[bucket].TransactionCount)
 	tree := protocol.NewResultTree(protocol.ComputeTransferIDs(b.Header.ChainID, b.Transfers[start:end]), b.Results[start:end])
-	proof := protocol.NewTransactionProof(uint32(bucket), b.Buckets[bucket].Current, tree, index-start, b.Transfers[index], b.Results[index])
-	return &protocol.Receipt{Certificate: *b.Certificate, Proof: proof}
+	return func(index int) protocol.TransactionProof {
+		return protocol.NewTransactionProof(uint32(bucket), b.Buckets[bucket].Current, tree, index-start, b.Transfers[index], b.Results[index])
+	}
 }
 
 // ProveAccount returns the proof of address after the block.

@@ -25,6 +25,7 @@ type Node struct {
 	mutex        sync.RWMutex
 	status       api.Status
 	blocks       []*testchain.Block
+	proofs       map[*testchain.Block][]protocol.TransactionProof
 	transactions map[protocol.Hash]service.Transaction
 	lists        map[protocol.Hash]*protocol.InclusionList
 	changed      chan struct{}
@@ -44,6 +45,7 @@ func NewNode(network *testchain.Network, role api.Role, retention records.Retent
 		Records: store, network: network, blocks: []*testchain.Block{network.GenesisBlock}, changed: make(chan struct{}),
 		status:       api.Status{ChainID: network.Chain.ID, Role: role, Ready: true, FinalHash: network.GenesisBlock.Certificate.Header.Hash()},
 		transactions: map[protocol.Hash]service.Transaction{}, lists: map[protocol.Hash]*protocol.InclusionList{},
+		proofs: map[*testchain.Block][]protocol.TransactionProof{},
 	}
 }
 
@@ -66,23 +68,23 @@ func (n *Node) change(edit func()) {
 func (n *Node) Finalize(blocks ...*testchain.Block) {
 	for _, block := range blocks {
 		requireSuccess(n.Records.PutCertificate(block.Certificate))
-		ids := protocol.ComputeTransferIDs(n.network.Chain.ID, block.Transfers)
+		ids, proofs := protocol.ComputeTransferIDs(n.network.Chain.ID, block.Transfers), block.ProveTransfers()
 		n.change(func() {
-			n.blocks = append(n.blocks, block)
+			n.blocks, n.proofs[block] = append(n.blocks, block), proofs
 			n.status.FinalNumber, n.status.FinalHeight, n.status.FinalHash = block.Header.Number, block.Header.Height, block.Header.Hash()
 			for index, id := range ids {
 				if known := n.transactions[id].Proof; known == nil || known.Result == protocol.ResultSkipped {
-					n.transactions[id] = newTransaction(block, index)
+					n.transactions[id] = newTransaction(block, proofs[index])
 				}
 			}
 		})
-		n.CompleteWatches(ids, block.Results, func(index int) service.Transaction { return newTransaction(block, index) })
+		n.CompleteWatches(ids, block.Results, func(index int) service.Transaction { return newTransaction(block, proofs[index]) })
 		n.NotifySubscribers(block.Transfers)
 	}
 }
 
-func newTransaction(block *testchain.Block, index int) service.Transaction {
-	return service.Transaction{Status: api.TransactionStatus(block.Results[index].String()), Certificate: block.Certificate, Proof: &block.BuildReceipt(index).Proof}
+func newTransaction(block *testchain.Block, proof protocol.TransactionProof) service.Transaction {
+	return service.Transaction{Status: api.TransactionStatus(proof.Result.String()), Certificate: block.Certificate, Proof: &proof}
 }
 
 // GetLatestBlock returns the last block of the node's chain.
@@ -203,7 +205,7 @@ func (p Producer) ListAccountTransactions(query service.HistoryQuery) (service.H
 	for _, block := range blocks {
 		for index, transfer := range block.Transfers {
 			if transfer.Sender.Address() == address || transfer.Recipient == address {
-				page = append(page, newTransaction(block, index))
+				page = append(page, newTransaction(block, p.proofs[block][index]))
 			}
 		}
 	}
