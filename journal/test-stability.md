@@ -1,0 +1,59 @@
+# Test stability
+
+One failing test rejects a release, and CI runs several suites at a time. To find intermittent failures, the test binary of
+every package but the simulation and the model was built once with `go test -c`, with and without `-race`, and repeated on
+8 cores of a shared machine, 6 to 14 processes at a time. The TypeScript tests and the experiments below ran on the same cores.
+
+| Round | Package runs | Failed |
+|---|---|---|
+| 69 packages from cb02325, with each fix added when it was made | 5,804 | 7, in the three tests below |
+| After all fixes: the 69 packages with and without `-race`, concurrently | 138 | 0 |
+| After all fixes: `client` 31 times, `transport` 31, `chaos` 10, `cli` 10 and `bench` 9 | 91 | 0 |
+| `npm test`, after the rebuild of the explorer's bundle | 9 | 0 |
+
+Short packages dominate the first count. `cmd/bucketchain` had only 7 of those runs, and `producer`, `checker`, `relay` and
+`protocol` had 2 each, so rare failures there would not have shown.
+
+| Test, repeated alone | Fault in | Failures before | Failures after |
+|---|---|---|---|
+| `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` | The test | 4 of 24 | 0 of 100 |
+| `TestStoppingNodeDeliversItsQueuedFrames`, `-race` | The transport | 374 of 4,800 | 1 of 14,634, at another assertion |
+| `TestRefusedTransfersAreResentTogether`, `-race`, 20 at a time | The test | 12 of 20, with a log line for each request | 0 of 220 |
+| `the committed bundle is current` | A stale `worker.js` | 2 of 2 | 0 of 9 |
+
+## The batch's crashes
+
+The test failed write 1, 2, ... 6 of six successive processes. One write holds all queued changes, so the count of writes
+depends on timing. A trace excluded a swallowed error: in each failure the sixth process finished the batch in 2 or 3 writes,
+and no write failed. Seven crashes now select their write by content, and the batch cannot finish without any of those writes.
+
+With `-race` the test also came close to the fixture's timeout of one minute, and the rewritten one exceeded it in 3 of 3
+package runs under the heaviest load. The timeout and the 2,100 payments are unchanged.
+
+| Version, three concurrent runs of each | Wall time | User CPU time |
+|---|---|---|
+| cb02325 | 52 to 55 s | 23 to 26 s |
+| The new test, and a test node that proves each transfer once in place of once for each history page | 36 to 43 s | 15 to 16 s |
+| Also an encoder buffer of 512 bytes in place of 32 KiB, because `sync.Pool` drops items under `-race` | 33 to 34 s | 12 s |
+
+The last was rejected, because it changes a hot path for a test. **The timeout remains a risk:** at about 0.3 cores the
+chosen version took 57 to 61 s.
+
+## A stopping node lost its queued frames
+
+`establish` closes its socket if the mesh stops during the handshake. It unregistered that only on return, after it had
+started `serve`. If its thread was descheduled in between, a stop closed the socket without the flush. It now unregisters first.
+
+**One failure is unexplained:** a disconnection in the test's first `expectConnection`, before any stop. The guess was that
+another test process, which has the same keys and chain ID, had dialed a reused port. 9,834 traced runs showed neither a
+foreign instance nor a failure, so nothing was changed.
+
+## The count of bench's resends
+
+The test refused 200 requests and allowed fewer than 400 in all. Under load, accepted transfers repeat their requests for a
+receipt, and those count too: the total was 232 to 628. The bound is now checked under `synctest`, with the same load and
+refusals and a producer that has every receipt, and is 216. Without the resend queues it takes 400 and fails.
+`TestRefusedTransfersAllExecute` keeps the run over sockets and its outcome counts.
+
+The new test's first run found a fault in bench. An empty resend queue called `WaitGroup.Add(0)` without holding a count,
+which panicked in the concurrent `Wait`. Outside `synctest` it was never seen, and needs an overlap with the last `Done`.
