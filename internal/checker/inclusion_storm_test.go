@@ -127,13 +127,13 @@ func TestBusyHostListsASealedTransferOnlyIfItsClientStays(t *testing.T) {
 	})
 }
 
-func TestAuthorsProposeOftenOnlyForFullLists(t *testing.T) {
+func TestAuthorsProposeTheMoreOftenTheMoreIsNew(t *testing.T) {
 	const duration, step = 2 * time.Second, 50 * time.Millisecond
 	for _, test := range []struct {
 		name string
 		// firstCount transfers arrive at the start, and laterCount in each later step. No list completes.
 		firstCount, laterCount, expectedCount int
-	}{{"repeats", 1, 0, 8}, {"new transfers", 1, 1, 8}, {"full lists", 80, 80, 32}} {
+	}{{"repeats", 1, 0, 8}, {"new transfers", 1, 1, 16}, {"full lists", 80, 80, 32}} {
 		t.Run(test.name, func(t *testing.T) {
 			n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.PipelineDepth, options.ListAuthorCount = 2, 16 })
 			n.isDropped = func(entry envelope) bool { _, isSignature := entry.message.(*wire.ListSignature); return isSignature }

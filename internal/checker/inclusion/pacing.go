@@ -9,12 +9,13 @@ import (
 )
 
 // Every list costs every host three verifications and two signatures. So the authors of the open slots take turns, which
-// are close together only while the lists would be full. A dishonest author can only impose the longer spacing
+// are the further apart the less a proposal adds. A dishonest author can only impose the longest spacing
 // (journal/inclusion-lists.md).
 const (
-	// fullSpacing applies if over half of a list would be new, and sparseSpacing otherwise.
+	// fullSpacing applies if over half of a list would be new, newSpacing if any of it, and repeatSpacing otherwise.
 	fullSpacing   = time.Second / protocol.MaxListAuthorCount
-	sparseSpacing = 4 * fullSpacing
+	newSpacing    = 2 * fullSpacing
+	repeatSpacing = 4 * fullSpacing
 	// firstTurnDelay lets other hosts learn that the slot is final.
 	firstTurnDelay = fullSpacing / 4
 )
@@ -43,10 +44,13 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 			newCount++
 		}
 	}
-	if 2*newCount > p.Chain.GetListLengthLimit() || p.Chain.GetVersion() == 1 { // Version 1 leaves no time for a late turn.
+	switch {
+	case 2*newCount > p.Chain.GetListLengthLimit(), p.Chain.GetVersion() == 1: // Version 1 leaves no time for a late turn.
 		return fullSpacing
+	case newCount > 0:
+		return newSpacing
 	}
-	return sparseSpacing
+	return repeatSpacing
 }
 
 // getTurnDelay returns the time until the author's next turn at spacing.
