@@ -149,6 +149,7 @@ p99 in ms at 5,000/s, from three alternating runs of 30 s on a quiet machine of 
 | 06d664b, 20 ms blocks | 57 to 65, median 62 | 89 to 100, median 95 | 63 to 69 | 1.5 |
 | a4c394e, 15 ms blocks | 54, 50, 86 | 102, 112, 121 | 70, 76, 86 | 2.1 |
 | a0025bb, 15 ms blocks | 57, 58, 49 | 107, 106, 104 | 73, 71, 69 | 1.9 |
+| f5acf17, 15 ms blocks | 55, 67, 56 | 113, 115, 98 | 75, 75, 68 | 2.0 |
 | a0025bb, 80 ms round trip, warm | 626, 673, 632 | 815, 817, 981 | 601, 595, 745 | 1.3 |
 | The same, cold | 1,550, 1,618, 1,511 | 916, 933, 1,025 | 694, 712, 786 | 0.6 |
 

@@ -181,6 +181,21 @@ and one that proposes and stalls can only impose the 250 ms. During a halt all 1
 `TestListDelaysAtScale -packet-cost 100us` at depth 2 gave a list p99 of 1,015 to 1,405 ms before and 1,075 to 1,420 ms after.
 A bound on the lists in flight was not built: 30% of the authors could keep it filled.
 
+**Four lists a second, tried and reverted.** A host in `list-load` spends 37% of its CPU time on pairing checks and 10% on signing. On half of a busy machine the other wallets' p99 rose
+by 49 and 53 ms, against the limit of 40, and `pinned-host` took 3,166 ms to a list. Without the 125 ms spacing, one run each gave -6 and 1,286 ms. **Wrong guess:** that this was the change's
+gain. The machine's other load differed. Three alternating runs on a quiet machine, p99 in ms:
+
+| `list-load` | Measurement | 8 a second | 4 a second |
+|---|---|---|---|
+| 1 s blocks, 32 cores | Rise of the others' receipts | 2, 2, 4 | 6, 5, 2 |
+| | Request to list | 503, 505, 507 | 614, 626, 622 |
+| 100 ms blocks, 32 cores, with other changes | Rise of the others' receipts | 6, 10, 5 | 14, 15, 12 |
+| 100 ms blocks, 16 cores, where all runs fail | Rise of the others' receipts | 112, 63, 52 | 51, 138, 56 |
+| | Request to list | 757, 687, 670 | 889, 984, 884 |
+
+`TestListDelaysAtScale` went from 1,075–1,345 to 1,395–1,625. So the count of lists is not what delays blocks on a machine that is short of cores. At both rates most
+blocks probably have a list set, for which all 8 producers ask every host, and producers whose sets differ cause a second vote. That was not measured.
+
 **Deferred requests** expired only when a number became final or a list became due. During a halt, an author's full quota thus made a host drop its later requests without fetching
 their lists (`TestDeferredRequestsExpireDuringAHalt`). They now expire on each tick. No run of `list-flood` depended on it.
 

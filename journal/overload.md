@@ -209,3 +209,24 @@ run left a third of the producers' cores idle, so the peak is higher and the goa
 **Open: the backlog drains slowly.** After the load ends, blocks carry about 25,000/s while the producers are half idle and the waiting area stays full. The likely
 cause is that a full waiting area drops forwarded transfers, so each producer holds a different part of a busy sender's nonces. Forwarding a local transfer again when it
 becomes executable might fix that. It was not tried.
+
+## A flood that hides itself
+
+`overload` failed in CI at 4517d2e, with a gap of 3,220 ms. On 16 cores it gave 2,874, 4,047, 2,144 and 4,367. A trace of the second run showed three causes:
+
+- The arrival rate counts what reaches admission. With saturated cores that fell to 35,000/s of the 100,000/s offered, so the leader saw no flood at its build.
+- The last blocks of the previous phase had drained a backlog with no admission beside them. They measured 33,000, and up to 60,000 in other runs, where 15,000/s is sustainable.
+- A detected flood limited only the block. Admission went on to 3.5 capacities: 122,000 verifications on every producer, beside a block of 24,889 that took 3.3 s.
+
+| Option | Longest gap on 16 cores, ms | Outcome |
+|---|---|---|
+| In place of the arrival rate, a forwarded transfer that waits 100 ms lowers the capacity until the next block | 2,970, 2,032, 1,684 | Dropped. Producers kept up while the hosts were short of cores, and the old capacity returned after one block |
+| A flood replaces the measurements by the last two estimates, and one block cannot raise the capacity | 1,852, 1,560, 2,132, 1,598, 1,598, 2,078 | `TestFloodAfterAPauseStartsWithHalfABlock` failed: the backlog limit recovered too slowly |
+| The same, but one block may raise it up to the arrival rate | See below | Chosen. The condition on the block is gone, and no existing test changed |
+
+The second row and the following comparison used a temporary build with a flood of 5 s at a random phase. The two halves of the fix were not measured separately.
+Ten alternating runs on 32 quiet cores gave 1,434 to 2,397 before, with a median of 1,886, and 1,348 to 1,855 after, with a median of 1,554.
+
+It costs nothing that three alternating runs show. At 40,000/s with 100 ms blocks, nothing was refused, and the receipt p99 was 1,370, 1,219 and 652 ms before and 1,468, 679 and 714 after.
+`fallback-storm` passed three times with each version on 32 cores, with a worst recovered p99 of 1,409 before and 1,350 after. With the new version on half of a busy machine it
+failed with 6,750; it uses 18 cores on average.

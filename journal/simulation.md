@@ -168,5 +168,6 @@ Leaves are an option, because the planted bugs have seed budgets. 200 seeds at d
 | The same | | Seed 252 got no receipt: `ReceiptAnswer` is bulk, took one path, and five of six mesh hosts were dishonest. Adding only the pinned host's path to that commit makes the seed pass |
 | 14d475e | 2,000 | None failed, but seed 1495 took 30.3 s to resume: restarted hosts banned the honest coordinator for results that did not verify. 3827d72 keeps replays from doing that |
 | 27e9cc4 | 2,000 | None failed. Healing to finality: p99 4.1 s, maximum 4.7 s |
+| eb92d5f | 3,000 from 950,000 | None failed, nor did 30,000 from 900,000 without leaves |
 
 No seed found that a leaf could not pull a bucket while both of its producers were down: healing restarts every producer before progress is required.

@@ -112,6 +112,21 @@ also ran tests. A cell lists the receipt p99 of each 10 s in ms, and the first s
 
 Reno between producers is the fastest on clean links, and was rejected for its collapse. CUBIC could not be selected as the default in that namespace, and was not tried.
 
+## Cold links
+
+The producer that served a host changed with every height, so a rising load paid for slow start eight times, and each slow block made the next one larger.
+The assignment is now constant, and the fourth loaded block is on time. Three alternating runs of `experiments/wide-area/run 5000 30s 20ms` on a quiet machine, p99 in ms:
+
+| Links | Measurement | Rotating (6bf598d) | Constant (eb92d5f) |
+|---|---|---|---|
+| Cold | Receipt | 1,673, 1,595, 1,618 | 817, 903, 842 |
+| Cold | Finality | 923, 916, 919 | 494, 590, 475 |
+| Warm | Receipt | 690, 629, 695 | 647, 622, 658 |
+
+That change alone, in cold runs of 10 s on a busy machine: 1,853, 1,780 and 1,481 before, and 991, 1,395 and 882 after.
+The cost: a producer that withholds its part now makes the same eighth of the hosts pull in every block. The count of delayed hosts is unchanged.
+Rotating every few seconds was not built, because it only spreads the eight slow starts. The remaining excess is one slow start of two or three round trips.
+
 ## Unfinished frames
 
 Hosts share 256 MiB for frames in reassembly. **Wrong guess:** that the sender whose chunk exceeds the budget is the one to disconnect.
