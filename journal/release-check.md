@@ -788,3 +788,78 @@ All ran on 8 cores of a shared machine, one at a time except 9101 and 9102. Leav
 
 The mutation restored the old `wallet watch`, and made the Go client's `AllowRetry` skip the history search. `order_paid_exactly_once` had 96 violations,
 `devices_pay_order_once` 27 and `watch_resumes_exactly` 1.
+
+## Independent check of 0ef89a9
+
+The checker, a model, wrote none of the code and changed none.
+
+### Runs of 0ef89a9
+
+The seeds were fixed in advance, and each ran once. Seeds 47311 to 47314 ran concurrently on 32 cores, and then the other four.
+The mutation tests below ran beside them, and the load average reached 108.
+
+| Network | Seed | Faults | Blocks | Requests | Longest recovery, ms | Statements with status 1 | Result |
+|---|---|---|---|---|---|---|---|
+| 1 s | 47311 | 11 | 84 | 111,135 | 2,349 | 7 | Passed |
+| 1 s | 47316 | 11 | 83 | 107,623 | 1,960 | 8 | Passed |
+| 100 ms | 47312 | 11 | 589 | 116,041 | 1,289 | 8 | Passed |
+| 100 ms | 47315 | 11 | 604 | 117,240 | 1,350 | 5 | Passed |
+| Version 1 | 47313 | 11 | 81 | 109,169 | 1,948 | 10 | Passed |
+| Version 1 | 47318 | 11 | 88 | 96,370 | 1,832 | 2 | Passed |
+| Leaves and censors | 47314 | 15 | 125 | 159,217 | 2,828 | 7 | Passed |
+| Leaves and censors | 47317 | 15 | 111 | 154,254 | 2,660 | 5 | Passed |
+
+Each of the five clients retried a dead transfer in every run. The causes of the failed statements were not read, because a run that passes deletes its record.
+With 1 s blocks and no leaves, `quorum_keeps_finality` and `quorum_keeps_lists` rest on only 2 or 3 periods a run.
+
+### Coverage of the promises
+
+| Promise | Checks | Not exercised by these runs |
+|---|---|---|
+| Two thirds of every committee sign; an invalid bucket is never final and gets a fraud proof | `every_quorum_signed`, `invalid_bucket_never_final`, `voided_height_has_fraud_proof` | An invalid bucket, so the last check passes without a proof |
+| One final chain that never reverts | `one_final_chain`, `final_never_reverts`, `child_waits_for_final_parent` | Partitions, double seals and the conflict alarm |
+| No checker signs two roots | `no_double_vote` | Two headers at one height, power loss and rolled-back records |
+| A listed transfer lands within 4 blocks, or finality halts | `listed_transfer_lands`, `censored_transfer_executes` | Producers that ignore a list; full blocks |
+| Without producers finality halts, and only a final transfer is saved | `dark_producers_halt_finality`, `halt_refuses_new_transfers`, `saved_only_once_final`, `receipt_never_lost` | Lists without producers |
+| Quorums keep finality and lists | `quorum_keeps_finality`, `quorum_keeps_lists`, `ready_host_votes`, `network_recovers` | Dishonest checkers and uplinks; withheld data |
+| One key pays once, across crashes, devices and retries | `order_paid_exactly_once`, `devices_pay_order_once`, `no_double_payment` | A retry after `failed`, `IsNewKey`, `IsOnlyDevice`, a store lost under a reservation, and pruned history |
+| Balances are proved, and watches and statements miss nothing | `balances_match_replay`, `no_stale_read_as_current`, `watch_resumes_exactly`, `statement_matches_chain` | Endpoints that forge or omit |
+| Merchant verification, fee and address guards, key files, damaged stores and successors | None | All |
+| 20,000 checkers, 100 buckets, 5,000 transfers/s, latency, bandwidth, capture odds and overload | None | All |
+
+### Changed tests
+
+Each mutation was applied with `go test -overlay`, to 98e37e5 (before) and 0ef89a9 (after).
+
+| Commit | Mutation | Before | After |
+|---|---|---|---|
+| 7ddf737, 6a35831 | `openJournal` drops the locations of index records | Caught | Caught |
+| | A damaged index record is an error | Caught | Caught |
+| | Open payments are not resumed | Caught | Caught |
+| | `appendSegment` ignores a failed write | Caught | Caught |
+| 4ca9d98 | Refused transfers bypass the resend queue | Caught | Caught |
+| | A resend holds 1 transfer | Caught | Caught |
+| | A resend holds at most 20 transfers | Missed | Missed |
+| | No delay after a refusal | Missed | Caught |
+| de81fc4, only the tests of the changed fixtures | The assigned producer's manifest replaces no other | Caught | Caught |
+| | An invalid shard is always rejected | Caught | Caught |
+| | An invalid shard is always held | Missed | Missed |
+| | The forwarding quota is doubled | Caught | Caught |
+| 5b93338 | Layout 1 is never converted | Caught | Caught |
+| | A plain transfer list is decoded as a bucket with a proof | Caught | Caught |
+| | Every open runs the conversion of layout 1 | Caught | **Missed** |
+| | The conversion does not store `metadata.Layout` | Caught | **Missed** |
+| | A layout above `layoutVersion` is accepted | Missed | Missed |
+| 2056add | An order may have no payment | Not applicable | Caught |
+| | A later process without `--allow-retry` may pay a dead order | Not applicable | Caught |
+| | A transfer that was reported dead may execute | Not run | Caught |
+
+- **5b93338 lost coverage.** The deleted `TestLayout2StoreAboveItsRetentionDoesNotBecomeAnArchive` was the package's only test that a converted store
+  does not become an archive when its retention is lowered. The product is correct: a test that opens layout 1, lowers the retention and opens it again
+  passes, and fails under both mutations. The released ec6c716 has no `metadata.Layout`, so merging layouts 2 and 3 affects no released store.
+- 7ddf737 has 7 crashes in place of 6, with the same limit of 7 reservations. 6a35831 caches a test node's proofs and changes no assertion.
+- 4ca9d98 bounds the requests at 216 on a simulated clock. The run over sockets no longer bounds them, so no bound in these two tests covers receipt polls.
+- de81fc4 sets `assignedProducer` in the fixture to keep producer 1 assigned, and changes no assertion.
+- 2056add is stricter: exactly one payment, a `final` report and a successful last batch. Its one relaxation, a later retry that pays a dead order, is the documented behavior.
+  It does not require that the retry's batch held that order.
+- `-p=8` in f5acf17 changes no package list, assertion or timeout. The tests get less contention. The variable also hides any `GOFLAGS` of `go env -w` in that stage.
