@@ -863,3 +863,5 @@ Each mutation was applied with `go test -overlay`, to 98e37e5 (before) and 0ef89
 - 2056add is stricter: exactly one payment, a `final` report and a successful last batch. Its one relaxation, a later retry that pays a dead order, is the documented behavior.
   It does not require that the retry's batch held that order.
 - `-p=8` in f5acf17 changes no package list, assertion or timeout. The tests get less contention. The variable also hides any `GOFLAGS` of `go env -w` in that stage.
+
+Both findings are fixed: `TestConvertedStoreAboveItsRetentionDoesNotBecomeAnArchive` restores the coverage that 5b93338 lost, and `.ci/run` keeps the flags of `go env`.

@@ -57,3 +57,14 @@ func TestSnapshotIsDueAfterTheSameTimeAtAnyInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestConvertedStoreAboveItsRetentionDoesNotBecomeAnArchive(t *testing.T) {
+	f := newFixture(t, 1, nil)
+	f.commitBlocks(10)
+	f.check(f.store.updateMetadata(nil, func(next *metadata) { next.Layout = 0 }))
+	f.open()
+	f.config.RetentionBlocks = 2
+	if f.open(); f.store.metadata.IsArchive || f.store.metadata.Layout != layoutVersion {
+		t.Errorf("metadata is %+v, expected layout %d and no archive", f.store.metadata, layoutVersion)
+	}
+}
