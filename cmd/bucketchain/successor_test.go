@@ -29,7 +29,8 @@ func TestSuccessorFromAnEarlierExportIsRefused(t *testing.T) {
 
 	const assemble = "genesis successor --name new --test-network --public public --predecessor old/genesis.json "
 	const verify = "genesis verify --genesis reverting/genesis.json --predecessor old/genesis.json"
-	run(assemble + "--state last --dir correct --predecessor-data old/producer-0/data")
+	requireRefusal(t, "a later block may be final", strings.Fields(assemble+"--state last --dir unused --predecessor-data old/producer-0/data")...)
+	run(assemble + "--state last --dir correct --predecessor-data old/producer-0/data --accept-revert-risk")
 	run(assemble + "--state earlier --dir reverting --accept-revert-risk")
 	for _, command := range []string{assemble + "--state earlier --dir unused", verify} {
 		requireRefusal(t, "a later block may be final", strings.Fields(command)...)

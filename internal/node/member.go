@@ -24,6 +24,8 @@ type Member struct {
 	Keys    *keys.Private
 	// Index is the node's index among the producers or among the hosts.
 	Index int
+	// keysFile is the path of Keys.
+	keysFile string
 }
 
 // LoadMember reads the genesis and the keys that configuration names. The keys must have the given role.
@@ -49,7 +51,7 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
-	return &Member{Genesis: file.Light(), Chain: chain, Keys: private, Index: index}, nil
+	return &Member{Genesis: file.Light(), Chain: chain, Keys: private, Index: index, keysFile: configuration.KeysFile}, nil
 }
 
 // loadGatewayMember returns the genesis in a gateway's data directory. At the first start, it fetches and stores it.

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
@@ -28,22 +30,58 @@ func CheckDataDirectory(path string) error {
 	return nil
 }
 
-// ReadLatestCertificate returns the verified latest certificate in the data directory of a stopped node of any role.
-func ReadLatestCertificate(path string, chain *protocol.Chain) (_ *protocol.Certificate, err error) {
+// StoredFinality is what a stopped node knows about the end of its chain.
+type StoredFinality struct {
+	// Latest is verified.
+	Latest   *protocol.Certificate
+	HasAlarm bool
+}
+
+// ReadStoredFinality reads the data directory of a stopped node of any role.
+func ReadStoredFinality(path string, chain *protocol.Chain) (StoredFinality, error) {
+	if isMissing(filepath.Join(path, signer.FileName)) {
+		return readDatabaseFinality(path, chain)
+	}
+	directory, err := storage.OpenDirectory(path, string(api.RoleChecker))
+	if err != nil {
+		return StoredFinality{}, fmt.Errorf("%w; the node must be stopped", err)
+	}
+	defer directory.Close()
+	return ReadHostFinality(directory, chain)
+}
+
+// ReadHostFinality is ReadStoredFinality for a host, whose signing record may know more than its database.
+func ReadHostFinality(directory *storage.Directory, chain *protocol.Chain) (StoredFinality, error) {
+	stored, err := readDatabaseFinality(directory.GetPath(""), chain)
+	if err != nil {
+		return stored, err
+	}
+	parent, hasAlarm, err := signer.ReadFinality(directory)
+	if parent != nil && parent.Header.Number > stored.Latest.Header.Number {
+		stored.Latest, err = parent, cmp.Or(err, chain.VerifyCertificate(parent))
+	}
+	stored.HasAlarm = stored.HasAlarm || hasAlarm
+	return stored, err
+}
+
+func readDatabaseFinality(path string, chain *protocol.Chain) (stored StoredFinality, err error) {
 	if err := CheckDataDirectory(path); err != nil {
-		return nil, err
+		return stored, err
 	}
 	database, err := storage.OpenDatabase(filepath.Join(path, databaseDirectoryName), storage.HostProfile, slog.Default())
 	if err != nil {
-		return nil, fmt.Errorf("%w; the node must be stopped", err)
+		return stored, fmt.Errorf("%w; the node must be stopped", err)
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
 	store, err := records.Open(database, chain, records.NewArchiveRetention())
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return stored, fmt.Errorf("%s: %w", path, err)
 	}
-	highest, err := store.GetHighestCertificate()
-	return highest, cmp.Or(err, chain.VerifyCertificate(highest))
+	if stored.Latest, err = store.GetHighestCertificate(); err != nil {
+		return stored, err
+	}
+	stored.HasAlarm, err = finality.HasStoredAlarm(database)
+	return stored, cmp.Or(err, chain.VerifyCertificate(stored.Latest))
 }
 
 // useStoppedLedger calls use with the ledger of a stopped producer. It needs no keys.

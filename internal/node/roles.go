@@ -116,5 +116,9 @@ func (p *process) newHost(random *rand.Rand) (stateMachine, httpserver.Options, 
 	if err != nil {
 		return nil, httpserver.Options{}, err
 	}
-	return machine, httpserver.Options{Node: machine, AnswerGateway: machine.AnswerGateway}, nil
+	lastNumber, err := p.readLastNumber()
+	if lastNumber != nil {
+		p.loop.Post(func() { machine.RestoreLastNumber(*lastNumber) })
+	}
+	return machine, httpserver.Options{Node: machine, AnswerGateway: machine.AnswerGateway}, err
 }

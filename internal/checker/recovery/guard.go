@@ -94,6 +94,10 @@ func (g *Guard) GetNotReadyReason() string {
 	}
 	switch g.phase {
 	case phaseQuerying:
+		if stake, _ := g.tallyAnswers(g.mayHideLastNumber); stake > 0 {
+			return fmt.Sprintf("%s: waiting for answers from %d checkers; those of %d do not count, because their hosts have signed stop statements and this host may have lost its own",
+				state, g.Chain.PoolQuorum(), stake)
+		}
 		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering", state, g.Chain.PoolQuorum())
 	case phaseAwaitingHeight:
 		return fmt.Sprintf("%s: waiting for a final block at height %d or above", state, g.uncertainHeight)
@@ -106,6 +110,19 @@ func (g *Guard) GetNotReadyReason() string {
 // isProven reports whether verified certificates support the answer's heights, so that a dishonest host cannot inflate them.
 func (g *Guard) isProven(answer *wire.RecoveryAnswer) bool {
 	return answer != nil && g.Finality.IsDecided(answer.DecidedHeight) && answer.SignedHeight <= g.Finality.GetDecidedHeight()+1
+}
+
+// isEligible reports whether answer counts toward the quorum of phaseQuerying.
+func (g *Guard) isEligible(answer *wire.RecoveryAnswer) bool {
+	return isSenderRecovered(answer) && !g.mayHideLastNumber(answer)
+}
+
+func isSenderRecovered(answer *wire.RecoveryAnswer) bool { return !answer.IsRecovering }
+
+// mayHideLastNumber reports whether the sender stops at a lower number than this host, which has lost its record and
+// may have agreed to that number too. A quorum of answers and a quorum of stop statements share an honest host.
+func (g *Guard) mayHideLastNumber(answer *wire.RecoveryAnswer) bool {
+	return !g.Signer.HasRecord() && answer.LastNumber != nil && g.Signer.IsLowerLastNumber(*answer.LastNumber)
 }
 
 // listOpenHashes returns the answer's confirmed lists whose last list set is not final yet.
@@ -139,7 +156,7 @@ func (g *Guard) Advance() {
 	final := &g.Finality.GetHead().Header
 	if g.phase == phaseQuerying {
 		// A signature at height k needed a pool quorum's at k-1, and one honest host of that quorum is in this one.
-		if stake, height := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return !answer.IsRecovering }); stake >= g.Chain.PoolQuorum() {
+		if stake, height := g.tallyAnswers(g.isEligible); stake >= g.Chain.PoolQuorum() {
 			g.phase, g.uncertainHeight = phaseAwaitingHeight, height+1
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -12,7 +13,7 @@ import (
 const (
 	rankProven = 1 << iota
 	rankListsKnown
-	// rankEligible is absent only in phaseQuerying, from the answer of a recovering host.
+	// rankEligible is absent only in phaseQuerying, from an answer that does not count there.
 	rankEligible
 	rankComplete = rankProven | rankListsKnown | rankEligible
 )
@@ -36,7 +37,7 @@ func (g *Guard) QueryHosts(peers ...wire.Peer) {
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool {
 		return g.Overlay != nil && !g.Network.IsConnected(peer) || g.rankAnswer(g.answers.getAnswer(peer)) == rankComplete
 	})
-	g.Network.Send(&wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, peers...)
+	g.Network.Send(&wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight(), SenderLimit: g.Signer.GetLimit()}, peers...)
 }
 
 // rankAnswer returns the sum of the rank flags of answer, which may be nil. An unproven answer has none.
@@ -48,7 +49,7 @@ func (g *Guard) rankAnswer(answer *wire.RecoveryAnswer) int {
 	if g.hasConfirmedLists(answer) {
 		rank |= rankListsKnown
 	}
-	if g.phase != phaseQuerying || !answer.IsRecovering {
+	if g.phase != phaseQuerying || g.isEligible(answer) {
 		rank |= rankEligible
 	}
 	return rank
@@ -71,14 +72,22 @@ func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 	answer := g.buildClaims()
 	answer.Nonce = query.Nonce
 	answer.Final, answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
-	g.Network.Send(answer, sender)
+	if !sender.IsProducer(g.Chain) {
+		g.Signer.StorePeerLimit(sender.HostIndex(g.Chain), query.SenderLimit)
+		answer.SenderLimit, answer.ReceiverLimit = g.Signer.GetLimit(), g.Signer.GetPeerLimit(sender.HostIndex(g.Chain))
+	}
+	if query.SenderLimit == nil {
+		g.Network.Send(answer, sender)
+	} else {
+		g.Signer.AfterSync(func() { g.Network.Send(answer, sender) })
+	}
 }
 
 // buildClaims returns what this host has signed, and what it may have signed and forgotten.
 func (g *Guard) buildClaims() *wire.RecoveryAnswer {
 	decidedHeight := g.Finality.GetDecidedHeight()
 	answer := &wire.RecoveryAnswer{
-		IsRecovering: g.IsRecovering(), DecidedHeight: decidedHeight,
+		IsRecovering: g.IsRecovering(), DecidedHeight: decidedHeight, LastNumber: g.Signer.GetLastNumber(),
 		IsResuming:   g.phase == phaseTrusting && g.Finality.GetHead().Header.Number == g.number,
 		SignedHeight: min(g.uncertainHeight, decidedHeight+1),
 	}
@@ -100,7 +109,23 @@ func (g *Guard) buildClaims() *wire.RecoveryAnswer {
 
 // HandleAnswer takes a peer's unverified answer. Advance then counts it.
 func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
-	if sender.IsProducer(g.Chain) || g.phase == phaseRecovered || answer.Nonce != g.nonce || !survey.IsWithinLimits(answer) {
+	if sender.IsProducer(g.Chain) {
+		return
+	}
+	g.Signer.StorePeerLimit(sender.HostIndex(g.Chain), answer.SenderLimit)
+	limit := answer.ReceiverLimit
+	if limit == nil || !g.Signer.IsLowerLastNumber(limit.LastNumber) {
+		g.storeAnswer(sender, answer)
+		return
+	}
+	g.Verify(sender, verification.Key{}, func() error { return g.Signer.VerifyLimit(limit) }, func() {
+		g.Signer.RestoreLastNumber(limit.LastNumber)
+		g.storeAnswer(sender, answer)
+	})
+}
+
+func (g *Guard) storeAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
+	if g.phase == phaseRecovered || answer.Nonce != g.nonce || !survey.IsWithinLimits(answer) {
 		return
 	}
 	g.answers.setAnswer(sender, survey.ExtractClaims(answer), sender)

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
-
-// recordVersion is the version of the JSON form, which the log and exports share.
-const recordVersion = 1
 
 // Floors are the lowest height, number and slot that may still be signed.
 type Floors struct {
@@ -38,6 +36,10 @@ type record struct {
 	Confirmed        []requiredList    `json:"confirmed_lists,omitempty"`
 	// LastNumber, if not nil, is the highest number that the host's stop statement allows.
 	LastNumber *uint64 `json:"last_number,omitempty"`
+	// PeerLimits holds the lowest limit that each other host has sent, by host index.
+	PeerLimits map[int]wire.SigningLimit `json:"peer_limits,omitempty"`
+	// IsForced reports that ForceCreateRecord made this record and that it has no vote, so it does not bound earlier votes.
+	IsForced bool `json:"is_forced,omitzero"`
 	// Alarm, if not empty, is the reason for which the host never signs again on this chain.
 	Alarm string `json:"alarm,omitempty"`
 }
@@ -82,9 +84,17 @@ func (l *requiredList) getSlot() uint64 { return l.List.value.Proposal.Slot }
 
 func (l *requiredList) getFirstAnchor() uint64 { return max(l.getSlot(), l.FirstAnchor) }
 
+// getVersion returns the lowest version of the JSON form that can hold r. The log and exports share that form.
+func (r *record) getVersion() int {
+	if len(r.PeerLimits) > 0 || r.IsForced {
+		return 2
+	}
+	return 1
+}
+
 func (r *record) encode() []byte {
 	versioned := *r
-	versioned.Version = recordVersion
+	versioned.Version = r.getVersion()
 	data, err := json.Marshal(&versioned)
 	if err != nil {
 		panic(fmt.Sprintf("encoding the signing record: %v", err))
@@ -102,8 +112,8 @@ func decodeRecord(data []byte) (*record, error) {
 	if trailing := bytes.TrimSpace(data[decoder.InputOffset():]); len(trailing) > 0 {
 		return nil, fmt.Errorf("%w: %d bytes follow the JSON object", ErrFormat, len(trailing))
 	}
-	if decoded.Version != recordVersion {
-		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrFormat, decoded.Version, recordVersion)
+	if decoded.Version != decoded.getVersion() {
+		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrFormat, decoded.Version, decoded.getVersion())
 	}
 	for index := range decoded.Confirmed {
 		if confirmed := &decoded.Confirmed[index]; confirmed.Hash != confirmed.List.value.Proposal.Hash() {
@@ -160,7 +170,16 @@ func (r *record) merge(other *record) {
 	if other.LastNumber != nil && r.checkLastNumber(*other.LastNumber) == nil {
 		r.LastNumber = other.LastNumber
 	}
+	for host, limit := range other.PeerLimits {
+		if r.PeerLimits == nil {
+			r.PeerLimits = map[int]wire.SigningLimit{}
+		}
+		if r.isLowerPeerLimit(host, &limit) {
+			r.PeerLimits[host] = limit
+		}
+	}
 	r.VotedNumber = max(r.VotedNumber, other.VotedNumber)
+	r.IsForced = (r.IsForced || other.IsForced) && r.VotedNumber == 0
 	r.Floors = Floors{max(r.MinHeight, other.MinHeight), max(r.MinNumber, other.MinNumber), max(r.MinSlot, other.MinSlot)}
 	switch height := other.getHeight(); {
 	case height > r.getHeight():

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -51,6 +52,8 @@ type Signer struct {
 	isStopped bool
 	// dueLists holds the lists that became due in this process. Only their first anchors prove what no vote has omitted.
 	dueLists []requiredList
+	// limit caches the result of GetLimit.
+	limit *wire.SigningLimit
 
 	// queued collects changes while inFlight is being written.
 	queued       batch
@@ -72,6 +75,9 @@ type batch struct {
 // Open reads the signing record, which may be lost. The signer refuses every request until Enable.
 func Open(options Options) (*Signer, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if err := removeExportMarker(options.FileSystem); err != nil {
+		return nil, err
+	}
 	log, stored, err := openRecord(options.FileSystem, options.Chain, options.Host, options.Logger)
 	if err != nil {
 		return nil, err
@@ -115,8 +121,11 @@ func (s *Signer) Enable(floors Floors, lists []*protocol.CertifiedList) {
 }
 
 // RaiseAlarm stops signing on this chain for good. The first reason is kept in the record, if there is one.
-func (s *Signer) RaiseAlarm(reason string) {
-	if change := (&record{Alarm: reason}); s.hasRecord {
+func (s *Signer) RaiseAlarm(reason string) { s.applyOrDefer(&record{Alarm: reason}) }
+
+// applyOrDefer is apply, but leaves the write to Enable if the record is lost, since only Enable may create one.
+func (s *Signer) applyOrDefer(change *record) {
+	if s.hasRecord {
 		s.apply(change)
 	} else {
 		s.record.merge(change)

@@ -2,9 +2,12 @@ package signer
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"io/fs"
 	"log/slog"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -13,6 +16,10 @@ import (
 // takes the lowest true one: the highest number that the host may have voted on, or finalNumber if that is higher.
 // The host must be stopped.
 func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host int, finalNumber uint64, lastNumber *uint64) (_ uint64, err error) {
+	if _, err := fileSystem.ReadFile(exportMarkerName); !errors.Is(err, fs.ErrNotExist) {
+		return 0, cmp.Or(err, newRefusal("the signing record was exported, so the host may have voted elsewhere since; "+
+			"pass its current directory as --data-dir, or import the export here if the host never ran from it"))
+	}
 	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
 	if err != nil {
 		return 0, err
@@ -21,8 +28,11 @@ func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host
 		return 0, newRefusal("the signing record is lost, so the host does not know its votes")
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	// A record from recovery lacks the earlier votes, which are on numbers that the host has since seen final.
-	votedNumber := max(stored.VotedNumber, finalNumber)
+	if stored.IsForced {
+		return 0, newRefusal("the signing record is from 'record create' and has no vote, so the host does not know its votes")
+	}
+	// A record from recovery lacks the earlier votes, which are on numbers below MinNumber.
+	votedNumber := max(stored.VotedNumber, max(stored.MinNumber, 1)-1, finalNumber)
 	limit := *cmp.Or(lastNumber, &votedNumber)
 	if limit < votedNumber {
 		return 0, newRefusal("the host may have voted on number %d, which is above %d", votedNumber, limit)
@@ -36,4 +46,57 @@ func (r *record) checkLastNumber(number uint64) error {
 		return newRefusal("the host's stop statement ends the chain at number %d", *r.LastNumber)
 	}
 	return nil
+}
+
+// GetLastNumber returns the last number of the host's stop statement, or nil. The caller must not modify it.
+func (s *Signer) GetLastNumber() *uint64 { return s.record.LastNumber }
+
+// IsLowerLastNumber reports whether RestoreLastNumber would have an effect.
+func (s *Signer) IsLowerLastNumber(lastNumber uint64) bool {
+	return s.record.LastNumber == nil || lastNumber < *s.record.LastNumber
+}
+
+// RestoreLastNumber applies the last number of a stop statement that the record may lack.
+func (s *Signer) RestoreLastNumber(lastNumber uint64) {
+	if s.IsLowerLastNumber(lastNumber) {
+		s.options.Logger.Warn("restored the last number of this host's stop statement", "last_number", lastNumber)
+		s.applyOrDefer(&record{LastNumber: &lastNumber})
+	}
+}
+
+// GetLimit returns the host's signed last number, or nil without a stop statement.
+func (s *Signer) GetLimit() *wire.SigningLimit {
+	if lastNumber := s.record.LastNumber; lastNumber != nil && (s.limit == nil || s.limit.LastNumber != *lastNumber) {
+		s.limit = &wire.SigningLimit{LastNumber: *lastNumber, Signature: s.options.Keys.Sign(s.buildLimitMessage(*lastNumber), s.checkers)}
+	}
+	return s.limit
+}
+
+// VerifyLimit checks that this host has signed limit. It is safe for concurrent use.
+func (s *Signer) VerifyLimit(limit *wire.SigningLimit) error {
+	return s.options.Chain.VerifyCheckerSignature(limit.Signature, protocol.SignerGroup{Message: s.buildLimitMessage(limit.LastNumber), Checkers: s.checkers})
+}
+
+func (s *Signer) buildLimitMessage(lastNumber uint64) []byte {
+	return protocol.BuildMessage("limit", s.options.Chain.ID, binary.BigEndian.AppendUint64(nil, lastNumber))
+}
+
+// GetPeerLimit returns the stored limit of another host, or nil.
+func (s *Signer) GetPeerLimit(host int) *wire.SigningLimit {
+	if limit, isStored := s.record.PeerLimits[host]; isStored {
+		return &limit
+	}
+	return nil
+}
+
+// StorePeerLimit stores the limit that host has sent, unless it is nil or not below the stored one.
+func (s *Signer) StorePeerLimit(host int, limit *wire.SigningLimit) {
+	if limit != nil && s.record.isLowerPeerLimit(host, limit) {
+		s.applyOrDefer(&record{PeerLimits: map[int]wire.SigningLimit{host: *limit}})
+	}
+}
+
+func (r *record) isLowerPeerLimit(host int, limit *wire.SigningLimit) bool {
+	stored, isStored := r.PeerLimits[host]
+	return !isStored || limit.LastNumber < stored.LastNumber
 }

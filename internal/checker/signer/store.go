@@ -15,6 +15,9 @@ import (
 // FileName is the name of the signing record in the data directory. Backups must leave it out.
 const FileName = "signing-record.log"
 
+// exportMarkerName is the name of the empty file that MarkExported creates.
+const exportMarkerName = FileName + ".exported"
+
 // The errors of reading a record.
 var (
 	// ErrFormat reports bytes that are not a signing record of this version.
@@ -27,7 +30,11 @@ var (
 // chainID is zero if no genesis exists yet: the first start then binds the record to its chain.
 // The error wraps fs.ErrExist if a record exists.
 func CreateRecord(fileSystem storage.FileSystem, chainID protocol.Hash, nodeKey protocol.PublicKey) error {
-	log, err := storage.CreateLog(fileSystem, FileName, (&record{ChainID: chainID, NodeKey: nodeKey}).encode())
+	return createRecordLog(fileSystem, &record{ChainID: chainID, NodeKey: nodeKey})
+}
+
+func createRecordLog(fileSystem storage.FileSystem, content *record) error {
+	log, err := storage.CreateLog(fileSystem, FileName, content.encode())
 	if err != nil {
 		return err
 	}
@@ -38,14 +45,15 @@ func CreateRecord(fileSystem storage.FileSystem, chainID protocol.Hash, nodeKey 
 // follows the loss of a third of stake's records. The host then trusts the empty record as it would an old one,
 // so it may count toward the dishonest stake at the undecided height. The error wraps fs.ErrExist if a record exists.
 func ForceCreateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) error {
-	log, _, err := openRecord(fileSystem, chain, host, slog.Default())
+	log, empty, err := openRecord(fileSystem, chain, host, slog.Default())
 	if err != nil {
 		return err
 	}
 	if log != nil {
 		return errors.Join(fmt.Errorf("signing record %s: %w", FileName, fs.ErrExist), log.Close())
 	}
-	return CreateRecord(fileSystem, chain.ID, chain.Hosts[host].NodeKey)
+	empty.IsForced = true
+	return createRecordLog(fileSystem, empty)
 }
 
 // ExportRecord returns the record as JSON. The host must be stopped. The error wraps fs.ErrNotExist if there is none.
@@ -76,12 +84,46 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int
 	stored.merge(imported)
 	stored.prune(chain)
 	if log != nil {
-		return errors.Join(log.Replace(stored.encode()), log.Close())
+		err = errors.Join(log.Replace(stored.encode()), log.Close())
+	} else {
+		err = createRecordLog(fileSystem, stored)
 	}
-	if log, err = storage.CreateLog(fileSystem, FileName, stored.encode()); err != nil {
+	if err != nil {
 		return err
 	}
-	return log.Close()
+	return removeExportMarker(fileSystem)
+}
+
+// MarkExported notes that the host may continue from a copy of the record. RecordLastNumber then refuses this record,
+// until a start or an import shows that the host uses it.
+func MarkExported(fileSystem storage.FileSystem) error {
+	file, err := fileSystem.OpenFile(exportMarkerName, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), fileSystem.SyncDirectory())
+}
+
+func removeExportMarker(fileSystem storage.FileSystem) error {
+	if _, err := fileSystem.ReadFile(exportMarkerName); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(fileSystem.Remove(exportMarkerName), fileSystem.SyncDirectory())
+}
+
+// ReadFinality returns the unverified certificate that justified the latest vote, and whether the record has an alarm.
+// parent is nil if the record holds none, or is lost. The host must be stopped.
+func ReadFinality(fileSystem storage.FileSystem) (parent *protocol.Certificate, hasAlarm bool, err error) {
+	log, stored, err := readRecord(fileSystem)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	if stored.Parent != nil {
+		parent = &stored.Parent.value
+	}
+	return parent, stored.Alarm != "", log.Close()
 }
 
 func (r *record) checkOwner(chain *protocol.Chain, host int) error {

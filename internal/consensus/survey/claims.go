@@ -14,10 +14,11 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// ExtractClaims returns a copy of answer without its nonce and certificates.
+// ExtractClaims returns a copy of answer without its nonce, certificates and signing limits.
 func ExtractClaims(answer *wire.RecoveryAnswer) *wire.RecoveryAnswer {
 	claims := *answer
 	claims.Nonce, claims.Final, claims.Void = 0, nil, nil
+	claims.SenderLimit, claims.ReceiverLimit = nil, nil
 	return &claims
 }
 

@@ -39,6 +39,16 @@ type RecoveryQuery struct {
 	Nonce uint64
 	// DecidedHeight is the highest height that the sender knows to be final or void.
 	DecidedHeight uint64
+	// SenderLimit is nil unless the sender has signed a stop statement. The receiver stores it before it answers.
+	SenderLimit *SigningLimit
+}
+
+// SigningLimit is the last number of a host's stop statement, signed by all of its checkers. Other hosts store it
+// unverified, and return it only to that host.
+type SigningLimit struct {
+	_          struct{}           `cbor:",toarray"`
+	LastNumber uint64             `json:"last_number"`
+	Signature  protocol.Signature `json:"signature"`
 }
 
 // RecoveryAnswer answers a RecoveryQuery. It counts once the receiver has verified certificates that reach
@@ -60,6 +70,11 @@ type RecoveryAnswer struct {
 	Headers []protocol.SealedHeader
 	// Confirmed names the certified lists that the sender still enforces.
 	Confirmed []ListReference
+	// LastNumber is that of the sender's stop statement, or nil.
+	LastNumber *uint64
+	// SenderLimit is LastNumber with its signature, and ReceiverLimit is the sender's copy of the receiver's.
+	// Either may be nil. Surveys carry neither.
+	SenderLimit, ReceiverLimit *SigningLimit
 }
 
 // ListReference names a certified list.

@@ -159,8 +159,9 @@ func startSuccessor(ctx context.Context, r *Run, stateDirectory string) (*devnet
 				[]string{"checker", "record", "stop", "--config", r.getConfigPath(peer), "--dir", statements, "--permanently"})
 		}
 	}
+	// The hosts may have voted on a block that the killed producers never finished, which leaves no quorum of statements.
 	assemble := []string{"genesis", "successor", "--name", "successor", "--test-network", "--public", public, "--dir", directory, "--predecessor", r.GenesisPath,
-		"--state", stateDirectory, "--stop-statements", statements, "--predecessor-data", r.getNode(int(r.getGateway(0))).DataDirectory}
+		"--accept-revert-risk", "--state", stateDirectory, "--stop-statements", statements, "--predecessor-data", r.getNode(int(r.getGateway(0))).DataDirectory}
 	for _, arguments := range append(slices.Concat(commands, deals, finishes), assemble) {
 		if _, err := RunCommand(ctx, arguments...); err != nil {
 			return nil, err

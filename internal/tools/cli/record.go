@@ -48,6 +48,9 @@ func newRecordExportCommand() *cobra.Command {
 	return addRecordAction(command, func(_ *node.Member, directory *storage.Directory) error {
 		exported, err := signer.ExportRecord(directory)
 		if err == nil {
+			err = signer.MarkExported(directory)
+		}
+		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "%s\n", exported)
 		}
 		return err

@@ -17,10 +17,13 @@ func newRecordStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "stop",
 		Short: "End this host's signing on its chain, and write the statement that a successor genesis needs",
-		Long: `Store a last number in the signing record, and write the signed statement NAME.stop.json.
+		Long: `Store a last number in the signing record and beside the keys, and write the signed statement NAME.stop.json.
 
 The host may run again, and then signs nothing for a higher number. Once a third of the stake has done this, the chain
-ends for good. Repeating the command can lower the number, but never raises it.`,
+ends for good. Repeating the command can lower the number, but never raises it.
+
+If the chain is running, start the host again and wait until it is ready before you hand the statement over. Its peers
+then hold the number too, and return it if this machine is lost.`,
 		Args: cobra.NoArgs,
 	}
 	output, flags := NewOutput(command), command.Flags()
@@ -35,12 +38,16 @@ ends for good. Repeating the command can lower the number, but never raises it.`
 		if !flags.Changed("number") {
 			number = nil
 		}
-		latest, err := node.ReadLatestCertificate(directory.GetPath(""), member.Chain)
+		stored, err := node.ReadHostFinality(directory, member.Chain)
 		if err != nil {
 			return err
 		}
+		latest := stored.Latest
 		lastNumber, err := signer.RecordLastNumber(directory, member.Chain, member.Index, latest.Header.Number, number)
 		if err != nil {
+			return err
+		}
+		if err := member.SaveLastNumber(lastNumber); err != nil {
 			return err
 		}
 		path, err := succession.SignStatement(member.Chain, member.Index, member.GetCheckerKeys(), lastNumber, latest).Save(*outputDirectory)

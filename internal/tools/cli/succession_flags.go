@@ -24,7 +24,7 @@ func addSuccessionFlags(command *cobra.Command, output *Output) *successionFlags
 	flags.StringVar(&f.predecessorPath, "predecessor", "", "the earlier chain's genesis `file`; required for a successor")
 	flags.StringVar(&f.statementDirectory, "stop-statements", "", "`directory` with the files that 'checker record stop' wrote on the predecessor's hosts")
 	flags.StringVar(&f.dataDirectory, "predecessor-data", "", "data `directory` of your own stopped node of the predecessor")
-	flags.BoolVar(&f.acceptsRisk, "accept-revert-risk", false, "continue although neither stop statements nor your own data confirm the predecessor's last block")
+	flags.BoolVar(&f.acceptsRisk, "accept-revert-risk", false, "continue although no pool quorum of stop statements confirms the predecessor's last block")
 	return f
 }
 
@@ -50,11 +50,11 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis) error {
 	switch err := evidence.CheckLastBlock(start); {
 	case !errors.Is(err, succession.ErrUnproven):
 		return err
-	case f.acceptsRisk || evidence.OwnFinal != nil && evidence.OwnFinal.Number == start.Number:
+	case f.acceptsRisk:
 		f.output.PrintProgress("warning: %v; every operator of the predecessor must check this genesis with --predecessor-data", err)
 		return nil
 	default:
-		return fmt.Errorf("%w; pass --stop-statements, or --predecessor-data of a node that reached number %d, or else --accept-revert-risk", err, start.Number)
+		return fmt.Errorf("%w; without a valid quorum in --stop-statements, pass --accept-revert-risk", err)
 	}
 }
 
@@ -63,11 +63,11 @@ func (f *successionFlags) loadEvidence() (evidence succession.Evidence, err erro
 		return evidence, err
 	}
 	if f.dataDirectory != "" {
-		latest, err := node.ReadLatestCertificate(f.dataDirectory, evidence.Chain)
+		stored, err := node.ReadStoredFinality(f.dataDirectory, evidence.Chain)
 		if err != nil {
 			return evidence, err
 		}
-		evidence.OwnFinal = &latest.Header
+		evidence.OwnFinal, evidence.HasOwnAlarm = &stored.Latest.Header, stored.HasAlarm
 	}
 	if f.statementDirectory != "" {
 		evidence.Statements, err = succession.LoadStatements(f.statementDirectory, evidence.Chain)

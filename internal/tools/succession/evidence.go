@@ -20,6 +20,8 @@ type Evidence struct {
 	Statements []*VerifiedStatement
 	// OwnFinal is the latest final header of the operator's own node, or nil.
 	OwnFinal *protocol.Header
+	// HasOwnAlarm reports that this node has an alarm. Two quorums may then share no honest host.
+	HasOwnAlarm bool
 }
 
 // CheckLastBlock returns nil if no block after the final block start has a certificate, or can ever get one.
@@ -39,6 +41,9 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 			hasStopped[statement.Host] = true
 			stoppedCount += int(statement.Host.CheckerCount)
 		}
+	}
+	if e.HasOwnAlarm {
+		return fmt.Errorf("%w: this operator's node has an alarm, so too much stake is dishonest for stop statements to exclude one", ErrUnproven)
 	}
 	if stoppedCount >= e.Chain.PoolQuorum() {
 		return nil

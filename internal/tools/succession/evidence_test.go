@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 
@@ -29,9 +30,13 @@ func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
 		"later certificate in own data":    {nil, later, ErrReverts},
 		"fork":                             {quorum, fork, ErrReverts},
 	} {
-		evidence := Evidence{chain, test.statements, test.ownFinal}
-		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, test.expected) {
+		evidence, predecessor := Evidence{chain, test.statements, test.ownFinal, false}, protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}
+		if err := evidence.CheckLastBlock(predecessor); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
+		}
+		evidence.HasOwnAlarm = true
+		if err, expected := evidence.CheckLastBlock(predecessor), cmp.Or(test.expected, ErrUnproven); !errors.Is(err, expected) {
+			t.Errorf("%s, with an alarm: got %v, expected %v", name, err, expected)
 		}
 	}
 }
