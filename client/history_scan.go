@@ -158,7 +158,7 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
 	isRetryable := t.isNonceAssumed || t.request.IdempotencyKey != "" && parseReservation(t.payment.ChainID, &replacement.Proof.Transfer) != nil
 	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.nonces.Recorded >= endNonce)
-	return isRetryable && isProvablyUnpaid && (s.options.IsOnlyDevice || len(s.byNonce) == 1)
+	return isRetryable && isProvablyUnpaid && (s.canPipeline() || len(s.byNonce) == 1)
 }
 
 func haveSameIntent(a, b *protocol.Transfer) bool {

@@ -47,7 +47,9 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 	err = s.preparations.run(ctx, -1, func(ctx context.Context) error {
 		s.mutex.Lock()
 		isNonceKnown := s.nonces.IsKnown
-		prepared.isNonceAssumed = !mustRead && time.Since(s.proofTime).Abs() < maxProofAge
+		// IsOnlyDevice takes the nonce of an unresolved payment for its own, so an idle sender must not assume it.
+		isIdleOnlyDevice := s.options.IsOnlyDevice && !s.isNonceConfirmed && len(s.byNonce) == 0 && s.proofTime.Before(startTime)
+		prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && time.Since(s.proofTime).Abs() < maxProofAge
 		s.mutex.Unlock()
 		if prepared.isNonceAssumed {
 			return nil
@@ -67,6 +69,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 			s.recordProof(account.Certificate)
 			return nil
 		}
+		prepared.isNonceAssumed = true
 		if readContext.Err() == nil && !errors.Is(readError, ErrOlderBlock) {
 			prepared.refusal = readError
 		}
@@ -79,6 +82,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 			if _, err := s.readAccountThroughCheckers(ctx); err != nil {
 				return fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
 			}
+			prepared.isNonceAssumed = false
 		}
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 
 // A device cannot see another device's open transfers, and that one may take any of its open nonces. So a payment is signed
 // only if every lower nonce is final and known not to have paid it, or belongs to a final reservation of this sender.
+// With IsOnlyDevice, a confirmed nonce takes the place of the reservation.
 
 const noExpiryLimit = math.MaxUint64
 
@@ -35,7 +36,11 @@ func (s *Sender) endCall(call *signingCall) {
 	defer s.mutex.Unlock()
 	delete(s.calls, call)
 	s.setCallReservation(call, nil)
+	s.isNonceConfirmed = s.isNonceConfirmed && len(s.byNonce)+len(s.calls) > 0
 }
+
+// canPipeline reports whether a payment may be signed behind open ones without a reservation. The caller holds the mutex.
+func (s *Sender) canPipeline() bool { return s.options.IsOnlyDevice && s.isNonceConfirmed }
 
 // setCallReservation keeps reservedCallCount. The caller holds the mutex, as for the other methods here but waitForTurn.
 func (s *Sender) setCallReservation(call *signingCall, own *tracker) {
@@ -71,14 +76,17 @@ func (s *Sender) schedulePayments(call *signingCall) (count int, maxExpiry uint6
 	if call.reservation != nil && !call.reservation.payment.State.IsOpen() {
 		s.setCallReservation(call, nil)
 	}
-	if !s.options.IsOnlyDevice && (len(s.byNonce) > 0 || s.reservedCallCount > 0) {
+	if !s.canPipeline() && (len(s.byNonce) > 0 || s.reservedCallCount > 0) {
 		return 0, 0, errSenderBusy
 	}
 	if err := s.checkForeignReservations(); err != nil {
 		return 0, 0, err
 	}
-	if err := s.checkUnpaid(call); err != nil || s.options.IsOnlyDevice {
+	if err := s.checkUnpaid(call); err != nil || s.canPipeline() {
 		return maxCallChunk, noExpiryLimit, err
+	}
+	if s.options.IsOnlyDevice {
+		return 1, noExpiryLimit, nil
 	}
 	calls, paymentCount := s.listWaitingCalls()
 	if paymentCount < minReservedCount {

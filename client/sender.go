@@ -22,8 +22,9 @@ type SenderOptions struct {
 	// The first payment then needs no read of the nonce. Without it, if producers refuse that first read,
 	// the sender gets the nonce through checkers, which takes about 5 blocks.
 	IsKeyUnused bool
-	// IsOnlyDevice states that no other store ever has open payments of this key while this one does. The sender then
-	// signs each payment at once and makes no reservations. If that is false, two devices can both pay one order.
+	// IsOnlyDevice states that no other store ever has open payments or running calls for this key while this one does.
+	// The sender then makes no reservations: after the receipt of one payment it signs the others at once, until it is
+	// idle again. If the statement is false, two devices can both pay one order.
 	IsOnlyDevice bool
 	// MaxFee bounds the going fee that a request without a fee pays under congestion. Default: 10 times min_fee, or 10.
 	MaxFee uint64
@@ -53,6 +54,9 @@ type Sender struct {
 	// mutex guards the fields below and every tracker.
 	mutex  sync.Mutex
 	nonces nonceState
+	// isNonceConfirmed is set from the receipt of a transfer that this process signed until the sender is idle.
+	// A read cannot replace that receipt, because a lagging endpoint proves an outdated nonce.
+	isNonceConfirmed bool
 	// account is the newest verified state, which also serves as a proof of funds. It may be nil.
 	account *Account
 	// unspentBalance is the balance of the last read, less what has been signed for later nonces.
@@ -153,7 +157,7 @@ func (s *Sender) Send(ctx context.Context, request PaymentRequest) (Payment, err
 }
 
 // Start signs the transfer, stores it and starts sending it. For a known idempotency key it returns that payment.
-// Without SenderOptions.IsOnlyDevice it first waits for the open payments, and for another device's reservation.
+// It first waits for another device's reservation and for the open payments, with SenderOptions.IsOnlyDevice only for the first.
 func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, error) {
 	started, err := s.startPayment(ctx, request)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -46,12 +47,12 @@ func TestRestartResumesTheSignedTransfer(t *testing.T) {
 	sender.Close()
 
 	sender = f.openSender(client.SenderOptions{IsOnlyDevice: true})
+	f.SetHalted(false)
 	second, err := sender.Start(f.ctx, newRequest("next", 7))
 	f.requireSuccess(err)
 	if second.Transfer.Nonce != first.Transfer.Nonce+1 {
 		t.Fatalf("nonces are %d and %d", first.Transfer.Nonce, second.Transfer.Nonce)
 	}
-	f.SetHalted(false)
 	_, err = sender.Wait(f.ctx, "next")
 	f.requireSuccess(err)
 	for range 2 {
@@ -172,56 +173,61 @@ func TestHaltIsReportedAndEndsNoPayment(t *testing.T) {
 	f.requireSuccess(err)
 }
 
-func (f *fixture) startExpiringAndLaterPayments(sender *client.Sender) {
-	expiring := newRequest("expiring", 5)
-	expiring.ExpiryBlocks = 2
-	for _, request := range []client.PaymentRequest{expiring, newRequest("later", 70)} {
-		_, err := sender.Start(f.ctx, request)
-		f.requireSuccess(err)
-	}
+// startExpiringAndLaterPayments opens two payments behind one to another account, whose receipt confirms the nonce.
+// It returns the transfer with nonce 1, which expires first.
+func (m *manualChain) startExpiringAndLaterPayments(calls *sync.WaitGroup, sender *client.Sender) protocol.Transfer {
+	first, expiring := newRequest("first", 1), newRequest("expiring", 5)
+	first.Recipient, expiring.ExpiryBlocks = testchain.GetAddress(2), 2
+	calls.Go(func() {
+		_, _ = sender.SendBatch(m.ctx, []client.PaymentRequest{first, expiring, newRequest("later", 70)}, nil)
+	})
+	m.AddBlock(m.waitForTransfers(0, 1)[0])
+	m.waitForTransfers(2, 1)
+	return m.waitForTransfers(1, 1)[0]
 }
 
 func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	testapi.SetBehavior(refuseSubmissions, f.Producers...)
-	f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
-	sender := f.openSender(client.SenderOptions{IsOnlyDevice: true})
-	f.startExpiringAndLaterPayments(sender)
-	f.SetHalted(false)
-	expired, err := sender.Wait(f.ctx, "expiring")
+	m := newManualChain(t)
+	sender := m.openSender(client.SenderOptions{IsOnlyDevice: true})
+	var calls sync.WaitGroup
+	for transfer := m.startExpiringAndLaterPayments(&calls, sender); m.canExecute(transfer); {
+		m.AddBlock()
+	}
+	expired, err := sender.Wait(m.ctx, "expiring")
 	if !errors.Is(err, client.ErrNotExecuted) || expired.State != client.StateExpired || expired.ExpiryProof.GetCompleteNumber() < expired.Transfer.Expiry {
 		t.Fatalf("state is %s: %v", expired.State, err)
 	}
-	testapi.SetBehavior(nil, f.Producers...)
-	_, err = sender.Wait(f.ctx, "later")
-	f.requireSuccess(err)
-	f.requireReceived(70)
+	m.executeDuring(&calls)
+	_, err = sender.Wait(m.ctx, "later")
+	m.requireSuccess(err)
+	m.requireReceived(70)
 }
 
-// An expiry and its filler are one write, which follows the two that store the payments.
+// An expiry and its filler are one write, which follows those that store the payments.
 func TestNonceGapIsFilledAfterACrashAtAnyWrite(t *testing.T) {
 	for _, isApplied := range []bool{false, true} {
 		t.Run(fmt.Sprint(isApplied), func(t *testing.T) {
-			f := newFixture(t)
-			f.SetHalted(true)
-			testapi.SetBehavior(refuseSubmissions, f.Producers...)
-			durable := f.config.Store
-			crashing := &crashingStore{Store: durable, isLastApplied: isApplied}
-			crashing.remainingCount.Store(2)
-			f.config.Endpoints, f.config.Store = f.ListURLs()[:len(f.Producers)], crashing
-			sender := f.openSender(client.SenderOptions{IsOnlyDevice: true})
-			f.startExpiringAndLaterPayments(sender)
-			f.SetHalted(false)
-			if _, err := sender.Wait(f.ctx, "later"); !errors.Is(err, errCrash) {
+			m := newManualChain(t)
+			durable := m.config.Store
+			m.config.Store = &matchingCrashStore{crashingStore{Store: durable, isLastApplied: isApplied}, matchPaymentWrite("expiring", client.StateExpired)}
+			sender := m.openSender(client.SenderOptions{IsOnlyDevice: true})
+			var calls sync.WaitGroup
+			for transfer := m.startExpiringAndLaterPayments(&calls, sender); m.canExecute(transfer); {
+				m.AddBlock()
+			}
+			if _, err := sender.Wait(m.ctx, "later"); !errors.Is(err, errCrash) {
 				t.Fatalf("the crash gave %v", err)
 			}
 			sender.Close()
-			testapi.SetBehavior(nil, f.Producers...)
-			f.config.Store = durable
-			_, err := f.openSender(client.SenderOptions{}).Wait(f.ctx, "later")
-			f.requireSuccess(err)
-			f.requireReceived(70)
+			m.config.Store = durable
+			sender = m.openSender(client.SenderOptions{})
+			calls.Go(func() {
+				if _, err := sender.Wait(m.ctx, "later"); err != nil {
+					t.Error(err)
+				}
+			})
+			m.executeDuring(&calls)
+			m.requireReceived(70)
 		})
 	}
 }

@@ -151,6 +151,7 @@ func (s *Sender) signPayments(call *signingCall, prepared preparation) ([]*track
 		return nil, err
 	}
 	defaultFee := s.reserveFunds(unsigned)
+	prepared.isNonceAssumed = prepared.isNonceAssumed && !s.canPipeline()
 	for index, request := range call.requests[:len(trackers)] {
 		if trackers[index] != nil {
 			continue

@@ -65,8 +65,14 @@ func (t *tracker) setPayment(next Payment) {
 		t.cancel()
 		delete(s.byNonce, nonce)
 		s.wakeCalls()
+		// A resumed payment may come from a backup, and other devices may have paid since its receipt.
+		if isSignedHere := t.request.IdempotencyKey != ""; isSignedHere && next.Receipt != nil && next.ID == t.payment.ID {
+			s.isNonceConfirmed = len(s.byNonce)+len(s.calls) > 0
+		} else if len(s.byNonce) == 0 {
+			s.isNonceConfirmed = false
+		}
 		// Another device may use this nonce, or may have used it.
-		if next.State == StateExpired || next.State == StateUnresolved && !s.options.IsOnlyDevice {
+		if next.State == StateExpired || next.State == StateUnresolved && (!s.options.IsOnlyDevice || t.isNonceAssumed) {
 			s.nonces.Recorded = min(s.nonces.Recorded, nonce)
 		}
 		if next.State == StateExpired {
