@@ -56,10 +56,11 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 func (s *Sender) checkBatch(ctx context.Context, requests []PaymentRequest) error {
 	isUsed := make(map[string]bool, len(requests))
 	for _, request := range requests {
-		if isUsed[request.IdempotencyKey] {
+		key := canonicalizeText(request.IdempotencyKey)
+		if isUsed[key] {
 			return fmt.Errorf("the idempotency key %q occurs twice in the batch", request.IdempotencyKey)
 		}
-		isUsed[request.IdempotencyKey] = true
+		isUsed[key] = true
 	}
 	// Without a current balance, the chain decides.
 	account, _ := s.client.requestAccount(ctx, s.address)

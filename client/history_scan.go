@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -137,14 +136,19 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 	isReserved := s.checkForeignReservations() != nil
 	for _, t := range s.byNonce {
 		next, replacement := t.payment, t.replacement
-		switch t.replacement = nil; {
-		case replacement == nil:
+		if t.replacement = nil; replacement == nil {
 			continue
+		}
+		var err error
+		if t.duplicate == nil {
+			t.duplicate, err = s.findExecutedForm(next.IdempotencyKey)
+		}
+		switch {
 		case t.duplicate != nil && haveSameIntent(&t.duplicate.Proof.Transfer, &next.Transfer):
 			next.setReceipt(t.duplicate)
-		case isReserved && !strings.HasPrefix(next.IdempotencyKey, GapKeyPrefix):
+		case isReserved && !t.isInternal():
 			continue // the other device may be about to pay the order
-		case t.duplicate == nil && s.canSignAgain(t, replacement, endNonce):
+		case t.duplicate == nil && err == nil && s.canSignAgain(t, replacement, endNonce):
 			next, t.preparation, t.searchTime = *s.signRequest(&t.request, noExpiryLimit), preparation{}, time.Time{}
 		default:
 			next.State, next.Replacement = StateReplaced, replacement
@@ -162,5 +166,5 @@ func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64)
 }
 
 func haveSameIntent(a, b *protocol.Transfer) bool {
-	return a.Recipient == b.Recipient && a.Amount == b.Amount && a.Memo == b.Memo
+	return a.Recipient == b.Recipient && a.Amount == b.Amount && getMemoText(a) == getMemoText(b)
 }

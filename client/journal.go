@@ -148,7 +148,8 @@ func (j *journal) loadPayment(reference protocol.Reference) (*Payment, error) {
 }
 
 // loadOpenPayments must not be concurrent with a write.
-func (j *journal) loadOpenPayments() (open []*Payment, _ error) {
+func (j *journal) loadOpenPayments() (map[protocol.Reference]*Payment, error) {
+	open := map[protocol.Reference]*Payment{}
 	var references []protocol.Reference
 	for reference, entry := range j.locations {
 		if entry.IsOpen {
@@ -162,7 +163,7 @@ func (j *journal) loadOpenPayments() (open []*Payment, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		open = append(open, payment)
+		open[reference] = payment
 	}
 	return open, nil
 }

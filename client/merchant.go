@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -30,16 +31,20 @@ var ErrUnexpectedPayment = errors.New("the receipt does not prove the expected p
 // Check returns nil if receipt proves that exactly the expected amount reached the recipient.
 func (e *Expectation) Check(receipt *Receipt) error {
 	memo, reference := protocol.SplitMemo(receipt.Proof.Transfer.Memo)
-	switch transfer := &receipt.Proof.Transfer; {
+	transfer := &receipt.Proof.Transfer
+	hasReferenceOf := func(form string) bool {
+		return reference != nil && *reference == protocol.DeriveReference(transfer.Sender, form)
+	}
+	switch {
 	case receipt.Proof.Result != protocol.ResultExecuted:
 		return fmt.Errorf("%w: the result is %s, so no money moved", ErrUnexpectedPayment, receipt.Proof.Result)
 	case transfer.Recipient != e.Recipient:
 		return fmt.Errorf("%w: the recipient is %s, expected %s", ErrUnexpectedPayment, transfer.Recipient, e.Recipient)
 	case transfer.Amount != e.Amount:
 		return fmt.Errorf("%w: the amount is %d, expected %d", ErrUnexpectedPayment, transfer.Amount, e.Amount)
-	case e.Memo != nil && memo != *e.Memo:
+	case e.Memo != nil && getMemoText(transfer) != canonicalizeText(*e.Memo):
 		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, memo, *e.Memo)
-	case e.IdempotencyKey != "" && (reference == nil || *reference != protocol.DeriveReference(transfer.Sender, e.IdempotencyKey)):
+	case e.IdempotencyKey != "" && !slices.ContainsFunc(listKeyForms(e.IdempotencyKey), hasReferenceOf):
 		return fmt.Errorf("%w: its reference is not that of order %q", ErrUnexpectedPayment, e.IdempotencyKey)
 	case (e.Memo == nil || *e.Memo == "") && e.IdempotencyKey == "" && !e.AllowAnyOrder:
 		return ErrNoOrder

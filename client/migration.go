@@ -13,8 +13,8 @@ import (
 
 // loadVersion1Sender returns the open payments. It trusts no stored nonce, because that has neither a checksum nor a
 // proof: the next payment reads the nonce.
-func (s *Sender) loadVersion1Sender() (open []*Payment, _ error) {
-	key := formatSenderKey(s.address)
+func (s *Sender) loadVersion1Sender() (map[protocol.Reference]*Payment, error) {
+	key, open := formatSenderKey(s.address), map[protocol.Reference]*Payment{}
 	record, err := loadRecord[struct {
 		NextNonce    uint64           `json:"next_nonce,string"`
 		IsNonceKnown bool             `json:"nonce_known"`
@@ -35,7 +35,7 @@ func (s *Sender) loadVersion1Sender() (open []*Payment, _ error) {
 		if closed, err := s.loadVersion1Payment(payment.IdempotencyKey); err != nil {
 			return nil, err
 		} else if closed == nil {
-			open = append(open, payment)
+			open[protocol.DeriveReference(s.key.PublicKey(), payment.IdempotencyKey)] = payment
 		}
 	}
 	return open, nil

@@ -15,7 +15,13 @@ import (
 
 // GapKeyPrefix starts the idempotency key of a payment that the sender makes by itself: a transfer of 1 to its own
 // account, which takes the nonce of an expired transfer so that later ones can execute, or reserves nonces. It costs one fee.
+// A request with such a key is refused.
 const GapKeyPrefix = "nonce-gap/"
+
+// isInternal reports whether the payment is a gap filler or a reservation. Version 0.2 accepted GapKeyPrefix in a request.
+func (t *tracker) isInternal() bool {
+	return strings.HasPrefix(t.payment.IdempotencyKey, GapKeyPrefix) && t.payment.Transfer.Recipient == t.sender.address
+}
 
 // maxProofAge is how long an idle sender signs without reading its nonce again.
 const maxProofAge = 2 * time.Minute
@@ -161,7 +167,7 @@ func (s *Sender) findFreeNonce() uint64 {
 func (s *Sender) fillNonceGaps() {
 	latest, highestNonce := s.client.getLatestNumber(), uint64(0)
 	for nonce, open := range s.byNonce {
-		if open.getLastNumber() > latest && !strings.HasPrefix(open.payment.IdempotencyKey, GapKeyPrefix) {
+		if open.getLastNumber() > latest && !open.isInternal() {
 			highestNonce = max(highestNonce, nonce)
 		}
 	}

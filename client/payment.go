@@ -66,6 +66,7 @@ var (
 type PaymentRequest struct {
 	// IdempotencyKey names the payment, such as an order ID, and is required. A repeated request returns
 	// the first one's payment and never pays again, also after a restart or from another store.
+	// Keys that differ only in Unicode normal form or surrounding white space are one key.
 	IdempotencyKey string
 	// IsNewKey states that no other store learns IdempotencyKey before this call has signed it, as for a key that this
 	// device has just generated. The sender then does not search the payments that were made outside its store.

@@ -126,7 +126,7 @@ func (s *Sender) listWaitingCalls() (calls []*signingCall, paymentCount int) {
 		hasUnsigned := false
 		for index := range call.requests {
 			if request := &call.requests[index]; s.isUnsigned(request) {
-				keys[request.IdempotencyKey], hasUnsigned = struct{}{}, true
+				keys[canonicalizeText(request.IdempotencyKey)], hasUnsigned = struct{}{}, true
 			}
 		}
 		if hasUnsigned {

@@ -99,10 +99,10 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 	}
 	s.release = sync.OnceFunc(unlock)
 	s.lifetime, s.stop = context.WithCancelCause(c.alarm)
-	slices.SortFunc(open, func(a, b *Payment) int { return cmp.Compare(a.Transfer.Nonce, b.Transfer.Nonce) })
+	compareNonces := func(a, b protocol.Reference) int { return cmp.Compare(open[a].Transfer.Nonce, open[b].Transfer.Nonce) }
 	var last *tracker
-	for _, payment := range open {
-		last, s.resumed = s.trackPayment(s.deriveReference(payment.IdempotencyKey), payment), append(s.resumed, *payment)
+	for _, reference := range slices.SortedFunc(maps.Keys(open), compareNonces) {
+		last, s.resumed = s.trackPayment(reference, open[reference]), append(s.resumed, *open[reference])
 	}
 	s.fillNonceGaps() // the earlier process may have stopped between an expiry and its filler
 	s.tasks.Go(s.commitChanges)
@@ -117,7 +117,7 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 }
 
 // loadState opens the journal, restores the nonces and returns the open payments.
-func (s *Sender) loadState() (open []*Payment, err error) {
+func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 	var last *segment
 	if s.journal, last, err = openJournal(s.client.config.Store, s.address); err != nil {
 		return nil, err
@@ -142,10 +142,6 @@ func (s *Sender) Close() {
 // Address returns the paying account.
 func (s *Sender) Address() protocol.Address { return s.address }
 
-func (s *Sender) deriveReference(idempotencyKey string) protocol.Reference {
-	return protocol.DeriveReference(s.key.PublicKey(), idempotencyKey)
-}
-
 // Send is Start followed by Wait. The error is nil only if the payment's receipt proves that the money moved.
 // After ErrNotExecuted, repeat the request with AllowRetry, and after any other error unchanged. Never use a new key.
 func (s *Sender) Send(ctx context.Context, request PaymentRequest) (Payment, error) {
@@ -164,29 +160,6 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 		return Payment{}, err
 	}
 	return started.waitUntilStored()
-}
-
-// findTracker returns nil if no payment has idempotencyKey. The caller holds the mutex.
-func (s *Sender) findTracker(idempotencyKey string) (*tracker, error) {
-	found, err := s.findByReference(s.deriveReference(idempotencyKey))
-	if found == nil && err == nil {
-		var payment *Payment
-		payment, err = s.loadVersion1Payment(idempotencyKey)
-		found = s.wrapClosedPayment(payment)
-	}
-	if found != nil {
-		// A payment from the account's history has only its reference.
-		found.payment.IdempotencyKey, found.stored.IdempotencyKey = idempotencyKey, idempotencyKey
-	}
-	return found, err
-}
-
-func (s *Sender) findByReference(reference protocol.Reference) (*tracker, error) {
-	if found := s.byReference[reference]; found != nil {
-		return found, nil
-	}
-	payment, err := s.journal.loadPayment(reference)
-	return s.wrapClosedPayment(payment), err
 }
 
 func (s *Sender) getTracker(idempotencyKey string) (*tracker, error) {

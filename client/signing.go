@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -88,7 +89,7 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 		case found.payment.State == StateUnresolved:
 			payment := found.payment
 			payment.State = StatePending
-			found = s.trackPayment(s.deriveReference(request.IdempotencyKey), &payment)
+			found = s.trackPayment(found.reference, &payment)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("payment %q: %w", request.IdempotencyKey, err)
@@ -104,16 +105,17 @@ func (s *Sender) getFee(request *PaymentRequest) uint64 {
 
 func (s *Sender) matchesRequest(payment *Payment, request *PaymentRequest) bool {
 	signed := &payment.Transfer
-	memo, _ := protocol.SplitMemo(signed.Memo)
 	// The fee of a payment from before a successor genesis was raised to another min_fee.
 	hasSameFee := request.Fee == 0 || request.AllowRetry || payment.ChainID != s.client.chain.ID || signed.Fee == s.getFee(request)
-	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && memo == request.Memo && hasSameFee
+	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && getMemoText(signed) == canonicalizeText(request.Memo) && hasSameFee
 }
 
 func (s *Sender) checkRequest(request *PaymentRequest) error {
 	switch {
 	case request.IdempotencyKey == "":
 		return errors.New("PaymentRequest.IdempotencyKey is empty")
+	case strings.HasPrefix(canonicalizeText(request.IdempotencyKey), GapKeyPrefix):
+		return fmt.Errorf("the idempotency key starts with %q, which is reserved for the sender's own transfers", GapKeyPrefix)
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}

@@ -48,13 +48,13 @@ func (s *Sender) trackReceipt(reference protocol.Reference, receipt *Receipt) {
 }
 
 // wrapClosedPayment returns the tracker of a payment whose closing is durable, and nil for nil.
-func (s *Sender) wrapClosedPayment(payment *Payment) *tracker {
+func (s *Sender) wrapClosedPayment(reference protocol.Reference, payment *Payment) *tracker {
 	if payment == nil {
 		return nil
 	}
 	written := make(chan struct{})
 	close(written)
-	return &tracker{sender: s, payment: *payment, stored: *payment, firstWrite: written, lastWrite: written}
+	return &tracker{sender: s, reference: reference, payment: *payment, stored: *payment, firstWrite: written, lastWrite: written}
 }
 
 // setPayment queues the next state. Writes keep their order, so an expiry is durable before its nonce is used again.

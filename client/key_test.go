@@ -1,0 +1,87 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// executeTransfer adds a block in which test account 0 pays test account 1 with memo, as another wallet would.
+func (f *fixture) executeTransfer(amount uint64, memo string) protocol.Hash {
+	transfer := f.NewTransfer(0, 1, amount, f.GetLatestBlock().Accounts[testchain.GetAddress(0).TrieKey()].Nonce)
+	transfer.Memo = memo
+	id := transfer.Sign(f.Chain.ID, protocol.DeriveTestAccountKey(0))
+	f.AddBlock(transfer)
+	return id
+}
+
+func TestFormsOfOneKeyPayOnceAndVerify(t *testing.T) {
+	for _, forms := range [][]string{{"Jose\u0301", "Jos\u00e9", " Jos\u00e9\t"}, {"\u095b", "\u091c\u093c"}} {
+		for _, first := range forms {
+			t.Run(fmt.Sprintf("%+q", first), func(t *testing.T) {
+				f := newFixture(t)
+				payer := f.openDevice()
+				for _, form := range append([]string{first}, forms...) {
+					request := newRequest(form, 5)
+					request.Memo = form
+					for _, sender := range []*client.Sender{payer, f.openDevice()} {
+						payment, err := sender.Send(f.ctx, request)
+						if f.requireSuccess(err); payment.IdempotencyKey != form {
+							t.Fatalf("the payment has the key %+q, expected %+q", payment.IdempotencyKey, form)
+						}
+						expected := client.Expectation{Recipient: request.Recipient, Amount: 5, IdempotencyKey: form, Memo: &form}
+						f.requireSuccess(expected.Check(payment.Receipt))
+					}
+				}
+				f.requireReceived(5)
+			})
+		}
+	}
+}
+
+func TestKeyThatWasPaidWithoutNormalizationIsFound(t *testing.T) {
+	for _, keys := range [][2]string{{"Jose\u0301", "Jose\u0301"}, {"Jose\u0301", "Jos\u00e9"}, {" a", " a"}, {"\u095b", "\u095b"}} {
+		for _, isNonceCached := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%+q cached nonce %t", keys, isNonceCached), func(t *testing.T) {
+				f := newFixture(t)
+				sender := f.openDevice()
+				if f.sendPayment(sender, "initial", 100); !isNonceCached {
+					sender = f.openDevice()
+				}
+				id := f.executeTransfer(5, protocol.JoinMemo("", protocol.DeriveReference(protocol.DeriveTestAccountKey(0).PublicKey(), keys[0])))
+				payment := f.sendPayment(sender, keys[1], 5)
+				if f.requireReceived(105); payment.ID != id {
+					t.Fatalf("the payment is transfer %s, expected %s", payment.ID, id)
+				}
+				expected := client.Expectation{Recipient: testchain.GetAddress(1), Amount: 5, IdempotencyKey: keys[1]}
+				f.requireSuccess(expected.Check(payment.Receipt))
+			})
+		}
+	}
+}
+
+func TestBinaryAndBlankKeysStayDistinct(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openDevice()
+	for _, key := range []string{"\x00\x09", "\x00\x0a", "\xff ", "\xff", " ", "\t"} {
+		f.sendPayment(sender, key, 1)
+	}
+	f.requireReceived(6)
+}
+
+func TestReservedAndRepeatedKeysAreRefused(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openDevice()
+	for _, keys := range [][]string{{client.GapKeyPrefix + "7"}, {" " + client.GapKeyPrefix}, {"Jose\u0301", "Jos\u00e9"}} {
+		var requests []client.PaymentRequest
+		for _, key := range keys {
+			requests = append(requests, newRequest(key, 1))
+		}
+		if _, err := sender.SendBatch(f.ctx, requests, nil); err == nil || f.hasUpdate(matchState(client.StatePending)) {
+			t.Fatalf("%+q gave %v, expected a refusal", keys, err)
+		}
+	}
+}
