@@ -85,3 +85,23 @@ func TestReservedAndRepeatedKeysAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiptProvesAtMostOneOrder(t *testing.T) {
+	for _, memo := range []string{"", "order-1", "order-2"} {
+		t.Run("memo "+memo, func(t *testing.T) {
+			f, request := newFixture(t), newRequest("order-1", 5)
+			request.Memo = memo
+			payment, err := f.openDevice().Send(f.ctx, request)
+			f.requireSuccess(err)
+			for expected, isAccepted := range map[client.Expectation]bool{
+				{IdempotencyKey: "order-1"}: memo != "order-2", {Memo: new("order-2")}: memo == "order-2",
+				{IdempotencyKey: "order-1", Memo: &memo}: true, {IdempotencyKey: "order-1", AllowAnyOrder: true}: true,
+			} {
+				expected.Recipient, expected.Amount = request.Recipient, request.Amount
+				if err := expected.Check(payment.Receipt); (err == nil) != isAccepted {
+					t.Errorf("%+v gave %v, expected acceptance %t", expected, err, isAccepted)
+				}
+			}
+		})
+	}
+}

@@ -17,6 +17,7 @@ type Expectation struct {
 	// Memo is compared, without the reference, if it is not nil. It must be unique to the order, and so not empty.
 	Memo *string
 	// IdempotencyKey, if set, is the key that the payer had to use. It is compared through the reference.
+	// Without Memo and AllowAnyOrder, the receipt's memo must be empty or this key, since it could name a second order.
 	IdempotencyKey string
 	// AllowAnyOrder states that the merchant itself accepts each Receipt.ID only once.
 	AllowAnyOrder bool
@@ -46,6 +47,8 @@ func (e *Expectation) Check(receipt *Receipt) error {
 		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, memo, *e.Memo)
 	case e.IdempotencyKey != "" && !slices.ContainsFunc(listKeyForms(e.IdempotencyKey), hasReferenceOf):
 		return fmt.Errorf("%w: its reference is not that of order %q", ErrUnexpectedPayment, e.IdempotencyKey)
+	case e.IdempotencyKey != "" && e.Memo == nil && !e.AllowAnyOrder && memo != "" && getMemoText(transfer) != canonicalizeText(e.IdempotencyKey):
+		return fmt.Errorf("%w: its memo %q could name another order than %q; also state the memo that the order has", ErrUnexpectedPayment, memo, e.IdempotencyKey)
 	case (e.Memo == nil || *e.Memo == "") && e.IdempotencyKey == "" && !e.AllowAnyOrder:
 		return ErrNoOrder
 	}

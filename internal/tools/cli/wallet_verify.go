@@ -19,7 +19,8 @@ func newWalletVerifyCommand() *cobra.Command {
 		Short: "Verify a receipt offline",
 		Long: "Verify a receipt offline. The exit status is zero only if the receipt is genuine, the transfer executed,\n" +
 			"and it matches --to, --amount, --memo and --id where they are given. An earlier order's receipt would match\n" +
-			"--to and --amount alone, so they need --memo, --id or --any-order.",
+			"--to and --amount alone, so they need --memo, --id or --any-order. With --id alone, the receipt's memo must be\n" +
+			"empty or that ID, because another memo could name a second order.",
 		Example: "  bucketchain wallet verify receipt.bin --genesis devnet/genesis.json --to-test-account 1 --amount 250 --id order-1",
 		Args:    cobra.ExactArgs(1),
 	}
