@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -200,4 +202,67 @@ func TestSecondPaymentOfAnIdleDeviceDoesNotRepeatAnotherDevicesPayment(t *testin
 	f.sendPayment(idle, "order-2", 10)
 	f.sendPayment(idle, "order-3", 100)
 	f.requireReceived(111)
+}
+
+func TestTransferWithoutAReferenceStopsARequestWithItsTerms(t *testing.T) {
+	for _, isNonceCached := range []bool{false, true} {
+		t.Run(fmt.Sprint("cached nonce ", isNonceCached), func(t *testing.T) {
+			f, order := newFixture(t), newRequest("order", 5)
+			sender := f.openDevice()
+			if f.sendPayment(sender, "initial", 1000); !isNonceCached {
+				sender = f.openDevice()
+			}
+			order.Memo = "rent"
+			id := f.executeTransfer(5, "rent")
+			if payment, err := sender.Send(f.ctx, order); !errors.Is(err, client.ErrSameTerms) && payment.State != client.StateReplaced {
+				t.Fatalf("the order is %s: %v", payment.State, err)
+			}
+			sender.Close()
+			sender, order.AllowRetry = f.openSender(client.SenderOptions{}), true
+			if _, err := sender.SendBatch(f.ctx, append(newBatch(4), order), nil); !errors.Is(err, client.ErrSameTerms) || !strings.Contains(err.Error(), id.String()) {
+				t.Fatalf("the batch gave %v, expected ErrSameTerms with transfer %s", err, id)
+			}
+			f.requireReceived(1005)
+			f.sendConcurrently(sender, []client.PaymentRequest{
+				{IdempotencyKey: "other memo", Recipient: order.Recipient, Amount: 5, ExpiryBlocks: order.ExpiryBlocks},
+				{IdempotencyKey: "other amount", Recipient: order.Recipient, Amount: 6, Memo: "rent", ExpiryBlocks: order.ExpiryBlocks},
+				{IdempotencyKey: "allowed", Recipient: order.Recipient, Amount: 5, Memo: "rent", ExpiryBlocks: order.ExpiryBlocks, AllowSameTerms: true},
+				{IdempotencyKey: "new", Recipient: order.Recipient, Amount: 5, Memo: "rent", ExpiryBlocks: order.ExpiryBlocks, IsNewKey: true},
+			})
+			f.requireReceived(1026)
+		})
+	}
+}
+
+// loseReceipt returns a new process's sender whose payment "lost" has executed and is unresolved.
+func (f *fixture) loseReceipt() *client.Sender {
+	f.config.HaltTimeout, f.config.Endpoints = 200*time.Millisecond, f.ListURLs()[:len(f.Producers)]
+	testapi.SetBehavior(refuseSubmissions, f.Producers...)
+	sender := f.openSender(client.SenderOptions{})
+	payment, err := sender.Start(f.ctx, newRequest("lost", 5))
+	f.requireSuccess(err)
+	sender.Close()
+	f.AddBlock(payment.Transfer)
+	testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.HasPrefix(request.URL.Path, "/v1/transactions") {
+			testapi.Refuse(api.CodePruned)(writer, request, honest)
+		} else {
+			pruneHistory(1<<30)(writer, request, honest)
+		}
+	}, f.Producers...)
+	sender = f.openSender(client.SenderOptions{})
+	if _, err := sender.Wait(f.ctx, "lost"); !errors.Is(err, client.ErrUnresolved) {
+		f.t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
+	}
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	return sender
+}
+
+func TestResolvedPaymentNeedsNoHistory(t *testing.T) {
+	f := newFixture(t)
+	sender := f.loseReceipt()
+	f.sendPayment(sender, "lost", 5)
+	sender.Close()
+	f.sendPayment(f.openSender(client.SenderOptions{}), "next", 10)
+	f.requireReceived(15)
 }

@@ -32,7 +32,7 @@ func (s *Sender) scanHistory(ctx context.Context, needsUnrecorded bool) error {
 			firstNonce = min(firstNonce, nonce)
 		}
 		if needsUnrecorded {
-			firstNonce = min(firstNonce, s.nonces.Recorded)
+			firstNonce = min(firstNonce, s.advanceRecordedNonce())
 		}
 		s.mutex.Unlock()
 		position := &scanPosition{nonce: endNonce}
@@ -88,16 +88,19 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 		} else if holder != nil {
 			holder.replacement = receipt
 		}
-		_, reference := protocol.SplitMemo(receipt.Proof.Transfer.Memo)
-		if reference == nil {
+		transfer, isExecuted := &receipt.Proof.Transfer, receipt.Proof.Result == protocol.ResultExecuted
+		_, reference := protocol.SplitMemo(transfer.Memo)
+		if reference == nil && !isExecuted {
 			continue
+		} else if reference == nil {
+			reference = new(s.deriveTermsReference(transfer.Recipient, transfer.Amount, transfer.Memo))
 		}
 		known, err := s.findByReference(*reference)
 		// A reservation that this store signed has an idempotency key.
-		if reserved := parseReservation(receipt.Certificate.Header.ChainID, &receipt.Proof.Transfer); reserved != nil && (known == nil || known.payment.IdempotencyKey == "") {
+		if reserved := parseReservation(receipt.Certificate.Header.ChainID, transfer); reserved != nil && (known == nil || known.payment.IdempotencyKey == "") {
 			s.addForeignReservation(*reserved)
 		}
-		switch isExecuted := receipt.Proof.Result == protocol.ResultExecuted; {
+		switch {
 		case err != nil:
 			return err
 		case known != nil && known.payment.State.IsOpen():
@@ -161,7 +164,7 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 // saved the read of the nonce, or because another device ran a batch. The caller holds the mutex.
 func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
 	isRetryable := t.isNonceAssumed || t.request.IdempotencyKey != "" && parseReservation(t.payment.ChainID, &replacement.Proof.Transfer) != nil
-	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.nonces.Recorded >= endNonce)
+	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.advanceRecordedNonce() >= endNonce) && s.checkSameTerms(&t.request) == nil
 	return isRetryable && isProvablyUnpaid && (s.canPipeline() || len(s.byNonce) == 1)
 }
 

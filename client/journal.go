@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,6 +24,9 @@ const (
 
 // journal is a sender's durable state: a sequence of segments that are each written once, so that a write costs only
 // the payments that changed. A payment's latest segment holds its state. Reads may be concurrent with one writer.
+//
+// Each segment names the digest of those before it. A journal that has lost its last segments is then an earlier state,
+// which is safe, and one that has lost others or holds those of another store is damaged.
 type journal struct {
 	store   Store
 	address protocol.Address
@@ -29,9 +34,21 @@ type journal struct {
 	// unindexed is the next index record, and indexCount its position. Only the writer uses them.
 	unindexed  indexRecord
 	indexCount int
+	// digest covers all segments so far. Only the writer uses it.
+	digest protocol.Hash
 
 	mutex     sync.Mutex
 	locations map[protocol.Reference]location
+	checksums []shortChecksum
+	// receiptNonces are the nonces whose transfer a segment holds with its receipt.
+	receiptNonces nonceSet
+}
+
+// shortChecksum is the start of a segment's checksum. It stays in memory for every segment.
+type shortChecksum uint64
+
+func shortenChecksum(checksum protocol.Hash) shortChecksum {
+	return shortChecksum(binary.BigEndian.Uint64(checksum[:]))
 }
 
 type location struct {
@@ -44,6 +61,10 @@ type indexRecord struct {
 	Start     uint32                          `json:"start"`
 	End       uint32                          `json:"end"`
 	Locations map[protocol.Reference]location `json:"locations"`
+	// Previous is the digest of the segments before Start.
+	Previous      protocol.Hash   `json:"previous"`
+	Checksums     []shortChecksum `json:"checksums"`
+	ReceiptNonces nonceSet        `json:"receipt_nonces"`
 }
 
 func formatSenderKey(address protocol.Address) string { return "sender-" + address.Hex() }
@@ -61,14 +82,15 @@ func openJournal(store Store, address protocol.Address) (_ *journal, last *segme
 	j := &journal{store: store, address: address, locations: map[protocol.Reference]location{}}
 	j.cache, _ = lru.New[uint32, *segment](segmentCacheSize) // fails only for a size that is not positive
 	for j.startIndex(0); ; j.indexCount++ {
-		index, _ := loadRecord[indexRecord](store, j.formatIndexKey(), recordVersion)
-		if index == nil || index.Start != j.unindexed.End {
+		// An index record of version 2 has no checksums, and is rebuilt.
+		index, _ := loadRecord[indexRecord](store, j.formatIndexKey(), journalVersion)
+		if index == nil || index.Start != j.unindexed.End || index.Previous != j.digest || len(index.Checksums) == 0 {
 			break
 		}
-		maps.Copy(j.locations, index.Locations)
+		j.addIndex(index)
 		j.startIndex(index.End)
 	}
-	for {
+	for isChained := j.indexCount > 0; ; {
 		next, err := j.loadSegment(j.unindexed.End)
 		if errors.Is(err, errMissingSegment) {
 			if _, followingError := j.loadSegment(j.unindexed.End + 1); errors.Is(followingError, errMissingSegment) {
@@ -78,7 +100,10 @@ func openJournal(store Store, address protocol.Address) (_ *journal, last *segme
 		if err != nil {
 			return nil, nil, err
 		}
-		j.addLocations(next)
+		if isChained = isChained || next.Previous != nil; isChained && (next.Previous == nil || *next.Previous != j.digest) {
+			return nil, nil, newDamageError(j.formatSegmentKey(j.unindexed.End), errForeignSegment)
+		}
+		j.addSegment(next)
 	}
 	if j.unindexed.End > 0 {
 		last, err = j.loadSegment(j.unindexed.End - 1)
@@ -87,28 +112,66 @@ func openJournal(store Store, address protocol.Address) (_ *journal, last *segme
 }
 
 func (j *journal) startIndex(start uint32) {
-	j.unindexed = indexRecord{Start: start, End: start, Locations: map[protocol.Reference]location{}}
+	j.unindexed = indexRecord{Start: start, End: start, Locations: map[protocol.Reference]location{}, Previous: j.digest}
 }
 
-func (j *journal) addLocations(added *segment) {
+// addIndex makes the segments of index part of the journal.
+func (j *journal) addIndex(index *indexRecord) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	for reference, payment := range added.Payments {
-		entry := location{j.unindexed.End, payment.State.IsOpen()}
-		j.locations[reference], j.unindexed.Locations[reference] = entry, entry
+	maps.Copy(j.locations, index.Locations)
+	j.checksums = append(j.checksums, index.Checksums...)
+	for _, checksum := range index.Checksums {
+		j.digest = sha256.Sum256(binary.BigEndian.AppendUint64(j.digest[:], uint64(checksum)))
 	}
+	for _, nonces := range index.ReceiptNonces {
+		j.receiptNonces = j.receiptNonces.addRange(nonces)
+	}
+}
+
+// addSegment makes a stored segment part of the journal and of its next index record.
+func (j *journal) addSegment(added *segment) {
+	index := &indexRecord{Locations: make(map[protocol.Reference]location, len(added.Payments)), Checksums: []shortChecksum{added.checksum}}
+	for reference, payment := range added.Payments {
+		index.Locations[reference] = location{j.unindexed.End, payment.State.IsOpen()}
+		if transfer := new(protocol.Transfer); payment.Receipt != nil && protocol.Decode(payment.Transfer, transfer) == nil {
+			index.ReceiptNonces = index.ReceiptNonces.addRange(nonceRange{transfer.Nonce, transfer.Nonce + 1})
+		}
+	}
+	j.addIndex(index)
+	maps.Copy(j.unindexed.Locations, index.Locations)
+	for _, nonces := range index.ReceiptNonces {
+		j.unindexed.ReceiptNonces = j.unindexed.ReceiptNonces.addRange(nonces)
+	}
+	j.unindexed.Checksums = append(j.unindexed.Checksums, added.checksum)
 	j.unindexed.End++
 }
 
-var errMissingSegment = errors.New("it is missing")
+// findNonceWithoutReceipt returns the lowest nonce from start on whose receipt no segment holds.
+func (j *journal) findNonceWithoutReceipt(start uint64) uint64 {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.receiptNonces.findMissingNonce(start)
+}
+
+var (
+	errMissingSegment = errors.New("it is missing")
+	errForeignSegment = errors.New("it does not belong to the other records, so some are lost or come from another store")
+)
 
 func (j *journal) loadSegment(sequence uint32) (*segment, error) {
 	if cached, exists := j.cache.Get(sequence); exists {
 		return cached, nil
 	}
-	loaded, err := loadRecord[segment](j.store, j.formatSegmentKey(sequence), recordVersion)
+	loaded, checksum, err := loadRecordWithChecksum[segment](j.store, j.formatSegmentKey(sequence), recordVersion)
 	if loaded == nil {
 		return nil, cmp.Or(err, newDamageError(j.formatSegmentKey(sequence), errMissingSegment))
+	}
+	loaded.checksum = shortenChecksum(checksum)
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if int(sequence) < len(j.checksums) && j.checksums[sequence] != loaded.checksum {
+		return nil, newDamageError(j.formatSegmentKey(sequence), errForeignSegment)
 	}
 	j.cache.Add(sequence, loaded)
 	return loaded, nil
@@ -116,13 +179,16 @@ func (j *journal) loadSegment(sequence uint32) (*segment, error) {
 
 // appendSegment returns when added is durable. After an error it may or may not be.
 func (j *journal) appendSegment(added *segment) error {
-	if err := saveRecord(j.store, j.formatSegmentKey(j.unindexed.End), added); err != nil {
+	added.Previous = new(j.digest)
+	checksum, err := saveRecordWithVersion(j.store, j.formatSegmentKey(j.unindexed.End), journalVersion, added)
+	if err != nil {
 		return err
 	}
-	if j.addLocations(added); j.unindexed.End-j.unindexed.Start < maxUnindexedSegments && len(j.unindexed.Locations) < maxUnindexedPayments {
+	added.checksum = shortenChecksum(checksum)
+	if j.addSegment(added); j.unindexed.End-j.unindexed.Start < maxUnindexedSegments && len(j.unindexed.Locations) < maxUnindexedPayments {
 		return nil
 	}
-	err := saveRecord(j.store, j.formatIndexKey(), &j.unindexed)
+	_, err = saveRecordWithVersion(j.store, j.formatIndexKey(), journalVersion, &j.unindexed)
 	j.indexCount++
 	j.startIndex(j.unindexed.End)
 	return err

@@ -155,6 +155,13 @@ func (s *Sender) getFunds() *Account {
 	return s.account
 }
 
+// advanceRecordedNonce moves nonces.Recorded past the nonces whose receipts are stored, such as that of a payment that
+// was unresolved and is now final, and returns it. The caller holds the mutex.
+func (s *Sender) advanceRecordedNonce() uint64 {
+	s.nonces.Recorded = s.journal.findNonceWithoutReceipt(s.nonces.Recorded)
+	return s.nonces.Recorded
+}
+
 // findFreeNonce returns the lowest unused nonce that no open payment holds. The caller holds the mutex.
 func (s *Sender) findFreeNonce() uint64 {
 	for s.freeNonce = max(s.freeNonce, s.nonces.Next); s.byNonce[s.freeNonce] != nil; {

@@ -74,8 +74,10 @@ type PaymentRequest struct {
 	// AllowRetry signs one new transfer if the state of the key's payment IsDead, unless the history shows that another
 	// device has paid the key. Fee and ExpiryBlocks may differ from the dead transfer's. It overrides IsNewKey.
 	AllowRetry bool
-	Recipient  protocol.Address
-	Amount     uint64
+	// AllowSameTerms states that the transfer which ErrSameTerms names, and any other without a reference, paid another order.
+	AllowSameTerms bool
+	Recipient      protocol.Address
+	Amount         uint64
 	// Fee is raised to the chain's min_fee. Zero selects the going fee, up to SenderOptions.MaxFee.
 	Fee uint64
 	// AllowHighFee permits a fee above 10 times min_fee that is at least Amount, or that the balance cannot cover with it.

@@ -9,11 +9,15 @@ import (
 
 // segment is one write of a journal: the payments that changed, and the sender's state after them.
 type segment struct {
+	// Previous is the journal's digest of all earlier segments. It is nil in version 2.
+	Previous *protocol.Hash                        `json:"previous,omitempty"`
 	Nonces   nonceState                            `json:"nonces"`
 	Account  *accountRecord                        `json:"account,omitempty"`
 	Payments map[protocol.Reference]*paymentRecord `json:"payments"`
 	// Certificates holds, by number, the certificates of the payments' receipts.
 	Certificates map[uint64][]byte `json:"certificates,omitempty"`
+	// checksum is set once the segment is stored.
+	checksum shortChecksum
 }
 
 func newSegment(changes []change, account *Account) *segment {

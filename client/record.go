@@ -14,6 +14,8 @@ import (
 const (
 	uncheckedVersion = 1
 	recordVersion    = 2
+	// journalVersion is that of a journal's segments and index records, which are chained by their checksums.
+	journalVersion = 3
 )
 
 // ErrDamagedStore is wrapped by the error for a stored record that is not what the client wrote.
@@ -30,9 +32,14 @@ func computeChecksum(key string, record []byte) protocol.Hash {
 
 // loadRecord returns nil if key has no value. A damaged record is an error, never an empty one.
 func loadRecord[T any](store Store, key string, minVersion int) (*T, error) {
+	record, _, err := loadRecordWithChecksum[T](store, key, minVersion)
+	return record, err
+}
+
+func loadRecordWithChecksum[T any](store Store, key string, minVersion int) (*T, protocol.Hash, error) {
 	encoded, err := store.Load(key)
 	if err != nil || encoded == nil {
-		return nil, err
+		return nil, protocol.Hash{}, err
 	}
 	var envelope struct {
 		Version  int             `json:"version"`
@@ -42,8 +49,8 @@ func loadRecord[T any](store Store, key string, minVersion int) (*T, error) {
 	record := new(T)
 	switch err = json.Unmarshal(encoded, &envelope); {
 	case err != nil:
-	case envelope.Version < minVersion || envelope.Version > recordVersion:
-		err = fmt.Errorf("the version is %d, expected %d", envelope.Version, recordVersion)
+	case envelope.Version < minVersion || envelope.Version > journalVersion:
+		err = fmt.Errorf("the version is %d, expected %d to %d", envelope.Version, minVersion, journalVersion)
 	case envelope.Version != uncheckedVersion && envelope.Checksum != computeChecksum(key, envelope.Record):
 		err = errors.New("the checksum does not match")
 	default:
@@ -52,18 +59,24 @@ func loadRecord[T any](store Store, key string, minVersion int) (*T, error) {
 		err = decoder.Decode(record)
 	}
 	if err != nil {
-		return nil, newDamageError(key, err)
+		return nil, protocol.Hash{}, newDamageError(key, err)
 	}
-	return record, nil
+	return record, envelope.Checksum, nil
 }
 
 func saveRecord(store Store, key string, record any) error {
+	_, err := saveRecordWithVersion(store, key, recordVersion, record)
+	return err
+}
+
+func saveRecordWithVersion(store Store, key string, version int, record any) (checksum protocol.Hash, _ error) {
 	encoded, err := json.Marshal(record)
 	if err == nil {
-		err = store.Save(key, fmt.Appendf(nil, `{"version":%d,"sha256":"%s","record":%s}`, recordVersion, computeChecksum(key, encoded), encoded))
+		checksum = computeChecksum(key, encoded)
+		err = store.Save(key, fmt.Appendf(nil, `{"version":%d,"sha256":"%s","record":%s}`, version, checksum, encoded))
 	}
 	if err != nil {
-		return fmt.Errorf("saving record %s: %w", key, err)
+		return checksum, fmt.Errorf("saving record %s: %w", key, err)
 	}
-	return nil
+	return checksum, nil
 }

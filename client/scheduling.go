@@ -101,7 +101,7 @@ func (s *Sender) schedulePayments(call *signingCall) (count int, maxExpiry uint6
 
 // checkUnpaid returns ErrIncompleteHistory if the store may lack a final transfer of one of the call's requests.
 func (s *Sender) checkUnpaid(call *signingCall) error {
-	for index := 0; index < len(call.requests) && s.nonces.Recorded < s.nonces.Next; index++ {
+	for index, isComplete := 0, s.advanceRecordedNonce() >= s.nonces.Next; index < len(call.requests) && !isComplete; index++ {
 		if request := &call.requests[index]; request.needsHistory() && s.isUnsigned(request) {
 			return fmt.Errorf("%w: payment %q may be among the nonces %d to %d, whose transfers this store lacks", ErrIncompleteHistory, request.IdempotencyKey, s.nonces.Recorded, s.nonces.Next-1)
 		}

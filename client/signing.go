@@ -85,7 +85,7 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 		case found != nil && !s.matchesRequest(&found.payment, request):
 			err = fmt.Errorf("%w, of %d to %s", ErrKeyReused, found.payment.Transfer.Amount, found.payment.Transfer.Recipient)
 		case request.needsTransfer(found):
-			found, unsigned, err = nil, append(unsigned, request), s.checkRequest(request)
+			found, unsigned, err = nil, append(unsigned, request), cmp.Or(s.checkRequest(request), s.checkSameTerms(request))
 		case found.payment.State == StateUnresolved:
 			payment := found.payment
 			payment.State = StatePending

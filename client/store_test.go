@@ -10,8 +10,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -76,7 +78,7 @@ func (f *fixture) requireDamageIsDetected(store *recordingStore, stride int) {
 
 // storePayments makes the payments "closed" and "open", and leaves the chain halted.
 func (f *fixture) storePayments() (store *recordingStore, closed, open client.Payment) {
-	store = &recordingStore{values: map[string][]byte{}}
+	store = newRecordingStore()
 	f.config.Store = store
 	sender := f.openSender(client.SenderOptions{})
 	defer sender.Close()
@@ -90,7 +92,7 @@ func (f *fixture) storePayments() (store *recordingStore, closed, open client.Pa
 // storeVersion1Payments is storePayments in the format of version 1, with a damaged next_nonce.
 func (f *fixture) storeVersion1Payments() *recordingStore {
 	_, closed, open := f.storePayments()
-	store, address := &recordingStore{values: map[string][]byte{}}, testchain.GetAddress(0)
+	store, address := newRecordingStore(), testchain.GetAddress(0)
 	encode := func(payment client.Payment, receipt []byte) map[string]any {
 		return map[string]any{"idempotency_key": []byte(payment.IdempotencyKey), "chain_id": payment.ChainID, "transfer": protocol.Encode(&payment.Transfer), "state": payment.State, "receipt": receipt}
 	}
@@ -127,6 +129,105 @@ func TestVersion1StoreKeepsItsPaymentsButNotItsNonce(t *testing.T) {
 		f.sendPayment(sender, "new", 100)
 		f.sendPayment(sender, "open", 70)
 		f.sendPayment(sender, "closed", 5)
+		sender.Close()
+	}
+	f.requireReceived(175)
+}
+
+// copyRecords writes the records of source that isCopied selects into target, as a copy of files does.
+func (f *fixture) copyRecords(source *recordingStore, target client.Store, isCopied func(key string) bool) {
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	for key, value := range source.values {
+		if isCopied == nil || isCopied(key) {
+			f.requireSuccess(target.Save(key, value))
+		}
+	}
+}
+
+func newRecordingStore() *recordingStore { return &recordingStore{values: map[string][]byte{}} }
+
+// sendFromStore runs one process that pays request, and accepts only ErrDamagedStore as its error.
+func (f *fixture) sendFromStore(store client.Store, request client.PaymentRequest) {
+	f.t.Helper()
+	f.config.Store = store
+	sender, err := f.openClient().OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
+	if err == nil {
+		_, err = sender.Send(f.ctx, request)
+		sender.Close()
+	}
+	if !errors.Is(err, client.ErrDamagedStore) {
+		f.requireSuccess(err)
+	}
+}
+
+// convertToVersion2 rewrites the sender's segments as version 0.2 wrote them.
+func (f *fixture) convertToVersion2(store *recordingStore) {
+	for key, value := range maps.Clone(store.values) {
+		var envelope struct{ Record map[string]json.RawMessage }
+		if strings.HasPrefix(key, senderKey) {
+			f.requireSuccess(json.Unmarshal(value, &envelope))
+			delete(envelope.Record, "previous")
+			record, err := json.Marshal(envelope.Record)
+			f.requireSuccess(errors.Join(err, store.Save(key, fmt.Appendf(nil, `{"version":2,"sha256":"%x","record":%s}`, sha256.Sum256(append([]byte(key+"\n"), record...)), record))))
+		}
+	}
+}
+
+func TestLostSegmentsNeverPayAnOrderAgain(t *testing.T) {
+	for index := range 6 {
+		t.Run(fmt.Sprintf("order %d version %d", index/2, 2+index%2), func(t *testing.T) {
+			f, orders, store, partial := newFixture(t), newBatch(3), newRecordingStore(), &client.MemoryStore{}
+			for _, order := range orders {
+				f.sendFromStore(store, order)
+			}
+			if index%2 == 0 {
+				f.convertToVersion2(store)
+			}
+			f.copyRecords(store, partial, func(key string) bool {
+				return key != fmt.Sprint(senderKey, "-", index/2*2) && key != fmt.Sprint(senderKey, "-", index/2*2+1)
+			})
+			other := newRequest("other", 1)
+			other.IsNewKey, other.Recipient = true, testchain.GetAddress(2)
+			for _, request := range append([]client.PaymentRequest{other}, orders...) {
+				f.sendFromStore(partial, request)
+			}
+			f.requireReceived(3)
+		})
+	}
+}
+
+func TestBackupOverAnotherStoreNeverPaysAnOrderAgain(t *testing.T) {
+	for _, count := range []int{4, 2100} { // the larger store has an index record
+		t.Run(fmt.Sprint(count, " orders"), func(t *testing.T) {
+			f, orders := newFixture(t), newBatch(count)
+			lost, backup, replacement := newRecordingStore(), newRecordingStore(), newRecordingStore()
+			f.sendFromStore(lost, orders[0])
+			f.copyRecords(lost, backup, nil)
+			f.sendFromStore(lost, orders[1])
+			f.config.Store = replacement
+			sender := f.openSender(client.SenderOptions{InclusionDelay: time.Hour})
+			_, err := sender.SendBatch(f.ctx, orders[2:], nil)
+			f.requireSuccess(err)
+			sender.Close()
+			f.copyRecords(backup, replacement, nil)
+			f.sendFromStore(replacement, orders[1])
+			f.requireReceived(uint64(count))
+		})
+	}
+}
+
+func TestVersion2StoreKeepsItsPayments(t *testing.T) {
+	f := newFixture(t)
+	store, _, _ := f.storePayments()
+	f.convertToVersion2(store)
+	f.SetHalted(false)
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	for range 2 {
+		sender := f.openSender(client.SenderOptions{})
+		f.sendPayment(sender, "open", 70)
+		f.sendPayment(sender, "closed", 5)
+		f.sendPayment(sender, "new", 100)
 		sender.Close()
 	}
 	f.requireReceived(175)

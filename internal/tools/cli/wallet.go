@@ -133,7 +133,8 @@ func addFlagHint(err error) error {
 		protocol.ErrNoChecksum:       "ask the recipient for its bkt1 address, or convert a verified one with 'bucketchain wallet address HEX'",
 		client.ErrHighFee:            "pass --allow-high-fee to pay it",
 		client.ErrIncompleteHistory:  "add an archive to --endpoints, or pass --new-id, without --allow-retry, if no other wallet has been given the ID",
-		client.ErrNoncesReserved:     "repeat the command when that device has finished its batch, or after that block",
+		client.ErrSameTerms:          "if that transfer paid another order, pass --allow-same-terms",
+		client.ErrNoncesReserved:     "repeat the command when that batch has finished, or after that block",
 		client.ErrUnexplainedBalance: "add an archive to --endpoints; a statement of an account that the genesis funded also needs accounts.bin beside --genesis",
 		client.ErrMissingPredecessor: "pass its genesis file as --predecessor-genesis, or another --state-dir for an unrelated network",
 	} {

@@ -57,6 +57,7 @@ func addPayerFlags(command *cobra.Command) *payerFlags {
 	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee even if it reaches the amount or overdraws the account")
 	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has been given the ID, so that the history is not searched for it")
 	command.Flags().BoolVar(&f.request.AllowRetry, "allow-retry", false, "sign a new transfer for an ID whose transfer is failed, expired or replaced, unless another wallet has paid the ID; overrides --new-id")
+	command.Flags().BoolVar(&f.request.AllowSameTerms, "allow-same-terms", false, "pay although a transfer without a reference, as from version 0.1, has the same recipient, amount and memo")
 	command.Flags().Uint64Var(&f.request.ExpiryBlocks, "expiry-blocks", 0, "blocks after the latest that may execute the transfer (default: those of 2 minutes)")
 	return f
 }
