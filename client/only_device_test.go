@@ -50,7 +50,7 @@ func (f *fixture) setAccountBehavior(behavior testapi.Behavior) {
 // recordAccountAnswer returns a behavior that replays the current state of test account 0, as a lagging endpoint does.
 func (f *fixture) recordAccountAnswer() testapi.Behavior {
 	recorder := httptest.NewRecorder()
-	f.setAccountBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+	f.setAccountBehavior(func(_ http.ResponseWriter, request *http.Request, honest http.Handler) {
 		honest.ServeHTTP(recorder, request)
 	})
 	response, err := http.Get(f.ListURLs()[0] + accountPath)
