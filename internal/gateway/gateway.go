@@ -164,6 +164,7 @@ func (g *Gateway) tick() {
 	}
 	g.syncer.Advance()
 	g.Server.Tick()
+	g.maintainer.Tick()
 	g.publishStatus()
 	if g.checkCurrent() == nil {
 		g.releaseDeadline = g.node.Uptime + maxStaleDuration

@@ -2,10 +2,14 @@ package ledger
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 )
+
+// idleMaintenanceInterval is the time between two maintenance passes while no block is committed, as in a halt.
+const idleMaintenanceInterval = 500 * time.Millisecond
 
 // Maintainer runs the background work of a ledger's block store. At most one job of each kind runs.
 // Its methods run on the loop.
@@ -14,6 +18,8 @@ type Maintainer struct {
 	ledger                        *Ledger
 	progress                      blockstore.Progress
 	isMaintaining, isSnapshotting bool
+	// nextMaintenance is an uptime.
+	nextMaintenance time.Duration
 	// KeepsSnapshots also keeps old snapshots, the first of them right after a start or a download.
 	KeepsSnapshots, hasKeptSnapshot bool
 }
@@ -21,7 +27,14 @@ type Maintainer struct {
 // NewMaintainer returns the maintainer of a ledger that was just opened.
 func NewMaintainer(environment *environment.Environment, ledger *Ledger) *Maintainer {
 	environment.AddGauge("stored_block_bytes", "Size of the stored final blocks and their indexes.", func() float64 { return float64(ledger.Store.GetStoredBytes()) })
-	return &Maintainer{Environment: environment, ledger: ledger, progress: ledger.replayed}
+	return &Maintainer{Environment: environment, ledger: ledger, progress: ledger.replayed, nextMaintenance: idleMaintenanceInterval}
+}
+
+// Tick starts the store's maintenance if no commit has done so for idleMaintenanceInterval.
+func (m *Maintainer) Tick() {
+	if !m.isMaintaining && m.Uptime >= m.nextMaintenance {
+		m.maintainStore()
+	}
 }
 
 // HandleSnapshot runs after Ledger.InstallSnapshot.
@@ -63,7 +76,7 @@ func (m *Maintainer) HandleCommit(blocks []FinalBlock) {
 // maintainStore runs the store's maintenance in steps, so that a shutdown waits for at most one.
 func (m *Maintainer) maintainStore() {
 	var hasMoreWork bool
-	m.isMaintaining = true
+	m.isMaintaining, m.nextMaintenance = true, m.Uptime+idleMaintenanceInterval
 	m.Write(func() (err error) {
 		hasMoreWork, err = m.ledger.Store.Maintain()
 		return err

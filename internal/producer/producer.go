@@ -255,6 +255,7 @@ func (p *Producer) tick() {
 	p.syncer.Advance()
 	p.syncer.Rebuilder.Tick()
 	p.server.Tick()
+	p.maintainer.Tick()
 	p.recorder.Tick()
 	p.publishStatus()
 }

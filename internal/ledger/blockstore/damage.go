@@ -102,7 +102,7 @@ type scrubProgress struct {
 
 // scrubNextBlock reports whether a scrub is in progress. The caller holds maintenanceMutex.
 func (s *Store) scrubNextBlock() (bool, error) {
-	current, _ := s.getView()
+	current, recent := s.getView()
 	repair, err := s.Database.Get([]byte(storage.RepairKey))
 	if err != nil || string(repair) == current.ScrubbedRepair {
 		return false, err
@@ -115,6 +115,19 @@ func (s *Store) scrubNextBlock() (bool, error) {
 		return false, s.updateMetadata(nil, func(next *metadata) { next.ScrubbedRepair = s.scrub.repair })
 	}
 	s.scrub.nextNumber = number + 1
+	if final, isRecent := findRecent(recent, number); isRecent {
+		// As a gap it would get its own run, and lookups take the recent blocks below a run for indexed.
+		return true, s.rewriteIfDamaged(final)
+	}
 	_, err = s.readFinal(number)
 	return true, ignoreMissingBlock(err)
+}
+
+// rewriteIfDamaged writes a block from memory again, if the database has lost a part of it.
+func (s *Store) rewriteIfDamaged(final Final) error {
+	if _, err := s.decodeFinal(final.Block.Header.Number); !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	entries, _ := encodeFinal(final, false)
+	return s.Database.Write(entries...)
 }

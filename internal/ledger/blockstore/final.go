@@ -113,19 +113,24 @@ func (r *finalRecord) getResults(start, end uint32) ([]protocol.Result, error) {
 
 func (s *Store) readFinal(number uint64) (final Final, err error) {
 	err = s.readStored(number, func() error {
-		record, err := s.readFinalRecord(number)
-		if err != nil {
-			return err
-		}
-		header := &record.Certificate.Header
-		body, err := s.GetBody(header.Height, header.Hash())
-		if err != nil {
-			return err
-		}
-		results, err := record.getResults(0, uint32(len(body.Transfers)))
-		block := &protocol.Block{Header: *header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: results}
-		final = Final{Certificate: &record.Certificate, Block: NewBlock(s.Chain.ID, block, nil)}
+		final, err = s.decodeFinal(number)
 		return err
 	})
 	return final, err
+}
+
+// decodeFinal reads a block from the database, whatever the metadata says about it.
+func (s *Store) decodeFinal(number uint64) (Final, error) {
+	record, err := s.readFinalRecord(number)
+	if err != nil {
+		return Final{}, err
+	}
+	header := &record.Certificate.Header
+	body, err := s.GetBody(header.Height, header.Hash())
+	if err != nil {
+		return Final{}, err
+	}
+	results, err := record.getResults(0, uint32(len(body.Transfers)))
+	block := &protocol.Block{Header: *header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: results}
+	return Final{Certificate: &record.Certificate, Block: NewBlock(s.Chain.ID, block, nil)}, err
 }

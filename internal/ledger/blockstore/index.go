@@ -102,6 +102,10 @@ func (s *Store) listUnindexed(ranges ...Range) []Range {
 	return subtractRanges(ranges, s.index.ListRanges()...)
 }
 
+func isRunFull(blockCount, transferCount int) bool {
+	return blockCount >= runBlockCount || transferCount >= runTransferCount
+}
+
 // addRun indexes consecutive blocks.
 func (s *Store) addRun(blocks []Final) error {
 	var lists [][]runindex.Entry
@@ -125,7 +129,7 @@ func (s *Store) indexNextRun(isForced bool) (bool, error) {
 				return true, ignoreMissingBlock(err)
 			}
 			blocks, transferCount = append(blocks, final), transferCount+len(final.Block.Transfers)
-			isFull = transferCount >= runTransferCount || len(blocks) == runBlockCount
+			isFull = isRunFull(len(blocks), transferCount)
 		}
 		if _, isRecent := findRecent(s.selectUnindexed(recent), numbers.First); isForced || isFull || !isRecent {
 			// A run must not survive a crash that loses its blocks.
@@ -141,17 +145,25 @@ func (s *Store) indexNextRun(isForced bool) (bool, error) {
 
 // indexEveryBlock is indexNextRun until every stored block has a run.
 func (s *Store) indexEveryBlock() error {
-	// Each run is an open file. Below this count, merging would only delay the caller.
-	const maxRunCount = 40
 	for {
 		wasDue, err := s.indexNextRun(true)
-		for canMerge := wasDue; err == nil && canMerge && len(s.index.ListRanges()) > maxRunCount; {
-			canMerge, err = s.mergeRuns()
-		}
 		if err != nil || !wasDue {
 			return err
 		}
+		if err := s.limitRunCount(); err != nil {
+			return err
+		}
 	}
+}
+
+// limitRunCount merges while there are too many runs, each of which is an open file.
+func (s *Store) limitRunCount() (err error) {
+	// Below this count, merging would only delay the caller.
+	const maxRunCount = 40
+	for canMerge := true; err == nil && canMerge && len(s.index.ListRanges()) > maxRunCount; {
+		canMerge, err = s.mergeRuns()
+	}
+	return err
 }
 
 // selectUnindexed returns the blocks of recent that follow the last run.

@@ -17,7 +17,7 @@ const (
 )
 
 // Maintain does a bounded step of pruning, indexing, merging and scrubbing, where each is due.
-// Call it after final blocks, and again while it reports more work.
+// Call it after final blocks and periodically without them, and again while it reports more work.
 func (s *Store) Maintain() (hasMoreWork bool, err error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -49,7 +49,7 @@ func (s *Store) releaseCachedBlocks() {
 	}
 }
 
-// rebase durably moves the head forward to the block of the stored snapshot. The skipped blocks become a gap.
+// rebase durably moves the head forward to the block of the stored snapshot. The skipped blocks that it lacks become a gap.
 // It must not run concurrently with Publish or WriteFinal.
 func (s *Store) rebase(certificate *protocol.Certificate) error {
 	s.maintenanceMutex.Lock()
@@ -58,10 +58,18 @@ func (s *Store) rebase(certificate *protocol.Certificate) error {
 		return err
 	}
 	header := &certificate.Header
+	finalKeys, hasRecord := map[bodyKey]bool{}, false
+	if err := s.scanFinalRecords(Range{First: s.GetHead().Header.Number + 1, Last: header.Number}, func(number uint64, record *finalRecord) {
+		finalKeys[getBodyKey(&record.Certificate.Header)], hasRecord = true, number == header.Number
+	}); err != nil {
+		return err
+	}
 	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	s.unfinalized = slices.DeleteFunc(s.unfinalized, func(key bodyKey) bool { return finalKeys[key] })
 	entries := s.deleteAbandonedBodies(bodyKey{height: header.Height})
-	entries = append(entries, newRecordEntry(makeKey(tableFinals, header.Number), &finalRecord{Certificate: *certificate}))
+	if !hasRecord {
+		entries = append(entries, newRecordEntry(makeKey(tableFinals, header.Number), &finalRecord{Certificate: *certificate}))
+	}
 	err := s.writeWithMetadata(entries, func(next *metadata) {
 		gap := Range{First: next.Head + 1, Last: header.Number}
 		next.Head, next.HeadHeight = header.Number, header.Height
@@ -70,13 +78,22 @@ func (s *Store) rebase(certificate *protocol.Certificate) error {
 	s.mutex.Lock()
 	s.head, s.recent = certificate, nil
 	s.mutex.Unlock()
-	return errors.Join(err, s.Database.Sync())
+	s.writeMutex.Unlock()
+	if err := errors.Join(err, s.Database.Sync()); err != nil {
+		return err
+	}
+	return s.restoreIntactBlocks()
 }
 
 // Backfill stores and indexes consecutive verified blocks, unsynced. It ignores them unless one gap holds them all.
 func (s *Store) Backfill(blocks []Final) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	return s.fillGap(blocks)
+}
+
+// fillGap is Backfill for a caller that holds maintenanceMutex.
+func (s *Store) fillGap(blocks []Final) error {
 	filled := Range{First: blocks[0].Block.Header.Number, Last: blocks[len(blocks)-1].Block.Header.Number}
 	if !slices.ContainsFunc(s.GetGaps(), func(gap Range) bool { return gap.First <= filled.First && filled.Last <= gap.Last }) {
 		return nil
@@ -85,6 +102,9 @@ func (s *Store) Backfill(blocks []Final) error {
 		if err := s.addRun(blocks[numbers.First-filled.First : numbers.Last+1-filled.First]); err != nil {
 			return err
 		}
+	}
+	if err := s.limitRunCount(); err != nil {
+		return err
 	}
 	var entries []storage.Entry
 	var totalSize uint64

@@ -66,8 +66,8 @@ func (m *metadata) addGap(gap Range) { m.Gaps = m.complement(subtractRanges(m.li
 
 func (s *Store) loadMetadata() error {
 	exists, err := s.getRecord(makeKey(tableMetadata), &s.metadata)
-	if !exists {
-		s.metadata = metadata{Layout: layoutVersion, First: 1}
+	if !exists && err == nil {
+		return s.rebuildMetadata()
 	}
 	if s.metadata.Layout > layoutVersion {
 		return fmt.Errorf("%w: the block store has layout %d, expected at most %d", storage.ErrFormat, s.metadata.Layout, layoutVersion)

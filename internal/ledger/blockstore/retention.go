@@ -17,7 +17,7 @@ func (s *Store) applyRetention() error {
 	wasArchive := s.metadata.IsArchive
 	if s.metadata.Layout < layoutVersion {
 		s.Logger.Info("converting the index of the stored blocks", "first_number", s.metadata.First, "last_number", s.metadata.Head)
-		wasArchive = s.metadata.First == 1 && (s.isOverBlockLimit(&s.metadata) || s.isOverByteLimit(&s.metadata))
+		wasArchive = s.metadata.First == 1 && s.isOverRetention(&s.metadata)
 		entries = []storage.Entry{newRangeDeletion(tableOldIDs, math.MaxUint64), newRangeDeletion(tableOldAccounts, math.MaxUint64)}
 	}
 	if wasArchive && !s.Archive && !s.PruneArchive {
@@ -53,6 +53,10 @@ func (s *Store) isOverBlockLimit(current *metadata) bool {
 
 func (s *Store) isOverByteLimit(current *metadata) bool {
 	return s.RetentionBytes > 0 && current.StoredBytes > s.RetentionBytes
+}
+
+func (s *Store) isOverRetention(current *metadata) bool {
+	return s.isOverBlockLimit(current) || s.isOverByteLimit(current)
 }
 
 // prune deletes the blocks beyond the retention. It keeps the head, and every block that a restart reads.

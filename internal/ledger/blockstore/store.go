@@ -79,7 +79,7 @@ func Open(config Config) (_ *Store, err error) {
 		s.index, err = runindex.Open(s.FileSystem, s.Chain.ID.String())
 		return err
 	}
-	for _, load := range []func() error{s.removeDownload, s.loadMetadata, s.loadHead, s.applyRetention, s.loadUnfinalized, openIndex, s.indexEveryBlock} {
+	for _, load := range []func() error{s.removeDownload, s.loadMetadata, s.loadHead, s.applyRetention, s.updateArchiveFile, s.loadUnfinalized, openIndex, s.indexEveryBlock, s.restoreIntactBlocks} {
 		if err := load(); err != nil {
 			return nil, err
 		}

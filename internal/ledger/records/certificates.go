@@ -8,13 +8,26 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// loadLatestCertificate takes tableLatest only as the start of its search, because a repair may have lost or reverted it.
 func (s *Store) loadLatestCertificate() error {
 	number, err := s.database.Get(makeKey(tableLatest))
-	if number == nil || err != nil {
+	if err != nil {
 		return err
 	}
-	latest, err := readValue[protocol.Certificate](s.database, append(makeKey(tableCertificate), number...))
-	if latest == nil { // A damaged file may have lost it. Peers then supply it again.
+	var lastKey []byte
+	for _, start := range [][]byte{append(makeKey(tableCertificate), number...), makeKey(tableCertificate)} {
+		if err == nil && lastKey == nil {
+			err = s.database.Scan(start, makeKey(tableCertificate+1), func(key, _ []byte) bool {
+				lastKey = append(lastKey[:0], key...)
+				return true
+			})
+		}
+	}
+	if lastKey == nil || err != nil {
+		return err
+	}
+	latest, err := readValue[protocol.Certificate](s.database, lastKey)
+	if latest == nil {
 		return err
 	}
 	if latest.Header.ChainID != s.chain.ID {

@@ -62,7 +62,7 @@ func (x *index) add(record *Metadata) {
 	x.groups[getGroupKey(record.Key)] = group{append(members.records, record), members.charge + record.getCharge()}
 }
 
-// remove deletes a record that is the oldest of its group.
+// remove deletes a record. It does not modify the result of an earlier selectEvictions.
 func (x *index) remove(record *Metadata) {
 	position := x.findSequence(record.Sequence)
 	x.ordered = slices.Delete(x.ordered, position, position+1)
@@ -71,7 +71,11 @@ func (x *index) remove(record *Metadata) {
 		delete(x.sealedFraud, record.Key.Hash)
 	}
 	members := x.groups[getGroupKey(record.Key)]
-	x.groups[getGroupKey(record.Key)] = group{members.records[1:], members.charge - record.getCharge()}
+	remaining := members.records[1:]
+	if position := slices.Index(members.records, record); position > 0 {
+		remaining = slices.Concat(members.records[:position], members.records[position+1:])
+	}
+	x.groups[getGroupKey(record.Key)] = group{remaining, members.charge - record.getCharge()}
 }
 
 // selectEvictions returns the oldest records of record's group that must go for record to fit in budget.

@@ -2,7 +2,9 @@ package records
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -106,11 +108,23 @@ func (s *Store) loadIndex() error {
 	err := s.database.Scan(makeKey(tableMetadata), makeKey(tableMetadata+1), func(_, value []byte) bool {
 		var record Metadata
 		if decodeErr = cbor.Unmarshal(value, &record); decodeErr == nil {
+			if earlier := s.index.byKey[record.Key]; earlier != nil { // A repair has undone its deletion.
+				s.index.remove(earlier)
+			}
 			s.index.add(&record)
 		}
 		return decodeErr == nil
 	})
-	return errors.Join(err, decodeErr)
+	if err := errors.Join(err, decodeErr); err != nil {
+		return err
+	}
+	// The read removes each record that has lost its data.
+	for _, record := range slices.Clone(s.index.ordered) {
+		if _, err := s.ReadRecord(record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // IsStorable reports whether a record with key would be stored as new. It does no I/O.
@@ -147,13 +161,33 @@ func (s *Store) GetSealedFraudProof(headerHash protocol.Hash) (*protocol.FraudPr
 	if record == nil {
 		return nil, nil
 	}
-	return readValue[protocol.FraudProof](s.database, makeKey(tableData, record.Sequence))
+	data, err := s.ReadRecord(record)
+	if data == nil {
+		return nil, err
+	}
+	proof := &protocol.FraudProof{}
+	if err := protocol.Decode(data, proof); err != nil {
+		return nil, fmt.Errorf("fraud proof against header %s: %w", headerHash, err)
+	}
+	return proof, nil
 }
 
-// ReadRecord returns the canonical bytes of a record or certificate, or nil if it has been pruned.
+// ReadRecord returns the canonical bytes of a record or certificate, or nil if it has been pruned or lost.
+// It removes a record whose data the database has lost, so that peers can supply it again.
 func (s *Store) ReadRecord(record *Metadata) ([]byte, error) {
 	if record.Key.Kind == wire.KindCertificate {
 		return s.database.Get(makeKey(tableCertificate, record.Key.Height))
 	}
-	return s.database.Get(makeKey(tableData, record.Sequence))
+	data, err := s.database.Get(makeKey(tableData, record.Sequence))
+	if data != nil || err != nil {
+		return data, err
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.mutex.Lock()
+	if s.index.byKey[record.Key] == record {
+		s.index.remove(record)
+	}
+	s.mutex.Unlock()
+	return nil, s.database.Write(storage.Entry{Key: makeKey(tableMetadata, record.Sequence)})
 }

@@ -65,7 +65,7 @@ func TestTornTailIsRemovedAndEarlierDamageIsAnError(t *testing.T) {
 		damaged := bytes.Clone(content)
 		damaged[offset] ^= 1
 		if offset < syncedSize {
-			if _, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrFormat) {
+			if _, err := decodeLog(damaged); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("damage at offset %d: error = %v", offset, err)
 			}
 			continue

@@ -23,7 +23,8 @@ import (
 // Reserved space is zeros and then logTrailer, which ends at the reserved size. Frames overwrite it, so that their
 // sync writes no file system metadata (journal/pipeline.md).
 //
-// The header of version 1 ends after the version.
+// The header of version 1 ends after the version. A later version must keep the header's size, and end it with the
+// CRC-32C of all its other bytes, so that this version can tell it from a damaged one.
 const (
 	logMagic         = "bucketchain log\n"
 	logTrailer       = "end of log\n"
@@ -71,6 +72,9 @@ func decodeLogHeader(content []byte) (firstOffset, syncedSize int, err error) {
 		return syncedSizeOffset, syncedSizeOffset + frameHeaderSize, nil // The first frame is synced before the file gets its name.
 	}
 	if version := content[len(logMagic)]; version > logVersion {
+		if checksumOffset := logHeaderSize - 4; crc32.Checksum(content[:checksumOffset], checksumTable) != binary.BigEndian.Uint32(content[checksumOffset:]) {
+			return 0, 0, fmt.Errorf("%w: invalid checksum of a header with version %d", ErrCorrupt, version)
+		}
 		return 0, 0, fmt.Errorf("%w: log version %d, expected at most %d", ErrFormat, version, logVersion)
 	}
 	syncedSize = int(binary.BigEndian.Uint64(content[syncedSizeOffset:]))

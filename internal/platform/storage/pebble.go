@@ -91,8 +91,11 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 	options.EnsureDefaults()
 	p.repairMutex.Lock()
 	defer p.repairMutex.Unlock()
-	var err error
-	if p.database, err = pebble.Open(path, options); err != nil {
+	err := checkManifest(fileSystem, path)
+	if err == nil {
+		p.database, err = pebble.Open(path, options)
+	}
+	if err != nil {
 		p.isClosed = true
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
@@ -186,11 +189,12 @@ func (p *PebbleDatabase) Write(entries ...Entry) error {
 func (p *PebbleDatabase) Sync() error { return p.database.LogData(nil, pebble.Sync) }
 
 // Close syncs and closes the database. No other call may be in progress or follow.
+// It leaves no data in the write-ahead log, where damage near the end looks like a torn write and drops all that follows.
 func (p *PebbleDatabase) Close() error {
 	p.repairMutex.Lock()
 	defer p.repairMutex.Unlock()
 	p.isClosed = true
-	return p.database.Close()
+	return errors.Join(p.database.Flush(), p.database.Close())
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

@@ -2,9 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,10 +16,14 @@ import (
 )
 
 // A damaged table fails every compaction that includes it, so overwriting its keys does not suffice. A repair replaces
-// the table's key range, on every level, with the keys that are still readable (journal/damaged-tables.md).
+// the table's key range, on every level, with the newest readable value of each key (journal/damaged-tables.md).
 
-// maxRepairCount ends the attempts on a disk that damages the repaired tables too.
-const maxRepairCount = 64
+const (
+	// maxRepairCount ends the attempts on a disk that damages the repaired tables too.
+	maxRepairCount = 64
+	// corruptSuffix names the copy of a damaged table that a repair keeps.
+	corruptSuffix = ".corrupt"
+)
 
 // readWithRepair calls read, and again after repairing each damaged table that it reports.
 func (p *PebbleDatabase) readWithRepair(read func() error) (err error) {
@@ -72,25 +78,47 @@ func (p *PebbleDatabase) replaceDamagedRange(damage *pebble.DataCorruptionInfo, 
 	if err != nil {
 		return err
 	}
+	slices.SortFunc(levels[0], func(a, b pebble.SSTableInfo) int { return cmp.Compare(b.LargestSeqNum, a.LargestSeqNum) })
 	// The files are opened at once, because a compaction may delete them. The repair then fails, and is repeated.
+	var paths []string
 	files := map[string]vfs.File{}
 	for _, table := range slices.Concat(levels...) {
 		path := p.options.FS.PathJoin(p.path, fmt.Sprintf("%s.sst", table.BackingSSTNum))
+		if files[path] != nil {
+			continue
+		}
 		if files[path], err = p.options.FS.Open(path); err != nil {
 			return err
 		}
 		defer files[path].Close()
+		paths = append(paths, path)
 	}
 	if files[damage.Path] == nil {
 		return nil // An earlier repair has removed it.
 	}
+	p.logger.Error("replacing a damaged database table", "file", damage.Path, "cause", damage.Details.Error())
 	var keys [][]byte
-	for _, file := range files {
-		keys = p.appendReadableKeys(keys, borrowedFile{file}, span)
+	var tables [][]sstable.ReadableFile
+	for _, path := range paths {
+		file := files[path]
+		tableKeys, err := p.listKeys(file, span)
+		if err != nil || path == damage.Path {
+			if err := vfs.LinkOrCopy(p.options.FS, path, path+corruptSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
+		}
+		if err != nil {
+			if file, err = p.salvageTable(file); err == nil {
+				tableKeys, err = p.listKeys(file, span)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		keys, tables = append(keys, tableKeys...), append(tables, []sstable.ReadableFile{borrowedFile{file}})
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	p.logger.Error("replacing a damaged database table", "file", damage.Path, "cause", damage.Details.Error())
-	return p.replaceRange(span, slices.CompactFunc(keys, bytes.Equal))
+	return p.replaceRange(span, slices.CompactFunc(keys, bytes.Equal), tables)
 }
 
 // borrowedFile ignores Close.
@@ -98,24 +126,26 @@ type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
-// appendReadableKeys appends the keys within span that precede the first damage of a table or follow the last.
-func (p *PebbleDatabase) appendReadableKeys(keys [][]byte, file sstable.ReadableFile, span pebble.KeyRange) [][]byte {
-	iterator, err := pebble.NewExternalIter(p.options, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, [][]sstable.ReadableFile{{file}})
+// listKeys returns the keys of a table within span.
+func (p *PebbleDatabase) listKeys(file vfs.File, span pebble.KeyRange) (keys [][]byte, _ error) {
+	iterator, err := pebble.NewExternalIter(p.options, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, [][]sstable.ReadableFile{{borrowedFile{file}}})
 	if err != nil {
-		return keys
+		return nil, err
 	}
-	defer iterator.Close()
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		keys = append(keys, bytes.Clone(iterator.Key()))
 	}
-	for isValid := iterator.Error() != nil && iterator.Last(); isValid; isValid = iterator.Prev() {
-		keys = append(keys, bytes.Clone(iterator.Key()))
-	}
-	return keys
+	return keys, iterator.Close()
 }
 
-// replaceRange atomically replaces span with the current values of the sorted keys. It drops the unreadable ones.
-func (p *PebbleDatabase) replaceRange(span pebble.KeyRange, keys [][]byte) error {
+// replaceRange atomically replaces span with the current values of the sorted keys. If damage hides the current value
+// of a key, it takes the newest one in tables, which are readable and in order from the newest to the oldest.
+func (p *PebbleDatabase) replaceRange(span pebble.KeyRange, keys [][]byte, tables [][]sstable.ReadableFile) error {
+	readable, err := pebble.NewExternalIter(p.options, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, tables)
+	if err != nil {
+		return err
+	}
+	defer readable.Close()
 	path := p.options.FS.PathJoin(p.path, "repair.tmp")
 	file, err := p.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -126,7 +156,13 @@ func (p *PebbleDatabase) replaceRange(span pebble.KeyRange, keys [][]byte) error
 	for _, key := range keys {
 		var setErr error
 		getErr := p.visitValue(key, func(value []byte) { setErr = writer.Set(key, value) })
-		if setErr != nil || getErr != nil && !pebble.IsCorruptionError(getErr) {
+		if pebble.IsCorruptionError(getErr) {
+			if readable.SeekGE(key) && bytes.Equal(readable.Key(), key) && string(key) != MetadataKey {
+				setErr = writer.Set(key, readable.Value())
+			}
+			getErr = readable.Error()
+		}
+		if setErr != nil || getErr != nil {
 			return errors.Join(setErr, getErr, writer.Close())
 		}
 	}

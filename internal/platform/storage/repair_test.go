@@ -33,7 +33,7 @@ func openDamagedDatabase(t *testing.T, offset int64) (*PebbleDatabase, *vfs.MemF
 	for index := 0; index < tableKeyCount; index += overwrittenKeyStep {
 		requireNoError(t, database.Write(newTableEntry(index, 1)))
 	}
-	requireNoError(t, database.Close())
+	requireNoError(t, database.database.Close()) // The newer values stay in the write-ahead log.
 	flipBitOfEachTable(t, fileSystem, offset)
 	return openTestDatabase(t, fileSystem), fileSystem
 }
@@ -82,8 +82,8 @@ func TestOverlappingDamagedTablesAreRepairedTogether(t *testing.T) {
 	flipBitOfEachTable(t, fileSystem, -1)
 	database = openTestDatabase(t, fileSystem)
 	defer database.Close()
-	if value, err := database.Get(newTableEntry(1, 0).Key); value != nil || err != nil {
-		t.Errorf("a lost key has the value %.4x and the error %v", value, err)
+	if value, err := database.Get(newTableEntry(1, 0).Key); !bytes.Equal(value, newTableEntry(1, 0).Value) || err != nil {
+		t.Errorf("a key in an intact data block has the value %.4x and the error %v", value, err)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestDamagedTableLosesOnlyUnreadableKeys(t *testing.T) {
 				defer database.Close()
 				marker, err := database.Get([]byte(RepairKey))
 				requireNoError(t, err)
-				if lostCount := tableKeyCount - countIntactKeys(t, database); offset > 0 && lostCount > 4 || lostCount > 0 && marker == nil {
+				if lostCount := tableKeyCount - countIntactKeys(t, database); lostCount > 4 || lostCount > 0 && marker == nil {
 					t.Errorf("%d keys are lost, and RepairKey is %q", lostCount, marker)
 				}
 			})

@@ -11,7 +11,11 @@ type Entry struct {
 // RepairKey is the database key whose value changes whenever a repair may have lost other keys.
 const RepairKey = "repair"
 
-// Database is an ordered key-value store. It is safe for concurrent use. A key that a damaged file held ceases to exist.
+// MetadataKey is the one database key that a repair deletes rather than revert it to an earlier value.
+const MetadataKey = "pm"
+
+// Database is an ordered key-value store. It is safe for concurrent use. Damage undoes the writes that it makes
+// unreadable: such a key ceases to exist, or has an earlier value again.
 type Database interface {
 	// Get returns a copy of the value, or nil if the key does not exist.
 	Get(key []byte) ([]byte, error)

@@ -61,7 +61,10 @@ type Index struct {
 	damageCount uint64
 }
 
-// Open loads the runs that were written under the same identity, and removes the other index files.
+// maxLoadedRunCount bounds the files that Open opens. The caller adds the ranges of the others again.
+const maxLoadedRunCount = 80
+
+// Open loads up to maxLoadedRunCount runs that were written under the same identity, and removes the other index files.
 func Open(fileSystem storage.FileSystem, identity string) (*Index, error) {
 	x := &Index{fileSystem: fileSystem, identity: identity}
 	names, err := fileSystem.ListFiles()
@@ -77,7 +80,7 @@ func (x *Index) loadFile(name string) error {
 	var numbers Range
 	_, _ = fmt.Sscanf(name, nameFormat, &numbers.First, &numbers.Last) // The name is compared below.
 	isMerged := slices.ContainsFunc(x.runs, func(r *run) bool { return r.First <= numbers.First && numbers.Last <= r.Last })
-	if name == numbers.getFileName() && !isMerged {
+	if name == numbers.getFileName() && !isMerged && len(x.runs) < maxLoadedRunCount {
 		loaded := x.newRun(numbers)
 		if err := loaded.open(x.fileSystem); err == nil {
 			return x.insertRun(loaded)

@@ -1,0 +1,70 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A manifest is a sequence of chunks, none of which crosses a multiple of manifestBlockSize:
+//
+//	chunk = checksum of the type and payload (4) | payload size (2) | type (1) | payload
+const (
+	manifestBlockSize = 32 << 10
+	chunkTypeOffset   = 6
+	sectorSize        = 512
+)
+
+// checkManifest fails if the manifest of the database at path is damaged. Pebble takes any invalid chunk for a torn
+// write, and would delete every table that the later chunks add.
+func checkManifest(fileSystem vfs.FS, path string) error {
+	description, err := pebble.Peek(path, fileSystem)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !description.Exists {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	file, err := fileSystem.Open(description.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	manifest, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	if offset, isDamaged := findManifestDamage(manifest); isDamaged {
+		return fmt.Errorf("%s is damaged at offset %d", description.ManifestFilename, offset)
+	}
+	return nil
+}
+
+// findManifestDamage returns the offset of the first invalid chunk, unless a crash can have torn it. A crash leaves
+// a chunk that ends early, at the end of the file or in zeros that begin with the chunk or with a sector.
+func findManifestDamage(manifest []byte) (offset int, isDamaged bool) {
+	nonzeroSize := len(bytes.TrimRight(manifest, "\x00"))
+	writtenSize := min(len(manifest), (nonzeroSize+sectorSize-1)/sectorSize*sectorSize)
+	for offset < nonzeroSize && offset+chunkTypeOffset < writtenSize {
+		blockEnd := (offset/manifestBlockSize + 1) * manifestBlockSize
+		if offset+chunkTypeOffset >= blockEnd {
+			offset = blockEnd
+			continue
+		}
+		checksum, size := binary.LittleEndian.Uint32(manifest[offset:]), 1+int(binary.LittleEndian.Uint16(manifest[offset+4:]))
+		start := offset + chunkTypeOffset
+		if end := start + size; end <= min(blockEnd, len(manifest)) && maskChecksum(crc32.Checksum(manifest[start:end], checksumTable)) == checksum {
+			offset = end
+			continue
+		}
+		hasWrongSize := findChecksummedSize(manifest[start:], func(int) uint32 { return checksum }) > 0
+		return offset, start+size <= writtenSize || start+size > blockEnd || hasWrongSize
+	}
+	return 0, false
+}
