@@ -4,12 +4,7 @@ import { test } from 'node:test';
 import { convertAddressToHex, decodeText, encodeBase64, MemoryStorage, parseAddress, type Payment, type PaymentState, type Wallet } from '../src/index.ts';
 import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
-import { countDistinctTransfers, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
-
-function createConnection(network: MockNetwork) {
-  const connection: { isOnline: boolean; fetch: typeof fetch } = { isOnline: true, fetch: (input, init) => (connection.isOnline ? network.fetch(input, init) : Promise.reject(new Error('offline'))) };
-  return connection;
-}
+import { countDistinctTransfers, createConnection, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 test('a mistyped address, bare hex and a public key are refused as recipients, and reads accept hex', async () => {
   const network = new MockNetwork();

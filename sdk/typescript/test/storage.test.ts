@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
-import { test } from 'node:test';
+import { test, type TestContext } from 'node:test';
 import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
 import { convertAddressToHex, decode, decodeBase64, deriveReference, encodeBase64, MemoryStorage, Transfer, type KeyValueStorage } from '../src/index.ts';
@@ -19,14 +19,30 @@ async function changeValue<T>(storage: MemoryStorage, key: string, codec: Codec<
   await stored.write(change((await stored.read()) ?? assert.fail(`${key} is not stored`)));
 }
 
-test('a storage that release 0.1.1 wrote keeps its genesis, checkpoint and payments', async (context) => {
-  const fixture = JSON.parse(readFileSync(new URL('testdata/storage-version-1.json', import.meta.url), 'utf8')) as { timestampMs: number; blocks: string[][]; items: Record<string, string> };
+/** Returns a storage of `version` that a release wrote, and its chain. */
+function loadFixture(context: TestContext, version: number): { network: MockNetwork; storage: MemoryStorage } {
+  const fixture = JSON.parse(readFileSync(new URL(`testdata/storage-version-${version}.json`, import.meta.url), 'utf8')) as { timestampMs: number; blocks: string[][]; items: Record<string, string> };
   const network = new MockNetwork();
   const clock = context.mock.method(Date, 'now', () => fixture.timestampMs);
   for (const transfers of fixture.blocks) network.addBlock(...transfers.map((text) => decode(Transfer, decodeBase64(text))));
   clock.mock.restore();
   const storage = new MemoryStorage();
   for (const [key, value] of Object.entries(fixture.items)) storage.setItem(key, value);
+  return { network, storage };
+}
+
+test('a storage that release 0.2.0 wrote keeps its closed, open and queued payments', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  const wallet = await openWallet(network, { storage });
+  const keys = ['closed', 'open', 'queued'];
+  assert.deepEqual([await Promise.all(keys.map(async (key) => (await wallet.getPayment(key))?.state)), network.requestLog], [['final', 'pending', 'queued'], []]);
+  assert.deepEqual((await wallet.resumePayments()).map(({ state }) => state), ['final', 'final']);
+  for (const idempotencyKey of keys) assert.equal((await wallet.send({ ...REQUEST, idempotencyKey })).state, 'final');
+  assert.equal(network.getBalance(0), 960n);
+});
+
+test('a storage that release 0.1.1 wrote keeps its genesis, checkpoint and payments', async (context) => {
+  const { network, storage } = loadFixture(context, 1);
   assert.deepEqual([(await network.openClient({ storage })).latestHeader.number, network.requestLog], [1n, []]);
 
   for (let startCount = 0; startCount < 2; startCount++) {
@@ -36,7 +52,7 @@ test('a storage that release 0.1.1 wrote keeps its genesis, checkpoint and payme
       assert.deepEqual([state, receipt?.transfer.nonce], ['final', nonce]);
     }
   }
-  assert.deepEqual([network.getBalance(0), decodeBase64(storage.getItem(STATE_KEY))[0]], [970n, 2]);
+  assert.deepEqual([network.getBalance(0), decodeBase64(storage.getItem(STATE_KEY))[0]], [970n, 3]);
 });
 
 test('a changed bit in any byte of a wallet value, or a value under another key, is an error', async () => {

@@ -33,7 +33,7 @@ export class MemoryStorage implements KeyValueStorage {
   }
 }
 
-const STORAGE_VERSION = 2;
+const STORAGE_VERSION = 3;
 const Envelope = struct({ version: unsigned(1, 1, STORAGE_VERSION), content: boundedBytes(1 << 24), checksum: fixedBytes(32) });
 
 /** One versioned, checksummed value in a storage. Callers must not modify a value that they read or wrote. */
@@ -41,15 +41,15 @@ export class StoredValue<T> {
   private readonly storage: KeyValueStorage;
   private readonly key: string;
   private readonly codec: Codec<T>;
-  private readonly decodeVersion1: (content: Uint8Array) => T;
+  private readonly decodeEarlierVersion: (content: Uint8Array, version: number) => T;
   /** Saves decoding a text that has not changed. */
   private cached: { text: string; value: T } | undefined;
 
-  constructor(storage: KeyValueStorage, key: string, codec: Codec<T>, decodeVersion1 = (content: Uint8Array) => decode(codec, content)) {
+  constructor(storage: KeyValueStorage, key: string, codec: Codec<T>, decodeEarlierVersion: (content: Uint8Array, version: number) => T = (content) => decode(codec, content)) {
     this.storage = storage;
     this.key = key;
     this.codec = codec;
-    this.decodeVersion1 = decodeVersion1;
+    this.decodeEarlierVersion = decodeEarlierVersion;
   }
 
   /** Returns undefined if nothing is stored, and throws `invalid_storage` if the value is damaged, of another key or of a later version. */
@@ -64,7 +64,7 @@ export class StoredValue<T> {
 
   async write(value: T): Promise<void> {
     const content = encode(this.codec, value);
-    const text = encodeBase64(encode(Envelope, { version: STORAGE_VERSION, content, checksum: this.computeChecksum(content) }));
+    const text = encodeBase64(encode(Envelope, { version: STORAGE_VERSION, content, checksum: this.computeChecksum(content, STORAGE_VERSION) }));
     await this.storage.setItem(this.key, text);
     this.cached = { text, value };
   }
@@ -80,11 +80,15 @@ export class StoredValue<T> {
 
   private decodeValue(text: string): T {
     const { version, content, checksum } = decode(Envelope, decodeBase64(text));
-    if (!equalBytes(checksum, version === 1 ? sha256(content) : this.computeChecksum(content))) rejectEncoding('the checksum is wrong');
-    return version === 1 ? this.decodeVersion1(content) : decode(this.codec, content);
+    if (!equalBytes(checksum, this.computeChecksum(content, version))) rejectEncoding('the checksum is wrong');
+    return version < STORAGE_VERSION ? this.decodeEarlierVersion(content, version) : decode(this.codec, content);
   }
 
-  private computeChecksum(content: Uint8Array): Uint8Array {
-    return sha256.create().update(sha256(encodeText(this.key))).update(content).digest();
+  /** The checksum covers the key from version 2 on, and the version from version 3 on. */
+  private computeChecksum(content: Uint8Array, version: number): Uint8Array {
+    const hasher = sha256.create();
+    if (version >= 3) hasher.update(Uint8Array.of(version));
+    if (version >= 2) hasher.update(sha256(encodeText(this.key)));
+    return hasher.update(content).digest();
   }
 }

@@ -39,7 +39,7 @@ export function isExpired(chain: Chain, record: PaymentRecord, sender: VerifiedA
 export function getRetryTerms(chain: Chain, closed: PaymentRecord, isNonceReserved: boolean): QueuedPayment | undefined {
   const { idempotencyKey, chainId, transfer: { recipient, amount, fee, memo }, outcome, firstNonce, isReceived, hasCachedNonce } = closed;
   const isRetryable = (outcome?.kind === 'expired' && !isReceived) || (outcome?.kind === 'replaced' && (hasCachedNonce || isNonceReserved));
-  return isRetryable && chainId === chain.id && !idempotencyKey.startsWith(GAP_KEY_PREFIX) ? { idempotencyKey, recipient, amount, fee, memo: splitMemo(memo).memo, allowHighFee: true, firstNonce } : undefined;
+  return isRetryable && chainId === chain.id && !idempotencyKey.startsWith(GAP_KEY_PREFIX) ? { idempotencyKey, recipient, amount, fee, memo: splitMemo(memo).memo, allowHighFee: true, isFeeNamed: false, firstNonce } : undefined;
 }
 
 /** The verdict that a transfer cannot execute holds only if the record has the fields that were signed. */

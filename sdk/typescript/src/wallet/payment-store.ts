@@ -11,7 +11,8 @@ import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference } from '../protocol/reference.ts';
 import { addNonce, hasNonce } from './nonce-set.ts';
 import { convertReceipt, getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
-import { decodeVersion1Record, decodeVersion1State, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, PaymentRecord, WalletState, type PaymentTerms, type QueuedPayment } from './records.ts';
+import { decodeEarlierRecord, decodeEarlierState, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, PaymentRecord, WalletState, type PaymentTerms, type QueuedPayment } from './records.ts';
+import { adjustQueuedFee } from './request.ts';
 import { isReservationActive, parseReservation } from './reservation.ts';
 
 /** Returns the open payment of `terms`. */
@@ -23,6 +24,9 @@ export interface SigningPolicy {
   selectPayments: (state: WalletState, candidates: PaymentTerms[], findRecords: (idempotencyKeys: string[]) => Promise<unknown[]>) => Promise<PaymentTerms[]>;
   signPayment: SignPayment;
 }
+
+/** The state of the storage at the start of a call. */
+export type CallStart = Pick<WalletState, 'cancellationCount'>;
 
 /** Yields the nonces that are neither used nor reserved, in ascending order. */
 export function* generateFreeNonces({ accountNonce, openPayments }: WalletState): Generator<bigint, never> {
@@ -41,7 +45,7 @@ export class PaymentStore {
     this.client = client;
     this.senderKey = senderKey;
     this.key = `${client.storagePrefix}wallet/${convertAddressToHex(deriveAddress(senderKey))}`;
-    this.state = new StoredValue(client.storage, this.key, WalletState, decodeVersion1State);
+    this.state = new StoredValue(client.storage, this.key, WalletState, decodeEarlierState);
   }
 
   readState(): Promise<WalletState> {
@@ -58,18 +62,19 @@ export class PaymentStore {
 
   /**
    * Stores each of `payments` that needs a transfer: signed, with the lowest free nonces, if `policy` selects it, and otherwise
-   * queued. With `source` `new` the key must not be in the queue, and with `queue` it must still be there.
+   * queued. With `source` `queue` the key must still be in the queue. Otherwise it must not be there, nor have been cancelled
+   * since the state had `source.cancellationCount`.
    */
-  addPayments(payments: PaymentTerms[], source: 'new' | 'queue', policy?: SigningPolicy): Promise<void> {
+  addPayments(payments: PaymentTerms[], source: CallStart | 'queue', policy?: SigningPolicy): Promise<void> {
     return this.withState(async (state) => {
       const queue = new Map(state.queuedPayments.map((terms) => [terms.idempotencyKey, terms]));
       const records = await this.findInState(state, payments.map(({ idempotencyKey }) => idempotencyKey));
       const candidates: QueuedPayment[] = [];
       for (const [index, requested] of payments.entries()) {
         const queued = queue.get(requested.idempotencyKey);
-        if (Boolean(queued) !== (source === 'queue')) continue;
+        if (Boolean(queued) !== (source === 'queue') || (source !== 'queue' && this.isCancelledSince(state, source, requested))) continue;
         if (!needsTransfer(requested, records[index])) queue.delete(requested.idempotencyKey);
-        else candidates.push(queued ?? { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
+        else candidates.push(queued ? adjustQueuedFee(this.client.chain, queued) : { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
       }
       for (const terms of candidates) queue.set(terms.idempotencyKey, terms);
       const openPayments = [...state.openPayments];
@@ -93,7 +98,7 @@ export class PaymentStore {
       const openPayments = [...state.openPayments];
       for (const nonce of generateFreeNonces(state)) {
         if (openPayments.length === MAX_OPEN_PAYMENT_COUNT || !blocked.some(({ transfer }) => transfer.nonce > nonce)) break;
-        const terms = { idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${latestHeader.number}`, recipient: deriveAddress(this.senderKey), amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array(), allowHighFee: false, firstNonce: nonce };
+        const terms = { idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${latestHeader.number}`, recipient: deriveAddress(this.senderKey), amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array(), allowHighFee: false, isFeeNamed: false, firstNonce: nonce };
         openPayments.push(await signPayment(terms, nonce));
       }
       if (openPayments.length > state.openPayments.length) await this.state.write({ ...state, openPayments });
@@ -144,7 +149,7 @@ export class PaymentStore {
         if (nonce >= (accountNonce ?? 0n)) accountNonce = nonce + 1n;
       }
       const isUnpaid = ({ idempotencyKey }: PaymentTerms) => !importedReferences.has(deriveReference(this.senderKey, idempotencyKey));
-      await this.state.write({ accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid), reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)) });
+      await this.state.write({ ...state, accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid), reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)) });
     });
   }
 
@@ -167,7 +172,8 @@ export class PaymentStore {
     return this.withState(async (state) => {
       const queuedPayments = state.queuedPayments.filter((terms) => terms.idempotencyKey !== idempotencyKey);
       if (queuedPayments.length === state.queuedPayments.length) return false;
-      await this.state.write({ ...state, queuedPayments });
+      const cancelledReferences = [...state.cancelledReferences, deriveReference(this.senderKey, idempotencyKey)].slice(-MAX_OPEN_PAYMENT_COUNT);
+      await this.state.write({ ...state, queuedPayments, cancelledReferences, cancellationCount: state.cancellationCount + 1n });
       // Another device may have paid it.
       return !(await this.findInState(state, [idempotencyKey]))[0];
     });
@@ -179,6 +185,12 @@ export class PaymentStore {
       requireCondition(![...openPayments, ...queuedPayments].some((record) => record.idempotencyKey === idempotencyKey), 'invalid_argument', `payment ${JSON.stringify(idempotencyKey)} is open`);
       for (const stored of this.listClosedValues(idempotencyKey)) await stored.remove();
     });
+  }
+
+  /** Every key counts as cancelled if the state no longer lists all the cancellations since `start`. */
+  private isCancelledSince({ cancellationCount, cancelledReferences }: WalletState, start: CallStart, { idempotencyKey }: PaymentTerms): boolean {
+    const count = Number(cancellationCount - start.cancellationCount);
+    return count > 0 && (count > cancelledReferences.length || cancelledReferences.includes(deriveReference(this.senderKey, idempotencyKey), -count));
   }
 
   /**
@@ -211,7 +223,7 @@ export class PaymentStore {
   }
 
   private getClosedPayment(name: Hex): StoredValue<PaymentRecord> {
-    return new StoredValue(this.client.storage, `${this.key}/${name}`, PaymentRecord, decodeVersion1Record);
+    return new StoredValue(this.client.storage, `${this.key}/${name}`, PaymentRecord, decodeEarlierRecord);
   }
 
   private withState<T>(operation: (state: WalletState) => Promise<T>): Promise<T> {

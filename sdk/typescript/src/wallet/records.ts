@@ -1,6 +1,6 @@
-// The stored forms of a wallet's state, and their migration from storage version 1.
-import { decodeText, encodeText } from '../bytes.ts';
-import { bool, boundedBytes, decode, enumeration, hash, list, mapCodec, optional, struct, u64, type Decoded } from '../protocol/codec.ts';
+// The stored forms of a wallet's state, and their migration from earlier storage versions.
+import { bytesToHex, decodeText, encodeText, hexToBytes } from '../bytes.ts';
+import { bool, boundedBytes, decode, enumeration, fixedBytes, hash, list, mapCodec, optional, struct, u64, type Decoded } from '../protocol/codec.ts';
 import { address, MAX_MEMO_SIZE, Transfer } from '../protocol/structures.ts';
 import { NonceSet } from './nonce-set.ts';
 
@@ -13,6 +13,8 @@ export const MAX_OPEN_PAYMENT_COUNT = 1280;
 export const GAP_KEY_PREFIX = 'nonce-gap/';
 
 const idempotencyKey = mapCodec(boundedBytes(MAX_IDEMPOTENCY_KEY_SIZE), (bytes) => decodeText(bytes) ?? '', encodeText);
+
+const reference = mapCodec(fixedBytes(16), bytesToHex, hexToBytes);
 
 const version1Fields = {
   idempotencyKey,
@@ -45,8 +47,10 @@ export const isDead = (record: PaymentRecord | undefined): boolean => record?.ou
 /** The flags of a record that is never queued again. */
 export const NO_REQUEUE_FLAGS = { firstNonce: 0n, isReceived: true, hasCachedNonce: false };
 
-/** A payment that waits to be signed. */
-const QueuedPayment = struct({ idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, firstNonce: u64 });
+const version2QueuedFields = { idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, firstNonce: u64 };
+
+/** A payment that waits to be signed. Unless `isFeeNamed`, its fee follows the `min_fee` of the chain that it is signed for. */
+const QueuedPayment = struct({ ...version2QueuedFields, isFeeNamed: bool });
 export type QueuedPayment = Decoded<typeof QueuedPayment>;
 /** A request in canonical form. A new key has no `firstNonce` until it is stored. `needsGoingFee`, `allowRetry` and `expiry` are not stored. */
 export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; allowRetry?: boolean; expiry?: bigint };
@@ -68,18 +72,34 @@ export const WalletState = struct({
   queuedPayments: list(QueuedPayment, MAX_OPEN_PAYMENT_COUNT),
   /** Those among `knownNonces` that were active at the last receipt. */
   reservations: list(Reservation, MAX_OPEN_PAYMENT_COUNT),
+  /** Counts the payments that were removed from the queue. A call that began before a removal does not store that payment again. */
+  cancellationCount: u64,
+  /** The references of the last of them, oldest first. */
+  cancelledReferences: list(reference, MAX_OPEN_PAYMENT_COUNT),
 });
 export type WalletState = Decoded<typeof WalletState>;
 
-export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [], reservations: [] };
+export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [] };
 
 const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
 const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });
 
-export const decodeVersion1Record = (content: Uint8Array): PaymentRecord => decode(Version1Record, content);
+const Version2State = struct({
+  accountNonce: optional(u64),
+  knownNonces: NonceSet,
+  openPayments: list(PaymentRecord, MAX_OPEN_PAYMENT_COUNT),
+  queuedPayments: list(struct(version2QueuedFields), MAX_OPEN_PAYMENT_COUNT),
+  reservations: list(Reservation, MAX_OPEN_PAYMENT_COUNT),
+});
 
-/** The transfers of version 1 have no reference, so a search of their nonces could find nothing. */
-export function decodeVersion1State(content: Uint8Array): WalletState {
+export const decodeEarlierRecord = (content: Uint8Array, version: number): PaymentRecord => decode(version === 1 ? Version1Record : PaymentRecord, content);
+
+export function decodeEarlierState(content: Uint8Array, version: number): WalletState {
+  if (version === 2) {
+    const state = decode(Version2State, content);
+    return { ...EMPTY_STATE, ...state, queuedPayments: state.queuedPayments.map((terms) => ({ ...terms, isFeeNamed: false })) };
+  }
+  // The transfers of version 1 have no reference, so a search of their nonces could find nothing.
   const state = decode(Version1State, content);
   return { ...EMPTY_STATE, ...state, knownNonces: state.accountNonce ? [{ start: 0n, end: state.accountNonce }] : [] };
 }

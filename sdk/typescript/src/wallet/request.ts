@@ -5,7 +5,7 @@ import { parseChecksummedAddress, type Address } from '../protocol/address.ts';
 import type { Chain } from '../protocol/chain.ts';
 import { MAX_MEMO_TEXT_SIZE } from '../protocol/reference.ts';
 import { findAmountFault } from '../protocol/transfer.ts';
-import { GAP_KEY_PREFIX, MAX_IDEMPOTENCY_KEY_SIZE, type PaymentTerms } from './records.ts';
+import { GAP_KEY_PREFIX, MAX_IDEMPOTENCY_KEY_SIZE, type PaymentTerms, type QueuedPayment } from './records.ts';
 
 /** A fee of up to this many times `min_fee` is plausible for any amount. */
 const MAX_FEE_MULTIPLE = 10n;
@@ -36,7 +36,7 @@ export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, 
   requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
   requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
-  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, allowRetry, firstNonce: isNewKey && !allowRetry ? undefined : 0n, needsGoingFee: namedFee === undefined };
+  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isFeeNamed: namedFee !== undefined, allowRetry, firstNonce: isNewKey && !allowRetry ? undefined : 0n, needsGoingFee: namedFee === undefined };
 }
 
 export function getPlausibleFeeLimit({ parameters }: Chain): bigint {
@@ -46,6 +46,12 @@ export function getPlausibleFeeLimit({ parameters }: Chain): bigint {
 /** Reports whether the fee of `terms` needs a larger amount and a current balance, because a failed transfer burns it. */
 export function hasUnconfirmedFee(chain: Chain, { fee, allowHighFee }: PaymentTerms): boolean {
   return !allowHighFee && fee > getPlausibleFeeLimit(chain);
+}
+
+/** Returns `terms` with a fee that is valid on `chain`, which may succeed the one that they were queued for. A named fee stays. */
+export function adjustQueuedFee(chain: Chain, terms: QueuedPayment): QueuedPayment {
+  const { minFee } = chain.parameters;
+  return !terms.isFeeNamed && (terms.fee < minFee || hasUnconfirmedFee(chain, terms)) ? { ...terms, fee: minFee } : terms;
 }
 
 /** Throws unless a new payment may have `terms`. The limits do not apply to a retry, whose transfer may be of an earlier chain or release. */

@@ -93,7 +93,7 @@ export class Scheduler implements SigningPolicy {
     this.ownReservation = { nonce, endNonce, lastNumber, keys: new Set(keys) };
     // Two devices must never sign the same reservation. The key needs no secrecy, and React Native may lack `crypto`.
     const idempotencyKey = `${GAP_KEY_PREFIX}${nonce}/${Date.now()}/${Math.random()}/${Math.random()}`;
-    const terms = { idempotencyKey, recipient: this.signer.address, amount: 1n, fee: this.client.chain.parameters.minFee, memo: encodeReservationMemo(endNonce), allowHighFee: false, firstNonce: nonce, expiry: lastNumber };
+    const terms = { idempotencyKey, recipient: this.signer.address, amount: 1n, fee: this.client.chain.parameters.minFee, memo: encodeReservationMemo(endNonce), allowHighFee: false, isFeeNamed: false, firstNonce: nonce, expiry: lastNumber };
     this.signer.raiseToGoingFee([terms], this.signer.unspentBalance - terms.amount - terms.fee);
     return terms;
   }

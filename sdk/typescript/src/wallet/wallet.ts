@@ -2,14 +2,15 @@ import type { LightClient } from '../client/light-client.ts';
 import { Backoff, createDeadline, sleep } from '../client/timers.ts';
 import { convertFailure, describeError, getElement, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
+import { MAX_U64 } from '../protocol/codec.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Signer } from '../protocol/transfer.ts';
 import { Delivery, type WalletContext } from './delivery.ts';
 import { watchChain } from './monitor.ts';
-import { PaymentStore } from './payment-store.ts';
+import { PaymentStore, type CallStart } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
-import { GAP_KEY_PREFIX, type PaymentTerms } from './records.ts';
-import { getPlausibleFeeLimit, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
+import { GAP_KEY_PREFIX, type PaymentTerms, type QueuedPayment } from './records.ts';
+import { adjustQueuedFee, getPlausibleFeeLimit, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
 import { Scheduler } from './scheduler.ts';
 import { PaymentSigner } from './signing.ts';
 import { submitToProducers } from './submission.ts';
@@ -47,7 +48,8 @@ export interface BatchOptions extends WaitOptions {
   onProgress?: (progress: { totalCount: number; endedCount: number; finalCount: number }) => void;
 }
 
-const isRefusal = (error: unknown): boolean => hasErrorCode(error, 'insufficient_funds', 'incomplete_history', 'excessive_fee', 'invalid_argument');
+/** Reports whether a verified balance or the chain's parameters rule a payment out. No other error removes a queued payment. */
+const isProvenRefusal = (error: unknown): boolean => hasErrorCode(error, 'insufficient_funds', 'invalid_argument');
 
 function runWithDeadline<T>({ timeoutMs = 30_000, signal }: WaitOptions, operation: (signal: AbortSignal) => Promise<T>): Promise<T> {
   const deadline = createDeadline(timeoutMs, signal);
@@ -88,12 +90,13 @@ export class Wallet {
   async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
     const terms = parseRequest(this.client.chain, request);
     this.client.verifier.checkConflict();
-    return getElement(await runWithDeadline(options, (signal) => this.sendPayments([terms], signal, options.onUpdate)), 0);
+    const start = await this.store.readState();
+    return getElement(await runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate)), 0);
   }
 
   /**
    * Sends `requests` as `send` would, and resolves with their payments in the same order. It signs nothing unless all are valid and
-   * funded. After a timeout the remaining ones are `unsent`. After that, an error or a crash, call it again with the same requests.
+   * funded. After a timeout the remaining ones have their stored state, or are `unsent`. After a timeout, an error or a crash, call it again with the same requests.
    */
   async sendBatch(requests: PaymentRequest[], options: BatchOptions = {}): Promise<Payment[]> {
     const keys = new Set<string>();
@@ -102,8 +105,9 @@ export class Wallet {
       return parseRequest(this.client.chain, request);
     }));
     this.client.verifier.checkConflict();
+    const start = await this.store.readState();
     await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal, this.scheduler.getReservationFee));
-    return this.scheduler.runWithWaitingPayments(allTerms, () => this.sendGroups(allTerms, options));
+    return this.scheduler.runWithWaitingPayments(allTerms, () => this.sendGroups(allTerms, start, options));
   }
 
   /** Resumes every open and queued payment. An app calls it at start, and when the device comes online. */
@@ -133,8 +137,8 @@ export class Wallet {
     return this.store.removePayment(idempotencyKey);
   }
 
-  private async sendGroups(allTerms: PaymentTerms[], options: BatchOptions): Promise<Payment[]> {
-    const payments = allTerms.map((terms) => describeUnsigned(terms, 'unsent', 'the wait ended before its turn'));
+  private async sendGroups(allTerms: PaymentTerms[], start: CallStart, options: BatchOptions): Promise<Payment[]> {
+    const groupResults: Payment[][] = [];
     const progress = { totalCount: allTerms.length, endedCount: 0, finalCount: 0 };
     const reportUpdate = (payment: Payment) => {
       options.onUpdate?.(payment);
@@ -149,18 +153,30 @@ export class Wallet {
       while (nextIndex < allTerms.length && !scope.signal.aborted) {
         const firstIndex = nextIndex;
         const group = allTerms.slice(firstIndex, (nextIndex += BATCH_GROUP_LENGTH));
-        const results = await runWithDeadline({ ...options, signal: scope.signal }, (signal) => this.sendPayments(group, signal, reportUpdate));
-        payments.splice(firstIndex, results.length, ...results);
+        const results = await runWithDeadline({ ...options, signal: scope.signal }, (signal) => this.sendPayments(group, start, signal, reportUpdate));
+        groupResults[firstIndex / BATCH_GROUP_LENGTH] = results;
         if (results.some(isWaiting)) scope.cancel();
       }
     };
     const workers = [runWorker(), runWorker()];
     // A failure stops the other worker, which must not outlive the call.
     await Promise.all(workers).finally(scope.cancel).finally(() => Promise.all(workers.map((worker) => worker.catch(() => undefined))));
+    return [...groupResults.flat(), ...(await this.describeStoredPayments(allTerms.slice(nextIndex), 'the wait ended before its turn'))];
+  }
+
+  /** Returns the stored state of each of `allTerms`, which is `unsent` with `detail` if it has none. */
+  private async describeStoredPayments(allTerms: PaymentTerms[], detail: string): Promise<Payment[]> {
+    const payments: Payment[] = [];
+    for (const [index, stored] of (await this.store.findPayments(allTerms.map(({ idempotencyKey }) => idempotencyKey))).entries()) {
+      const terms = getElement(allTerms, index);
+      const payment = stored ? await describePayment(this.client, stored) : describeUnsigned(terms, 'unsent', detail);
+      requireSameTerms(payment, terms);
+      payments.push(payment);
+    }
     return payments;
   }
 
-  private async sendPayments(payments: PaymentTerms[], signal: AbortSignal, onUpdate: WaitOptions['onUpdate']): Promise<Payment[]> {
+  private async sendPayments(payments: PaymentTerms[], start: CallStart, signal: AbortSignal, onUpdate: WaitOptions['onUpdate']): Promise<Payment[]> {
     const termsByKey = new Map(payments.map((terms) => [terms.idempotencyKey, terms]));
     // Another device's transfer may close a payment at any time, so each update is compared with the request.
     const tracker = new PaymentTracker(this.client, this.store, [...termsByKey.keys()], (payment) => {
@@ -169,8 +185,12 @@ export class Wallet {
       onUpdate?.(payment);
     });
     const delivered = await this.scheduler.runWithWaitingPayments(payments, async () => {
-      const isOnline = await this.checkPaymentsIfOnline(payments, tracker, signal).catch((error: unknown) => this.dequeueAndThrow(payments, error));
-      await this.store.addPayments(payments, 'new', isOnline ? this.scheduler : undefined);
+      // A queued payment keeps its stored terms, and is checked when its turn comes.
+      const queue = new Map((await this.store.readState()).queuedPayments.map((terms) => [terms.idempotencyKey, terms]));
+      for (const terms of payments) requireSameTerms(queue.get(terms.idempotencyKey) ?? terms, terms);
+      const newPayments = payments.filter(({ idempotencyKey }) => !queue.has(idempotencyKey));
+      const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal);
+      await this.store.addPayments(newPayments, start, isOnline ? this.scheduler : undefined);
       return this.deliverPayments(tracker, signal);
     });
     const results = new Map(delivered.map((payment) => [payment.idempotencyKey, payment]));
@@ -188,34 +208,35 @@ export class Wallet {
     }
   }
 
-  /** A refused payment must not wait in the queue until the account is funded. */
-  private async dequeueAndThrow(payments: PaymentTerms[], error: unknown): Promise<never> {
-    if (isRefusal(error)) for (const { idempotencyKey } of payments) await this.cancelPayment(idempotencyKey);
-    throw error;
-  }
-
-  /** Checks `payments` together, and one by one if that is refused. It removes the refused ones, and reports whether the device is online. */
-  private async checkQueuedPayments(payments: PaymentTerms[], tracker: PaymentTracker, signal: AbortSignal): Promise<boolean> {
+  /** Returns those of `payments` that can be signed now. It checks them together, and one by one if that is refused. */
+  private async checkQueuedPayments(payments: QueuedPayment[], tracker: PaymentTracker, signal: AbortSignal): Promise<QueuedPayment[]> {
     try {
-      return !signal.aborted && (await this.checkPaymentsIfOnline(payments, tracker, signal));
+      return !signal.aborted && (await this.checkPaymentsIfOnline(payments, tracker, signal)) ? payments : [];
     } catch (error) {
-      if (!isRefusal(error)) throw error;
+      if (hasErrorCode(error, 'incomplete_history')) {
+        // The payments with a higher `firstNonce` need less of the history.
+        const lowestNonce = payments.reduce((min, { firstNonce }) => (firstNonce < min ? firstNonce : min), MAX_U64);
+        return this.checkQueuedPayments(payments.filter(({ firstNonce }) => firstNonce > lowestNonce), tracker, signal);
+      }
+      if (!isProvenRefusal(error) && !hasErrorCode(error, 'excessive_fee')) throw error;
+      if (payments.length === 1 && isProvenRefusal(error)) {
+        // A refused payment must not wait in the queue until the account is funded.
+        await this.cancelPayment(getElement(payments, 0).idempotencyKey);
+        await tracker.updatePayments();
+      }
     }
-    if (payments.length === 1) {
-      await this.cancelPayment(getElement(payments, 0).idempotencyKey);
-      await tracker.updatePayments();
-      return true;
-    }
-    for (const terms of payments) if (!(await this.checkQueuedPayments([terms], tracker, signal))) return false;
-    return true;
+    const accepted: QueuedPayment[] = [];
+    if (payments.length > 1) for (const terms of payments) accepted.push(...(await this.checkQueuedPayments([terms], tracker, signal)));
+    return accepted;
   }
 
   private async signQueuedPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<void> {
     const queuedPayments = (await this.store.readState()).queuedPayments.filter(({ idempotencyKey }) => tracker.pendingKeys.has(idempotencyKey));
     if (queuedPayments.length === 0) return;
     this.signer.invalidateAccount();
-    if (!(await this.checkQueuedPayments(queuedPayments, tracker, signal))) return;
-    await this.store.addPayments(queuedPayments, 'queue', this.scheduler);
+    const accepted = await this.checkQueuedPayments(queuedPayments.map((terms) => adjustQueuedFee(this.client.chain, terms)), tracker, signal);
+    if (accepted.length === 0) return;
+    await this.store.addPayments(accepted, 'queue', this.scheduler);
     tracker.progress.detail = this.scheduler.describeForeignReservation(await this.store.readState()) ?? tracker.progress.detail;
   }
 

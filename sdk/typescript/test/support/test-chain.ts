@@ -59,23 +59,23 @@ export class TestChain {
   private readonly pool: number[];
 
   /** With `predecessor`, it is a successor genesis that starts from that block. */
-  constructor({ checkerCount = 24, bucketCount = 2, blockIntervalMs = 100, predecessor }: { checkerCount?: number; bucketCount?: number; blockIntervalMs?: number; predecessor?: TestBlock } = {}) {
+  constructor({ checkerCount = 24, bucketCount = 2, blockIntervalMs = 100, minFee = 0n, balance = INITIAL_BALANCE, predecessor }: { checkerCount?: number; bucketCount?: number; blockIntervalMs?: number; minFee?: bigint; balance?: bigint; predecessor?: TestBlock } = {}) {
     this.pool = Array.from({ length: checkerCount }, (_, checker) => checker);
     const step = Point.BASE.multiply(SECRET_STEP);
     let key = Point.BASE.multiply(FIRST_SECRET).subtract(step);
     const keys = normalizeZ(Point, this.pool.map(() => (key = key.add(step))));
     const checkerKeys = hexToBytes(keys.map(({ X, Y }) => X.toString(16).padStart(96, '0') + Y.toString(16).padStart(96, '0')).join(''));
-    const accounts = predecessor?.accounts ?? new Map([0, 1, 2, 3].map((index) => [deriveTrieKey(getTestAddress(index)), { balance: INITIAL_BALANCE, nonce: 0n }]));
+    const accounts = predecessor?.accounts ?? new Map([0, 1, 2, 3].map((index) => [deriveTrieKey(getTestAddress(index)), { balance, nonce: 0n }]));
     const last = predecessor?.certificate.header;
     const spec = {
       version: 1,
       name: encodeText('test'),
       testNetwork: true,
-      parameters: { checkerCount, bucketCount, maxDraws: 64, blockIntervalMs, maxClockDriftMs: 60_000, maxBlockTransactions: 100_000, maxPayloadSize: 4 << 20, listAuthorCount: 16, maxListTransactions: 64, minFee: 0n, pipelineDepth: 0 },
+      parameters: { checkerCount, bucketCount, maxDraws: 64, blockIntervalMs, maxClockDriftMs: 60_000, maxBlockTransactions: 100_000, maxPayloadSize: 4 << 20, listAuthorCount: 16, maxListTransactions: 64, minFee, pipelineDepth: 0 },
       timestampMs: 1n,
       stateRoot: computeStateRoot(accounts),
       accountCount: BigInt(accounts.size),
-      totalSupply: 4n * INITIAL_BALANCE,
+      totalSupply: 4n * balance,
       registryHash: hashTagged('registry', checkerKeys),
       hostsHash: ZERO_HASH,
       sealKey: Point.BASE.multiply(SEAL_SECRET).toBytes(false),

@@ -18,3 +18,9 @@ export function stopAtState(state: PaymentState) {
 export const censorTransfers: Behavior = ({ transfer }) => transfer && buildRefusal(429, 'overloaded');
 export const countDistinctTransfers = (network: MockNetwork) => new Set(network.receivedTransfers.map(({ signature }) => signature.join())).size;
 export const getTransfer = ({ transfer, state }: Payment): Transfer => transfer ?? assert.fail(`a ${state} payment has no transfer`);
+
+/** Returns a `fetch` to `network` that fails unless `isOnline`. */
+export function createConnection(network: MockNetwork) {
+  const connection: { isOnline: boolean; fetch: typeof fetch } = { isOnline: true, fetch: (input, init) => (connection.isOnline ? network.fetch(input, init) : Promise.reject(new Error('offline'))) };
+  return connection;
+}
