@@ -2,9 +2,9 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/client"
@@ -12,18 +12,20 @@ import (
 
 func TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted(t *testing.T) {
 	t.Chdir(t.TempDir())
-	_, manifest := startDevnet(t, "network", slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1 --set retention.certificate_count=4"))...)
+	_, manifest := startDevnet(t, "network", slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1"))...)
 	producer, host := manifest.Nodes[0], manifest.Nodes[1]
 	buildCommand := func(name, directory string) []string {
 		return append([]string{"producer", name, "--dir", directory, "--data-dir", producer.DataDirectory}, producer.Command[2:]...)
 	}
 	runBinary(t, strings.Fields("wallet send --dir network --test-account 0 --to-test-account 1 --amount 250")...)
 	waitForNumber(t, host.APIURL, waitForNumber(t, producer.APIURL, 0)+5)
-	requireSuccess(t, syscall.Kill(host.PID, syscall.SIGSTOP)) // keeps the backup within the retention
+	killNode(t, host)
+	requireSuccess(t, os.RemoveAll(filepath.Join(host.DataDirectory, "database"))) // deletes the payment's bucket and certificate
+	startBinary(t, host.Command[1:]...)
+	waitForNumber(t, host.APIURL, waitForNumber(t, producer.APIURL, 0)+5)
 	runBinary(t, buildCommand("backup", "backup")...)
 	requireRefusal(t, "never overwritten", buildCommand("backup", "backup")...)
 	killNode(t, producer)
-	requireSuccess(t, syscall.Kill(host.PID, syscall.SIGCONT))
 	requireSuccess(t, os.RemoveAll(producer.DataDirectory))
 	requireRefusal(t, "no producer is running", buildCommand("backup", "unused")...)
 

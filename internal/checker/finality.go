@@ -40,6 +40,7 @@ func (h *Host) closeDecidedBlocks() {
 
 func (h *Host) handleSyncedHead(head *protocol.Certificate) {
 	h.syncedHead = head
+	h.writer.ReleaseInputs(head.Header.Number)
 	h.publishStatus()
 }
 

@@ -2,7 +2,7 @@
 //
 // Package blocks turns a sealed header into a block with its inputs. Package voting has its buckets verified while the
 // signer syncs its record, and then votes or voids the height. Package recovery decides when a restarted host may sign,
-// inclusion handles inclusion lists, and bucketstore keeps and serves the verified buckets.
+// inclusion handles inclusion lists, and bucketstore keeps and serves the verified buckets. No vote leaves before they are durable.
 package checker
 
 import (
@@ -19,6 +19,7 @@ import (
 	bucketverification "github.com/sitarapay/bucketchain/internal/checker/verification"
 	"github.com/sitarapay/bucketchain/internal/checker/voting"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/health"
@@ -50,12 +51,15 @@ type Host struct {
 	lists       *inclusion.Manager
 	listBacklog *listBacklog
 	buckets     *bucketstore.Server
+	writer      *bucketstore.Writer
 	voter       *voting.Voter
 	blocks      *blocks.Table
 	recovery    *recovery.Guard
 	surveyor    *recovery.Surveyor
 	observer    *participation.Observer
 
+	// storedInputs is set from New until Start.
+	storedInputs bucketstore.Inputs
 	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
 	syncedHead   *protocol.Certificate
 	nextPollTime time.Duration
@@ -78,9 +82,12 @@ func New(options Options) (*Host, error) {
 	})
 	h.environment = e
 	store, err := bucketstore.Open(chain, options.Database, bucketstore.Limits{
-		CacheSize: settings.BucketCacheMiB << 20, Retention: time.Duration(settings.BucketRetentionMinutes) * time.Minute, DiskSize: settings.BucketStoreMiB << 20,
+		CacheSize: settings.BucketCacheMiB << 20, Retention: settings.GetBucketRetention(), DiskSize: settings.BucketStoreMiB << 20,
 	})
 	if err != nil {
+		return nil, err
+	}
+	if h.storedInputs, err = store.LoadInputs(); err != nil {
 		return nil, err
 	}
 	h.finality, err = finality.Open(finality.Options{
@@ -125,6 +132,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		Environment: e, Store: store, NewBudget: newBudget, ReadCertificate: h.finality.ReadCertificate, RunAfterVerification: h.listBacklog.add,
 		OnOwnAnswer: func(answer *wire.ReceiptAnswer) { h.lists.HandleMessage(e.Self, answer) },
 	})
+	h.writer = bucketstore.NewWriter(e, store, func() uint64 { return h.finality.GetHead().Header.TimestampMS })
 	h.lists = inclusion.New(inclusion.Options{
 		Environment: e, Records: records, Finality: h.finality, Signer: h.signer, Replies: h.replies,
 		MaxPendingTransfers: settings.MaxPendingTransfers, AlwaysHold: settings.AlwaysHold,
@@ -133,7 +141,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	})
 	verifiedBuckets := e.NewCounter("verified_buckets", "Buckets that passed verification.")
 	h.voter = voting.New(voting.Options{
-		Environment: e, Signer: h.signer, Records: records, Lists: h.lists.Store, Replies: h.replies, NewBudget: newBudget,
+		Environment: e, Signer: h.signer, Records: records, Lists: h.lists.Store, Storage: h.writer, Replies: h.replies, NewBudget: newBudget,
 		IsDecided: h.finality.IsDecided, GetHoldDelay: h.lists.GetHoldDelay, PublishFraudProof: h.gossip.PublishFraudProof,
 		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) },
 		Verification: bucketverification.Options{
@@ -170,6 +178,7 @@ func (h *Host) Start() {
 	h.options.Logger.Info("recovering", "has_signing_record", h.signer.HasRecord(), "final_number", h.finality.GetHead().Header.Number)
 	h.health.Start()
 	h.observer.Start()
+	h.restoreInputs()
 	// The database may lack these certificates. They are verified again, because a record can be imported.
 	if parent, void := h.signer.GetJustification(); parent != nil && h.options.Chain.VerifyCertificate(parent) == nil {
 		h.finality.AcceptCertificate(parent, nil)
@@ -178,6 +187,20 @@ func (h *Host) Start() {
 		}
 	}
 	h.tick()
+}
+
+// restoreInputs passes on the certificates and lists of the last votes, which no other node may have any more.
+func (h *Host) restoreInputs() {
+	for _, certificate := range h.storedInputs.Certificates {
+		h.finality.AcceptCertificate(certificate, nil)
+	}
+	for _, void := range h.storedInputs.Voids {
+		h.finality.AcceptVoid(void)
+	}
+	for _, list := range h.storedInputs.Lists {
+		h.lists.Store.AcceptList(h.environment.Self, &liststore.List{CertifiedList: list, Hash: list.Proposal.Hash()})
+	}
+	h.storedInputs = bucketstore.Inputs{}
 }
 
 // Close closes the signing record. It is called after the loop has stopped.
@@ -192,7 +215,7 @@ func (h *Host) tick() {
 	h.pollFinality()
 	h.lists.Tick()
 	h.advance()
-	h.buckets.Flush(h.finality.GetHead().Header.TimestampMS)
+	h.writer.Tick()
 }
 
 // advance takes every step that the latest event has made possible.

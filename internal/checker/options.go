@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,7 +31,7 @@ type Options struct {
 	Overlay *membership.Overlay
 	// FileSystem holds the signing record.
 	FileSystem storage.FileSystem
-	// Database holds verified buckets under the key prefix 'c'.
+	// Database holds verified buckets and the inputs of votes under the key prefix 'c'.
 	Database storage.Database
 	Records  *records.Store
 	Logger   *slog.Logger
@@ -67,6 +68,11 @@ type Settings struct {
 // NewDefaultSettings returns the settings of a small host.
 func NewDefaultSettings() Settings {
 	return Settings{BucketRetentionMinutes: 120, BucketStoreMiB: 8192, BucketCacheMiB: 8, MaxPendingTransfers: 4096}
+}
+
+// GetBucketRetention returns BucketRetentionMinutes as a duration.
+func (s *Settings) GetBucketRetention() time.Duration {
+	return time.Duration(s.BucketRetentionMinutes) * time.Minute
 }
 
 // Validate checks the range of every setting.

@@ -109,6 +109,8 @@ func (p *process) openStorage(role api.Role) (err error) {
 	retention := p.config.Retention
 	if role == api.RoleGateway && p.config.Gateway.Archive {
 		retention = records.NewArchiveRetention()
+	} else if role == api.RoleChecker { // A producer rebuilds a block only with its certificate.
+		retention.ExtendCertificates(p.Chain, p.config.Checker.GetBucketRetention())
 	}
 	p.records, err = records.Open(p.database, p.Chain, retention)
 	return err

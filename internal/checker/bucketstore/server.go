@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -36,15 +34,14 @@ type ServerOptions struct {
 	OnOwnAnswer func(*wire.ReceiptAnswer)
 }
 
-// Server runs a Store's reads and writes outside the loop. Its methods run on the loop.
+// Server runs a Store's reads outside the loop. Its methods run on the loop.
 // A failed read is logged, and the requester asks another host.
 type Server struct {
 	ServerOptions
-	reads          *budget.Budget
-	earlyDeletions prometheus.Counter
+	reads *budget.Budget
 	// queries holds the latest unanswered receipt query of each host. One is answered at a time.
-	queries                 []receiptQuery
-	isAnswering, isFlushing bool
+	queries     []receiptQuery
+	isAnswering bool
 }
 
 type receiptQuery struct {
@@ -54,26 +51,7 @@ type receiptQuery struct {
 
 // NewServer returns an idle server.
 func NewServer(options ServerOptions) *Server {
-	return &Server{
-		ServerOptions: options, reads: options.NewBudget(readRate, readRate),
-		earlyDeletions: options.NewCounter("early_bucket_deletions", "Deletions of stored buckets within their retention time, because of the size limit."),
-	}
-}
-
-// Flush starts to write the new buckets, unless a write is running.
-func (s *Server) Flush(finalTimestampMS uint64) {
-	if s.isFlushing || !s.Store.HasUnwritten() {
-		return
-	}
-	s.isFlushing = true
-	s.Write(func() error {
-		isEarly, err := s.Store.Flush(finalTimestampMS)
-		if isEarly {
-			s.earlyDeletions.Inc()
-			s.Logger.Warn("deleted buckets that are younger than bucket_retention_minutes; raise bucket_store_mib to keep them")
-		}
-		return err
-	}, func() { s.isFlushing = false })
+	return &Server{ServerOptions: options, reads: options.NewBudget(readRate, readRate)}
 }
 
 // HandleBucketsRequest sends stored buckets to a producer, within its budget.

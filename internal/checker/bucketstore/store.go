@@ -1,5 +1,6 @@
 // Package bucketstore keeps the buckets that a host has verified: recent ones whole in memory, and their
 // transactions on disk. The oldest are deleted first (retention.go), and peers can read the rest (server.go).
+// It also keeps the certificates and lists that the next blocks need (inputs.go). A vote waits for the sync of both (writer.go).
 package bucketstore
 
 import (
@@ -19,7 +20,7 @@ const (
 	bucketTag = 'b'
 	// segmentTag || last height maps to a segment's size and timestamp, as varints.
 	segmentTag = 's'
-	// maxUnwrittenSize bounds the bytes that wait for a slow disk. Further buckets are not written.
+	// maxUnwrittenSize is the count of bytes that wait for a slow disk from which the store is backlogged.
 	maxUnwrittenSize = 32 << 20
 	// maxAnswerSize is the size from which no further bucket is added to an answer.
 	maxAnswerSize = 1 << 20
@@ -43,13 +44,18 @@ type Store struct {
 	unwritten     []unwrittenBucket
 	unwrittenSize int
 	index         transactionIndex
+	// inputKeys holds the keys of the inputs in ascending order, after the unwritten inputChanges.
+	inputKeys    []string
+	inputChanges []inputChange
+	// addedCount is the count of buckets and inputs that were queued for the disk.
+	addedCount uint64
 
 	// flushMutex guards segments.
 	flushMutex sync.Mutex
 	segments   segmentList
 }
 
-// unwrittenBucket is encoded by Flush, because Add precedes the vote. It does not retain the multiproof.
+// unwrittenBucket is encoded by Flush, outside the mutex. It does not retain the multiproof.
 type unwrittenBucket struct {
 	key         Key
 	timestampMS uint64
@@ -103,31 +109,41 @@ func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, res
 	}
 	s.cache.add(key, data, hasListedTransfer)
 	s.index.add(entry)
-	if s.hasDisk && s.unwrittenSize < maxUnwrittenSize {
+	if s.hasDisk {
 		bucket := unwrittenBucket{key, block.Header.TimestampMS, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}}
 		bucket.data.Payload = nil
 		s.unwritten, s.unwrittenSize = append(s.unwritten, bucket), s.unwrittenSize+getCachedSize(data)-len(payload.Multiproof)
+		s.addedCount++
 	}
 }
 
-// HasUnwritten reports whether Flush has work to do.
-func (s *Store) HasUnwritten() bool {
+func (s *Store) getAddedCount() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.unwritten) > 0
+	return s.addedCount
 }
 
-// Flush writes the added buckets without a sync, and deletes the lowest heights that are beyond the limits.
+// IsBacklogged reports that the caller must pause its calls of Add, which never drops a bucket.
+func (s *Store) IsBacklogged() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.unwrittenSize >= maxUnwrittenSize
+}
+
+// Flush writes the added buckets and inputs without a sync, and deletes the lowest heights that are beyond the limits.
 // isEarly reports that Limits.DiskSize made it delete a bucket within Limits.Retention.
 func (s *Store) Flush(finalTimestampMS uint64) (isEarly bool, err error) {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	s.mutex.Lock()
-	buckets := s.unwritten
-	s.unwritten, s.unwrittenSize = nil, 0
+	buckets, inputChanges := s.unwritten, s.inputChanges
+	s.unwritten, s.unwrittenSize, s.inputChanges = nil, 0, nil
 	s.mutex.Unlock()
 
 	var entries []storage.Entry
+	for _, change := range inputChanges {
+		entries = append(entries, change.encode())
+	}
 	size := 0
 	for index, bucket := range buckets {
 		key, value := bucket.key.encode(), bucket.encode()

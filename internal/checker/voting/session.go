@@ -44,7 +44,7 @@ func (s *session) advance() {
 	if s.block.IsClosed {
 		return
 	}
-	if s.block.Context != nil && !s.block.IsInvalid && !slices.ContainsFunc(s.sessions, s.isWaitingFor) {
+	if s.block.Context != nil && !s.block.IsInvalid && !s.Storage.IsBacklogged() && !slices.ContainsFunc(s.sessions, s.isWaitingFor) {
 		s.verifier.Advance(s.block.Context)
 	}
 	switch {

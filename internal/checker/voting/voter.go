@@ -39,6 +39,7 @@ type Options struct {
 	Signer       *signer.Signer
 	Records      *records.Store
 	Lists        blocks.Lists
+	Storage      Storage
 	Verification verification.Options
 	// Replies limits the messages that a peer can make the host send.
 	Replies   *budget.Budget

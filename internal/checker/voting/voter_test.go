@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/blocks"
+	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
@@ -21,7 +22,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// stubs implements the network and the inclusion lists.
+// stubs implements the network, the inclusion lists and the storage.
 type stubs struct{ votes []*wire.Vote }
 
 func (s *stubs) Send(message wire.Message, _ ...wire.Peer) {
@@ -30,6 +31,9 @@ func (s *stubs) Send(message wire.Message, _ ...wire.Peer) {
 func (*stubs) IsConnected(wire.Peer) bool                             { return true }
 func (*stubs) GetCertifiedList(protocol.Hash) *protocol.CertifiedList { return nil }
 func (*stubs) FindUnknownLists(set protocol.ListSet) protocol.ListSet { return set }
+func (*stubs) AddInputs(uint64, bucketstore.Inputs)                   {}
+func (*stubs) AfterSync(callback func())                              { callback() }
+func (*stubs) IsBacklogged() bool                                     { return false }
 
 func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	network, scheduler, stub := testchain.New(testchain.NewOptions()), looptest.NewScheduler(1), &stubs{}
@@ -46,7 +50,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	parent := network.BuildBlock(network.GenesisBlock)
 	built, verifiedHeights := []*testchain.Block{parent, network.BuildBlock(parent)}, map[uint64]bool{}
 	voter := voting.New(voting.Options{
-		Environment: e, Signer: keys, Records: store, Lists: stub, NewBudget: budget.NewFactory(e.Loop, nil),
+		Environment: e, Signer: keys, Records: store, Lists: stub, Storage: stub, NewBudget: budget.NewFactory(e.Loop, nil),
 		IsDecided: func(uint64) bool { return false },
 		MaySign:   func(*protocol.Header) bool { return true }, GetHoldDelay: func(uint64) time.Duration { return 0 },
 		Verification: verification.Options{

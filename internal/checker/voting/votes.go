@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -194,10 +195,12 @@ func (s *session) signFirstVote(ballot *ballot, batch *voteBatch) {
 	})
 }
 
-// signVote adds the vote of checkers to batch, and then calls done. The last vote of a batch sends all to every producer.
+// signVote adds the vote of checkers to batch once it is signed and its inputs are durable, and then calls done. The last vote
+// of a batch sends all to every producer.
 func (s *session) signVote(ballot *ballot, batch *voteBatch, committee wire.Committee, checkers []uint32, done func(*wire.Vote)) {
-	err := s.Signer.SignVote(*s.block.Justification, ballot.set, committee.Draw, checkers, func(vote protocol.Vote) {
-		if s.block.IsInvalid {
+	var vote protocol.Vote
+	finish := eventloop.NewJoin(2, func() {
+		if s.block.IsInvalid || s.Signer.GetAlarm() != "" {
 			return
 		}
 		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.Chain.Scheme.ComputeHint(vote.Signature)}
@@ -213,11 +216,16 @@ func (s *session) signVote(ballot *ballot, batch *voteBatch, committee wire.Comm
 		}
 		done(message)
 	})
+	err := s.Signer.SignVote(*s.block.Justification, ballot.set, committee.Draw, checkers, func(signed protocol.Vote) {
+		vote = signed
+		finish()
+	})
 	if err != nil {
 		s.Logger.Debug("not voting", "height", s.block.GetHeight(), "reason", err)
 		return
 	}
 	batch.startedCount++
+	s.storeInputs(ballot.set, finish)
 }
 
 func (s *session) saveVotes() {

@@ -98,22 +98,28 @@ func (s *Store) RequestUnknownLists(set protocol.ListSet, peers ...wire.Peer) {
 // HandleList takes a peer's unverified list.
 func (s *Store) HandleList(sender wire.Peer, certified *protocol.CertifiedList) {
 	list := &List{CertifiedList: certified, Hash: certified.Proposal.Hash()}
-	isNeeded := func() bool { return s.byHash[list.Hash] == nil && !s.isExpired(list) }
 	accept := func() {
-		if isNeeded() {
-			s.addList(list)
-			s.advance(list.Proposal.Slot)
-			s.options.OnList(sender, list)
-		}
+		s.AcceptList(sender, list)
 		if early := s.earlyConfirmations[sender]; early != nil && early.ProposalHash == list.Hash {
 			delete(s.earlyConfirmations, sender)
 			s.HandleConfirmation(sender, early)
 		}
 	}
-	if isNeeded() {
+	if s.isNeeded(list) {
 		s.options.Verify(sender, verification.ComputeKey(certified), func() error { return s.options.Chain.VerifyCertifiedList(certified) }, accept)
 	} else {
 		accept()
+	}
+}
+
+func (s *Store) isNeeded(list *List) bool { return s.byHash[list.Hash] == nil && !s.isExpired(list) }
+
+// AcceptList takes a verified list, and ignores it if it is known or expired.
+func (s *Store) AcceptList(sender wire.Peer, list *List) {
+	if s.isNeeded(list) {
+		s.addList(list)
+		s.advance(list.Proposal.Slot)
+		s.options.OnList(sender, list)
 	}
 }
 

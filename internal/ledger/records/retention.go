@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -35,6 +36,13 @@ func NewArchiveRetention() Retention {
 	retention := NewDefaultRetention()
 	retention.CertificateCount, retention.VoteHeightCount = 0, 0
 	return retention
+}
+
+// ExtendCertificates raises CertificateCount, if needed, so that it keeps the certificates of at least minAge.
+func (r *Retention) ExtendCertificates(chain *protocol.Chain, minAge time.Duration) {
+	if r.CertificateCount > 0 || r.CertificateCount == automaticCount && minAge > defaultCertificateAge {
+		r.CertificateCount = max(r.CertificateCount, int64(chain.CountBlocks(minAge)))
+	}
 }
 
 // Validate checks each setting's range.

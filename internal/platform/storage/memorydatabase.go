@@ -141,6 +141,15 @@ func (m *MemoryDatabase) Crash(keptWriteCount int) {
 	m.undo, m.faults = nil, faultInjector{}
 }
 
+// CloneSynced returns an independent copy without the unsynced writes, which is the least that a power loss leaves.
+func (m *MemoryDatabase) CloneSynced() *MemoryDatabase {
+	m.mutex.Lock()
+	clone := &MemoryDatabase{rows: slices.Clone(m.rows), undo: m.undo}
+	m.mutex.Unlock()
+	clone.Crash(0)
+	return clone
+}
+
 // Clone returns an independent, fully synced copy, like a backup.
 func (m *MemoryDatabase) Clone() *MemoryDatabase {
 	m.mutex.Lock()

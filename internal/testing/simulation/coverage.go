@@ -68,6 +68,7 @@ var (
 	counterVoteAfterEmptyDisk   = newCounter("host_votes_after_empty_disk")
 	counterSnapshotChunk        = newCounter("snapshot_chunk_served")
 	counterStoredBucket         = newCounter("stored_bucket_served")
+	counterRebuiltAfterOutage   = newCounter("receipts_rebuilt_after_total_outage")
 	counterProgress             = newCounter("progress_checked")
 )
 

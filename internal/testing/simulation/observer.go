@@ -166,6 +166,10 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 		o.listSets[m.ListSet.Hash()] = m.ListSet
 	case *wire.BackupRequest:
 		o.listSets[m.ListSet.Hash()] = m.ListSet
+	case *wire.Vote:
+		if sender != nil {
+			o.checkDurableVote(sender, &m.Vote)
+		}
 	case *wire.ListProposal:
 		o.addList(&m.Proposal)
 	case *wire.Final:

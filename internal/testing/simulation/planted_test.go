@@ -39,6 +39,12 @@ var plantedBugs = []plantedBug{
 		"internal/platform/storage/log.go",
 		"if err := l.file.Sync(); err", "if err := error(nil); err",
 	}}},
+	{"vote_before_buckets_are_synced", []Promise{PromiseDurability}, []patch{{
+		"internal/checker/voting/inputs.go", "s.Storage.AfterSync(done)", "done()",
+	}}},
+	{"lists_of_signed_set_not_stored", []Promise{PromiseDurability}, []patch{{
+		"internal/checker/voting/inputs.go", "slices.Concat(named.ListSet, set)", "slices.Concat(named.ListSet)",
+	}}},
 	{"no_pool_quorum", []Promise{PromiseQuorums, PromiseSingleChain}, []patch{{
 		"protocol/certificate.go",
 		"poolSigners, err := certificate.Signers.checkQuorum(int(c.CheckerCount))",

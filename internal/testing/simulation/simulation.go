@@ -38,6 +38,7 @@ const (
 	PromiseSingleVote     Promise = "single_vote"
 	PromiseInclusion      Promise = "inclusion"
 	PromiseReceipts       Promise = "receipts"
+	PromiseDurability     Promise = "durability"
 	PromiseFraudProofs    Promise = "fraud_proofs"
 	PromiseSingleSeal     Promise = "single_seal"
 	PromiseRouting        Promise = "routing"

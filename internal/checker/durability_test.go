@@ -1,0 +1,115 @@
+package checker_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// cutPowerAtVote makes each host lose power as its first vote on block leaves.
+func (n *scriptedNetwork) cutPowerAtVote(block *testchain.Block) {
+	n.isDropped = func(sent envelope) bool {
+		if vote, isVote := sent.message.(*wire.Vote); isVote && vote.Vote.HeaderHash == block.Header.Hash() && sent.receiver == 0 {
+			host := n.hosts[sent.sender.HostIndex(n.Chain)]
+			host.loop.Post(func() { n.crashHosts(host) })
+		}
+		return false
+	}
+}
+
+// restartHosts starts the stopped hosts, and forgets the sent messages.
+func (n *scriptedNetwork) restartHosts() {
+	n.isDropped = nil
+	n.startHosts(n.hosts...)
+	n.scheduler.RunFor(time.Second)
+	n.sent = nil
+}
+
+func TestVotedBucketsSurviveAPowerLoss(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		block := n.buildValidBlock()
+		n.cutPowerAtVote(block)
+		n.announce(block)
+		n.checkVoteCount(block, 1, n.hosts...)
+		requests := map[*hostMachine]*wire.StoredBucketsRequest{}
+		for _, host := range n.hosts {
+			requests[host] = &wire.StoredBucketsRequest{Height: block.Header.Height, HeaderHash: block.Header.Hash(), Buckets: protocol.NewBitmap(int(n.Chain.BucketCount))}
+			for _, checker := range n.listVotes(host, block)[0].Checkers {
+				bucket, _ := n.Chain.NewCommittees(block.Sealed.Seed()).Draw(0).Locate(checker)
+				requests[host].Buckets.Set(bucket)
+			}
+		}
+		n.restartHosts()
+		for host, request := range requests {
+			message, err := host.AnswerGateway(request)
+			n.check(err)
+			if answer, _ := message.(*wire.StoredBuckets); answer == nil || len(answer.Buckets) != len(request.Buckets.Indexes()) {
+				t.Errorf("peer %d does not serve all of the buckets %v for which it voted", host.peer, request.Buckets.Indexes())
+			}
+		}
+	})
+}
+
+func TestNoVoteLeavesAfterAFailedSyncOfItsBuckets(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	n.scheduler.RunFor(time.Second)
+	block, host := n.buildValidBlock(), n.hosts[0]
+	host.database.FailAfter(1)
+	n.announce(block)
+	n.checkVoteCount(block, 0, host)
+	n.checkVoteCount(block, 1, n.hosts[1:]...)
+	if host.fatalErr == nil {
+		t.Error("the host has not stopped")
+	}
+}
+
+// No host confirms the list, so no signing record has it.
+func TestListsOfASignedSetSurviveAPowerLoss(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		proposal := n.ProposeList(1, 0, n.NewTransfer(10, 11, 5, 0))
+		for !n.Chain.IsListAllowed(proposal.Slot, n.head.Header.Number+1) {
+			n.advanceAtHonestPace(1)
+		}
+		n.send(0, &wire.CertifiedList{List: *n.CertifyList(proposal)})
+		n.scheduler.RunFor(n.Chain.BlockInterval())
+		block := n.buildValidBlock()
+		n.SetLists(block, proposal)
+		n.cutPowerAtVote(block)
+		n.announce(block)
+		n.checkVoteCount(block, 1, n.hosts...)
+		n.restartHosts()
+		n.send(0, &wire.ListRequest{Hashes: block.Certificate.ListSet})
+		n.scheduler.RunFor(settleTime)
+		for _, host := range n.hosts {
+			if !slices.ContainsFunc(listSent[wire.CertifiedList](n.network, host, 0), func(served *wire.CertifiedList) bool { return served.List.Proposal.Hash() == proposal.Hash() }) {
+				t.Errorf("peer %d does not serve the list", host.peer)
+			}
+		}
+	})
+}
+
+// The hosts store one certificate of a number, and the header names another, which the restored producers lack.
+func TestHostsVoteAgainOnAHeaderWhoseNamedCertificateOnlyTheyHad(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		named := n.buildValidBlock()
+		n.announce(named)
+		n.send(0, &wire.Final{Certificate: *n.Certify(named.Sealed, nil, n.ListCheckers()[1:])})
+		n.scheduler.RunFor(settleTime)
+		n.head = named
+		n.advance(int(n.Chain.GetDepth()) - 1)
+		block := n.buildValidBlock()
+		n.cutPowerAtVote(block)
+		n.announce(block)
+		n.checkVoteCount(block, 1, n.hosts...)
+		n.restartHosts()
+		n.request(block, &wire.SealedBlock{Sealed: *block.Sealed})
+		n.checkVoteCount(block, 1, n.hosts...)
+	})
+}
