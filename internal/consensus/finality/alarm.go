@@ -96,6 +96,9 @@ func (t *Tracker) loadAlarm() error {
 		if err != nil {
 			return err
 		}
+		if proof == nil { // A repair has lost the record's data.
+			continue
+		}
 		conflict, err := t.readFraudConflict(proof.Header.Number)
 		if err != nil {
 			return err
