@@ -21,6 +21,8 @@ type Ledger struct {
 	accounts  *state.State
 	// replayed counts the blocks that Open replayed on top of the snapshot.
 	replayed blockstore.Progress
+	// recordedNumber is the highest number whose certificate Commit knows to be durable.
+	recordedNumber uint64
 }
 
 // Open loads the state after the last block of store. It calls loadGenesisState, unless that is nil, if no
@@ -62,9 +64,12 @@ func (l *Ledger) GetAccounts(addresses []protocol.Address) []trie.Slot {
 }
 
 // Commit applies and writes the block after the head, unsynced. hasBody states that Store holds its body.
-// onPublished runs as soon as the receipts are readable. They need no write: the body is durable on a quorum of
+// onPublished runs as soon as the receipts are readable. They wait only for recordFinal: the body is durable on a quorum of
 // producers, and the hosts that signed it keep its transactions.
 func (l *Ledger) Commit(certificate *protocol.Certificate, block *Block, hasBody bool, onPublished func(blockstore.Final)) error {
+	if err := l.recordFinal(certificate); err != nil {
+		return err
+	}
 	final := blockstore.Final{Certificate: certificate, Block: block.Receipts}
 	l.headMutex.Lock()
 	l.Store.Publish(final)
@@ -78,6 +83,22 @@ func (l *Ledger) Commit(certificate *protocol.Certificate, block *Block, hasBody
 		return err
 	}
 	return l.Store.WriteFinal(final, hasBody)
+}
+
+// recordFinal makes certificate or a later one durable, so that an export detects a served block that a crash has lost.
+func (l *Ledger) recordFinal(certificate *protocol.Certificate) error {
+	if certificate.Header.Number <= l.recordedNumber {
+		return nil
+	}
+	if err := l.Records.PutHighestCertificate(certificate); err != nil {
+		return err
+	}
+	highest, err := l.Records.GetHighestCertificate()
+	if err != nil {
+		return err
+	}
+	l.recordedNumber = highest.Header.Number
+	return l.Store.Database.Sync()
 }
 
 // InstallSnapshot replaces the state and the head with a complete download, on disk first. It releases the old state

@@ -28,18 +28,26 @@ const (
 	// read the data directory can take a backup.
 	backupURLFileName = "backup.url"
 	certificateHeader = "Bucketchain-Certificate"
-	// backupTimeout bounds the time for which a backup keeps a snapshot open.
+	// staleHeader holds the reason for which the state may not be the latest.
+	staleHeader = "Bucketchain-Stale"
+	// backupTimeout bounds a request, and so the time for which a backup keeps a snapshot open.
 	backupTimeout = 10 * time.Minute
 )
 
+// backupTransport follows no redirect, and keeps the URL out of errors. Its timeout ends a request to a paused node.
+var backupTransport = &http.Transport{ResponseHeaderTimeout: 30 * time.Second}
+
 // openBackupServer returns the function that serves backups until its context is cancelled.
-func (p *process) openBackupServer(chainLedger *ledger.Ledger) (func(context.Context) error, error) {
+func (p *process) openBackupServer(chainLedger *ledger.Ledger, checkCurrent func() error) (func(context.Context) error, error) {
 	listener, err := p.listen("backup listener", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	path, routes := "/"+rand.Text(), http.NewServeMux()
 	routes.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) {
+		if err := checkCurrent(); err != nil {
+			writer.Header().Set(staleHeader, err.Error())
+		}
 		var snapshot *state.Snapshot
 		hasState := chainLedger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
 			snapshot = accounts.OpenSnapshot()
@@ -55,7 +63,10 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger) (func(context.Con
 	})
 	routes.HandleFunc(path+"/{number}", func(writer http.ResponseWriter, request *http.Request) {
 		number, _ := strconv.ParseUint(request.PathValue("number"), 10, 64)
-		if block, err := readExportedBlock(chainLedger.Store, chainLedger.Records, number); err != nil {
+		// The highest certificate of a current node is ahead of its head during each commit.
+		if number == 0 && checkCurrent() == nil {
+			_, _ = writer.Write(wire.Encode(&wire.Blocks{Blocks: []wire.FinalBlock{{Certificate: *chainLedger.Store.GetHead()}}}))
+		} else if block, err := readExportedBlock(chainLedger.Store, chainLedger.Records, number); err != nil {
 			http.Error(writer, err.Error(), http.StatusNotFound)
 		} else {
 			_, _ = writer.Write(wire.Encode(&wire.Blocks{Blocks: []wire.FinalBlock{*block}}))
@@ -66,14 +77,19 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger) (func(context.Con
 		durablefile.Replace(p.directory.GetPath(backupURLFileName), durablefile.Private, url)
 }
 
-// BackUpState writes the final state of a running producer to outputDirectory.
+// BackUpState writes the final state of a running producer to outputDirectory. If the producer cannot confirm that
+// this state is the latest, it fails after writing it, since that may be the only copy.
 func BackUpState(ctx context.Context, configuration *config.Config, outputDirectory string) (summary genesis.StateSummary, err error) {
 	_, chain, err := genesis.Load(configuration.GenesisFile)
 	if err != nil {
 		return summary, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
+	defer cancel()
 	response, err := requestBackup(ctx, configuration.DataDirectory, "")
-	if err != nil {
+	if os.IsTimeout(err) {
+		return summary, fmt.Errorf("the producer in %s does not answer: %w", configuration.DataDirectory, err)
+	} else if err != nil {
 		return summary, fmt.Errorf("no producer is running in %s (%w); use 'producer export' for a stopped one", configuration.DataDirectory, err)
 	}
 	defer response.Body.Close()
@@ -82,7 +98,12 @@ func BackUpState(ctx context.Context, configuration *config.Config, outputDirect
 	if err := cmp.Or(err, protocol.Decode(encoded, &certificate)); err != nil {
 		return summary, fmt.Errorf("the answer with status %d has no certificate: %w", response.StatusCode, err)
 	}
-	return genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate)
+	summary, err = genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate)
+	if reason := response.Header.Get(staleHeader); err == nil && reason != "" {
+		err = fmt.Errorf("%s has the state after number %d of %s, which may be out of date (%s); back up another producer",
+			outputDirectory, summary.Number, time.UnixMilli(int64(summary.TimestampMS)).UTC().Format(time.RFC3339), reason)
+	}
+	return summary, err
 }
 
 func requestBackup(ctx context.Context, dataDirectory, route string) (*http.Response, error) {
@@ -94,5 +115,5 @@ func requestBackup(ctx context.Context, dataDirectory, route string) (*http.Resp
 	if err != nil {
 		return nil, err
 	}
-	return http.DefaultTransport.RoundTrip(request) // follows no redirect, and keeps the URL out of errors
+	return backupTransport.RoundTrip(request)
 }

@@ -39,6 +39,8 @@ func readExportedBlock(store *blockstore.Store, certificates *records.Store, num
 
 // requestExportedBlock is readExportedBlock on a running gateway.
 func requestExportedBlock(ctx context.Context, dataDirectory string, number uint64) (*wire.FinalBlock, error) {
+	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
+	defer cancel()
 	response, err := requestBackup(ctx, dataDirectory, fmt.Sprint("/", number))
 	if err != nil {
 		return nil, err

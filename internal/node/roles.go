@@ -77,7 +77,7 @@ func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMach
 	if err != nil {
 		return nil, httpserver.Options{}, err
 	}
-	p.serveBackups, err = p.openBackupServer(machine.Ledger)
+	p.serveBackups, err = p.openBackupServer(machine.Ledger, machine.CheckCurrent)
 	return machine, httpserver.Options{
 		Node: applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), AnswerGateway: machine.AnswerGateway, Feed: &machine.Feed,
 	}, err
@@ -91,7 +91,7 @@ func (p *process) newGateway(random *rand.Rand) (stateMachine, httpserver.Option
 	if err != nil {
 		return nil, httpserver.Options{}, err
 	}
-	p.serveBackups, err = p.openBackupServer(machine.Ledger)
+	p.serveBackups, err = p.openBackupServer(machine.Ledger, machine.CheckCurrent)
 	return machine, httpserver.Options{
 		Node: machine, ForwardTransfers: machine.Forwarder.ForwardTransfers, AnswerGateway: machine.Server.AnswerGateway, Feed: &machine.Feed,
 	}, err

@@ -35,7 +35,7 @@ func (s *StateSummary) AddAccount(account trie.Leaf) error {
 }
 
 // WriteFinalState stores an encoded state snapshot and the certificate of its block as new files in directory.
-// It writes the certificate last, and only after it has verified both.
+// It writes the certificate last, and only after it has verified both. After an error it leaves no new file.
 func WriteFinalState(directory string, chain *protocol.Chain, snapshot io.WriterTo, certificate *protocol.Certificate) (StateSummary, error) {
 	summary := StateSummary{Header: &certificate.Header}
 	if certificate.Header.Number == 0 {
@@ -47,10 +47,19 @@ func WriteFinalState(directory string, chain *protocol.Chain, snapshot io.Writer
 	if err := durablefile.Create(filepath.Join(directory, stateFileName), durablefile.Public, snapshot); err != nil {
 		return summary, err
 	}
-	if err := ScanState(filepath.Join(directory, stateFileName), &certificate.Header, summary.AddAccount); err != nil {
-		return summary, err
+	err := ScanState(filepath.Join(directory, stateFileName), &certificate.Header, summary.AddAccount)
+	if err == nil {
+		err = durablefile.Create(filepath.Join(directory, certificateFileName), durablefile.Public, bytes.NewReader(protocol.Encode(certificate)))
 	}
-	return summary, durablefile.Create(filepath.Join(directory, certificateFileName), durablefile.Public, bytes.NewReader(protocol.Encode(certificate)))
+	if err != nil {
+		return summary, errors.Join(err, os.Remove(filepath.Join(directory, stateFileName)))
+	}
+	return summary, nil
+}
+
+// RemoveFinalState undoes WriteFinalState.
+func RemoveFinalState(directory string) error {
+	return errors.Join(os.Remove(filepath.Join(directory, certificateFileName)), os.Remove(filepath.Join(directory, stateFileName)))
 }
 
 // ReadFinalState returns the accounts and the certificate that WriteFinalState stored in directory.
