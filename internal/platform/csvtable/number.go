@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -38,10 +37,10 @@ type separatorUse struct {
 // ParseUint returns the value of column as a non-negative integer. It accepts digit grouping and a zero fraction.
 // It reads 2,500 and 2.500 as 2500, and Read then fails unless other values of the column confirm that reading.
 func (r *Row) ParseUint(column string) (uint64, error) {
-	position := slices.Index(r.columns, column)
+	position := r.findColumn(column)
 	text := strings.TrimPrefix(r.GetText(column), "+")
 	if joined := r.findSplitNumber(position); joined != "" {
-		return 0, r.NewError(column, fmt.Sprintf("may be the start of %s; write the number without separators, or delete the column after %s", joined, column))
+		return 0, r.NewError(column, fmt.Sprintf("may be the start of %s; write that number without separators, or, if these are two values, quote %s or make it the last column", joined, column))
 	}
 	value, err := strconv.ParseUint(text, 10, 64)
 	for index := 0; errors.Is(err, strconv.ErrSyntax) && index < len(wholeNumberPatterns); index++ {
@@ -64,7 +63,7 @@ func (r *Row) ParseUint(column string) (uint64, error) {
 
 // ParseUint is Row.ParseUint for a single value, such as a flag's. The error starts with name.
 func ParseUint(name, text string) (uint64, error) {
-	row := Row{columns: []string{name}, header: &header{fieldIndexes: []int{0}}, fields: []string{strings.TrimSpace(text)}, separatorUses: make([][2]separatorUse, 1)}
+	row := Row{columns: []Column{{Name: name}}, header: &header{fieldIndexes: []int{0}}, fields: []string{strings.TrimSpace(text)}, separatorUses: make([][2]separatorUse, 1)}
 	value, err := row.ParseUint(name)
 	if failure, ok := errors.AsType[*Error](errors.Join(err, row.checkSeparators())); ok {
 		return 0, errors.New(failure.Message)
@@ -72,13 +71,24 @@ func ParseUint(name, text string) (uint64, error) {
 	return value, nil
 }
 
-// findSplitNumber returns the number, such as 12,500 without quotes, that a column may form with an ignored column after it.
+// findSplitNumber returns the number, such as 12,500 without quotes, that a column may form with the values after it.
+// Those values must then have shifted to the right, which a missing required value, or a number or address in its own column, excludes.
 func (r *Row) findSplitNumber(position int) string {
 	index := r.header.fieldIndexes[position]
-	if r.header.delimiter != ',' || index+1 == len(r.fields) || len(r.fields[index]) > len("+999") || slices.Contains(r.header.fieldIndexes, index+1) {
+	if r.header.delimiter != ',' || index+1 == len(r.fields) || len(r.fields[index]) > len("+999") {
 		return ""
 	}
-	return strings.TrimSuffix(splitNumberPattern.FindString(strings.Join(r.fields[index:], ",")), ",")
+	for other, column := range r.columns {
+		if otherIndex := r.header.fieldIndexes[other]; otherIndex > index && !column.IsOptional && (column.Kind != Text || otherIndex+1 == len(r.fields)) {
+			return ""
+		}
+	}
+	joined := strings.TrimSuffix(splitNumberPattern.FindString(strings.Join(r.fields[index:], ",")), ",")
+	// A quote separates the first two groups in the source.
+	if joined == "" || !strings.Contains(strings.Join(strings.Fields(string(r.source)), ""), r.fields[index]+","+r.fields[index+1]) {
+		return ""
+	}
+	return joined
 }
 
 func (r *Row) recordSeparators(position int, integer, fraction string) {
@@ -90,7 +100,7 @@ func (r *Row) recordSeparators(position int, integer, fraction string) {
 		case !ambiguousPattern.MatchString(integer + fraction):
 			use.isGrouping = true
 		case use.ambiguity == nil:
-			use.ambiguity = r.NewError(r.columns[position], "is ambiguous: the separator may group thousands or start a fraction; write an integer with digits only")
+			use.ambiguity = r.NewError(r.columns[position].Name, "is ambiguous: the separator may group thousands or start a fraction; write an integer with digits only")
 		}
 	}
 }

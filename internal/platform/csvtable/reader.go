@@ -38,21 +38,22 @@ func (e *Error) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Mes
 type Row struct {
 	// Line is the row's 1-based line number.
 	Line    int
-	columns []string
+	columns []Column
 	header  *header
 	fields  []string
+	// source is the row's text, with its quotes.
+	source []byte
 	// separatorUses holds the use of the comma and the period in each column, over all rows so far.
 	separatorUses [][2]separatorUse
 }
 
-// GetText returns the trimmed, non-empty value of column, which must be one of the columns given to Read.
-func (r *Row) GetText(column string) string {
-	return r.fields[r.header.fieldIndexes[slices.Index(r.columns, column)]]
+func (r *Row) findColumn(name string) int {
+	return slices.IndexFunc(r.columns, func(column Column) bool { return column.Name == name })
 }
 
-// GetOptionalText returns the trimmed value of a column that was not given to Read, or "" if there is none.
-func (r *Row) GetOptionalText(column string) string {
-	if index := slices.Index(r.header.names, column); index >= 0 && index < len(r.fields) {
+// GetText returns the trimmed value of column, which must be one of the columns given to Read. Only an optional one can be empty.
+func (r *Row) GetText(column string) string {
+	if index := r.header.fieldIndexes[r.findColumn(column)]; index >= 0 && index < len(r.fields) {
 		return r.fields[index]
 	}
 	return ""
@@ -63,26 +64,28 @@ func (r *Row) NewError(column, problem string) error {
 	return &Error{Line: r.Line, Message: fmt.Sprintf("%s %.100q %s", column, r.GetText(column), problem)}
 }
 
-// Read calls visit for each data row of the table whose header names all columns, in any order and case.
-// columns are in lower case with underscores. It stops at the first error.
+// Read calls visit for each data row of the table whose header names all required columns, in any order and case.
+// It stops at the first error.
 // An error may concern an earlier row, so the caller acts on no row until Read has returned nil.
-func Read(input io.Reader, columns []string, visit func(*Row) error) error {
+func Read(input io.Reader, columns []Column, visit func(*Row) error) error {
 	text := transform.NewReader(input, transform.Chain(unicode.BOMOverride(transform.Nop), &newlineNormalizer{}))
 	buffered := bufio.NewReaderSize(text, maxPreambleSize)
 	preamble, err := buffered.Peek(maxPreambleSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	header, err := findHeader(preamble, columns)
+	header, err := findHeader(string(preamble), columns)
 	if err != nil {
 		return err
 	}
 	if _, err := buffered.Discard(header.endOffset); err != nil {
 		return err
 	}
-	reader := newCSVReader(buffered, header.delimiter)
+	var source bytes.Buffer
+	reader := newCSVReader(io.TeeReader(buffered, &source), header.delimiter)
 	row := Row{columns: columns, header: header, separatorUses: make([][2]separatorUse, len(columns))}
 	for {
+		startOffset := reader.InputOffset()
 		fields, err := reader.Read()
 		if parseError := (*csv.ParseError)(nil); errors.As(err, &parseError) {
 			return &Error{Line: header.line + parseError.StartLine, Message: fmt.Sprintf("%v; enclose the whole value in quotes and double each quote in it", parseError.Err)}
@@ -92,7 +95,10 @@ func Read(input io.Reader, columns []string, visit func(*Row) error) error {
 			return err
 		}
 		line, _ := reader.FieldPos(0)
-		row.Line = header.line + line
+		row.Line, row.source = header.line+line, source.Next(int(reader.InputOffset()-startOffset))
+		if slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") && isDataRow(field, columns) }) {
+			return &Error{Line: row.Line, Message: `a quoted value continues on the next line and contains another row; remove the stray quotes, or write a single quote as """"`}
+		}
 		if fields = trimFields(fields); len(fields) == 0 {
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 func readPairs(text string) (pairs [][2]uint64, err error) {
-	err = Read(iotest.HalfReader(strings.NewReader(text)), []string{"offset_ms", "amount"}, func(row *Row) error {
+	err = Read(iotest.HalfReader(strings.NewReader(text)), []Column{{Name: "offset_ms", Kind: Number}, {Name: "amount", Kind: Number}}, func(row *Row) error {
 		offset, offsetError := row.ParseUint("offset_ms")
 		amount, amountError := row.ParseUint("amount")
 		pairs = append(pairs, [2]uint64{offset, amount})

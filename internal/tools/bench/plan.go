@@ -61,13 +61,16 @@ func newPlan(load *Load, accountCount uint64) (*plan, error) {
 
 // readTrace keeps the rows of the load's partition. Sequences follow the file's order, whatever the offsets.
 func readTrace(input io.Reader, load *Load) (*plan, error) {
-	columns := []string{"offset_ms", "sender", "recipient", "amount"}
+	var columns []csvtable.Column
+	for _, name := range []string{"offset_ms", "sender", "recipient", "amount"} {
+		columns = append(columns, csvtable.Column{Name: name, Kind: csvtable.Number})
+	}
 	var transfers []plannedTransfer
 	trace, sequences := &plan{}, map[uint64]uint64{}
 	err := csvtable.Read(input, columns, func(row *csvtable.Row) (err error) {
 		var values [4]uint64
 		for index, column := range columns {
-			if values[index], err = row.ParseUint(column); err != nil {
+			if values[index], err = row.ParseUint(column.Name); err != nil {
 				return err
 			}
 		}

@@ -69,7 +69,8 @@ func ReadAccountsCSV(input io.Reader) (*Accounts, error) {
 	var leaves []trie.Leaf
 	var supply uint64
 	lineByAddress := map[protocol.Address]int{}
-	err := csvtable.Read(input, []string{"address", "balance"}, func(row *csvtable.Row) error {
+	columns := []csvtable.Column{{Name: "address", Kind: csvtable.Address}, {Name: "balance", Kind: csvtable.Number}}
+	err := csvtable.Read(input, columns, func(row *csvtable.Row) error {
 		address, err := protocol.ParseAddress(strings.TrimPrefix(row.GetText("address"), "'")) // an apostrophe marks a text cell
 		if err != nil {
 			return row.NewError("address", fmt.Sprintf("is not 64 hex digits or a valid bech32m address (%v); format the column as text, and remove rows that are not accounts", err))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -14,6 +15,14 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// A memo is public and final, so a column with a similar name is neither sent nor silently ignored.
+var batchColumns = []csvtable.Column{
+	{Name: "id"},
+	{Name: "recipient", Kind: csvtable.Address},
+	{Name: "amount", Kind: csvtable.Number},
+	{Name: "memo", IsOptional: true, Synonyms: regexp.MustCompile(`(^|[^a-z])(memo|note|message|comment|description|remark|reference|purpose|narration)s?($|[^a-z])`)},
+}
+
 // ReadBatchFile returns a copy of template for each row of a CSV file with the columns id, recipient, amount and,
 // optionally, memo.
 func ReadBatchFile(path string, template client.PaymentRequest) (requests []client.PaymentRequest, _ error) {
@@ -22,10 +31,10 @@ func ReadBatchFile(path string, template client.PaymentRequest) (requests []clie
 		return nil, err
 	}
 	defer file.Close()
-	err = csvtable.Read(file, []string{"id", "recipient", "amount"}, func(row *csvtable.Row) (err error) {
+	err = csvtable.Read(file, batchColumns, func(row *csvtable.Row) (err error) {
 		request := template
 		// In another normal form or encoding, the same ID would be a new payment.
-		request.IdempotencyKey, request.Memo = norm.NFC.String(row.GetText("id")), norm.NFC.String(row.GetOptionalText("memo"))
+		request.IdempotencyKey, request.Memo = norm.NFC.String(row.GetText("id")), norm.NFC.String(row.GetText("memo"))
 		if !utf8.ValidString(request.IdempotencyKey + " " + request.Memo) {
 			return row.NewError("id", "or its memo is not UTF-8; save the file as UTF-8 CSV")
 		}

@@ -1,0 +1,91 @@
+package wallet_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+var payee = protocol.Address{1}.String()
+
+// readBatch returns "id/amount/memo" for each row of text, in which PAYEE stands for an address.
+func readBatch(directory, text string) (rows []string, _ error) {
+	path := filepath.Join(directory, "batch.csv")
+	if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, "PAYEE", payee)), 0o600); err != nil {
+		return nil, err
+	}
+	requests, err := wallet.ReadBatchFile(path, client.PaymentRequest{})
+	for _, request := range requests {
+		rows = append(rows, fmt.Sprintf("%s/%d/%s", request.IdempotencyKey, request.Amount, request.Memo))
+	}
+	return rows, err
+}
+
+func TestBatchFileIsReadAsWrittenOrRefusedByLine(t *testing.T) {
+	const header = "id,recipient,amount,memo\n"
+	for text, expected := range map[string]string{
+		"amina,PAYEE,5,\n" + header + "zoe,PAYEE,6,\n":               "line 1: a data row precedes the header on line 2",
+		"Title\n\"1,000,000\";PAYEE;a\n" + header + "b,PAYEE,6\n":    "line 2: a data row precedes the header on line 3",
+		"recipient,amount,id,memo\nPAYEE,12,500,may\n":               `line 2: amount "12" may be the start of 12,500`,
+		header + "a,PAYEE,12,500\n":                                  `line 2: amount "12" may be the start of 12,500`,
+		header + "a,PAYEE,1,rent\nb,PAYEE,2,\"\nc,PAYEE,3,\"\n":      "line 3: a quoted value continues on the next line",
+		"ID,Recipient,Amount,Memo (optional)\na,PAYEE,1,x\n":         `line 1: the column "memo_(optional)" would be ignored`,
+		"id,recipient,amount,Note\na,PAYEE,1,x\n":                    `line 1: the column "note" would be ignored`,
+		"id,recipient,amount,memo,Memo\na,PAYEE,1,,x\n":              "line 1: the header has the column memo twice",
+		"id,recipient,amount,note,memo\na,PAYEE,1,private\n":         "[a/1/]",
+		"id,name,recipient,amount\na,Ann,PAYEE,1\n":                  "[a/1/]",
+		header + "\"a\",\"PAYEE\",\"750\",\"204\"\n":                 "[a/750/204]",
+		header + "\n\na,PAYEE,750,\"204\"\n":                         "[a/750/204]",
+		"recipient,amount,id,memo\nPAYEE,750,204,\n":                 "[204/750/]",
+		"amount,id,recipient,memo\n750,204,PAYEE,rent\n":             "[204/750/rent]",
+		"Payroll,May,2027\nFrom,PAYEE\n" + header + "a,PAYEE,1\n":    "[a/1/]",
+		header + "a,PAYEE,1,\"Flat 4, 12 Main St,\n560001, Town\"\n": "[a/1/Flat 4, 12 Main St,\n560001, Town]",
+	} {
+		if rows, err := readBatch(t.TempDir(), text); !strings.Contains(fmt.Sprint(rows, err), expected) {
+			t.Errorf("%q: got %q, %v, expected %s", text, rows, err, expected)
+		}
+	}
+}
+
+func TestTypedBatchIsNeverMisreadInAnyColumnOrder(t *testing.T) {
+	directory := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		columns := rapid.Permutation([]string{"id", "recipient", "amount", "memo"}).Draw(t, "columns")
+		delimiter := rapid.SampledFrom([]string{",", ";", "\t", "|"}).Draw(t, "delimiter")
+		var lines, expected []string
+		for index := range 3 {
+			cells := map[string]string{
+				"id": fmt.Sprint(rapid.SampledFrom([]string{"10", "order-"}).Draw(t, "prefix"), index), "recipient": "PAYEE",
+				"amount": rapid.SampledFrom([]string{"750", "12,500", "1,000,000"}).Draw(t, "amount"),
+				"memo":   rapid.SampledFrom([]string{"", "rent", "204", `"`}).Draw(t, "memo"),
+			}
+			var values []string
+			for _, column := range columns {
+				values = append(values, cells[column])
+			}
+			lines = append(lines, strings.TrimRight(strings.Join(values, delimiter), delimiter))
+			expected = append(expected, cells["id"]+"/"+strings.ReplaceAll(cells["amount"], ",", "")+"/"+cells["memo"])
+		}
+		text := strings.Join(slices.Insert(lines, rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "headerIndex"), strings.Join(columns, delimiter)), "\n")
+		if rows, err := readBatch(directory, text); err == nil && !slices.Equal(rows, expected) {
+			t.Fatalf("%q gave %q, expected %q or an error", text, rows, expected)
+		}
+	})
+}
+
+func TestAccountAboveTheHeaderIsRefused(t *testing.T) {
+	_, err := genesis.ReadAccountsCSV(strings.NewReader(fmt.Sprintf("Ann,%s,\"1,000,000\"\nname,address,balance\nZoe,%s,5\n", payee, protocol.Address{2})))
+	if expected := "line 1: a data row precedes the header on line 2"; !strings.Contains(fmt.Sprint(err), expected) {
+		t.Fatalf("got %v, expected %s", err, expected)
+	}
+}
