@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -55,11 +56,16 @@ func Execute(root *cobra.Command) int {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", root.Name(), err)
+		fmt.Fprintf(root.ErrOrStderr(), "%s: %s\n", root.Name(), redactURLs(err.Error()))
 		return 1
 	}
 	return 0
 }
+
+var urlSecretPattern = regexp.MustCompile(`(://)(?:\S*@)?([^\s?"]*)(?:\?[^\s"]*)?`)
+
+// redactURLs removes the user information and query of each URL. pflag and cobra quote whole arguments in their errors.
+func redactURLs(message string) string { return urlSecretPattern.ReplaceAllString(message, "$1$2") }
 
 // addUsageToArgumentErrors makes a wrong argument count name the arguments that command and its subcommands take.
 func addUsageToArgumentErrors(command *cobra.Command) {

@@ -26,3 +26,15 @@ func TestUsageErrorsNameTheirCauseAndWriteNothing(t *testing.T) {
 		t.Errorf("the refused commands wrote %v, error %v", entries, err)
 	}
 }
+
+func TestArgumentErrorsOmitThePasswordsAndQueriesOfURLs(t *testing.T) {
+	for _, arguments := range [][]string{
+		{"wallet", "balance", "--endpoints", `http://user:secret"x@127.0.0.1:0`},
+		{"gateway", "--upstreams", `"http://user:secret@127.0.0.1:0", "http://127.0.0.1:0/?key=secret"`},
+		{"wallet", "send", "--endpoints", "http://127.0.0.1:0,", "http://user:secret@127.0.0.1:0"},
+	} {
+		if status, _, stderr := runCommand(arguments); status != 1 || strings.Contains(stderr, "secret") || !strings.Contains(stderr, "127.0.0.1") {
+			t.Errorf("%q has exit status %d, expected 1 with the host and no secret:\n%s", arguments, status, stderr)
+		}
+	}
+}
