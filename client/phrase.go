@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"github.com/blinklabs-io/go-bip39"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -26,7 +27,7 @@ func GenerateRecoveryPhrase() string {
 // NormalizeRecoveryPhrase checks a BIP-39 phrase in any case, with any separators or numbering, and returns its
 // words in lower case between single spaces. Its errors quote no word.
 func NormalizeRecoveryPhrase(phrase string) (string, error) {
-	words := strings.FieldsFunc(strings.ToLower(phrase), func(character rune) bool { return !unicode.IsLetter(character) })
+	words := strings.FieldsFunc(strings.ToLower(norm.NFKD.String(phrase)), func(character rune) bool { return !unicode.IsLetter(character) })
 	if !slices.Contains([]int{12, 15, 18, 21, 24}, len(words)) {
 		return "", fmt.Errorf("the recovery phrase has %d words, expected 12, 15, 18, 21 or 24", len(words))
 	}

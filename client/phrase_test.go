@@ -23,7 +23,7 @@ func TestRecoveryPhraseVectors(t *testing.T) {
 		t.Fatalf("there are no vectors: %v", err)
 	}
 	for _, test := range vectors.Phrases {
-		for _, typed := range []string{test.Phrase, "\ufeff1. " + strings.ReplaceAll(strings.ToUpper(test.Phrase), " ", ",\r\n2)\u00a0")} {
+		for _, typed := range []string{test.Phrase, strings.NewReplacer("fi", "\ufb01", "a", "\uff41").Replace(test.Phrase), "\ufeff1. " + strings.ReplaceAll(strings.ToUpper(test.Phrase), " ", ",\r\n2)\u00a0")} {
 			if key, err := client.DeriveKeyFromPhrase(typed); err != nil || key.Seed() != test.Seed {
 				t.Errorf("%q gives another key than %s: %v", typed, test.Seed, err)
 			}

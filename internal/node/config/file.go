@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -130,11 +129,11 @@ func encode(value any) []byte {
 }
 
 func decodeFile(path string, value any) error {
-	data, err := os.ReadFile(path)
+	data, err := durablefile.ReadText(path)
 	if err != nil {
 		return err
 	}
-	if err := decodeStrictly(bytes.TrimPrefix(data, []byte("\ufeff")), value); err != nil {
+	if err := decodeStrictly(data, value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

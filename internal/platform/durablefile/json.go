@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
+	"slices"
 )
 
 // JSON is file content that encodes Value as indented JSON.
@@ -21,9 +21,9 @@ func (j JSON) WriteTo(writer io.Writer) (int64, error) {
 }
 
 // ReadJSON decodes the file at path into value, which has a "format" field. The file's "format" must equal format,
-// which names its kind and version, and the file must have no unknown field.
-func ReadJSON(path, format string, value any) error {
-	data, err := os.ReadFile(path)
+// which names its kind and version, or one of earlierFormats. The file must have no unknown field.
+func ReadJSON(path, format string, value any, earlierFormats ...string) error {
+	data, err := ReadText(path)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func ReadJSON(path, format string, value any) error {
 	if err := json.Unmarshal(data, &envelope); err != nil {
 		return fmt.Errorf("%s is not a %s file: %w", path, format, err)
 	}
-	if envelope.Format != format {
+	if envelope.Format != format && !slices.Contains(earlierFormats, envelope.Format) {
 		return fmt.Errorf("%s has format %.64q, expected %q", path, envelope.Format, format)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -35,16 +36,21 @@ func (f *keyFlags) resolvePath() (string, error) {
 	return resolveWalletPath(f.path, "wallet-key.json", "key")
 }
 
-func (f *keyFlags) loadKeyFile() (*wallet.KeyFile, error) {
-	path, err := f.resolvePath()
-	if err != nil {
-		return nil, err
+func (f *keyFlags) loadKeyFile() (path string, _ *wallet.KeyFile, err error) {
+	if path, err = f.resolvePath(); err != nil {
+		return "", nil, err
 	}
-	return wallet.LoadKeyFile(path)
+	file, err := wallet.LoadKeyFile(path)
+	return path, file, err
 }
 
-// getAddress returns the address in arguments if there is one, and otherwise the account's. It needs no passphrase.
-func (f *keyFlags) getAddress(arguments []string) (protocol.Address, error) {
+func (f *keyFlags) readPassphrase(command *cobra.Command) (string, error) {
+	return wallet.ReadPassphrase(command.Context(), f.passphrasePath, false, command.ErrOrStderr())
+}
+
+// getAddress returns the address in arguments if there is one, and otherwise the account's.
+// Only a key file of an earlier format needs the passphrase, once.
+func (f *keyFlags) getAddress(command *cobra.Command, arguments []string) (protocol.Address, error) {
 	switch {
 	case len(arguments) > 0 && (f.path != "" || f.testAccount.isSet):
 		return protocol.Address{}, errors.New("pass only one of ADDRESS, --key and --test-account")
@@ -53,11 +59,19 @@ func (f *keyFlags) getAddress(arguments []string) (protocol.Address, error) {
 	case f.testAccount.isSet:
 		return protocol.DeriveTestAccountKey(f.testAccount.value).PublicKey().Address(), nil
 	}
-	file, err := f.loadKeyFile()
+	path, file, err := f.loadKeyFile()
 	if err != nil {
 		return protocol.Address{}, err
 	}
-	return file.Address, nil
+	address, err := file.GetAddress()
+	if !errors.Is(err, wallet.ErrUncheckedAddress) {
+		return address, err
+	}
+	passphrase, err := f.readPassphrase(command)
+	if err != nil {
+		return address, fmt.Errorf("%w; run 'wallet address --key %s' once with the passphrase, or pass ADDRESS: %w", wallet.ErrUncheckedAddress, path, err)
+	}
+	return wallet.UpgradeKeyFile(path, file, passphrase)
 }
 
 func (f *keyFlags) unlockKey(command *cobra.Command) (protocol.PrivateKey, error) {
@@ -68,11 +82,11 @@ func (f *keyFlags) unlockKey(command *cobra.Command) (protocol.PrivateKey, error
 }
 
 func decryptKeyFile[T any](command *cobra.Command, flags *keyFlags, decrypt func(*wallet.KeyFile, string) (T, error)) (zero T, _ error) {
-	file, err := flags.loadKeyFile()
+	_, file, err := flags.loadKeyFile()
 	if err != nil {
 		return zero, err
 	}
-	passphrase, err := wallet.ReadPassphrase(command.Context(), flags.passphrasePath, false, command.ErrOrStderr())
+	passphrase, err := flags.readPassphrase(command)
 	if err != nil {
 		return zero, err
 	}

@@ -48,7 +48,11 @@ func addKeyCreation(command *cobra.Command, phrasePath *string) *cobra.Command {
 			return err
 		}
 		output.PrintProgress("Wrote %s. Keep it with its passphrase, or the words of 'wallet phrase': without either the funds are lost.", path)
-		return printAddress(output, file.Address)
+		address, err := file.GetAddress()
+		if err != nil {
+			return err
+		}
+		return printAddress(output, address)
 	}
 	return command
 }
@@ -71,8 +75,9 @@ func newWalletPhraseCommand() *cobra.Command {
 func newWalletAddressCommand() *cobra.Command {
 	command := &cobra.Command{Use: "address [HEX]", Short: "Print the address of a key or a test account, or convert one from hex", Args: cobra.MaximumNArgs(1)}
 	output, key := NewOutput(command), addAccountFlags(command)
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		address, err := key.getAddress(arguments)
+	key.addPassphraseFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		address, err := key.getAddress(command, arguments)
 		if err != nil {
 			return err
 		}

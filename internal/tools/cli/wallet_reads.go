@@ -14,7 +14,7 @@ import (
 
 // openAccountClient returns the address that a read command names, and an online client.
 func openAccountClient(command *cobra.Command, network *walletNetworkFlags, key *keyFlags, arguments []string) (protocol.Address, *client.Client, error) {
-	address, err := key.getAddress(arguments)
+	address, err := key.getAddress(command, arguments)
 	if err != nil {
 		return address, nil, err
 	}

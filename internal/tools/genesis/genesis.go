@@ -79,7 +79,7 @@ func Create(path string, genesis *protocol.Genesis) error {
 
 // Load reads and opens a genesis file. It omits the slow checks of Verify.
 func Load(path string) (*protocol.Genesis, *protocol.Chain, error) {
-	data, err := os.ReadFile(path)
+	data, err := durablefile.ReadText(path)
 	if err != nil {
 		return nil, nil, err
 	}

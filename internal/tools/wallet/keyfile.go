@@ -20,11 +20,11 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// The secret of a key file is the Ed25519 seed in format 1, and the recovery phrase in format 2.
-const (
-	seedFormat   = "bucketchain-wallet-key/1"
-	phraseFormat = "bucketchain-wallet-key/2"
-)
+// The secret of a key file is the Ed25519 seed in format 1, the recovery phrase in format 2, and either in format 3.
+// Only format 3 has the address in bech32m, and so with a checksum.
+const keyFormat = "bucketchain-wallet-key/3"
+
+var releasedKeyFormats = []string{"bucketchain-wallet-key/1", "bucketchain-wallet-key/2"}
 
 // DefaultWorkFactor is the base 2 logarithm of scrypt's cost, and age's default: about 1 s and 256 MB.
 const DefaultWorkFactor = 18
@@ -32,12 +32,42 @@ const DefaultWorkFactor = 18
 // ErrWrongPassphrase reports a passphrase that does not decrypt a key file.
 var ErrWrongPassphrase = errors.New("the passphrase is wrong")
 
+// ErrUncheckedAddress reports a key file whose address only UpgradeKeyFile can check.
+var ErrUncheckedAddress = errors.New("the key file is of an earlier format, whose address has no checksum")
+
 // KeyFile is an account key, encrypted under a passphrase. The address is readable without it.
 type KeyFile struct {
-	Format  string           `json:"format"`
-	Address protocol.Address `json:"address"`
+	Format string `json:"format"`
+	// AddressText may be damaged. GetAddress checks it.
+	AddressText string `json:"address"`
 	// EncryptedSeed is an armored age file that holds the secret.
 	EncryptedSeed string `json:"encrypted_seed"`
+}
+
+// GetAddress returns the address if its checksum matches, or ErrUncheckedAddress if the format has none.
+func (f *KeyFile) GetAddress() (protocol.Address, error) {
+	if f.Format != keyFormat {
+		return protocol.Address{}, ErrUncheckedAddress
+	}
+	address, err := protocol.ParseChecksummedAddress(f.AddressText)
+	if err != nil {
+		return address, fmt.Errorf("the key file's address is damaged; restore the file from a backup, or from the words of 'wallet phrase': %w", err)
+	}
+	return address, nil
+}
+
+// UpgradeKeyFile returns the address of the decrypted key, and writes the file at path again with that address in the current format.
+func UpgradeKeyFile(path string, file *KeyFile, passphrase string) (protocol.Address, error) {
+	key, err := file.Decrypt(passphrase)
+	if err != nil {
+		return protocol.Address{}, err
+	}
+	address := key.PublicKey().Address()
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		// A read-only file stays as it is, and needs its passphrase again.
+		_ = durablefile.Replace(target, durablefile.Private, durablefile.JSON{Value: KeyFile{keyFormat, address.String(), file.EncryptedSeed}})
+	}
+	return address, nil
 }
 
 // CheckKeyFileAbsent returns an error that wraps fs.ErrExist if path exists.
@@ -51,10 +81,12 @@ func CheckKeyFileAbsent(path string) error {
 // CreateKeyFile generates a key and writes it to a new private file. The error wraps fs.ErrExist if path exists.
 func CreateKeyFile(path, passphrase string, workFactor int) (*KeyFile, error) {
 	file, err := RestoreKeyFile(path, client.GenerateRecoveryPhrase(), passphrase, workFactor)
-	if err == nil {
-		// Without the marker a first censored payment is only slower, so a failed write does not fail the key's creation.
-		_ = durablefile.Replace(formatMarkerPath(path, file.Address), durablefile.Private, &bytes.Buffer{})
+	if err != nil {
+		return nil, err
 	}
+	address, err := file.GetAddress()
+	// Without the marker a first censored payment is only slower, so a failed write does not fail the key's creation.
+	_ = durablefile.Replace(formatMarkerPath(path, address), durablefile.Private, &bytes.Buffer{})
 	return file, err
 }
 
@@ -79,7 +111,7 @@ func RestoreKeyFile(path, phrase, passphrase string, workFactor int) (*KeyFile, 
 	if err := errors.Join(err, plaintext.Close(), armored.Close(), durablefile.CreateDirectory(filepath.Dir(path), 0o700)); err != nil {
 		return nil, err
 	}
-	file := &KeyFile{Format: phraseFormat, Address: key.PublicKey().Address(), EncryptedSeed: encrypted.String()}
+	file := &KeyFile{Format: keyFormat, AddressText: key.PublicKey().Address().String(), EncryptedSeed: encrypted.String()}
 	return file, durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: file})
 }
 
@@ -98,10 +130,7 @@ func ClaimUnusedKey(path string, address protocol.Address) bool {
 // LoadKeyFile reads a key file, which only its owner may be able to access.
 func LoadKeyFile(path string) (*KeyFile, error) {
 	var file KeyFile
-	err := durablefile.ReadJSON(path, seedFormat, &file)
-	if file.Format != seedFormat {
-		err = durablefile.ReadJSON(path, phraseFormat, &file)
-	}
+	err := durablefile.ReadJSON(path, keyFormat, &file, releasedKeyFormats...)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; create a key with 'wallet new', or pass --key or --test-account", err)
 	}
@@ -114,17 +143,26 @@ func LoadKeyFile(path string) (*KeyFile, error) {
 // Decrypt returns the key, after checking that it controls the file's address.
 func (f *KeyFile) Decrypt(passphrase string) (protocol.PrivateKey, error) {
 	key, _, err := f.decryptSecret(passphrase)
-	return key, err
+	if err != nil {
+		return key, err
+	}
+	if stored, err := protocol.ParseAddress(f.AddressText); err != nil || stored != key.PublicKey().Address() {
+		return protocol.PrivateKey{}, fmt.Errorf("the key file is damaged: its key does not control its address; set the file's address to %s", key.PublicKey().Address())
+	}
+	return key, nil
 }
 
-// DecryptPhrase returns the recovery phrase, after checking that it controls the file's address.
+// DecryptPhrase returns the recovery phrase. The encryption authenticates it, so a damaged address does not matter.
 func (f *KeyFile) DecryptPhrase(passphrase string) (string, error) {
-	if f.Format != phraseFormat {
+	_, secret, err := f.decryptSecret(passphrase)
+	if err == nil && isSeed(secret) {
 		return "", errors.New("this key was created without a recovery phrase; back up its file, or move the funds to a key from 'wallet new'")
 	}
-	_, secret, err := f.decryptSecret(passphrase)
 	return string(secret), err
 }
+
+// isSeed is unambiguous, because the shortest phrase has 47 bytes.
+func isSeed(secret []byte) bool { return len(secret) == len(protocol.Hash{}) }
 
 func (f *KeyFile) decryptSecret(passphrase string) (key protocol.PrivateKey, secret []byte, _ error) {
 	var identities []age.Identity
@@ -143,13 +181,10 @@ func (f *KeyFile) decryptSecret(passphrase string) (key protocol.PrivateKey, sec
 	case errors.Is(err, age.ErrIncorrectIdentity):
 		return key, nil, ErrWrongPassphrase
 	case err != nil:
-	case f.Format != phraseFormat && len(secret) == len(protocol.Hash{}):
+	case isSeed(secret):
 		key = protocol.NewPrivateKey([32]byte(secret))
 	default:
 		key, err = client.DeriveKeyFromPhrase(string(secret))
-	}
-	if err == nil && key.PublicKey().Address() != f.Address {
-		err = fmt.Errorf("its key does not control its address %s", f.Address)
 	}
 	if err != nil {
 		return protocol.PrivateKey{}, nil, fmt.Errorf("the key file is damaged: %w", err)

@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -12,8 +13,11 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"golang.org/x/text/encoding/unicode"
 
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -47,13 +51,13 @@ func TestKeyDecryptsOnlyWithItsPassphrase(t *testing.T) {
 	path, created := createKey(t)
 	loaded, err := wallet.LoadKeyFile(path)
 	requireSuccess(t, err)
-	if key, err := loaded.Decrypt(passphrase); err != nil || key.PublicKey().Address() != created.Address {
-		t.Fatalf("the key does not control %s: %v", created.Address, err)
+	if key, err := loaded.Decrypt(passphrase); err != nil || key.PublicKey().Address() != getAddress(t, created) {
+		t.Fatalf("the key does not control %s: %v", created.AddressText, err)
 	}
 	if _, err := loaded.Decrypt(passphrase + " "); !errors.Is(err, wallet.ErrWrongPassphrase) {
 		t.Fatalf("a wrong passphrase gave %v", err)
 	}
-	if _, other := createKey(t); other.Address == created.Address {
+	if _, other := createKey(t); other.AddressText == created.AddressText {
 		t.Fatal("two keys under one passphrase are equal")
 	}
 }
@@ -86,7 +90,9 @@ func TestKeyFileIsNeverOverwritten(t *testing.T) {
 
 func TestEditedAddressIsDetected(t *testing.T) {
 	_, file := createKey(t)
-	file.Address[0] ^= 1
+	address := getAddress(t, file)
+	address[0] ^= 1
+	file.AddressText = address.String()
 	if _, err := file.Decrypt(passphrase); err == nil || !strings.Contains(err.Error(), "does not control") {
 		t.Fatalf("Decrypt returned %v", err)
 	}
@@ -97,14 +103,14 @@ func TestOnlyTheFirstClaimOfTheOriginalFileFindsAKeyUnused(t *testing.T) {
 	_, other := createKey(t)
 	backupPath := path + ".backup"
 	requireSuccess(t, os.WriteFile(backupPath, readFile(t, path), 0o600))
-	if wallet.ClaimUnusedKey(backupPath, file.Address) || wallet.ClaimUnusedKey(path, other.Address) {
+	if wallet.ClaimUnusedKey(backupPath, getAddress(t, file)) || wallet.ClaimUnusedKey(path, getAddress(t, other)) {
 		t.Fatal("a copy, or another key at the same path, counts as unused")
 	}
-	if !wallet.ClaimUnusedKey(path, file.Address) {
+	if !wallet.ClaimUnusedKey(path, getAddress(t, file)) {
 		t.Fatal("a new key counts as used")
 	}
 	requireSuccess(t, os.Rename(backupPath, path))
-	if wallet.ClaimUnusedKey(path, file.Address) {
+	if wallet.ClaimUnusedKey(path, getAddress(t, file)) {
 		t.Fatal("a restored backup counts as unused")
 	}
 }
@@ -132,8 +138,9 @@ func FuzzKeyFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if key, err := file.Decrypt(passphrase); err == nil && key.PublicKey().Address() != file.Address {
-			t.Fatalf("the key does not control %s", file.Address)
+		address, _ := protocol.ParseAddress(file.AddressText)
+		if key, err := file.Decrypt(passphrase); err == nil && key.PublicKey().Address() != address {
+			t.Fatalf("the key does not control %s", file.AddressText)
 		}
 	})
 }
@@ -145,7 +152,24 @@ func TestPassphraseMatchesInAnyNormalForm(t *testing.T) {
 	key, err := created.Decrypt(decomposed)
 	requireSuccess(t, err)
 	// Version 0.1 encrypted under the typed bytes.
-	recipient, err := age.NewScryptRecipient(decomposed)
+	for _, file := range []*wallet.KeyFile{created, encryptSeed(t, key, decomposed)} {
+		for _, typed := range []string{composed, decomposed, "\ufeff" + composed} {
+			_, err := file.Decrypt(typed)
+			requireSuccess(t, err)
+		}
+	}
+}
+
+func getAddress(t testing.TB, file *wallet.KeyFile) protocol.Address {
+	t.Helper()
+	address, err := file.GetAddress()
+	requireSuccess(t, err)
+	return address
+}
+
+// encryptSeed returns a file of format 1 whose passphrase is exactly the given bytes.
+func encryptSeed(t *testing.T, key protocol.PrivateKey, passphrase string) *wallet.KeyFile {
+	recipient, err := age.NewScryptRecipient(passphrase)
 	requireSuccess(t, err)
 	recipient.SetWorkFactor(workFactor)
 	var encrypted strings.Builder
@@ -154,10 +178,69 @@ func TestPassphraseMatchesInAnyNormalForm(t *testing.T) {
 	requireSuccess(t, err)
 	_, err = plaintext.Write(seed[:])
 	requireSuccess(t, errors.Join(err, plaintext.Close(), armored.Close()))
-	for _, file := range []*wallet.KeyFile{created, {Address: created.Address, EncryptedSeed: encrypted.String()}} {
-		for _, typed := range []string{composed, decomposed, "\ufeff" + composed} {
-			_, err := file.Decrypt(typed)
+	return &wallet.KeyFile{Format: "bucketchain-wallet-key/1", AddressText: key.PublicKey().Address().Hex(), EncryptedSeed: encrypted.String()}
+}
+
+func TestNoChangedBitGivesAnotherAddressOrHidesThePhrase(t *testing.T) {
+	path, created := createKey(t)
+	original := readFile(t, path)
+	for bit := range 8 * bytes.Index(original, []byte("encrypted_seed")) {
+		damaged := bytes.Clone(original)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		requireSuccess(t, os.WriteFile(path, damaged, 0o600))
+		file, err := wallet.LoadKeyFile(path)
+		if err != nil {
+			continue
+		}
+		if address, err := file.GetAddress(); err == nil && address != getAddress(t, created) {
+			t.Fatalf("bit %d gives the address %s", bit, address)
+		}
+		if file.AddressText != created.AddressText {
+			_, err := file.DecryptPhrase(passphrase)
 			requireSuccess(t, err)
 		}
+	}
+}
+
+func TestAddressOfAnEarlierFormatIsCheckedOnceWithThePassphrase(t *testing.T) {
+	key, path := protocol.DeriveTestAccountKey(0), filepath.Join(t.TempDir(), "key.json")
+	released := encryptSeed(t, key, passphrase)
+	requireSuccess(t, durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: released}))
+	if _, err := released.GetAddress(); !errors.Is(err, wallet.ErrUncheckedAddress) {
+		t.Fatalf("GetAddress returned %v, expected ErrUncheckedAddress", err)
+	}
+	damaged := *released
+	damaged.AddressText = protocol.Address{1}.Hex()
+	if _, err := wallet.UpgradeKeyFile(path, &damaged, passphrase); !strings.Contains(fmt.Sprint(err), key.PublicKey().Address().String()) {
+		t.Fatalf("a damaged address gave %v, expected an error with the key's address", err)
+	}
+	_, err := wallet.UpgradeKeyFile(path, released, passphrase)
+	requireSuccess(t, err)
+	upgraded, err := wallet.LoadKeyFile(path)
+	requireSuccess(t, err)
+	if decrypted, err := upgraded.Decrypt(passphrase); err != nil || decrypted.Seed() != key.Seed() || getAddress(t, upgraded) != key.PublicKey().Address() {
+		t.Fatalf("the upgraded file has another key or address: %v", err)
+	}
+}
+
+func TestPassphraseFileInUTF16HoldsItsText(t *testing.T) {
+	const text = "seven \u4e0a lanterns" // U+4E0A contains the byte of a newline
+	path := filepath.Join(t.TempDir(), "passphrase")
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		content, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text + "\r\n")
+		requireSuccess(t, errors.Join(err, os.WriteFile(path, []byte(content), 0o600)))
+		fromFile, err := wallet.ReadPassphrase(t.Context(), path, true, io.Discard)
+		requireSuccess(t, err)
+		created, err := wallet.CreateKeyFile(filepath.Join(t.TempDir(), "key.json"), fromFile, workFactor)
+		requireSuccess(t, err)
+		key, err := created.Decrypt(text)
+		requireSuccess(t, err)
+		undecodedLine, _, _ := strings.Cut(content, "\n")
+		_, err = encryptSeed(t, key, undecodedLine).Decrypt(fromFile)
+		requireSuccess(t, err)
+	}
+	requireSuccess(t, os.WriteFile(path, []byte("caf\xe9"), 0o600))
+	if _, err := wallet.ReadPassphrase(t.Context(), path, true, io.Discard); !strings.Contains(fmt.Sprint(err), "UTF-8") {
+		t.Errorf("a new passphrase in Latin-1 gave %v", err)
 	}
 }

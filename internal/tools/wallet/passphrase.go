@@ -8,18 +8,21 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 )
 
 // PassphraseVariable is the environment variable that may hold the passphrase.
 const PassphraseVariable = "BUCKETCHAIN_PASSPHRASE"
 
 // ReadPassphrase returns the first line of the file at path if path is set, else the value of PassphraseVariable,
-// else what the user types at a terminal, twice if isNew. The passphrase is never empty.
+// else what the user types at a terminal, twice if isNew. The passphrase is never empty. Of a UTF-16 file it returns the whole content,
+// from which listPassphraseForms derives both the text and the bytes that release 0.2 used.
 func ReadPassphrase(ctx context.Context, path string, isNew bool, prompts io.Writer) (passphrase string, err error) {
 	switch {
 	case path != "":
@@ -27,8 +30,9 @@ func ReadPassphrase(ctx context.Context, path string, isNew bool, prompts io.Wri
 		if err != nil {
 			return "", fmt.Errorf("reading --passphrase-file: %w", err)
 		}
-		line, _, _ := strings.Cut(string(content), "\n")
-		passphrase = strings.TrimSuffix(line, "\r")
+		if passphrase = string(content); !isUTF16(passphrase) {
+			passphrase = getFirstLine(passphrase)
+		}
 	case os.Getenv(PassphraseVariable) != "":
 		passphrase = os.Getenv(PassphraseVariable)
 	default:
@@ -43,10 +47,22 @@ func ReadPassphrase(ctx context.Context, path string, isNew bool, prompts io.Wri
 			}
 		}
 	}
-	if passphrase == "" {
+	switch text := listPassphraseForms(passphrase)[0]; {
+	case text == "":
 		return "", errors.New("the passphrase is empty")
+	case isNew && (!utf8.ValidString(text) || strings.Contains(text, "\x00")):
+		return "", errors.New("the passphrase is not text in UTF-8, or in UTF-16 with a byte order mark, so it could not be typed again")
 	}
 	return passphrase, nil
+}
+
+func isUTF16(content string) bool {
+	return strings.HasPrefix(content, "\xff\xfe") || strings.HasPrefix(content, "\xfe\xff")
+}
+
+func getFirstLine(content string) string {
+	line, _, _ := strings.Cut(content, "\n")
+	return strings.TrimSuffix(line, "\r")
 }
 
 // ReadRecoveryPhrase returns the normalized phrase in the file at path if path is set, else what the user types at a terminal.
@@ -54,12 +70,12 @@ func ReadRecoveryPhrase(ctx context.Context, path string, prompts io.Writer) (ph
 	var content []byte
 	switch {
 	case path != "":
-		content, err = os.ReadFile(path)
-		phrase = string(decodeText(content))
+		content, err = durablefile.ReadText(path)
+		phrase = string(content)
 	case !term.IsTerminal(int(os.Stdin.Fd())):
 		err = errors.New("standard input is not a terminal: pass --phrase-file")
 	default:
-		phrase, err = promptSecret(ctx, "Recovery phrase: ", prompts)
+		phrase, err = promptRecoveryPhrase(ctx, prompts)
 	}
 	if err != nil {
 		return "", err
@@ -68,37 +84,18 @@ func ReadRecoveryPhrase(ctx context.Context, path string, prompts io.Writer) (ph
 }
 
 // listPassphraseForms returns the distinct spellings of passphrase that keyboards and editors produce. New key files
-// use the first. Those of version 0.1 use the bytes that were typed then.
+// use the first. Those of version 0.1 use the bytes that were typed then, and those of 0.2 a UTF-16 file's undecoded first line.
 func listPassphraseForms(passphrase string) (forms []string) {
-	text := strings.TrimPrefix(passphrase, "\ufeff")
-	for _, form := range []string{norm.NFKC.String(text), passphrase, norm.NFC.String(text), norm.NFD.String(text), norm.NFKD.String(text)} {
+	text := string(durablefile.DecodeText([]byte(passphrase)))
+	undecoded := text
+	if isUTF16(passphrase) {
+		text, passphrase = getFirstLine(text), getFirstLine(passphrase)
+		undecoded = passphrase
+	}
+	for _, form := range []string{norm.NFKC.String(text), passphrase, norm.NFKC.String(undecoded), norm.NFC.String(text), norm.NFD.String(text), norm.NFKD.String(text)} {
 		if !slices.Contains(forms, form) {
 			forms = append(forms, form)
 		}
 	}
 	return forms
-}
-
-// promptSecret reads one line without echo. It restores the terminal if ctx ends first.
-func promptSecret(ctx context.Context, prompt string, prompts io.Writer) (string, error) {
-	descriptor := int(os.Stdin.Fd())
-	state, err := term.GetState(descriptor)
-	if err != nil {
-		return "", fmt.Errorf("standard input is not a terminal: pass --passphrase-file or set %s", PassphraseVariable)
-	}
-	fmt.Fprint(prompts, prompt)
-	defer fmt.Fprintln(prompts)
-	var secret []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		secret, err = term.ReadPassword(descriptor)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return string(secret), err
-	case <-ctx.Done():
-		return "", errors.Join(ctx.Err(), term.Restore(descriptor, state))
-	}
 }

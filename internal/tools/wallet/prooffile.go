@@ -9,9 +9,6 @@ import (
 	"io/fs"
 	"os"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -30,25 +27,19 @@ func trimLineEnding(content []byte, value protocol.Encodable) []byte {
 	return content
 }
 
-// decodeText converts a file with a byte order mark, as Windows tools write it, to UTF-8 without one.
-func decodeText(content []byte) []byte {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // these transformers never fail
-	return text
-}
-
 // ParseReceiptFile returns the encoded receipt in content: canonical bytes, their base64 text, or a JSON object with a "receipt" field,
 // as the API and 'wallet send --json' give. It ignores the object's other fields, which prove nothing.
 func ParseReceiptFile(content []byte) ([]byte, error) {
 	if isCanonical(content) {
 		return trimLineEnding(content, &protocol.Receipt{}), nil
 	}
-	if encoded, err := base64.StdEncoding.DecodeString(string(bytes.TrimSpace(decodeText(content)))); err == nil && isCanonical(encoded) {
+	if encoded, err := base64.StdEncoding.DecodeString(string(bytes.TrimSpace(durablefile.DecodeText(content)))); err == nil && isCanonical(encoded) {
 		return encoded, nil
 	}
 	var object struct {
 		Receipt []byte `json:"receipt"`
 	}
-	if err := json.Unmarshal(decodeText(content), &object); err != nil {
+	if err := json.Unmarshal(durablefile.DecodeText(content), &object); err != nil {
 		return nil, fmt.Errorf("neither an encoded receipt nor JSON with a receipt field: %w", err)
 	}
 	if len(object.Receipt) == 0 {
@@ -66,7 +57,7 @@ func ParseFraudProofFile(content []byte) (proofs [][]byte, err error) {
 		api.FraudProofRequest
 		FraudProofs []api.FraudProofRequest `json:"fraud_proofs"`
 	}
-	if err := json.Unmarshal(decodeText(content), &object); err != nil {
+	if err := json.Unmarshal(durablefile.DecodeText(content), &object); err != nil {
 		return nil, fmt.Errorf("neither an encoded fraud proof nor JSON with a proof or fraud_proofs field: %w", err)
 	}
 	if len(object.Proof) > 0 {
