@@ -1,0 +1,20 @@
+# Two leaf scenarios failed intermittently in CI
+
+**Found by** a full CI run of release 0.2.0 on an idle 32-core machine: `censor` took 5,326 ms to a list and `invalid-bucket` 4,737 ms to the next
+final block, against limits of 3,000. Repeats of the pair gave up to 19,014 ms. Alone, both passed.
+
+**Cause.** `scripts/fault-scenarios` ran two networks of 228 processes at once, and one alone fills the machine in its bursts.
+
+| `censor` with 200 leaves | Send to list, ms | Observed with `vmstat` |
+|---|---|---|
+| Alone on 32 cores | 1,011 and 1,811 | 480 CPU seconds in 31 s. 0 to 19% idle while the honored lists form |
+| Beside `invalid-bucket` | 2,041 and 3,085 | 300 to 800 runnable threads for most of the run |
+| Alone on 12 cores, beside other work, three runs | 7,438 to 61,552 | |
+
+Every host signs and verifies each list's messages, so the work grows with the hosts and has no spare core to move to. The limits describe hosts that have their own machines.
+
+**Wrong guess.** 19 s is close to the 20 s for which a wallet postpones a list on a slow chain. A build without that wait still took 6,899 to 30,564 ms
+in two runs on 12 cores, so the wait is not the cause. It may add to a delay that has already passed the limit.
+
+**Fix.** The leaf scenarios run one at a time. Their limits, loads and seeds are unchanged. That adds about 1.5 minutes to CI.
+A network whose hosts all lack CPU time stays slow, as [overload.md](overload.md) records.
