@@ -27,6 +27,10 @@ func (a *Account) GetCheckpoint() Checkpoint {
 	return Checkpoint{header.ChainID, a.Address, header.Number, header.TimestampMS, a.Balance, a.Nonce}
 }
 
+func (c Checkpoint) hasStateOf(other Checkpoint) bool {
+	return c.Balance == other.Balance && c.Nonce == other.Nonce
+}
+
 // rebaseCheckpoint moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay.
 func (c *Client) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoint) (_ Checkpoint, err error) {
 	if checkpoint.Address != address {
@@ -52,7 +56,7 @@ func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint) (checkpo
 	} else if stored != nil {
 		checkpoints = *stored
 	}
-	if slices.ContainsFunc(checkpoints, func(other Checkpoint) bool { return other.Balance == latest.Balance && other.Nonce == latest.Nonce }) {
+	if slices.ContainsFunc(checkpoints, latest.hasStateOf) {
 		return checkpoints, nil
 	}
 	if len(checkpoints) >= maxCheckpointCount {

@@ -14,15 +14,22 @@ import (
 // balance and nonce: the endpoint has pruned or omitted some, or the genesis funded the account.
 var ErrUnexplainedBalance = errors.New("the transfers do not explain the account")
 
+// ErrRangeOnPredecessor is wrapped by the error for a range that starts before a successor genesis, whose chain proves no earlier transfer.
+var ErrRangeOnPredecessor = errors.New("the range starts on a predecessor chain")
+
 // Statement holds an account's executed and failed transfers in a range, oldest first.
 type Statement struct {
 	// Start and End are the two states that prove the entries complete. They enclose the range.
 	Start, End                     Checkpoint
 	OpeningBalance, ClosingBalance uint64
 	Entries                        []StatementEntry
-	// IsComplete is false only if a failed transfer, in or after the range, burned a balance below its fee.
+	// IsComplete is false with IsRangeOpen or HasGap, and if a failed transfer, in or after the range, burned a balance below its fee.
 	// That can hide earlier credits which total less than that fee.
 	IsComplete bool
+	// IsRangeOpen reports that a block after End may still fall within ToTime or ToNumber.
+	IsRangeOpen bool
+	// HasGap reports that WatchOptions.AllowGap has passed transfers of a predecessor. Start is then derived from the entries, and is not proved.
+	HasGap bool
 }
 
 // StatementEntry is a transfer with its effect on the account.
@@ -75,6 +82,27 @@ func replayReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, err
 	return statement, nil
 }
 
+// replayAfterGap is replayReceipts from the state that receipts lead back to, for a start whose state is unknown.
+func replayAfterGap(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
+	start.Balance, start.Nonce = end.Balance, end.Nonce
+	for _, receipt := range receipts {
+		transfer, isExecuted := &receipt.Proof.Transfer, receipt.Proof.Result == protocol.ResultExecuted
+		if isExecuted && transfer.Recipient == start.Address {
+			start.Balance -= transfer.Amount
+		}
+		if receipt.Proof.Result != protocol.ResultSkipped && transfer.Sender.Address() == start.Address {
+			if start.Balance, start.Nonce = start.Balance+transfer.Fee, start.Nonce-1; isExecuted {
+				start.Balance += transfer.Amount
+			}
+		}
+	}
+	statement, err := replayReceipts(start, end, receipts)
+	if err == nil {
+		statement.IsComplete, statement.HasGap = false, true
+	}
+	return statement, err
+}
+
 // StatementOptions select a range of blocks. A zero field sets no bound.
 type StatementOptions struct {
 	// FromTime is inclusive and ToTime is exclusive. Both are compared with block timestamps.
@@ -93,11 +121,22 @@ func (o *StatementOptions) isAfterRange(number, timestampMS uint64) bool {
 	return o.ToNumber != 0 && number > o.ToNumber || !o.ToTime.IsZero() && !time.UnixMilli(int64(timestampMS)).Before(o.ToTime)
 }
 
+// isOpenAfter reports whether the range has an upper bound that a block after end can still meet.
+func (o *StatementOptions) isOpenAfter(end Checkpoint) bool {
+	return (o.ToNumber != 0 || !o.ToTime.IsZero()) && !o.isAfterRange(end.Number+1, end.TimestampMS)
+}
+
 // GetStatement returns the account's transfers in a range, proved complete. The proof reads every transfer up to the latest
 // block, from the last checkpoint before the range or else from an empty account. Each call stores a checkpoint, even if it fails.
 // As for GetAccount, a statement whose End is not recent comes with an error that wraps ErrHalted.
+// If ToTime has passed on the local clock, the call waits up to Config.HaltTimeout for the block that ends the range.
 func (c *Client) GetStatement(ctx context.Context, address protocol.Address, options StatementOptions) (*Statement, error) {
 	account, haltError := c.GetAccount(ctx, address)
+	polls, deadline := backoff{c.chain.BlockInterval() / 2, c.config.HaltTimeout / 10}, time.Now().Add(c.config.HaltTimeout)
+	for haltError == nil && options.isOpenAfter(account.GetCheckpoint()) && !options.ToTime.IsZero() && options.ToTime.Before(time.Now()) && time.Now().Before(deadline) {
+		polls.sleep(ctx, nil)
+		account, haltError = c.GetAccount(ctx, address)
+	}
 	if account == nil {
 		return nil, haltError
 	}
@@ -108,16 +147,11 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if options.Start != nil {
 		checkpoints = append(checkpoints, *options.Start)
 	}
-	start := Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.chain.TimestampMS}
-	for _, checkpoint := range checkpoints {
-		if checkpoint, err = c.rebaseCheckpoint(address, checkpoint); err != nil {
-			return nil, err
-		}
-		if checkpoint.Number >= start.Number && (checkpoint.Number == 0 || options.isBeforeRange(checkpoint.Number, checkpoint.TimestampMS)) {
-			start = checkpoint
-		}
+	start, err := c.selectStart(address, checkpoints, &options)
+	if err != nil {
+		return nil, err
 	}
-	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber())
+	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber(), false)
 	if oldest := checkpoints[0]; errors.Is(err, ErrUnexplainedBalance) && oldest.Number > start.Number {
 		err = fmt.Errorf("%w\na range from number %d on can start at a stored checkpoint", err, oldest.Number+1)
 	}
@@ -131,9 +165,32 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	return statement, haltError
 }
 
+// selectStart returns the last of checkpoints that precedes the range, or else the account's state at the genesis.
+func (c *Client) selectStart(address protocol.Address, checkpoints []Checkpoint, options *StatementOptions) (Checkpoint, error) {
+	start := Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.chain.TimestampMS}
+	for _, stored := range checkpoints {
+		checkpoint, err := c.rebaseCheckpoint(address, stored)
+		if err != nil {
+			return start, err
+		}
+		if checkpoint.Number == 0 && start.Number == 0 && checkpoint.hasStateOf(start) {
+			start.TimestampMS = min(start.TimestampMS, checkpoint.TimestampMS) // the account has had no transfer since then
+		} else if checkpoint.Number >= start.Number && (checkpoint.Number == 0 || options.isBeforeRange(checkpoint.Number, checkpoint.TimestampMS)) {
+			start = checkpoint
+		}
+	}
+	// An empty account has never had a transfer.
+	if c.chain.Predecessor.ChainID != (protocol.Hash{}) && !start.hasStateOf(Checkpoint{}) && !options.isBeforeRange(start.Number, start.TimestampMS) {
+		return start, fmt.Errorf("%w: this chain proves the transfers from its number 1, or after %s", ErrRangeOnPredecessor,
+			time.UnixMilli(int64(start.TimestampMS)).UTC().Format(time.RFC3339Nano))
+	}
+	return start, nil
+}
+
 func (s *Statement) selectRange(options *StatementOptions) {
 	entries := s.Entries
-	s.Entries, s.ClosingBalance, s.IsComplete = nil, s.OpeningBalance, true
+	s.IsRangeOpen = options.isOpenAfter(s.End)
+	s.Entries, s.ClosingBalance, s.IsComplete = nil, s.OpeningBalance, !s.IsRangeOpen
 	for _, entry := range entries {
 		header := &entry.Certificate.Header
 		if options.isBeforeRange(header.Number, header.TimestampMS) {

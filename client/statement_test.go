@@ -236,8 +236,64 @@ func TestWatchContinuesOnASuccessorOnlyWithoutAGap(t *testing.T) {
 		successor.AddBlock(successor.NewTransfer(0, merchantIndex, 2, 1))
 		if amounts, errs, _ := successor.startWatch(); !hasGap {
 			f.requireAmounts(amounts, 2)
-		} else if err := <-errs; !errors.Is(err, client.ErrUnexplainedBalance) || len(amounts) > 0 {
+		} else if err := <-errs; !errors.Is(err, client.ErrUnexplainedBalance) || !errors.Is(err, client.ErrSuccessorGap) || len(amounts) > 0 {
 			t.Fatalf("%d payments passed, and the error is %v", len(amounts), err)
 		}
+	}
+}
+
+// startSuccessorAfterGap pays the merchant 50, takes a statement, pays gapAmount unless it is 0, and pays 2 on a successor.
+func startSuccessorAfterGap(t *testing.T, gapAmount uint64) (successor *fixture, statement *client.Statement) {
+	f := startFixture(t, testchain.New(testapi.NewOptions()), &client.MemoryStore{})
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 50, 0))
+	statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{})
+	if f.requireSuccess(err); gapAmount > 0 {
+		f.AddBlock(f.NewTransfer(1, merchantIndex, gapAmount, 0))
+	}
+	f.SetHalted(true)
+	successor = startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), f.GetLatestBlock()), f.config.Store)
+	successor.AddBlock(successor.NewTransfer(0, merchantIndex, 2, 1))
+	return successor, statement
+}
+
+func TestWatchReportsAnAllowedGapAndContinues(t *testing.T) {
+	t.Parallel()
+	f, previous := startSuccessorAfterGap(t, 7)
+	f.AddBlock(f.signMerchantTransfer(1, 30, 2, 0), f.signMerchantTransfer(1, 500, 3, 1))
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var update *client.Statement
+	err := f.openClient().WatchPayments(ctx, merchant, client.WatchOptions{Start: &previous.End, AllowGap: true, OnUpdate: func(statement *client.Statement) error {
+		update = statement
+		cancel()
+		return nil
+	}})
+	if update == nil || !update.HasGap || update.IsComplete || update.OpeningBalance != 57 || len(update.Entries) != 3 || update.ClosingBalance != 24 {
+		t.Fatalf("the update is %+v, and the error is %v", update, err)
+	}
+}
+
+func TestStatementRefusesARangeThatStartsOnAPredecessor(t *testing.T) {
+	t.Parallel()
+	f, previous := startSuccessorAfterGap(t, 0)
+	paymentTime := time.UnixMilli(int64(previous.Entries[0].Certificate.Header.TimestampMS))
+	for _, options := range []client.StatementOptions{{}, {FromTime: paymentTime}, {ToTime: paymentTime}} {
+		if statement, err := f.openClient().GetStatement(f.ctx, merchant, options); !errors.Is(err, client.ErrRangeOnPredecessor) {
+			t.Errorf("%+v gives %+v, %v", options, statement, err)
+		}
+	}
+	f.requireBalances(client.StatementOptions{FromNumber: 1}, true, 50, 52)
+	f.requireBalances(client.StatementOptions{FromTime: time.UnixMilli(int64(previous.End.TimestampMS + 1))}, true, 50, 52)
+}
+
+func TestStatementIsCompleteOnlyWithABlockAfterItsRange(t *testing.T) {
+	f := newFixture(t)
+	latest := f.AddBlock(f.NewTransfer(0, merchantIndex, 100, 0)).Header
+	f.requireBalances(client.StatementOptions{ToTime: time.Now().Add(time.Hour)}, false, 0, 100)
+	f.requireBalances(client.StatementOptions{ToNumber: latest.Number + 1_000_000}, false, 0, 100)
+	toTime := time.Now()
+	statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{ToTime: toTime})
+	if err != nil || !statement.IsComplete || int64(statement.End.TimestampMS) < toTime.UnixMilli() {
+		t.Fatalf("a range that has just ended gives %+v, %v", statement, err)
 	}
 }

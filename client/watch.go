@@ -13,12 +13,17 @@ import (
 // defaultPollTimeout is below the idle timeouts of common proxies.
 const defaultPollTimeout = 25 * time.Second
 
+// ErrSuccessorGap is wrapped by the error of a watch whose position is on a predecessor chain, if the successor's transfers do not continue it.
+var ErrSuccessorGap = errors.New("the account may have transfers on a predecessor chain that the watch has not reported")
+
 // WatchOptions configure WatchPayments. OnUpdate is required.
 type WatchOptions struct {
 	// Start is the End of the last update that the caller has stored. Storing both in one transaction counts each payment
 	// exactly once. If Start is nil, the client's Store keeps the position, at first the latest block, and saves it after
 	// OnUpdate returns, so a crash can repeat the last update's entries.
 	Start *Checkpoint
+	// AllowGap continues at the successor's first block in place of an ErrSuccessorGap, with an update that HasGap.
+	AllowGap bool
 	// OnUpdate receives consecutive statements, also empty ones. Its error ends the watch.
 	OnUpdate func(*Statement) error
 	// OnError receives the cause each time that no endpoint proves a recent statement. The watch continues.
@@ -49,7 +54,12 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 	for retries := newWatchBackoff(); ctx.Err() == nil && c.alarm.Err() == nil; {
 		var statement *Statement
 		if source == nil {
-			if statement, source, err = c.requestStatement(ctx, position, 0); err != nil && ctx.Err() == nil {
+			isOnPredecessor := position.Number == 0 && c.chain.Predecessor.ChainID != protocol.Hash{}
+			statement, source, err = c.requestStatement(ctx, position, 0, isOnPredecessor && options.AllowGap)
+			if isOnPredecessor && errors.Is(err, ErrUnexplainedBalance) {
+				err = fmt.Errorf("%w: %w", ErrSuccessorGap, err)
+			}
+			if err != nil && ctx.Err() == nil {
 				options.OnError(err)
 			}
 		} else if statement, err = c.pollStatement(ctx, source, position, cmp.Or(options.PollTimeout, defaultPollTimeout)); err != nil {
@@ -83,7 +93,7 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, err
 	}
-	statement, err := c.finishStatement(ctx, reader)
+	statement, err := c.finishStatement(ctx, reader, false)
 	if err == nil && (!statement.IsComplete || !c.isRecent(statement.End.TimestampMS) || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")
 	}

@@ -32,12 +32,12 @@ func (f *boundFlag) Type() string   { return "bound" }
 func (f *boundFlag) Set(text string) (err error) {
 	*f = boundFlag{text: strings.TrimSpace(text)}
 	for layout, period := range map[string]time.Duration{time.DateOnly: 24 * time.Hour, "2006-01-02T15:04": time.Minute, "2006-01-02T15:04:05": time.Second} {
-		if strings.Contains(text, ".") {
+		if strings.ContainsAny(text, ".,") {
 			period = time.Millisecond
 		}
 		for _, zone := range []string{"", "Z07:00", "Z0700"} {
 			if parsed, err := time.Parse(layout+zone, strings.Replace(strings.ToUpper(f.text), " ", "T", 1)); err == nil {
-				f.startTime, f.endTime = parsed, parsed.Add(period)
+				f.startTime, f.endTime = parsed, parsed.Truncate(time.Millisecond).Add(period)
 				return nil
 			}
 		}
@@ -76,13 +76,17 @@ func newWalletStatementCommand() *cobra.Command {
 			return err
 		}
 		statement, err := lightClient.GetStatement(command.Context(), address, options)
-		if statement == nil {
+		if errors.Is(err, client.ErrRangeOnPredecessor) {
+			return fmt.Errorf("%w; pass --from 1 or a later --from, and read the earlier transfers from an archive of the predecessor", err)
+		} else if statement == nil {
 			return addFlagHint(err)
 		}
 		if number := max(from.number, to.number); number > statement.End.Number {
 			return errors.Join(fmt.Errorf("the range names block %d, but the latest final one is %d", number, statement.End.Number), err)
 		}
-		if !statement.IsComplete {
+		if statement.IsRangeOpen {
+			err = errors.Join(err, fmt.Errorf("the range has not ended: the latest final block is not after --to %s; omit --to for the transfers so far", to.text))
+		} else if !statement.IsComplete {
 			err = errors.Join(err, errUnprovedStatement)
 		}
 		view := wallet.NewStatementView(statement, from.text, to.text)

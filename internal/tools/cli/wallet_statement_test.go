@@ -23,8 +23,12 @@ func TestStatementOfAFundedAccountNeedsTheGenesisAccounts(t *testing.T) {
 	if err != nil || len(rows) != 2 || strings.Join(rows[1][6:], "|") != "250|250|0|0|1000000250|'=1+1;'@A1,\ufffd\ufffd\"é" {
 		t.Fatalf("rows are %q, error is %v", rows, err)
 	}
-	// A printed time, its date and its block number each select the row as both bounds.
-	for _, bound := range []string{rows[1][0], rows[1][0][:len(time.DateOnly)], rows[1][1]} {
+	// A printed time and its block number each select the row as both bounds. So do the dates up to tomorrow, which has not ended.
+	tomorrow := time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly)
+	if output := f.requireFailure("has not ended", buildArguments(words, f.walletFlags, "--from", rows[1][0][:len(time.DateOnly)], "--to", tomorrow)); !strings.Contains(output, "1 verified transfers") || strings.Contains(output, "proved complete") {
+		t.Errorf("a range that has not ended gives %q", output)
+	}
+	for _, bound := range []string{rows[1][0], rows[1][1]} {
 		var view wallet.StatementView
 		if f.requireJSON(&view, buildArguments(words, f.walletFlags, "--from", bound, "--to", bound)); len(view.Transactions) != 1 || !view.IsComplete || view.OpeningBalance != protocol.TestAccountBalance {
 			t.Errorf("bound %s gives %+v", bound, view)
@@ -40,6 +44,15 @@ func TestBoundAcceptsTimesAsPeopleTypeThem(t *testing.T) {
 		var bound boundFlag
 		if err := bound.Set(text); err != nil || !bound.startTime.Equal(time.Date(2030, 1, 31, 0, 0, 0, 0, time.UTC)) {
 			t.Errorf("%q gives %s, %v", text, bound.startTime, err)
+		}
+	}
+}
+
+func TestBoundWithAFractionEndsWithItsMillisecond(t *testing.T) {
+	for _, text := range []string{"2030-01-31T23:59:59,999999999+00:00", "2030-01-31T23:59:59.999999", "2030-01-31T23:59:59.999", "2030-01-31"} {
+		var bound boundFlag
+		if err := bound.Set(text); err != nil || !bound.endTime.Equal(time.Date(2030, 2, 1, 0, 0, 0, 0, time.UTC)) {
+			t.Errorf("%q ends at %s, %v", text, bound.endTime, err)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,61 +25,88 @@ const (
 func newWalletWatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch [ADDRESS]",
-		Short: "Print each verified incoming payment, without a gap or a duplicate",
+		Short: "Print each verified incoming payment, in order and without a gap",
 		Long: "Print one line for each verified incoming payment, until interrupted. The first run starts at the latest block, and a\n" +
-			"later run with the same --state-dir continues where the last one ended, on any endpoints. With --json each line is one object.",
+			"later run with the same --state-dir continues where the last one ended, on any endpoints. A crash can repeat lines.\n" +
+			"With --json each line is one object, whose position lets its reader continue exactly after it.",
 		Example: "  bucketchain wallet watch --dir devnet --test-account 1",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	output, network, key := NewOutput(command), addWalletNetworkFlags(command), addAccountFlags(command)
 	var count decimalFlag
 	command.Flags().Var(&count, "count", "exit once it has caught up and printed at least this many payments")
+	after := command.Flags().String("after", "", "continue after the line with this `position`, in place of the position in --state-dir")
+	allowGap := command.Flags().Bool("allow-gap", false, "continue on a successor chain although payments on its predecessor were not printed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		writer, warnings := bufio.NewWriter(command.OutOrStdout()), rate.Sometimes{Interval: 30 * time.Second}
-		reportDelay := func(err error) {
-			warnings.Do(func() { output.PrintProgress("Payments may be delayed: %v", addFlagHint(err)) })
+		options, printedCount, skipCount, isWatching := client.WatchOptions{AllowGap: *allowGap}, uint64(0), uint64(0), false
+		if *after != "" {
+			position, err := wallet.ParseWatchPosition(*after)
+			if err != nil {
+				return fmt.Errorf("--after: %w", err)
+			}
+			options.Start, skipCount = &position.Start, position.SkipCount
+		}
+		options.OnError = func(err error) {
+			warnings.Do(func() { output.PrintProgress("%s", describeWatchError(err, isWatching)) })
 		}
 		address, lightClient, err := openAccountClient(command, network, key, arguments)
 		for delay := minGenesisRetryDelay; errors.Is(err, client.ErrGenesisUnavailable); delay = min(2*delay, maxGenesisRetryDelay) {
 			if ctx.Err() != nil {
 				return nil
 			}
-			reportDelay(err)
+			options.OnError(err)
 			timing.Sleep(ctx, delay)
 			address, lightClient, err = openAccountClient(command, network, key, arguments)
 		}
 		if err != nil {
 			return ignoreCancellation(err)
 		}
-		printedCount, isWatching := uint64(0), false
-		err = lightClient.WatchPayments(ctx, address, client.WatchOptions{
-			OnUpdate: func(statement *client.Statement) error {
-				if !isWatching {
-					output.PrintProgress("Watching %s after block %d.", address, statement.Start.Number)
+		options.OnUpdate = func(statement *client.Statement) error {
+			if !isWatching {
+				output.PrintProgress("Watching %s after block %d.", address, statement.Start.Number)
+			}
+			if isWatching = true; statement.HasGap {
+				// The lines that --after skips were on the predecessor.
+				skipCount = 0
+				output.PrintProgress("Warning: %v. This chain's first balance is %d.", client.ErrSuccessorGap, statement.Start.Balance)
+			} else if !statement.IsComplete {
+				output.PrintProgress("Warning: up to block %d, %v.", statement.End.Number, errUnprovedStatement)
+			}
+			incoming := statement.ListIncoming()
+			skippedCount := min(skipCount, uint64(len(incoming)))
+			for index := skippedCount; index < uint64(len(incoming)); index++ {
+				position := wallet.WatchPosition{Start: statement.Start, SkipCount: index + 1}
+				if view := (wallet.WatchView{EntryView: wallet.NewEntryView(address, incoming[index]), Position: position.String()}); !output.IsJSON {
+					view.WriteText(writer)
+				} else if err := json.NewEncoder(writer).Encode(view); err != nil {
+					return err
 				}
-				if isWatching = true; !statement.IsComplete {
-					output.PrintProgress("Warning: up to block %d, %v.", statement.End.Number, errUnprovedStatement)
-				}
-				for _, entry := range statement.ListIncoming() {
-					if view := wallet.NewEntryView(address, entry); !output.IsJSON {
-						view.WriteText(writer)
-					} else if err := json.NewEncoder(writer).Encode(view); err != nil {
-						return err
-					}
-					printedCount++
-				}
-				if count.isSet && printedCount >= count.value {
-					cancel()
-				}
-				return writer.Flush()
-			},
-			OnError: reportDelay,
-		})
-		return ignoreCancellation(err)
+				printedCount++
+			}
+			if skipCount -= skippedCount; count.isSet && printedCount >= count.value {
+				cancel()
+			}
+			if err := writer.Flush(); err != nil || len(incoming) == 0 {
+				return err
+			}
+			return wallet.WaitUntilDelivered(command.Context(), command.OutOrStdout())
+		}
+		return ignoreCancellation(lightClient.WatchPayments(ctx, address, options))
 	}
 	return command
+}
+
+func describeWatchError(err error, isWatching bool) string {
+	switch {
+	case errors.Is(err, client.ErrSuccessorGap):
+		return fmt.Sprintf("The watch is blocked; read those transfers from an archive of the predecessor, and then pass --allow-gap: %v", err)
+	case isWatching:
+		return fmt.Sprintf("Payments may be delayed: %v", addFlagHint(err))
+	}
+	return fmt.Sprintf("The watch has not started, and a first run does not print the payments before its start: %v", addFlagHint(err))
 }
 
 func ignoreCancellation(err error) error {

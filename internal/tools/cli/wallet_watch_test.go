@@ -2,14 +2,18 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
+	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 )
 
@@ -73,7 +77,57 @@ func TestFirstWatchRetriesTheGenesisDownload(t *testing.T) {
 		}
 	}, "/v1/genesis"), f.Producers...)
 	status, _, stderr := runCommand(f.buildFirstWatchArguments("--count", "0"))
-	if status != 0 || !strings.Contains(stderr, "delayed: no endpoint served the genesis") || !strings.Contains(stderr, "Watching") {
+	if status != 0 || !strings.Contains(stderr, "does not print the payments before its start: no endpoint served the genesis") || !strings.Contains(stderr, "Watching") {
 		t.Fatalf("exit status is %d, expected 0 after a warning:\n%s", status, stderr)
 	}
+}
+
+func TestWatchContinuesExactlyAfterThePositionOfALine(t *testing.T) {
+	f := newFixture(t)
+	f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags))
+	f.AddBlock(f.NewTransfer(0, 1, 1, 0), f.NewTransfer(0, 1, 2, 1), f.NewTransfer(0, 1, 3, 2))
+	lines := strings.SplitAfter(f.requireOutput(buildArguments("wallet watch --test-account 1 --count 3 --json", f.walletFlags)), "\n")
+	var first wallet.WatchView
+	f.requireSuccess(json.Unmarshal([]byte(lines[0]), &first))
+	if output := f.requireOutput(buildArguments("wallet watch --test-account 1 --count 2 --json --after", nil, append([]string{first.Position}, f.walletFlags...)...)); output != lines[1]+lines[2] {
+		t.Errorf("the output after the first line is %q, expected %q", output, lines[1:])
+	}
+	f.requireFailure("--after", buildArguments("wallet watch --test-account 1", f.walletFlags, "--after", strings.Replace(first.Position, "AAAA", "AAAB", 1)))
+	f.requireFailure("is of account", buildArguments("wallet watch --test-account 2", f.walletFlags, "--after", first.Position))
+}
+
+func TestWatchRepeatsThePaymentsThatItsReaderLeftInThePipe(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports a pipe's unread size")
+	}
+	f := newFixture(t)
+	f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags))
+	f.requireOutput(buildArguments(sendWords, f.walletFlags, "--memo", "unread"))
+	reader, writer, err := os.Pipe()
+	f.requireSuccess(err)
+	defer writer.Close()
+	go func() {
+		_, _ = reader.Read(make([]byte, 1))
+		reader.Close()
+	}()
+	root := NewRootCommand()
+	root.SetArgs(buildArguments("wallet watch --test-account 1 --count 1", f.walletFlags))
+	root.SetOut(writer)
+	root.SetErr(io.Discard)
+	if status := Execute(root); status != 1 {
+		t.Errorf("exit status is %d, expected 1", status)
+	}
+	if output := f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags)); !strings.Contains(output, "unread") {
+		t.Errorf("the next run printed %q, expected the unread payment", output)
+	}
+}
+
+func TestWatchPositionIsNotDroppedAtASkippedSuccessor(t *testing.T) {
+	f := newFixture(t)
+	f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags))
+	f.SetHalted(true)
+	second := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), f.GetLatestBlock()))
+	second.AddBlock()
+	third := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), second.GetLatestBlock()))
+	f.requireFailure("--predecessor-genesis", buildArguments("wallet watch --test-account 1 --count 0", third.networkFlags, "--state-dir", f.getPath("state")))
 }

@@ -46,7 +46,7 @@ func OpenClient(ctx context.Context, stateDirectory string, config client.Config
 }
 
 // findStoredAncestor returns the subdirectory of the nearest predecessor of genesis, or "" if there is none.
-// It fails if a missing genesis leaves open whether stored payments belong to a predecessor.
+// It fails if a missing genesis leaves open whether stored payments or watch positions belong to a predecessor.
 func findStoredAncestor(stateDirectory string, genesis *protocol.LightGenesis, predecessors []*protocol.LightGenesis) (string, error) {
 	id := genesis.Spec.Predecessor.ChainID
 	if id == (protocol.Hash{}) {
@@ -58,8 +58,10 @@ func findStoredAncestor(stateDirectory string, genesis *protocol.LightGenesis, p
 	if index := slices.IndexFunc(predecessors, func(supplied *protocol.LightGenesis) bool { return supplied.Spec.Hash() == id }); index >= 0 {
 		return findStoredAncestor(stateDirectory, predecessors[index], predecessors)
 	}
-	if records, _ := fs.Glob(os.DirFS(stateDirectory), "*/sender-*"); len(records) > 0 {
-		return "", fmt.Errorf("%w: chain %s, which may continue a chain whose payments are in %s", client.ErrMissingPredecessor, id, stateDirectory)
+	for _, pattern := range []string{"*/sender-*", "*/watch-*"} {
+		if records, _ := fs.Glob(os.DirFS(stateDirectory), pattern); len(records) > 0 {
+			return "", fmt.Errorf("%w: chain %s, which may continue a chain whose payments or watch positions are in %s", client.ErrMissingPredecessor, id, stateDirectory)
+		}
 	}
 	return "", nil
 }

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { getElement } from '../src/errors.ts';
 import { MemoryStorage, type Receipt, type StatementOptions, type WatchOptions } from '../src/index.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
@@ -135,5 +136,33 @@ test('a watch continues on a successor only without a gap', async () => {
     const successor = Object.assign(new MerchantNetwork(new TestChain({ predecessor: network.latestBlock })), { storage: network.storage });
     await successor.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
     assert.deepEqual(await successor.watchOnce(), hasGap ? 'unexplained_balance' : [2n]);
+    if (!hasGap) continue;
+    const controller = new AbortController();
+    await (await successor.openClient({ storage: successor.storage })).watchPayments(MERCHANT, {
+      allowGap: true, signal: controller.signal, onUpdate: (update) => controller.abort([update.hasGap, update.isComplete, update.openingBalance, update.incoming.length]),
+    });
+    assert.deepEqual(controller.signal.reason, [true, false, 51n, 1]);
+    assert.deepEqual(await successor.watchOnce(), []);
   }
+});
+
+test('a statement refuses a range that starts on a predecessor', async () => {
+  const network = new MerchantNetwork();
+  const timeMs = Number((await network.addTransfers([0, MERCHANT_INDEX, 50n, 0n])).timestampMs);
+  await network.readBalances();
+  const successor = Object.assign(new MerchantNetwork(new TestChain({ predecessor: network.latestBlock })), { storage: network.storage });
+  await successor.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
+  for (const range of [{}, { fromTimeMs: timeMs }]) await assert.rejects(successor.readBalances(range), { code: 'incomplete_history' });
+  for (const range of [{ fromNumber: 1n }, { fromTimeMs: timeMs + 1 }]) assert.deepEqual(await successor.readBalances(range), [true, 50n, 52n]);
+});
+
+test('a statement is complete only with a block after its range', async () => {
+  const network = new MerchantNetwork();
+  const { number, timestampMs } = await network.addTransfers([0, MERCHANT_INDEX, 100n, 0n]);
+  assert.deepEqual(await network.readBalances({ toTimeMs: Date.now() + 3_600_000 }), [false, 0n, 100n]);
+  assert.deepEqual(await network.readBalances({ toNumber: number + 1n }), [false, 0n, 100n]);
+  const toTimeMs = Number(timestampMs) + 1;
+  while (Date.now() < toTimeMs) await sleep(1);
+  const [balances] = await Promise.all([network.readBalances({ toTimeMs }), sleep(300).then(() => network.addTransfers())]);
+  assert.deepEqual(balances, [true, 0n, 100n]);
 });

@@ -2,7 +2,7 @@ import { requireCondition, requireValid } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import { list } from '../protocol/codec.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
-import { AccountCheckpoint, getCheckpoint, isBeforeRange, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
+import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isOpenAfter, replayAfterGap, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { requestWithFailover } from './failover.ts';
@@ -24,14 +24,16 @@ export interface StatementOptions extends StatementRange {
 interface StatementRequest extends RequestOptions, StatementRange {
   minNumber?: bigint;
   waitMs?: number;
+  allowGap?: boolean;
 }
 
 /** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
-export async function readStatement({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, ...options }: StatementRequest): Promise<Statement> {
+export async function readStatement({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, allowGap, ...options }: StatementRequest): Promise<Statement> {
   const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
   let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, extraTimeoutMs: waitMs });
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
   const end = getCheckpoint(await verifyAccountAnswer(verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
+  const isGapAllowed = allowGap && Number(getField(json, 'first_number') ?? 1) <= 1;
   const receipts: VerifiedReceipt[] = [];
   for (let lastPosition = 1n << 128n; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
@@ -44,7 +46,7 @@ export async function readStatement({ verifier }: LightClient, endpoint: Endpoin
       receipts.push(receipt);
     }
     const cursor = getField(json, 'next_cursor');
-    if (typeof cursor !== 'string' || page.length < MAX_HISTORY_PAGE_LENGTH) return replayReceipts(start, end, receipts.reverse(), options);
+    if (typeof cursor !== 'string' || page.length < MAX_HISTORY_PAGE_LENGTH) return (isGapAllowed ? replayAfterGap : replayReceipts)(start, end, receipts.reverse(), options);
     // encodeURIComponent throws for a lone surrogate.
     requireValid(/^[ -~]+$/.test(cursor), 'next_cursor is not printable ASCII');
     json = await endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, options);
@@ -59,8 +61,10 @@ export function requestStatement(client: LightClient, start: AccountCheckpoint, 
   return requestWithFailover([client.producers], async (endpoint, options) => {
     const statement = await readStatement(client, endpoint, start, { ...request, ...options });
     return (best = best && getScore(best.statement) >= getScore(statement) ? best : { statement, endpoint });
-  }, { isSufficient: ({ statement }) => statement.isComplete && isSufficient(statement.end), hedgeTimer: client.historyTimer, signal: request.signal });
+  }, { isSufficient: ({ statement }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(statement.end), hedgeTimer: client.historyTimer, signal: request.signal });
 }
+
+export const isSuccessor = ({ chain }: LightClient): boolean => /[^0]/.test(chain.spec.predecessorChainId);
 
 /** Moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay. */
 export async function rebaseCheckpoint({ chain, lineage }: LightClient, address: Address, checkpoint: AccountCheckpoint): Promise<AccountCheckpoint> {
@@ -75,7 +79,7 @@ function saveCheckpoint({ storage, storagePrefix }: LightClient, latest: Account
   const stored = new StoredValue(storage, `${storagePrefix}checkpoints/${convertAddressToHex(latest.address)}`, list(AccountCheckpoint, MAX_CHECKPOINT_COUNT));
   return stored.runExclusive(async () => {
     const older = (await stored.read()) ?? [];
-    if (older.some(({ balance, nonce }) => balance === latest.balance && nonce === latest.nonce)) return older;
+    if (older.some((checkpoint) => haveEqualState(checkpoint, latest))) return older;
     const gaps = older.map(({ timestampMs }, index) => Number(timestampMs) - Number(older[index - 1]?.timestampMs ?? -Infinity));
     const droppedIndex = older.length < MAX_CHECKPOINT_COUNT ? -1 : gaps.indexOf(Math.min(...gaps));
     const checkpoints = [...older.filter((_, index) => index !== droppedIndex), latest];
@@ -91,11 +95,21 @@ export async function getStatement(client: LightClient, address: Address, { star
     requireCondition(typeof value === 'bigint' || Number.isFinite(value), 'invalid_argument', `${name} must be a finite number, got ${value}`);
   }
   const { chain } = client;
-  const account = await client.getAccount(address, { signal: options.signal });
+  let account = await client.getAccount(address, { signal: options.signal });
+  const deadlineMs = performance.now() + client.liveness.haltTimeoutMs;
+  while (isOpenAfter(getCheckpoint(account), options) && (options.toTimeMs ?? Infinity) <= Date.now() && performance.now() < deadlineMs) {
+    await sleep(chain.spec.parameters.blockIntervalMs / 2, options.signal);
+    account = await client.getAccount(address, { signal: options.signal });
+  }
   let start: AccountCheckpoint = { chainId: chain.id, address, number: 0n, timestampMs: chain.spec.timestampMs, balance: 0n, nonce: 0n };
   for (const known of (await saveCheckpoint(client, getCheckpoint(account))).concat(supplied ?? [])) {
     const checkpoint = await rebaseCheckpoint(client, address, known);
-    if (checkpoint.number >= start.number && (checkpoint.number === 0n || isBeforeRange(checkpoint, options))) start = checkpoint;
+    if (checkpoint.number === 0n && start.number === 0n && haveEqualState(checkpoint, start)) {
+      if (checkpoint.timestampMs < start.timestampMs) start = checkpoint; // the account has had no transfer since then
+    } else if (checkpoint.number >= start.number && (checkpoint.number === 0n || isBeforeRange(checkpoint, options))) start = checkpoint;
   }
+  // An empty account has never had a transfer.
+  requireCondition(!isSuccessor(client) || haveEqualState(start, { balance: 0n, nonce: 0n }) || isBeforeRange(start, options), 'incomplete_history',
+    `the range starts on a predecessor chain: this chain proves the transfers with fromNumber 1, or with a fromTimeMs above ${start.timestampMs}`);
   return (await requestStatement(client, start, { ...options, minNumber: account.number > start.number ? account.number : start.number }, () => true)).statement;
 }

@@ -1,10 +1,10 @@
-import { BucketchainError, requireCondition } from '../errors.ts';
+import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import { AccountCheckpoint, getCheckpoint, type Statement } from '../protocol/statement.ts';
 import { isEndpointFault, type Endpoint } from './endpoint.ts';
 import { penalizeEndpoint } from './failover.ts';
 import type { LightClient } from './light-client.ts';
-import { readStatement, rebaseCheckpoint, requestStatement } from './statements.ts';
+import { isSuccessor, readStatement, rebaseCheckpoint, requestStatement } from './statements.ts';
 import { MemoryStorage, StoredValue } from './storage.ts';
 import { Backoff } from './timers.ts';
 
@@ -15,6 +15,8 @@ export interface WatchOptions {
    * the client's storage keeps the position, at first the latest block, and saves it after `onUpdate`, so a crash can repeat the last update's entries.
    */
   start?: AccountCheckpoint;
+  /** Continues at a successor's first block, with an update that `hasGap`, if the account has unreported transfers on the predecessor. */
+  allowGap?: boolean;
   /** Receives consecutive statements, also empty ones. The watch awaits it, and ends with its error. */
   onUpdate: (statement: Statement) => unknown;
   /** Receives the cause each time that no endpoint proves a recent statement. The watch continues. */
@@ -38,8 +40,13 @@ async function pollStatement(client: LightClient, endpoint: Endpoint, start: Acc
   return undefined;
 }
 
+function explainGap(error: unknown): unknown {
+  if (!hasErrorCode(error, 'unexplained_balance')) return error;
+  return new BucketchainError(error.code, `the account may have transfers on a predecessor chain that the watch has not reported; allowGap continues without them: ${error.message}`);
+}
+
 /** Implements `LightClient.watchPayments`. Watches that share a stored position, as in several tabs, each get a part of the updates. */
-export async function watchPayments(client: LightClient, address: Address, { start, onUpdate, onError, pollTimeoutMs = 25_000, signal }: WatchOptions): Promise<void> {
+export async function watchPayments(client: LightClient, address: Address, { start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }: WatchOptions): Promise<void> {
   requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
   const storage = start ? Object.assign(new MemoryStorage(), { runExclusive: <T>(_: string, operation: () => Promise<T>) => operation() }) : client.storage;
   const stored = new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
@@ -59,7 +66,9 @@ export async function watchPayments(client: LightClient, address: Address, { sta
     if (position && source) {
       if ((statement = await pollStatement(client, source, position, pollTimeoutMs, signal))) backoff = new Backoff();
     } else if (position) {
-      ({ statement, endpoint: source } = (await requestStatement(client, position, { signal }, isRecent).catch(reportFault)) ?? {});
+      const isOnPredecessor = position.number === 0n && isSuccessor(client);
+      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, isRecent);
+      ({ statement, endpoint: source } = (await request.catch((error: unknown) => reportFault(isOnPredecessor ? explainGap(error) : error))) ?? {});
     }
     await stored.runExclusive(async () => {
       if ((await stored.read())?.number !== saved?.number) return;

@@ -1,5 +1,5 @@
 // The proof that a list of an account's transfers is complete.
-import { requireCondition, requireValid } from '../errors.ts';
+import { hasErrorCode, requireCondition, requireValid } from '../errors.ts';
 import { hash, struct, u64, type Decoded } from './codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from './receipt.ts';
 import { address } from './structures.ts';
@@ -33,8 +33,12 @@ export interface Statement {
   readonly entries: StatementEntry[];
   /** The executed entries from other accounts. */
   readonly incoming: StatementEntry[];
-  /** False only if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee. */
+  /** False with `isRangeOpen` or `hasGap`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee. */
   readonly isComplete: boolean;
+  /** A block after `end` may still fall within `toTimeMs` or `toNumber`. */
+  readonly isRangeOpen: boolean;
+  /** A watch's `allowGap` has passed transfers of a predecessor. `start` is then derived from the entries, and is not proved. */
+  readonly hasGap: boolean;
 }
 
 /** A range of blocks. `toTimeMs` is exclusive, and the other bounds are inclusive. */
@@ -45,10 +49,16 @@ export interface StatementRange {
   toNumber?: bigint;
 }
 
+type AccountState = Pick<AccountCheckpoint, 'balance' | 'nonce'>;
 type BlockPosition = Pick<AccountCheckpoint, 'number' | 'timestampMs'>;
 
 export const isBeforeRange = ({ number, timestampMs }: BlockPosition, range: StatementRange): boolean => number < (range.fromNumber ?? 0) || timestampMs < (range.fromTimeMs ?? 0);
 const isAfterRange = ({ number, timestampMs }: BlockPosition, range: StatementRange) => number > (range.toNumber ?? Infinity) || timestampMs >= (range.toTimeMs ?? Infinity);
+
+/** Reports whether `range` has an upper bound that a block after `end` can still meet. */
+export const isOpenAfter = (end: BlockPosition, range: StatementRange): boolean => (range.toNumber ?? range.toTimeMs) !== undefined && !isAfterRange({ ...end, number: end.number + 1n }, range);
+
+export const haveEqualState = (a: AccountState, b: AccountState): boolean => a.balance === b.balance && a.nonce === b.nonce;
 
 /**
  * Applies distinct receipts, oldest first, to `start`. The nonces enumerate the outgoing transfers and every amount is at
@@ -56,7 +66,8 @@ const isAfterRange = ({ number, timestampMs }: BlockPosition, range: StatementRa
  */
 export function replayReceipts(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[], range: StatementRange): Statement {
   let { balance, nonce, balance: openingBalance } = start;
-  let isComplete = true;
+  const isRangeOpen = isOpenAfter(end, range);
+  let isComplete = !isRangeOpen;
   const entries: StatementEntry[] = [];
   for (const receipt of receipts) {
     const { id, sender, transfer, result, block: { header } } = receipt;
@@ -76,5 +87,21 @@ export function replayReceipts(start: AccountCheckpoint, end: AccountCheckpoint,
     if (!isAfterRange(header, range)) entries.push({ ...receipt, credit, debit, paidFee, balance });
   }
   requireCondition(balance === end.balance && nonce === end.nonce, 'unexplained_balance', `the transfers after number ${start.number} give balance ${balance} and nonce ${nonce}, expected ${end.balance} and ${end.nonce}`);
-  return { start, end, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete };
+  return { start, end, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false };
+}
+
+/** Like `replayReceipts`, from the state that `receipts` lead back to. The statement `hasGap` unless that is the state of `start`. */
+export function replayAfterGap(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[]): Statement {
+  try {
+    return replayReceipts(start, end, receipts, {});
+  } catch (error) {
+    if (!hasErrorCode(error, 'unexplained_balance')) throw error;
+  }
+  let { balance, nonce } = end;
+  for (const { sender, transfer, result } of receipts) {
+    const amount = result === 'executed' ? transfer.amount : 0n;
+    if (transfer.recipient === start.address) balance -= amount;
+    if (sender === start.address && result !== 'skipped') [balance, nonce] = [balance + amount + transfer.fee, nonce - 1n];
+  }
+  return { ...replayReceipts({ ...start, balance, nonce }, end, receipts, {}), isComplete: false, hasGap: true };
 }

@@ -1,0 +1,24 @@
+# A watch skipped incoming payments
+
+**Found by** independent tests of the wallet, the phone client and a merchant's work.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| `wallet watch \| program` restarts with lines in the pipe | A write into the buffer counted as delivery, and a file was not synced | The position is saved after the pipe is empty or the file is synced. Each JSON line has a `position` for `--after` |
+| The state directory only watches, and skips a successor | Only payments made the wallet ask for the missing genesis | A watch position does too |
+| The account had a transfer on the predecessor after the position | The replay failed for good, and the error blamed the endpoints | The error names the gap, and `AllowGap` continues at the successor's first block |
+| The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started. No proof exists of the payments between an unknown state and the first answer |
+
+A position is a checkpoint and the count of incoming payments after it, because an account's state within a block has no proof.
+
+**Why the gap needs consent.** No route proves an account at number 0, so a missed transfer of the predecessor looks exactly like one that every endpoint omits.
+The independent script for that case expects the watch to continue unasked, and so still fails. Its description also accepts an error that says what to do.
+
+**Still open.** A failed transfer that burns a balance below its fee can hide a smaller credit. The update is marked incomplete, but the position moves on.
+Holding the position would stop such an account's watch for good, also with honest endpoints. A fix needs a proof of the balance before the burn, such as the failed transfer's bucket.
+`TestKnownBugWatchPassesACreditThatABurnedFeeHides` shows it.
+
+**Cost.** The command waits for its reader, also with `--count`, and syncs a redirected file once for each update with a payment.
+
+**Tests.** `TestWatchRepeatsThePaymentsThatItsReaderLeftInThePipe`, `TestWatchContinuesExactlyAfterThePositionOfALine`, `TestWatchPositionIsNotDroppedAtASkippedSuccessor`,
+`TestWatchReportsAnAllowedGapAndContinues`, `TestFirstWatchRetriesTheGenesisDownload` and `statement.test.ts`.
