@@ -100,6 +100,11 @@ func checkReceiptsKept(a *analysis, p *promiseResult) {
 			p.require(!before.Body.Ready || !after.Body.Ready || before.Body.FinalNumber < earlier.Number, "%s: %s is %s, although the node had reported number %d and the receipt has number %d",
 				a.describeCall(outcome.Call), outcome.ID, outcome.State, before.Body.FinalNumber, earlier.Number)
 		}
+		// This also holds for hosts, and for nodes that are behind: whoever proves the later entry must not present it as the result.
+		if settled := a.findSettlement(outcome.ID); outcome.State == "skipped" && settled.result != 0 {
+			p.require(outcome.Number <= settled.number, "%s: %s is skipped at number %d, although it is %s at number %d",
+				a.describeCall(outcome.Call), outcome.ID, outcome.Number, resultNames[settled.result], settled.number)
+		}
 	}
 	for id, outcome := range first {
 		p.expect(isServedAtEnd[id], "no producer still serves the receipt of %s at number %d", id, outcome.Number)

@@ -114,6 +114,9 @@ var doctoredRecords = []struct {
 	{"receipt_never_lost", "is pending, although", func(f *fixture) {
 		f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(0, "receipt", 2500), ID: f.Outcomes[0].ID, State: "pending"})
 	}},
+	{"receipt_never_lost", "is skipped at number 2, although", func(f *fixture) {
+		f.Outcomes = slices.Insert(f.Outcomes, 0, Outcome{Call: createCall(1, "receipt", 2500), ID: f.Outcomes[0].ID, State: "skipped", Number: 2})
+	}},
 	{"no_double_payment", "uses nonce 0", func(f *fixture) { f.appendClaimedBlock(22_000, 1, []*transfer{f.paid}, []byte{resultExecuted}) }},
 	{"bad_transfer_never_executes", "is in the chain", func(f *fixture) { f.appendBlock(22_000, createForgery(f)) }},
 	{"bad_transfer_never_executes", "overdraft", func(f *fixture) { f.appendBlock(22_000, f.createTransfer(kindOverdraft, 3, 1)) }},

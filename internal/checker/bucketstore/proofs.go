@@ -11,7 +11,7 @@ import (
 // maxProvenBucketCount bounds the work of one ProveTransactions call.
 const maxProvenBucketCount = 128
 
-// ProveTransactions returns the proofs of the transactions with ids in recent final buckets, one answer per block.
+// ProveTransactions returns the proofs of the transactions with ids or those nonce IDs in recent final buckets, one answer per block.
 // getCertificate returns the certificate of a number, or nil.
 func (s *Store) ProveTransactions(ids []protocol.Hash, getCertificate func(uint64) (*protocol.Certificate, error)) ([]*wire.ReceiptAnswer, error) {
 	s.mutex.Lock()
@@ -56,7 +56,7 @@ func (s *Store) appendProofs(answer *wire.ReceiptAnswer, entry *indexEntry, data
 	results := protocol.NewResultTree(ids, payload.Results)
 	var indexes []int
 	for index, id := range ids {
-		if isRequested[id] {
+		if isRequested[id] || payload.Results[index] != protocol.ResultSkipped && isRequested[ComputeNonceID(&payload.Transfers[index])] {
 			indexes = append(indexes, index)
 			proof := protocol.NewTransactionProof(data.Bucket, data.Current, results, index, payload.Transfers[index], payload.Results[index])
 			answer.Transactions = append(answer.Transactions, proof)

@@ -78,7 +78,7 @@ func (l *segmentList) prune(finalTimestampMS uint64) (entries []storage.Entry, i
 		l.size -= l.segments[count].size
 	}
 	if count > 0 {
-		for _, tag := range []byte{bucketTag, segmentTag} {
+		for _, tag := range []byte{bucketTag, indexTag, segmentTag} {
 			entries = append(entries, storage.Entry{Key: buildHeightKey(tag, 0), End: buildHeightKey(tag, l.segments[count-1].lastHeight+1)})
 		}
 	}

@@ -4,6 +4,7 @@
 package bucketstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	formatVersion = 1
 	// bucketTag || height || header hash || bucket maps to a protocol.BucketData without its multiproof.
 	bucketTag = 'b'
+	// indexTag || height || header hash || bucket maps to the bucket's indexEntry. Version 0.2 stored none.
+	indexTag = 'x'
 	// segmentTag || last height maps to a segment's size and timestamp, as varints.
 	segmentTag = 's'
 	// maxUnwrittenSize is the count of bytes that wait for a slow disk from which the store is backlogged.
@@ -57,7 +60,7 @@ type Store struct {
 
 // unwrittenBucket is encoded by Flush, outside the mutex. It does not retain the multiproof.
 type unwrittenBucket struct {
-	key         Key
+	*indexEntry
 	timestampMS uint64
 	// data lacks its payload.
 	data    protocol.BucketData
@@ -81,7 +84,7 @@ func Open(chain *protocol.Chain, database storage.Database, limits Limits) (*Sto
 		s.segments.segments, s.segments.size = append(s.segments.segments, stored), s.segments.size+stored.size
 		return true
 	})
-	if err != nil {
+	if err := cmp.Or(err, s.loadIndex()); err != nil {
 		return nil, fmt.Errorf("reading the bucket store: %w", err)
 	}
 	return s, nil
@@ -91,8 +94,8 @@ func buildHeightKey(tag byte, height uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{'c', formatVersion, tag}, height)
 }
 
-func (k Key) encode() []byte {
-	return binary.BigEndian.AppendUint32(append(buildHeightKey(bucketTag, k.Height), k.HeaderHash[:]...), k.Bucket)
+func (k Key) encode(tag byte) []byte {
+	return binary.BigEndian.AppendUint32(append(buildHeightKey(tag, k.Height), k.HeaderHash[:]...), k.Bucket)
 }
 
 // Add keeps a bucket that protocol.VerifyBuckets accepted with result. It does no I/O.
@@ -110,7 +113,7 @@ func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, res
 	s.cache.add(key, data, hasListedTransfer)
 	s.index.add(entry)
 	if s.hasDisk {
-		bucket := unwrittenBucket{key, block.Header.TimestampMS, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}}
+		bucket := unwrittenBucket{entry, block.Header.TimestampMS, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}}
 		bucket.data.Payload = nil
 		s.unwritten, s.unwrittenSize = append(s.unwritten, bucket), s.unwrittenSize+getCachedSize(data)-len(payload.Multiproof)
 		s.addedCount++
@@ -146,8 +149,11 @@ func (s *Store) Flush(finalTimestampMS uint64) (isEarly bool, err error) {
 	}
 	size := 0
 	for index, bucket := range buckets {
-		key, value := bucket.key.encode(), bucket.encode()
-		entries, size = append(entries, storage.Entry{Key: key, Value: value}), size+len(key)+len(value)
+		for _, entry := range []storage.Entry{
+			{Key: bucket.key.encode(bucketTag), Value: bucket.encode()}, {Key: bucket.key.encode(indexTag), Value: bucket.indexEntry.encode()},
+		} {
+			entries, size = append(entries, entry), size+len(entry.Key)+len(entry.Value)
+		}
 		if index+1 == len(buckets) || buckets[index+1].key.HeaderHash != bucket.key.HeaderHash {
 			entries, size = append(entries, s.segments.add(bucket.key.Height, bucket.timestampMS, size)...), 0
 		}
@@ -167,7 +173,7 @@ func (s *Store) Get(key Key) (*protocol.BucketData, error) {
 	if data != nil {
 		return data, nil
 	}
-	value, err := s.database.Get(key.encode())
+	value, err := s.database.Get(key.encode(bucketTag))
 	if err == nil && value != nil {
 		data = &protocol.BucketData{}
 		err = protocol.Decode(value, data)

@@ -35,6 +35,8 @@ type pendingTransfer struct {
 	hasAccount bool
 	// isNonceUnused reports that such a proof showed the nonce unused, so the transfer had not executed before.
 	isNonceUnused bool
+	// hasOtherNonceUser reports a proof that another transfer has used the nonce, so this one never executes.
+	hasOtherNonceUser bool
 	// lookupCount counts the lookups since the last new final number or since the deadline.
 	lookupCount int
 	// skippedLookupCount counts the lookups since a skipped result was found.

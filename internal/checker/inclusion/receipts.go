@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -24,8 +25,8 @@ const (
 	maxLookupsPerNumber = 3
 	// maxLookupsAfterDeadline is the count of lookups after which the host gives up.
 	maxLookupsAfterDeadline = 50
-	// maxSkippedLookups is the count of lookups for an earlier result before a skipped result is served.
-	// They all miss an existing one with probability 4e-8.
+	// maxSkippedLookups is the count of lookups for an earlier result after which a skipped result is conclusive.
+	// They all miss one that the hosts' indexes cover with probability 4e-8.
 	maxSkippedLookups = 8
 )
 
@@ -38,11 +39,16 @@ type receiptFinder struct {
 	lookupNumber uint64
 }
 
-// hasConclusiveReceipt reports whether the receipt may be served. A skipped result is withheld while an earlier block
+// hasConclusiveReceipt reports whether the search for a receipt has ended. It continues after a skipped result while an earlier block
 // may have an executed or failed one, or if it is after the deadline, since an earlier one then exists.
 func (p *pendingTransfer) hasConclusiveReceipt() bool {
 	return p.receipt.Proof != nil && (p.receipt.Status != api.StatusSkipped || p.skippedLookupCount > maxSkippedLookups ||
-		p.isNonceUnused && p.receipt.Certificate.Header.Number <= p.list.Deadline())
+		!p.mayHaveExecuted() && p.receipt.Certificate.Header.Number <= p.list.Deadline())
+}
+
+// mayHaveExecuted reports a skipped result that no proof distinguishes from the repetition of an executed or failed transfer.
+func (p *pendingTransfer) mayHaveExecuted() bool {
+	return p.receipt.Status == api.StatusSkipped && !p.isNonceUnused && !p.hasOtherNonceUser
 }
 
 // lookUpReceipts asks for the results of listed transfers. The caller holds the table's mutex.
@@ -80,8 +86,15 @@ func (r *receiptFinder) lookUpReceipts() {
 			cmp.Compare(getUrgency(a), getUrgency(b)), cmp.Compare(a.lookupCount, b.lookupCount))
 	})
 	query, hasChanged := &wire.ReceiptQuery{}, false
-	for _, transfer := range due[:min(len(due), wire.MaxReceiptQuerySize)] {
-		query.IDs = append(query.IDs, transfer.id)
+	for _, transfer := range due {
+		ids := []protocol.Hash{transfer.id}
+		if transfer.mayHaveExecuted() {
+			ids = append(ids, bucketstore.ComputeNonceID(&transfer.Transfer))
+		}
+		if len(query.IDs)+len(ids) > wire.MaxReceiptQuerySize {
+			break
+		}
+		query.IDs = append(query.IDs, ids...)
 		transfer.lookupCount++
 		if transfer.receipt.Status == api.StatusSkipped {
 			transfer.skippedLookupCount++
@@ -126,7 +139,8 @@ func (r *receiptFinder) handleAnswer(sender wire.Peer, answer *wire.ReceiptAnswe
 	block, isParty := &provenBlock{}, map[protocol.Address]bool{}
 	r.pending.mutex.Lock()
 	for _, proof := range answer.Transactions {
-		if id := proof.Transfer.ComputeID(r.Chain.ID); r.pending.byID[id] != nil {
+		mayUsePendingNonce := proof.Result != protocol.ResultSkipped && r.pending.senderCounts[proof.Transfer.Sender] > 0
+		if id := proof.Transfer.ComputeID(r.Chain.ID); r.pending.byID[id] != nil || mayUsePendingNonce {
 			block.ids, block.transactions = append(block.ids, id), append(block.transactions, proof)
 			isParty[proof.Transfer.Sender.Address()], isParty[proof.Transfer.Recipient] = true, true
 		}
@@ -180,7 +194,7 @@ func (r *receiptFinder) storeProofs(block *provenBlock) {
 			table.accounts.add(proof.Address, service.Account{Certificate: block.certificate, Proof: proof, Slot: block.slots[index]}, class)
 		}
 	}
-	hasChanged := false
+	hasChanged := r.markOtherNonceUsers(block)
 	for index, proof := range block.transactions {
 		transfer, isSkipped := table.byID[block.ids[index]], proof.Result == protocol.ResultSkipped
 		// A skipped result that precedes the list comes from another, and the current one may still execute.
@@ -201,4 +215,18 @@ func (r *receiptFinder) storeProofs(block *provenBlock) {
 	if hasChanged {
 		table.notifyWatchers()
 	}
+}
+
+// markOtherNonceUsers reports whether block has used the nonce of a skipped transfer for another one. The caller holds the table's mutex.
+func (r *receiptFinder) markOtherNonceUsers(block *provenBlock) (hasChanged bool) {
+	for _, transfer := range r.pending.transfers {
+		for index := 0; index < len(block.ids) && transfer.mayHaveExecuted(); index++ {
+			proof := &block.transactions[index]
+			if proof.Transfer.Nonce == transfer.Transfer.Nonce && proof.Transfer.Sender == transfer.Transfer.Sender &&
+				proof.Result != protocol.ResultSkipped && block.ids[index] != transfer.id {
+				transfer.hasOtherNonceUser, hasChanged = true, true
+			}
+		}
+	}
+	return hasChanged
 }

@@ -104,6 +104,9 @@ func (s *Service) GetTransaction(id protocol.Hash) (service.Transaction, error) 
 	switch transfer := s.pending.findForClient(id); {
 	case transfer == nil:
 		return service.Transaction{}, api.NewError(api.CodeNotFound, "transaction %s was not recently submitted to this host for an inclusion list", id)
+	case transfer.hasConclusiveReceipt() && transfer.mayHaveExecuted():
+		return service.Transaction{}, api.NewError(api.CodePruned, "transaction %s is skipped in block %d, and may have executed in a block that no host has found",
+			id, transfer.receipt.Certificate.Header.Number)
 	case transfer.hasConclusiveReceipt():
 		return transfer.receipt, nil
 	case transfer.list != nil:

@@ -64,6 +64,12 @@ func (o *observer) checkReceipt(n *node, id protocol.Hash) protocol.Result {
 			n.name, answer.Status, id, final.getHeader().Number, results, provenID, err)
 		return 0
 	}
+	for _, earlier := range o.finalBlocks[1:final.getHeader().Number] {
+		if result == protocol.ResultSkipped && slices.ContainsFunc(o.listResults(earlier, id), func(other protocol.Result) bool { return other != result }) {
+			o.reportViolation(PromiseReceipts, "%s reports transfer %s as skipped in number %d, but it used its nonce in number %d",
+				n.name, id, final.getHeader().Number, earlier.getHeader().Number)
+		}
+	}
 	o.count(receiptCounters[result])
 	o.countIf(!n.isProducer(), counterHostReceipt)
 	return result
