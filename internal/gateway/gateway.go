@@ -108,7 +108,7 @@ func New(options Options) (*Gateway, error) {
 	sources := upstreams.ListPeers()
 	node.Random.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
 	g.syncer = blocksync.NewSyncer(blocksync.Options{
-		Environment: node, Ledger: g.Ledger, Backlog: g.backlog, Follower: follower{g}, IsGateway: true, SkipsBackfill: !store.Archive,
+		Environment: node, Ledger: g.Ledger, Backlog: g.backlog, Follower: follower{g}, IsGateway: true, StartsAtSnapshot: !store.Archive,
 		Sources: sources, GetClaim: upstreams.GetClaim, GetName: upstreams.GetName, SnapshotDistance: options.Settings.SnapshotSyncDistance,
 	})
 	g.gossip = gossip.New(gossip.Options{
@@ -185,7 +185,7 @@ func (g *Gateway) HandleMessage(sender wire.Peer, message wire.Message) {
 		g.observer.HandleReport(g.options.Upstreams.GetClaimedMember(sender), message)
 	case *wire.Final:
 		switch certificate, next := &message.Certificate, g.backlog.GetNextNumber(); {
-		case g.syncer.Rebuilder.HandleCertificate(sender, certificate):
+		case g.syncer.HandleCertificate(sender, certificate):
 		case certificate.Header.Number >= next && certificate.Header.Number < next+maxBodyCount && g.backlog.Get(certificate.Header.Number) == nil:
 			g.tracker.VerifyCertificate(sender, certificate)
 		default:

@@ -15,7 +15,7 @@ import (
 func (p *Producer) handleFinal(sender wire.Peer, certificate *protocol.Certificate) {
 	if number, next := certificate.Header.Number, p.backlog.GetNextNumber(); number <= next && number+p.Chain.GetDepth() >= next && p.backlog.Get(number) == nil {
 		p.tracker.VerifyCertificate(sender, certificate)
-	} else if !p.syncer.Rebuilder.HandleCertificate(sender, certificate) {
+	} else if !p.syncer.HandleCertificate(sender, certificate) {
 		p.tracker.HandleCertificate(sender, certificate)
 	}
 }

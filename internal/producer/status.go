@@ -115,7 +115,7 @@ func (p *Producer) publishStatus() {
 
 // findNotReadyReason covers a producer that serves current reads, but is not a full member yet.
 func (p *Producer) findNotReadyReason() string {
-	switch missing := p.syncer.DescribeMissingHistory(); {
+	switch missing := cmp.Or(p.syncer.DescribeMissingHistory(), p.gossip.GetNotReadyReason()); {
 	case missing != "":
 		return missing
 	case !p.guard.IsFinished():

@@ -109,8 +109,14 @@ func readRoute(ctx context.Context, endpoint *client.Endpoint, method, route str
 
 // deliverMessage waits for the handler, so that an upstream cannot fill the loop's queue.
 func (s *Set) deliverMessage(ctx context.Context, node *Node, message wire.Message) {
-	if final, isFinal := message.(*wire.Final); isFinal {
-		node.sentNumber.Store(final.Certificate.Header.Number)
+	switch message := message.(type) {
+	case *wire.Final:
+		node.sentNumber.Store(message.Certificate.Header.Number)
+	case *wire.Heartbeat:
+		if len(message.Missing) > 0 {
+			node.missing.Store(&message.Missing)
+		}
+		return
 	}
 	done := make(chan struct{})
 	s.Loop.Post(func() {

@@ -27,6 +27,8 @@ const (
 	sourcePollInterval = 500 * time.Millisecond
 	hostPollInterval   = 5 * time.Second
 	statusTimeout      = 2 * time.Second
+	// missingPollInterval separates the requests for the missing ranges of a source that lacks any block.
+	missingPollInterval = 2 * time.Second
 )
 
 // Node is one upstream.
@@ -37,7 +39,9 @@ type Node struct {
 	status atomic.Pointer[api.Status]
 	// sentNumber is the number of the last certificate that the node sent, which is newer than its status.
 	sentNumber atomic.Uint64
-	requests   chan wire.Message
+	// missing is the node's latest list of the blocks that it lacks, or nil.
+	missing  atomic.Pointer[[]wire.BlockRange]
+	requests chan wire.Message
 	// feedWatchdog ends the node's feed, and is nil without one.
 	feedWatchdog atomic.Pointer[time.Timer]
 }
@@ -84,6 +88,7 @@ func (s *Set) Run(ctx context.Context, handler wire.Handler) error {
 }
 
 func (s *Set) pollStatus(ctx context.Context, node *Node) {
+	var lastMissingPoll time.Time
 	for isFailing := false; ctx.Err() == nil; {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := node.GetStatus(requestContext)
@@ -94,6 +99,10 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 		node.status.Store(status)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			s.Logger.Warn("an upstream does not answer", "upstream", node.URL, "error", err)
+		}
+		if err == nil && status.FirstNumber > 1 && time.Since(lastMissingPoll) >= missingPollInterval {
+			lastMissingPoll = time.Now()
+			s.Send(&wire.Heartbeat{}, node.peer)
 		}
 		interval := sourcePollInterval
 		if isFailing = err != nil; !isFailing && status.Role == api.RoleChecker {
@@ -144,7 +153,12 @@ func (s *Set) GetClaim(peer wire.Peer) *wire.Heartbeat {
 	if status == nil || status.Role == api.RoleChecker {
 		return nil
 	}
-	return &wire.Heartbeat{FinalNumber: max(status.FinalNumber, node.sentNumber.Load()), Missing: []wire.BlockRange{{Last: max(status.FirstNumber, 1) - 1}}}
+	claim := &wire.Heartbeat{FinalNumber: max(status.FinalNumber, node.sentNumber.Load()), Missing: []wire.BlockRange{{Last: max(status.FirstNumber, 1) - 1}}}
+	// The status has only the end of the newest missing range, but it is polled more often.
+	if missing := node.missing.Load(); missing != nil && (*missing)[len(*missing)-1].Last == claim.Missing[0].Last {
+		claim.Missing = *missing
+	}
+	return claim
 }
 
 // RankNodes returns the sources that answer, with the hosts if includesHosts is set. Ready nodes come first, and

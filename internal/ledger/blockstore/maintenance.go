@@ -74,6 +74,7 @@ func (s *Store) rebase(certificate *protocol.Certificate) error {
 		gap := Range{First: next.Head + 1, Last: header.Number}
 		next.Head, next.HeadHeight = header.Number, header.Height
 		next.addGap(gap)
+		next.recordFirstSnapshot()
 	})
 	s.mutex.Lock()
 	s.head, s.recent = certificate, nil

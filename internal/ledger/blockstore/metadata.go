@@ -43,6 +43,8 @@ type metadata struct {
 	Gaps        []Range
 	StoredBytes uint64
 	IsArchive   bool
+	// FirstSnapshot is the last number of the gap with which the store began, or 0.
+	FirstSnapshot uint64
 	// ScrubbedRepair is the value of storage.RepairKey at the start of the last complete scrub.
 	ScrubbedRepair string
 }
@@ -63,6 +65,13 @@ func (m *metadata) complement(ranges []Range) []Range {
 func (m *metadata) listStored() []Range { return m.complement(m.Gaps) }
 
 func (m *metadata) addGap(gap Range) { m.Gaps = m.complement(subtractRanges(m.listStored(), gap)) }
+
+// recordFirstSnapshot sets FirstSnapshot if that is 0 and no stored block precedes the first gap.
+func (m *metadata) recordFirstSnapshot() {
+	if m.FirstSnapshot == 0 && len(m.Gaps) > 0 && m.Gaps[0].First == m.First {
+		m.FirstSnapshot = m.Gaps[0].Last
+	}
+}
 
 func (s *Store) loadMetadata() error {
 	exists, err := s.getRecord(makeKey(tableMetadata), &s.metadata)

@@ -36,6 +36,7 @@ func (s *Store) applyRetention() error {
 			next.First = gap.First
 			next.addGap(gap)
 		}
+		next.recordFirstSnapshot()
 	})
 }
 

@@ -109,6 +109,12 @@ func (s *Store) GetGaps() []Range {
 	return current.Gaps
 }
 
+// ListGapsAfterFirstSnapshot is GetGaps without the blocks that precede the snapshot with which the store began.
+func (s *Store) ListGapsAfterFirstSnapshot() []Range {
+	current, _ := s.getView()
+	return subtractRanges(current.Gaps, Range{Last: current.FirstSnapshot})
+}
+
 // ListMissing returns the numbers up to the head without a stored block, in ascending order, without I/O.
 // The first range starts at 0.
 func (s *Store) ListMissing() []Range {

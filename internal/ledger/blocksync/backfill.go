@@ -17,6 +17,14 @@ import (
 // keeps this node from being ready. It is still asked.
 const maxFailedTime = 15 * time.Second
 
+// listGaps returns the old blocks that this node should store and lacks, in ascending order.
+func (s *Syncer) listGaps() []blockstore.Range {
+	if s.StartsAtSnapshot {
+		return s.Ledger.Store.ListGapsAfterFirstSnapshot()
+	}
+	return s.Ledger.Store.GetGaps()
+}
+
 func (s *Syncer) isInGap(number uint64) bool {
 	return slices.ContainsFunc(s.Ledger.Store.GetGaps(), func(gap blockstore.Range) bool { return gap.First <= number && number <= gap.Last })
 }
@@ -41,7 +49,7 @@ func findStored(claim *wire.Heartbeat, numbers blockstore.Range) (blockstore.Ran
 
 // findRestorable returns the newest blocks that the ledger lacks and the sender of claim stores.
 func (s *Syncer) findRestorable(claim *wire.Heartbeat) (blockstore.Range, bool) {
-	for _, gap := range slices.Backward(s.Ledger.Store.GetGaps()) {
+	for _, gap := range slices.Backward(s.listGaps()) {
 		if stored, exists := findStored(claim, gap); exists {
 			return stored, true
 		}
@@ -68,9 +76,16 @@ func (s *Syncer) requestBackfill() {
 		missing, exists = s.findRestorable(claim)
 		return exists
 	}
-	if !s.isBackfilling && s.Uptime >= s.nextBackfill && s.sources.selectNext(hasMissing) {
+	switch {
+	case s.isBackfilling || s.Uptime < s.nextBackfill:
+	case s.sources.selectNext(hasMissing):
 		count := min(missing.Last-missing.First+1, s.requestSize)
 		s.requestBlocks(missing.Last+1-count, count)
+	default:
+		if blocks := s.gapRebuilder.collectGapBlocks(s.listGaps(), s.Backlog); len(blocks) > 0 {
+			s.rebuiltBlocks.Add(float64(len(blocks)))
+			s.backfill(rebuiltSource, blocks)
+		}
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	snapshotIdleTimeout = 30 * time.Second
 	// maxSharedSnapshotAge is the age from which a gateway's request replaces the snapshot that gateways share.
 	maxSharedSnapshotAge = time.Hour
+	// missingPageDuration is how long heartbeats list one part of too many missing ranges.
+	missingPageDuration = 5 * time.Second
 )
 
 // Server answers other nodes' requests for certificates, blocks and snapshots. Its methods run on the loop, unless stated.
@@ -62,7 +64,11 @@ func (s *Server) HandleMessage(requester wire.Peer, message wire.Message) bool {
 }
 
 // AnswerGateway returns the answer to a gateway's request, or nil. It blocks, and is safe for concurrent use.
+// A heartbeat asks for the numbers of the missing blocks.
 func (s *Server) AnswerGateway(request wire.Message) (wire.Message, error) {
+	if _, isHeartbeat := request.(*wire.Heartbeat); isHeartbeat {
+		return &wire.Heartbeat{Missing: s.ListMissingBlocks()}, nil
+	}
 	return s.answerRequest(&s.snapshots[len(s.snapshots)-1], request)
 }
 
@@ -80,13 +86,20 @@ func (s *Server) answerRequest(served *servedSnapshot, message wire.Message) (wi
 	return nil, nil
 }
 
-// ListMissingBlocks returns wire.Heartbeat.Missing. If there are too many ranges, the oldest ones are merged.
-func (s *Server) ListMissingBlocks() (missing []wire.BlockRange) {
-	for _, numbers := range s.ledger.Store.ListMissing() {
+// ListMissingBlocks returns wire.Heartbeat.Missing. It is safe for concurrent use.
+func (s *Server) ListMissingBlocks() []wire.BlockRange {
+	return selectMissingPage(s.ledger.Store.ListMissing(), int(s.Loop.Elapsed()/missingPageDuration))
+}
+
+// selectMissingPage returns at most wire.MaxMissingRangeCount ranges that cover all. If that takes merging, the stored
+// blocks between two ranges are left uncovered in one of the pages, which repeat as pageIndex grows.
+func selectMissingPage(all []blockstore.Range, pageIndex int) (missing []wire.BlockRange) {
+	const stride = wire.MaxMissingRangeCount - 1
+	start := pageIndex % max(1, (len(all)-1+stride-1)/stride) * stride
+	for _, numbers := range all[start:min(len(all), start+wire.MaxMissingRangeCount)] {
 		missing = append(missing, wire.BlockRange(numbers))
 	}
-	missing = missing[max(0, len(missing)-wire.MaxMissingRangeCount):]
-	missing[0].First = 0
+	missing[0].First, missing[len(missing)-1].Last = 0, all[len(all)-1].Last
 	return missing
 }
 

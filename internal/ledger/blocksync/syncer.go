@@ -1,8 +1,8 @@
 // Package blocksync brings a ledger up to the final chain, and serves other nodes that do so.
 //
 // A Syncer prefers blocks from its sources, then a snapshot, then the buckets that hosts store. Once it is current, it
-// fetches the older blocks that its retention asks for. Only verified certificates decide how far behind a node is:
-// a peer's claim only suggests whom to ask.
+// fetches the older blocks that its retention asks for, from its sources or else from hosts. Only verified
+// certificates decide how far behind a node is: a peer's claim only suggests whom to ask.
 package blocksync
 
 import (
@@ -68,8 +68,8 @@ type Options struct {
 	GetName  func(wire.Peer) string
 	// IsGateway is set if every source may be hostile while the chain advances.
 	IsGateway bool
-	// SkipsBackfill leaves the gaps below the head as they are.
-	SkipsBackfill bool
+	// StartsAtSnapshot fetches no block up to the ledger's first snapshot.
+	StartsAtSnapshot bool
 	// SnapshotDistance is the count of missing blocks from which a snapshot is faster than the blocks, or 0.
 	SnapshotDistance uint64
 }
@@ -90,6 +90,7 @@ type Syncer struct {
 	fetched                                 []verifiedBlock
 	isVerifying, isExecuting, isBackfilling bool
 	nextBackfill                            time.Duration
+	gapRebuilder                            gapRebuilder
 
 	// rebuildEnd is the uptime until which hosts are asked for blocks.
 	rebuildEnd time.Duration
@@ -125,6 +126,7 @@ func NewSyncer(options Options) *Syncer {
 	}
 	s.sources = sources{Options: &s.Options, states: map[wire.Peer]sourceState{}}
 	s.Rebuilder = &Rebuilder{Environment: options.Environment, onFinalBlock: s.Advance}
+	s.gapRebuilder.Rebuilder = Rebuilder{Environment: options.Environment, onFinalBlock: func() {}}
 	return s
 }
 
@@ -140,6 +142,7 @@ func (s *Syncer) HandleMessage(sender wire.Peer, message wire.Message) bool {
 		s.handleBlocks(sender, message)
 	case *wire.StoredBuckets:
 		s.Rebuilder.handleBuckets(sender, message)
+		s.gapRebuilder.handleBuckets(sender, message)
 	case *wire.SnapshotManifest, *wire.SnapshotChunk:
 		if s.download != nil && s.download.source == sender {
 			s.download.handleMessage(message)
@@ -148,6 +151,11 @@ func (s *Syncer) HandleMessage(sender wire.Peer, message wire.Message) bool {
 		return false
 	}
 	return true
+}
+
+// HandleCertificate reports whether a block that is being rebuilt lacks a certificate of that number, and verifies it if so.
+func (s *Syncer) HandleCertificate(sender wire.Peer, certificate *protocol.Certificate) bool {
+	return s.Rebuilder.HandleCertificate(sender, certificate) || s.gapRebuilder.HandleCertificate(sender, certificate)
 }
 
 // AddCertificate takes an accepted certificate, and returns what Backlog.Add does.
@@ -218,7 +226,7 @@ func (s *Syncer) requestMissingData() {
 	isIdle := s.request == nil && !s.isVerifying && s.download == nil
 	switch {
 	case s.Backlog.IsEmpty():
-		if s.hasInstalledSnapshot = false; isIdle && !s.SkipsBackfill && !s.Follower.IsCommitting() {
+		if s.hasInstalledSnapshot = false; isIdle && !s.Follower.IsCommitting() {
 			s.requestBackfill()
 		}
 		return

@@ -47,11 +47,25 @@ func GetEvidenceKey(chain *protocol.Chain, evidence *protocol.Evidence) wire.Rec
 
 // PutFraudProof stores proof with the fraud that it demonstrates, and syncs. It reports false if its key is stored already.
 func (s *Store) PutFraudProof(proof *protocol.FraudProof, fraud *protocol.FraudError) (isNew bool, err error) {
-	budget := s.retention.ProposalFraudSize
-	if proof.IsSealed {
-		budget = s.retention.SealedFraudSize
+	key := GetFraudProofKey(proof)
+	return s.syncIfNew(s.putRecord(&Metadata{Key: key, Fraud: fraud}, proof, s.getFraudBudget(key)))
+}
+
+func (s *Store) getFraudBudget(key wire.RecordKey) int64 {
+	if key.Kind == wire.KindSealedFraud {
+		return s.retention.SealedFraudSize
 	}
-	return s.syncIfNew(s.putRecord(&Metadata{Key: GetFraudProofKey(proof), Fraud: fraud}, proof, budget))
+	return s.retention.ProposalFraudSize
+}
+
+// IsFraudProofRetained reports whether a proof with key and size fits in the retention, or is newer than a stored one.
+// It does no I/O.
+func (s *Store) IsFraudProofRetained(key wire.RecordKey, size int) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	members := s.index.groups[getGroupKey(key)]
+	return members.charge+(&Metadata{Size: size}).getCharge() <= s.getFraudBudget(key) ||
+		slices.ContainsFunc(members.records, func(stored *Metadata) bool { return stored.Key.Height < key.Height })
 }
 
 // PutEvidence stores evidence and syncs. It reports false if its key is stored already or its signer's limit is reached.

@@ -58,6 +58,9 @@ type Gossip struct {
 	// pushCount is defaultPushCount, except in the comparison that journal/fraud-proofs.md reports.
 	pushCount int
 	detector  detector
+	// listingCount is the count of peers with a listing. The node is not ready during one, until restoreDeadline.
+	listingCount    int
+	restoreDeadline time.Time
 }
 
 type peerState struct {
@@ -69,6 +72,10 @@ type peerState struct {
 	jobCount int
 	// uploadBudget is created by the peer's first request.
 	uploadBudget *rate.Limiter
+	// listing is nil unless the peer's fraud proofs are being listed. This node has those up to the peer's listedSequence.
+	listing        *listing
+	listedSequence uint64
+	nextListing    time.Time
 }
 
 // New returns a state machine that needs no start: it acts on the first call.
@@ -83,6 +90,7 @@ func New(options Options) *Gossip {
 		backgroundQueue: verificationQueue{pause: backgroundPause},
 		pushCount:       defaultPushCount,
 		detector:        newDetector(),
+		restoreDeadline: options.Loop.Now().Add(listingTimeout),
 	}
 	for _, peer := range append(wire.ListProducers(options.Chain), wire.ListHosts(options.Chain)...) {
 		if !options.Overlay.IsLeaf(peer) {
@@ -106,6 +114,10 @@ func (g *Gossip) HandleMessage(sender wire.Peer, message wire.Message) bool {
 		g.handleRequest(sender, message.Key)
 	case *wire.GossipRecord:
 		g.handleRecord(sender, message)
+	case *wire.ProofListRequest:
+		g.handleProofListRequest(sender, message)
+	case *wire.ProofList:
+		g.handleProofList(sender, message)
 	default:
 		return false
 	}

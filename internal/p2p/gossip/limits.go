@@ -31,6 +31,18 @@ const (
 	maxRecordSize    = 6 << 20
 )
 
+// Listing.
+const (
+	listingPageSize = maxOffersPerPeer / 2
+	// maxListingCount peers are listed at once. Each waits listingIntervalPerPeer times the count of peers for its next turn.
+	maxListingCount        = 4
+	listingIntervalPerPeer = 5 * time.Second
+	// listingTimeout ends a listing that fetches no proof. It lets a pull that the peer's upload budget refused repeat twice.
+	listingTimeout       = 3 * pullLifetime
+	listingCheckInterval = 100 * time.Millisecond
+	listingRetryInterval = time.Second
+)
+
 // Serving.
 const (
 	uploadBytesPerSecond = 256 << 10

@@ -49,7 +49,12 @@ func (g *Gossip) handleNotice(peer wire.Peer, notice *wire.GossipNotice) {
 	if len(notice.Offers) > wire.MaxNoticeOffers || g.isMuted(peer) {
 		return
 	}
-	for _, offer := range notice.Offers {
+	g.addOffers(peer, notice.Offers)
+	g.startListingIfDue(peer, notice)
+}
+
+func (g *Gossip) addOffers(peer wire.Peer, offers []wire.GossipOffer) {
+	for _, offer := range offers {
 		// Other kinds may use only half of a peer's offers, so that they never displace a proof against a sealed header.
 		limit := maxOffersPerPeer / 2
 		if offer.Key.Kind == wire.KindSealedFraud {

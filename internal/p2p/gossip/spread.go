@@ -84,12 +84,14 @@ func (g *Gossip) sendRepairNotice(peer wire.Peer) {
 	}
 }
 
-// AnswerGateway answers a gateway's notice with this node's offers, and its request with the record. It returns nil for
-// any other message. It blocks, and is safe for concurrent use.
+// AnswerGateway answers a gateway's notice with this node's offers, and its requests with a list or a record. It returns nil
+// for any other message. It blocks, and is safe for concurrent use.
 func AnswerGateway(store *records.Store, message wire.Message) (wire.Message, error) {
 	switch message := message.(type) {
 	case *wire.GossipNotice:
 		return newRepairNotice(store, rand.IntN), nil
+	case *wire.ProofListRequest:
+		return newProofList(store, message), nil
 	case *wire.GossipRequest:
 		if record := store.FindRecord(message.Key); record != nil {
 			data, err := store.ReadRecord(record)
@@ -102,17 +104,23 @@ func AnswerGateway(store *records.Store, message wire.Message) (wire.Message, er
 	return nil, nil
 }
 
-// handleRequest sends a stored record, within the peer's upload budget.
-func (g *Gossip) handleRequest(peer wire.Peer, key wire.RecordKey) {
-	record, state := g.options.Records.FindRecord(key), &g.peers[peer]
-	if record == nil || !g.isGossiped(key) || g.isMuted(peer) {
-		return
-	}
+// takeUploadBudget reports whether peer may receive size bytes now.
+func (g *Gossip) takeUploadBudget(peer wire.Peer, size int) bool {
+	state := &g.peers[peer]
 	if state.uploadBudget == nil {
 		state.uploadBudget = rate.NewLimiter(uploadBytesPerSecond, uploadBurstSize)
 	}
+	return state.uploadBudget.AllowN(g.options.Loop.Now(), size)
+}
+
+// handleRequest sends a stored record, within the peer's upload budget.
+func (g *Gossip) handleRequest(peer wire.Peer, key wire.RecordKey) {
+	record := g.options.Records.FindRecord(key)
+	if record == nil || !g.isGossiped(key) || g.isMuted(peer) {
+		return
+	}
 	switch {
-	case !state.uploadBudget.AllowN(g.options.Loop.Now(), max(record.Size, minJobSize)):
+	case !g.takeUploadBudget(peer, max(record.Size, minJobSize)):
 	case g.newestRecord != nil && g.newestRecord.Key == key:
 		g.options.Network.Send(g.newestRecord, peer)
 	case g.readCount < maxReadCount:

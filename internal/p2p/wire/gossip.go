@@ -10,6 +10,8 @@ func init() {
 	register[GossipNotice](90, Urgent, 2*smallMessageSize)
 	register[GossipRequest](91, Urgent, smallMessageSize)
 	register[GossipRecord](92, Bulk, bucketMessageSize)
+	register[ProofListRequest](93, Bulk, smallMessageSize)
+	register[ProofList](94, Bulk, 2*smallMessageSize)
 }
 
 // RecordKind is the type of a stored record. The values are part of the storage format.
@@ -65,4 +67,16 @@ type GossipRequest struct {
 type GossipRecord struct {
 	Key  RecordKey
 	Data []byte
+}
+
+// ProofListRequest asks for the fraud proofs that the receiver stored after its sequence After.
+type ProofListRequest struct {
+	After uint64
+}
+
+// ProofList answers a ProofListRequest, oldest first. It has no offer if no later proof is stored.
+type ProofList struct {
+	// Last is the sender's sequence of the last offer.
+	After, Last uint64
+	Offers      []GossipOffer
 }
