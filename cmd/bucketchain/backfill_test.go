@@ -68,3 +68,21 @@ func TestGatewaysFetchEveryOldBlockThatTheyShouldKeep(t *testing.T) {
 		return fetchStoredAnswer(http.DefaultClient, fmt.Sprint(getURL(2), "/v1/blocks/", firstNumber)).status == http.StatusOK
 	})
 }
+
+func TestGatewayAheadOfTheSharedSnapshotFetchesBlocks(t *testing.T) {
+	directory := t.TempDir()
+	_, manifest := startDevnet(t, directory, slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1 --block-interval 50ms"))...)
+	_, chain, err := genesis.Load(manifest.Genesis)
+	requireSuccess(t, err)
+	producerURL, address := manifest.Nodes[0].APIURL, devnet.FormatLoopbackAddress(reserveConsecutivePorts(t, 1))
+	// The producer still offers the snapshot of the first start at the second.
+	for range 2 {
+		number := waitForNumber(t, producerURL, waitForNumber(t, producerURL, 0)+20)
+		gateway := startBinary(t, "gateway", "--genesis-hash", chain.ID.String(), "--upstreams", producerURL, "--data-dir", filepath.Join(directory, "gateway"),
+			"--api-address", address, "--set", "gateway.snapshot_sync_distance=5")
+		waitForNumber(t, "http://"+address, number)
+		if gateway.terminate(t); strings.Count(readFile(t, gateway.stderrPath), "downloading a snapshot") > 3 {
+			t.Error("the gateway kept asking for a snapshot that is below its head")
+		}
+	}
+}

@@ -83,6 +83,7 @@ func (f follower) AcceptCertificate(certificate *protocol.Certificate, onAccepte
 // CommitFetchedBlocks also passes current blocks on, so that other gateways can follow one that depends on hosts.
 func (f follower) CommitFetchedBlocks(blocks []ledger.FinalBlock) {
 	f.commitBlocks(blocks)
+	f.options.Upstreams.ReportFetchedBlock()
 	if f.backlog.IsBehind() {
 		return
 	}

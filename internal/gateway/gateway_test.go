@@ -181,3 +181,13 @@ func FuzzSealedBody(f *testing.F) {
 		}
 	})
 }
+
+func TestStoreIsMaintainedWithoutACommit(t *testing.T) {
+	const marker = "000007.sst"
+	f := newFixture(t)
+	f.check(f.options.Database.Write(storage.Entry{Key: []byte(storage.RepairKey), Value: []byte(marker)}))
+	f.scheduler.RunFor(time.Second)
+	if metadata, err := f.options.Database.Get([]byte(storage.MetadataKey)); !strings.Contains(string(metadata), marker) {
+		t.Errorf("the metadata records no scrub after the repair, and the error is %v", err)
+	}
+}

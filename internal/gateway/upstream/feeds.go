@@ -30,13 +30,38 @@ func (s *Set) ReportTimelyBlock(peer wire.Peer) {
 	}
 }
 
+// ReportFetchedBlock records that no feed has supplied a final block in time.
+func (s *Set) ReportFetchedBlock() { s.hasFetchedBlock.Store(true) }
+
+// endOldestFeed ends one feed, unless any has started within the feed timeout.
+func (s *Set) endOldestFeed(startTimes map[*Node]time.Time) {
+	var oldest *time.Timer
+	var oldestAge time.Duration
+	for node, startTime := range startTimes {
+		age := time.Since(startTime)
+		if age < s.getFeedTimeout() {
+			return
+		}
+		if watchdog := node.feedWatchdog.Load(); watchdog != nil && age > oldestAge {
+			oldest, oldestAge = watchdog, age
+		}
+	}
+	if oldest != nil {
+		oldest.Reset(0)
+	}
+}
+
 func (s *Set) getFeedTimeout() time.Duration { return feedTimeout + 3*s.Chain.BlockInterval() }
 
 // runFeeds keeps feedCount feeds open until ctx is cancelled. Each new one is from the source that has waited longest.
+//
+// Gateways that feed only each other keep their watchdogs alive with the blocks that one of them has fetched. So a
+// gateway that has to fetch blocks replaces a feed, until it has tried every source.
 func (s *Set) runFeeds(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(feedCount)
 	for startTimes := map[*Node]time.Time{}; ctx.Err() == nil; timing.Sleep(ctx, feedCheckInterval) {
+		hasFetchedBlock := s.hasFetchedBlock.Swap(false)
 		idle := slices.DeleteFunc(s.RankNodes(false), func(node *Node) bool {
 			return node.feedWatchdog.Load() != nil || time.Since(startTimes[node]) < feedRetryInterval
 		})
@@ -49,6 +74,8 @@ func (s *Set) runFeeds(ctx context.Context) {
 			return nil
 		}) {
 			startTimes[node] = time.Now()
+		} else if hasFetchedBlock {
+			s.endOldestFeed(startTimes)
 		}
 	}
 	_ = group.Wait()

@@ -23,6 +23,9 @@ const (
 	requestTimeout = 40 * time.Second
 	// maxAnswerSize bounds every answer but wire.Blocks.
 	maxAnswerSize = 10 << 20
+	// maxChunkAttempts bounds the requests for one snapshot chunk. Behind a load balancer, only the node that sent the
+	// manifest has that snapshot, and the others give an empty answer.
+	maxChunkAttempts = 64
 )
 
 // resolvePeer yields the upstreams that receive the messages to peer.
@@ -80,11 +83,18 @@ func (s *Set) sendRequests(ctx context.Context, node *Node) {
 }
 
 func (s *Set) sendRequest(ctx context.Context, node *Node, request wire.Message) error {
-	sizeLimit := int64(maxAnswerSize)
-	if _, isBlocks := request.(*wire.BlocksRequest); isBlocks {
+	sizeLimit, attemptCount := int64(maxAnswerSize), 1
+	switch request.(type) {
+	case *wire.BlocksRequest:
 		sizeLimit = feed.MaxMessageSize
+	case *wire.SnapshotChunkRequest:
+		attemptCount = maxChunkAttempts
 	}
-	data, err := readRoute(ctx, node.Endpoint, http.MethodPost, feed.RequestPath, wire.Encode(request), sizeLimit)
+	var data []byte
+	var err error
+	for ; attemptCount > 0 && len(data) == 0 && err == nil; attemptCount-- {
+		data, err = readRoute(ctx, node.Endpoint, http.MethodPost, feed.RequestPath, wire.Encode(request), sizeLimit)
+	}
 	if err != nil || len(data) == 0 {
 		return err
 	}

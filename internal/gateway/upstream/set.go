@@ -63,6 +63,8 @@ type Set struct {
 	nodes   []*Node
 	members []membership.Member
 	handler wire.Handler
+	// hasFetchedBlock is set by ReportFetchedBlock, and cleared by runFeeds.
+	hasFetchedBlock atomic.Bool
 }
 
 // NewSet returns a set that connects once Run is called.

@@ -72,6 +72,8 @@ func (d *download) advance() {
 	case d.err != nil && !errors.Is(d.err, errUnusableSource):
 		d.sources.reportFailure(d.source, invalidResponseBackoff, d.err)
 	case d.err != nil || d.Uptime >= d.deadline:
+		// A source offers gateways one snapshot while any of them reads it, so another attempt would get the same one.
+		d.hasOldSnapshotOffer = d.hasOldSnapshotOffer || d.IsGateway && d.err != nil
 		d.slowDownloadCount++
 		d.sources.reportFailure(d.source, timeoutBackoff, errUnusableSource)
 	default:

@@ -104,6 +104,8 @@ type Syncer struct {
 	// hasInstalledSnapshot is set from a snapshot until the node is current. The blocks that became final during a
 	// download are fetched, because a second snapshot would be just as old when it is installed.
 	hasInstalledSnapshot bool
+	// hasOldSnapshotOffer is set from a snapshot below the head until the node is current. It then prefers blocks too.
+	hasOldSnapshotOffer bool
 
 	fetchedBlocks, rebuiltBlocks, requestedChunks, installedSnapshots prometheus.Counter
 }
@@ -226,7 +228,7 @@ func (s *Syncer) requestMissingData() {
 	isIdle := s.request == nil && !s.isVerifying && s.download == nil
 	switch {
 	case s.Backlog.IsEmpty():
-		if s.hasInstalledSnapshot = false; isIdle && !s.Follower.IsCommitting() {
+		if s.hasInstalledSnapshot, s.hasOldSnapshotOffer = false, false; isIdle && !s.Follower.IsCommitting() {
 			s.requestBackfill()
 		}
 		return
@@ -248,7 +250,7 @@ func (s *Syncer) requestMissingData() {
 
 // askSources requests the blocks from number on, or a snapshot, and reports whether a source has either.
 func (s *Syncer) askSources(number uint64) bool {
-	isFar := !s.hasState || !s.hasInstalledSnapshot && s.Backlog.GetHighestNumber()-number >= s.getSnapshotDistance()
+	isFar := !s.hasState || !s.hasInstalledSnapshot && !s.hasOldSnapshotOffer && s.Backlog.GetHighestNumber()-number >= s.getSnapshotDistance()
 	switch {
 	case !isFar && s.sources.selectNext(func(claim *wire.Heartbeat) bool { return hasBlock(claim, number) }):
 		s.requestBlocks(number, s.requestSize)

@@ -92,6 +92,12 @@ func TestParkedConnectionKeepsItsHeadersAndPipelinedRequests(t *testing.T) {
 	}
 	f.waitForSubscriptions(1)
 	requireSuccess(f.stop())
+	response, err := http.ReadResponse(reader, nil)
+	requireSuccess(err)
+	defer response.Body.Close()
+	if f.requireFailure(readAnswer(response), api.CodeNotReady); response.Header.Get("Access-Control-Allow-Origin") != "*" {
+		t.Errorf("the answer at the shutdown has the headers %v, expected one for CORS", response.Header)
+	}
 	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("a read after the shutdown gave the error %v, expected the end of the connection", err)
 	}

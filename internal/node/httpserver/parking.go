@@ -1,10 +1,13 @@
 package httpserver
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -15,10 +18,16 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sitarapay/bucketchain/api"
 )
 
-// departureCheckInterval is the longest time for which a parked request outlives its client's connection.
-const departureCheckInterval = time.Second
+const (
+	// departureCheckInterval is the longest time for which a parked request outlives its client's connection.
+	departureCheckInterval = time.Second
+	// refusalWriteTimeout bounds how long a client that does not read delays a shutdown.
+	refusalWriteTimeout = time.Second
+)
 
 // parkingListener holds the connections of waiting requests, and returns each to the server when its wait ends.
 //
@@ -28,6 +37,8 @@ type parkingListener struct {
 	net.Listener
 	resumed  chan net.Conn
 	stopping <-chan struct{}
+	// unanswered counts the parked requests that are neither returned to the server nor refused.
+	unanswered sync.WaitGroup
 
 	mutex sync.Mutex
 	// parked is nil unless the server is serving.
@@ -66,6 +77,7 @@ func (l *parkingListener) parkRequest(changed context.Context, writer http.Respo
 	if l.Listener == nil || request.ContentLength != 0 {
 		return false
 	}
+	allowedOrigin := writer.Header().Get("Access-Control-Allow-Origin")
 	hijacked, buffers, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return false
@@ -84,7 +96,9 @@ func (l *parkingListener) parkRequest(changed context.Context, writer http.Respo
 	waiting, endWait := context.WithDeadline(changed, deadline)
 	entry := &parkedRequest{descriptor: getDescriptor(connection), endWait: endWait}
 	l.addRequest(entry)
+	l.unanswered.Add(1)
 	context.AfterFunc(waiting, func() {
+		defer l.unanswered.Done()
 		var timeout time.Duration
 		if changed.Err() != nil {
 			timeout = max(time.Until(deadline), 0)
@@ -92,13 +106,42 @@ func (l *parkingListener) parkRequest(changed context.Context, writer http.Respo
 		l.removeRequest(entry)
 		onEnd()
 		connection.prefix = slices.Concat([]byte(target+strconv.FormatInt(timeout.Milliseconds(), 10)+"ms"), connection.prefix)
-		select {
-		case l.resumed <- connection:
-		case <-l.stopping:
-			_ = connection.Close()
+		if !l.resumeRequest(connection) {
+			refuseParkedRequest(connection, allowedOrigin)
 		}
 	})
 	return true
+}
+
+// resumeRequest returns connection to the server, unless that is stopping and would close it without an answer.
+func (l *parkingListener) resumeRequest(connection net.Conn) bool {
+	select {
+	case <-l.stopping:
+		return false
+	default:
+	}
+	select {
+	case l.resumed <- connection:
+		return true
+	case <-l.stopping:
+		return false
+	}
+}
+
+// refuseParkedRequest answers not_ready and closes connection. A client that has left gets nothing.
+func refuseParkedRequest(connection net.Conn, allowedOrigin string) {
+	defer connection.Close()
+	body, _ := json.Marshal(api.NewError(api.CodeNotReady, "the node is stopping")) // Two strings always encode.
+	answer := http.Response{
+		StatusCode: http.StatusServiceUnavailable, ProtoMajor: 1, ProtoMinor: 1, Close: true, ContentLength: int64(len(body)),
+		Header: http.Header{"Content-Type": {"application/json"}, "Retry-After": {"1"}}, Body: io.NopCloser(bytes.NewReader(body)),
+	}
+	if allowedOrigin != "" {
+		answer.Header.Set("Access-Control-Allow-Origin", allowedOrigin)
+	}
+	_ = connection.SetWriteDeadline(time.Now().Add(refusalWriteTimeout))
+	writer := bufio.NewWriter(connection)
+	_, _ = answer.Write(writer), writer.Flush()
 }
 
 func deleteTimeout(query url.Values) string {

@@ -182,6 +182,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if server.Shutdown(shutdownContext) != nil {
 		err = errors.Join(err, server.Close())
 	}
+	defer s.parking.unanswered.Wait()
 	// Close does not wait for handlers. Taking every request slot does, and refuses any later request.
 	return errors.Join(err, s.requests.Acquire(context.WithoutCancel(ctx), int64(s.options.Settings.MaxConnections)))
 }

@@ -1,0 +1,67 @@
+package upstream
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+)
+
+var network = testchain.New(testchain.NewOptions())
+
+// newTestSet returns a set of count ready gateways that serve route with handler.
+func newTestSet(t *testing.T, count int, route string, handler http.HandlerFunc) *Set {
+	routes := http.NewServeMux()
+	routes.HandleFunc(route, handler)
+	routes.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(api.Status{ChainID: network.Chain.ID, Role: api.RoleGateway, Ready: true})
+	})
+	options := Options{Chain: network.Chain, Loop: eventloop.NewRunner(), Logger: slog.New(slog.DiscardHandler)}
+	for range count {
+		server := httptest.NewServer(routes)
+		t.Cleanup(server.Close)
+		options.URLs = append(options.URLs, server.URL)
+	}
+	return NewSet(options)
+}
+
+func TestFetchedBlockReplacesAFeed(t *testing.T) {
+	var openedCount atomic.Int32
+	set := newTestSet(t, feedCount+1, feed.StreamPath, func(_ http.ResponseWriter, request *http.Request) {
+		openedCount.Add(1)
+		<-request.Context().Done()
+	})
+	go func() { _ = set.Run(t.Context(), nil) }()
+	for deadline := time.Now().Add(10 * set.getFeedTimeout()); openedCount.Load() <= feedCount; time.Sleep(10 * time.Millisecond) {
+		for _, peer := range set.ListPeers() {
+			set.ReportTimelyBlock(peer)
+		}
+		if set.ReportFetchedBlock(); time.Now().After(deadline) {
+			t.Fatal("the feeds stay although the gateway has to fetch blocks")
+		}
+	}
+}
+
+func TestChunkArrivesThroughALoadBalancer(t *testing.T) {
+	const nodeCount = 4
+	var requestCount atomic.Int32
+	set := newTestSet(t, 1, feed.RequestPath, func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1)%nodeCount == 0 {
+			// The set stores this message itself, so the test needs no loop.
+			_, _ = writer.Write(wire.Encode(&wire.Heartbeat{Missing: []wire.BlockRange{{}}}))
+		}
+	})
+	err := set.sendRequest(t.Context(), set.nodes[0], &wire.SnapshotChunkRequest{})
+	if err != nil || requestCount.Load() != nodeCount || set.nodes[0].missing.Load() == nil {
+		t.Errorf("%d requests gave the error %v, expected the answer to request %d", requestCount.Load(), err, nodeCount)
+	}
+}
