@@ -44,7 +44,7 @@ func NewBlock(chainID protocol.Hash, block *protocol.Block, ids []protocol.Hash)
 		return ids
 	})
 	for kind := range b.getEntries {
-		b.getEntries[kind] = sync.OnceValue(func() []runindex.Entry { return b.newEntries(keyKind(kind)) })
+		b.getEntries[kind] = sync.OnceValue(func() []runindex.Entry { return b.newEntries(keyKind(kind), getIndexKey) })
 	}
 	b.getDescriptorTree = sync.OnceValue(func() *protocol.MerkleTree { return protocol.NewDescriptorTree(b.Descriptors) })
 	for bucket := range b.getResultTrees {

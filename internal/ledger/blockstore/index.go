@@ -1,8 +1,11 @@
 package blockstore
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"math/bits"
 	"slices"
 
@@ -37,8 +40,8 @@ func decodePosition(value uint64) Position {
 	return Position{^value >> positionIndexBits, uint32(^value % (1 << positionIndexBits))}
 }
 
-// keyKind is the lowest bit of an index key. The others are the start of an ID or address, so a reader checks each
-// transaction that it finds.
+// keyKind is the lowest bit of an index key. The others are the start of an ID or a hash of an address, so a reader
+// checks each transaction that it finds.
 type keyKind uint64
 
 const (
@@ -46,8 +49,32 @@ const (
 	kindAccount
 )
 
+// A sender chooses every byte of a recipient. So an address's key depends on a secret, or else anyone could give an
+// account any count of entries that each lookup has to read and reject. Blocks in memory use memorySeed, because their
+// entries are computed before they reach a store.
+var memorySeed = maphash.MakeSeed()
+
+// indexSecret keys the account entries of one store's runs.
+type indexSecret [16]byte
+
+// getIndexKey returns the key of an ID or address in a block in memory.
 func getIndexKey(kind keyKind, value [32]byte) uint64 {
-	return binary.BigEndian.Uint64(value[:])&^1 | uint64(kind)
+	if kind == kindAccount {
+		return maphash.Comparable(memorySeed, value) | uint64(kind)
+	}
+	return binary.BigEndian.Uint64(value[:]) &^ 1
+}
+
+// getRunKey returns the key of an ID or address in a run.
+func (s *indexSecret) getRunKey(kind keyKind, value [32]byte) uint64 {
+	if kind == kindID {
+		return getIndexKey(kind, value)
+	}
+	var input [len(s) + len(value)]byte
+	copy(input[:], s[:])
+	copy(input[len(s):], value[:])
+	hash := sha256.Sum256(input[:])
+	return binary.BigEndian.Uint64(hash[:]) | uint64(kind)
 }
 
 // sortEntries returns the entries of lists in order. Keys are mostly hashes, so it first distributes them by their
@@ -81,11 +108,11 @@ func sortEntries(lists ...[]runindex.Entry) []runindex.Entry {
 }
 
 // newEntries returns the block's sorted entries of kind. A skipped transaction changes no account, and has no account entry.
-func (b *Block) newEntries(kind keyKind) []runindex.Entry {
+func (b *Block) newEntries(kind keyKind, getKey func(keyKind, [32]byte) uint64) []runindex.Entry {
 	entries := make([]runindex.Entry, 0, (1+int(kind))*len(b.Transfers))
 	for index := range b.Transfers {
 		add := func(key [32]byte) {
-			entries = append(entries, runindex.Entry{Key: getIndexKey(kind, key), Value: Position{b.Header.Number, uint32(index)}.encode()})
+			entries = append(entries, runindex.Entry{Key: getKey(kind, key), Value: Position{b.Header.Number, uint32(index)}.encode()})
 		}
 		if kind == kindID {
 			add(b.GetIDs()[index])
@@ -95,6 +122,20 @@ func (b *Block) newEntries(kind keyKind) []runindex.Entry {
 		}
 	}
 	return slices.Compact(sortEntries(entries))
+}
+
+func (s *Store) openIndex() (err error) {
+	if s.indexSecret = s.metadata.IndexSecret; s.indexSecret == (indexSecret{}) {
+		_, _ = rand.Read(s.indexSecret[:]) // Read never fails.
+		if s.metadata.Head > 0 {
+			s.Logger.Info("indexing the stored blocks again", "first_number", s.metadata.First, "last_number", s.metadata.Head)
+		}
+		if err := s.updateMetadata(nil, func(next *metadata) { next.IndexSecret = s.indexSecret }); err != nil {
+			return err
+		}
+	}
+	s.index, err = runindex.Open(s.FileSystem, s.Chain.ID.String()+string(s.indexSecret[:]))
+	return err
 }
 
 // listUnindexed returns the parts of ranges that no run covers.
@@ -110,7 +151,7 @@ func isRunFull(blockCount, transferCount int) bool {
 func (s *Store) addRun(blocks []Final) error {
 	var lists [][]runindex.Entry
 	for _, final := range blocks {
-		lists = append(lists, final.Block.getEntries[kindID](), final.Block.getEntries[kindAccount]())
+		lists = append(lists, final.Block.getEntries[kindID](), final.Block.newEntries(kindAccount, s.indexSecret.getRunKey))
 	}
 	return s.index.Add(Range{First: blocks[0].Block.Header.Number, Last: blocks[len(blocks)-1].Block.Header.Number}, sortEntries(lists...))
 }

@@ -59,7 +59,7 @@ func (s *Store) HasOtherNonceUser(transfer *protocol.Transfer) (isFound bool) {
 // FindTransaction returns the executed or failed transaction with id, or else its newest skipped one, or nil.
 // The error wraps ErrPruned or ErrCorrupt if the index names a block that is not readable.
 func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error) {
-	err = s.visitTransactions(getIndexKey(kindID, id), 0, End, func(transaction *Transaction) bool {
+	err = s.visitTransactions(kindID, id, 0, End, func(transaction *Transaction) bool {
 		if transaction.Proof.Transfer.ComputeID(s.Chain.ID) != id {
 			return true
 		}
@@ -77,7 +77,7 @@ func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error
 // from firstNumber on is stored.
 func (s *Store) ListAccountTransactions(address protocol.Address, after uint64, limit Position, count int) (page []*Transaction, firstNumber uint64, err error) {
 	firstNumber = s.GetFirstNumber(limit.Number)
-	err = s.visitTransactions(getIndexKey(kindAccount, address), max(firstNumber, min(after, End.Number)+1), limit, func(transaction *Transaction) bool {
+	err = s.visitTransactions(kindAccount, address, max(firstNumber, min(after, End.Number)+1), limit, func(transaction *Transaction) bool {
 		if transfer := &transaction.Proof.Transfer; transfer.Recipient == address || transfer.Sender.Address() == address {
 			page = append(page, transaction)
 		}
@@ -101,14 +101,14 @@ func visitRecent(recent []Final, key uint64, limit Position, visit func(Final, u
 	return true
 }
 
-// visitTransactions visits the stored transactions with an index key from firstNumber on and before limit, newest first,
+// visitTransactions visits the stored transactions with the index key of value from firstNumber on and before limit, newest first,
 // until visit returns false.
-func (s *Store) visitTransactions(key, firstNumber uint64, limit Position, visit func(*Transaction) bool) error {
+func (s *Store) visitTransactions(kind keyKind, value [32]byte, firstNumber uint64, limit Position, visit func(*Transaction) bool) error {
 	repairedCount := s.repairedDamageCount.Load()
 	current, recent := s.getView()
 	recent = s.selectUnindexed(recent)
 	start := sort.Search(len(recent), func(index int) bool { return recent[index].Block.Header.Number >= firstNumber })
-	if !visitRecent(recent[start:], key, limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) || start > 0 {
+	if !visitRecent(recent[start:], getIndexKey(kind, value), limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) || start > 0 {
 		return nil
 	}
 	numbers := Range{First: max(firstNumber, current.First), Last: min(limit.Number, current.Head)}
@@ -116,6 +116,7 @@ func (s *Store) visitTransactions(key, firstNumber uint64, limit Position, visit
 		numbers.Last = min(numbers.Last, recent[0].Block.Header.Number-1)
 	}
 	const batchSize = 32
+	key := s.indexSecret.getRunKey(kind, value)
 	for previous := max(limit.encode(), Position{Number: numbers.Last + 1}.encode()); ; {
 		values, err := s.index.Find(numbers, runindex.Entry{Key: key, Value: previous + 1}, batchSize)
 		if errors.Is(err, runindex.ErrDamaged) {

@@ -43,6 +43,8 @@ type metadata struct {
 	Gaps        []Range
 	StoredBytes uint64
 	IsArchive   bool
+	// IndexSecret is random. The index files of another secret are rebuilt.
+	IndexSecret indexSecret
 	// FirstSnapshot is the last number of the gap with which the store began, or 0.
 	FirstSnapshot uint64
 	// ScrubbedRepair is the value of storage.RepairKey at the start of the last complete scrub.

@@ -63,6 +63,8 @@ type Store struct {
 	recent []Final
 
 	index *runindex.Index
+	// indexSecret is metadata.IndexSecret, and is constant after Open.
+	indexSecret indexSecret
 	// repairedDamageCount is the damage count of index when it last covered every stored block outside recent.
 	repairedDamageCount atomic.Uint64
 	outlines            *lru.Cache[uint64, *outline]
@@ -75,11 +77,7 @@ func Open(config Config) (_ *Store, err error) {
 	// lru.New fails only for a size below 1.
 	s.outlines, _ = lru.New[uint64, *outline](cachedOutlineCount)
 	s.buckets, _ = lru.New[Position, *provableBucket](cachedBucketCount)
-	openIndex := func() (err error) {
-		s.index, err = runindex.Open(s.FileSystem, s.Chain.ID.String())
-		return err
-	}
-	for _, load := range []func() error{s.removeDownload, s.loadMetadata, s.loadHead, s.applyRetention, s.updateArchiveFile, s.loadUnfinalized, openIndex, s.indexEveryBlock, s.restoreIntactBlocks} {
+	for _, load := range []func() error{s.removeDownload, s.loadMetadata, s.loadHead, s.applyRetention, s.updateArchiveFile, s.loadUnfinalized, s.openIndex, s.indexEveryBlock, s.restoreIntactBlocks} {
 		if err := load(); err != nil {
 			return nil, err
 		}

@@ -15,9 +15,9 @@ import (
 // A run's file is a sequence of pages, then the first entry of each page, then the count of entries. Each page, and
 // the rest of the file, ends with a checksum that also covers the file's name and the index's identity.
 const (
-	// namePrefix holds the format version.
-	namePrefix     = "index-v1-"
-	nameFormat     = namePrefix + "%d-%d"
+	// namePrefix precedes the format version, so that Open removes the files of other versions.
+	namePrefix     = "index-v"
+	nameFormat     = namePrefix + "2-%d-%d"
 	entrySize      = 16
 	pageEntryCount = 255
 	// trailerSize pads the checksum, so that a page has 4 KiB.
