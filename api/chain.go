@@ -33,6 +33,8 @@ type Status struct {
 	Leader *int   `json:"leader,omitempty" doc:"The index of the producer that leads the current round."`
 	// GoingFee is nil on a checker.
 	GoingFee *uint64 `json:"going_fee,omitempty,string" doc:"The lowest fee that is ahead of any congestion at this producer."`
+	// GoingFeeHops is 0 except on a gateway.
+	GoingFeeHops int `json:"going_fee_hops,omitempty" doc:"On a gateway, the count of gateways that going_fee has passed since a producer stated it, this one included."`
 }
 
 // GoingFeeHeader repeats Status.GoingFee in every response of a producer.

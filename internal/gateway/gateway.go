@@ -79,6 +79,7 @@ type Gateway struct {
 	isCommitting bool
 	startNumber  uint64
 	goingFee     atomic.Uint64
+	goingFeeHops atomic.Int32
 	// staleReason tells why the head may not be the latest final block, or is empty.
 	staleReason atomic.Pointer[string]
 	// nextPoll and releaseDeadline are uptimes.

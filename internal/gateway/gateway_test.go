@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -189,5 +190,20 @@ func TestStoreIsMaintainedWithoutACommit(t *testing.T) {
 	f.scheduler.RunFor(time.Second)
 	if metadata, err := f.options.Database.Get([]byte(storage.MetadataKey)); !strings.Contains(string(metadata), marker) {
 		t.Errorf("the metadata records no scrub after the repair, and the error is %v", err)
+	}
+}
+
+func TestGoingFeeFollowsTheHintsNearestToAProducer(t *testing.T) {
+	newStatus := func(role api.Role, fee uint64, hops int) *api.Status {
+		return &api.Status{Role: role, Ready: true, GoingFee: &fee, GoingFeeHops: hops}
+	}
+	echo := newStatus(api.RoleGateway, 1, 3)
+	for expectedHops, nearest := range map[int]*api.Status{1: newStatus(api.RoleProducer, 8, 0), 2: newStatus(api.RoleGateway, 8, 1)} {
+		if fee, hops := selectGoingFee(maps.All(map[wire.Peer]*api.Status{0: echo, 1: echo, 2: nearest})); fee != 8 || hops != expectedHops {
+			t.Errorf("the fee is %d after %d hops, expected 8 after %d", fee, hops, expectedHops)
+		}
+	}
+	if _, hops := selectGoingFee(maps.All(map[wire.Peer]*api.Status{0: newStatus(api.RoleGateway, 8, maxGoingFeeHops)})); hops <= maxGoingFeeHops {
+		t.Errorf("a hint that only circulates has %d hops, expected over %d", hops, maxGoingFeeHops)
 	}
 }

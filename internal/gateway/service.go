@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -20,6 +22,8 @@ const (
 	// A submitted fraud proof goes to fraudProofCopyCount upstreams, among which there should be an honest one.
 	fraudProofCopyCount = 16
 	fraudProofTimeout   = 2 * time.Second
+	// maxGoingFeeHops ends a going fee that only circulates among gateways.
+	maxGoingFeeHops = 16
 )
 
 func (g *Gateway) publishStatus() {
@@ -61,6 +65,7 @@ func (g *Gateway) checkCurrent() error {
 func (g *Gateway) GetStatus() api.Status {
 	status := g.health.GetStatus(&g.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.FirstNumber = g.options.Settings.Name, api.RoleGateway, g.Ledger.Store.GetFirstNumber(status.FinalNumber)
+	status.GoingFeeHops = cmp.Or(int(g.goingFeeHops.Load()), maxGoingFeeHops+1)
 	return status
 }
 
@@ -70,18 +75,32 @@ func (g *Gateway) GetParticipation() api.Participation { return g.observer.GetPa
 // GetGoingFee implements service.Producer.
 func (g *Gateway) GetGoingFee() uint64 { return max(g.goingFee.Load(), g.Chain.MinFee) }
 
-// updateGoingFee takes the lower median of the upstreams' hints.
 func (g *Gateway) updateGoingFee() {
-	var fees []uint64
-	for _, status := range g.options.Upstreams.ListStatuses {
-		if status.GoingFee != nil && status.Ready {
-			fees = append(fees, *status.GoingFee)
+	fee, hopCount := selectGoingFee(g.options.Upstreams.ListStatuses)
+	if g.goingFeeHops.Store(int32(hopCount)); hopCount <= maxGoingFeeHops {
+		g.goingFee.Store(fee)
+	}
+}
+
+// selectGoingFee returns the lower median of the hints that are nearest to a producer, and their distance from it.
+// The others may be copies of this gateway's own hint. Without a hint, hopCount exceeds maxGoingFeeHops.
+func selectGoingFee(statuses iter.Seq2[wire.Peer, *api.Status]) (fee uint64, hopCount int) {
+	var feesByHops [maxGoingFeeHops][]uint64
+	for _, status := range statuses {
+		hops := 0
+		if status.Role == api.RoleGateway {
+			hops = max(1, status.GoingFeeHops)
+		}
+		if status.GoingFee != nil && status.Ready && hops < maxGoingFeeHops {
+			feesByHops[hops] = append(feesByHops[hops], *status.GoingFee)
 		}
 	}
-	slices.Sort(fees)
-	if len(fees) > 0 {
-		g.goingFee.Store(fees[(len(fees)-1)/2])
+	for hops, fees := range feesByHops {
+		if slices.Sort(fees); len(fees) > 0 {
+			return fees[(len(fees)-1)/2], hops + 1
+		}
 	}
+	return 0, maxGoingFeeHops + 1
 }
 
 // SubmitTransfers implements service.Producer. Forwarder.ForwardTransfers must follow.

@@ -71,7 +71,7 @@ func submitBatch(node *upstream.Node, encoded [][]byte) []error {
 	refusals := make([]error, len(encoded))
 	if first, isAPIError := errors.AsType[*api.Error](err); isAPIError && isRefusal(first) {
 		for index := range refusals {
-			// The answer has only the first transfer's reason, and the others may come from other clients.
+			// An upstream that ignores feed.GatewayHeader gives only the first transfer's reason.
 			if refusals[index] = first; index > 0 && !first.IsRetryable() {
 				refusals[index] = errBatchRefused
 			}

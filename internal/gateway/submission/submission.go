@@ -3,7 +3,6 @@ package submission
 
 import (
 	"fmt"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -54,11 +53,27 @@ type Forwarder struct {
 type pendingTransfer struct {
 	sender        protocol.Address
 	nonce, expiry uint64
-	// nextForward is the value of Loop.Elapsed from which it may be forwarded again, or isForwarding.
-	nextForward atomic.Int64
+	// attempt is the latest one, or nil.
+	attempt atomic.Pointer[forwardAttempt]
 }
 
-const isForwarding = math.MaxInt64
+// forwardAttempt is one forward of a transfer. Every submission during it gets its result.
+type forwardAttempt struct {
+	// done is closed once err and endTime, a value of Loop.Elapsed, are set.
+	done    <-chan struct{}
+	err     error
+	endTime time.Duration
+}
+
+// isOlderThan reports whether the attempt ended at least age before now.
+func (a *forwardAttempt) isOlderThan(now, age time.Duration) bool {
+	select {
+	case <-a.done:
+		return now >= a.endTime+age
+	default:
+		return false
+	}
+}
 
 // NewForwarder returns a forwarder without pending transfers.
 func NewForwarder(options Options) *Forwarder {
@@ -89,48 +104,64 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 			errs[index] = query.ExplainStaleTransfer(store, transfer, ids[index], api.CodeExpired, fmt.Errorf("expiry is %d, and number %d is final", transfer.Expiry, head))
 		case refusal != nil:
 			errs[index] = refusal
-		default:
-			f.pending.ContainsOrAdd(ids[index], &pendingTransfer{sender: senders[index], nonce: transfer.Nonce, expiry: transfer.Expiry})
 		}
 	}
 	return ids, errs
 }
 
-// findPending returns a recently submitted transfer that the next block could still hold, or nil.
-func (f *Forwarder) findPending(id protocol.Hash) *pendingTransfer {
-	transfer, exists := f.pending.Peek(id)
-	if !exists || transfer.expiry <= f.Ledger.Store.GetHead().Header.Number || transfer.nonce < f.Ledger.GetState().GetAccount(transfer.sender.TrieKey()).Nonce {
-		return nil
-	}
-	return transfer
+// isIncludable reports whether the next block could still hold transfer.
+func (f *Forwarder) isIncludable(transfer *pendingTransfer) bool {
+	return transfer.expiry > f.Ledger.Store.GetHead().Header.Number && transfer.nonce >= f.Ledger.GetState().GetAccount(transfer.sender.TrieKey()).Nonce
 }
 
 // IsPending reports whether a recently forwarded transfer awaits a block.
 func (f *Forwarder) IsPending(id protocol.Hash) bool {
-	transfer := f.findPending(id)
-	return transfer != nil && int64(f.Loop.Elapsed()-pendingDuration) < transfer.nextForward.Load()
+	transfer, exists := f.pending.Peek(id)
+	if !exists || !f.isIncludable(transfer) {
+		return false
+	}
+	attempt := transfer.attempt.Load()
+	return attempt != nil && !attempt.isOlderThan(f.Loop.Elapsed(), pendingDuration)
 }
 
 // ForwardTransfers sends the transfers that SubmitTransfers found pending upstream, and stores refusals in errs.
+// A transfer that is being forwarded already waits for that result. In a cycle of gateways, a source outside the cycle
+// or forwardTimeout ends that wait.
 func (f *Forwarder) ForwardTransfers(transfers []protocol.Transfer, ids []protocol.Hash, errs []error) {
 	var batch []protocol.Transfer
 	var indexes []int
-	var entries []*pendingTransfer
+	attempts, done := make([]*forwardAttempt, len(ids)), make(chan struct{})
 	for index, id := range ids {
-		if entry := f.findPending(id); entry != nil && errs[index] == nil {
-			if next := entry.nextForward.Load(); next <= int64(f.Loop.Elapsed()) && entry.nextForward.CompareAndSwap(next, isForwarding) {
-				batch, indexes, entries = append(batch, transfers[index]), append(indexes, index), append(entries, entry)
-			}
+		if errs[index] != nil {
+			continue
 		}
+		entry := &pendingTransfer{sender: transfers[index].Sender.Address(), nonce: transfers[index].Nonce, expiry: transfers[index].Expiry}
+		if !f.isIncludable(entry) {
+			continue
+		}
+		if stored, exists, _ := f.pending.PeekOrAdd(id, entry); exists {
+			entry = stored
+		}
+		if last := entry.attempt.Load(); (last == nil || last.isOlderThan(f.Loop.Elapsed(), minForwardInterval)) && entry.attempt.CompareAndSwap(last, &forwardAttempt{done: done}) {
+			batch, indexes = append(batch, transfers[index]), append(indexes, index)
+		}
+		attempts[index] = entry.attempt.Load()
 	}
 	_, refusals, err := f.queue.Submit(batch)
 	for position, index := range indexes {
-		if errs[index] = err; err == nil {
-			errs[index] = refusals[position]
+		attempt := attempts[index]
+		if attempt.err, attempt.endTime = err, f.Loop.Elapsed(); err == nil {
+			attempt.err = refusals[position]
 		}
-		entries[position].nextForward.Store(int64(f.Loop.Elapsed() + minForwardInterval))
-		if errs[index] != nil {
+		if attempt.err != nil {
 			f.pending.Remove(ids[index])
+		}
+	}
+	close(done)
+	for index, attempt := range attempts {
+		if attempt != nil {
+			<-attempt.done
+			errs[index] = attempt.err
 		}
 	}
 }

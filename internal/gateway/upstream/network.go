@@ -28,6 +28,15 @@ const (
 	maxChunkAttempts = 64
 )
 
+// gatewayTransport sets feed.GatewayHeader in each request.
+type gatewayTransport struct{ http.RoundTripper }
+
+func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(feed.GatewayHeader, "1")
+	return t.RoundTripper.RoundTrip(request)
+}
+
 // resolvePeer yields the upstreams that receive the messages to peer.
 func (s *Set) resolvePeer(peer wire.Peer) iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {

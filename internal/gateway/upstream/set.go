@@ -70,6 +70,7 @@ type Set struct {
 // NewSet returns a set that connects once Run is called.
 func NewSet(options Options) *Set {
 	s, httpClient := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}, client.NewHTTPClient()
+	httpClient.Transport = gatewayTransport{httpClient.Transport}
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
 	}

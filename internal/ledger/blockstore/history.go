@@ -50,6 +50,17 @@ func (s *Store) KeepSnapshot(certificate *protocol.Certificate, snapshot *state.
 	return s.writeSnapshotFile(fmt.Sprintf(oldSnapshotFormat, snapshot.Number), certificate, snapshot)
 }
 
+// FindOldSnapshot returns the number of the oldest old snapshot from number on in a data directory, if there is one.
+func FindOldSnapshot(directory fs.FS, number uint64) (found uint64, exists bool, _ error) {
+	names, err := fs.Glob(directory, "*")
+	for _, old := range listOldSnapshots(names) {
+		if old >= number {
+			return old, true, nil
+		}
+	}
+	return 0, false, err
+}
+
 // ReadSnapshotBefore loads the newest snapshot up to number from a data directory, which may be in use.
 // The caller must verify the certificate, and that the state is the one after it.
 func ReadSnapshotBefore(directory fs.FS, number uint64) (*protocol.Certificate, *state.State, error) {

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"testing"
 
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -23,5 +24,32 @@ func TestAddressWithTheSamePrefixSharesNoIndexEntry(t *testing.T) {
 	}
 	if other := newFixture(t, 1, nil); other.store.indexSecret.getRunKey(kindAccount, similar) == f.store.indexSecret.getRunKey(kindAccount, similar) {
 		t.Error("two stores have the same key for an address")
+	}
+}
+
+// hookedDatabase calls onView before each View.
+type hookedDatabase struct {
+	storage.Database
+	onView func()
+}
+
+func (d *hookedDatabase) View(key []byte, visit func([]byte)) error {
+	d.onView()
+	return d.Database.View(key, visit)
+}
+
+func TestPruningDuringALookupShortensThePage(t *testing.T) {
+	database := &hookedDatabase{onView: func() {}}
+	f := newFixture(t, 1, func(config *Config) { database.Database, config.Database = config.Database, database })
+	f.commitBlocks(10)
+	f.writeSnapshot(f.store)
+	f.open()
+	database.onView = func() {
+		database.onView, f.store.RetentionBlocks = func() {}, 5
+		f.maintain()
+	}
+	page, firstNumber, err := f.store.ListAccountTransactions(f.keys[0].Address(), 0, End, 100)
+	if err != nil || firstNumber != 6 || len(page) == 0 || page[len(page)-1].Position.Number < firstNumber {
+		t.Errorf("the page has %d transactions from number %d on and the error %v, expected those from number 6 on", len(page), firstNumber, err)
 	}
 }

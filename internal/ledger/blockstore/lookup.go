@@ -83,7 +83,11 @@ func (s *Store) ListAccountTransactions(address protocol.Address, after uint64, 
 		}
 		return len(page) < count
 	})
-	firstNumber = max(firstNumber, s.GetFirstNumber(limit.Number)) // Pruning may have run during the lookup.
+	if raised := s.GetFirstNumber(limit.Number); raised > firstNumber { // Pruning has run during the lookup.
+		if firstNumber = raised; errors.Is(err, ErrPruned) {
+			err = nil
+		}
+	}
 	return slices.DeleteFunc(page, func(transaction *Transaction) bool { return transaction.Position.Number < firstNumber }), firstNumber, err
 }
 

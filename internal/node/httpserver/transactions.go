@@ -11,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -125,6 +126,15 @@ func (s *Server) admitTransfers(request *http.Request) (list *resultList, err er
 	return list, err
 }
 
+// needsResultList reports whether the first result's error cannot stand for every result. A gateway's batch mixes the
+// transfers of its clients, each of which needs its own terminal refusal.
+func needsResultList(request *http.Request, results []api.TransactionResult) bool {
+	isFromGateway := request.Header.Get(feed.GatewayHeader) != ""
+	return slices.ContainsFunc(results, func(result api.TransactionResult) bool {
+		return result.Error == nil || isFromGateway && (!result.Error.IsRetryable() || result.Error.Code != results[0].Error.Code)
+	})
+}
+
 func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Request) (response, error) {
 	timeout, err := parseWaitTimeout(request)
 	if err != nil {
@@ -141,7 +151,7 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		return response{}, err
 	}
 	defer s.traceResults(startTime, list.Results...)
-	if !slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error == nil }) {
+	if !needsResultList(request, list.Results) {
 		return response{}, list.Results[0].Error
 	}
 	if slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error != nil && result.Error.IsRetryable() }) {

@@ -14,8 +14,10 @@ import (
 
 // The routes for gateways. Their version covers the frames and the encoding of the messages.
 const (
-	StreamPath  = "/v1/sync/1/feed"
-	RequestPath = "/v1/sync/1/request"
+	// GatewayHeader marks a request of a gateway. A batch whose transfers are all refused then gets the result of each.
+	GatewayHeader = "Bucketchain-Gateway"
+	StreamPath    = "/v1/sync/1/feed"
+	RequestPath   = "/v1/sync/1/request"
 )
 
 const (

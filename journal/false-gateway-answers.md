@@ -1,0 +1,27 @@
+# Gateways gave false codes, fees and totals
+
+Independent tests of gateways and of a merchant's flow, and a code review, found five causes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Gateways that list each other answered `pending` for a transfer that the producer refused | A duplicate of a transfer in flight counted as accepted | A duplicate waits for the result of the forward in flight |
+| The second of two transfers with a terminal refusal got `overloaded`, on every repeat | A batch without an accepted transfer has only its first error | A request with the header `Bucketchain-Gateway` gets every result, unless all have one retryable code |
+| Gateways that list each other never changed their going fee | Their copies outvoted the producer in the median | The status has `going_fee_hops`, and only the hints nearest to a producer count |
+| A first history page failed with `pruned`, once in 10,000 | Pruning ran during the lookup | That ends the page |
+| The fees in an export did not add up to its total | A failed transfer burns at most its sender's balance | A last column, `paid_fee` |
+
+Refusing a forwarded duplicate with `not_ready` was rejected: a wallet that sends one transfer to a gateway and to that gateway's only upstream would fail a whole batch of other clients.
+Preferring producers' fees by role alone was rejected, because gateways behind another gateway form the same cycle.
+
+The test of the export had expected the column `fee` to add up. That column keeps its documented meaning, the signed fee, which is part of the transfer's ID.
+
+## Cost and limits
+
+In a cycle of gateways, a refusal takes 250 ms. An upstream that falsely claims to be nearer to a producer than all others decides the going fee, which a wallet's fee limit bounds.
+An export with a failed transfer reads its blocks three times, and loads a second state. A gateway has no state before its first snapshot, so there it computes balances backward,
+and leaves `paid_fee` empty from a failed transfer that left a balance of 0 backward: no block has the balance before it.
+
+## Tests
+
+`TestGatewaysThatListEachOtherGiveTheProducersAnswersAndAnExportThatAddsUp`, `TestGoingFeeFollowsTheHintsNearestToAProducer`, `TestPruningDuringALookupShortensThePage` and
+`TestPaidFeesAreExactOrUnknownFromAnySnapshot`.
