@@ -14,21 +14,30 @@ const batchWindow = 8 * maxCallChunk
 // ErrInsufficientFunds reports a batch whose new payments exceed the verified balance.
 var ErrInsufficientFunds = errors.New("the balance does not cover the batch")
 
+// errBalanceChanged makes a running batch read the balance again.
+var errBalanceChanged = errors.New("the balance may no longer cover the batch")
+
 // SendBatch pays requests in order, and returns the payments of those that it started. The error is nil only if all
 // executed. Repeating the call, also after a crash, pays only the rest. If a request is invalid, or the new ones
-// exceed the balance, it signs none. onProgress, which may be nil, receives the growing count of closed payments.
+// exceed the available balance, it signs none, and it stops if another payment spends their funds.
+// onProgress, which may be nil, receives the growing count of closed payments.
 func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onProgress func(closedCount int)) (payments []Payment, _ error) {
-	if err := s.checkBatch(ctx, requests); err != nil {
+	call := &signingCall{requests: requests, isBatch: true}
+	defer s.endCall(call)
+	if err := checkDistinctKeys(requests); err != nil {
 		return nil, fmt.Errorf("nothing was signed: %w", err)
 	}
-	call := s.beginCall(requests)
-	defer s.endCall(call)
+	if err := s.beginBatch(ctx, call); err != nil {
+		return nil, fmt.Errorf("nothing was signed: %w", err)
+	}
 	var trackers []*tracker
 	var startError, paymentError error
 	for closedCount := 0; ; {
 		for startError == nil && len(trackers) < len(requests) && len(trackers)-len(payments)+maxCallChunk <= batchWindow {
 			var started []*tracker
-			started, startError = s.startPayments(ctx, call)
+			if started, startError = s.startPayments(ctx, call); errors.Is(startError, errBalanceChanged) {
+				startError = s.beginBatch(ctx, call)
+			}
 			trackers = append(trackers, started...)
 		}
 		if len(payments) == len(trackers) {
@@ -53,7 +62,7 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 	return payments, errors.Join(paymentError, startError)
 }
 
-func (s *Sender) checkBatch(ctx context.Context, requests []PaymentRequest) error {
+func checkDistinctKeys(requests []PaymentRequest) error {
 	isUsed := make(map[string]bool, len(requests))
 	for _, request := range requests {
 		key := canonicalizeText(request.IdempotencyKey)
@@ -62,34 +71,46 @@ func (s *Sender) checkBatch(ctx context.Context, requests []PaymentRequest) erro
 		}
 		isUsed[key] = true
 	}
-	// Without a current balance, the chain decides.
-	account, _ := s.client.requestAccount(ctx, s.address)
-	if account != nil {
-		s.observeAccount(account)
+	return nil
+}
+
+// beginBatch checks the remaining requests of call against a new read of the balance, and begins the call if they pass.
+func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
+	s.mutex.Lock()
+	_, unsigned, err := s.findPayments(call.requests)
+	s.mutex.Unlock()
+	if err == nil && len(unsigned) > 0 {
+		if err = s.readFunds(ctx); err != nil {
+			return fmt.Errorf("reading the balance: %w", err)
+		}
 		// Another store may have paid a part of the batch. startPayments reports a failure of this search.
-		_ = s.scanHistory(ctx, slices.ContainsFunc(requests, func(request PaymentRequest) bool { return request.needsHistory() }))
+		_ = s.scanHistory(ctx, slices.ContainsFunc(unsigned, (*PaymentRequest).needsHistory))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, unsigned, err := s.findPayments(requests)
-	if err != nil || account == nil {
+	if _, unsigned, err = s.findPayments(call.requests); err != nil {
 		return err
 	}
-	available := account.Balance
-	for nonce, open := range s.byNonce {
-		if nonce >= account.Nonce {
-			available -= min(available, open.payment.Transfer.Amount+open.payment.Transfer.Fee)
+	s.beginCall(call, unsigned)
+	available := s.unspentBalance
+	for other := range s.calls {
+		if other.isBatch && other != call && other.err == nil {
+			available -= min(available, other.unsignedCost)
 		}
 	}
-	if len(unsigned) >= minReservedCount && !s.options.IsOnlyDevice {
-		available -= min(available, s.client.chain.MinFee) // the fee of the reservation
+	if cost := s.computeBatchCost(call); cost > available {
+		call.err = fmt.Errorf("%w: its %d unpaid payments need %d with their fees, and %d is available", ErrInsufficientFunds, len(unsigned), cost, available)
 	}
-	for _, request := range unsigned {
-		cost := request.Amount + s.getFee(request)
-		if cost > available {
-			return fmt.Errorf("%w: %d is used up at payment %q", ErrInsufficientFunds, account.Balance, request.IdempotencyKey)
-		}
-		available -= cost
+	return call.err
+}
+
+// computeBatchCost returns the least that the unsigned requests of call cost, with their reservation. The caller holds the mutex.
+func (s *Sender) computeBatchCost(call *signingCall) uint64 {
+	if min(call.unsignedCount, len(call.requests)) < minReservedCount || s.options.IsOnlyDevice || s.isBound(&call.requests[len(call.requests)-1]) {
+		return call.unsignedCost
 	}
-	return nil
+	if open := s.byNonce[s.nonces.Next]; open != nil && open.payment.boundReferences != "" {
+		return call.unsignedCost
+	}
+	return addSaturating(call.unsignedCost, s.client.chain.MinFee)
 }

@@ -10,25 +10,17 @@ func (s *Sender) getFeeLimit() uint64 {
 	return cmp.Or(s.options.MaxFee, smallFeeFactor*min(max(s.client.chain.MinFee, 1), math.MaxUint64/smallFeeFactor))
 }
 
-// reserveFunds deducts requests from unspentBalance, and returns the fee for those that name none: the going fee, as
-// far as the limit and the remaining balance allow. The caller holds the mutex.
-func (s *Sender) reserveFunds(requests []*PaymentRequest) uint64 {
-	for _, request := range requests {
-		s.unspentBalance -= min(s.unspentBalance, request.Amount+s.getFee(request))
-	}
-	minFee, count := s.client.chain.MinFee, uint64(len(requests))
+// computeDefaultFee returns the fee for a request that names none: the going fee, as far as the limit allows and the
+// balance still covers every waiting request and extraCount transfers of the sender's own. The caller holds the mutex.
+func (s *Sender) computeDefaultFee(extraCount uint64) uint64 {
+	minFee := s.client.chain.MinFee
 	surcharge := max(min(s.client.endpoints.goingFee.Load(), s.getFeeLimit()), minFee) - minFee
-	surcharge = min(surcharge, s.unspentBalance/max(count, 1))
-	s.unspentBalance -= surcharge * count
-	return minFee + surcharge
-}
-
-// resetUnspentBalance runs after account has changed. The caller holds the mutex.
-func (s *Sender) resetUnspentBalance() {
-	s.unspentBalance = s.account.Balance
-	for nonce, open := range s.byNonce {
-		if transfer := &open.payment.Transfer; nonce >= s.account.Nonce {
-			s.unspentBalance -= min(s.unspentBalance, transfer.Amount+transfer.Fee)
-		}
+	if surcharge == 0 {
+		return minFee
 	}
+	spare, count := s.unspentBalance-min(s.unspentBalance, extraCount*minFee), extraCount
+	for call := range s.calls {
+		spare, count = spare-min(spare, call.unsignedCost), count+uint64(max(call.unsignedCount, 0))
+	}
+	return minFee + min(surcharge, spare/max(count, 1))
 }

@@ -96,8 +96,8 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 			reference = new(s.deriveTermsReference(transfer.Recipient, transfer.Amount, transfer.Memo))
 		}
 		known, err := s.findByReference(*reference)
-		// A reservation that this store signed has an idempotency key.
-		if reserved := parseReservation(receipt.Certificate.Header.ChainID, transfer); reserved != nil && (known == nil || known.payment.IdempotencyKey == "") {
+		isOwn := known != nil && known.payment.Receipt != nil && known.payment.boundReferences != ""
+		if reserved := parseReservation(receipt.Certificate.Header.ChainID, transfer); reserved != nil && !isOwn {
 			s.addForeignReservation(*reserved)
 		}
 		switch {
@@ -165,7 +165,7 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
 	isRetryable := t.isNonceAssumed || t.request.IdempotencyKey != "" && parseReservation(t.payment.ChainID, &replacement.Proof.Transfer) != nil
 	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.advanceRecordedNonce() >= endNonce) && s.checkSameTerms(&t.request) == nil
-	return isRetryable && isProvablyUnpaid && (s.canPipeline() || len(s.byNonce) == 1)
+	return isRetryable && isProvablyUnpaid && !s.hasHighFee(&t.request) && (s.canPipeline() || len(s.byNonce) == 1)
 }
 
 func haveSameIntent(a, b *protocol.Transfer) bool {

@@ -36,6 +36,8 @@ type nonceState struct {
 	Recorded uint64 `json:"recorded,string"`
 	// Reservations are those of other devices that were active when the history was read.
 	Reservations []reservation `json:"reservations,omitempty"`
+	// OwnReservations are the references of the records from which the bindings are restored.
+	OwnReservations []protocol.Reference `json:"own_reservations,omitempty"`
 }
 
 // preparation is the outcome of prepareToSign.
@@ -172,14 +174,20 @@ func (s *Sender) findFreeNonce() uint64 {
 
 // fillNonceGaps takes each free nonce below that of an open payment that can still execute. The caller holds the mutex.
 func (s *Sender) fillNonceGaps() {
-	latest, highestNonce := s.client.getLatestNumber(), uint64(0)
+	var highestNonce, highestExpiry uint64
+	latest := s.client.getLatestNumber()
 	for nonce, open := range s.byNonce {
 		if open.getLastNumber() > latest && !open.isInternal() {
-			highestNonce = max(highestNonce, nonce)
+			highestNonce, highestExpiry = max(highestNonce, nonce), max(highestExpiry, open.getLastNumber())
 		}
 	}
 	for s.nonces.IsKnown && s.findFreeNonce() < highestNonce {
-		filler := &PaymentRequest{IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1}
-		s.trackPayment(s.deriveReference(filler.IdempotencyKey), s.signRequest(filler, noExpiryLimit))
+		s.signGapFiller(highestExpiry)
 	}
+}
+
+// signGapFiller takes the lowest free nonce. maxExpiry is that of the payments behind it. The caller holds the mutex.
+func (s *Sender) signGapFiller(maxExpiry uint64) {
+	filler := &PaymentRequest{IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1}
+	s.trackPayment(s.deriveReference(filler.IdempotencyKey), s.signRequest(filler, maxExpiry))
 }

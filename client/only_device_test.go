@@ -136,8 +136,10 @@ func TestUnresolvedPaymentOfAnOnlyDeviceBlocksOthersOnlyIfItsNonceWasAssumed(t *
 			}
 			_, err := sender.Start(m.ctx, newRequest("lost", 10))
 			m.requireSuccess(err)
+			sender.Close()
 			m.withholdPath(historyPath, m.Producers...)
 			m.AddBlock(m.NewTransfer(0, 2, 9, 1))
+			sender = m.openSender(onlyDevice)
 			if _, err := sender.Wait(m.ctx, "lost"); !errors.Is(err, client.ErrUnresolved) {
 				t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
 			}

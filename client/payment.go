@@ -114,6 +114,10 @@ type Payment struct {
 	Replacement    *Receipt
 	// LastError is the latest reason for which producers did not accept the transfer. It proves nothing.
 	LastError error
+	// hasAssumedNonce is set if neither a read nor a receipt showed the nonce to be current when the transfer was signed.
+	hasAssumedNonce bool
+	// boundReferences are, for an own reservation, the concatenated references of its keys in the order of their nonces.
+	boundReferences string
 }
 
 // setReceipt closes the payment with an executed or failed receipt. If that is of another device's transfer for the

@@ -37,10 +37,12 @@ type paymentRecord struct {
 	State          State         `json:"state"`
 	List           []byte        `json:"list,omitempty"`
 	// Receipt follows the segment's certificate of Number. In version 1 it is whole.
-	Number      uint64         `json:"number,omitempty"`
-	Receipt     []byte         `json:"receipt,omitempty"`
-	Replacement []byte         `json:"replacement,omitempty"`
-	ExpiryProof *accountRecord `json:"expiry_proof,omitempty"`
+	Number          uint64         `json:"number,omitempty"`
+	Receipt         []byte         `json:"receipt,omitempty"`
+	Replacement     []byte         `json:"replacement,omitempty"`
+	ExpiryProof     *accountRecord `json:"expiry_proof,omitempty"`
+	BoundReferences []byte         `json:"bound_references,omitempty"`
+	HasAssumedNonce bool           `json:"assumed_nonce,omitempty"`
 }
 
 type accountRecord struct {
@@ -80,7 +82,7 @@ func decodeReceipt(encoded []byte, chainID protocol.Hash) (*Receipt, error) {
 func encodePayment(payment *Payment, certificates map[uint64][]byte) *paymentRecord {
 	record := &paymentRecord{
 		IdempotencyKey: []byte(payment.IdempotencyKey), ChainID: payment.ChainID, Transfer: protocol.Encode(&payment.Transfer),
-		State: payment.State, ExpiryProof: encodeAccount(payment.ExpiryProof),
+		State: payment.State, ExpiryProof: encodeAccount(payment.ExpiryProof), BoundReferences: []byte(payment.boundReferences), HasAssumedNonce: payment.hasAssumedNonce,
 	}
 	if payment.List != nil {
 		record.List = protocol.Encode(payment.List)
@@ -101,7 +103,8 @@ func decodePayment(record *paymentRecord, certificates map[uint64][]byte) (*Paym
 	if record == nil {
 		return nil, errors.New("a payment is missing")
 	}
-	payment := &Payment{IdempotencyKey: string(record.IdempotencyKey), ChainID: record.ChainID, State: record.State}
+	payment := &Payment{IdempotencyKey: string(record.IdempotencyKey), ChainID: record.ChainID, State: record.State, boundReferences: string(record.BoundReferences)}
+	payment.hasAssumedNonce = record.HasAssumedNonce
 	var errs [5]error
 	errs[0] = protocol.Decode(record.Transfer, &payment.Transfer)
 	payment.ID = payment.Transfer.ComputeID(record.ChainID)

@@ -20,8 +20,8 @@ const (
 	minReservedCount = 4
 )
 
-// ErrNoncesReserved is wrapped by the error of a call whose context ended while it waited for another device.
-var ErrNoncesReserved = errors.New("another device has reserved the account's next nonces")
+// ErrNoncesReserved is wrapped by the error of a call whose context ended while it waited for the end of a reservation.
+var ErrNoncesReserved = errors.New("the account's next nonces are reserved")
 
 // reservation is a final transfer of an account to itself which announces that its device signs the nonces below EndNonce
 // without waiting for receipts, with expiries of at most LastNumber. Other devices sign nothing until either is reached.
@@ -47,27 +47,29 @@ func (s *Sender) getReservationBlocks() uint64 {
 	return max(uint64(defaultExpiry/s.client.chain.BlockInterval()), 2*minExpiryBlocks)
 }
 
-// signReservation reserves the next paymentCount nonces. The caller holds the mutex, and no payment is open.
-func (s *Sender) signReservation(paymentCount int) *tracker {
+// signReservation reserves the next nonces, one for each of references. The caller holds the mutex, and no payment is open.
+func (s *Sender) signReservation(references []protocol.Reference) {
 	request := &PaymentRequest{
-		IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1, ExpiryBlocks: s.getReservationBlocks(),
-		Memo: fmt.Sprint(reservationMemoPrefix, s.findFreeNonce()+1+uint64(paymentCount)),
+		IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1, Fee: s.computeDefaultFee(1), ExpiryBlocks: s.getReservationBlocks(),
+		Memo: fmt.Sprint(reservationMemoPrefix, s.findFreeNonce()+1+uint64(len(references))),
 	}
-	request.Fee = s.reserveFunds([]*PaymentRequest{request})
-	s.unspentBalance += request.Amount
-	return s.trackPayment(s.deriveReference(request.IdempotencyKey), s.signRequest(request, noExpiryLimit))
+	var encoded []byte
+	for _, reference := range references {
+		encoded = append(encoded, reference[:]...)
+	}
+	payment := s.signRequest(request, noExpiryLimit)
+	payment.boundReferences = string(encoded)
+	s.trackPayment(s.deriveReference(request.IdempotencyKey), payment)
 }
 
-// getUsableReservation returns nil unless the transfer of own is final and can take another payment. The caller holds the mutex.
-func (s *Sender) getUsableReservation(own *tracker) *reservation {
-	if own == nil || own.payment.Receipt == nil {
-		return nil
+// recordReservation takes a payment of this store that has got its receipt. One of version 0.2 binds no keys, so
+// its device may have signed them in any order. The caller holds the mutex.
+func (s *Sender) recordReservation(reference protocol.Reference, payment *Payment) {
+	if payment.boundReferences != "" {
+		s.addBinding(reference, payment)
+	} else if reserved := parseReservation(payment.ChainID, &payment.Transfer); reserved != nil {
+		s.addForeignReservation(*reserved)
 	}
-	reserved := parseReservation(own.payment.ChainID, &own.payment.Transfer)
-	if s.findFreeNonce() >= reserved.EndNonce || s.computeExpiry(s.getReservationBlocks()/2) > reserved.LastNumber {
-		return nil
-	}
-	return reserved
 }
 
 // isActive reports whether transfers that were signed under reserved can still execute. The caller holds the mutex.
@@ -86,7 +88,7 @@ func (s *Sender) addForeignReservation(added reservation) {
 func (s *Sender) checkForeignReservations() error {
 	for _, reserved := range s.nonces.Reservations {
 		if s.isActive(reserved) {
-			return fmt.Errorf("%w: those below %d, until block %d", ErrNoncesReserved, reserved.EndNonce, reserved.LastNumber)
+			return fmt.Errorf("%w: another device has those below %d, until block %d", ErrNoncesReserved, reserved.EndNonce, reserved.LastNumber)
 		}
 	}
 	return nil
@@ -103,6 +105,12 @@ func (s *Sender) pollForeignReservations(ctx context.Context) error {
 		return nil
 	}
 	timing.Sleep(ctx, minRetryDelay)
+	s.pollAccount(ctx)
+	return check()
+}
+
+// pollAccount learns whether reserved nonces are used or their reservation has expired.
+func (s *Sender) pollAccount(ctx context.Context) {
 	_ = s.reservationPolls.run(ctx, minRetryDelay, func(ctx context.Context) error { // the next poll repeats a failed one
 		account, err := s.client.requestAccount(ctx, s.address)
 		if err != nil {
@@ -112,5 +120,4 @@ func (s *Sender) pollForeignReservations(ctx context.Context) error {
 		s.observeAccount(account)
 		return nil
 	})
-	return check()
 }

@@ -260,14 +260,15 @@ func TestRestoredDeviceWaitsForTheReservationOfALostOne(t *testing.T) {
 func TestBatchOutlastsItsReservation(t *testing.T) {
 	m := newManualChain(t)
 	var calls sync.WaitGroup
-	m.startBatch(&calls, m.openDevice(), newBatch(4)...)
+	m.startBatch(&calls, m.openDevice(), newBatch(5)...)
 	reservation := m.waitForTransfers(0, 1)[0]
 	for m.GetLatestBlock().Header.Number < reservation.Expiry-2 {
 		m.AddBlock()
 	}
 	m.executeDuring(&calls)
-	if m.requireReceived(4); m.getNonce() != 6 {
-		t.Fatalf("the account's nonce is %d, expected 2 reservations and 4 payments", m.getNonce())
+	// The first payment is signed alone, in the reservation's last block.
+	if m.requireReceived(5); m.getNonce() != 7 {
+		t.Fatalf("the account's nonce is %d, expected 2 reservations and 5 payments", m.getNonce())
 	}
 }
 
@@ -356,32 +357,37 @@ func TestDevicesWithOverlappingOrdersNeverPayOneTwice(t *testing.T) {
 func sendRandomOrders(ctx context.Context, sender *client.Sender, random *rand.Rand, orders []client.PaymentRequest) {
 	defer sender.Close()
 	for range 4 {
-		var requests []client.PaymentRequest
-		for _, index := range random.Perm(len(orders))[:1+random.IntN(7)] {
-			requests = append(requests, orders[index])
-		}
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(random.IntN(2000))*time.Millisecond)
-		if random.IntN(2) == 0 {
-			_, _ = sender.SendBatch(ctx, requests, nil)
-			requests = nil
-		}
-		var calls sync.WaitGroup
-		for _, request := range requests {
-			calls.Go(func() { _, _ = sender.Send(ctx, request) })
-		}
-		calls.Wait()
-		cancel()
+		sendRandomCall(ctx, sender, random, orders, 2000)
 	}
 }
 
+// sendRandomCall makes one batch or group of concurrent calls, which is cancelled within maxTimeoutMS.
+func sendRandomCall(ctx context.Context, sender *client.Sender, random *rand.Rand, orders []client.PaymentRequest, maxTimeoutMS int) {
+	var requests []client.PaymentRequest
+	for _, index := range random.Perm(len(orders))[:1+random.IntN(7)] {
+		requests = append(requests, orders[index])
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(random.IntN(maxTimeoutMS))*time.Millisecond)
+	defer cancel()
+	if random.IntN(2) == 0 {
+		_, _ = sender.SendBatch(ctx, requests, nil)
+		return
+	}
+	var calls sync.WaitGroup
+	for _, request := range requests {
+		calls.Go(func() { _, _ = sender.Send(ctx, request) })
+	}
+	calls.Wait()
+}
+
 // executeRandomTransfer adds a block, and requires that no held transfer could pay an order again, whichever comes next.
-func (m *manualChain) executeRandomTransfer(random *rand.Rand, isPaid map[string]bool) {
+func (m *manualChain) executeRandomTransfer(random *rand.Rand, isPaid map[string]bool) (executed *protocol.Transfer) {
 	if transfers := m.listExecutable(m.getNonce()); len(transfers) == 0 {
 		m.AddBlock()
 	} else {
-		selected := transfers[random.IntN(len(transfers))]
-		m.AddBlock(selected)
-		isPaid[selected.Memo] = true
+		executed = &transfers[random.IntN(len(transfers))]
+		m.AddBlock(*executed)
+		isPaid[executed.Memo] = true
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -391,4 +397,5 @@ func (m *manualChain) executeRandomTransfer(random *rand.Rand, isPaid map[string
 			m.transfers[index].Expiry = 0
 		}
 	}
+	return executed
 }

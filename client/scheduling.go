@@ -1,10 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // A device cannot see another device's open transfers, and that one may take any of its open nonces. So a payment is signed
@@ -18,85 +24,90 @@ var errSenderBusy = errors.New("earlier payments of the sender are open")
 // signingCall holds the requests that one call has yet to start. The sender's mutex guards it.
 type signingCall struct {
 	requests []PaymentRequest
-	// reservation is the sender's own that counted these requests, or nil.
-	reservation *tracker
+	isBatch  bool
+	// unsignedCount of the requests need a transfer, and cost unsignedCost at their least fee.
+	unsignedCount int
+	unsignedCost  uint64
+	// While isWaiting is set, any call may sign for this one with prepared. It then sets started or err.
+	isWaiting bool
+	prepared  preparation
+	started   []*tracker
+	err       error
 }
 
-// beginCall lets reservations count requests until endCall.
-func (s *Sender) beginCall(requests []PaymentRequest) *signingCall {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	call := &signingCall{requests: requests}
-	s.calls[call] = struct{}{}
-	return call
+func (c *signingCall) getChunk() []PaymentRequest {
+	return c.requests[:min(len(c.requests), maxCallChunk)]
+}
+
+// beginCall lets reservations and fees count unsigned, the requests of call that need a transfer, until endCall.
+// The caller holds the mutex.
+func (s *Sender) beginCall(call *signingCall, unsigned []*PaymentRequest) {
+	s.calls[call], call.unsignedCount, call.unsignedCost, call.err = struct{}{}, len(unsigned), 0, nil
+	for _, request := range unsigned {
+		call.unsignedCost = addSaturating(call.unsignedCost, request.Amount+s.getFee(request))
+	}
 }
 
 func (s *Sender) endCall(call *signingCall) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.calls, call)
-	s.setCallReservation(call, nil)
 	s.isNonceConfirmed = s.isNonceConfirmed && len(s.byNonce)+len(s.calls) > 0
 }
 
-// canPipeline reports whether a payment may be signed behind open ones without a reservation. The caller holds the mutex.
+// canPipeline reports whether a payment may be signed behind open ones without a reservation.
+// The caller holds the mutex, as for the other methods here but waitForTurn.
 func (s *Sender) canPipeline() bool { return s.options.IsOnlyDevice && s.isNonceConfirmed }
-
-// setCallReservation keeps reservedCallCount. The caller holds the mutex, as for the other methods here but waitForTurn.
-func (s *Sender) setCallReservation(call *signingCall, own *tracker) {
-	if own != nil {
-		s.reservedCallCount++
-	}
-	if call.reservation != nil {
-		s.reservedCallCount--
-		s.wakeCalls()
-	}
-	call.reservation = own
-}
 
 // wakeCalls follows each event that may end errSenderBusy.
 func (s *Sender) wakeCalls() {
 	if len(s.byNonce) == 0 {
-		close(s.idleSignal)
-		s.idleSignal = make(chan struct{})
+		s.broadcastIdleSignal()
 	}
 }
 
-// schedulePayments returns how many of the call's unsigned requests may be signed now, at least 1, and their highest expiry.
-// If enough requests wait, it signs their reservation instead, and returns errSenderBusy.
-func (s *Sender) schedulePayments(call *signingCall) (count int, maxExpiry uint64, _ error) {
-	if reserved := s.getUsableReservation(call.reservation); reserved != nil {
-		for nonce := s.findFreeNonce(); nonce < reserved.EndNonce && count < maxCallChunk; nonce++ {
-			if s.byNonce[nonce] == nil {
-				count++
-			}
+func (s *Sender) broadcastIdleSignal() {
+	close(s.idleSignal)
+	s.idleSignal = make(chan struct{})
+}
+
+// schedulePayments returns how many of unsigned, the first requests of call that need a transfer, may take the next free
+// nonces. It returns 0 and nil if a reservation has served the call. If enough requests wait, it signs their reservation
+// instead, and returns errSenderBusy.
+func (s *Sender) schedulePayments(call *signingCall, unsigned []*PaymentRequest) (count int, _ error) {
+	own, boundNonce := s.findBinding(unsigned[0])
+	isNonceClaimed := (own != nil || len(s.byNonce) == 0) && s.signBoundPayments()
+	switch {
+	case !call.isWaiting:
+		return 0, nil
+	case len(s.byNonce) > 0 && (own != nil || !s.canPipeline()):
+		return 0, errSenderBusy
+	}
+	if err := cmp.Or(s.checkForeignReservations(), s.checkUnpaid(call)); err != nil {
+		return 0, err
+	}
+	switch {
+	case isNonceClaimed:
+		return 0, fmt.Errorf("%w: another call of this sender has nonce %d", ErrNoncesReserved, s.findFreeNonce())
+	case own != nil && boundNonce != s.findFreeNonce():
+		return 0, fmt.Errorf("%w: payment %q has nonce %d in an earlier batch of this store, until block %d", ErrNoncesReserved, unsigned[0].IdempotencyKey, boundNonce, own.LastNumber)
+	case own == nil && s.canPipeline():
+		if index := slices.IndexFunc(unsigned, s.isBound); index >= 0 {
+			return index, nil
 		}
-		return count, reserved.LastNumber, nil
+		return len(unsigned), nil
+	case own != nil || s.options.IsOnlyDevice:
+		return 1, nil
 	}
-	if call.reservation != nil && !call.reservation.payment.State.IsOpen() {
-		s.setCallReservation(call, nil)
+	if err := s.checkSignable(call, unsigned[:1]); err != nil {
+		return 0, err
 	}
-	if !s.canPipeline() && (len(s.byNonce) > 0 || s.reservedCallCount > 0) {
-		return 0, 0, errSenderBusy
+	references := s.listWaitingReferences()
+	if len(references) < minReservedCount {
+		return 1, nil
 	}
-	if err := s.checkForeignReservations(); err != nil {
-		return 0, 0, err
-	}
-	if err := s.checkUnpaid(call); err != nil || s.canPipeline() {
-		return maxCallChunk, noExpiryLimit, err
-	}
-	if s.options.IsOnlyDevice {
-		return 1, noExpiryLimit, nil
-	}
-	calls, paymentCount := s.listWaitingCalls()
-	if paymentCount < minReservedCount {
-		return 1, noExpiryLimit, nil
-	}
-	own := s.signReservation(paymentCount)
-	for _, waiting := range calls {
-		s.setCallReservation(waiting, own)
-	}
-	return 0, 0, errSenderBusy
+	s.signReservation(references)
+	return 0, errSenderBusy
 }
 
 // checkUnpaid returns ErrIncompleteHistory if the store may lack a final transfer of one of the call's requests.
@@ -115,37 +126,43 @@ func (s *Sender) isUnsigned(request *PaymentRequest) bool {
 	return request.needsTransfer(found)
 }
 
-// listWaitingCalls returns the calls whose requests are provably unpaid, and the count of those. It is exact, because a
-// reserved nonce that stays unused delays other devices.
-func (s *Sender) listWaitingCalls() (calls []*signingCall, paymentCount int) {
-	keys := map[string]struct{}{}
-	for call := range s.calls {
-		if s.checkUnpaid(call) != nil {
+// listWaitingReferences returns those of the requests that are provably unpaid, of each call up to its first bound one.
+// The list is exact, because a reserved nonce that stays unused delays other devices. Batches come last, since they
+// sign in several steps.
+func (s *Sender) listWaitingReferences() (references []protocol.Reference) {
+	isListed := map[protocol.Reference]bool{}
+	compareSizes := func(a, b *signingCall) int { return cmp.Compare(len(a.requests), len(b.requests)) }
+	for _, call := range slices.SortedFunc(maps.Keys(s.calls), compareSizes) {
+		if call.err != nil || s.checkUnpaid(call) != nil || call.isBatch && s.computeBatchCost(call) > s.unspentBalance {
 			continue
 		}
-		hasUnsigned := false
 		for index := range call.requests {
-			if request := &call.requests[index]; s.isUnsigned(request) {
-				keys[canonicalizeText(request.IdempotencyKey)], hasUnsigned = struct{}{}, true
+			request := &call.requests[index]
+			if !s.isUnsigned(request) {
+				continue
+			} else if s.isBound(request) {
+				break
+			}
+			if reference := s.deriveReference(request.IdempotencyKey); !isListed[reference] {
+				references, isListed[reference] = append(references, reference), true
 			}
 		}
-		if hasUnsigned {
-			calls = append(calls, call)
-		}
 	}
-	return calls, len(keys)
+	return references
 }
 
 // waitForTurn returns nil when the cause of reason, errSenderBusy or ErrNoncesReserved, may have ended.
 func (s *Sender) waitForTurn(ctx context.Context, reason error, idleSignal <-chan struct{}) error {
-	if errors.Is(reason, errSenderBusy) {
-		select {
-		case <-idleSignal:
-		case <-s.lifetime.Done():
-		case <-ctx.Done():
-		}
-	} else {
-		_ = s.pollForeignReservations(ctx) // the caller checks again
+	var pollTimer <-chan time.Time
+	if errors.Is(reason, ErrNoncesReserved) {
+		pollTimer = time.After(minRetryDelay)
+	}
+	select {
+	case <-idleSignal:
+	case <-pollTimer:
+		s.pollAccount(ctx)
+	case <-s.lifetime.Done():
+	case <-ctx.Done():
 	}
 	if err := ctx.Err(); err != nil {
 		return fmt.Errorf("%w: %w", reason, err)

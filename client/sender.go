@@ -47,7 +47,7 @@ type Sender struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 	release  func()
-	// preparations and scans serialize the reads of the nonce and of the history, and reservationPolls the wait for another device.
+	// preparations and scans serialize the reads of the nonce and of the history, and reservationPolls the wait for a reservation's end.
 	preparations, scans, reservationPolls *sharedRequest
 	commitSignal, resolveSignal           chan struct{}
 
@@ -61,6 +61,8 @@ type Sender struct {
 	account *Account
 	// unspentBalance is the balance of the last read, less what has been signed for later nonces.
 	unspentBalance uint64
+	// spendings are those of the closed payments that a read may not reflect yet.
+	spendings []spending
 	// proofTime is when a producer last proved the account's nonce, by a state or a receipt, at proofNumber.
 	proofTime   time.Time
 	proofNumber uint64
@@ -69,9 +71,9 @@ type Sender struct {
 	byNonce     map[uint64]*tracker
 	// freeNonce is a lower bound of the nonces that no open payment holds.
 	freeNonce uint64
-	// calls may have requests to sign, and reservedCallCount of them have a reservation.
-	calls             map[*signingCall]struct{}
-	reservedCallCount int
+	// calls may have requests to sign.
+	calls    map[*signingCall]struct{}
+	bindings []*binding
 	// idleSignal is closed and replaced when the calls that wait for open payments should try again.
 	idleSignal chan struct{}
 	// changes await the next write, oldest first.
@@ -128,6 +130,9 @@ func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 	s.nonces = last.Nonces
 	if account, err := decodeAccount(last.Account); err == nil && account != nil && account.Certificate.Header.ChainID == s.client.chain.ID {
 		s.account = account
+	}
+	if err := s.loadBindings(); err != nil {
+		return nil, err
 	}
 	return s.journal.loadOpenPayments()
 }

@@ -27,7 +27,7 @@ const (
 
 // startPayment waits for its turn, and signs request unless it has a payment.
 func (s *Sender) startPayment(ctx context.Context, request PaymentRequest) (*tracker, error) {
-	call := s.beginCall([]PaymentRequest{request})
+	call := &signingCall{requests: []PaymentRequest{request}}
 	defer s.endCall(call)
 	started, err := s.startPayments(ctx, call)
 	if err != nil {
@@ -40,35 +40,56 @@ func (s *Sender) startPayment(ctx context.Context, request PaymentRequest) (*tra
 // payments. After an error it has signed none. The idempotency keys must be distinct.
 func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*tracker, error) {
 	s.mutex.Lock()
-	trackers, unsigned, err := s.findPayments(call.requests[:min(len(call.requests), maxCallChunk)])
+	trackers, unsigned, err := s.findPayments(call.getChunk())
 	if len(unsigned) == 0 {
 		call.requests = call.requests[len(trackers):]
+	} else if !call.isBatch {
+		s.beginCall(call, unsigned)
 	}
 	s.mutex.Unlock()
 	if err != nil || len(unsigned) == 0 {
 		return trackers, err
 	}
-	funds := s.getFunds()
-	mustRead := slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry || s.checkFee(request, funds) != nil })
-	prepared, err := s.prepareToSign(ctx, mustRead)
-	for scanError := error(nil); err == nil; {
-		s.mutex.Lock()
-		trackers, err = s.signPayments(call, prepared)
-		idleSignal := s.idleSignal
+	if !call.isBatch && s.hasHighFee(unsigned[0]) {
+		if err := s.readFunds(ctx); err != nil {
+			return nil, fmt.Errorf("nothing was signed: %w, and no verified balance covers it: %w", ErrHighFee, err)
+		}
+	}
+	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry }))
+	if err == nil {
+		trackers, err = s.waitUntilSigned(ctx, call, prepared)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was signed: %w", err)
+	}
+	return trackers, nil
+}
+
+// waitUntilSigned repeats signPayments until this or another call has started the front of call.
+func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepared preparation) (started []*tracker, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	call.isWaiting, call.prepared, call.started = true, prepared, nil
+	for scanError := error(nil); call.isWaiting && err == nil; {
+		err = s.signPayments(call)
+		idleSignal, mustWait := s.idleSignal, errors.Is(err, errSenderBusy) || errors.Is(err, ErrNoncesReserved)
+		call.prepared.isNonceAssumed = call.prepared.isNonceAssumed || mustWait
 		s.mutex.Unlock()
 		switch {
-		case err == nil:
-			return trackers, nil
-		case errors.Is(err, errSenderBusy) || errors.Is(err, ErrNoncesReserved):
-			prepared.isNonceAssumed, scanError, err = true, nil, s.waitForTurn(ctx, err, idleSignal)
+		case mustWait:
+			scanError, err = nil, s.waitForTurn(ctx, err, idleSignal)
 		case errors.Is(err, ErrIncompleteHistory) && scanError == nil:
 			// Even a scan that fails may find the payments.
 			scanError, err = s.scanHistory(ctx, true), nil
-		default:
+		case err != nil:
 			err = errors.Join(err, scanError)
 		}
+		s.mutex.Lock()
 	}
-	return nil, fmt.Errorf("nothing was signed: %w", err)
+	if call.isWaiting {
+		call.isWaiting, call.err = false, err
+	}
+	return call.started, call.err
 }
 
 // findPayments checks the requests, and returns the payment of each, or nil for those in unsigned.
@@ -119,41 +140,53 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}
-	return cmp.Or(s.client.chain.CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)}), s.checkFee(request, nil))
+	err := s.client.chain.CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)})
+	if err == nil && s.hasHighFee(request) && request.Fee >= request.Amount {
+		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, s.client.chain.MinFee)
+	}
+	return err
 }
 
-// checkFee refuses a fee that the user cannot have meant. funds may be nil.
-func (s *Sender) checkFee(request *PaymentRequest, funds *Account) error {
-	switch minFee := s.client.chain.MinFee; {
-	case request.AllowHighFee || request.Fee == 0 || (request.Fee-1)/smallFeeFactor < max(minFee, 1):
-	case request.Fee >= request.Amount:
-		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, minFee)
-	case funds != nil && funds.Balance < request.Amount+request.Fee:
-		return fmt.Errorf("%w: %d would be burned for nothing, since the balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, funds.Balance, request.Amount)
+// hasHighFee reports whether the request's fee needs a larger amount and a current balance, because a failed transfer burns it.
+func (s *Sender) hasHighFee(request *PaymentRequest) bool {
+	return !request.AllowHighFee && request.Fee > 0 && (request.Fee-1)/smallFeeFactor >= max(s.client.chain.MinFee, 1)
+}
+
+// checkSignable is the last check before requests of call are signed or reserved. The caller holds the mutex.
+func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) error {
+	if len(s.byNonce)+len(requests) > maxOpenPayments {
+		return fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
+	}
+	if call.isBatch && s.computeBatchCost(call) > s.unspentBalance {
+		return errBalanceChanged
+	}
+	for _, request := range requests {
+		if s.hasHighFee(request) && s.unspentBalance < request.Amount+request.Fee {
+			return fmt.Errorf("%w: %d would be burned for nothing, since the available balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, s.unspentBalance, request.Amount)
+		}
 	}
 	return nil
 }
 
-// signPayments is one attempt of startPayments. The caller holds the mutex.
-func (s *Sender) signPayments(call *signingCall, prepared preparation) ([]*tracker, error) {
+// signPayments is one attempt of waitUntilSigned. The caller holds the mutex.
+func (s *Sender) signPayments(call *signingCall) error {
 	// A concurrent request or a scan may have added a payment meanwhile.
-	trackers, unsigned, err := s.findPayments(call.requests[:min(len(call.requests), maxCallChunk)])
-	for _, request := range unsigned {
-		err = cmp.Or(err, s.checkFee(request, s.account))
-	}
+	trackers, unsigned, err := s.findPayments(call.getChunk())
 	var count int
-	var maxExpiry uint64
 	if err == nil && len(unsigned) > 0 {
-		count, maxExpiry, err = s.schedulePayments(call)
+		if count, err = s.schedulePayments(call, unsigned); count > 0 {
+			err = s.checkSignable(call, unsigned[:count])
+		}
 	}
-	if unsigned = unsigned[:min(len(unsigned), count)]; err == nil && len(s.byNonce)+len(unsigned) > maxOpenPayments {
-		err = fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
+	if err == nil && call.isWaiting {
+		s.signChunk(call, trackers, count, s.computeDefaultFee(0), noExpiryLimit)
 	}
-	if err != nil {
-		return nil, err
-	}
-	defaultFee := s.reserveFunds(unsigned)
-	prepared.isNonceAssumed = prepared.isNonceAssumed && !s.canPipeline()
+	return err
+}
+
+// signChunk signs the first count requests of call whose element of trackers is nil, and moves all before the next such
+// one to call.started. The caller holds the mutex.
+func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, defaultFee, maxExpiry uint64) {
 	for index, request := range call.requests[:len(trackers)] {
 		if trackers[index] != nil {
 			continue
@@ -162,12 +195,19 @@ func (s *Sender) signPayments(call *signingCall, prepared preparation) ([]*track
 			trackers = trackers[:index]
 			break
 		}
-		request.Fee = cmp.Or(request.Fee, defaultFee)
-		trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), s.signRequest(&request, maxExpiry))
-		trackers[index].request, trackers[index].preparation = request, prepared
+		call.unsignedCount--
+		call.unsignedCost -= min(call.unsignedCost, request.Amount+s.getFee(&request))
+		if request.Fee == 0 {
+			request.Fee, request.AllowHighFee = defaultFee, true
+		}
+		payment := s.signRequest(&request, maxExpiry)
+		payment.hasAssumedNonce = call.prepared.isNonceAssumed && !s.canPipeline()
+		trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), payment)
+		trackers[index].request, trackers[index].preparation = request, call.prepared
 	}
-	call.requests = call.requests[len(trackers):]
-	return trackers, nil
+	if len(trackers) > 0 {
+		call.isWaiting, call.started, call.requests = false, trackers, call.requests[len(trackers):]
+	}
 }
 
 // signRequest takes the lowest free nonce. The caller holds the mutex, and tracks the payment before releasing it.
@@ -179,6 +219,7 @@ func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment
 	for s.nonces.Recorded == transfer.Nonce || s.byNonce[s.nonces.Recorded] != nil {
 		s.nonces.Recorded++
 	}
+	s.unspentBalance -= min(s.unspentBalance, s.computeCost(&transfer))
 	id := transfer.Sign(s.client.chain.ID, s.key)
 	return &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -161,6 +162,8 @@ func (f *fixture) sendFromStore(store client.Store, request client.PaymentReques
 	}
 }
 
+var version3Fields = regexp.MustCompile(`,"bound_references":"[^"]*"|,"assumed_nonce":true`)
+
 // convertToVersion2 rewrites the sender's segments as version 0.2 wrote them.
 func (f *fixture) convertToVersion2(store *recordingStore) {
 	for key, value := range maps.Clone(store.values) {
@@ -168,6 +171,7 @@ func (f *fixture) convertToVersion2(store *recordingStore) {
 		if strings.HasPrefix(key, senderKey) {
 			f.requireSuccess(json.Unmarshal(value, &envelope))
 			delete(envelope.Record, "previous")
+			envelope.Record["payments"] = version3Fields.ReplaceAll(envelope.Record["payments"], nil)
 			record, err := json.Marshal(envelope.Record)
 			f.requireSuccess(errors.Join(err, store.Save(key, fmt.Appendf(nil, `{"version":2,"sha256":"%x","record":%s}`, sha256.Sum256(append([]byte(key+"\n"), record...)), record))))
 		}

@@ -72,13 +72,17 @@ func (t *tracker) setPayment(next Payment) {
 			s.isNonceConfirmed = false
 		}
 		// Another device may use this nonce, or may have used it.
-		if next.State == StateExpired || next.State == StateUnresolved && (!s.options.IsOnlyDevice || t.isNonceAssumed) {
+		if next.State == StateExpired || next.State == StateUnresolved && (!s.options.IsOnlyDevice || next.hasAssumedNonce) {
 			s.nonces.Recorded = min(s.nonces.Recorded, nonce)
 		}
 		if next.State == StateExpired {
 			s.freeNonce = min(s.freeNonce, nonce)
 		} else {
 			s.nonces.Next = max(s.nonces.Next, nonce+1)
+		}
+		if next.Receipt != nil {
+			s.recordSpending(&next)
+			s.recordReservation(t.reference, &next)
 		}
 	}
 	if hasNewTransfer {

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Nothing tells a restart from a copy of the store, and a copy cannot see what the original signs. So a reservation
+// binds each of its keys to one nonce, in the write that stores it, and every holder of that record signs a bound key
+// only at that nonce. Two holders then compete for one nonce, and a restarted batch does not wait.
+
+// minFillerLimit gap fillers may always be spent on the nonces of bound keys that no call requests.
+const minFillerLimit = 8
+
+// binding is a final reservation that this store signed, with the nonce of each of its keys.
+type binding struct {
+	reservation
+	reference protocol.Reference
+	nonces    map[protocol.Reference]uint64
+}
+
+// addBinding takes the final reservation that is stored under reference. The caller holds the mutex, as for all methods here.
+func (s *Sender) addBinding(reference protocol.Reference, payment *Payment) {
+	added := &binding{*parseReservation(payment.ChainID, &payment.Transfer), reference, map[protocol.Reference]uint64{}}
+	nonce := payment.Transfer.Nonce
+	for bound := range slices.Chunk([]byte(payment.boundReferences), len(reference)) {
+		nonce++
+		added.nonces[protocol.Reference(bound)] = nonce
+	}
+	s.bindings = slices.DeleteFunc(append(s.bindings, added), func(own *binding) bool { return !s.isActive(own.reservation) })
+	s.nonces.OwnReservations = nil // queued changes share the old list
+	for _, own := range s.bindings {
+		s.nonces.OwnReservations = append(s.nonces.OwnReservations, own.reference)
+	}
+}
+
+// loadBindings restores the bindings that the stored nonces name.
+func (s *Sender) loadBindings() error {
+	for _, reference := range s.nonces.OwnReservations {
+		payment, err := s.journal.loadPayment(reference)
+		if err != nil {
+			return err
+		}
+		s.addBinding(reference, payment)
+	}
+	return nil
+}
+
+// findBinding returns nil unless a transfer for request can still execute under an own reservation, with nonce.
+func (s *Sender) findBinding(request *PaymentRequest) (_ *binding, nonce uint64) {
+	for _, own := range s.bindings {
+		if s.isActive(own.reservation) {
+			if nonce, isBound := own.nonces[s.deriveReference(request.IdempotencyKey)]; isBound && nonce >= s.nonces.Next {
+				return own, nonce
+			}
+		}
+	}
+	return nil, 0
+}
+
+func (s *Sender) isBound(request *PaymentRequest) bool {
+	own, _ := s.findBinding(request)
+	return own != nil
+}
+
+// isUsable reports whether own is in its first half, in which its keys are signed behind open payments.
+func (s *Sender) isUsable(own *binding) bool {
+	return own != nil && s.isActive(own.reservation) && s.computeExpiry(s.getReservationBlocks()/2) <= own.LastNumber
+}
+
+// addBoundCall puts call under the nonce of its first unsigned request, if that has a usable binding.
+func (s *Sender) addBoundCall(callsByNonce map[uint64]*signingCall, call *signingCall) {
+	for index := range call.requests {
+		if request := &call.requests[index]; s.isUnsigned(request) {
+			if own, nonce := s.findBinding(request); s.isUsable(own) && s.byNonce[nonce] == nil && (callsByNonce[nonce] == nil || call.isWaiting) {
+				callsByNonce[nonce] = call
+			}
+			return
+		}
+	}
+}
+
+// signBoundPayments signs for all waiting calls, in the order of their nonces. It reports whether the next nonce
+// belongs to a call that cannot take it at this moment.
+func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
+	if !slices.ContainsFunc(s.bindings, s.isUsable) || s.checkForeignReservations() != nil {
+		return false
+	}
+	callsByNonce := map[uint64]*signingCall{}
+	for call := range s.calls {
+		s.addBoundCall(callsByNonce, call)
+	}
+	fillerLimit, defaultFee := uint64(max(minFillerLimit, len(callsByNonce))), s.computeDefaultFee(0)
+	for {
+		gapSize, nonce := uint64(0), s.findFreeNonce()
+		for ; callsByNonce[nonce] == nil; nonce++ {
+			if gapSize++; gapSize > fillerLimit {
+				return false
+			}
+		}
+		call := callsByNonce[nonce]
+		if !call.isWaiting || s.checkUnpaid(call) != nil {
+			return true
+		}
+		delete(callsByNonce, nonce)
+		fillerLimit -= gapSize
+		if err := s.signBoundRequests(call, defaultFee); err != nil {
+			call.isWaiting, call.err = false, err
+		} else {
+			s.addBoundCall(callsByNonce, call)
+		}
+		s.broadcastIdleSignal()
+	}
+}
+
+// signBoundRequests signs the first unsigned requests of call whose nonces are consecutive, and fills the gap below them.
+func (s *Sender) signBoundRequests(call *signingCall, defaultFee uint64) error {
+	trackers, unsigned, err := s.findPayments(call.getChunk())
+	if err != nil {
+		return err
+	}
+	var own *binding
+	var firstNonce uint64
+	if len(unsigned) > 0 {
+		own, firstNonce = s.findBinding(unsigned[0])
+	}
+	if own == nil { // the chunk is signed, or the reservation has just ended
+		s.signChunk(call, trackers, 0, defaultFee, noExpiryLimit)
+		return nil
+	}
+	count := 0
+	for ; count < len(unsigned) && s.byNonce[firstNonce+uint64(count)] == nil; count++ {
+		if next, nonce := s.findBinding(unsigned[count]); next != own || nonce != firstNonce+uint64(count) {
+			break
+		}
+	}
+	if err := s.checkSignable(call, unsigned[:count]); err != nil {
+		return err
+	}
+	for count > 0 && s.findFreeNonce() < firstNonce {
+		s.signGapFiller(own.LastNumber)
+	}
+	s.signChunk(call, trackers, count, defaultFee, own.LastNumber)
+	return nil
+}
