@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/csvtable"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -33,8 +31,8 @@ func ReadBatchFile(path string, template client.PaymentRequest) (requests []clie
 	defer file.Close()
 	err = csvtable.Read(file, batchColumns, func(row *csvtable.Row) (err error) {
 		request := template
-		// In another normal form or encoding, the same ID would be a new payment.
-		request.IdempotencyKey, request.Memo = norm.NFC.String(row.GetText("id")), norm.NFC.String(row.GetText("memo"))
+		request.IdempotencyKey, request.Memo = row.GetText("id"), row.GetText("memo")
+		// In another encoding, the same ID would be a new payment.
 		if !utf8.ValidString(request.IdempotencyKey + " " + request.Memo) {
 			return row.NewError("id", "or its memo is not UTF-8; save the file as UTF-8 CSV")
 		}
