@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -18,7 +19,7 @@ type chainRecord struct {
 	Conflict [][]byte `json:"conflict,omitempty"`
 }
 
-// saveProgress makes the latest block or a conflict durable. It returns the conflict, if there is one.
+// saveProgress makes the latest block or a conflict durable, and adopts those of other processes. It returns the conflict, if there is one.
 // Every result that depends on a certificate passes through it before the caller sees it.
 func (c *Client) saveProgress() error { return c.synchronizeChainRecord(context.Background(), false) }
 
@@ -27,19 +28,39 @@ func (c *Client) saveProgress() error { return c.synchronizeChainRecord(context.
 func (c *Client) synchronizeChainRecord(ctx context.Context, isOpening bool) error {
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
-	if c.alarm.Err() != nil {
+	if c.isConflictSaved {
 		return context.Cause(c.alarm)
 	}
-	if !isOpening && c.verifier.CheckConflict() == nil && c.getLatestNumber() == c.savedNumber {
-		return nil
+	if !isOpening {
+		if err := c.adoptStoredRecord(); c.verifier.CheckConflict() == nil && (err != nil || c.getLatestNumber() == c.savedNumber) {
+			return err
+		}
 	}
 	err := c.updateChainRecord(ctx, isOpening)
-	if conflict, isConflict := errors.AsType[*ConflictError](c.verifier.CheckConflict()); isConflict {
-		c.raiseAlarm(conflict)
-		if c.config.OnConflict != nil {
+	conflict, isConflict := errors.AsType[*ConflictError](c.verifier.CheckConflict())
+	if !isConflict {
+		return err
+	}
+	if c.alarm.Err() == nil {
+		if c.raiseAlarm(conflict); c.config.OnConflict != nil {
 			c.config.OnConflict(conflict)
 		}
-		return errors.Join(conflict, err)
+	}
+	return errors.Join(conflict, err)
+}
+
+// adoptStoredRecord passes the stored record to the verifier if it has changed. It takes no lock, because a save is atomic.
+func (c *Client) adoptStoredRecord() error {
+	encoded, err := c.config.Store.Load(chainRecordKey)
+	if err != nil || bytes.Equal(encoded, c.adoptedRecord) {
+		return err
+	}
+	stored, err := loadRecord[chainRecord](c.config.Store, chainRecordKey, uncheckedVersion)
+	if stored != nil && stored.ChainID == c.chain.ID {
+		err = c.restoreChainRecord(stored)
+	}
+	if err == nil {
+		c.adoptedRecord = encoded
 	}
 	return err
 }
@@ -73,14 +94,16 @@ func (c *Client) updateChainRecord(ctx context.Context, isOpening bool) error {
 	if err := saveRecord(c.config.Store, chainRecordKey, record); err != nil {
 		return err
 	}
-	c.savedNumber = latest.Header.Number
+	c.savedNumber, c.isConflictSaved = latest.Header.Number, record.Conflict != nil
 	return nil
 }
 
 // restoreChainRecord passes the stored certificates to the verifier, which keeps any conflict among them.
 func (c *Client) restoreChainRecord(stored *chainRecord) error {
 	for _, encoded := range append(stored.Conflict, stored.Latest) {
-		if _, err := c.verifier.VerifyCertificate(encoded); err != nil && c.verifier.CheckConflict() == nil {
+		if certificate, err := c.verifier.VerifyCertificate(encoded); err == nil {
+			c.savedNumber = max(c.savedNumber, certificate.Header.Number)
+		} else if c.verifier.CheckConflict() == nil {
 			return newDamageError(chainRecordKey, err)
 		}
 	}

@@ -55,15 +55,16 @@ type chainView struct {
 	verifier *Verifier
 	// answerTimer measures small reads and acknowledgements, pageTimer pages of history, and receiptTimer submissions.
 	answerTimer, pageTimer, receiptTimer *HedgeTimer
-	// clockOffsetMS is how far the local clock is ahead of the chain's timestamps.
-	clockOffsetMS atomic.Int64
+	clockOffset                          atomic.Pointer[clockOffset]
 	// alarm ends, with the *ConflictError as its cause, when the client finds a conflict.
 	alarm      context.Context
 	raiseAlarm context.CancelCauseFunc
 
-	// saveMutex guards savedNumber, and serializes the writes of the chain record.
-	saveMutex   sync.Mutex
-	savedNumber uint64
+	// saveMutex guards the fields below, and serializes the writes of the chain record.
+	saveMutex       sync.Mutex
+	savedNumber     uint64
+	isConflictSaved bool
+	adoptedRecord   []byte
 }
 
 func newClient(view *chainView, endpoints *endpointSet) *Client {

@@ -86,11 +86,11 @@ func (c *Client) readGenesis(ctx context.Context, endpoint *Endpoint) (*protocol
 	return genesis, c.verifyPredecessorCertificate(genesis)
 }
 
-// verifyPredecessorCertificate checks the part of a successor genesis that its hash does not cover, if the store has
-// the predecessor. A false certificate in the cache would block the move to the successor for good.
+// verifyPredecessorCertificate checks the part of a successor genesis that its hash does not cover, if the store or
+// Config.Predecessors has the predecessor. A false certificate in the cache would block the move to the successor for good.
 func (c *Client) verifyPredecessorCertificate(genesis *protocol.LightGenesis) error {
 	if predecessorID := genesis.Spec.Predecessor.ChainID; predecessorID != (protocol.Hash{}) {
-		if _, predecessor, err := loadGenesis(c.config.Store, predecessorID); err == nil {
+		if _, predecessor, err := c.loadPredecessor(predecessorID); err == nil {
 			return genesis.VerifySuccession(predecessor, nil)
 		}
 	}

@@ -3,24 +3,55 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // ErrHalted is wrapped when no endpoint has proved a new block for Config.HaltTimeout on the monotonic clock:
 // the network has halted, or the endpoints hide newer blocks.
 var ErrHalted = errors.New("no recent block is final")
 
+// ErrOldTimestamp is wrapped by the error of Client.CheckTimestamp.
+var ErrOldTimestamp = errors.New("the block may be old: every endpoint lags, or this machine's clock is ahead")
+
+// CheckTimestamp fails if header is over half of Config.HaltTimeout old on the local clock. GetAccount accepts such a block
+// while the chain advances, so that a device with a wrong clock can pay. Progress does not prove that the endpoints are current.
+func (c *Client) CheckTimestamp(header *protocol.Header) error {
+	if age := time.Duration(getAgeMS(header.TimestampMS)) * time.Millisecond; age > c.config.HaltTimeout/2 {
+		return fmt.Errorf("%w: number %d has a timestamp of %s ago", ErrOldTimestamp, header.Number, age.Round(100*time.Millisecond))
+	}
+	return nil
+}
+
 func getAgeMS(timestampMS uint64) int64 { return time.Now().UnixMilli() - int64(timestampMS) }
 
-// isRecent reports whether a block timestamp agrees with the local clock. A disagreement in either direction
-// proves nothing, because either clock may be wrong: waitForProgress decides then.
-func (c *Client) isRecent(timestampMS uint64) bool {
-	ageMS := getAgeMS(timestampMS) - c.clockOffsetMS.Load()
+// clockOffsetLifetime bounds how long a measured offset hides that an endpoint with newer blocks has returned.
+const clockOffsetLifetime = time.Minute
+
+// clockOffset is the age of a block that had just appeared. Its cause is a wrong clock, or endpoints that all lag.
+type clockOffset struct {
+	ageMS      int64
+	expiryTime time.Time
+}
+
+func (c *Client) isTimely(ageMS int64) bool {
 	return ageMS >= -(c.chain.BlockInterval()+time.Second).Milliseconds() && ageMS <= c.config.HaltTimeout.Milliseconds()/2
 }
 
+// agreesWithClock reports whether a block timestamp is recent on the uncorrected local clock.
+func (c *Client) agreesWithClock(timestampMS uint64) bool { return c.isTimely(getAgeMS(timestampMS)) }
+
+// isRecent reports whether a block timestamp agrees with the local clock, or with the newest blocks that any endpoint
+// has just shown. A disagreement proves nothing, because either clock may be wrong: waitForProgress decides then.
+func (c *Client) isRecent(timestampMS uint64) bool {
+	offset := c.clockOffset.Load()
+	return c.agreesWithClock(timestampMS) || offset != nil && time.Now().Before(offset.expiryTime) && c.isTimely(getAgeMS(timestampMS)-offset.ageMS)
+}
+
 // waitForProgress reports whether a block becomes final before the client has known the latest one for HaltTimeout.
-// That block is new whatever its timestamp says, so it gives the offset between the two clocks.
+// No endpoint has a newer block whatever its timestamp says, so it gives the clock offset.
 func (c *Client) waitForProgress(ctx context.Context) bool {
 	// Without this refresh, an endpoint could present a sequence of old blocks as progress.
 	_, _ = c.RefreshLatestCertificate(ctx)
@@ -28,7 +59,7 @@ func (c *Client) waitForProgress(ctx context.Context) bool {
 	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.config.HaltTimeout {
 		polls.sleep(ctx, nil)
 		if latest, err := c.RefreshLatestCertificate(ctx); err == nil && latest.Header.Number > number {
-			c.clockOffsetMS.Store(getAgeMS(latest.Header.TimestampMS))
+			c.clockOffset.Store(&clockOffset{getAgeMS(latest.Header.TimestampMS), time.Now().Add(clockOffsetLifetime)})
 			return true
 		}
 	}

@@ -2,10 +2,13 @@ package client_test
 
 import (
 	"errors"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -25,5 +28,27 @@ func TestLivenessDoesNotDependOnClocks(t *testing.T) {
 				t.Fatalf("the read during the halt gave %v, %v", account, err)
 			}
 		})
+	}
+}
+
+func TestWatchComparesAllEndpointsWhileItsBlocksLookOld(t *testing.T) {
+	f := newFixture(t)
+	f.SetClockOffset(-time.Minute)
+	f.AddBlock()
+	comparedCount := make([]atomic.Int32, len(f.Producers))
+	for index, producer := range f.Producers {
+		testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if query := request.URL.Query(); query.Has("after") && !query.Has("wait") {
+				comparedCount[index].Add(1)
+			}
+			next.ServeHTTP(writer, request)
+		}, producer)
+	}
+	f.startWatch()
+	for index := range comparedCount {
+		for comparedCount[index].Load() < 3 {
+			f.requireSuccess(f.ctx.Err())
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
 }

@@ -61,13 +61,16 @@ func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
 	var decoded protocol.Receipt
 	verifier, header := c.verifier, &decoded.Certificate.Header
 	if protocol.Decode(encoded, &decoded) == nil && header.ChainID != c.chain.ID {
-		ancestor, err := c.findAncestor(header.ChainID, header)
+		ancestor, err := c.findReceiptChain(header)
 		if err != nil {
 			return nil, err
 		}
 		verifier = NewVerifier(ancestor, nil)
 	}
 	receipt, err := verifier.VerifyReceipt(encoded)
+	if err == nil && verifier == c.verifier {
+		err = c.compareWithEarlierReceipts(receipt.Certificate)
+	}
 	if err = cmp.Or(c.saveProgress(), err); err != nil {
 		return nil, err
 	}

@@ -37,6 +37,9 @@ func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Acc
 
 // requestAccount returns the first recent state that a producer proves, or else the newest.
 func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (*Account, error) {
+	if err := c.saveProgress(); err != nil { // another process may have seen a later block
+		return nil, err
+	}
 	minimumNumber, retries := c.getLatestNumber(), backoff{minHedgeDelay, maxRetryDelay}
 	for retryCount := 0; ; retryCount++ {
 		account, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, (*Account).GetCompleteNumber,

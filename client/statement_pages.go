@@ -82,7 +82,7 @@ func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimum
 			reader, err := c.openStatement(ctx, endpoint, start, 0)
 			if err == nil && getNumber(reader) < minimumNumber {
 				return nil, endpoint.wrapError(ErrOlderBlock)
-			} else if err == nil && !c.isRecent(reader.account.Certificate.Header.TimestampMS) {
+			} else if err == nil && !c.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
 				err = ErrHalted
 			}
 			return reader, err

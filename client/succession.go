@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -26,25 +27,45 @@ func (e *StoreChainError) Unwrap() error { return e.cause }
 
 var errStoreMoved = errors.New("another client has moved the store")
 
-// findAncestor follows the predecessors of the pinned chain to the one with the given ID, and verifies each succession.
-// latest, which may be nil, is a final header of that ancestor that its successor must not revert.
-func (c *Client) findAncestor(id protocol.Hash, latest *protocol.Header) (*protocol.Chain, error) {
+// succession is one step between two chains. The pinned hash covers all of it but the genesis's predecessor certificate.
+type succession struct {
+	predecessor *protocol.Chain
+	genesis     *protocol.LightGenesis
+}
+
+// listSuccessions follows the predecessors of the pinned chain to the one with the given ID, which is in the last step.
+func (c *Client) listSuccessions(id protocol.Hash) (steps []succession, _ error) {
 	successor, _, err := loadGenesis(c.config.Store, c.chain.ID)
-	for err == nil {
+	if err != nil {
+		return nil, err
+	}
+	for {
 		predecessorID := successor.Spec.Predecessor.ChainID
 		if predecessorID == (protocol.Hash{}) {
 			return nil, fmt.Errorf("%w: chain %s is neither the pinned chain %s nor a predecessor of it", protocol.ErrInvalid, id, c.chain.ID)
 		}
-		predecessor, chain, loadError := c.loadPredecessor(predecessorID)
-		if loadError != nil {
-			return nil, loadError
+		predecessor, chain, err := c.loadPredecessor(predecessorID)
+		if err != nil {
+			return nil, err
 		}
-		if predecessorID == id {
-			return chain, successor.VerifySuccession(chain, latest)
+		if steps, successor = append(steps, succession{chain, successor}), predecessor; predecessorID == id {
+			return steps, nil
 		}
-		err, successor = successor.VerifySuccession(chain, nil), predecessor
 	}
-	return nil, err
+}
+
+// findReceiptChain returns the predecessor of header, if its successor includes that block. It uses no predecessor
+// certificate, since a store that began on a successor has cached that chain's without a check.
+func (c *Client) findReceiptChain(header *protocol.Header) (*protocol.Chain, error) {
+	steps, err := c.listSuccessions(header.ChainID)
+	if err != nil {
+		return nil, err
+	}
+	last := steps[len(steps)-1]
+	if named := last.genesis.Spec.Predecessor; header.Number >= named.Number && header.Hash() != named.HeaderHash {
+		return nil, fmt.Errorf("%w: the successor starts from number %d and so reverts the final number %d", protocol.ErrInvalid, named.Number, header.Number)
+	}
+	return last.predecessor, nil
 }
 
 // loadPredecessor caches a genesis from Config.Predecessors, so that later processes need not supply it.
@@ -66,15 +87,27 @@ func (c *Client) LoadChain(id protocol.Hash) (*protocol.Chain, error) {
 	if id == c.chain.ID {
 		return c.chain, nil
 	}
-	return c.findAncestor(id, nil)
+	steps, err := c.listSuccessions(id)
+	if err != nil {
+		return nil, err
+	}
+	return steps[len(steps)-1].predecessor, nil
 }
 
 // checkSuccession checks that the pinned chain continues the stored one, and reverts nothing seen final.
 func (c *Client) checkSuccession(stored *chainRecord) error {
 	var latest protocol.Certificate
 	err := protocol.Decode(stored.Latest, &latest)
+	var steps []succession
 	if err == nil {
-		_, err = c.findAncestor(stored.ChainID, &latest.Header)
+		steps, err = c.listSuccessions(stored.ChainID)
+	}
+	for index, step := range steps {
+		var latestHeader *protocol.Header
+		if index == len(steps)-1 {
+			latestHeader = &latest.Header
+		}
+		err = cmp.Or(err, step.genesis.VerifySuccession(step.predecessor, latestHeader))
 	}
 	if err != nil {
 		return &StoreChainError{stored.ChainID, err}

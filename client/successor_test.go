@@ -99,3 +99,16 @@ func TestFalsePredecessorCertificateDoesNotBlockTheSuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestFalseCertificateInTheCacheDoesNotRefuseAPredecessorsReceipt(t *testing.T) {
+	first := newFixture(t)
+	block := first.AddBlock(first.NewTransfer(2, 3, 1, 0))
+	second := first.startSuccessor()
+	second.config.Store, second.config.Genesis = &client.MemoryStore{}, second.Genesis.Light()
+	second.config.Genesis.PredecessorCertificate = protocol.Encode(first.GenesisBlock.Certificate)
+	second.openClient()
+	second.AddBlock()
+	third := second.startSuccessor()
+	third.config.Predecessors = []*protocol.LightGenesis{first.Genesis.Light()}
+	third.requireSuccess(verifyBlock(third.openClient(), block))
+}

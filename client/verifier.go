@@ -103,7 +103,7 @@ func (v *Verifier) VerifyCertificate(encoded []byte) (*protocol.Certificate, err
 	return certificate, nil
 }
 
-// recordCertificate compares a valid certificate with the latest one and with those of neighboring numbers.
+// recordCertificate compares a valid certificate with the latest one and with those of the window.
 func (v *Verifier) recordCertificate(certificate *protocol.Certificate) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -118,10 +118,8 @@ func (v *Verifier) recordCertificate(certificate *protocol.Certificate) error {
 	if v.onCertificate != nil {
 		v.onCertificate(certificate)
 	}
-	parent, _ := v.byNumber.Peek(number - 1)
-	child, _ := v.byNumber.Peek(number + 1)
-	for _, other := range []*protocol.Certificate{same, parent, child, v.latest} {
-		if other != nil && areConflicting(&other.Header, &certificate.Header) {
+	for _, other := range append(v.byNumber.Values(), v.latest) {
+		if areConflicting(&other.Header, &certificate.Header) {
 			v.conflict = &ConflictError{First: other, Second: certificate}
 			return v.conflict
 		}

@@ -64,8 +64,8 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 			}
 		} else if statement, err = c.pollStatement(ctx, source, position, cmp.Or(options.PollTimeout, defaultPollTimeout)); err != nil {
 			c.endpoints.recordFailure(source)
-		} else {
-			retries = newWatchBackoff()
+		} else if retries = newWatchBackoff(); !c.agreesWithClock(statement.End.TimestampMS) {
+			source = nil // it may lag, so all endpoints are compared again
 		}
 		if err != nil {
 			source = nil

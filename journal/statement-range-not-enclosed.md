@@ -14,3 +14,4 @@ A predecessor's checkpoint with the genesis state proves that nothing happened s
 
 **Tests.** `TestStatementRefusesARangeThatStartsOnAPredecessor`, `TestStatementIsCompleteOnlyWithABlockAfterItsRange`, `TestBoundWithAFractionEndsWithItsMillisecond`,
 and the same cases in `statement.test.ts`. `TestStatementOfAFundedAccountNeedsTheGenesisAccounts` expected today's date to be complete, which was the bug. It now expects the refusal.
+The independent script for the second case keeps the hosts paused while the command runs, and requires exit status 0. The command now reports that halt, so the script ends with a harness error.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -36,7 +38,7 @@ func newWalletBalanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		account, err := lightClient.GetAccount(command.Context(), address)
+		account, err := readCurrentAccount(command.Context(), lightClient, address)
 		if account == nil {
 			return err
 		}
@@ -44,6 +46,22 @@ func newWalletBalanceCommand() *cobra.Command {
 		return errors.Join(output.PrintResult(view, view.WriteText), err)
 	}
 	return command
+}
+
+// readCurrentAccount returns the account with an error if its block is old. The blocks that were in flight during a stall
+// have old timestamps, so it first waits for those after them.
+func readCurrentAccount(ctx context.Context, lightClient *client.Client, address protocol.Address) (*client.Account, error) {
+	chain := lightClient.Chain()
+	for retryCount := uint64(0); ; retryCount++ {
+		account, err := lightClient.GetAccount(ctx, address)
+		if err != nil {
+			return account, err
+		}
+		if err = lightClient.CheckTimestamp(&account.Certificate.Header); err == nil || retryCount > chain.GetDepth() {
+			return account, err
+		}
+		timing.Sleep(ctx, chain.BlockInterval())
+	}
 }
 
 func newWalletHistoryCommand() *cobra.Command {

@@ -166,3 +166,23 @@ test('a statement is complete only with a block after its range', async () => {
   const [balances] = await Promise.all([network.readBalances({ toTimeMs }), sleep(300).then(() => network.addTransfers())]);
   assert.deepEqual(balances, [true, 0n, 100n]);
 });
+
+test('a watch compares all endpoints while its blocks look old', async (context) => {
+  const network = new MerchantNetwork();
+  const now = Date.now;
+  context.mock.method(Date, 'now', () => now() + 60_000);
+  const [controller, client] = [new AbortController(), await network.openClient()];
+  await client.getLatestBlock();
+  const comparedCounts = [0, 0];
+  for (const index of [0, 1] as const) {
+    network.behaviors[`producer${index}`] = ({ query }) => {
+      if (query.has('after') && !query.has('wait')) comparedCounts[index] = getElement(comparedCounts, index) + 1;
+      if (Math.min(...comparedCounts) >= 3) controller.abort();
+      return query.has('wait') ? sleep(60).then(() => network.buildHistoryAnswer(MERCHANT, query)) : undefined;
+    };
+  }
+  const timeout = setTimeout(() => controller.abort(), 20_000);
+  await client.watchPayments(MERCHANT, { onUpdate: () => undefined, pollTimeoutMs: 100, signal: controller.signal });
+  clearTimeout(timeout);
+  assert.ok(Math.min(...comparedCounts) >= 3, `the producers were compared ${comparedCounts.join(' and ')} times`);
+});

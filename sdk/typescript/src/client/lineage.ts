@@ -25,7 +25,15 @@ export class Lineage {
   /** Throws `invalid_successor` unless `chain` descends from a final block that is not older than `newestHeader`. */
   async verifyDescent(chain: Chain, newestHeader: Header): Promise<void> {
     for (const { predecessor, successor } of await this.listSuccessions(chain, newestHeader.chainId, 'invalid_successor')) {
-      verifySuccessor(predecessor, predecessor.id === newestHeader.chainId ? newestHeader : undefined, successor);
+      const verifyStep = (genesis: Chain) => verifySuccessor(predecessor, predecessor.id === newestHeader.chainId ? newestHeader : undefined, genesis);
+      try {
+        verifyStep(successor);
+      } catch (error) {
+        // No hash covers a predecessor certificate, so the cached one may be false.
+        const replacement = successor === chain ? undefined : await this.requestChain(successor.id);
+        if (!replacement) throw error;
+        verifyStep(replacement);
+      }
     }
   }
 
@@ -53,11 +61,15 @@ export class Lineage {
   }
 
   private async loadChain(id: Hex): Promise<Chain | undefined> {
-    const cachedChain = this.chains.get(id) ?? (await this.cache.loadChain(id));
-    const bytes = cachedChain ? undefined : await this.getGenesis?.(id);
-    if (!bytes) return cachedChain;
+    return this.chains.get(id) ?? (await this.cache.loadChain(id)) ?? this.requestChain(id);
+  }
+
+  private async requestChain(id: Hex): Promise<Chain | undefined> {
+    const bytes = await this.getGenesis?.(id);
+    if (!bytes) return undefined;
     const chain = verifyGenesis(id, bytes);
     await this.cache.saveChain(chain, bytes);
+    this.chains.set(id, chain);
     return chain;
   }
 }

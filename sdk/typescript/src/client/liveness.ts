@@ -32,9 +32,12 @@ export class Liveness {
 
   /** Reports whether `header` can be the head by its timestamp. That only decides whether more endpoints are asked. */
   hasRecentTimestamp(header: Pick<Header, 'timestampMs'>): boolean {
-    const offsetMs = Number(header.timestampMs) - Date.now();
-    const measuredOffsetMs = performance.now() < this.clockOffset.expiryMs ? this.clockOffset.offsetMs : 0;
-    return Math.min(Math.abs(offsetMs), Math.abs(offsetMs - measuredOffsetMs)) <= this.maxHeadAgeMs;
+    return this.agreesWithClock(header) || (performance.now() < this.clockOffset.expiryMs && this.agreesWithClock(header, this.clockOffset.offsetMs));
+  }
+
+  /** Reports whether `header` is recent on the device's clock. If not, that clock is wrong, the chain has stalled, or the endpoint lags. */
+  agreesWithClock(header: Pick<Header, 'timestampMs'>, offsetMs = 0): boolean {
+    return Math.abs(Number(header.timestampMs) - Date.now() - offsetMs) <= this.maxHeadAgeMs;
   }
 
   /** Records that no endpoint has a block after `header`, so that a wrong clock does not multiply every read. */

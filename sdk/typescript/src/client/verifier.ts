@@ -68,7 +68,7 @@ export class Verifier {
 
   /** Verifies `certificate`. A higher number is durable before this resolves, so no result that the app saw is forgotten. */
   async verifyCertificate(certificate: Certificate): Promise<FinalBlock> {
-    this.checkConflict();
+    if (this.checkpoint.conflict) await this.synchronize();
     const { chainId } = certificate.header;
     requireCondition(chainId === this.chain.id, 'wrong_chain', `the certificate is of chain ${chainId}, and the pinned genesisHash is ${this.chain.id}`);
     const key = hashCertificate(certificate);
@@ -80,9 +80,14 @@ export class Verifier {
     }
     this.blocks.set(key, block);
     if (this.blocks.size > CACHE_SIZE) this.blocks.delete(this.blocks.keys().next().value ?? key);
+    await this.synchronize();
+    return block;
+  }
+
+  /** Merges the latest block and any conflict with those that other clients have stored, and throws the ConflictError if there is one. */
+  async synchronize(): Promise<void> {
     await this.saveCheckpoint();
     this.checkConflict();
-    return block;
   }
 
   /** Returns the highest number that any client on this storage has verified. It throws `invalid_storage` if one has moved to a successor. */
@@ -103,23 +108,31 @@ export class Verifier {
     const known = [latest, buildGenesisCertificate(this.chain), ...Array.from(this.blocks.values(), (block) => block.certificate)];
     const first = known.find(({ header }) => areConflicting(header, certificate.header));
     if (first) {
-      this.checkpoint = { latest, conflict: { first, second: certificate } };
-      // The callback runs outside this call, so that an exception in it cannot prevent the write.
-      void Promise.resolve(new ConflictError(first, certificate)).then(this.onConflict);
+      this.raiseConflict({ first, second: certificate });
     } else if (certificate.header.number > latest.header.number) {
       this.checkpoint = { latest: certificate, conflict };
     }
   }
 
+  private raiseConflict(conflict: NonNullable<Checkpoint['conflict']>): void {
+    this.checkpoint = { latest: this.checkpoint.latest, conflict };
+    // The callback runs outside this call, so that an exception in it cannot prevent the write.
+    void Promise.resolve(new ConflictError(conflict.first, conflict.second)).then(this.onConflict);
+  }
+
   private saveCheckpoint(): Promise<void> {
     return this.stored.runExclusive(async () => {
-      if (this.checkpoint === this.savedCheckpoint) return;
-      // Another client on this storage may have written since.
-      const other = await this.readCheckpoint();
-      if (other) {
+      // Another client on this storage may have written since. A move to a successor matters only to a write.
+      const hasChanged = () => this.checkpoint !== this.savedCheckpoint;
+      const other = await (hasChanged() ? this.readCheckpoint() : this.stored.read());
+      if (other && other.latest.header.chainId !== this.chain.id) return;
+      if (other && other !== this.savedCheckpoint) {
         this.mergeCertificate(other.latest);
-        if (other.conflict) this.checkpoint = other;
+        if (other.conflict && !this.checkpoint.conflict) this.raiseConflict(other.conflict);
+        const { latest, conflict } = this.checkpoint;
+        if (latest.header.number === other.latest.header.number && !conflict === !other.conflict) this.checkpoint = this.savedCheckpoint = other;
       }
+      if (!hasChanged()) return;
       const { checkpoint } = this;
       await this.stored.write(checkpoint);
       this.savedCheckpoint = checkpoint;

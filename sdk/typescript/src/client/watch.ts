@@ -65,9 +65,10 @@ export async function watchPayments(client: LightClient, address: Address, { sta
     let statement: Statement | undefined;
     if (position && source) {
       if ((statement = await pollStatement(client, source, position, pollTimeoutMs, signal))) backoff = new Backoff();
+      if (statement && !client.liveness.agreesWithClock(statement.end)) source = undefined; // it may lag, so all endpoints are compared again
     } else if (position) {
       const isOnPredecessor = position.number === 0n && isSuccessor(client);
-      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, isRecent);
+      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (end) => client.liveness.agreesWithClock(end));
       ({ statement, endpoint: source } = (await request.catch((error: unknown) => reportFault(isOnPredecessor ? explainGap(error) : error))) ?? {});
     }
     await stored.runExclusive(async () => {
