@@ -6,6 +6,7 @@ export type ErrorCode =
   | 'payment_mismatch'
   | 'insufficient_funds'
   | 'idempotency_conflict'
+  | 'same_terms'
   | 'excessive_fee'
   | 'incomplete_history'
   | 'unexplained_balance'

@@ -14,6 +14,7 @@ export { deriveSeedFromPhrase, generateRecoveryPhrase } from './wallet/recovery-
 export type { PaymentRequest } from './wallet/request.ts';
 export { Wallet, type BatchOptions, type WaitOptions, type WalletOptions } from './wallet/wallet.ts';
 export { convertAddressToHex, parseAddress, parseChecksummedAddress, type Address } from './protocol/address.ts';
+export { deriveCanonicalReference } from './protocol/canonical-text.ts';
 export { deriveAddress } from './protocol/hashes.ts';
 export { deriveReference, splitMemo } from './protocol/reference.ts';
 export { createSigner, deriveTestAccountSeed, generateSeed, type Signer } from './protocol/transfer.ts';

@@ -3,75 +3,13 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { getElement } from '../src/errors.ts';
-import { BucketchainError, decodeText, MemoryStorage, Wallet, type ClientOptions, type PaymentRequest, type Signer, type Transfer } from '../src/index.ts';
+import { BucketchainError, decodeText, MemoryStorage, Wallet, type PaymentRequest, type Signer } from '../src/index.ts';
 import { splitMemo } from '../src/protocol/reference.ts';
-import { deriveTrieKey } from '../src/protocol/trie.ts';
-import { buildRefusal, MockNetwork, type MockRequest } from './support/mock-network.ts';
-import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
+import { ACCOUNT_PATH, createOrders, HISTORY_PATH, ManualNetwork, SHORT_WAIT } from './support/manual-network.ts';
+import { MockNetwork } from './support/mock-network.ts';
+import { createRandom } from './support/random.ts';
+import { getTestSigner } from './support/test-chain.ts';
 import { getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
-
-const HISTORY_PATH = /^\/v1\/accounts\/.*\/transactions/;
-const ACCOUNT_PATH = /^\/v1\/accounts\//;
-/** The lifetime of a reservation at the block interval of a ManualNetwork. */
-const RESERVATION_BLOCKS = 40;
-const SHORT_WAIT = { timeoutMs: 500 };
-
-const createOrders = (count: number): PaymentRequest[] => Array.from({ length: count }, (_, index) => ({ ...REQUEST, idempotencyKey: `order-${index}`, amount: 1n }));
-
-/** Its producers hold every submitted transfer, so that the test selects the one for each nonce. */
-class ManualNetwork extends MockNetwork {
-  /** The paths that each producer refuses. */
-  withheldPaths: (RegExp | undefined)[] = [];
-
-  constructor() {
-    super(new TestChain({ blockIntervalMs: 3000 }));
-    this.isHalted = true;
-    for (const index of [0, 1]) this.behaviors[`producer${index}`] = (request) => (this.withheldPaths[index]?.test(request.path) ? buildRefusal(429, 'overloaded') : this.holdSubmission(request));
-  }
-
-  get nonce(): bigint {
-    return this.latestBlock.accounts.get(deriveTrieKey(getTestAddress(0)))?.nonce ?? 0n;
-  }
-
-  get receivedAmount(): bigint {
-    return (this.getBalance(1) ?? 0n) - 1000n;
-  }
-
-  readonly canExecute = ({ nonce, expiry }: Transfer): boolean => nonce >= this.nonce && expiry >= this.blocks.length;
-
-  openDevice(options: Partial<ClientOptions> = {}): Promise<Wallet> {
-    return openWallet(this, { checkerUrls: [], ...options }, { censorshipTimeoutMs: 20, expiryBlocks: RESERVATION_BLOCKS });
-  }
-
-  executeTransfers(...transfers: Transfer[]): void {
-    this.blocks.push(this.testChain.buildBlock(this.latestBlock, transfers));
-  }
-
-  /** Returns the distinct held transfers with `nonce`, in the order of their arrival. */
-  listExecutable(nonce = this.nonce): Transfer[] {
-    return [...new Map(this.receivedTransfers.filter((transfer) => transfer.nonce === nonce && this.canExecute(transfer)).map((transfer) => [transfer.signature.join(), transfer])).values()];
-  }
-
-  async waitForTransfer(nonce: bigint, index = 0): Promise<Transfer> {
-    for (const startMs = performance.now(); performance.now() - startMs < 30_000 && this.listExecutable(nonce).length <= index; ) await sleep(2);
-    return getElement(this.listExecutable(nonce), index);
-  }
-
-  /** Adds a block for each executable transfer, the oldest first, until `calls` have returned and none is left. */
-  async executeDuring<T>(...calls: Promise<T>[]): Promise<T[]> {
-    const results = Promise.all(calls);
-    for (let hasEnded = false; !hasEnded; ) {
-      hasEnded = await Promise.race([results.then(() => true), sleep(2, false)]);
-      while (this.listExecutable().length > 0) this.executeTransfers(getElement(this.listExecutable(), 0));
-    }
-    return results;
-  }
-
-  private async holdSubmission(request: MockRequest): Promise<Response> {
-    while (request.transfers.some(this.canExecute)) await sleep(2, undefined, { signal: request.signal ?? undefined });
-    return this.answerHonestly(request);
-  }
-}
 
 for (const isNewKey of [false, true]) {
   test(`an order behind an open payment is not also paid by another device, with isNewKey ${isNewKey}`, async () => {
@@ -106,7 +44,8 @@ test('a withheld account delays an order and does not repeat it', async () => {
   await network.executeDuring((await network.openDevice()).send(REQUEST));
   network.withheldPaths = [ACCOUNT_PATH, ACCOUNT_PATH];
   const requests = [{ ...REQUEST, idempotencyKey: 'earlier', amount: 1n }, REQUEST];
-  await network.executeDuring(first.sendBatch(requests, SHORT_WAIT));
+  await assert.rejects(first.sendBatch(requests, SHORT_WAIT), { code: 'unavailable' });
+  await network.executeDuring(...requests.map((request) => first.send(request, SHORT_WAIT)));
   network.withheldPaths = [];
   await network.executeDuring(first.sendBatch(requests));
   assert.equal(network.receivedAmount, 11n);
@@ -168,11 +107,12 @@ test('a restored phone waits for the reservation of a lost one', async () => {
 
 test('a batch outlasts its reservation', async () => {
   const network = new ManualNetwork();
-  const call = (await network.openDevice()).sendBatch(createOrders(4));
+  const call = (await network.openDevice()).sendBatch(createOrders(5));
   const { expiry } = await network.waitForTransfer(0n);
   while (network.blocks.length < expiry - 1n) network.executeTransfers();
   await network.executeDuring(call);
-  assert.deepEqual([network.receivedAmount, network.nonce], [4n, 6n]);
+  // The first row still has its bound nonce, and the others get a second reservation.
+  assert.deepEqual([network.receivedAmount, network.nonce], [5n, 7n]);
 });
 
 test('the nonce of a payment that expires under a reservation is filled, so that the later ones execute', async (context) => {
@@ -192,12 +132,6 @@ test('the nonce of a payment that expires under a reservation is filled, so that
   // No producer answered the submission of the expired transfer, so its payment is signed again, with nonce 5.
   assert.deepEqual([new Set(states), network.receivedAmount, network.nonce], [new Set(['final']), 4n, 6n]);
 });
-
-/** Returns a Lehmer generator of integers below `bound`. */
-function createRandom(seed: number): (bound: number) => number {
-  let state = (seed + 1) * 1_000_003;
-  return (bound) => (state = (state * 48_271) % 0x7fffffff) % bound;
-}
 
 /** Makes a few batches or groups of concurrent calls, and ignores their refusals. */
 async function sendRandomOrders(wallet: Wallet, getRandom: (bound: number) => number, orders: PaymentRequest[]): Promise<void> {

@@ -8,6 +8,7 @@ import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY, runCommand } from './support
 import { buildRefusal } from './support/mock-network.ts';
 import { forwardRequest, startServer } from './support/server.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
+import { refuseAccountReads } from './support/wallets.ts';
 
 const devnet = new Devnet();
 before(() => devnet.start());
@@ -51,8 +52,8 @@ test('a watch gets each payment once although its producer is paused, and a stat
 });
 
 test('overspending and a nonce taken by another device are proven failures', async () => {
-  // With isOnlyDevice, the second payment is signed before the first has spent the balance.
-  const [wallet, otherDevice] = [new Wallet(await devnet.openClient(), getTestSigner(2), { isOnlyDevice: true }), new Wallet(await devnet.openClient(), getTestSigner(2))];
+  // Without a read of the account, the second payment is signed although the first has spent the balance.
+  const [wallet, otherDevice] = [new Wallet(await devnet.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(2), { isKeyUnused: true }), new Wallet(await devnet.openClient(), getTestSigner(2))];
   const controller = new AbortController();
   await otherDevice.send(REQUEST, { signal: controller.signal, onUpdate: () => controller.abort() });
   const payments = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: DEVNET_BALANCE - 1n })));

@@ -12,6 +12,7 @@ import { buildRefusal, encodeField } from './support/mock-network.ts';
 import { forwardRequest, startServer } from './support/server.ts';
 import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
 import { getVectorData, vectors } from './support/vectors.ts';
+import { refuseAccountReads } from './support/wallets.ts';
 
 const MARKUP = '<img src=x onerror=alert(1)><b>memo</b>';
 
@@ -181,7 +182,7 @@ test('a halt shows as one, a pending transfer is found, and the demo wallet pays
 });
 
 test('a support agent follows URLs and Back, and reads direction, time and failure at 390 px', async (context) => {
-  const wallet = new Wallet(await devnet.openClient(), getTestSigner(20), { isOnlyDevice: true });
+  const wallet = new Wallet(await devnet.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(20), { isKeyUnused: true });
   const [, failed] = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ idempotencyKey, recipient: getTestAddress(21), amount: DEVNET_BALANCE - 1n, memo: 'm'.repeat(200) })));
   const page = await openPage(context, `${devnet.producerUrl}/#/transfer/${failed?.id ?? ''}`);
   await page.setViewportSize({ width: 390, height: 800 });

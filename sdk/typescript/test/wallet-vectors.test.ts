@@ -28,7 +28,7 @@ test('references, memos and recovery phrases match the vectors', () => {
 test('a recovery phrase gives one seed however it is typed, and an error quotes no word', () => {
   const words = generateRecoveryPhrase().split(' ');
   assert.equal(words.length, 24);
-  for (const phrase of [` ${words.join(',\u00a0').toUpperCase()}\r\n`, words.map((word, index) => `${index + 1}. ${word}`).join('\n')]) assert.deepEqual(deriveSeedFromPhrase(phrase), deriveSeedFromPhrase(words.join(' ')));
+  for (const phrase of [` ${words.join(',\u00a0').toUpperCase()}\r\n`, `"${words.join(' ')}"`, ...['N. ', '(N) ', '#N ', '\u2022 '].map((label) => words.map((word, index) => label.replace('N', String(index + 1)) + word).join('\n'))]) assert.deepEqual(deriveSeedFromPhrase(phrase), deriveSeedFromPhrase(words.join(' ')));
   for (const [lastWord, message] of [['', /^phrase has 11 words/], ['abuot', /^word 12 of phrase is not in/], ['abandon', /^the checksum/]] as const) {
     assert.throws(() => deriveSeedFromPhrase('abandon '.repeat(11) + lastWord), (error: Error) => message.test(error.message) && !/abandon|abuot/.test(error.message));
   }

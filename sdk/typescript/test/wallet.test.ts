@@ -4,7 +4,7 @@ import { getElement, hasErrorCode } from '../src/errors.ts';
 import { InclusionList, MemoryStorage, type Payment } from '../src/index.ts';
 import { buildRefusal, buildTransactionList, encodeField, MockNetwork, neverRespond } from './support/mock-network.ts';
 import { getTestAddress, TestChain } from './support/test-chain.ts';
-import { censorTransfers, countDistinctTransfers, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
+import { censorTransfers, countDistinctTransfers, getTransfer, openWallet, refuseAccountReads, REQUEST, runAfterReceipt, stopAtState } from './support/wallets.ts';
 
 test('concurrent sends from two instances get consecutive nonces, and a repeated key pays once', async () => {
   const network = new MockNetwork();
@@ -99,11 +99,14 @@ test('a wait that ends before the account is read signs nothing', async () => {
 
 test('a payment that the balance does not cover is refused before signing, or fails with a proof', async () => {
   const network = new MockNetwork();
-  const wallet = await openWallet(network);
+  const storage = new MemoryStorage();
+  const wallet = await openWallet(network, { storage });
   await assert.rejects(wallet.send({ ...REQUEST, amount: 1001n }), { code: 'insufficient_funds' });
   assert.equal(await wallet.getPayment(REQUEST.idempotencyKey), undefined);
-  const payments = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: 600n })));
-  assert.deepEqual(payments.map(({ state, receipt }) => [state, receipt?.result]), [['final', 'executed'], ['failed', 'failed']]);
+  const results = await Promise.allSettled(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: 600n })));
+  assert.deepEqual(results.map((result) => (result.status === 'fulfilled' ? result.value.state : hasErrorCode(result.reason, 'insufficient_funds'))), ['final', true]);
+  const { state, receipt } = await (await openWallet(network, { fetch: refuseAccountReads(network.fetch), storage })).send({ ...REQUEST, amount: 600n });
+  assert.deepEqual([state, receipt?.result], ['failed', 'failed']);
 });
 
 test('a nonce that another device took is a proven replacement, and the next payment succeeds', async () => {
@@ -160,17 +163,22 @@ test('a payment whose receipt stays hidden is unresolved, and its key finds the 
   assert.deepEqual([(await wallet.send(REQUEST)).state, network.getBalance(0), countDistinctTransfers(network)], ['final', 990n, 1]);
 });
 
-test('the nonces of expired payments are filled once, so that a later payment executes', async () => {
+test('the nonces of expired payments are filled once, so that a later payment executes', async (context) => {
   const network = new MockNetwork();
-  const storage = new MemoryStorage();
-  const shortLived = await openWallet(network, { storage }, { expiryBlocks: 2, isOnlyDevice: true });
-  for (const idempotencyKey of ['expiring-0', 'expiring-1']) await shortLived.send({ ...REQUEST, idempotencyKey }, stopAtState('pending'));
-  const wallet = await openWallet(network, { storage, checkerUrls: [] }, { isOnlyDevice: true });
-  await wallet.send(REQUEST, stopAtState('pending'));
+  const wallet = await openWallet(network, { checkerUrls: [] }, { expiryBlocks: 2, isOnlyDevice: true });
+  // The clock stands still, and then jumps by 1,000 blocks, so only the last payment has a late expiry.
+  const [monotonicMs, wallClockMs] = [performance.now(), Date.now()];
+  const clocks = [context.mock.method(performance, 'now', () => monotonicMs), context.mock.method(Date, 'now', () => wallClockMs)] as const;
+  await runAfterReceipt(wallet, async () => {
+    for (const idempotencyKey of ['expiring-0', 'expiring-1']) await wallet.send({ ...REQUEST, idempotencyKey }, stopAtState('pending'));
+    clocks[1].mock.mockImplementation(() => wallClockMs + 100_000);
+    await wallet.send(REQUEST, stopAtState('pending'));
+  });
+  for (const clock of clocks) clock.mock.restore();
   network.setProducerBehavior((request) => (request.transfer && request.transfer.expiry < 1000n ? censorTransfers(request) : undefined));
   const [payment, resumed] = await Promise.all([wallet.send(REQUEST), wallet.resumePayments()]);
-  assert.deepEqual([payment.state, payment.transfer?.nonce, ...resumed.map(({ state }) => state)], ['final', 2n, 'expired', 'expired', 'final']);
-  const fillers = network.receivedTransfers.filter(({ recipient }) => recipient === wallet.address);
+  assert.deepEqual([payment.state, payment.transfer?.nonce, ...resumed.map(({ state }) => state)], ['final', 3n, 'expired', 'expired', 'final']);
+  const fillers = network.receivedTransfers.filter(({ recipient, nonce }) => recipient === wallet.address && nonce > 0n);
   assert.deepEqual([new Set(fillers.map(({ signature }) => signature.join())).size, network.getBalance(0), network.getBalance(1)], [2, 990n, 1010n]);
   assert.ok((await wallet.resumePayments()).every(({ state }) => state === 'final'));
   assert.deepEqual(await wallet.resumePayments(), []);
@@ -202,7 +210,7 @@ test('on a successor chain, old keys do not pay again, and only an unused nonce 
   const storage = new MemoryStorage();
   const wallet = await openWallet(network, { storage }, { isOnlyDevice: true });
   await wallet.send(REQUEST);
-  const unseen = await wallet.send({ ...REQUEST, idempotencyKey: 'executed-unseen' }, stopAtState('pending'));
+  const unseen = await runAfterReceipt(wallet, () => wallet.send({ ...REQUEST, idempotencyKey: 'executed-unseen' }, stopAtState('pending')));
   await wallet.send({ ...REQUEST, idempotencyKey: 'never-sent' }, stopAtState('pending'));
   const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock(getTransfer(unseen)) }));
   const moved = await openWallet(successor, { storage });

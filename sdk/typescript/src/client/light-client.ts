@@ -1,11 +1,11 @@
-import { decodeBase64, encodeText, equalBytes, parseHash, type Hex } from '../bytes.ts';
+import { decodeBase64, encodeText, parseHash, type Hex } from '../bytes.ts';
 import { convertFailure, hasErrorCode, requireCondition, requireValid } from '../errors.ts';
 import { parseAddress, type Address } from '../protocol/address.ts';
+import { areMemosEqual, listKeyReferences } from '../protocol/canonical-text.ts';
 import type { FinalBlock } from '../protocol/certificate.ts';
 import type { Chain } from '../protocol/chain.ts';
 import { Reader } from '../protocol/codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
-import { deriveReference } from '../protocol/reference.ts';
 import type { Statement } from '../protocol/statement.ts';
 import { Receipt, type Header } from '../protocol/structures.ts';
 import { readAccount, readLatestBlock, verifyCertificateAnswer, verifyReceipt, verifyTransactionAnswer } from './answers.ts';
@@ -57,8 +57,10 @@ export interface ExpectedPayment {
   amount: bigint;
   /** An invoice number that is unique to this sale. With `null` and no `idempotencyKey`, the caller must reject a receipt ID that it has seen before. */
   memo: string | Uint8Array | null;
-  /** The key that the payer used, if it is unique to this sale. It is compared through the reference. */
+  /** The key that the payer used, if it is unique to this sale. It is compared through the reference. With `memo: null`, the receipt's memo must be empty or the key. */
   idempotencyKey?: string;
+  /** Says that the caller rejects a receipt ID that it has seen before, so that a check by key alone accepts any memo. */
+  allowAnyOrder?: boolean;
 }
 
 /** `halted` means that endpoints answer and no newer final block has appeared for `haltTimeoutMs`, and `wrong_chain` that they serve another genesis. */
@@ -232,7 +234,7 @@ export class LightClient {
 
   /** Verifies offline that a receipt proves the `expected` payment, or throws `payment_mismatch`. */
   async verifyPayment(encoded: Uint8Array | string, expected: ExpectedPayment): Promise<VerifiedReceipt> {
-    const { idempotencyKey } = expected;
+    const { idempotencyKey, allowAnyOrder = false } = expected;
     const memo = expected.memo === null ? undefined : encodeMemo(expected.memo);
     requireCondition(memo?.length !== 0 || idempotencyKey !== undefined, 'invalid_argument', 'an empty memo identifies no sale: add idempotencyKey, or pass memo: null and accept each receipt ID once');
     const receipt = await this.verifyReceipt(encoded);
@@ -240,8 +242,11 @@ export class LightClient {
     requireCondition(receipt.result === 'executed', 'payment_mismatch', `the transfer's result is ${receipt.result}, so no money moved`);
     requireCondition(recipient === parseAddress(expected.recipient, 'recipient'), 'payment_mismatch', `the recipient is ${recipient}, expected ${expected.recipient}`);
     requireCondition(amount === expected.amount, 'payment_mismatch', `the amount is ${amount}, expected ${expected.amount}`);
-    requireCondition(!memo || equalBytes(receipt.memo, memo), 'payment_mismatch', 'the memo is not the expected one');
-    requireCondition(idempotencyKey === undefined || receipt.reference === deriveReference(senderKey, idempotencyKey), 'payment_mismatch', 'the reference is not that of the expected idempotencyKey');
+    requireCondition(!memo || areMemosEqual(receipt.memo, memo), 'payment_mismatch', 'the memo is not the expected one');
+    requireCondition(idempotencyKey === undefined || listKeyReferences(senderKey, idempotencyKey).includes(receipt.reference ?? ''), 'payment_mismatch', 'the reference is not that of the expected idempotencyKey');
+    // The payer chooses the memo and the reference independently, so each could name another order.
+    const isMemoUnchecked = !memo && idempotencyKey !== undefined && receipt.memo.length > 0 && !areMemosEqual(receipt.memo, encodeText(idempotencyKey));
+    requireCondition(allowAnyOrder || !isMemoUnchecked, 'payment_mismatch', 'the receipt has a memo other than idempotencyKey, which may name another order: pass the expected memo too, or set allowAnyOrder and accept each receipt ID once');
     return receipt;
   }
 

@@ -99,11 +99,12 @@ export class Delivery {
     const { pendingKeys } = this.tracker;
     await this.tracker.updatePayments();
     const openPayments = pendingKeys.size > 0 ? await store.fillNonceGaps(signer.signPayment) : [];
-    const maxNonce = openPayments.reduce((max, { idempotencyKey, transfer }) => (pendingKeys.has(idempotencyKey) && transfer.nonce > max ? transfer.nonce : max), -1n);
+    const isPending = this.tracker.createPendingFilter();
+    const maxNonce = openPayments.filter(isPending).reduce((max, { transfer }) => (transfer.nonce > max ? transfer.nonce : max), -1n);
     // A queued payment waits for every open one that can still execute.
     const blockingNonce = this.tracker.hasQueuedPayment() ? ((await store.readState()).accountNonce ?? 0n) : undefined;
     const isAwaited = (nonce: bigint) => nonce < maxNonce || (blockingNonce !== undefined && nonce >= blockingNonce);
-    const records = openPayments.filter(({ idempotencyKey, transfer }) => pendingKeys.has(idempotencyKey) || (isAwaited(transfer.nonce) && (deliveries.get(idempotencyKey) ?? this) === this));
+    const records = openPayments.filter(({ idempotencyKey, transfer }) => isPending({ idempotencyKey }) || (isAwaited(transfer.nonce) && (deliveries.get(idempotencyKey) ?? this) === this));
     if (records.length === 0) this.scope.cancel();
     if (this.isRunning()) this.setRecords(records);
   }

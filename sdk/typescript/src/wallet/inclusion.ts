@@ -56,13 +56,13 @@ export async function waitForListedReceipt(client: LightClient, checker: Endpoin
  * Reads the signer's account without a producer, in about 5 blocks. A checker proves the sender of a transfer that it
  * listed, so this lists one with nonce 2^64 - 1, which is `skipped` in every state.
  */
-export async function readAccountThroughCheckers(client: LightClient, signer: Signer): Promise<VerifiedAccount> {
+export async function readAccountThroughCheckers(client: LightClient, signer: Signer, signal?: AbortSignal): Promise<VerifiedAccount> {
   const { chain, latestHeader } = client;
   const address = deriveAddress(signer.publicKey);
   const probe = await signTransfer(chain.id, signer, { recipient: address, amount: 1n, fee: chain.parameters.minFee, nonce: MAX_U64, expiry: latestHeader.number + 1000n, memo: new Uint8Array() });
-  return requestWithFailover([client.checkers], async (checker) => {
-    await requestInclusionList(client, checker, probe);
-    await waitForListedReceipt(client, checker, computeTransferId(chain.id, probe));
-    return readAccount(client.verifier, checker, address, latestHeader.number);
-  });
+  return requestWithFailover([client.checkers], async (checker, options) => {
+    await requestInclusionList(client, checker, probe, undefined, options.signal);
+    await waitForListedReceipt(client, checker, computeTransferId(chain.id, probe), options.signal);
+    return readAccount(client.verifier, checker, address, latestHeader.number, options);
+  }, { signal });
 }

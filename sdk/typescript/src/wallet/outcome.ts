@@ -1,9 +1,10 @@
 // The proofs that end a payment. A server's refusal is never one: the transfer may have reached another node.
 import { convertFailure } from '../errors.ts';
+import { listKeyReferences } from '../protocol/canonical-text.ts';
 import type { Chain } from '../protocol/chain.ts';
 import { computeTransferId } from '../protocol/hashes.ts';
 import { isProvablyExpired, type VerifiedAccount, type VerifiedReceipt } from '../protocol/receipt.ts';
-import { deriveReference, splitMemo } from '../protocol/reference.ts';
+import { splitMemo } from '../protocol/reference.ts';
 import { verifyTransferSignature } from '../protocol/transfer.ts';
 import { GAP_KEY_PREFIX, NO_REQUEUE_FLAGS, type PaymentRecord, type QueuedPayment } from './records.ts';
 
@@ -20,7 +21,7 @@ export function resolvePayment(record: PaymentRecord, receipt: VerifiedReceipt):
   const proven = convertReceipt(receipt);
   if (receipt.id === computeTransferId(chainId, transfer)) return { ...record, outcome: proven.outcome };
   const hasSameNonce = receipt.transfer.nonce === transfer.nonce;
-  const hasSameReference = receipt.reference === deriveReference(transfer.senderKey, idempotencyKey);
+  const hasSameReference = listKeyReferences(transfer.senderKey, idempotencyKey).includes(receipt.reference ?? '');
   if (hasSameReference && (hasSameNonce || receipt.result === 'executed')) return { ...proven, idempotencyKey };
   if (!hasSameNonce) return undefined;
   requireIntactRecord(record);
@@ -35,11 +36,11 @@ export function isExpired(chain: Chain, record: PaymentRecord, sender: VerifiedA
   return isProven;
 }
 
-/** Returns the terms to sign again if `closed` provably never executes only because the device was offline, its nonce was outdated or another device ran a batch. */
+/** Returns the terms to sign again if `closed` provably never executes only because the device was offline, its nonce was outdated or a reservation gave its nonce to another transfer. */
 export function getRetryTerms(chain: Chain, closed: PaymentRecord, isNonceReserved: boolean): QueuedPayment | undefined {
-  const { idempotencyKey, chainId, transfer: { recipient, amount, fee, memo }, outcome, firstNonce, isReceived, hasCachedNonce } = closed;
+  const { idempotencyKey, chainId, transfer: { recipient, amount, fee, memo }, outcome, firstNonce, isReceived, hasCachedNonce, allowSameTerms } = closed;
   const isRetryable = (outcome?.kind === 'expired' && !isReceived) || (outcome?.kind === 'replaced' && (hasCachedNonce || isNonceReserved));
-  return isRetryable && chainId === chain.id && !idempotencyKey.startsWith(GAP_KEY_PREFIX) ? { idempotencyKey, recipient, amount, fee, memo: splitMemo(memo).memo, allowHighFee: true, isFeeNamed: false, firstNonce } : undefined;
+  return isRetryable && chainId === chain.id && !idempotencyKey.startsWith(GAP_KEY_PREFIX) ? { idempotencyKey, recipient, amount, fee, memo: splitMemo(memo).memo, allowHighFee: true, isFeeNamed: false, allowSameTerms, firstNonce } : undefined;
 }
 
 /** The verdict that a transfer cannot execute holds only if the record has the fields that were signed. */

@@ -1,28 +1,50 @@
 // A wallet's durable state. The invariant that prevents double payments: an idempotency key is bound to one signed
 // transfer, in storage, before that transfer leaves the device, and only a proof ends the binding.
-import { sha256 } from '@noble/hashes/sha2.js';
-import { bytesToHex, encodeText, equalBytes, type Hex } from '../bytes.ts';
+import { equalBytes, type Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { StoredValue } from '../client/storage.ts';
 import { requireCondition } from '../errors.ts';
 import { convertAddressToHex } from '../protocol/address.ts';
+import { canonicalizeText, deriveCanonicalReference, listKeyReferences } from '../protocol/canonical-text.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
-import { deriveReference } from '../protocol/reference.ts';
+import { ClosedPayments } from './closed-payments.ts';
 import { addNonce, hasNonce } from './nonce-set.ts';
-import { convertReceipt, getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
-import { decodeEarlierRecord, decodeEarlierState, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, PaymentRecord, WalletState, type PaymentTerms, type QueuedPayment } from './records.ts';
+import { getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
+import { Bindings, decodeEarlierState, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, WalletState, type Binding, type PaymentRecord, type PaymentTerms, type QueuedPayment } from './records.ts';
 import { adjustQueuedFee } from './request.ts';
-import { isReservationActive, parseReservation } from './reservation.ts';
+import { createGapTerms, isReservationActive, parseReservation, Reservations } from './reservation.ts';
 
-/** Returns the open payment of `terms`. */
-type SignPayment = (terms: PaymentTerms, nonce: bigint) => Promise<PaymentRecord>;
+/** How long one operation signs. With a slow signer the other payments stay queued, so that no transfer expires before it is sent. */
+const MAX_SIGNING_DURATION_MS = 2000;
+
+/** Returns the open payment of `terms`, which is to be added to `state`. */
+type SignPayment = (terms: PaymentTerms, nonce: bigint, state: WalletState) => Promise<PaymentRecord>;
+
+/** What a SigningPolicy may read. */
+export interface SigningView {
+  state: WalletState;
+  reservations: Reservations;
+  /** The queued payments, with the candidates. */
+  queue: QueuedPayment[];
+  /** Returns those of `payments` that need a transfer, and whose terms no transfer without a reference has. */
+  selectSignable: <T extends PaymentTerms>(payments: T[]) => Promise<T[]>;
+}
 
 /** Decides, under the storage's lock, what is signed. */
 export interface SigningPolicy {
-  /** Returns the terms to sign now: some of `candidates`, or a reservation. */
-  selectPayments: (state: WalletState, candidates: PaymentTerms[], findRecords: (idempotencyKeys: string[]) => Promise<unknown[]>) => Promise<PaymentTerms[]>;
+  /** Returns the terms to sign now, in the order of the free nonces: queued payments, fillers, or a reservation. */
+  selectPayments: (view: SigningView, candidates: PaymentTerms[]) => Promise<PaymentTerms[]>;
   signPayment: SignPayment;
+}
+
+/** Receives an open payment, and the record that closes it. */
+type OutcomeListener = (record: PaymentRecord, closed: PaymentRecord) => void;
+
+/** Returns a function that finds the one of `payments` with a key: in that form if any has it, and otherwise in another. */
+function createKeyLookup<T extends { idempotencyKey: string }>(payments: T[]): (idempotencyKey: string) => T | undefined {
+  const paymentsByKey = new Map([...payments.map((payment) => [canonicalizeText(payment.idempotencyKey), payment] as const), ...payments.map((payment) => [payment.idempotencyKey, payment] as const)]);
+  return (idempotencyKey) => paymentsByKey.get(idempotencyKey) ?? paymentsByKey.get(canonicalizeText(idempotencyKey));
 }
 
 /** The state of the storage at the start of a call. */
@@ -38,26 +60,49 @@ export function* generateFreeNonces({ accountNonce, openPayments }: WalletState)
 export class PaymentStore {
   private readonly client: LightClient;
   private readonly senderKey: Hex;
-  private readonly key: string;
   private readonly state: StoredValue<WalletState>;
+  /** Written before the state that has their reservation. They are apart from it because they are large and rarely change. */
+  private readonly bindings: StoredValue<Binding[]>;
+  private readonly closedPayments: ClosedPayments;
+  private readonly onOutcome: OutcomeListener;
 
-  constructor(client: LightClient, senderKey: Hex) {
+  constructor(client: LightClient, senderKey: Hex, onOutcome: OutcomeListener) {
+    const key = `${client.storagePrefix}wallet/${convertAddressToHex(deriveAddress(senderKey))}`;
     this.client = client;
     this.senderKey = senderKey;
-    this.key = `${client.storagePrefix}wallet/${convertAddressToHex(deriveAddress(senderKey))}`;
-    this.state = new StoredValue(client.storage, this.key, WalletState, decodeEarlierState);
+    this.state = new StoredValue(client.storage, key, WalletState, decodeEarlierState);
+    this.bindings = new StoredValue(client.storage, `${key}/bindings`, Bindings);
+    this.closedPayments = new ClosedPayments(client.storage, `${key}/`, senderKey);
+    this.onOutcome = onOutcome;
   }
 
   readState(): Promise<WalletState> {
     return this.withState((state) => Promise.resolve(state));
   }
 
-  /** Returns the signed or queued payment of each key, or undefined. */
+  readReservations(): Promise<Reservations> {
+    return this.withState((state) => this.loadReservations(state));
+  }
+
+  /** Returns the signed or queued payment of each key, with the key in the given form, or undefined. */
   findPayments(idempotencyKeys: string[]): Promise<(PaymentRecord | PaymentTerms | undefined)[]> {
     return this.withState(async (state) => {
-      const records = await this.findInState(state, idempotencyKeys);
-      return idempotencyKeys.map((key, index) => records[index] ?? state.queuedPayments.find(({ idempotencyKey }) => idempotencyKey === key));
+      const [records, findQueued] = [await this.findInState(state, idempotencyKeys), createKeyLookup(state.queuedPayments)];
+      return idempotencyKeys.map((idempotencyKey, index) => {
+        const stored = records[index] ?? findQueued(idempotencyKey);
+        return stored && { ...stored, idempotencyKey };
+      });
     });
+  }
+
+  /** Returns the queued payment of each key, or undefined. */
+  async findQueuedPayments(idempotencyKeys: string[]): Promise<(QueuedPayment | undefined)[]> {
+    return idempotencyKeys.map(createKeyLookup((await this.readState()).queuedPayments));
+  }
+
+  /** Returns for each of `payments` an executed transfer without a reference that may have paid it, or undefined. */
+  findSameTerms(payments: PaymentTerms[]): Promise<(PaymentRecord | undefined)[]> {
+    return this.withState(({ paidIndex }) => this.closedPayments.findSameTerms(paidIndex, payments));
   }
 
   /**
@@ -67,26 +112,21 @@ export class PaymentStore {
    */
   addPayments(payments: PaymentTerms[], source: CallStart | 'queue', policy?: SigningPolicy): Promise<void> {
     return this.withState(async (state) => {
-      const queue = new Map(state.queuedPayments.map((terms) => [terms.idempotencyKey, terms]));
+      const queue = new Map(state.queuedPayments.map((terms) => [terms.idempotencyKey, adjustQueuedFee(this.client.chain, terms)]));
+      const findQueued = createKeyLookup([...queue.values()]);
       const records = await this.findInState(state, payments.map(({ idempotencyKey }) => idempotencyKey));
       const candidates: QueuedPayment[] = [];
       for (const [index, requested] of payments.entries()) {
-        const queued = queue.get(requested.idempotencyKey);
+        const queued = findQueued(requested.idempotencyKey);
         if (Boolean(queued) !== (source === 'queue') || (source !== 'queue' && this.isCancelledSince(state, source, requested))) continue;
-        if (!needsTransfer(requested, records[index])) queue.delete(requested.idempotencyKey);
-        else candidates.push(queued ? adjustQueuedFee(this.client.chain, queued) : { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
+        if (needsTransfer(requested, records[index])) candidates.push(queued ?? { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
+        else if (queued) queue.delete(queued.idempotencyKey);
       }
       for (const terms of candidates) queue.set(terms.idempotencyKey, terms);
-      const openPayments = [...state.openPayments];
-      requireCondition(queue.size <= state.queuedPayments.length || openPayments.length + queue.size <= MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet would have more than ${MAX_OPEN_PAYMENT_COUNT} open payments`);
-      if (policy && candidates.length > 0) {
-        const nonces = generateFreeNonces(state);
-        for (const terms of await policy.selectPayments(state, candidates, (keys) => this.findInState(state, keys))) {
-          openPayments.push(await policy.signPayment(terms, nonces.next().value));
-          queue.delete(terms.idempotencyKey);
-        }
-      }
-      if (openPayments.length !== state.openPayments.length || queue.size !== state.queuedPayments.length) await this.state.write({ ...state, openPayments, queuedPayments: [...queue.values()] });
+      requireCondition(queue.size <= state.queuedPayments.length || state.openPayments.length + queue.size <= MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet would have more than ${MAX_OPEN_PAYMENT_COUNT} open payments`);
+      const signed = policy && candidates.length > 0 ? await this.signSelectedPayments(state, [...queue.values()], candidates, policy) : [];
+      for (const { idempotencyKey } of signed) queue.delete(idempotencyKey);
+      if (signed.length > 0 || queue.size !== state.queuedPayments.length) await this.state.write({ ...state, openPayments: [...state.openPayments, ...signed], queuedPayments: [...queue.values()] });
     });
   }
 
@@ -95,12 +135,14 @@ export class PaymentStore {
     const { chain, latestHeader } = this.client;
     return this.withState(async (state) => {
       const blocked = state.openPayments.filter(({ idempotencyKey, chainId, transfer }) => chainId === chain.id && transfer.expiry > latestHeader.number && !idempotencyKey.startsWith(GAP_KEY_PREFIX));
-      const openPayments = [...state.openPayments];
+      const fillers: PaymentTerms[] = [];
       for (const nonce of generateFreeNonces(state)) {
-        if (openPayments.length === MAX_OPEN_PAYMENT_COUNT || !blocked.some(({ transfer }) => transfer.nonce > nonce)) break;
-        const terms = { idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${latestHeader.number}`, recipient: deriveAddress(this.senderKey), amount: 1n, fee: chain.parameters.minFee, memo: new Uint8Array(), allowHighFee: false, isFeeNamed: false, firstNonce: nonce };
-        openPayments.push(await signPayment(terms, nonce));
+        // A filler that outlived the payments behind it would burn its fee for nothing.
+        const expiry = blocked.reduce((max, { transfer }) => (transfer.nonce > nonce && transfer.expiry > max ? transfer.expiry : max), 0n);
+        if (expiry === 0n || fillers.length === MAX_OPEN_PAYMENT_COUNT) break;
+        fillers.push(createGapTerms(this.client, deriveAddress(this.senderKey), nonce, expiry));
       }
+      const openPayments = [...state.openPayments, ...(await this.signPayments(state, fillers, signPayment))];
       if (openPayments.length > state.openPayments.length) await this.state.write({ ...state, openPayments });
       return openPayments;
     });
@@ -117,7 +159,7 @@ export class PaymentStore {
     });
   }
 
-  /** Closes the payments that `receipts` resolve, and records the account's other transfers by reference. */
+  /** Closes the payments that `receipts` resolve, and records the account's other transfers. */
   async saveReceipts(receipts: VerifiedReceipt[]): Promise<void> {
     if (receipts.length === 0) return;
     return this.withState(async (state) => {
@@ -126,30 +168,37 @@ export class PaymentStore {
       const queuedPayments = [...state.queuedPayments];
       const reservations = [...state.reservations];
       const importedReferences = new Set<Hex>();
+      const paidNames: Hex[] = [];
       const paymentsByNonce = new Map(state.openPayments.map((record) => [record.transfer.nonce, record]));
-      const paymentsByReference = new Map(state.openPayments.map((record) => [deriveReference(this.senderKey, record.idempotencyKey), record]));
+      const paymentsByReference = new Map(state.openPayments.flatMap((record) => listKeyReferences(this.senderKey, record.idempotencyKey).map((reference) => [reference, record])));
       for (const receipt of receipts) {
         const { reference, result, transfer: { senderKey, nonce } } = receipt;
         if (senderKey !== this.senderKey || result === 'skipped' || (hasNonce(knownNonces, nonce) && !paymentsByNonce.has(nonce))) continue;
         const holder = paymentsByNonce.get(nonce);
+        const isOwn = holder !== undefined && computeTransferId(holder.chainId, holder.transfer) === receipt.id;
         const reservation = parseReservation(receipt);
-        if (reservation) reservations.push({ ...reservation, isOwn: holder !== undefined && computeTransferId(holder.chainId, holder.transfer) === receipt.id });
-        const isNonceReserved = reservations.some(({ isOwn, endNonce }) => !isOwn && nonce < endNonce);
-        const sameIntent = reference === undefined ? undefined : paymentsByReference.get(reference);
-        if (reference !== undefined && !(sameIntent && openPayments.has(sameIntent))) {
-          const stored = this.getClosedPayment(reference);
-          importedReferences.add(reference);
-          if ((await stored.read())?.outcome?.kind !== 'final') await stored.write(convertReceipt(receipt));
+        if (reservation) reservations.push(reservation);
+        const isNonceReserved = reservations.some(({ endNonce }) => nonce < endNonce);
+        const sameIntent = isOwn || reference === undefined ? undefined : paymentsByReference.get(reference);
+        if (!isOwn && !(sameIntent && openPayments.has(sameIntent))) {
+          if (reference !== undefined) importedReferences.add(reference);
+          paidNames.push(...(await this.closedPayments.importReceipt(receipt)));
         }
         for (const record of [sameIntent, holder]) {
           const closed = record && openPayments.has(record) && resolvePayment(record, receipt);
-          if (closed && openPayments.delete(record)) await this.closePayment(closed, queuedPayments, isNonceReserved);
+          if (closed && openPayments.delete(record)) paidNames.push(...(await this.closePayment(record, closed, queuedPayments, isNonceReserved)));
         }
         knownNonces = addNonce(knownNonces, nonce);
         if (nonce >= (accountNonce ?? 0n)) accountNonce = nonce + 1n;
       }
-      const isUnpaid = ({ idempotencyKey }: PaymentTerms) => !importedReferences.has(deriveReference(this.senderKey, idempotencyKey));
-      await this.state.write({ ...state, accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid), reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)) });
+      const isUnpaid = ({ idempotencyKey }: PaymentTerms) => importedReferences.size === 0 || !listKeyReferences(this.senderKey, idempotencyKey).some((reference) => importedReferences.has(reference));
+      const nextState = {
+        ...state, accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid),
+        reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)),
+        paidIndex: await this.closedPayments.index.appendNames(state.paidIndex, paidNames),
+      };
+      await this.state.write(nextState);
+      if (nextState.reservations.length < reservations.length && (await this.loadReservations(nextState)).own.length === 0) await this.bindings.remove();
     });
   }
 
@@ -162,7 +211,7 @@ export class PaymentStore {
       const accountNonce = isNewest || account.nonce >= (state.accountNonce ?? 0n) ? account.nonce : state.accountNonce;
       const expired = new Set(state.openPayments.filter((record) => isExpired(chain, record, account)));
       const queuedPayments = [...state.queuedPayments];
-      for (const record of expired) await this.closePayment({ ...record, outcome: { kind: 'expired', receipt: undefined } }, queuedPayments, false);
+      for (const record of expired) await this.closePayment(record, { ...record, outcome: { kind: 'expired', receipt: undefined } }, queuedPayments, false);
       if (expired.size > 0 || accountNonce !== state.accountNonce) await this.state.write({ ...state, accountNonce, queuedPayments, openPayments: state.openPayments.filter((record) => !expired.has(record)) });
     });
   }
@@ -170,60 +219,82 @@ export class PaymentStore {
   /** Removes a queued payment, and reports whether it was queued. */
   dequeuePayment(idempotencyKey: string): Promise<boolean> {
     return this.withState(async (state) => {
-      const queuedPayments = state.queuedPayments.filter((terms) => terms.idempotencyKey !== idempotencyKey);
+      const queuedPayments = state.queuedPayments.filter((terms) => canonicalizeText(terms.idempotencyKey) !== canonicalizeText(idempotencyKey));
       if (queuedPayments.length === state.queuedPayments.length) return false;
-      const cancelledReferences = [...state.cancelledReferences, deriveReference(this.senderKey, idempotencyKey)].slice(-MAX_OPEN_PAYMENT_COUNT);
+      const cancelledReferences = [...state.cancelledReferences, deriveCanonicalReference(this.senderKey, idempotencyKey)].slice(-MAX_OPEN_PAYMENT_COUNT);
       await this.state.write({ ...state, queuedPayments, cancelledReferences, cancellationCount: state.cancellationCount + 1n });
       // Another device may have paid it.
       return !(await this.findInState(state, [idempotencyKey]))[0];
     });
   }
 
-  /** Removes a closed payment. */
+  /** Frees the storage of a closed payment. */
   removePayment(idempotencyKey: string): Promise<void> {
     return this.withState(async ({ openPayments, queuedPayments }) => {
-      requireCondition(![...openPayments, ...queuedPayments].some((record) => record.idempotencyKey === idempotencyKey), 'invalid_argument', `payment ${JSON.stringify(idempotencyKey)} is open`);
-      for (const stored of this.listClosedValues(idempotencyKey)) await stored.remove();
+      requireCondition(!createKeyLookup([...openPayments, ...queuedPayments])(idempotencyKey), 'invalid_argument', `payment ${JSON.stringify(idempotencyKey)} is open`);
+      await this.closedPayments.forgetRecords(idempotencyKey);
     });
+  }
+
+  private async signSelectedPayments(state: WalletState, queue: QueuedPayment[], candidates: QueuedPayment[], policy: SigningPolicy): Promise<PaymentRecord[]> {
+    const excludeSameTerms = async <T extends PaymentTerms>(payments: T[]) => {
+      const matches = await this.closedPayments.findSameTerms(state.paidIndex, payments);
+      return payments.filter((_, index) => !matches[index]);
+    };
+    const selectSignable = async <T extends PaymentTerms>(payments: T[]) => {
+      const records = await this.findInState(state, payments.map(({ idempotencyKey }) => idempotencyKey));
+      return excludeSameTerms(payments.filter((terms, index) => needsTransfer(terms, records[index])));
+    };
+    const reservations = await this.loadReservations(state);
+    const selected = await policy.selectPayments({ state, reservations, queue, selectSignable }, await excludeSameTerms(candidates));
+    const { idempotencyKey = '', nonce = 0n, boundReferences } = selected[0] ?? {};
+    if (boundReferences) await this.bindings.write([...reservations.own.map(({ binding }) => binding), { reference: deriveCanonicalReference(this.senderKey, idempotencyKey), nonce, boundReferences }]);
+    return this.signPayments(state, selected, policy.signPayment);
+  }
+
+  /** Signs the first of `payments` with the lowest free nonces, as many as fit in the state and in MAX_SIGNING_DURATION_MS. */
+  private async signPayments(state: WalletState, payments: PaymentTerms[], signPayment: SignPayment): Promise<PaymentRecord[]> {
+    const [nonces, startMs] = [generateFreeNonces(state), performance.now()];
+    const records: PaymentRecord[] = [];
+    for (const terms of payments.slice(0, MAX_OPEN_PAYMENT_COUNT - state.openPayments.length)) {
+      records.push(await signPayment(terms, nonces.next().value, state));
+      if (performance.now() - startMs > MAX_SIGNING_DURATION_MS) break;
+    }
+    return records;
+  }
+
+  private async loadReservations(state: WalletState): Promise<Reservations> {
+    return new Reservations(this.client, state, (await this.bindings.read()) ?? []);
   }
 
   /** Every key counts as cancelled if the state no longer lists all the cancellations since `start`. */
   private isCancelledSince({ cancellationCount, cancelledReferences }: WalletState, start: CallStart, { idempotencyKey }: PaymentTerms): boolean {
     const count = Number(cancellationCount - start.cancellationCount);
-    return count > 0 && (count > cancelledReferences.length || cancelledReferences.includes(deriveReference(this.senderKey, idempotencyKey), -count));
+    return count > 0 && (count > cancelledReferences.length || cancelledReferences.includes(deriveCanonicalReference(this.senderKey, idempotencyKey), -count));
   }
 
   /**
    * A closed payment is written before the state releases its nonce. After a crash between the two the open record wins, so that it is closed again.
    * A queued retry hides the dead record of its key.
    */
-  private findInState({ openPayments, queuedPayments }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
-    const paymentsByKey = new Map(openPayments.map((record) => [record.idempotencyKey, record]));
-    return Promise.all(idempotencyKeys.map(async (idempotencyKey) => {
-      let record = paymentsByKey.get(idempotencyKey);
-      if (record) return record;
-      for (const stored of this.listClosedValues(idempotencyKey)) record ??= await stored.read();
-      requireCondition(!record?.idempotencyKey || record.idempotencyKey === idempotencyKey, 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
-      if (isDead(record) && queuedPayments.some((terms) => terms.idempotencyKey === idempotencyKey)) return undefined;
-      return record && { ...record, idempotencyKey };
-    }));
+  private async findInState({ openPayments, queuedPayments, paidIndex }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
+    const [findOpen, findQueued] = [createKeyLookup(openPayments), createKeyLookup(queuedPayments)];
+    const closedKeys = idempotencyKeys.filter((idempotencyKey) => !findOpen(idempotencyKey));
+    const closedRecords = await this.closedPayments.findRecords(paidIndex, closedKeys);
+    const recordsByKey = new Map(closedKeys.map((idempotencyKey, index) => [idempotencyKey, closedRecords[index]]));
+    return idempotencyKeys.map((idempotencyKey) => {
+      const record = findOpen(idempotencyKey) ?? recordsByKey.get(idempotencyKey);
+      return isDead(record) && findQueued(idempotencyKey) ? undefined : record;
+    });
   }
 
-  /** Stores a record with its outcome, or appends its retry to `queuedPayments`. */
-  private async closePayment(record: PaymentRecord, queuedPayments: QueuedPayment[], isNonceReserved: boolean): Promise<void> {
-    const retryTerms = getRetryTerms(this.client.chain, record, isNonceReserved);
+  /** Stores `closed`, which is `record` with its outcome, or appends its retry to `queuedPayments`. It returns the names for the index. */
+  private async closePayment(record: PaymentRecord, closed: PaymentRecord, queuedPayments: QueuedPayment[], isNonceReserved: boolean): Promise<Hex[]> {
+    this.onOutcome(record, closed);
+    const retryTerms = getRetryTerms(this.client.chain, closed, isNonceReserved);
     if (retryTerms) queuedPayments.push(retryTerms);
     // No app repeats the key of a payment that fills a gap or reserves nonces.
-    else if (!record.idempotencyKey.startsWith(GAP_KEY_PREFIX)) await this.getClosedPayment(deriveReference(this.senderKey, record.idempotencyKey)).write(record);
-  }
-
-  /** Storage version 1 names a closed payment by the hash of its key. */
-  private listClosedValues(idempotencyKey: string): StoredValue<PaymentRecord>[] {
-    return [deriveReference(this.senderKey, idempotencyKey), bytesToHex(sha256(encodeText(idempotencyKey)))].map((name) => this.getClosedPayment(name));
-  }
-
-  private getClosedPayment(name: Hex): StoredValue<PaymentRecord> {
-    return new StoredValue(this.client.storage, `${this.key}/${name}`, PaymentRecord, decodeEarlierRecord);
+    return retryTerms || closed.idempotencyKey.startsWith(GAP_KEY_PREFIX) ? [] : this.closedPayments.saveRecord(closed);
   }
 
   private withState<T>(operation: (state: WalletState) => Promise<T>): Promise<T> {

@@ -30,7 +30,7 @@ export interface Payment {
   readonly reference?: Hex;
   /** Its signature is zero if another device signed it. */
   readonly transfer?: Transfer;
-  /** The proof of `final` or `failed`. For `replaced` it is that of the transfer that used the nonce. It needs the genesis of the payment's chain. */
+  /** The proof of `final` or `failed`. For `replaced` it is that of the transfer that used the nonce. It needs the genesis of the payment's chain, and `forgetPayment` deletes it. */
   readonly receipt?: VerifiedReceipt;
   /** The number by which a verified inclusion list puts the transfer in a final block. */
   readonly deadline?: bigint;

@@ -1,5 +1,5 @@
 // The stored forms of a wallet's state, and their migration from earlier storage versions.
-import { bytesToHex, decodeText, encodeText, hexToBytes } from '../bytes.ts';
+import { bytesToHex, decodeText, encodeText, hexToBytes, type Hex } from '../bytes.ts';
 import { bool, boundedBytes, decode, enumeration, fixedBytes, hash, list, mapCodec, optional, struct, u64, type Decoded } from '../protocol/codec.ts';
 import { address, MAX_MEMO_SIZE, Transfer } from '../protocol/structures.ts';
 import { NonceSet } from './nonce-set.ts';
@@ -8,6 +8,9 @@ import { NonceSet } from './nonce-set.ts';
 export const MAX_IDEMPOTENCY_KEY_SIZE = 256;
 /** Counts queued payments too. It keeps the state below the 2 MB that Android's AsyncStorage can read. */
 export const MAX_OPEN_PAYMENT_COUNT = 1280;
+/** The most keys that a wallet's reservations bind together. Their references take 700 KB of storage. */
+export const MAX_RESERVED_COUNT = 32_768;
+export const INDEX_SEGMENT_LENGTH = 256;
 
 /** Starts the key of a transfer of 1 to the wallet's own account, which takes an expired transfer's nonce so that later ones can execute, or reserves nonces. */
 export const GAP_KEY_PREFIX = 'nonce-gap/';
@@ -29,8 +32,7 @@ const version1Fields = {
   })),
 };
 
-/** One signed payment. It is open until it has an outcome. */
-export const PaymentRecord = struct({
+const version2Fields = {
   ...version1Fields,
   /** No lower nonce has paid the key. It is 0 unless the request had `isNewKey`. */
   firstNonce: u64,
@@ -38,29 +40,43 @@ export const PaymentRecord = struct({
   isReceived: bool,
   /** No read of the account preceded the signature, so a replaced payment is queued again. */
   hasCachedNonce: bool,
-});
+};
+
+/** One signed payment. It is open until it has an outcome. A `final` one has no receipt once the app has forgotten it. */
+export const PaymentRecord = struct({ ...version2Fields, allowSameTerms: bool });
 export type PaymentRecord = Decoded<typeof PaymentRecord>;
 
 /** Reports whether the transfer of `record` provably moved no money and never can. */
 export const isDead = (record: PaymentRecord | undefined): boolean => record?.outcome !== undefined && record.outcome.kind !== 'final';
 
 /** The flags of a record that is never queued again. */
-export const NO_REQUEUE_FLAGS = { firstNonce: 0n, isReceived: true, hasCachedNonce: false };
+export const NO_REQUEUE_FLAGS = { firstNonce: 0n, isReceived: true, hasCachedNonce: false, allowSameTerms: false };
 
 const version2QueuedFields = { idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, firstNonce: u64 };
 
 /** A payment that waits to be signed. Unless `isFeeNamed`, its fee follows the `min_fee` of the chain that it is signed for. */
-const QueuedPayment = struct({ ...version2QueuedFields, isFeeNamed: bool });
+const QueuedPayment = struct({ ...version2QueuedFields, isFeeNamed: bool, allowSameTerms: bool });
 export type QueuedPayment = Decoded<typeof QueuedPayment>;
-/** A request in canonical form. A new key has no `firstNonce` until it is stored. `needsGoingFee`, `allowRetry` and `expiry` are not stored. */
-export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; allowRetry?: boolean; expiry?: bigint };
+/** A request in canonical form. A new key has no `firstNonce` until it is stored. The optional fields are not stored in the queue. */
+export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; allowRetry?: boolean; expiry?: bigint; nonce?: bigint; boundReferences?: Hex[] };
 
 /** Reports whether `terms` are to be signed, given the record of their key. */
 export const needsTransfer = ({ allowRetry = false }: PaymentTerms, record: PaymentRecord | undefined): boolean => !record || (allowRetry && isDead(record));
 
+const reservationFields = { chainId: hash, nonce: u64, endNonce: u64, lastNumber: u64 };
+
 /** A final transfer which announces that its device signs the nonces below `endNonce` without waiting for receipts, with expiries of at most `lastNumber`. */
-const Reservation = struct({ chainId: hash, nonce: u64, endNonce: u64, lastNumber: u64, isOwn: bool });
+const Reservation = struct({ ...reservationFields, reference: optional(reference) });
 export type Reservation = Decoded<typeof Reservation>;
+
+/** The keys of this storage's reservation with `reference` and `nonce`. Element i of `boundReferences` is signed only with nonce `nonce` + 1 + i. */
+const Binding = struct({ reference, nonce: u64, boundReferences: list(reference, MAX_RESERVED_COUNT) });
+export type Binding = Decoded<typeof Binding>;
+export const Bindings = list(Binding, MAX_RESERVED_COUNT);
+
+/** A part of the index of final records. A fingerprint is the first 8 bytes of a record's name. */
+export const IndexSegment = struct({ previousHash: optional(hash), fingerprints: list(u64, INDEX_SEGMENT_LENGTH) });
+export type IndexSegment = Decoded<typeof IndexSegment>;
 
 /** Open payments share one value with the nonces, so that one atomic write reserves a nonce and binds its key. */
 export const WalletState = struct({
@@ -76,28 +92,33 @@ export const WalletState = struct({
   cancellationCount: u64,
   /** The references of the last of them, oldest first. */
   cancelledReferences: list(reference, MAX_OPEN_PAYMENT_COUNT),
+  /** The last segment of the index. */
+  paidIndex: IndexSegment,
 });
 export type WalletState = Decoded<typeof WalletState>;
 
-export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [] };
+export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [], paidIndex: { previousHash: undefined, fingerprints: [] } };
 
 const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
 const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });
 
+const Version2Record = mapCodec(struct(version2Fields), (record): PaymentRecord => ({ ...record, allowSameTerms: false }), (record) => record);
 const Version2State = struct({
   accountNonce: optional(u64),
   knownNonces: NonceSet,
-  openPayments: list(PaymentRecord, MAX_OPEN_PAYMENT_COUNT),
+  openPayments: list(Version2Record, MAX_OPEN_PAYMENT_COUNT),
   queuedPayments: list(struct(version2QueuedFields), MAX_OPEN_PAYMENT_COUNT),
-  reservations: list(Reservation, MAX_OPEN_PAYMENT_COUNT),
+  reservations: list(struct({ ...reservationFields, isOwn: bool }), MAX_OPEN_PAYMENT_COUNT),
 });
 
-export const decodeEarlierRecord = (content: Uint8Array, version: number): PaymentRecord => decode(version === 1 ? Version1Record : PaymentRecord, content);
+export const decodeEarlierRecord = (content: Uint8Array, version: number): PaymentRecord => decode(version === 1 ? Version1Record : Version2Record, content);
 
 export function decodeEarlierState(content: Uint8Array, version: number): WalletState {
   if (version === 2) {
     const state = decode(Version2State, content);
-    return { ...EMPTY_STATE, ...state, queuedPayments: state.queuedPayments.map((terms) => ({ ...terms, isFeeNamed: false })) };
+    const queuedPayments = state.queuedPayments.map((terms) => ({ ...terms, isFeeNamed: false, allowSameTerms: false }));
+    // Its reservations bind no keys, so they count as another device's.
+    return { ...EMPTY_STATE, ...state, queuedPayments, reservations: state.reservations.map((reservation) => ({ ...reservation, reference: undefined })) };
   }
   // The transfers of version 1 have no reference, so a search of their nonces could find nothing.
   const state = decode(Version1State, content);

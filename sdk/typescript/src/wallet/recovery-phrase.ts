@@ -13,7 +13,7 @@ export function generateRecoveryPhrase(): string {
 
 /** Returns the SLIP-0010 Ed25519 seed of `phrase`, for `createSigner`. It ignores case, numbering and separators. No error quotes a word. */
 export function deriveSeedFromPhrase(phrase: string): Uint8Array {
-  const words = phrase.normalize('NFKD').toLowerCase().split(/[\s\d.,;:)-]+/).filter(Boolean);
+  const words = phrase.normalize('NFKD').toLowerCase().split(/[^a-z]+/).filter(Boolean);
   requireCondition(WORD_COUNTS.includes(words.length), 'invalid_argument', `phrase has ${words.length} words, expected one of ${WORD_COUNTS.join(', ')}`);
   const unknownIndex = words.findIndex((word) => !wordlist.includes(word));
   requireCondition(unknownIndex < 0, 'invalid_argument', `word ${unknownIndex + 1} of phrase is not in the BIP-39 English word list`);

@@ -1,7 +1,8 @@
-import { encodeText, equalBytes } from '../bytes.ts';
+import { encodeText } from '../bytes.ts';
 import { encodeMemo } from '../client/light-client.ts';
 import { requireCondition } from '../errors.ts';
 import { parseChecksummedAddress, type Address } from '../protocol/address.ts';
+import { areMemosEqual, canonicalizeText } from '../protocol/canonical-text.ts';
 import type { Chain } from '../protocol/chain.ts';
 import { MAX_MEMO_TEXT_SIZE } from '../protocol/reference.ts';
 import { findAmountFault } from '../protocol/transfer.ts';
@@ -12,7 +13,7 @@ const MAX_FEE_MULTIPLE = 10n;
 
 /** What to pay. */
 export interface PaymentRequest {
-  /** The app's name for this payment, such as an order ID. One key moves money at most once, on all devices of the account. */
+  /** The app's name for this payment, such as an order ID. One key moves money at most once, on all devices of the account. Its Unicode normal form and white space around it do not matter. */
   idempotencyKey: string;
   /** In the checksummed form, which starts with `bkt1`. */
   recipient: Address;
@@ -27,16 +28,19 @@ export interface PaymentRequest {
   isNewKey?: boolean;
   /** Signs the key again if its payment is `failed`, `expired` or `replaced`, unless the history shows that another device has paid it. It overrides `isNewKey`. */
   allowRetry?: boolean;
+  /** Pays although a transfer without a reference, as of release 0.1, has the same recipient, amount and memo. `isNewKey` implies it. */
+  allowSameTerms?: boolean;
 }
 
 /** Returns the terms of `request`, or throws `invalid_argument`. */
-export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee: namedFee, memo = '', allowHighFee = false, isNewKey = false, allowRetry = false }: PaymentRequest): PaymentTerms {
+export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, fee: namedFee, memo = '', allowHighFee = false, isNewKey = false, allowRetry = false, allowSameTerms = false }: PaymentRequest): PaymentTerms {
   const fee = namedFee ?? chain.parameters.minFee;
   const keySize = typeof idempotencyKey === 'string' ? encodeText(idempotencyKey).length : 0;
   requireCondition(keySize >= 1 && keySize <= MAX_IDEMPOTENCY_KEY_SIZE, 'invalid_argument', `idempotencyKey must be a string of 1 to ${MAX_IDEMPOTENCY_KEY_SIZE} bytes, got ${keySize}`);
-  requireCondition(!idempotencyKey.startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
+  requireCondition(!canonicalizeText(idempotencyKey).startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
-  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isFeeNamed: namedFee !== undefined, allowRetry, firstNonce: isNewKey && !allowRetry ? undefined : 0n, needsGoingFee: namedFee === undefined };
+  const isUnpaid = isNewKey && !allowRetry;
+  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isFeeNamed: namedFee !== undefined, allowRetry, allowSameTerms: allowSameTerms || isUnpaid, firstNonce: isUnpaid ? undefined : 0n, needsGoingFee: namedFee === undefined };
 }
 
 export function getPlausibleFeeLimit({ parameters }: Chain): bigint {
@@ -66,6 +70,6 @@ export function requireSignableTerms(chain: Chain, terms: PaymentTerms): void {
 
 /** Throws `idempotency_conflict` unless a stored payment pays what `terms` ask for. The fee may differ. */
 export function requireSameTerms(stored: Pick<PaymentTerms, 'recipient' | 'amount' | 'memo'>, terms: PaymentTerms): void {
-  const isSame = stored.recipient === terms.recipient && stored.amount === terms.amount && equalBytes(stored.memo, terms.memo);
+  const isSame = stored.recipient === terms.recipient && stored.amount === terms.amount && areMemosEqual(stored.memo, terms.memo);
   requireCondition(isSame, 'idempotency_conflict', `idempotencyKey ${JSON.stringify(terms.idempotencyKey)} belongs to another payment, of ${stored.amount} to ${stored.recipient}`);
 }

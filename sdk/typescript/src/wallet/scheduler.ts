@@ -1,100 +1,111 @@
 // A device cannot see another device's open transfers, and that one may take any of its open nonces. So a payment is signed
-// only if every lower nonce is final and known not to have paid it, or belongs to a final reservation of this wallet.
+// only if every lower nonce is final and known not to have paid it, or at the nonce that a final reservation binds it to.
+import type { Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { findMissingNonce } from './nonce-set.ts';
-import { generateFreeNonces, type SigningPolicy } from './payment-store.ts';
-import { GAP_KEY_PREFIX, type PaymentTerms, type WalletState } from './records.ts';
-import { encodeReservationMemo, isReservationActive } from './reservation.ts';
+import { addNonce, findMissingNonce } from './nonce-set.ts';
+import { generateFreeNonces, type SigningPolicy, type SigningView } from './payment-store.ts';
+import { GAP_KEY_PREFIX, MAX_RESERVED_COUNT, type PaymentTerms, type QueuedPayment } from './records.ts';
+import { createGapTerms, encodeReservationMemo, MIN_RESERVED_COUNT, type Reservations } from './reservation.ts';
 import type { PaymentSigner } from './signing.ts';
+import type { WaitingPayments } from './waiting-payments.ts';
 
-/** This many waiting payments are worth the fee and the round trip of a reservation. */
-const MIN_RESERVED_COUNT = 4;
-/** The lifetime of a reservation is the longer of these. Payments are signed only in its first half. */
+/** The lifetime of a reservation is the longer of these. */
 const RESERVATION_LIFETIME_MS = 120_000;
 const MIN_RESERVATION_BLOCKS = 40;
+/** A transfer behind an open one is valid for at least this share of a reservation's lifetime. The rest of a batch waits that long for a new reservation. */
+const MIN_VALIDITY_RATIO = 1 / 6;
+/** This many bound nonces are filled even for one payment behind them. */
+const MIN_FILLER_LIMIT = 8;
 
 /** Decides when the payments of one wallet are signed. */
 export class Scheduler implements SigningPolicy {
   readonly signPayment: SigningPolicy['signPayment'];
   private readonly client: LightClient;
   private readonly signer: PaymentSigner;
+  private readonly waiting: WaitingPayments;
   private readonly isOnlyDevice: boolean;
   private readonly reservationBlocks: number;
-  /** The payments of the running calls, by idempotency key. */
-  private readonly waitingPayments = new Map<string, PaymentTerms>();
-  /** The last reservation that this wallet signed, and the keys that were provably unpaid then. */
-  private ownReservation: { nonce: bigint; endNonce: bigint; lastNumber: bigint; keys: Set<string> } | undefined;
 
-  constructor(client: LightClient, signer: PaymentSigner, isOnlyDevice: boolean) {
+  constructor(client: LightClient, signer: PaymentSigner, waiting: WaitingPayments, isOnlyDevice: boolean) {
     this.client = client;
     this.signer = signer;
     this.signPayment = signer.signPayment;
+    this.waiting = waiting;
     this.isOnlyDevice = isOnlyDevice;
     this.reservationBlocks = Math.max(Math.ceil(RESERVATION_LIFETIME_MS / client.chain.parameters.blockIntervalMs), MIN_RESERVATION_BLOCKS);
   }
 
-  /** Lets reservations count `payments` while `operation` runs. */
-  runWithWaitingPayments<T>(payments: PaymentTerms[], operation: () => Promise<T>): Promise<T> {
-    for (const terms of payments) this.waitingPayments.set(terms.idempotencyKey, terms);
-    return operation().finally(() => payments.forEach(({ idempotencyKey }) => this.removeWaitingPayment(idempotencyKey)));
+  /** Returns undefined unless a reservation may delay one of `payments`. */
+  describeReservation(reservations: Reservations, payments: PaymentTerms[]): string | undefined {
+    const { foreign } = reservations;
+    if (foreign) return `another device has reserved the nonces below ${foreign.endNonce}, until block ${foreign.lastNumber}`;
+    const [bound] = payments.flatMap(({ idempotencyKey }) => reservations.findBinding(this.waiting.getReference(idempotencyKey)) ?? []);
+    return bound && `a reservation binds a payment to nonce ${bound.nonce}, until block ${bound.lastNumber}`;
   }
 
-  removeWaitingPayment(idempotencyKey: string): void {
-    this.waitingPayments.delete(idempotencyKey);
-  }
-
-  /** Returns the least that a reservation adds to the cost of `paymentCount` payments. */
-  readonly getReservationFee = (paymentCount: number): bigint => (this.isOnlyDevice || paymentCount < MIN_RESERVED_COUNT ? 0n : this.client.chain.parameters.minFee);
-
-  /** Returns undefined unless a reservation of another device is active. */
-  describeForeignReservation({ reservations, accountNonce }: WalletState): string | undefined {
-    const active = reservations.find((reservation) => !reservation.isOwn && isReservationActive(this.client, reservation, accountNonce));
-    return active && `another device has reserved the nonces below ${active.endNonce}, until block ${active.lastNumber}`;
-  }
-
-  readonly selectPayments: SigningPolicy['selectPayments'] = async (state, candidates, findRecords) => {
-    const { accountNonce = 0n, knownNonces, openPayments, queuedPayments } = state;
-    const reservedKeys = this.getReservedKeys(state);
-    const reserved = candidates.filter(({ idempotencyKey }) => reservedKeys?.has(idempotencyKey));
-    if (reserved.length > 0) return this.limitToReservation(state, reserved);
-    if (this.describeForeignReservation(state)) return [];
-    if (this.isOnlyDevice) return candidates;
-    const isProvablyUnpaid = ({ firstNonce = accountNonce }: PaymentTerms) => findMissingNonce(knownNonces, firstNonce) >= accountNonce;
-    const [first] = candidates.filter(isProvablyUnpaid);
-    if (!first || openPayments.some(({ transfer }) => transfer.nonce >= accountNonce)) return [];
-    const waiting = new Map(this.waitingPayments);
-    // The stored terms have the `firstNonce` of the first request.
-    for (const terms of [...queuedPayments.filter(({ idempotencyKey }) => waiting.has(idempotencyKey)), ...candidates]) waiting.set(terms.idempotencyKey, terms);
-    const keys = [...waiting.values()].filter(isProvablyUnpaid).map(({ idempotencyKey }) => idempotencyKey);
-    const records = await findRecords(keys);
+  readonly selectPayments: SigningPolicy['selectPayments'] = async (view, candidates) => {
+    const bound = await this.selectBoundPayments(view, candidates);
+    if (bound.length > 0 || view.reservations.foreign) return bound;
+    const { state, reservations } = view;
+    const { accountNonce = 0n, knownNonces, openPayments } = state;
+    const coveredNonces = this.signer.listOwnNonces(state).reduce(addNonce, knownNonces);
+    const isProvablyUnpaid = ({ firstNonce = accountNonce }: PaymentTerms) => findMissingNonce(coveredNonces, firstNonce) >= accountNonce;
+    const getBoundNonce = ({ idempotencyKey }: PaymentTerms) => reservations.findBinding(this.waiting.getReference(idempotencyKey))?.nonce;
+    const unpaid = candidates.filter(isProvablyUnpaid);
+    const unbound = unpaid.filter((terms) => getBoundNonce(terms) === undefined);
+    if (unbound.length > 0 && this.signer.isNonceConfirmed(state)) return unbound;
+    if (openPayments.some(({ transfer }) => transfer.nonce >= accountNonce)) return [];
+    const next = unpaid.find((terms) => getBoundNonce(terms) === accountNonce);
+    if (next) return [next];
+    if (this.isOnlyDevice || unbound.length === 0 || !this.signer.canPayReservation()) return unbound.slice(0, 1);
+    // Stored payments come first, so that none waits for a row that its batch has not reached. Their terms have the `firstNonce` of the first request.
+    const queue = this.selectCheckedPayments(view, candidates);
+    const waiting = [...queue.values(), ...this.waiting.listChecked([...queue.values()])];
     // The count is exact, because a reserved nonce that stays unused delays other devices.
-    const unsignedKeys = keys.filter((_, index) => !records[index]);
-    if (unsignedKeys.some((key) => reservedKeys?.has(key))) return [];
-    return [unsignedKeys.length < MIN_RESERVED_COUNT ? first : this.createReservation(accountNonce, unsignedKeys)];
+    const reserved = (await view.selectSignable(waiting.filter((terms) => isProvablyUnpaid(terms) && getBoundNonce(terms) === undefined))).slice(0, MAX_RESERVED_COUNT - reservations.boundCount);
+    return reserved.length < MIN_RESERVED_COUNT ? unbound.slice(0, 1) : [this.createReservation(accountNonce, reserved)];
   };
 
-  /** Returns undefined unless this wallet's reservation is final and can take another payment. */
-  private getReservedKeys(state: WalletState): Set<string> | undefined {
-    if (!this.ownReservation) return undefined;
-    const { nonce, endNonce, lastNumber, keys } = this.ownReservation;
-    const isFinal = state.reservations.some((stored) => stored.isOwn && stored.nonce === nonce && stored.endNonce === endNonce && stored.lastNumber === lastNumber);
-    const hasRoom = generateFreeNonces(state).next().value < endNonce && this.signer.computeExpiry(Math.floor(this.reservationBlocks / 2)) <= lastNumber;
-    return isFinal && hasRoom ? keys : undefined;
+  /** Returns the stored payments that a running call has checked, by reference. */
+  private selectCheckedPayments({ queue }: SigningView, candidates: PaymentTerms[]): Map<Hex, QueuedPayment> {
+    const checkedKeys = new Set([...this.waiting.listChecked(), ...candidates].map(({ idempotencyKey }) => idempotencyKey));
+    return new Map(queue.filter(({ idempotencyKey }) => checkedKeys.has(idempotencyKey)).map((terms) => [this.waiting.getReference(terms.idempotencyKey), terms]));
   }
 
-  private limitToReservation(state: WalletState, payments: PaymentTerms[]): PaymentTerms[] {
-    const { endNonce = 0n, lastNumber = 0n } = this.ownReservation ?? {};
-    const [nonces, expiry] = [generateFreeNonces(state), this.signer.computeExpiry()];
-    return payments.filter(() => nonces.next().value < endNonce).map((terms) => ({ ...terms, expiry: expiry < lastNumber ? expiry : lastNumber }));
+  /**
+   * Returns the payments of all running calls that are bound to the next free nonces, in nonce order, with a filler for each nonce whose
+   * key no call has. Every copy of the storage gives a key the same nonce, so their transfers of it exclude each other.
+   */
+  private async selectBoundPayments(view: SigningView, candidates: PaymentTerms[]): Promise<PaymentTerms[]> {
+    const { state, reservations } = view;
+    if (!reservations.hasFinalBinding) return [];
+    const [expiry, minExpiry] = [this.signer.computeExpiry(), this.signer.computeExpiry(Math.floor(this.reservationBlocks * MIN_VALIDITY_RATIO))];
+    const bound = [...this.selectCheckedPayments(view, candidates)].flatMap(([reference, terms]) => {
+      const binding = reservations.findBinding(reference);
+      return binding?.isFinal && binding.lastNumber >= minExpiry ? { ...terms, nonce: binding.nonce, expiry: expiry < binding.lastNumber ? expiry : binding.lastNumber } : [];
+    });
+    const readyPayments = new Map((await view.selectSignable(bound)).map((terms) => [terms.nonce, terms]));
+    const awaitedNonces = new Set(Array.from(this.waiting.byReference.keys(), (reference) => reservations.findBinding(reference)?.nonce));
+    const [selected, gapNonces]: [PaymentTerms[], bigint[]] = [[], []];
+    let fillerLimit = Math.max(MIN_FILLER_LIMIT, readyPayments.size);
+    for (const nonce of generateFreeNonces(state)) {
+      const terms = readyPayments.get(nonce);
+      if (terms) selected.push(...gapNonces.splice(0).map((gapNonce) => createGapTerms(this.client, this.signer.address, gapNonce, terms.expiry)), terms);
+      else if (!awaitedNonces.has(nonce) && fillerLimit-- > 0) gapNonces.push(nonce);
+      else break;
+    }
+    return selected;
   }
 
-  private createReservation(nonce: bigint, keys: string[]): PaymentTerms {
-    const [endNonce, lastNumber] = [nonce + 1n + BigInt(keys.length), this.signer.computeExpiry(this.reservationBlocks)];
-    this.ownReservation = { nonce, endNonce, lastNumber, keys: new Set(keys) };
-    // Two devices must never sign the same reservation. The key needs no secrecy, and React Native may lack `crypto`.
-    const idempotencyKey = `${GAP_KEY_PREFIX}${nonce}/${Date.now()}/${Math.random()}/${Math.random()}`;
-    const terms = { idempotencyKey, recipient: this.signer.address, amount: 1n, fee: this.client.chain.parameters.minFee, memo: encodeReservationMemo(endNonce), allowHighFee: false, isFeeNamed: false, firstNonce: nonce, expiry: lastNumber };
-    this.signer.raiseToGoingFee([terms], this.signer.unspentBalance - terms.amount - terms.fee);
+  private createReservation(nonce: bigint, payments: PaymentTerms[]): PaymentTerms {
+    const terms = {
+      ...createGapTerms(this.client, this.signer.address, nonce, this.signer.computeExpiry(this.reservationBlocks)),
+      // Two devices must never sign the same reservation. The key needs no secrecy, and React Native may lack `crypto`.
+      idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${Date.now()}/${Math.random()}/${Math.random()}`,
+      memo: encodeReservationMemo(nonce + 1n + BigInt(payments.length)),
+      boundReferences: payments.map(({ idempotencyKey }) => this.waiting.getReference(idempotencyKey)),
+    };
+    this.signer.raiseReservationFee(terms);
     return terms;
   }
 }

@@ -1,20 +1,24 @@
 import { isEndpointFault } from '../client/endpoint.ts';
 import { FailoverError } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { sleep } from '../client/timers.ts';
-import { hasErrorCode, requireCondition } from '../errors.ts';
+import { Backoff, sleep } from '../client/timers.ts';
+import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
+import { deriveCanonicalReference } from '../protocol/canonical-text.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
-import { deriveReference, joinMemo, splitMemo } from '../protocol/reference.ts';
+import { joinMemo, splitMemo } from '../protocol/reference.ts';
 import { isBuiltInSigner, signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
-import { searchHistory } from './history-search.ts';
+import { HistorySearchError, searchHistory } from './history-search.ts';
 import { readAccountThroughCheckers } from './inclusion.ts';
+import { NonceConfirmation } from './nonce-confirmation.ts';
 import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
 import type { PaymentStore } from './payment-store.ts';
 import { isSigned } from './payment.ts';
-import { needsTransfer, type PaymentRecord, type PaymentTerms } from './records.ts';
+import { needsTransfer, type PaymentRecord, type PaymentTerms, type WalletState } from './records.ts';
 import { hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
+import { MIN_RESERVED_COUNT } from './reservation.ts';
+import { computeCost, type WaitingPayments } from './waiting-payments.ts';
 
 /** How long a verified account is reused, which saves a round trip and a certificate. */
 const MAX_ACCOUNT_AGE_MS = 120_000;
@@ -22,10 +26,17 @@ const MAX_ACCOUNT_AGE_MS = 120_000;
 /** The most open payments whose receipts are requested by ID after a failed search of the history. */
 const MAX_RECEIPT_LOOKUP_COUNT = 16;
 
+/**
+ * Which account a check of payments uses. `recent`: the last one if it covers them, and otherwise as `read`. `read`: a new one, or none if
+ * producers refuse it. `required`: a new one, from checkers if necessary. `last`: that of the previous check.
+ */
+export type AccountSource = 'recent' | 'read' | 'required' | 'last';
+
 interface SigningOptions {
   client: LightClient;
   store: PaymentStore;
   signer: Signer;
+  waiting: WaitingPayments;
   expiryBlocks: number;
   isKeyUnused: boolean;
   isOnlyDevice: boolean;
@@ -41,9 +52,16 @@ export class PaymentSigner {
   /** Every producer denied the last read of the account, which only censors do. */
   isReadDenied = false;
   private readonly options: SigningOptions;
-  /** The last balance, less what has been signed since. A larger payment reads the account again. */
-  unspentBalance = 0n;
-  /** The last check of payments made no read. */
+  readonly confirmation = new NonceConfirmation();
+  /** The balance of `lastAccount`, less the transfers that are signed for its nonce and later ones. It is 0 after a failed transfer. */
+  private availableBalance = 0n;
+  /** The last read of the account succeeded. */
+  private isBalanceCurrent = false;
+  /** What each transfer that this wallet signed takes from the balance, by nonce, until a read covers it. */
+  private readonly signedCosts = new Map<bigint, bigint>();
+  /** The nonces of open payments that no history has. With `isOnlyDevice` they count as used by those payments. */
+  private readonly unresolvedNonces = new Set<bigint>();
+  /** The last check of payments had no new account. */
   private hasCachedNonce = false;
   /** The latest number at the last read. */
   private head: { number: bigint; monotonicMs: number; wallClockMs: number } | undefined;
@@ -68,29 +86,61 @@ export class PaymentSigner {
     return this.saveAccount(account);
   }
 
-  /** Makes the next payment read the account. */
-  invalidateAccount(): void {
-    this.unspentBalance = 0n;
+  /** Reads the account without a producer, which takes about 5 blocks. */
+  async readAccountFromCheckers(signal?: AbortSignal): Promise<VerifiedAccount> {
+    return this.saveAccount(await readAccountThroughCheckers(this.options.client, this.options.signer, signal));
+  }
+
+  /** `closed` is `record` with its outcome. */
+  observeOutcome(record: PaymentRecord, closed: PaymentRecord): void {
+    this.confirmation.observeOutcome(record, closed);
+    if (closed.outcome?.kind === 'failed') this.availableBalance = 0n;
+  }
+
+  /** Reports whether payments may be signed behind open ones without a reservation. */
+  isNonceConfirmed(state: WalletState): boolean {
+    return this.options.isOnlyDevice && this.confirmation.isConfirmed(state);
+  }
+
+  /** Returns the nonces of open payments that, by `isOnlyDevice`, no other device has used. */
+  listOwnNonces({ openPayments }: WalletState): bigint[] {
+    return openPayments.filter((record) => this.confirmation.getSource(record) === 'confirmed' || this.unresolvedNonces.has(record.transfer.nonce)).map(({ transfer }) => transfer.nonce);
   }
 
   /** Throws unless each of `payments` has a transfer with the same terms, here or on the chain, or all the others can be signed. */
-  async checkPayments(payments: PaymentTerms[], signal: AbortSignal, getExtraFee?: (paymentCount: number) => bigint): Promise<void> {
-    const { chain } = this.options.client;
-    const computeCost = (selected: PaymentTerms[]) => selected.reduce((sum, { amount, fee }) => sum + amount + fee, getExtraFee?.(selected.length) ?? 0n);
+  async checkPayments(payments: PaymentTerms[], signal: AbortSignal, source: AccountSource): Promise<void> {
+    const { client: { chain }, waiting } = this.options;
     let unsigned = await this.selectUnsigned(payments);
     if (unsigned.length === 0) return;
     for (const terms of unsigned) requireSignableTerms(chain, terms);
     const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(chain, terms));
-    // A transfer with an outdated nonce cannot execute, and none is signed behind it.
-    const isCacheSufficient = !needsBalance && !unsigned.some(({ allowRetry }) => allowRetry) && this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS && this.unspentBalance >= computeCost(unsigned);
-    const account = isCacheSufficient ? this.lastAccount : await this.waitForAccount(signal);
+    const isCacheSufficient = source === 'recent' && !needsBalance && (await this.canReuseAccount(unsigned));
+    if (source === 'required') await this.requireAccount(signal);
+    else if (source !== 'last' && !isCacheSufficient) await this.waitForAccount(signal);
     await this.importOtherTransfers(unsigned, signal);
-    this.hasCachedNonce = isCacheSufficient;
+    // A concurrent call's read may have failed since this one's.
+    const hasBalance = source === 'required' || this.isBalanceCurrent;
+    this.hasCachedNonce = isCacheSufficient || !hasBalance;
     // Another device, or a concurrent call, may have paid and so spent the funds.
     unsigned = await this.selectUnsigned(unsigned);
-    requireCondition(account ?? !needsBalance, 'excessive_fee', 'no producer proves that the balance covers the fee, which a failed transfer burns: set allowHighFee to pay it');
-    requireCondition(!account || account.balance >= computeCost(unsigned), 'insufficient_funds', `the balance ${account?.balance ?? 0} is less than the amount and fee, ${computeCost(unsigned)}`);
-    this.raiseToGoingFee(unsigned.filter(({ needsGoingFee }) => needsGoingFee), this.unspentBalance - computeCost(unsigned));
+    await this.requireUniqueTerms(unsigned);
+    const reservationFee = source === 'required' ? await this.computeReservationFee(unsigned) : 0n;
+    if (hasBalance && !this.isFunded(unsigned, reservationFee)) await this.releaseSignedPayments(waiting.listChecked(unsigned));
+    if (unsigned.length === 0) return;
+    requireCondition(hasBalance || !needsBalance, 'excessive_fee', 'no producer proves that the balance covers the fee, which a failed transfer burns: set allowHighFee to pay it');
+    const isFunded = !hasBalance || this.isFunded(unsigned, reservationFee);
+    waiting.setChecked(unsigned, isFunded);
+    if (!isFunded) throw this.createFundsError(unsigned, reservationFee);
+    this.raiseToGoingFee(unsigned.filter(({ needsGoingFee }) => needsGoingFee));
+  }
+
+  /** Reports whether the balance covers a reservation as well as the checked payments. */
+  canPayReservation(): boolean {
+    return !this.isBalanceCurrent || this.isFunded([], this.options.client.chain.parameters.minFee);
+  }
+
+  raiseReservationFee(terms: PaymentTerms): void {
+    this.raiseToGoingFee([terms]);
   }
 
   /** Returns the expiry of a transfer that stays valid for `blockCount` blocks. */
@@ -98,24 +148,80 @@ export class PaymentSigner {
     return (this.estimateNumber() ?? this.options.client.latestHeader.number) + BigInt(blockCount);
   }
 
-  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, firstNonce = 0n, expiry = this.computeExpiry() }: PaymentTerms, nonce: bigint): Promise<PaymentRecord> => {
-    const { client: { chain }, signer } = this.options;
-    const fields = { recipient, amount, fee, nonce, expiry, memo: joinMemo(memo, deriveReference(signer.publicKey, idempotencyKey)) };
+  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, allowSameTerms, firstNonce = 0n, expiry = this.computeExpiry() }: PaymentTerms, nonce: bigint, state: WalletState): Promise<PaymentRecord> => {
+    const { client: { chain }, signer, waiting } = this.options;
+    const fields = { recipient, amount, fee, nonce, expiry, memo: joinMemo(memo, deriveCanonicalReference(signer.publicKey, idempotencyKey)) };
     const transfer = await signTransfer(chain.id, signer, fields);
     // An invalid signature from an external signer would reserve the nonce for good.
     if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
-    this.unspentBalance -= amount + fee;
-    return { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce };
+    const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
+    this.confirmation.observeSignature(record, this.isNonceConfirmed(state) ? 'confirmed' : this.hasCachedNonce ? 'assumed' : 'read');
+    this.signedCosts.set(nonce, this.computeDebit(record));
+    this.availableBalance -= this.computeDebit(record);
+    waiting.removePayment(idempotencyKey);
+    return record;
   };
 
-  /** Raises the fees of `payments` to the newest hint, as far as `maxFee` and `spareBalance` allow. */
-  raiseToGoingFee(payments: PaymentTerms[], spareBalance: bigint): void {
-    const { client, maxFee } = this.options;
+  private computeDebit({ transfer: { recipient, amount, fee } }: PaymentRecord): bigint {
+    return recipient === this.address ? fee : amount + fee;
+  }
+
+  /** Raises the fees of `payments` to the newest hint, up to `maxFee`. All waiting payments and their reservation get equal shares of the spare balance. */
+  private raiseToGoingFee(payments: PaymentTerms[]): void {
+    if (payments.length === 0) return;
+    const { client, maxFee, waiting, isOnlyDevice } = this.options;
     const goingFee = client.producers.map((endpoint) => endpoint.goingFee).sort((left, right) => right.timeMs - left.timeMs)[0]?.value ?? 0n;
+    const waitingPayments = waiting.listPayments();
+    const reservationCount = isOnlyDevice || waitingPayments.length < MIN_RESERVED_COUNT ? 0n : 1n;
+    const spareBalance = (this.isBalanceCurrent ? this.availableBalance : 0n) - computeCost(waitingPayments) - reservationCount * client.chain.parameters.minFee;
+    const surcharge = spareBalance / (BigInt(Math.max(waitingPayments.length, 1)) + reservationCount);
     for (const terms of payments) {
-      const fee = [goingFee, maxFee, terms.fee + spareBalance / BigInt(payments.length)].reduce((left, right) => (left < right ? left : right));
+      const fee = [goingFee, maxFee, terms.fee + surcharge].reduce((left, right) => (left < right ? left : right));
       if (fee > terms.fee) Object.assign(terms, { fee, allowHighFee: true });
       terms.needsGoingFee = false;
+    }
+  }
+
+  /** A transfer with an outdated nonce cannot execute, and none is signed behind it. `isOnlyDevice` also relies on the nonce if the receipt is lost. */
+  private async canReuseAccount(payments: PaymentTerms[]): Promise<boolean> {
+    const { store, isOnlyDevice } = this.options;
+    if (payments.some(({ allowRetry }) => allowRetry) || (isOnlyDevice && !this.isNonceConfirmed(await store.readState()))) return false;
+    return this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS && this.isBalanceCurrent && this.isFunded(payments);
+  }
+
+  /** Reports whether the available balance covers `payments`, `extraFee` and the other checked payments. */
+  private isFunded(payments: PaymentTerms[], extraFee = 0n): boolean {
+    return this.availableBalance >= computeCost([...payments, ...this.options.waiting.listChecked(payments)]) + extraFee;
+  }
+
+  private createFundsError(payments: PaymentTerms[], extraFee: bigint): BucketchainError {
+    const { balance = 0n } = this.lastAccount ?? {};
+    const otherCost = balance - this.availableBalance + computeCost(this.options.waiting.listChecked(payments));
+    return new BucketchainError('insufficient_funds', `the balance ${balance} is less than the amount and fee, ${computeCost(payments) + extraFee}${otherCost > 0n ? `, and the ${otherCost} of other open payments` : ''}`);
+  }
+
+  /** Returns the least that a new reservation adds to the cost of `payments`. */
+  private async computeReservationFee(payments: PaymentTerms[]): Promise<bigint> {
+    const { client, store, waiting, isOnlyDevice } = this.options;
+    const reservations = await store.readReservations();
+    const unbound = payments.filter(({ idempotencyKey }) => !reservations.findBinding(waiting.getReference(idempotencyKey)));
+    return isOnlyDevice || unbound.length < MIN_RESERVED_COUNT ? 0n : client.chain.parameters.minFee;
+  }
+
+  /** Frees the funds of those of `payments` that another tab or device has signed. */
+  private async releaseSignedPayments(payments: PaymentTerms[]): Promise<void> {
+    const storedPayments = await this.options.store.findPayments(payments.map(({ idempotencyKey }) => idempotencyKey));
+    for (const [index, terms] of payments.entries()) {
+      const stored = storedPayments[index];
+      if (isSigned(stored) && !needsTransfer(terms, stored)) this.options.waiting.removePayment(terms.idempotencyKey);
+    }
+  }
+
+  private async requireUniqueTerms(payments: PaymentTerms[]): Promise<void> {
+    for (const [index, match] of (await this.options.store.findSameTerms(payments)).entries()) {
+      if (!match) continue;
+      const name = `transfer ${computeTransferId(match.chainId, match.transfer)} with nonce ${match.transfer.nonce}`;
+      throw new BucketchainError('same_terms', `payment ${JSON.stringify(payments[index]?.idempotencyKey)}: ${name} has the same recipient, amount and memo, and no reference. If it paid another order, set allowSameTerms`);
     }
   }
 
@@ -126,28 +232,37 @@ export class PaymentSigner {
       if (stored) requireSameTerms(isSigned(stored) ? { ...stored.transfer, ...splitMemo(stored.transfer.memo) } : stored, terms);
       // If an open payment ended after this check, its retry would be signed unchecked.
       if (isSigned(stored) && !stored.outcome) terms.allowRetry = false;
-      return !isSigned(stored) || needsTransfer(terms, stored);
+      const isUnsigned = !isSigned(stored) || needsTransfer(terms, stored);
+      if (!isUnsigned) this.options.waiting.removePayment(terms.idempotencyKey);
+      return isUnsigned;
     });
   }
 
   /** Records the final transfers that may have paid `payments`, but for those that a delivery is resolving, or throws `incomplete_history`. */
   private async importOtherTransfers(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
     const { client, store, isActive, isOnlyDevice } = this.options;
-    const { accountNonce = 0n, knownNonces, openPayments } = await store.readState();
+    const state = await store.readState();
+    const { accountNonce = 0n, knownNonces, openPayments } = state;
     const firstNonce = payments.reduce((min, terms) => ((terms.firstNonce ?? min) < min ? (terms.firstNonce ?? min) : min), accountNonce);
     const addNonces = (set: NonceSet, records: PaymentRecord[]) => records.map(({ transfer }) => transfer.nonce).reduce(addNonce, set);
-    const excludedNonces = addNonces(knownNonces, openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey)));
+    const activePayments = openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey));
+    const excludedNonces = addNonces(knownNonces, activePayments);
     try {
       await searchHistory(client, store, this.address, excludedNonces, firstNonce, accountNonce, signal);
     } catch (error) {
-      if (!isEndpointFault(error)) throw error;
+      if (!(error instanceof HistorySearchError)) throw error;
       // Under censorship, only a checker has the receipt of a payment that an earlier call left open.
       const usedPayments = openPayments.filter(({ transfer: { nonce } }) => nonce >= firstNonce && nonce < accountNonce && !hasNonce(excludedNonces, nonce));
-      await Promise.all(usedPayments.slice(0, isOnlyDevice ? 0 : MAX_RECEIPT_LOOKUP_COUNT).map((record) => this.importReceipt(record, signal)));
+      const unresolved = isOnlyDevice && error.reason === 'missing' ? usedPayments.filter((record) => this.confirmation.getSource(record) !== 'assumed') : [];
+      for (const { transfer } of unresolved) this.unresolvedNonces.add(transfer.nonce);
+      const ownNonces = this.listOwnNonces(state);
+      await Promise.all(usedPayments.filter(({ transfer }) => !ownNonces.includes(transfer.nonce)).slice(0, MAX_RECEIPT_LOOKUP_COUNT).map((record) => this.importReceipt(record, signal)));
       requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the history was read, and nothing was signed');
-      const ownPayments = openPayments.filter(({ idempotencyKey }) => isOnlyDevice || isActive(idempotencyKey));
-      const isComplete = findMissingNonce(addNonces((await store.readState()).knownNonces, ownPayments), firstNonce) >= accountNonce;
-      requireCondition(isComplete, 'incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. If none has, set isNewKey, without allowRetry. Cause: ${error.message}`);
+      const coveredNonces = addNonces(ownNonces.reduce(addNonce, (await store.readState()).knownNonces), activePayments);
+      if (findMissingNonce(coveredNonces, firstNonce) >= accountNonce || (await this.selectUnsigned(payments)).length === 0) return;
+      requireCondition(error.reason !== 'unreachable', 'unavailable', `the history was not read, and nothing was signed: ${error.message}`);
+      const advice = payments.some(({ allowRetry }) => allowRetry) ? '' : ' Only a key that no other device or earlier installation has known may set isNewKey, which skips the search.';
+      throw new BucketchainError('incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. Retry, or add an archive.${advice} Cause: ${error.message}`);
     }
   }
 
@@ -167,27 +282,50 @@ export class PaymentSigner {
     return account;
   }
 
+  /** Repeats the read until producers or checkers prove the account, or throws `unavailable` when `signal` aborts. */
+  private async requireAccount(signal: AbortSignal): Promise<void> {
+    const { client } = this.options;
+    let cause = 'producers refuse it';
+    for (const backoff = new Backoff(); !signal.aborted; await backoff.waitForRetry(signal)) {
+      try {
+        if (await this.waitForAccount(signal)) return;
+        if (client.checkers.length === 0 || (await client.getNetworkState(signal)) !== 'live') continue;
+        await this.readAccountFromCheckers(signal);
+        return;
+      } catch (error) {
+        if (!hasErrorCode(error, 'unavailable', 'stale')) throw error;
+        cause = describeError(error);
+      }
+    }
+    throw new BucketchainError('unavailable', `the balance was not verified, and nothing was signed: ${cause}`);
+  }
+
   /** A censor may refuse reads too. Then the stored nonce serves, and the latest block sets the expiry. */
   private async refreshAccount(): Promise<VerifiedAccount | undefined> {
-    const { client, store, signer, isKeyUnused } = this.options;
+    const { client, store, isKeyUnused } = this.options;
     try {
       return await this.readAccount();
     } catch (error) {
       if (!hasErrorCode(error, 'unavailable', 'stale', 'wrong_chain')) throw error;
-      this.invalidateAccount();
+      this.isBalanceCurrent = false;
       this.setHead((await client.getLatestBlock()).header.number);
       this.isReadDenied = error instanceof FailoverError && error.isDenied;
       if (isKeyUnused || (await store.readState()).accountNonce !== undefined) return undefined;
       // A list request would only add load to a chain that finalizes nothing.
       if ((await client.getNetworkState()) !== 'live') throw error;
-      return this.saveAccount(await readAccountThroughCheckers(client, signer));
+      return this.readAccountFromCheckers();
     }
   }
 
   private async saveAccount(value: VerifiedAccount): Promise<VerifiedAccount> {
     await this.options.store.saveAccount(value);
+    const { accountNonce = 0n, openPayments } = await this.options.store.readState();
+    for (const nonce of this.signedCosts.keys()) if (nonce < value.nonce || nonce >= accountNonce) this.signedCosts.delete(nonce);
+    for (const record of openPayments) if (record.transfer.nonce >= value.nonce) this.signedCosts.set(record.transfer.nonce, this.computeDebit(record));
     this.lastAccount = value;
-    this.unspentBalance = value.balance;
+    this.isBalanceCurrent = true;
+    // A transfer that the balance does not cover moves no amount.
+    this.availableBalance = [...this.signedCosts].sort(([left], [right]) => Number(left - right)).reduce((balance, [, cost]) => (cost <= balance ? balance - cost : balance), value.balance);
     this.setHead(value.block.header.number);
     return value;
   }

@@ -1,5 +1,6 @@
 import type { LightClient } from '../client/light-client.ts';
 import { getElement } from '../errors.ts';
+import { canonicalizeText } from '../protocol/canonical-text.ts';
 import type { PaymentStore } from './payment-store.ts';
 import { describePayment, describeUnsigned, getStoredState, isSigned, type Payment, type PaymentState } from './payment.ts';
 
@@ -39,6 +40,12 @@ export class PaymentTracker {
   /** Returns the payments as of the last update, in the order of their keys. */
   listPayments(): Payment[] {
     return [...this.payments.values()].flatMap((payment) => (payment && isWaiting(payment) ? { ...payment, detail: this.progress.detail } : (payment ?? [])));
+  }
+
+  /** Returns a test for the keys that the call waits for now, in any form. */
+  createPendingFilter(): (payment: { idempotencyKey: string }) => boolean {
+    const canonicalKeys = new Set(Array.from(this.pendingKeys, canonicalizeText));
+    return ({ idempotencyKey }) => canonicalKeys.has(canonicalizeText(idempotencyKey));
   }
 
   hasQueuedPayment(): boolean {

@@ -2,6 +2,7 @@ import type { LightClient } from '../client/light-client.ts';
 import { Backoff, createDeadline, sleep } from '../client/timers.ts';
 import { convertFailure, describeError, getElement, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
+import { canonicalizeText } from '../protocol/canonical-text.ts';
 import { MAX_U64 } from '../protocol/codec.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Signer } from '../protocol/transfer.ts';
@@ -12,9 +13,10 @@ import { describePayment, describeUnsigned, type Payment } from './payment.ts';
 import { GAP_KEY_PREFIX, type PaymentTerms, type QueuedPayment } from './records.ts';
 import { adjustQueuedFee, getPlausibleFeeLimit, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
 import { Scheduler } from './scheduler.ts';
-import { PaymentSigner } from './signing.ts';
+import { PaymentSigner, type AccountSource } from './signing.ts';
 import { submitToProducers } from './submission.ts';
 import { isWaiting, PaymentTracker } from './tracker.ts';
+import { WaitingPayments } from './waiting-payments.ts';
 
 /** A batch is sent in groups, two at a time, so that one is signed while the other waits for its block. */
 const BATCH_GROUP_LENGTH = 500;
@@ -27,7 +29,7 @@ export interface WalletOptions {
   censorshipTimeoutMs?: number;
   /** Says that the key has never paid. If producers refuse its first read, that saves the 5 blocks of a read through checkers. */
   isKeyUnused?: boolean;
-  /** Says that no other storage ever has open payments of this key while this one does, so that each is signed at once, without a reservation. */
+  /** Says that no other storage ever has open payments of this key while this one has any, or a running call. After one receipt, each payment is then signed at once, without a reservation. */
   isOnlyDevice?: boolean;
   /** The most that a payment without a `fee` pays under congestion. Default: 10 times `min_fee`, or 10. */
   maxFee?: bigint;
@@ -48,9 +50,6 @@ export interface BatchOptions extends WaitOptions {
   onProgress?: (progress: { totalCount: number; endedCount: number; finalCount: number }) => void;
 }
 
-/** Reports whether a verified balance or the chain's parameters rule a payment out. No other error removes a queued payment. */
-const isProvenRefusal = (error: unknown): boolean => hasErrorCode(error, 'insufficient_funds', 'invalid_argument');
-
 function runWithDeadline<T>({ timeoutMs = 30_000, signal }: WaitOptions, operation: (signal: AbortSignal) => Promise<T>): Promise<T> {
   const deadline = createDeadline(timeoutMs, signal);
   return operation(deadline.signal).finally(deadline.cancel);
@@ -64,6 +63,7 @@ export class Wallet {
   private readonly signer: PaymentSigner;
   private readonly context: WalletContext;
   private readonly scheduler: Scheduler;
+  private readonly waiting: WaitingPayments;
 
   constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
     const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false, isOnlyDevice = false, maxFee = getPlausibleFeeLimit(client.chain) } = options;
@@ -71,9 +71,10 @@ export class Wallet {
     requireCondition(Number.isSafeInteger(expiryBlocks) && expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${expiryBlocks}`);
     const deliveries = new Map<string, Delivery>();
     this.client = client;
-    this.store = new PaymentStore(client, signer.publicKey);
-    this.signer = new PaymentSigner({ client, store: this.store, signer, expiryBlocks, isKeyUnused, isOnlyDevice, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
-    this.scheduler = new Scheduler(client, this.signer, isOnlyDevice);
+    this.waiting = new WaitingPayments(signer.publicKey);
+    this.store = new PaymentStore(client, signer.publicKey, (record, closed) => this.signer.observeOutcome(record, closed));
+    this.signer = new PaymentSigner({ client, store: this.store, signer, waiting: this.waiting, expiryBlocks, isKeyUnused, isOnlyDevice, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
+    this.scheduler = new Scheduler(client, this.signer, this.waiting, isOnlyDevice);
     this.address = this.signer.address;
     this.context = { client, store: this.store, signer: this.signer, deliveries, censorshipTimeoutMs };
   }
@@ -90,8 +91,7 @@ export class Wallet {
   async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
     const terms = parseRequest(this.client.chain, request);
     this.client.verifier.checkConflict();
-    const start = await this.store.readState();
-    return getElement(await runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate)), 0);
+    return getElement(await this.runCall([terms], (start) => runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate))), 0);
   }
 
   /**
@@ -101,13 +101,15 @@ export class Wallet {
   async sendBatch(requests: PaymentRequest[], options: BatchOptions = {}): Promise<Payment[]> {
     const keys = new Set<string>();
     const allTerms = requests.map((request, index) => convertFailure('invalid_argument', `requests[${index}]`, () => {
-      requireCondition(keys.add(request.idempotencyKey).size > index, 'invalid_argument', `idempotencyKey ${JSON.stringify(request.idempotencyKey)} is repeated`);
-      return parseRequest(this.client.chain, request);
+      const terms = parseRequest(this.client.chain, request);
+      requireCondition(keys.add(canonicalizeText(terms.idempotencyKey)).size > index, 'invalid_argument', `idempotencyKey ${JSON.stringify(terms.idempotencyKey)} is repeated`);
+      return terms;
     }));
     this.client.verifier.checkConflict();
-    const start = await this.store.readState();
-    await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal, this.scheduler.getReservationFee));
-    return this.scheduler.runWithWaitingPayments(allTerms, () => this.sendGroups(allTerms, start, options));
+    return this.runCall(allTerms, async (start) => {
+      await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal, 'required'));
+      return this.sendGroups(allTerms, start, options);
+    });
   }
 
   /** Resumes every open and queued payment. An app calls it at start, and when the device comes online. */
@@ -116,7 +118,7 @@ export class Wallet {
     const { openPayments, queuedPayments } = await this.store.readState();
     const keys = [...openPayments, ...queuedPayments].map(({ idempotencyKey }) => idempotencyKey).filter((key) => !key.startsWith(GAP_KEY_PREFIX));
     const tracker = new PaymentTracker(this.client, this.store, keys, options.onUpdate);
-    return this.scheduler.runWithWaitingPayments(queuedPayments, () => runWithDeadline(options, (signal) => this.deliverPayments(tracker, signal)));
+    return this.runCall(queuedPayments, () => runWithDeadline(options, (signal) => this.deliverPayments(tracker, signal)), keys);
   }
 
   /** Returns the stored state of a payment, without a request. */
@@ -127,14 +129,21 @@ export class Wallet {
   }
 
   /** Removes a `queued` payment. It returns false if the payment is in any other state, which only a proof can end. */
-  cancelPayment(idempotencyKey: string): Promise<boolean> {
-    this.scheduler.removeWaitingPayment(idempotencyKey);
-    return this.store.dequeuePayment(idempotencyKey);
+  async cancelPayment(idempotencyKey: string): Promise<boolean> {
+    const isCancelled = await this.store.dequeuePayment(idempotencyKey);
+    if (isCancelled) this.waiting.removePayment(idempotencyKey);
+    return isCancelled;
   }
 
-  /** Deletes a payment that has an outcome, which frees its storage. Its key can then pay again, even if it is paid, so a retry uses `allowRetry` instead. */
+  /** Frees the storage of a payment that has an outcome. A `final` one loses only its receipt, so its key stays paid. */
   forgetPayment(idempotencyKey: string): Promise<void> {
     return this.store.removePayment(idempotencyKey);
+  }
+
+  /** Runs `operation` while `payments` wait. `idempotencyKeys` are all the keys that it may sign. */
+  private runCall<T>(payments: PaymentTerms[], operation: (start: CallStart) => Promise<T>, idempotencyKeys = payments.map(({ idempotencyKey }) => idempotencyKey)): Promise<T> {
+    this.waiting.addPayments(payments);
+    return this.signer.confirmation.runCall(() => this.store.readState().then(operation)).finally(() => idempotencyKeys.forEach((key) => this.waiting.removePayment(key)));
   }
 
   private async sendGroups(allTerms: PaymentTerms[], start: CallStart, options: BatchOptions): Promise<Payment[]> {
@@ -184,22 +193,20 @@ export class Wallet {
       if (terms) requireSameTerms(payment, terms);
       onUpdate?.(payment);
     });
-    const delivered = await this.scheduler.runWithWaitingPayments(payments, async () => {
-      // A queued payment keeps its stored terms, and is checked when its turn comes.
-      const queue = new Map((await this.store.readState()).queuedPayments.map((terms) => [terms.idempotencyKey, terms]));
-      for (const terms of payments) requireSameTerms(queue.get(terms.idempotencyKey) ?? terms, terms);
-      const newPayments = payments.filter(({ idempotencyKey }) => !queue.has(idempotencyKey));
-      const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal);
-      await this.store.addPayments(newPayments, start, isOnline ? this.scheduler : undefined);
-      return this.deliverPayments(tracker, signal);
-    });
-    const results = new Map(delivered.map((payment) => [payment.idempotencyKey, payment]));
+    // A queued payment keeps its stored terms, and is checked when its turn comes.
+    const queuedPayments = await this.store.findQueuedPayments([...termsByKey.keys()]);
+    for (const [index, terms] of payments.entries()) requireSameTerms(queuedPayments[index] ?? terms, terms);
+    const newPayments = payments.filter((_, index) => !queuedPayments[index]);
+    const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal, 'recent');
+    await this.store.addPayments(newPayments, start, isOnline ? this.scheduler : undefined);
+    const results = new Map((await this.deliverPayments(tracker, signal)).map((payment) => [payment.idempotencyKey, payment]));
+    for (const idempotencyKey of termsByKey.keys()) this.waiting.removePayment(idempotencyKey);
     return payments.map((terms) => results.get(terms.idempotencyKey) ?? describeUnsigned(terms, 'unsent', 'the payment was cancelled'));
   }
 
-  private async checkPaymentsIfOnline(payments: PaymentTerms[], tracker: PaymentTracker, signal: AbortSignal): Promise<boolean> {
+  private async checkPaymentsIfOnline(payments: PaymentTerms[], tracker: PaymentTracker, signal: AbortSignal, source: AccountSource): Promise<boolean> {
     try {
-      await this.signer.checkPayments(payments, signal);
+      await this.signer.checkPayments(payments, signal, source);
       return true;
     } catch (error) {
       tracker.progress.detail = describeError(error);
@@ -208,36 +215,45 @@ export class Wallet {
     }
   }
 
+  /** Reports whether a verified balance, a verified transfer or the chain's parameters rule a payment out. No other error removes a queued one. */
+  private isProvenRefusal(error: unknown, { amount, fee }: PaymentTerms): boolean {
+    // The open payments that take the balance may still expire.
+    if (hasErrorCode(error, 'insufficient_funds')) return (this.signer.lastAccount?.balance ?? MAX_U64) < amount + fee;
+    return hasErrorCode(error, 'invalid_argument', 'same_terms');
+  }
+
   /** Returns those of `payments` that can be signed now. It checks them together, and one by one if that is refused. */
-  private async checkQueuedPayments(payments: QueuedPayment[], tracker: PaymentTracker, signal: AbortSignal): Promise<QueuedPayment[]> {
+  private async checkQueuedPayments(payments: QueuedPayment[], tracker: PaymentTracker, signal: AbortSignal, source: AccountSource): Promise<QueuedPayment[]> {
     try {
-      return !signal.aborted && (await this.checkPaymentsIfOnline(payments, tracker, signal)) ? payments : [];
+      return !signal.aborted && (await this.checkPaymentsIfOnline(payments, tracker, signal, source)) ? payments : [];
     } catch (error) {
       if (hasErrorCode(error, 'incomplete_history')) {
         // The payments with a higher `firstNonce` need less of the history.
         const lowestNonce = payments.reduce((min, { firstNonce }) => (firstNonce < min ? firstNonce : min), MAX_U64);
-        return this.checkQueuedPayments(payments.filter(({ firstNonce }) => firstNonce > lowestNonce), tracker, signal);
+        return this.checkQueuedPayments(payments.filter(({ firstNonce }) => firstNonce > lowestNonce), tracker, signal, 'last');
       }
-      if (!isProvenRefusal(error) && !hasErrorCode(error, 'excessive_fee')) throw error;
-      if (payments.length === 1 && isProvenRefusal(error)) {
+      if (!hasErrorCode(error, 'insufficient_funds', 'excessive_fee', 'invalid_argument', 'same_terms')) throw error;
+      if (payments.length === 1 && this.isProvenRefusal(error, getElement(payments, 0))) {
         // A refused payment must not wait in the queue until the account is funded.
         await this.cancelPayment(getElement(payments, 0).idempotencyKey);
         await tracker.updatePayments();
       }
+      // Invalid terms are refused before the account is read.
+      if (hasErrorCode(error, 'insufficient_funds', 'same_terms')) source = 'last';
     }
     const accepted: QueuedPayment[] = [];
-    if (payments.length > 1) for (const terms of payments) accepted.push(...(await this.checkQueuedPayments([terms], tracker, signal)));
+    if (payments.length > 1) for (const terms of payments) accepted.push(...(await this.checkQueuedPayments([terms], tracker, signal, source)));
     return accepted;
   }
 
   private async signQueuedPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<void> {
-    const queuedPayments = (await this.store.readState()).queuedPayments.filter(({ idempotencyKey }) => tracker.pendingKeys.has(idempotencyKey));
+    const queuedPayments = (await this.store.readState()).queuedPayments.filter(tracker.createPendingFilter()).map((terms) => adjustQueuedFee(this.client.chain, terms));
     if (queuedPayments.length === 0) return;
-    this.signer.invalidateAccount();
-    const accepted = await this.checkQueuedPayments(queuedPayments.map((terms) => adjustQueuedFee(this.client.chain, terms)), tracker, signal);
+    const accepted = await this.checkQueuedPayments(queuedPayments, tracker, signal, 'read');
     if (accepted.length === 0) return;
     await this.store.addPayments(accepted, 'queue', this.scheduler);
-    tracker.progress.detail = this.scheduler.describeForeignReservation(await this.store.readState()) ?? tracker.progress.detail;
+    const stillQueued = (await this.store.findQueuedPayments(accepted.map(({ idempotencyKey }) => idempotencyKey))).flatMap((terms) => terms ?? []);
+    if (stillQueued.length > 0) tracker.progress.detail = this.scheduler.describeReservation(await this.store.readReservations(), stillQueued) ?? tracker.progress.detail;
   }
 
   private async deliverPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<Payment[]> {

@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { Wallet, type ClientOptions, type Payment, type PaymentState, type Transfer, type WalletOptions } from '../../src/index.ts';
+import { MemoryStorage, Wallet, type ClientOptions, type Payment, type PaymentState, type Transfer, type WalletOptions } from '../../src/index.ts';
 import { buildRefusal, type Behavior, type MockNetwork } from './mock-network.ts';
 import { getTestAddress, getTestSigner } from './test-chain.ts';
 
@@ -23,4 +23,22 @@ export const getTransfer = ({ transfer, state }: Payment): Transfer => transfer 
 export function createConnection(network: MockNetwork) {
   const connection: { isOnline: boolean; fetch: typeof fetch } = { isOnline: true, fetch: (input, init) => (connection.isOnline ? network.fetch(input, init) : Promise.reject(new Error('offline'))) };
   return connection;
+}
+
+/** Pays the wallet's own account, and starts `operation` at that receipt, when a wallet with `isOnlyDevice` has confirmed its nonce. */
+export async function runAfterReceipt<T>(wallet: Wallet, operation: () => Promise<T>): Promise<T> {
+  let result: Promise<T> | undefined;
+  await wallet.send({ idempotencyKey: 'confirming', recipient: wallet.address, amount: 1n }, { onUpdate: ({ state }) => state === 'final' && (result = operation()) });
+  return result ?? assert.fail('the confirming payment is not final');
+}
+
+/** Returns a `fetch` that refuses reads of an account's state, so that a wallet signs without a balance. */
+export function refuseAccountReads(fetchUrl: typeof fetch): typeof fetch {
+  return (input, init) => (/\/v1\/accounts\/\w+$/.test(input as string) ? Promise.resolve(buildRefusal(429, 'overloaded')) : fetchUrl(input, init));
+}
+
+export function copyStorage({ items }: MemoryStorage): MemoryStorage {
+  const copy = new MemoryStorage();
+  for (const [key, value] of items) copy.setItem(key, value);
+  return copy;
 }

@@ -1,0 +1,54 @@
+import type { Hex } from '../bytes.ts';
+import { deriveCanonicalReference } from '../protocol/canonical-text.ts';
+import type { PaymentTerms } from './records.ts';
+
+/** A payment of a running call that may still need a transfer. */
+export interface WaitingPayment {
+  readonly terms: PaymentTerms;
+  /** It has passed its checks, so its amount and fee are not available to other payments. */
+  readonly isChecked: boolean;
+}
+
+/** Returns the amounts and fees of `payments`. */
+export const computeCost = (payments: PaymentTerms[]): bigint => payments.reduce((sum, { amount, fee }) => sum + amount + fee, 0n);
+
+/** The unsigned payments of one wallet's running calls, which share its balance and its reservations. */
+export class WaitingPayments {
+  /** By canonical reference, in the order of their calls. */
+  readonly byReference = new Map<Hex, WaitingPayment>();
+  private readonly senderKey: Hex;
+
+  constructor(senderKey: Hex) {
+    this.senderKey = senderKey;
+  }
+
+  getReference(idempotencyKey: string): Hex {
+    return deriveCanonicalReference(this.senderKey, idempotencyKey);
+  }
+
+  /** Adds those of `payments` that no other call has. */
+  addPayments(payments: PaymentTerms[]): void {
+    for (const terms of payments) {
+      const reference = this.getReference(terms.idempotencyKey);
+      if (!this.byReference.has(reference)) this.byReference.set(reference, { terms, isChecked: false });
+    }
+  }
+
+  setChecked(payments: PaymentTerms[], isChecked: boolean): void {
+    for (const terms of payments) this.byReference.set(this.getReference(terms.idempotencyKey), { terms, isChecked });
+  }
+
+  removePayment(idempotencyKey: string): void {
+    this.byReference.delete(this.getReference(idempotencyKey));
+  }
+
+  listPayments(): PaymentTerms[] {
+    return Array.from(this.byReference.values(), ({ terms }) => terms);
+  }
+
+  /** Returns the checked payments, without those of the keys of `excluded`. */
+  listChecked(excluded: PaymentTerms[] = []): PaymentTerms[] {
+    const references = new Set(excluded.map(({ idempotencyKey }) => this.getReference(idempotencyKey)));
+    return [...this.byReference].flatMap(([reference, { terms, isChecked }]) => (isChecked && !references.has(reference) ? terms : []));
+  }
+}
