@@ -1,10 +1,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { HedgeTimer } from '../src/client/timers.ts';
-import { InclusionList, LightClient, MemoryStorage } from '../src/index.ts';
+import { Certificate, InclusionList, LightClient, MemoryStorage } from '../src/index.ts';
 import { hashListSet } from '../src/protocol/hashes.ts';
 import { buildRefusal, encodeField, MockNetwork, neverRespond } from './support/mock-network.ts';
-import { censorTransfers, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
+import { censorTransfers, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 test('a healthy payment is one request', async () => {
   const network = new MockNetwork();
@@ -25,6 +25,25 @@ test('a list is requested when blocks pass the transfer by, and not while the ch
   assert.deepEqual(network.requestLog.filter((request) => request.includes('inclusion-lists')), []);
   network.isHalted = false;
   const { state, deadline } = await wallet.send(REQUEST);
+  assert.deepEqual([state, typeof deadline], ['final', 'bigint']);
+});
+
+test('a lagging checker neither shows as a halt nor keeps a censored payment from a list', async () => {
+  const network = new MockNetwork();
+  const wallet = await openWallet(network, {}, { censorshipTimeoutMs: 20 });
+  await wallet.getAccount();
+  const { certificate } = network.latestBlock;
+  network.setProducerBehavior(() => buildRefusal(403, 'forbidden'));
+  network.behaviors.checker0 = ({ path }) => (path.endsWith('/latest') ? Response.json({ certificate: encodeField(Certificate, certificate) }) : buildRefusal(503, 'not_ready'));
+  assert.equal((await wallet.send(REQUEST, stopAtState('halted'))).state, 'final');
+});
+
+test('a transfer that expired offline does not block a wallet that producers refuse', async () => {
+  const [network, storage] = [new MockNetwork(), new MemoryStorage()];
+  const { expiry } = getTransfer(await (await openWallet(network, { storage }, { expiryBlocks: 2 })).send(REQUEST, stopAtState('pending')));
+  while (network.blocks.length <= expiry) network.addBlock();
+  network.setProducerBehavior(() => buildRefusal(403, 'forbidden'));
+  const { state, deadline } = await (await openWallet(network, { storage }, { censorshipTimeoutMs: 20 })).send({ ...REQUEST, idempotencyKey: 'order-2' });
   assert.deepEqual([state, typeof deadline], ['final', 'bigint']);
 });
 

@@ -1,6 +1,8 @@
 // What a delivery does when its receipts are late: it watches the chain, and goes through checkers if blocks pass it by.
 import { readAccount, readLatestBlock } from '../client/answers.ts';
+import { isEndpointFault } from '../client/endpoint.ts';
 import { listEndpoints, penalizeEndpoint, requestWithFailover, shuffleEndpoints, type EndpointPool } from '../client/failover.ts';
+import type { LightClient } from '../client/light-client.ts';
 import { Backoff, MAX_BACKOFF_STEP_MS, sleep } from '../client/timers.ts';
 import { getElement } from '../errors.ts';
 import { computeTransferId } from '../protocol/hashes.ts';
@@ -21,6 +23,9 @@ const SUBMISSION_ALLOWANCE_MS = 150;
 const FINALITY_ALLOWANCE_MS = 500;
 /** Bounds how long producers can postpone a list by delaying blocks. */
 const MAX_RECOVERY_DELAY_MS = 20_000;
+
+/** Reports whether no later block can execute the transfer of `record`. */
+const isOverdue = ({ chain, latestHeader }: LightClient, { chainId, transfer }: PaymentRecord): boolean => chainId !== chain.id || transfer.expiry <= latestHeader.number;
 
 async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: PaymentRecord): Promise<void> {
   const { context: { client, store, signer }, signal } = delivery;
@@ -60,13 +65,18 @@ async function submitToCheckers(delivery: Delivery, delayMs: number): Promise<vo
 
 /** Closes the payments that the account proves expired, searches for the transfers that used the nonces of others, and returns the account's nonce. */
 async function checkAccount(delivery: Delivery): Promise<bigint> {
-  const { context: { client, store, signer: { address } }, signal } = delivery;
+  const { context: { client, store, signer }, signal } = delivery;
+  const { address } = signer;
   const latestNumber = client.latestHeader.number;
   const passedExpiry = delivery.listCurrentRecords().find(({ transfer }) => transfer.expiry <= latestNumber)?.transfer.expiry;
   const findUsedRecord = (accountNonce: bigint) => delivery.listCurrentRecords().find(({ transfer }) => transfer.nonce < accountNonce && transfer.nonce >= delivery.tracker.progress.unresolvedNonce);
   // A checker has only an old state. Nonces only rise, so that can prove a nonce used, but not that it is still unused.
   const account = await requestWithFailover([client.producers, client.checkers], (endpoint, options) => readAccount(client.verifier, endpoint, address, passedExpiry ?? 0n, options), {
     isSufficient: ({ number, nonce }) => number >= (passedExpiry ?? latestNumber) || findUsedRecord(nonce) !== undefined, hedgeTimer: client.answerTimer, signal,
+  }).catch((error: unknown) => {
+    // No list takes a transfer that cannot execute, so only a probe makes a checker prove its sender. It would only add load to a halted chain.
+    if (!isEndpointFault(error) || !delivery.records.some((record) => isOverdue(client, record)) || client.checkers.length === 0 || delivery.tracker.progress.isHalted) throw error;
+    return signer.readAccountFromCheckers(signal);
   });
   await store.saveAccount(account);
   const record = findUsedRecord(account.nonce);
@@ -80,10 +90,28 @@ async function checkAccount(delivery: Delivery): Promise<bigint> {
   return account.nonce;
 }
 
+/** Asks one endpoint, and another at each call, because a lagging one gives a valid answer. A halt is reported only once the others have no newer block either. */
+async function pollLatestBlock({ context: { client }, tracker: { progress }, signal }: Delivery, pools: EndpointPool[]): Promise<void> {
+  const { verifier, liveness, answerTimer } = client;
+  const observeHead = async (minNumber: bigint) => {
+    await requestWithFailover(pools, (endpoint, options) => readLatestBlock(verifier, endpoint, 0n, options), { isSufficient: ({ header }) => header.number >= minNumber, hedgeTimer: answerTimer, signal });
+    liveness.observeHead(client.latestHeader.number);
+  };
+  try {
+    await observeHead(0n);
+    if (!progress.isHalted && liveness.getState() === 'halted') await observeHead(client.latestHeader.number + 1n);
+    progress.isHalted = liveness.getState() === 'halted';
+  } finally {
+    const [pool = []] = pools;
+    pool.push(...pool.splice(0, 1));
+    pools.reverse();
+  }
+}
+
 /** Polls one endpoint per backoff step. Blocks that pass late have a backlog behind them, so a list first waits as long again. */
 export async function watchChain(delivery: Delivery): Promise<void> {
   const { context: { client, signer, censorshipTimeoutMs }, tracker: { progress }, signal } = delivery;
-  const { producers, checkers, verifier, liveness, chain: { id: chainId, parameters: { blockIntervalMs, pipelineDepth } } } = client;
+  const { producers, checkers, liveness, chain: { parameters: { blockIntervalMs, pipelineDepth } } } = client;
   const firstPollMs = Math.max(MIN_INCLUSION_DELAY_MS, blockIntervalMs + FINALITY_ALLOWANCE_MS, Math.min(client.receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
   const startMs = performance.now();
   const passingTimestampMs = Date.now() + SUBMISSION_ALLOWANCE_MS;
@@ -92,21 +120,19 @@ export async function watchChain(delivery: Delivery): Promise<void> {
   let searchStartMs: number | undefined;
   let listing = signer.isReadDenied ? delivery.attemptStep(() => submitToCheckers(delivery, 0)) : undefined;
   await sleep(Math.min(firstPollMs, censorshipTimeoutMs ?? Infinity), signal);
-  for (const [pools, backoff] = [[producers, checkers], new Backoff()]; delivery.isRunning(); await backoff.waitForRetry(signal)) {
+  for (const [pools, backoff] = [[[...producers], [...checkers]], new Backoff()]; delivery.isRunning(); await backoff.waitForRetry(signal)) {
     const list = delivery.uncheckedList;
     if (list && list.deadline <= client.latestHeader.number && !(await delivery.attemptStep(() => checkDeadline(client, list, signal)))) delivery.uncheckedList = undefined;
     await delivery.attemptStep(async () => {
-      await requestWithFailover(pools, (endpoint, options) => readLatestBlock(verifier, endpoint, 0n, options), { hedgeTimer: client.answerTimer, signal }).finally(() => pools.reverse());
+      await pollLatestBlock(delivery, pools);
       const { number, timestampMs } = client.latestHeader;
-      liveness.observeHead(number);
-      progress.isHalted = liveness.getState() === 'halted';
       if (startNumber === undefined || startNumber > number) startNumber = number;
       if (number - startNumber <= Math.max(pipelineDepth, 1) && (number === knownNumber || timestampMs <= passingTimestampMs)) return;
       const elapsedMs = performance.now() - startMs;
       const latenessMs = elapsedMs - Number(number - startNumber + 1n) * blockIntervalMs - FINALITY_ALLOWANCE_MS;
       listing ??= delivery.attemptStep(() => submitToCheckers(delivery, Math.max(Math.min(latenessMs, MAX_RECOVERY_DELAY_MS), (censorshipTimeoutMs ?? 0) - elapsedMs)));
     });
-    if (!delivery.isNonceSuspect && !delivery.records.some((record) => record.chainId !== chainId || record.transfer.expiry <= client.latestHeader.number)) continue;
+    if (!delivery.isNonceSuspect && !delivery.records.some((record) => isOverdue(client, record))) continue;
     await delivery.attemptStep(async () => {
       const accountNonce = await checkAccount(delivery);
       const isUsed = ({ transfer }: PaymentRecord) => transfer.nonce < accountNonce && transfer.nonce >= progress.unresolvedNonce;
