@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // maxBucketRetentionMinutes is 100 years, which fits a time.Duration.
 const maxBucketRetentionMinutes = 100 * 365 * 24 * 60
+
+// maxSizeMiB is the highest size whose count of bytes fits an int.
+const maxSizeMiB = math.MaxInt >> 20
 
 // Options are a Host's dependencies. All are required unless stated.
 type Options struct {
@@ -80,6 +84,9 @@ func (s *Settings) Validate() error {
 	if s.BucketStoreMiB < 0 || s.BucketCacheMiB < 1 || s.MaxPendingTransfers < 1 {
 		return fmt.Errorf("bucket_store_mib is %d, bucket_cache_mib %d and max_pending_transfers %d, expected at least 0, 1 and 1",
 			s.BucketStoreMiB, s.BucketCacheMiB, s.MaxPendingTransfers)
+	}
+	if max(s.BucketStoreMiB, s.BucketCacheMiB) > maxSizeMiB {
+		return fmt.Errorf("bucket_store_mib is %d and bucket_cache_mib %d, expected at most %d", s.BucketStoreMiB, s.BucketCacheMiB, maxSizeMiB)
 	}
 	if s.BucketRetentionMinutes < 1 || s.BucketRetentionMinutes > maxBucketRetentionMinutes {
 		return fmt.Errorf("bucket_retention_minutes is %d, expected 1 to %d", s.BucketRetentionMinutes, maxBucketRetentionMinutes)
