@@ -10,6 +10,8 @@ Independent tests of the core, of inclusion lists and of the operator's tools ea
 | A certificate holds a list that nobody confirmed. The hosts restart, and the producers lose their disks or their unsynced writes | No node had the list, so nobody could build the block that must resolve it |
 | A sealed header names another certificate than the first that the hosts stored. The hosts restart, and the producers lose their disks | No host could vote on it again, and no other block may take its height |
 | `certificate_count` covers less time than `bucket_retention_minutes` | The hosts had every bucket, but a rebuild also needs each block's certificate |
+| Hosts restart with an unsynced void certificate, and then every node loses power | Their signing records refused that height, and no node could prove it void |
+| Producers and hosts lose their disks, and a producer restores an export | It lacked the certificate of n - 1, which block n + 1 names at pipeline depth 2 |
 
 ## Cause
 
@@ -33,6 +35,12 @@ A certificate has a quorum of each bucket's committee, and a pool quorum. So eac
 each list of its certificate. A vote on n + 1 makes a certificate of n durable. If no host has a certificate of the last block, a pool quorum has
 its header in the signing record, and the restored producers rebuild it and collect the votes again. No signing rule changes: a vote only leaves later.
 
+The same holds for whatever makes a host refuse a height. Recovery raises the signing floors only after a sync of the head and the latest void certificate,
+and the signing record has the parent's certificate with each header at every pipeline depth.
+
+A backup or export now has `next-inputs.json`, with the certificate of n - 1 and the lists that the last two certificates name. `producer restore` verifies and stores them,
+and accepts a directory without that file. Gateways store no lists, so theirs has only the certificate (`TestKnownBugGatewayStoresNoListsForItsExport`).
+
 ## Rejected
 
 - Storing these values in the signing record. Its sync overlaps verification, before the buckets are known to be valid, and operators export and merge it.
@@ -46,7 +54,8 @@ One more sync for each host and block, between verification and the vote. A host
 
 ## Tests
 
-- `checker`: `TestVotedBucketsSurviveAPowerLoss`, `TestNoVoteLeavesAfterAFailedSyncOfItsBuckets`, `TestListsOfASignedSetSurviveAPowerLoss`, `TestHostsVoteAgainOnAHeaderWhoseNamedCertificateOnlyTheyHad`.
+- `checker`: `TestVotedBucketsSurviveAPowerLoss`, `TestNoVoteLeavesAfterAFailedSyncOfItsBuckets`, `TestListsOfASignedSetSurviveAPowerLoss`, `TestHostsVoteAgainOnAHeaderWhoseNamedCertificateOnlyTheyHad`,
+  `TestVoidCertificateBehindASigningFloorSurvivesAPowerLoss`, `TestParentCertificateOfARecordedHeaderSurvivesTheDatabase`. `node`: `TestRestoreGetsTheParentCertificateAndTheNamedLists`.
 - `bucketstore`: `TestBackloggedStoreDropsNoBucket`. `records`: `TestExtendedRetentionCoversTheMinimumAge`.
 - The simulation's `durability` promise checks the synced database at every vote, and a script rebuilds the chain after a total outage.
 - The fault scenario `restore-from-backup`.

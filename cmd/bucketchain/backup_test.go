@@ -24,6 +24,9 @@ func TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted(t *testing.T) {
 	startBinary(t, host.Command[1:]...)
 	waitForNumber(t, host.APIURL, waitForNumber(t, producer.APIURL, 0)+5)
 	runBinary(t, buildCommand("backup", "backup")...)
+	if inputs := readFile(t, filepath.Join("backup", "next-inputs.json")); !strings.Contains(inputs, "parent_certificate") {
+		t.Errorf("the backup lacks the certificate that the next block names: %s", inputs)
+	}
 	requireRefusal(t, "never overwritten", buildCommand("backup", "backup")...)
 	killNode(t, producer)
 	requireSuccess(t, os.RemoveAll(producer.DataDirectory))

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -112,4 +114,46 @@ func TestHostsVoteAgainOnAHeaderWhoseNamedCertificateOnlyTheyHad(t *testing.T) {
 		n.request(block, &wire.SealedBlock{Sealed: *block.Sealed})
 		n.checkVoteCount(block, 1, n.hosts...)
 	})
+}
+
+// A host that restarts with a void certificate refuses that height from then on.
+func TestVoidCertificateBehindASigningFloorSurvivesAPowerLoss(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		invalid, host := n.buildInvalidBlock(), n.hosts[0]
+		n.send(0, &wire.Void{Certificate: *n.Void(&invalid.Header)})
+		n.scheduler.RunFor(settleTime)
+		n.crashHosts(host)
+		n.startHosts(host)
+		n.waitUntilRecovered(5*time.Second, host)
+		n.scheduler.RunFor(settleTime)
+		n.crashHosts(n.hosts...)
+		n.startHosts(host)
+		if n.scheduler.RunFor(settleTime); host.GetStatus().Height != invalid.Header.Height+1 {
+			t.Errorf("the host is at height %d, which its signing record refuses", host.GetStatus().Height)
+		}
+	})
+}
+
+// The host refuses the parent's height once it has recorded the child, which precedes any vote.
+func TestParentCertificateOfARecordedHeaderSurvivesTheDatabase(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		block, host := n.buildValidBlock(), n.hosts[0]
+		n.announce(block)
+		n.crashHosts(n.hosts...)
+		host.database = storage.NewMemoryDatabase()
+		n.startHosts(host)
+		if n.scheduler.RunFor(settleTime); host.GetStatus().FinalNumber != n.head.Header.Number {
+			t.Errorf("the host has number %d, expected %d", host.GetStatus().FinalNumber, n.head.Header.Number)
+		}
+	})
+}
+
+func TestSizesThatOverflowAreRefused(t *testing.T) {
+	store, cache := checker.NewDefaultSettings(), checker.NewDefaultSettings()
+	store.BucketStoreMiB, cache.BucketCacheMiB = 1<<43, 1<<43
+	if store.Validate() == nil || cache.Validate() == nil {
+		t.Error("a size of 2^63 bytes is accepted")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -42,6 +43,20 @@ func (h *Host) handleSyncedHead(head *protocol.Certificate) {
 	h.syncedHead = head
 	h.writer.ReleaseInputs(head.Header.Number)
 	h.publishStatus()
+}
+
+// syncDecisions implements recovery.Options.AfterDecisionsSync.
+func (h *Host) syncDecisions(callback func()) {
+	head := h.finality.GetHead()
+	inputs := bucketstore.Inputs{Certificates: []*protocol.Certificate{head}}
+	if h.finality.GetDecidedHeight() > head.Header.Height {
+		inputs.Voids = []*protocol.VoidCertificate{h.finality.GetVoid()}
+	}
+	h.writer.AddInputs(head.Header.Number+1, inputs)
+	h.writer.AfterSync(func() {
+		callback()
+		h.environment.Loop.Post(h.advance)
+	})
 }
 
 func (h *Host) handleAlarm(reason string) {

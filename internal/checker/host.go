@@ -160,6 +160,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	})
 	h.recovery = recovery.NewGuard(recovery.Options{
 		Environment: e, Finality: h.finality, Signer: h.signer, Lists: h.lists.Store, Headers: h.blocks, GetTimeSinceHead: h.health.GetTimeSinceHead,
+		AfterDecisionsSync: h.syncDecisions,
 		HasDoubleSeal: func(height uint64) bool {
 			return records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: height}) != nil
 		},

@@ -72,6 +72,14 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger, checkCurrent func
 			_, _ = writer.Write(wire.Encode(&wire.Blocks{Blocks: []wire.FinalBlock{*block}}))
 		}
 	})
+	routes.HandleFunc(path+"/inputs/{number}", func(writer http.ResponseWriter, request *http.Request) {
+		number, _ := strconv.ParseUint(request.PathValue("number"), 10, 64)
+		if inputs, err := readNextInputs(chainLedger.Store, chainLedger.Records, number); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+		} else {
+			_, _ = durablefile.JSON{Value: inputs}.WriteTo(writer)
+		}
+	})
 	url := strings.NewReader("http://" + listener.Addr().String() + path)
 	return func(ctx context.Context) error { return serveRoutes(ctx, listener, routes) },
 		durablefile.Replace(p.directory.GetPath(backupURLFileName), durablefile.Private, url)
@@ -98,7 +106,11 @@ func BackUpState(ctx context.Context, configuration *config.Config, outputDirect
 	if err := cmp.Or(err, protocol.Decode(encoded, &certificate)); err != nil {
 		return summary, fmt.Errorf("the answer with status %d has no certificate: %w", response.StatusCode, err)
 	}
-	summary, err = genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate)
+	if summary, err = genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate); err == nil {
+		err = writeNextInputs(outputDirectory, func() (*nextInputs, error) {
+			return requestNextInputs(ctx, configuration.DataDirectory, summary.Number)
+		})
+	}
 	if reason := response.Header.Get(staleHeader); err == nil && reason != "" {
 		err = fmt.Errorf("%s has the state after number %d of %s, which may be out of date (%s); back up another producer",
 			outputDirectory, summary.Number, time.UnixMilli(int64(summary.TimestampMS)).UTC().Format(time.RFC3339), reason)

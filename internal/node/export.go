@@ -65,7 +65,7 @@ func ExportGatewayState(ctx context.Context, configuration *config.Config, optio
 	defer func() { err = errors.Join(err, p.closeAll()) }()
 	if err := p.openStorage(api.RoleGateway); errors.Is(err, storage.ErrLocked) {
 		options.ReadBlock = func(number uint64) (*wire.FinalBlock, error) { return requestExportedBlock(ctx, path, number) }
-		return export.Run(ctx, options)
+		return runExport(ctx, options, func(number uint64) (*nextInputs, error) { return requestNextInputs(ctx, path, number) })
 	} else if err != nil {
 		return nil, err
 	}
@@ -74,5 +74,14 @@ func ExportGatewayState(ctx context.Context, configuration *config.Config, optio
 		return nil, err
 	}
 	options.ReadBlock = func(number uint64) (*wire.FinalBlock, error) { return readExportedBlock(store, p.records, number) }
-	return export.Run(ctx, options)
+	return runExport(ctx, options, func(number uint64) (*nextInputs, error) { return readNextInputs(store, p.records, number) })
+}
+
+// runExport is export.Run, followed by the inputs of the next blocks.
+func runExport(ctx context.Context, options export.Options, readInputs func(number uint64) (*nextInputs, error)) (*export.Result, error) {
+	result, err := export.Run(ctx, options)
+	if err != nil {
+		return result, err
+	}
+	return result, writeNextInputs(options.OutputDirectory, func() (*nextInputs, error) { return readInputs(result.Number) })
 }

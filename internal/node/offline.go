@@ -123,8 +123,10 @@ func ExportState(ctx context.Context, configuration *config.Config, outputDirect
 			return fmt.Errorf("the stored state has number %d, but the latest stored certificate has number %d; let this producer catch up, or export from another",
 				snapshot.Number, header.Number)
 		}
-		summary, err = genesis.WriteFinalState(outputDirectory, chain, snapshot, certificate)
-		return err
+		if summary, err = genesis.WriteFinalState(outputDirectory, chain, snapshot, certificate); err != nil {
+			return err
+		}
+		return writeNextInputs(outputDirectory, func() (*nextInputs, error) { return readNextInputs(stored.Store, stored.Records, summary.Number) })
 	})
 	return summary, err
 }
@@ -146,6 +148,9 @@ func RestoreState(ctx context.Context, configuration *config.Config, inputDirect
 		}
 		accounts, err := state.Build(header.Number, leaves)
 		if err != nil {
+			return err
+		}
+		if err := restoreNextInputs(inputDirectory, chain, header.Number, stored); err != nil {
 			return err
 		}
 		if err := stored.Records.PutCertificate(certificate); err != nil {

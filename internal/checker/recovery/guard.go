@@ -60,6 +60,8 @@ type Options struct {
 	GetTimeSinceHead func() time.Duration
 	// HasDoubleSeal reports whether the host has evidence of two seals at a height.
 	HasDoubleSeal func(height uint64) bool
+	// AfterDecisionsSync runs callback once the head and the latest void certificate are durable.
+	AfterDecisionsSync func(callback func())
 }
 
 // Guard enables the signer once it is safe, and answers other hosts' queries. Its methods run on the loop.
@@ -164,7 +166,7 @@ func (g *Guard) Advance() {
 		g.phase, g.number = phaseAwaitingNumber, final.Number
 	}
 	if g.phase == phaseAwaitingNumber && final.Number >= g.number+excludedNumberCount {
-		g.Signer.Enable(signer.Floors{MinHeight: final.Height + 1, MinNumber: final.Number + 1, MinSlot: g.number + 1}, nil)
+		g.enableSigner(signer.Floors{MinHeight: final.Height + 1, MinNumber: final.Number + 1, MinSlot: g.number + 1}, nil)
 		g.Logger.Info("recovered", "final_number", final.Number)
 		g.phase, g.answers = phaseRecovered, nil
 	}
@@ -174,6 +176,11 @@ func (g *Guard) Advance() {
 	if g.phase == phaseTrusting && g.Finality.IsDecided(g.uncertainHeight) {
 		g.phase, g.answers = phaseRecovered, nil
 	}
+}
+
+// enableSigner waits for the certificates that justify floors. If every node lost those, the host would refuse an open height for good.
+func (g *Guard) enableSigner(floors signer.Floors, lists []*protocol.CertifiedList) {
+	g.AfterDecisionsSync(func() { g.Signer.Enable(floors, lists) })
 }
 
 // isStalled reports whether finality has stalled, by this host's timer or because the hosts without
@@ -214,7 +221,7 @@ func (g *Guard) trustRecord() {
 		height = max(height, signed.Header.Height)
 	}
 	g.phase, g.number, g.uncertainHeight = phaseTrusting, g.Finality.GetHead().Header.Number, max(height, g.Finality.GetDecidedHeight())+1
-	g.Signer.Enable(signer.Floors{MinHeight: g.Finality.GetDecidedHeight() + 1, MinSlot: g.Finality.GetHead().Header.Number + 1}, lists)
+	g.enableSigner(signer.Floors{MinHeight: g.Finality.GetDecidedHeight() + 1, MinSlot: g.Finality.GetHead().Header.Number + 1}, lists)
 	g.Logger.Info("finality is stalled and a pool quorum has answered, so the signing record is trusted", "final_number", g.Finality.GetHead().Header.Number)
 }
 

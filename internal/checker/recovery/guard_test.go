@@ -70,7 +70,7 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	f.hosts, f.guard = e.Hosts[1:], recovery.NewGuard(recovery.Options{
-		Environment: e, Signer: keys, Finality: f, Headers: f, Lists: f,
+		Environment: e, Signer: keys, Finality: f, Headers: f, Lists: f, AfterDecisionsSync: func(callback func()) { callback() },
 		GetTimeSinceHead: func() time.Duration { return f.timeSinceHead }, HasDoubleSeal: func(uint64) bool { return false },
 	})
 	f.guard.Tick()

@@ -59,7 +59,7 @@ func (s *Signer) recordBlock(block Block, isVote bool) error {
 		return newRefusal("number %d is below %d", number, s.record.getMinNumber())
 	}
 	change := &record{Sealed: &base64Value[protocol.SealedHeader]{*block.Sealed}}
-	if s.options.Chain.GetDepth() > 1 && header.Height > recordedHeight {
+	if header.Height > recordedHeight {
 		if change.Parent = (&base64Value[protocol.Certificate]{*block.Parent}); header.Height > block.Parent.Header.Height+1 {
 			change.Void = &base64Value[protocol.VoidCertificate]{*block.Void}
 		}

@@ -48,7 +48,7 @@ var scriptedBugs = []struct {
 		"internal/producer/rejoin/guard.go", "NonVotingHeight, height+g.Chain.GetDepth())", "NonVotingHeight, height+1)",
 	}}},
 	{"parent_certificate_not_synced", "checker", "TestSigningRecordKeepsTheCertificatesThatJustifiedIt", []patch{{
-		"internal/checker/signer/votes.go", "s.options.Chain.GetDepth() > 1 && header.Height > recordedHeight", "false",
+		"internal/checker/signer/votes.go", "if header.Height > recordedHeight {", "if false {",
 	}}},
 	{"seal_query_answered_with_highest_header", "checker", "TestSealQueryIsAnsweredForItsInstance", []patch{{
 		"internal/checker/blocks/table.go", "\tt.Network.Send(answer, sender)\n",
