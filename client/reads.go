@@ -40,9 +40,9 @@ func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (
 	if err := c.saveProgress(); err != nil { // another process may have seen a later block
 		return nil, err
 	}
-	minimumNumber, retries := c.getLatestNumber(), backoff{minHedgeDelay, maxRetryDelay}
-	for retryCount := 0; ; retryCount++ {
-		account, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, (*Account).GetCompleteNumber,
+	minimumNumber := c.getLatestNumber()
+	return retryWhileBehind(ctx, func() (*Account, error) {
+		return requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, (*Account).GetCompleteNumber,
 			func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
 				account, err := c.readAccount(ctx, endpoint, address, minimumNumber)
 				switch {
@@ -54,10 +54,17 @@ func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (
 				}
 				return account, err
 			})
-		if account != nil {
-			return account, nil
+	})
+}
+
+// retryWhileBehind returns the first value of request, even an inferior one. An honest node may be a moment behind
+// the one that supplied the latest block, or may know that it is behind.
+func retryWhileBehind[T any](ctx context.Context, request func() (*T, error)) (*T, error) {
+	for retryCount, retries := 0, (backoff{minHedgeDelay, maxRetryDelay}); ; retryCount++ {
+		value, err := request()
+		if value != nil {
+			return value, nil
 		}
-		// An honest node may be a moment behind the one that supplied the latest block, or may know that it is behind.
 		isBehind := errors.Is(err, ErrOlderBlock) || GetErrorCode(err) == api.CodeNotReady
 		if !isBehind || retryCount == olderRetryCount || ctx.Err() != nil {
 			return nil, err

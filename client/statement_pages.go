@@ -46,14 +46,29 @@ func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	return &statementReader{page, endpoint, start, account}, nil
 }
 
+// requestLaterPage repeats a request that fails for a passing reason, such as a rate limit, for up to requestTimeout.
+// A failure would discard the earlier pages, whose cursor only this endpoint can continue.
+func requestLaterPage(ctx context.Context, reader *statementReader, cursor string) (*api.TransactionList, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for retries := (backoff{minRetryDelay / 4, maxRetryDelay}); ; {
+		list, err := reader.endpoint.ListAccountTransactionsAfter(ctx, reader.start.Address, reader.start.Number, cursor, statementPageSize, 0)
+		if _, isRefused := errors.AsType[*ResponseError](err); !isRefused || !isTransient(err) {
+			return list, err
+		}
+		if retries.sleep(ctx, err); ctx.Err() != nil {
+			return nil, err
+		}
+	}
+}
+
 // finishStatement reads the other pages and replays them. Each page but the last must be full, and positions must fall,
 // so the account's true history bounds the requests and the memory.
 func (c *Client) finishStatement(ctx context.Context, reader *statementReader, allowGap bool) (*Statement, error) {
 	endpoint, start, receipts := reader.endpoint, reader.start, reader.Receipts
 	for page := reader.PaymentPage; page.NextCursor != "" && len(page.Receipts) == statementPageSize; receipts = append(receipts, page.Receipts...) {
-		pageContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		list, err := endpoint.ListAccountTransactionsAfter(pageContext, start.Address, start.Number, page.NextCursor, statementPageSize, 0)
-		if cancel(); err != nil {
+		list, err := requestLaterPage(ctx, reader, page.NextCursor)
+		if err != nil {
 			return nil, err
 		}
 		if page, err = c.verifyPaymentPage(list, start.Address, statementPageSize); err == nil {
@@ -78,14 +93,16 @@ func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimum
 	var errs []error
 	getNumber := func(reader *statementReader) uint64 { return reader.account.GetCompleteNumber() }
 	for endpoints := c.endpoints.listEndpoints(api.RoleProducer); best == nil || !best.IsComplete; {
-		reader, err := requestVerified(ctx, c, endpoints, c.pageTimer, getNumber, func(ctx context.Context, endpoint *Endpoint) (*statementReader, error) {
-			reader, err := c.openStatement(ctx, endpoint, start, 0)
-			if err == nil && getNumber(reader) < minimumNumber {
-				return nil, endpoint.wrapError(ErrOlderBlock)
-			} else if err == nil && !c.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
-				err = ErrHalted
-			}
-			return reader, err
+		reader, err := retryWhileBehind(ctx, func() (*statementReader, error) {
+			return requestVerified(ctx, c, endpoints, c.pageTimer, getNumber, func(ctx context.Context, endpoint *Endpoint) (*statementReader, error) {
+				reader, err := c.openStatement(ctx, endpoint, start, 0)
+				if err == nil && getNumber(reader) < minimumNumber {
+					return nil, endpoint.wrapError(ErrOlderBlock)
+				} else if err == nil && !c.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
+					err = ErrHalted
+				}
+				return reader, err
+			})
 		})
 		if reader == nil {
 			errs = append(errs, err)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -295,5 +296,27 @@ func TestStatementIsCompleteOnlyWithABlockAfterItsRange(t *testing.T) {
 	statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{ToTime: toTime})
 	if err != nil || !statement.IsComplete || int64(statement.End.TimestampMS) < toTime.UnixMilli() {
 		t.Fatalf("a range that has just ended gives %+v, %v", statement, err)
+	}
+}
+
+func TestStatementSurvivesPassingRefusalsOfAnyPage(t *testing.T) {
+	f := newFixture(t)
+	transfers, expected := []protocol.Transfer{}, []uint64{0}
+	for nonce := range uint64(201) {
+		transfers, expected = append(transfers, f.NewTransfer(0, merchantIndex, 1, nonce)), append(expected, nonce+1)
+	}
+	f.AddBlock(transfers...)
+	f.config.Endpoints = []string{f.Producers[0].URL}
+	for _, code := range []api.ErrorCode{api.CodeOverloaded, api.CodeNotReady} {
+		var requestCount atomic.Int32
+		testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			// A rate limit refuses every second later page, and a lagging node also the first.
+			if query := request.URL.Query(); (query.Get("cursor") != "" || query.Has("after") && code == api.CodeNotReady) && requestCount.Add(1)%2 == 1 {
+				testapi.Refuse(code)(writer, request, next)
+			} else {
+				next.ServeHTTP(writer, request)
+			}
+		}, f.Producers[0])
+		f.requireBalances(client.StatementOptions{}, true, expected...)
 	}
 }

@@ -69,7 +69,7 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 		}
 		if err != nil {
 			source = nil
-			retries.sleep(ctx, nil)
+			retries.sleep(ctx, err)
 			continue
 		}
 		if err := options.OnUpdate(statement); err != nil {

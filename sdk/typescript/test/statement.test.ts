@@ -169,20 +169,16 @@ test('a statement is complete only with a block after its range', async () => {
 
 test('a watch compares all endpoints while its blocks look old', async (context) => {
   const network = new MerchantNetwork();
-  const now = Date.now;
-  context.mock.method(Date, 'now', () => now() + 60_000);
+  await network.addTransfers();
   const [controller, client] = [new AbortController(), await network.openClient()];
-  await client.getLatestBlock();
-  const comparedCounts = [0, 0];
-  for (const index of [0, 1] as const) {
-    network.behaviors[`producer${index}`] = ({ query }) => {
-      if (query.has('after') && !query.has('wait')) comparedCounts[index] = getElement(comparedCounts, index) + 1;
-      if (Math.min(...comparedCounts) >= 3) controller.abort();
-      return query.has('wait') ? sleep(60).then(() => network.buildHistoryAnswer(MERCHANT, query)) : undefined;
-    };
-  }
-  const timeout = setTimeout(() => controller.abort(), 20_000);
+  context.mock.method(client.liveness, 'hasRecentTimestamp', () => true); // as after a calibration
+  const laterMs = Date.now() + 60_000;
+  context.mock.method(Date, 'now', () => laterMs);
+  const requests: string[] = [];
+  network.setProducerBehavior(({ query }) => {
+    if (query.has('after') && requests.push(query.has('wait') ? 'poll' : 'comparison') === 6) controller.abort();
+    return query.has('wait') ? sleep(60).then(() => network.buildHistoryAnswer(MERCHANT, query)) : undefined;
+  });
   await client.watchPayments(MERCHANT, { onUpdate: () => undefined, pollTimeoutMs: 100, signal: controller.signal });
-  clearTimeout(timeout);
-  assert.ok(Math.min(...comparedCounts) >= 3, `the producers were compared ${comparedCounts.join(' and ')} times`);
+  assert.deepEqual(requests, ['comparison', 'comparison', 'poll', 'comparison', 'comparison', 'poll']);
 });
