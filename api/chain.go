@@ -28,6 +28,8 @@ type Status struct {
 	Ready       bool          `json:"ready" doc:"The node is caught up and voting."`
 	Stalled     bool          `json:"stalled" doc:"The node has seen no new final block for several block intervals."`
 	Detail      string        `json:"detail,omitempty" doc:"Why the node is not ready."`
+	// Alarm is nil without one.
+	Alarm *Alarm `json:"alarm,omitempty" doc:"Present once the node has stopped following the chain because the stake assumption has failed."`
 	// Height and Leader describe the undecided height. Leader is nil on a checker.
 	Height uint64 `json:"height" doc:"The height that the node is working on."`
 	Leader *int   `json:"leader,omitempty" doc:"The index of the producer that leads the current round."`

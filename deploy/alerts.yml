@@ -17,10 +17,10 @@ groups:
           summary: "{{ $labels.instance }} has seen no new final block for {{ $value | humanizeDuration }}."
           description: "If every node reports this, see 'After a halt' in docs/operations.md."
       - alert: BucketchainAlarm
-        expr: bucketchain_checker_alarm == 1 or bucketchain_producer_halted == 1
+        expr: bucketchain_checker_alarm == 1 or bucketchain_producer_halted == 1 or bucketchain_gateway_halted == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has stopped signing."
+          summary: "{{ $labels.instance }} has stopped signing or following the chain."
           description: "Its /v1/status gives the reason. Keep its data directory as evidence."
       - alert: BucketchainHeightVoided
         expr: increase(bucketchain_producer_voided_heights_total[10m]) > 0 or increase(bucketchain_checker_void_votes_total[10m]) > 0

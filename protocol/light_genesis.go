@@ -45,16 +45,37 @@ func (g *LightGenesis) VerifySuccession(predecessor *Chain, latest *Header) erro
 	if named.ChainID != predecessor.ID {
 		return newInvalidError("genesis succeeds chain %s, expected %s", named.ChainID, predecessor.ID)
 	}
-	var certificate Certificate
-	if err := Decode(g.PredecessorCertificate, &certificate); err != nil {
+	certificate, err := g.decodePredecessorCertificate()
+	if err != nil {
 		return err
 	}
 	header := &certificate.Header
-	if header.Hash() != named.HeaderHash || header.Number != named.Number || header.StateRoot != g.Spec.StateRoot {
-		return newInvalidError("genesis does not start from the state of its predecessor's number %d", named.Number)
-	}
 	if latest != nil && (latest.Number > header.Number || latest.Number == header.Number && *latest != *header) {
 		return newInvalidError("genesis starts from number %d and so reverts the final number %d", header.Number, latest.Number)
 	}
-	return predecessor.VerifyCertificate(&certificate)
+	return predecessor.VerifyCertificate(certificate)
+}
+
+// CheckPredecessorCertificate makes the checks of PredecessorCertificate that need no predecessor chain: a successor
+// has one of the header that Spec names, and a first genesis has none. The genesis hash does not cover that field.
+func (g *LightGenesis) CheckPredecessorCertificate() error {
+	if g.Spec.Predecessor != (Predecessor{}) {
+		_, err := g.decodePredecessorCertificate()
+		return err
+	} else if len(g.PredecessorCertificate) > 0 {
+		return newInvalidError("genesis has a predecessor certificate but no predecessor")
+	}
+	return nil
+}
+
+func (g *LightGenesis) decodePredecessorCertificate() (*Certificate, error) {
+	var certificate Certificate
+	if err := Decode(g.PredecessorCertificate, &certificate); err != nil {
+		return nil, err
+	}
+	named, header := g.Spec.Predecessor, &certificate.Header
+	if header.Hash() != named.HeaderHash || header.Number != named.Number || header.StateRoot != g.Spec.StateRoot {
+		return nil, newInvalidError("genesis does not start from the state of its predecessor's number %d", named.Number)
+	}
+	return &certificate, nil
 }

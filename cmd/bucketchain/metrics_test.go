@@ -52,13 +52,13 @@ func TestAuditServiceResumesAfterItIsKilled(t *testing.T) {
 func TestAlertsAndDashboardUseMetricsThatNodesExport(t *testing.T) {
 	alerts, dashboard := readFile(t, "../../deploy/alerts.yml"), readFile(t, "../../deploy/dashboard.json")
 	t.Chdir(t.TempDir())
-	_, manifest := startDevnet(t, "network", slices.Concat(smallSizeFlags, []string{"--hosts", "1"})...)
+	_, manifest := startDevnet(t, "network", slices.Concat(smallSizeFlags, []string{"--hosts", "1", "--gateways", "1"})...)
 	_, auditURL := startAuditService(t)
 	// These have a sample only after misconduct, which the tests of package audit cause.
 	isExported := map[string]bool{"bucketchain_audit_finding_timestamp_seconds": true, "bucketchain_audit_listed_payments": true}
 	// This has a sample only for a late host, which the tests of package participation cause.
 	isExported["bucketchain_participation_host_claimed_unresponsive"] = true
-	for _, url := range []string{auditURL, manifest.Nodes[0].APIURL, manifest.Nodes[len(manifest.Nodes)-1].APIURL} {
+	for _, url := range []string{auditURL, manifest.Nodes[0].APIURL, manifest.Nodes[len(manifest.Nodes)-2].APIURL, manifest.Nodes[len(manifest.Nodes)-1].APIURL} {
 		for line := range strings.Lines(waitForMetric(t, url, "bucketchain_participation_producer_claimed_missed_ratio")) {
 			if !strings.HasPrefix(line, "#") {
 				isExported[metricNamePattern.FindString(line)] = true

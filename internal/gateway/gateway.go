@@ -135,6 +135,7 @@ func New(options Options) (*Gateway, error) {
 // Start begins the gateway's work. It must be called once, on the loop.
 func (g *Gateway) Start() {
 	g.health.Start()
+	g.watchAlarms()
 	if g.tracker.GetAlarm() != "" {
 		g.halt()
 		return

@@ -16,6 +16,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/node/seeds"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -43,26 +44,19 @@ type genesisSource struct {
 	urls       []string
 }
 
-// loadGenesis stores a genesis that it fetches in the data directory.
+// loadGenesis stores a genesis that it fetches in the data directory. It replaces a stored one with a false predecessor certificate.
 func (s genesisSource) loadGenesis(ctx context.Context, logger *slog.Logger) (*protocol.Genesis, *protocol.Chain, error) {
 	hash, _ := gateway.ParseGenesisHash(s.hash) // The configuration is validated.
 	storedPath := filepath.Join(s.dataDirectory, genesis.FileName)
 	path := selectFile(cmp.Or(s.file, storedPath), storedPath)
-	if len(s.urls) > 0 && isMissing(path) {
-		directory, err := storage.OpenDirectory(s.dataDirectory, string(s.role))
-		if err != nil {
-			return nil, nil, err
-		}
-		defer directory.Close()
-		fetched, err := upstream.FetchGenesis(ctx, s.urls, hash, logger)
-		if path = storedPath; err == nil {
-			err = genesis.Create(path, fetched)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
-	}
 	file, chain, err := genesis.Load(path)
+	hasFalseCertificate := err == nil && path == storedPath && chain.ID == hash && file.Light().CheckPredecessorCertificate() != nil
+	if len(s.urls) > 0 && (errors.Is(err, fs.ErrNotExist) || hasFalseCertificate) {
+		if path, err = storedPath, s.fetchGenesis(ctx, storedPath, hash, logger); err != nil {
+			return nil, nil, err
+		}
+		file, chain, err = genesis.Load(path)
+	}
 	if errors.Is(err, fs.ErrNotExist) && s.role == api.RoleChecker {
 		return nil, nil, fmt.Errorf("%w; copy the network's genesis there, or start a leaf with --genesis-hash and --seeds", err)
 	}
@@ -70,6 +64,19 @@ func (s genesisSource) loadGenesis(ctx context.Context, logger *slog.Logger) (*p
 		return nil, nil, fmt.Errorf("%s holds chain %s, expected %s; use another data directory or correct the genesis hash", path, chain.ID, hash)
 	}
 	return file, chain, err
+}
+
+func (s genesisSource) fetchGenesis(ctx context.Context, path string, hash protocol.Hash, logger *slog.Logger) error {
+	directory, err := storage.OpenDirectory(s.dataDirectory, string(s.role))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	fetched, err := upstream.FetchGenesis(ctx, s.urls, hash, logger)
+	if err != nil {
+		return err
+	}
+	return durablefile.Replace(path, durablefile.Public, durablefile.JSON{Value: fetched})
 }
 
 // loadAddressBook reads peers_file. A leaf with seeds instead refreshes the copy in its data directory.

@@ -18,10 +18,11 @@ import (
 
 // Member is a node whose keys have been checked against its genesis.
 type Member struct {
-	// Genesis omits the proofs of possession, which a running node does not need.
 	Genesis *protocol.LightGenesis
-	Chain   *protocol.Chain
-	Keys    *keys.Private
+	// PossessionProofs are only served, to nodes that fetch the genesis.
+	PossessionProofs []byte
+	Chain            *protocol.Chain
+	Keys             *keys.Private
 	// Index is the node's index among the producers or among the hosts.
 	Index int
 	// keysFile is the path of Keys.
@@ -51,7 +52,7 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
-	return &Member{Genesis: file.Light(), Chain: chain, Keys: private, Index: index, keysFile: configuration.KeysFile}, nil
+	return &Member{Genesis: file.Light(), PossessionProofs: file.PossessionProofs, Chain: chain, Keys: private, Index: index, keysFile: configuration.KeysFile}, nil
 }
 
 // loadGatewayMember returns the genesis in a gateway's data directory. At the first start, it fetches and stores it.
@@ -65,7 +66,7 @@ func loadGatewayMember(ctx context.Context, configuration *config.Config, logger
 	if err != nil {
 		return nil, err
 	}
-	return &Member{Genesis: file.Light(), Chain: chain}, nil
+	return &Member{Genesis: file.Light(), PossessionProofs: file.PossessionProofs, Chain: chain}, nil
 }
 
 func (m *Member) getPeer() wire.Peer {

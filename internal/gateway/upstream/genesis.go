@@ -24,19 +24,27 @@ const (
 )
 
 // FetchGenesis returns the genesis with a pinned hash from any upstream. It waits for one that answers, and fails if
-// every upstream serves another genesis.
+// every upstream serves another genesis. The result lacks the proofs of possession only if no upstream supplies valid ones.
 func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger *slog.Logger) (*protocol.Genesis, error) {
 	httpClient := client.NewHTTPClient()
 	defer httpClient.CloseIdleConnections()
 	for warnings := (&rate.Sometimes{Interval: genesisLogInterval}); ctx.Err() == nil; timing.Sleep(ctx, genesisRetryInterval) {
 		var errs []error
+		var incomplete *protocol.Genesis
 		for _, index := range rand.Perm(len(urls)) {
 			endpoint := client.NewEndpoint(urls[index], httpClient)
 			genesis, err := requestGenesis(ctx, endpoint, hash)
-			if err == nil {
+			switch {
+			case err != nil:
+				errs = append(errs, fmt.Errorf("%s: %w", endpoint.URL, err))
+			case len(genesis.PossessionProofs) == 0:
+				incomplete = genesis
+			default:
 				return genesis, nil
 			}
-			errs = append(errs, fmt.Errorf("%s: %w", endpoint.URL, err))
+		}
+		if incomplete != nil {
+			return incomplete, nil
 		}
 		if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, protocol.ErrInvalid) }) {
 			return nil, errs[0]
@@ -57,8 +65,16 @@ func requestGenesis(ctx context.Context, endpoint *client.Endpoint, hash protoco
 	if err != nil {
 		return nil, err
 	}
-	if _, err = genesis.Light().Open(hash); err == nil {
-		_, err = genesis.Open()
+	if _, err := genesis.Light().Open(hash); err != nil {
+		return nil, err
 	}
+	// The hash covers neither the predecessor's certificate nor the proofs.
+	if err := genesis.Light().CheckPredecessorCertificate(); err != nil {
+		return nil, fmt.Errorf("predecessor_certificate: %w", err)
+	}
+	if len(genesis.PossessionProofs) > 0 {
+		return genesis, genesis.Verify()
+	}
+	_, err = genesis.Open()
 	return genesis, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -14,6 +15,12 @@ func (s *Server) getStatus(http.ResponseWriter, *http.Request) (response, error)
 	status := s.options.Node.GetStatus()
 	if s.producer != nil {
 		status.GoingFee = new(s.producer.GetGoingFee())
+	}
+	if !status.Ready {
+		var err error
+		if status.Alarm, err = finality.ReadAlarm(s.options.Records.GetDatabase()); err != nil {
+			return response{}, err
+		}
 	}
 	return newJSONResponse(http.StatusOK, status)
 }
@@ -37,10 +44,11 @@ func (s *Server) getGenesis(_ http.ResponseWriter, request *http.Request) (respo
 	return response{status: http.StatusOK, contentType: contentTypeBinary, body: s.encodeGenesis(), isShared: true}, err
 }
 
-// encodeGenesisJSON returns the genesis file without its proofs of possession.
-func encodeGenesisJSON(light *protocol.LightGenesis, hosts []protocol.Host) []byte {
+// encodeGenesisJSON returns the genesis file.
+func encodeGenesisJSON(light *protocol.LightGenesis, hosts []protocol.Host, possessionProofs []byte) []byte {
 	data, _ := json.Marshal(&protocol.Genesis{ // Encoding cannot fail.
-		Version: protocol.Version, Spec: light.Spec, Hosts: hosts, CheckerKeys: light.CheckerKeys, PredecessorCertificate: light.PredecessorCertificate,
+		Version: protocol.Version, Spec: light.Spec, Hosts: hosts, CheckerKeys: light.CheckerKeys,
+		PossessionProofs: possessionProofs, PredecessorCertificate: light.PredecessorCertificate,
 	})
 	return data
 }

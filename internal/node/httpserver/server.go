@@ -29,8 +29,9 @@ import (
 // Options are a server's dependencies.
 type Options struct {
 	Chain *protocol.Chain
-	// Genesis is served at /v1/genesis.
-	Genesis *protocol.LightGenesis
+	// Genesis and PossessionProofs are served at /v1/genesis.
+	Genesis          *protocol.LightGenesis
+	PossessionProofs []byte
 	// AddressBook is served at /v1/peers with Settings.ServePeers. It is nil on a gateway.
 	AddressBook *api.AddressBook
 	// Node is a service.Producer or a service.Checker, which selects the routes.
@@ -96,23 +97,25 @@ func New(options Options) (*Server, error) {
 	}
 	workerCount, lookupCount, bulkCount := settings.getWorkerCounts(options.ForwardTransfers != nil)
 	s := &Server{
-		options:           options,
-		lookups:           make(workerPool, lookupCount),
-		bulkReads:         make(workerPool, bulkCount),
-		verifications:     make(workerPool, workerCount),
-		accusations:       make(workerPool, 1),
-		syncs:             make(workerPool, 1),
-		feeds:             newFairSemaphore(settings.MaxGatewayFeeds),
-		connections:       newFairSemaphore(settings.MaxConnections),
-		requests:          semaphore.NewWeighted(int64(settings.MaxConnections)),
-		waiters:           newFairSemaphore(settings.MaxWaiters),
-		subscriptions:     newFairSemaphore(settings.MaxConnections - settings.MaxConnections/16), // The rest is for payments and reads.
-		streams:           newFairSemaphore(settings.MaxEventStreams),
-		requestMemory:     newFairSemaphore(requestMemorySize),
-		fraudProofMemory:  newFairSemaphore(fraudProofMemorySize),
-		responseMemory:    newFairSemaphore(responseMemorySize),
-		encodeGenesis:     sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
-		encodeGenesisJSON: sync.OnceValue(func() []byte { return encodeGenesisJSON(options.Genesis, options.Chain.Hosts) }),
+		options:          options,
+		lookups:          make(workerPool, lookupCount),
+		bulkReads:        make(workerPool, bulkCount),
+		verifications:    make(workerPool, workerCount),
+		accusations:      make(workerPool, 1),
+		syncs:            make(workerPool, 1),
+		feeds:            newFairSemaphore(settings.MaxGatewayFeeds),
+		connections:      newFairSemaphore(settings.MaxConnections),
+		requests:         semaphore.NewWeighted(int64(settings.MaxConnections)),
+		waiters:          newFairSemaphore(settings.MaxWaiters),
+		subscriptions:    newFairSemaphore(settings.MaxConnections - settings.MaxConnections/16), // The rest is for payments and reads.
+		streams:          newFairSemaphore(settings.MaxEventStreams),
+		requestMemory:    newFairSemaphore(requestMemorySize),
+		fraudProofMemory: newFairSemaphore(fraudProofMemorySize),
+		responseMemory:   newFairSemaphore(responseMemorySize),
+		encodeGenesis:    sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
+		encodeGenesisJSON: sync.OnceValue(func() []byte {
+			return encodeGenesisJSON(options.Genesis, options.Chain.Hosts, options.PossessionProofs)
+		}),
 		encodeAddressBook: sync.OnceValues(func() (response, error) { return newJSONResponse(http.StatusOK, options.AddressBook) }),
 		stopping:          make(chan struct{}),
 	}

@@ -58,6 +58,10 @@ type auditor struct {
 	ledger      *ledger
 	// lists holds the proposals of verified inclusion lists, by hash.
 	lists map[protocol.Hash]*protocol.InclusionList
+	// accused holds the hashes of the headers with a verified fraud proof.
+	accused map[protocol.Hash]bool
+	// unprovenVoidErr and unprovenAlarmErr make the audit incomplete, but only after every other check.
+	unprovenVoidErr, unprovenAlarmErr error
 }
 
 // Run audits the chain up to the latest final block. The network may keep running. Violations are in the report,
@@ -88,6 +92,7 @@ func (a *auditor) run(ctx context.Context) error {
 		{"verifying certificates", a.collectCertificates},
 		{"checking the final chain", a.checkSingleChain},
 		{"verifying fraud proofs", a.checkFraudProofs},
+		{"verifying alarms", a.checkAlarms},
 		{"comparing votes", a.checkVotes},
 		{"verifying inclusion lists", a.collectLists},
 		{"replaying the final blocks", a.replayChain},
@@ -105,7 +110,7 @@ func (a *auditor) run(ctx context.Context) error {
 	a.checkSupply()
 	a.checkListedTransfers()
 	a.checkOutcomes()
-	return nil
+	return errors.Join(a.unprovenVoidErr, a.unprovenAlarmErr)
 }
 
 func (a *auditor) loadInputs(ctx context.Context) error {

@@ -84,6 +84,7 @@ func Follow(ctx context.Context, options FollowOptions) (err error) {
 		}
 	})
 	tasks.Go(func() { f.readStreams(ctx, f.newWarning(ctx, "an event stream failed")) })
+	tasks.Go(func() { f.pollAlarms(ctx, f.newWarning(ctx, "a node claims an alarm that the audit cannot verify")) })
 	f.followBlocks(ctx)
 	return context.Cause(ctx)
 }
@@ -91,9 +92,6 @@ func Follow(ctx context.Context, options FollowOptions) (err error) {
 func newFollower(options *FollowOptions, findings *findingSet) *follower {
 	chain, factory, startTime := options.Chain, promauto.With(options.Metrics), time.Now()
 	a := &auditor{Options: options.Options, report: newReport(), history: &clientHistory{}}
-	a.report.onViolation = func(_, description string) {
-		findings.addFinding(findingInvalidFinalBlock, checkerQuorum, 0, description)
-	}
 	lateness, finalNumber := health.NewLateness(chain, options.Metrics, options.Logger, func() time.Duration { return time.Since(startTime) }), uint64(0)
 	sources := &sourceSet{auditor: a, findings: findings, headers: verification.NewCache[uint64, *protocol.Header](cacheSize)}
 	sources.verifier = client.NewVerifier(chain, func(certificate *protocol.Certificate) {
@@ -114,6 +112,10 @@ func newFollower(options *FollowOptions, findings *findingSet) *follower {
 		streamReader: &streamReader{sourceSet: sources, lists: lists, accepted: verification.NewCache[protocol.Hash, struct{}](cacheSize)}, store: findings.store, logger: options.Logger,
 		isReplaying:   factory.NewGauge(prometheus.GaugeOpts{Name: "bucketchain_audit_replaying", Help: "1 while the audit has the accounts, and so executes each block."}),
 		transferCount: factory.NewCounter(prometheus.CounterOpts{Name: "bucketchain_audit_transfers_total", Help: "Executed transfers in the checked blocks."}),
+	}
+	f.accused = verification.NewCache[protocol.Hash, struct{}](cacheSize)
+	a.report.onViolation = func(_, description string) {
+		findings.addFinding(findingInvalidFinalBlock, checkerQuorum, f.last.Height, description)
 	}
 	f.isListNeeded = func(deadline uint64) bool {
 		return deadline+chain.CountBlocks(listArrivalWindow) > f.checkedNumber.Load()

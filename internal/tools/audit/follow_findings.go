@@ -63,14 +63,14 @@ func (s *findingSet) loadFindings(metrics prometheus.Registerer) error {
 	return err
 }
 
-// addFinding records at most one finding of a kind and culprit in each second. One with a height that is not 0 counts
-// only once, also across restarts, because nodes serve their evidence for ever.
+// addFinding records a finding with a height that is not 0 exactly once, also across restarts, because nodes serve their
+// evidence for ever. Of the others, it records at most one of a kind and culprit in each second.
 func (s *findingSet) addFinding(kind, culprit string, height uint64, detail string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	added, seenKey := finding{kind, culprit, time.Now().Unix()}, fmt.Appendf(nil, "%s%x", seenPrefix, sha256.Sum256(fmt.Appendln(nil, kind, culprit, height)))
 	seen, err := s.store.Get(seenKey)
-	if seen == nil && !slices.Contains(s.findings, added) {
+	if seen == nil && (height != 0 || !slices.Contains(s.findings, added)) {
 		s.findings = append(slices.DeleteFunc(s.findings, func(other finding) bool { return other.Kind == kind && other.Culprit == culprit }), added)
 		s.logger.Error("misconduct", "kind", kind, "culprit", culprit, "detail", detail)
 		s.times.WithLabelValues(kind, culprit).Set(float64(added.UnixTime))

@@ -48,25 +48,34 @@ func (s *sourceSet) discoverHosts(ctx context.Context) {
 	})
 }
 
-// checkAnswer returns err, after recording it as a finding if it proves misconduct.
+// checkAnswer returns err, after recording it as a finding if it proves misconduct. Bytes that do not decode prove
+// none, since a proxy may have truncated or replaced them.
 func (s *sourceSet) checkAnswer(endpoint *source, err error) error {
 	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict {
 		s.findings.addFinding(findingConflict, checkerQuorum, conflict.Second.Header.Height, conflict.Error())
-	} else if errors.Is(err, protocol.ErrInvalid) || errors.Is(err, protocol.ErrMalformed) {
+	} else if errors.Is(err, protocol.ErrInvalid) && !errors.Is(err, client.ErrBadResponse) {
 		s.findings.addFinding(findingInvalidAnswer, endpoint.URL, 0, err.Error())
 	}
 	return err
 }
 
-// verifyHeader returns the header of a certificate. It checks the signatures only if that header is new.
-func (s *sourceSet) verifyHeader(encoded []byte) (*protocol.Header, error) {
+// decodeHeader returns the unverified header of a certificate. The error for another chain is no finding.
+func (s *sourceSet) decodeHeader(encoded []byte) (*protocol.Header, error) {
 	var certificate protocol.Certificate
 	if err := protocol.Decode(encoded, &certificate); err != nil {
 		return nil, err
 	}
-	header := new(certificate.Header)
-	if header.ChainID != s.Chain.ID {
-		return nil, fmt.Errorf("the endpoint serves chain %s, expected %s", header.ChainID, s.Chain.ID)
+	if certificate.Header.ChainID != s.Chain.ID {
+		return nil, fmt.Errorf("the endpoint serves chain %s, expected %s", certificate.Header.ChainID, s.Chain.ID)
+	}
+	return new(certificate.Header), nil
+}
+
+// verifyHeader returns the header of a certificate. It checks the signatures only if that header is new.
+func (s *sourceSet) verifyHeader(encoded []byte) (*protocol.Header, error) {
+	header, err := s.decodeHeader(encoded)
+	if err != nil {
+		return nil, err
 	}
 	if known, _ := s.headers.Get(header.Number); known == nil || *known != *header {
 		if _, err := s.verifier.VerifyCertificate(encoded); err != nil {
@@ -113,7 +122,7 @@ func (s *sourceSet) readBlock(ctx context.Context, endpoint *source, number uint
 		return nil, err
 	}
 	header, isKnown := s.headers.Get(number)
-	if !isKnown {
+	if !isKnown || block.Header != *header { // An honest endpoint may serve another chain, or the other side of a fork.
 		answer, err := endpoint.GetCertificate(ctx, number)
 		if err != nil {
 			return nil, err

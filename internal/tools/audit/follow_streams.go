@@ -29,6 +29,8 @@ type streamReader struct {
 	lists *listTracker
 	// accepted holds the hashes of recent valid records.
 	accepted *lru.Cache[protocol.Hash, struct{}]
+	// accused holds the hashes of recent headers with a valid fraud proof.
+	accused *lru.Cache[protocol.Hash, struct{}]
 	// isListNeeded reports whether a list with deadline can still be checked.
 	isListNeeded func(deadline uint64) bool
 }
@@ -78,6 +80,9 @@ func (r *streamReader) readStoredRecords(ctx context.Context, endpoint *source) 
 	ctx, cancel := context.WithTimeout(ctx, 4*requestTimeout)
 	defer cancel()
 	latest, err := endpoint.GetLatestCertificate(ctx)
+	if err == nil {
+		_, err = r.decodeHeader(latest.Certificate)
+	}
 	if err == nil {
 		err = readPages(ctx, endpoint.ListEvidence, func(page *api.EvidencePage) ([]api.Evidence, string) { return page.Evidence, page.NextCursor }, r.addEvidence)
 	}
@@ -147,6 +152,7 @@ func (r *streamReader) addFraudProof(served api.FraudProof) error {
 	return r.verifyRecord(served.Proof, &proof, func() error {
 		fraud, err := r.Chain.VerifyFraudProof(&proof)
 		if err == nil {
+			r.accused.Add(proof.Header.Hash(), struct{}{})
 			r.findings.addFraudProof(&proof, fraud)
 		}
 		return err

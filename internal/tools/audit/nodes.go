@@ -111,7 +111,9 @@ func request[T any](ctx context.Context, a *auditor, node *node, call func(conte
 	a.retry(ctx, func() bool {
 		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		value, err = call(callContext)
+		if value, err = call(callContext); err == nil && lacksContent(value) {
+			value, err = nil, fmt.Errorf("%s: %w: the answer lacks its required fields", node.URL, client.ErrBadResponse)
+		}
 		return client.GetErrorCode(err) != api.CodeOverloaded
 	})
 	_, isAnswered := errors.AsType[*client.ResponseError](err)
@@ -120,6 +122,23 @@ func request[T any](ctx context.Context, a *auditor, node *node, call func(conte
 		a.report.update(func() { a.report.UnreachableEndpoints = append(a.report.UnreachableEndpoints, node.URL) })
 	}
 	return value, err
+}
+
+// lacksContent reports whether answer was decoded from some other JSON object, such as a proxy's error page.
+func lacksContent(answer any) bool {
+	switch answer := answer.(type) {
+	case *api.Certificate:
+		return answer.Certificate == nil
+	case *api.Votes:
+		return answer.Blocks == nil
+	case *api.FraudProofPage:
+		return answer.FraudProofs == nil
+	case *api.EvidencePage:
+		return answer.Evidence == nil
+	case *api.InclusionListPage:
+		return answer.InclusionLists == nil
+	}
+	return false
 }
 
 // visitPages passes each page of each node to visit, which returns the next cursor and runs concurrently for

@@ -19,7 +19,8 @@ type voidedBlock struct {
 }
 
 // checkFraudProofs checks that no final header has a valid fraud proof, and that a checker serves a proof against
-// a sealed header for every height that the final chain skips.
+// a sealed header for every height that the final chain skips. A host that did not answer may hold that proof, so
+// its absence is a violation only if every endpoint answered, and one of them is a host.
 func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	var voided []voidedBlock
 	for number := range a.getFinalNumber() {
@@ -29,39 +30,48 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 		}
 	}
 	var proofs verifiedSet[protocol.FraudProof, *protocol.FraudProof]
-	isServedByChecker := map[voidedBlock]bool{}
+	isServed, isServedByChecker := map[voidedBlock]bool{}, map[voidedBlock]bool{}
 	visit := func(node *node, page *api.FraudProofPage) string {
 		for _, served := range page.FraudProofs {
 			proof, err := proofs.add(served.Proof, func(proof *protocol.FraudProof) error {
 				_, err := a.Chain.VerifyFraudProof(proof)
 				return err
 			})
-			if a.checkServedData(node, "fraud proof", err) && proof.IsSealed && node.status.Role == api.RoleChecker {
+			if a.checkServedData(node, "fraud proof", err) && proof.IsSealed {
 				a.report.update(func() {
-					isServedByChecker[voidedBlock{proof.Header.Height, cmp.Or(proof.Parent, &proof.Named.Header).Number}] = true
+					block := voidedBlock{proof.Header.Height, cmp.Or(proof.Parent, &proof.Named.Header).Number}
+					isServed[block], isServedByChecker[block] = true, isServedByChecker[block] || node.status.Role == api.RoleChecker
 				})
 			}
 		}
 		return page.NextCursor
 	}
 	sample, others := a.splitSample()
-	if visitPages(ctx, a, sample, (*client.Endpoint).ListFraudProofs, visit) == 0 {
+	answerCount := visitPages(ctx, a, sample, (*client.Endpoint).ListFraudProofs, visit)
+	if answerCount == 0 {
 		return fmt.Errorf("%w: no node lists its fraud proofs", ErrUnavailable)
 	}
 	if slices.ContainsFunc(voided, func(block voidedBlock) bool { return !isServedByChecker[block] }) {
-		visitPages(ctx, a, others, (*client.Endpoint).ListFraudProofs, visit)
+		answerCount += visitPages(ctx, a, others, (*client.Endpoint).ListFraudProofs, visit)
 	}
 	for _, block := range voided {
-		a.report.check(PromiseFraudProofs, isServedByChecker[block],
-			"height %d is skipped, but none of %d reachable hosts serves a fraud proof for it", block.height, len(a.nodes)-a.producerCount)
+		switch hostCount := len(a.nodes) - a.producerCount; {
+		case answerCount == len(a.Endpoints) && hostCount > 0:
+			a.report.check(PromiseFraudProofs, isServedByChecker[block],
+				"height %d is skipped, but none of %d reachable hosts serves a fraud proof for it", block.height, hostCount)
+		case isServed[block]:
+			a.report.addChecks(PromiseFraudProofs, 1)
+		default:
+			a.unprovenVoidErr = fmt.Errorf("%w: no reachable node serves a fraud proof for the skipped height %d; an audit then needs the hosts", ErrUnavailable, block.height)
+		}
 	}
-	accused := map[protocol.Hash]bool{}
+	a.accused = map[protocol.Hash]bool{}
 	for _, proof := range proofs.values {
 		hash := proof.Header.Hash()
-		accused[hash] = true
+		a.accused[hash] = true
 		a.report.check(PromiseValidBlocks, !a.isFinal(proof.Header.Number, hash),
 			"the final number %d has a valid fraud proof against bucket %d", proof.Header.Number, proof.Data.Bucket)
 	}
-	a.report.FraudProofCount = len(accused)
+	a.report.FraudProofCount = len(a.accused)
 	return nil
 }

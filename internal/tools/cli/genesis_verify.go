@@ -51,6 +51,9 @@ func (v *genesisVerification) verifyGenesis(ctx context.Context, output *Output)
 	if err != nil {
 		return nil, err
 	}
+	if len(file.PossessionProofs) == 0 {
+		return nil, fmt.Errorf("%s has no proofs of possession, like any copy that release 0.2.0 fetched; verify the assembler's file, or delete a fetched copy and restart its node", v.genesisPath)
+	}
 	if chain.IsTestNetwork && !v.acceptsTestNetwork && v.publicDirectory+v.keysPath != "" {
 		return nil, fmt.Errorf("%s is a test network, which may have tiny committees and public account keys; pass --test-network if you expect one", v.genesisPath)
 	}

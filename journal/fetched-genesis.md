@@ -1,0 +1,28 @@
+# A fetched genesis was stored unverified and incomplete
+
+Independent tests of a gateway and of a leaf's documented setup found this on real processes. The genesis hash covers neither the predecessor's
+certificate nor the proofs of possession.
+
+| How it showed | Fix |
+|---|---|
+| A gateway stored a successor genesis from which an upstream had removed the certificate. Wallets could never move to the successor through it | The certificate must have the header that the spec names. A stored file that fails this is fetched again at the next start |
+| `genesis verify` failed on every fetched genesis, because no route served the proofs | `/v1/genesis?format=json` serves them, and a node verifies them before it stores the file |
+
+A node that fetched its genesis with release 0.2.0 has no proofs to serve. Its copy is accepted only if no other upstream has a complete one,
+and `genesis verify` says what such a file lacks.
+
+## Cost
+
+A node keeps the proofs in memory, 96 bytes for each checker. Verifying them at a first start takes as long as `genesis verify`:
+38 core-seconds for 20,000 checkers, in one run on a shared machine.
+
+## Limit
+
+An upstream can still alter the certificate's signatures. Only the predecessor's genesis verifies them, which a gateway does not have, and a hash that
+covers them needs a new version of the spec. No wallet accepts such a certificate, but one that knows the predecessor cannot move through that gateway
+until its operator replaces `genesis.json` with the assembler's file.
+
+## Tests
+
+`TestFieldsOutsideTheGenesisHashAreVerified`, `TestGenesisWithoutProofsIsOnlyAFallback`, `TestStoredGenesisWithoutItsPredecessorCertificateIsReplaced` and
+`TestFetchedGenesisPassesVerification`. `TestKnownBugPredecessorCertificateWithAFalseSignatureIsAccepted` shows the limit.
