@@ -21,7 +21,7 @@ type Floors struct {
 // replays the log and imports another record.
 type record struct {
 	Version int `json:"version"`
-	// ChainID is zero until the first start of a record that was created before its genesis.
+	// ChainID is zero until the first change of a record that was created before its genesis.
 	ChainID protocol.Hash      `json:"chain_id,omitzero"`
 	NodeKey protocol.PublicKey `json:"node_key,omitzero"`
 	// Sealed is the header of the highest height with a vote or a void vote.

@@ -160,6 +160,10 @@ func (s *Signer) merge(change *record) {
 
 // apply merges change into the record and starts to make it durable.
 func (s *Signer) apply(change *record) {
+	// Open does not bind the record, because a start with a wrong genesis reaches no peer and changes nothing.
+	if s.record.ChainID == (protocol.Hash{}) {
+		change.ChainID = s.options.Chain.ID
+	}
 	s.merge(change)
 	s.queued.entries = append(s.queued.entries, change.encode())
 	s.startWrite()

@@ -37,7 +37,7 @@ func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host
 	if limit < votedNumber {
 		return 0, newRefusal("the host may have voted on number %d, which is above %d", votedNumber, limit)
 	}
-	stored.merge(&record{LastNumber: &limit})
+	stored.merge(&record{ChainID: chain.ID, LastNumber: &limit})
 	return *stored.LastNumber, log.Replace(stored.encode())
 }
 

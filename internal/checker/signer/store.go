@@ -27,7 +27,7 @@ var (
 )
 
 // CreateRecord creates the record of keys that have never signed. nodeKey is the host's node public key.
-// chainID is zero if no genesis exists yet: the first start then binds the record to its chain.
+// chainID is zero if no genesis exists yet: the first change then binds the record to its chain.
 // The error wraps fs.ErrExist if a record exists.
 func CreateRecord(fileSystem storage.FileSystem, chainID protocol.Hash, nodeKey protocol.PublicKey) error {
 	return createRecordLog(fileSystem, &record{ChainID: chainID, NodeKey: nodeKey})
@@ -82,6 +82,7 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int
 		return err
 	}
 	stored.merge(imported)
+	stored.ChainID = chain.ID
 	stored.prune(chain)
 	if log != nil {
 		err = errors.Join(log.Replace(stored.encode()), log.Close())
@@ -157,7 +158,7 @@ func readRecord(fileSystem storage.FileSystem) (*storage.FileLog, *record, error
 	return log, merged, nil
 }
 
-// openRecord returns the host's record, bound to chain and compacted. If the record is lost, it returns a nil log
+// openRecord returns the host's record, compacted. If the record is lost, it returns a nil log
 // and an empty record. A corrupt record counts as lost and is renamed.
 func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, logger *slog.Logger) (*storage.FileLog, *record, error) {
 	owner := &record{ChainID: chain.ID, NodeKey: chain.Hosts[host].NodeKey}
@@ -172,7 +173,6 @@ func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, 
 		return nil, nil, err
 	}
 	if err = stored.checkOwner(chain, host); err == nil {
-		stored.merge(owner)
 		stored.prune(chain)
 		err = log.Replace(stored.encode())
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func (h *harness) export() []byte {
@@ -79,6 +80,21 @@ func TestRecordOfAnotherChainOrHostOrVersionIsRefused(t *testing.T) {
 	h.options.Host = 1
 	if err := h.open(); !errors.Is(err, signer.ErrForeignRecord) {
 		t.Errorf("opening another host's record: error is %v", err)
+	}
+}
+
+func TestStartWithAWrongGenesisDoesNotBindANewRecord(t *testing.T) {
+	h, wrongChain := newHarness(t), *getFixtures()[0].Chain
+	h.fileSystem = storage.NewMemoryFileSystem()
+	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.Hosts[0].NodeKey))
+	wrongChain.ID[0]++
+	h.options.Chain = &wrongChain
+	h.check(h.open())
+	h.options.Chain = h.Chain
+	h.restart()
+	h.options.Chain = &wrongChain
+	if err := h.open(); !errors.Is(err, signer.ErrForeignRecord) {
+		t.Errorf("opening a used record on another chain: error is %v", err)
 	}
 }
 
