@@ -41,7 +41,7 @@ func (g *Gateway) commitNextBlock() {
 	}
 }
 
-// commitBlocks does not sync: a gateway signs nothing, and fetches what a crash loses again.
+// commitBlocks syncs, because an export must not depend on an upstream that returns what a crash has lost.
 func (g *Gateway) commitBlocks(blocks []ledger.FinalBlock) {
 	last := blocks[len(blocks)-1]
 	for _, block := range blocks {
@@ -53,7 +53,7 @@ func (g *Gateway) commitBlocks(blocks []ledger.FinalBlock) {
 				return err
 			}
 		}
-		return nil
+		return g.options.Database.Sync()
 	}, func() { g.maintainer.HandleCommit(blocks) })
 	g.executor.advance(&last.Certificate.Header, last.Changes)
 }

@@ -87,7 +87,7 @@ func (p *Producer) findStaleReason() string {
 	case p.status.haltReason != "":
 		return p.status.haltReason
 	case p.backlog.IsStale(head) || !p.getBase().IsOpen():
-		return fmt.Sprintf("catching up from number %d to %d", finalNumber, p.backlog.GetHighestNumber())
+		return p.syncer.DescribeCatchUp(finalNumber)
 	case p.guard.IsSynchronized() && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack:
 		return ""
 	case p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= finalNumber }) < p.node.GetFaultLimit():

@@ -92,6 +92,8 @@ type Syncer struct {
 	nextBackfill                            time.Duration
 	gapRebuilder                            gapRebuilder
 
+	// recordedNumber is that of the last certificate that recordHighestCertificate wrote.
+	recordedNumber uint64
 	// rebuildEnd is the uptime until which hosts are asked for blocks.
 	rebuildEnd time.Duration
 	// sampledNext and sampledHighest are the backlog's numbers at the last sample of the progress.
@@ -163,10 +165,8 @@ func (s *Syncer) HandleCertificate(sender wire.Peer, certificate *protocol.Certi
 // AddCertificate takes an accepted certificate, and returns what Backlog.Add does.
 func (s *Syncer) AddCertificate(certificate *protocol.Certificate, isNewHead bool) bool {
 	isFirst := s.Backlog.Add(certificate)
-	if isNewHead && s.Backlog.IsBehind() { // An export detects from this certificate that the stored state is stale.
-		s.Write(func() error {
-			return cmp.Or(s.Ledger.Records.PutHighestCertificate(certificate), s.Ledger.Store.Database.Sync())
-		}, nil)
+	if isNewHead {
+		s.recordHighestCertificate()
 	}
 	return isFirst
 }
@@ -193,6 +193,7 @@ func (s *Syncer) Advance() {
 	if len(s.fetched) > 0 && !s.isExecuting && !s.Follower.IsCommitting() {
 		s.executeNextBlocks()
 	}
+	s.recordHighestCertificate()
 	s.sampleProgress()
 	s.requestMissingData()
 }

@@ -45,7 +45,7 @@ type Result struct {
 
 // Run writes the state and its certificate, in the form that genesis.ReadFinalState reads.
 func Run(ctx context.Context, options Options) (_ *Result, err error) {
-	// The table is written last. A refusal then would leave a state that makes the corrected command fail too.
+	// The table is written last, so its refusal would otherwise follow the whole replay.
 	if _, err := os.Lstat(options.TransfersFile); err == nil {
 		return nil, fmt.Errorf("%s: %w, and is never overwritten", options.TransfersFile, fs.ErrExist)
 	}
@@ -79,7 +79,10 @@ func Run(ctx context.Context, options Options) (_ *Result, err error) {
 	}
 	table := &transferTable{Options: options, ctx: ctx}
 	result.TransferCount = &table.rowCount
-	return result, durablefile.Create(options.TransfersFile, durablefile.Public, table)
+	if err := durablefile.Create(options.TransfersFile, durablefile.Public, table); err != nil {
+		return nil, errors.Join(err, genesis.RemoveFinalState(options.OutputDirectory))
+	}
+	return result, nil
 }
 
 // visitBlocks calls read concurrently for the numbers from first to last, and visit in order.
