@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // batchWindow payments of a batch are open at a time, so that it neither makes one huge block nor outlives its expiry.
@@ -20,9 +21,20 @@ var errBalanceChanged = errors.New("the balance may no longer cover the batch")
 // SendBatch pays requests in order, and returns the payments of those that it started. The error is nil only if all
 // executed. Repeating the call, also after a crash, pays only the rest. If a request is invalid, or the new ones
 // exceed the available balance, it signs none, and it stops if another payment spends their funds.
-// onProgress, which may be nil, receives the growing count of closed payments.
+// onProgress, which may be nil, receives the growing count of closed payments. Its calls are serialized, may use the
+// sender, and end before SendBatch returns.
 func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onProgress func(closedCount int)) (payments []Payment, _ error) {
 	call := &signingCall{requests: requests, isBatch: true}
+	// The callback may wait for a payment that comes after the batch's own.
+	closedCounts := make(chan int, len(requests))
+	var callbacks sync.WaitGroup
+	callbacks.Go(func() {
+		for closedCount := range closedCounts {
+			onProgress(closedCount)
+		}
+	})
+	defer callbacks.Wait()
+	defer close(closedCounts)
 	defer s.endCall(call)
 	if err := checkDistinctKeys(requests); err != nil {
 		return nil, fmt.Errorf("nothing was signed: %w", err)
@@ -50,7 +62,7 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 		}
 		if onProgress != nil && payment.State != "" && !payment.State.IsOpen() {
 			closedCount++
-			onProgress(closedCount)
+			closedCounts <- closedCount
 		}
 	}
 	if startError != nil {
@@ -84,7 +96,9 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 			return fmt.Errorf("reading the balance: %w", err)
 		}
 		// Another store may have paid a part of the batch. startPayments reports a failure of this search.
-		_ = s.scanHistory(ctx, slices.ContainsFunc(unsigned, (*PaymentRequest).needsHistory))
+		if s.scanHistory(ctx, slices.ContainsFunc(unsigned, (*PaymentRequest).needsHistory)) != nil && ctx.Err() != nil {
+			return newUnfinishedSearchError(ctx)
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

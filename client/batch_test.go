@@ -132,3 +132,13 @@ func TestBatchWithABadLastRequestSignsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestProgressCallbackMayPay(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openDevice()
+	_, err := sender.SendBatch(f.ctx, newBatch(4), func(closedCount int) {
+		f.sendConcurrently(sender, []client.PaymentRequest{newRequest(fmt.Sprint("commission-", closedCount), 10)})
+	})
+	f.requireSuccess(err)
+	f.requireReceived(44)
+}

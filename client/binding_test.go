@@ -104,3 +104,12 @@ func TestCallThatIsCancelledDuringItsReservationDelaysNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestNewKeyWaitsForAnotherDevicesReservation(t *testing.T) {
+	m, request := newManualChain(t), newRequest("new", 100)
+	m.copyDuringReservation(newBatch(4))
+	request.IsNewKey = true
+	if err := m.requireNotSigned(m.openDevice(), request); !errors.Is(err, client.ErrNoncesReserved) {
+		t.Fatalf("the new key gave %v, expected ErrNoncesReserved", err)
+	}
+}

@@ -19,7 +19,7 @@ const (
 	maxListedPayments = 64
 )
 
-// change is one state of a payment, with the sender's nonces at that moment.
+// change is one state of a payment, with the sender's nonces at that moment. Without a tracker it holds only the nonces.
 type change struct {
 	tracker *tracker
 	payment Payment
@@ -61,6 +61,9 @@ func (s *Sender) publishChanges(changes []change) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, written := range changes {
+		if written.tracker == nil {
+			continue
+		}
 		t, previous := written.tracker, written.tracker.stored.State
 		t.stored = written.payment
 		t.stored.IdempotencyKey = t.payment.IdempotencyKey

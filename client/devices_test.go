@@ -266,3 +266,13 @@ func TestResolvedPaymentNeedsNoHistory(t *testing.T) {
 	f.sendPayment(f.openSender(client.SenderOptions{}), "next", 10)
 	f.requireReceived(15)
 }
+
+func TestRepeatedRequestMayNameAnotherFee(t *testing.T) {
+	f, orders := newFixture(t), newBatch(2)
+	sender := f.openDevice()
+	f.sendConcurrently(sender, orders[:1])
+	orders[0].Fee, orders[1].Fee = 3, 3
+	_, err := sender.SendBatch(f.ctx, orders, nil)
+	f.requireSuccess(err)
+	f.requireReceived(2)
+}

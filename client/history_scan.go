@@ -9,7 +9,31 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const scanPageSize = 200
+const (
+	scanPageSize = 200
+	// searchWriteInterval is the least time between two writes of a search's progress alone.
+	searchWriteInterval = time.Second
+)
+
+// searchProgress is an unfinished search: the store has the transfers from Nonce to before EndNonce, and Cursor leads to the older ones.
+type searchProgress struct {
+	Nonce    uint64 `json:"nonce,string"`
+	EndNonce uint64 `json:"end_nonce,string"`
+	Cursor   string `json:"cursor"`
+}
+
+// historyScan is one walk from below endNonce down to firstNonce.
+type historyScan struct {
+	firstNonce, endNonce uint64
+	// minNumber is the oldest block that the walk needs.
+	minNumber uint64
+	// lowestOpenNonce is that of an open payment, or endNonce. The walk skips no nonce from there on.
+	lowestOpenNonce uint64
+	position        *scanPosition
+	// earlier is the progress of an earlier search, until this one continues it. writeTime is zero unless this one stores its own.
+	earlier   *searchProgress
+	writeTime time.Time
+}
 
 // scanPosition is the state of a walk through the sender's final transfers, newest first. Their nonces are
 // consecutive, which proves that no endpoint has left one out.
@@ -25,33 +49,109 @@ type scanPosition struct {
 // scanHistory stores the sender's final transfers from the lowest nonce of an open payment on, and closes those payments.
 // With needsUnrecorded it also covers every nonce that was used outside this store.
 func (s *Sender) scanHistory(ctx context.Context, needsUnrecorded bool) error {
-	return s.scans.run(ctx, -1, func(ctx context.Context) (err error) {
-		s.mutex.Lock()
-		c, endNonce, firstNonce := s.client, s.nonces.Next, s.nonces.Next
-		for nonce := range s.byNonce {
-			firstNonce = min(firstNonce, nonce)
-		}
+	return s.runScan(ctx, func(scan *historyScan) {
 		if needsUnrecorded {
-			firstNonce = min(firstNonce, s.advanceRecordedNonce())
+			scan.firstNonce, scan.earlier, scan.writeTime = min(scan.firstNonce, s.advanceRecordedNonce()), s.nonces.Search, time.Now()
 		}
+	})
+}
+
+// scanForReservations reads the transfers of other devices as far back as a reservation lasts, which a new key would skip.
+// A failure risks no double payment, so the scan has a short timeout and is not repeated for the same nonces.
+func (s *Sender) scanForReservations(ctx context.Context) {
+	s.mutex.Lock()
+	isScanned := max(s.advanceRecordedNonce(), s.reservationScanNonce) >= s.nonces.Next
+	s.mutex.Unlock()
+	if isScanned {
+		return
+	}
+	scanContext, cancel := context.WithTimeout(ctx, requestTimeout/4)
+	defer cancel()
+	var endNonce uint64
+	_ = s.runScan(scanContext, func(scan *historyScan) {
+		scan.firstNonce, endNonce = min(scan.firstNonce, max(s.nonces.Recorded, s.reservationScanNonce)), scan.endNonce
+		if latest := s.client.getLatestNumber(); scan.lowestOpenNonce == scan.endNonce {
+			scan.minNumber = latest - min(latest, s.getReservationBlocks())
+		}
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if ctx.Err() == nil {
+		s.reservationScanNonce = max(s.reservationScanNonce, endNonce)
+	}
+}
+
+// runScan scans the nonces of the open payments, and those that extendScan adds while it holds the mutex.
+func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) error {
+	return s.scans.run(ctx, -1, func(ctx context.Context) error {
+		s.mutex.Lock()
+		scan := &historyScan{endNonce: s.nonces.Next, lowestOpenNonce: s.nonces.Next, position: &scanPosition{nonce: s.nonces.Next}}
+		for nonce := range s.byNonce {
+			scan.lowestOpenNonce = min(scan.lowestOpenNonce, nonce)
+		}
+		scan.firstNonce = scan.lowestOpenNonce
+		extendScan(scan)
 		s.mutex.Unlock()
-		position := &scanPosition{nonce: endNonce}
-		defer s.closeReplacedPayments(endNonce)
-		countReceipts := func(next *scanPosition) uint64 { return uint64(len(next.receipts)) }
-		for err == nil && position.nonce > firstNonce {
-			var next *scanPosition
-			next, err = requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
-				return s.scanPage(ctx, endpoint, position, firstNonce)
-			})
-			if next != nil {
-				if err := s.recordHistory(next, endNonce); err != nil {
-					return err
-				}
-				position = next
+		defer s.closeReplacedPayments(scan.endNonce)
+		endpoints := s.client.endpoints.listEndpoints(api.RoleProducer)
+		hasUsedCursor, err := s.walkHistory(ctx, scan, endpoints)
+		// Nothing proves a cursor. One endpoint's may have led all of them past a transfer that it omitted.
+		scan.earlier = nil
+		for index := 0; err != nil && hasUsedCursor && index < len(endpoints) && ctx.Err() == nil; index++ {
+			scan.position = &scanPosition{nonce: scan.position.nonce}
+			if _, retryError := s.walkHistory(ctx, scan, endpoints[index:index+1]); retryError == nil {
+				return nil
 			}
 		}
 		return err
 	})
+}
+
+// walkHistory advances scan to its end, and takes each page from any of endpoints.
+func (s *Sender) walkHistory(ctx context.Context, scan *historyScan, endpoints []*Endpoint) (hasUsedCursor bool, err error) {
+	countReceipts := func(next *scanPosition) uint64 { return uint64(len(next.receipts)) }
+	for err == nil && scan.position.nonce > scan.firstNonce && (scan.position.last == nil || scan.position.last.Certificate.Header.Number >= scan.minNumber) {
+		var next *scanPosition
+		if position, earlier := scan.position, scan.earlier; earlier != nil && earlier.Nonce <= position.nonce && position.nonce <= min(earlier.EndNonce, scan.lowestOpenNonce) {
+			next, scan.earlier = &scanPosition{nonce: earlier.Nonce, cursor: earlier.Cursor}, nil
+		} else {
+			if len(endpoints) > 1 {
+				endpoints = s.client.endpoints.listEndpoints(api.RoleProducer) // the order follows the failures
+			}
+			hasUsedCursor = hasUsedCursor || position.cursor != ""
+			next, err = requestVerified(ctx, s.client, endpoints, s.client.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
+				return s.scanPage(ctx, endpoint, position, scan.firstNonce)
+			})
+		}
+		if next != nil {
+			if err := s.recordHistory(next, scan.endNonce); err != nil {
+				return false, err
+			}
+			if scan.position = next; err == nil {
+				s.recordSearchProgress(scan)
+			}
+		}
+	}
+	return hasUsedCursor, err
+}
+
+// recordSearchProgress lets a later call, also of another process, continue a search that outlasts this one.
+func (s *Sender) recordSearchProgress(scan *historyScan) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, t := range s.byNonce {
+		if t.duplicate != nil { // only a walk past it finds it again
+			return
+		}
+	}
+	if scan.writeTime.IsZero() || scan.position.nonce <= scan.firstNonce {
+		return
+	}
+	s.nonces.Search = &searchProgress{scan.position.nonce, scan.endNonce, scan.position.cursor}
+	if time.Since(scan.writeTime) >= searchWriteInterval {
+		scan.writeTime, s.changes = time.Now(), append(s.changes, change{nonces: s.nonces})
+		sendSignal(s.commitSignal)
+	}
 }
 
 // scanPage returns the next position, together with an error if the endpoint's history cannot reach firstNonce.
@@ -112,7 +212,7 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 		}
 	}
 	if position.nonce <= s.nonces.Recorded && !s.hasUnstoredDuplicate() {
-		s.nonces.Recorded = max(s.nonces.Recorded, endNonce)
+		s.nonces.Recorded, s.nonces.Search = max(s.nonces.Recorded, endNonce), nil
 	}
 	if len(s.changes) > 0 { // the history may be pruned before the next payment would store this progress
 		s.changes[len(s.changes)-1].nonces = s.nonces

@@ -34,6 +34,8 @@ type nonceState struct {
 	// Recorded is the lowest nonce that this store has neither signed nor read from the history.
 	// If Next is higher, another device or a lost store has made payments.
 	Recorded uint64 `json:"recorded,string"`
+	// Search is the progress of an unfinished search of the nonces from Recorded on.
+	Search *searchProgress `json:"search,omitempty"`
 	// Reservations are those of other devices that were active when the history was read.
 	Reservations []reservation `json:"reservations,omitempty"`
 	// OwnReservations are the references of the records from which the bindings are restored.

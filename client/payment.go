@@ -47,7 +47,7 @@ var (
 	ErrNotExecuted = errors.New("this transfer did not execute and never can")
 	// ErrUnresolved is wrapped by the error for a payment in StateUnresolved.
 	ErrUnresolved = errors.New("the payment may have executed, but no endpoint serves its receipt")
-	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount, fee or memo.
+	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount or memo.
 	ErrKeyReused = errors.New("the idempotency key belongs to a different payment")
 	// ErrIncompleteHistory reports that the store lacks final transfers of the account, and that no endpoint serves all of
 	// them, so one of them may be the requested payment. See PaymentRequest.IsNewKey.
@@ -69,7 +69,7 @@ type PaymentRequest struct {
 	// Keys that differ only in Unicode normal form or surrounding white space are one key.
 	IdempotencyKey string
 	// IsNewKey states that no other store learns IdempotencyKey before this call has signed it, as for a key that this
-	// device has just generated. The sender then does not search the payments that were made outside its store.
+	// device has just generated. The sender then does not need the payments that were made outside its store.
 	IsNewKey bool
 	// AllowRetry signs one new transfer if the state of the key's payment IsDead, unless the history shows that another
 	// device has paid the key. Fee and ExpiryBlocks may differ from the dead transfer's. It overrides IsNewKey.

@@ -23,7 +23,9 @@ type segment struct {
 func newSegment(changes []change, account *Account) *segment {
 	built := &segment{Account: encodeAccount(account), Payments: map[protocol.Reference]*paymentRecord{}, Certificates: map[uint64][]byte{}}
 	for _, next := range changes {
-		built.Nonces, built.Payments[next.tracker.reference] = next.nonces, encodePayment(&next.payment, built.Certificates)
+		if built.Nonces = next.nonces; next.tracker != nil {
+			built.Payments[next.tracker.reference] = encodePayment(&next.payment, built.Certificates)
+		}
 	}
 	return built
 }

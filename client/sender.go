@@ -69,6 +69,8 @@ type Sender struct {
 	// byReference holds the payments that are open or whose closing is not yet durable, and byNonce the open ones.
 	byReference map[protocol.Reference]*tracker
 	byNonce     map[uint64]*tracker
+	// reservationScanNonce is the end of the nonces that scanForReservations has tried.
+	reservationScanNonce uint64
 	// freeNonce is a lower bound of the nonces that no open payment holds.
 	freeNonce uint64
 	// calls may have requests to sign.

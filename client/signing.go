@@ -56,6 +56,10 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		}
 	}
 	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry }))
+	if err == nil && prepared.refusal == nil && !s.options.IsOnlyDevice && !unsigned[0].needsHistory() {
+		s.scanForReservations(ctx)
+		err = ctx.Err()
+	}
 	if err == nil {
 		trackers, err = s.waitUntilSigned(ctx, call, prepared)
 	}
@@ -81,6 +85,8 @@ func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepare
 		case errors.Is(err, ErrIncompleteHistory) && scanError == nil:
 			// Even a scan that fails may find the payments.
 			scanError, err = s.scanHistory(ctx, true), nil
+		case scanError != nil && errors.Is(err, ErrIncompleteHistory) && ctx.Err() != nil:
+			err = newUnfinishedSearchError(ctx)
 		case err != nil:
 			err = errors.Join(err, scanError)
 		}
@@ -90,6 +96,10 @@ func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepare
 		call.isWaiting, call.err = false, err
 	}
 	return call.started, call.err
+}
+
+func newUnfinishedSearchError(ctx context.Context) error {
+	return fmt.Errorf("the search of the account's history is unfinished, and continues when the request is repeated: %w", ctx.Err())
 }
 
 // findPayments checks the requests, and returns the payment of each, or nil for those in unsigned.
@@ -103,8 +113,8 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 		found, err := s.findTracker(request.IdempotencyKey)
 		switch {
 		case err != nil:
-		case found != nil && !s.matchesRequest(&found.payment, request):
-			err = fmt.Errorf("%w, of %d to %s", ErrKeyReused, found.payment.Transfer.Amount, found.payment.Transfer.Recipient)
+		case found != nil && !matchesRequest(&found.payment.Transfer, request):
+			err = fmt.Errorf("%w, of %d to %s with memo %q", ErrKeyReused, found.payment.Transfer.Amount, found.payment.Transfer.Recipient, getMemoText(&found.payment.Transfer))
 		case request.needsTransfer(found):
 			found, unsigned, err = nil, append(unsigned, request), cmp.Or(s.checkRequest(request), s.checkSameTerms(request))
 		case found.payment.State == StateUnresolved:
@@ -124,11 +134,9 @@ func (s *Sender) getFee(request *PaymentRequest) uint64 {
 	return max(request.Fee, s.client.chain.MinFee)
 }
 
-func (s *Sender) matchesRequest(payment *Payment, request *PaymentRequest) bool {
-	signed := &payment.Transfer
-	// The fee of a payment from before a successor genesis was raised to another min_fee.
-	hasSameFee := request.Fee == 0 || request.AllowRetry || payment.ChainID != s.client.chain.ID || signed.Fee == s.getFee(request)
-	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && getMemoText(signed) == canonicalizeText(request.Memo) && hasSameFee
+// matchesRequest ignores the fee, which another device or a repeated call may choose differently.
+func matchesRequest(signed *protocol.Transfer, request *PaymentRequest) bool {
+	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && getMemoText(signed) == canonicalizeText(request.Memo)
 }
 
 func (s *Sender) checkRequest(request *PaymentRequest) error {

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,8 +48,16 @@ func newWalletSendBatchCommand() *cobra.Command {
 			timer.Reset(*timeout)
 			progress.Do(func() { output.PrintProgress("%d of %d payments have a result.", closedCount, len(requests)) })
 		})
+		if err != nil && ctx.Err() != nil && command.Context().Err() == nil {
+			err = errors.Join(fmt.Errorf("no payment got a result within the --timeout of %s", *timeout), err)
+		}
 		if err = addFlagHint(err); len(payments) == 0 {
 			return err
+		}
+		if index := slices.IndexFunc(payments, func(payment client.Payment) bool {
+			return payment.State != client.StateFinal && payment.LastError != nil
+		}); index >= 0 {
+			err = errors.Join(err, payments[index].LastError)
 		}
 		if err != nil {
 			err = errors.Join(err, errors.New("repeat the command to continue without paying twice; add --allow-retry to sign the failed, expired and replaced payments again"))
