@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// searchWriteInterval is the least time between two writes of a search's progress alone.
 	searchWriteInterval = time.Second
 )
+
+var errMissingNonce = errors.New("its history lacks nonce")
 
 // searchProgress is an unfinished search: the store has the transfers from Nonce to before EndNonce, and Cursor leads to the older ones.
 type searchProgress struct {
@@ -103,6 +106,12 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 				return nil
 			}
 		}
+		if errors.Is(err, errMissingNonce) && ctx.Err() == nil && !scan.writeTime.IsZero() {
+			s.mutex.Lock()
+			s.nonces.Recorded = max(s.nonces.Recorded, s.nonces.Passed)
+			s.mutex.Unlock()
+			return errors.Join(err, s.recordHistory(&scanPosition{nonce: scan.position.nonce}, scan.endNonce))
+		}
 		return err
 	})
 }
@@ -172,7 +181,7 @@ func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *sca
 	}
 	isAdvancing := next.cursor != "" && next.last != nil && (position.last == nil || next.last.IsBefore(position.last))
 	if next.nonce > firstNonce && (hasGap || !isAdvancing) {
-		err = fmt.Errorf("%s: its history lacks nonce %d", endpoint.URL, next.nonce-1)
+		err = fmt.Errorf("%s: %w %d", endpoint.URL, errMissingNonce, next.nonce-1)
 	}
 	return next, err
 }

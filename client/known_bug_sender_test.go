@@ -20,7 +20,7 @@ func TestKnownBugPrunedUnresolvedPaymentBlocksLaterOrders(t *testing.T) {
 	knownbug.ExpectFailure(t, err)
 }
 
-func TestKnownBugNoncesPassedBeforeAnUpgradeAreNotSearched(t *testing.T) {
+func TestKnownBugNoncesThatAVersion1StorePassedAreNotSearched(t *testing.T) {
 	f := newFixture(t)
 	id := f.executeTransfer(5, "")
 	record, err := json.Marshal(map[string]any{"version": 1, "record": map[string]any{"next_nonce": "1", "nonce_known": true}})

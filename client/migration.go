@@ -41,6 +41,16 @@ func (s *Sender) loadVersion1Sender() (map[protocol.Reference]*Payment, error) {
 	return open, nil
 }
 
+// migrateVersion2Nonces makes the next search cover the nonces without a stored receipt. It leaves a store that began as
+// version 1 alone: a search could not tell its own payments of that time from those of other devices.
+func (s *Sender) migrateVersion2Nonces() error {
+	version1Record, err := s.client.config.Store.Load(formatSenderKey(s.address))
+	if nonce := s.journal.findNonceWithoutReceipt(0); version1Record == nil && nonce < min(s.nonces.Recorded, s.nonces.Next) {
+		s.nonces.Recorded, s.nonces.Passed = nonce, s.nonces.Recorded
+	}
+	return err
+}
+
 // loadVersion1Payment returns nil if the store has no closed version 1 payment with idempotencyKey.
 func (s *Sender) loadVersion1Payment(idempotencyKey string) (*Payment, error) {
 	key := fmt.Sprintf("payment-%x", sha256.Sum256(append(s.address[:], idempotencyKey...)))

@@ -34,6 +34,9 @@ type nonceState struct {
 	// Recorded is the lowest nonce that this store has neither signed nor read from the history.
 	// If Next is higher, another device or a lost store has made payments.
 	Recorded uint64 `json:"recorded,string"`
+	// Passed is the Recorded of version 0.2, which also covered transfers that the store did not keep. Those are searched
+	// again, and count as recorded if the endpoints no longer have them.
+	Passed uint64 `json:"passed,string,omitempty"`
 	// Search is the progress of an unfinished search of the nonces from Recorded on.
 	Search *searchProgress `json:"search,omitempty"`
 	// Reservations are those of other devices that were active when the history was read.

@@ -133,6 +133,11 @@ func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 	if account, err := decodeAccount(last.Account); err == nil && account != nil && account.Certificate.Header.ChainID == s.client.chain.ID {
 		s.account = account
 	}
+	if last.Previous == nil {
+		if err := s.migrateVersion2Nonces(); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.loadBindings(); err != nil {
 		return nil, err
 	}

@@ -221,6 +221,28 @@ func TestBackupOverAnotherStoreNeverPaysAnOrderAgain(t *testing.T) {
 	}
 }
 
+func TestVersion2StoreSearchesTheNoncesThatItPassed(t *testing.T) {
+	for _, isPruned := range []bool{false, true} {
+		t.Run(fmt.Sprint("pruned ", isPruned), func(t *testing.T) {
+			f, store := newFixture(t), newRecordingStore()
+			f.executeTransfer(5, "")
+			// Version 0.2 read the transfer without a reference and kept nothing of it.
+			record := `{"nonces":{"next":"1","known":true,"recorded":"1"},"payments":{}}`
+			f.requireSuccess(store.Save(senderKey+"-0", []byte(`{"record":`+record+`}`)))
+			f.convertToVersion2(store)
+			if f.config.Store = store; isPruned {
+				testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+			}
+			_, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 5))
+			if isPruned {
+				f.requireSuccess(err)
+			} else if !errors.Is(err, client.ErrSameTerms) {
+				t.Fatalf("the order gave %v, expected ErrSameTerms", err)
+			}
+		})
+	}
+}
+
 func TestVersion2StoreKeepsItsPayments(t *testing.T) {
 	f := newFixture(t)
 	store, _, _ := f.storePayments()

@@ -73,7 +73,7 @@ func (t *tracker) setPayment(next Payment) {
 		}
 		// Another device may use this nonce, or may have used it.
 		if next.State == StateExpired || next.State == StateUnresolved && (!s.options.IsOnlyDevice || next.hasAssumedNonce) {
-			s.nonces.Recorded = min(s.nonces.Recorded, nonce)
+			s.nonces.Recorded, s.nonces.Passed = min(s.nonces.Recorded, nonce), min(s.nonces.Passed, nonce)
 		}
 		if next.State == StateExpired {
 			s.freeNonce = min(s.freeNonce, nonce)

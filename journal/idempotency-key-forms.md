@@ -1,0 +1,25 @@
+# One ID paid twice in two forms
+
+Independent tests of the wallet commands found this. `send-batch` paid a row whose ID had a decomposed accent, and `wallet send` with the same bytes
+paid it again. Two devices also paid an ID that started with `nonce-gap/` twice.
+
+## Cause
+
+The batch reader trimmed and normalized an ID, and no other entry point did. The Go sender told its own transfers by the key's prefix, and accepted
+that prefix in a request, so such a payment did not wait for another device's reservation.
+
+## Fix
+
+The senders own the rule. A new transfer's reference derives from the trimmed NFC form. Every lookup, the merchant's check included, tries the key as given,
+that form and its NFD. Memos are signed as given and compared in canonical form. The reserved prefix is refused.
+
+| Rejected | Reason |
+|---|---|
+| Refuse keys that are not canonical | File names on macOS and Hindi keyboards produce them in ordinary use |
+| Normalize in `DeriveReference` | The references of version 0.2 would no longer be found |
+| Trim every key | Binary counters that end with the bytes 9 and 10 would be one key, and a payment would be skipped |
+
+**Cost.** Keys that differ only in form or padding are now one key. A merchant or a second device with version 0.2 does not recognize a new payment
+whose key was not canonical. A reference is a hash, so a key that version 0.2 paid with padding, or in a mixed form, is found only by those bytes.
+
+**Tests.** `client/key_test.go`. The script that showed the prefix's double payment expects a submission, and so stops at the refusal.

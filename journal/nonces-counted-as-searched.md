@@ -1,0 +1,28 @@
+# A store counted a nonce as searched without knowing what it paid
+
+Independent tests of both clients showed three double payments: after two files of a state directory were lost or a backup was copied over a newer
+one, after TypeScript's `forgetPayment`, and for an order that version 0.1 had paid from another store. Two were documented limits.
+
+## Cause
+
+A key is searched only among the nonces that the store lacks, and that count did not depend on the records themselves. No journal segment
+referred to an earlier one, `forgetPayment` kept the nonce, and the search passed over transfers without a reference.
+
+## Fix
+
+| Case | Rule |
+|---|---|
+| Lost or mixed segments | Each segment and index record of version 3 holds a digest of all earlier segments, those of version 2 included. An index record also holds the checksum of each of its segments. A mismatch is `ErrDamagedStore` |
+| A transfer without a reference | The search stores it under its recipient, amount and memo. A request with those terms is refused and names it, until the caller sets `AllowSameTerms` |
+| A store of version 0.2 | Its first search covers the nonces without a stored receipt, as far as an endpoint still has them |
+
+A head record would also report a lost tail, for a second synced write in each step. It is not needed: such a journal is an older backup, and the
+account's nonce shows what it lacks.
+
+**Still open.** A store that began under version 0.1 does not search the nonces that it passed then. Its own payments of that time are stored under a hash
+of their keys and cannot be listed, so a search would refuse every recurring payment after the upgrade. `TestKnownBugNoncesThatAVersion1StorePassedAreNotSearched` shows it.
+
+**Cost.** Version 0.2 cannot read the new segments. The first open after the upgrade reads every segment. A sender keeps 8 more bytes in memory for each segment.
+
+**Tests.** `TestLostSegmentsNeverPayAnOrderAgain`, `TestBackupOverAnotherStoreNeverPaysAnOrderAgain`, `TestTransferWithoutAReferenceStopsARequestWithItsTerms`,
+`TestVersion2StoreSearchesTheNoncesThatItPassed` and `TestCopiedRestoredAndPartlyLostStoresNeverPayAnOrderTwice`.
