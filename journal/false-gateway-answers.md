@@ -1,6 +1,6 @@
 # Gateways gave false codes, fees and totals
 
-Independent tests of gateways and of a merchant's flow, and a code review, found five causes.
+Independent tests of gateways and of a merchant's flow, and a code review, found these causes.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -8,6 +8,8 @@ Independent tests of gateways and of a merchant's flow, and a code review, found
 | The second of two transfers with a terminal refusal got `overloaded`, on every repeat | A batch without an accepted transfer has only its first error | A request with the header `Bucketchain-Gateway` gets every result, unless all have one retryable code |
 | Gateways that list each other never changed their going fee | Their copies outvoted the producer in the median | The status has `going_fee_hops`, and only the hints nearest to a producer count |
 | A first history page failed with `pruned`, once in 10,000 | Pruning ran during the lookup | That ends the page |
+| A gateway that was loading a snapshot answered `expired` for a transfer that had executed | It read nonce 0 from the released state, and the new head | It reads both under one lock, and answers `not_ready` without a state |
+| A gateway relayed one upstream's false `nonce_used`, and the transfer then executed | It trusted any refusal after 250 ms | A refusal that its own state rules out becomes `not_ready` |
 | The fees in an export did not add up to its total | A failed transfer burns at most its sender's balance | A last column, `paid_fee` |
 
 Refusing a forwarded duplicate with `not_ready` was rejected: a wallet that sends one transfer to a gateway and to that gateway's only upstream would fail a whole batch of other clients.
@@ -24,4 +26,5 @@ and leaves `paid_fee` empty from a failed transfer that left a balance of 0 back
 ## Tests
 
 `TestGatewaysThatListEachOtherGiveTheProducersAnswersAndAnExportThatAddsUp`, `TestGoingFeeFollowsTheHintsNearestToAProducer`, `TestPruningDuringALookupShortensThePage` and
-`TestPaidFeesAreExactOrUnknownFromAnySnapshot`.
+`TestPaidFeesAreExactOrUnknownFromAnySnapshot`, and `TestGatewayWithoutAStateRefusesNoTransferForGood`.
+`TestForwardedBatchGetsTheBestAnswerForEachTransfer` has the false refusals, and now uses `nonce_conflict` as its terminal one.

@@ -16,6 +16,10 @@ import (
 // maxBodyCount bounds one feed's bodies that wait for their parent, and the executed blocks that wait for a certificate.
 const maxBodyCount = 32
 
+// bodyBanDuration is how long the bodies of a feed are ignored after one that does not execute. Its certificates still
+// count, because every producer pushes a sealed block with an invalid bucket, and the chain continues after its void.
+const bodyBanDuration = time.Second
+
 // executor executes sealed blocks while hosts vote on them, each on its parent's uncommitted state. Its methods run on the loop.
 type executor struct {
 	*environment.Environment
@@ -32,6 +36,8 @@ type executor struct {
 	received    []receivedBody
 	executed    []executedBlock
 	isExecuting bool
+	// bodyBanEnds holds uptimes.
+	bodyBanEnds map[wire.Peer]time.Duration
 }
 
 type receivedBody struct {
@@ -57,12 +63,17 @@ func (e *executor) hasBody(hash protocol.Hash) bool {
 	return e.findExecuted(hash) != nil || slices.ContainsFunc(e.received, func(body receivedBody) bool { return body.Sealed.Header.Hash() == hash })
 }
 
+// getMaxTransferCount includes the listed transfers, which do not count against MaxBlockTransactions.
+func (e *executor) getMaxTransferCount() int {
+	return int(e.Chain.MaxBlockTransactions) + protocol.MaxListedCount
+}
+
 func (e *executor) addBody(sender wire.Peer, body *wire.SealedBody) {
 	switch header := &body.Sealed.Header; {
-	case e.Verifications.IsBanned(sender):
+	case e.Verifications.IsBanned(sender) || e.Uptime < e.bodyBanEnds[sender]:
 	case *header == *e.head || e.findExecuted(header.Hash()) != nil:
 		e.onTimely(sender)
-	case header.Number > e.head.Number && len(body.Transfers) <= int(e.Chain.MaxBlockTransactions):
+	case header.Number > e.head.Number && len(body.Transfers) <= e.getMaxTransferCount():
 		e.received = append(e.received, receivedBody{body, sender})
 		e.dropOldBodies(sender)
 		e.executeNextBody()
@@ -76,7 +87,7 @@ func (e *executor) dropOldBodies(sender wire.Peer) {
 		if body.sender != sender {
 			continue
 		}
-		if bodyCount, transferCount = bodyCount+1, transferCount+len(body.Transfers); bodyCount > maxBodyCount || transferCount > 2*int(e.Chain.MaxBlockTransactions) {
+		if bodyCount, transferCount = bodyCount+1, transferCount+len(body.Transfers); bodyCount > maxBodyCount || transferCount > 2*e.getMaxTransferCount() {
 			e.received = slices.Delete(e.received, index, index+1)
 		}
 	}
@@ -150,7 +161,12 @@ func (e *executor) finishExecution(body receivedBody, block *ledger.Block, err e
 	case header.Number <= e.head.Number || errors.Is(err, state.ErrStale):
 	case err != nil:
 		e.ReportInvalidMessage(body.sender, err)
-		e.Verifications.Ban(body.sender, err)
+		e.Logger.Warn("an upstream pushed a block that does not execute", "peer", int(body.sender), "height", header.Height, "error", err)
+		if e.bodyBanEnds == nil {
+			e.bodyBanEnds = map[wire.Peer]time.Duration{}
+		}
+		e.bodyBanEnds[body.sender] = e.Uptime + bodyBanDuration
+		e.received = slices.DeleteFunc(e.received, func(other receivedBody) bool { return other.sender == body.sender })
 	default:
 		e.executed = append(e.executed[max(0, len(e.executed)+1-maxBodyCount):], executedBlock{block, header.Hash(), e.Loop.Now()})
 		e.onExecuted(body.SealedBody)

@@ -207,3 +207,34 @@ func TestGoingFeeFollowsTheHintsNearestToAProducer(t *testing.T) {
 		t.Errorf("a hint that only circulates has %d hops, expected over %d", hops, maxGoingFeeHops)
 	}
 }
+
+func TestInvalidSealedBlockDelaysNoLaterBlock(t *testing.T) {
+	f := newFixture(t)
+	invalid := network.BuildEditedBlock(f.head, testchain.Edits{Header: func(header *protocol.Header) { header.StateRoot[0]++ }})
+	block := network.BuildBlock(f.head, network.NewTransfer(0, 1, 5, 0))
+	f.deliver(f.first, newBody(invalid))
+	if f.deliver(f.first, newFinal(block)); f.backlog.GetHighestNumber() != block.Header.Number || len(f.executor.executed) > 0 {
+		t.Fatal("the invalid block was executed, or its sender's next certificate was dropped")
+	}
+	f.scheduler.RunFor(bodyBanDuration)
+	f.deliver(f.first, newBody(block))
+	f.requireHead(block)
+}
+
+func TestFullBlockWithListedTransfersIsTakenFromAFeed(t *testing.T) {
+	f := newFixture(t)
+	body := newBody(network.BuildBlock(network.BuildBlock(f.head)))
+	body.Transfers = make([]protocol.Transfer, network.Chain.MaxBlockTransactions+1)
+	if f.deliver(f.first, body); !f.executor.hasBody(body.Sealed.Header.Hash()) {
+		t.Error("the body was dropped")
+	}
+}
+
+func TestGatewayWithoutAStateRefusesNoTransferForGood(t *testing.T) {
+	f, transfer := newFixture(t), protocol.Transfer{Amount: 1, Fee: network.Chain.MinFee, Expiry: 1}
+	transfer.Sign(network.Chain.ID, protocol.DeriveTestAccountKey(0))
+	f.Ledger.GetState().Release()
+	if _, errs := f.SubmitTransfers([]protocol.Transfer{transfer}); client.GetErrorCode(errs[0]) != api.CodeNotReady {
+		t.Errorf("the error is %v, expected not_ready", errs[0])
+	}
+}

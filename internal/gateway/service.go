@@ -45,10 +45,8 @@ func (g *Gateway) findStaleReason(head *protocol.Header) string {
 		return ""
 	}
 	// Balances stay provable during a halt, as long as the gateway can tell a halt from its own isolation.
-	for _, status := range g.options.Upstreams.ListStatuses {
-		if status.FinalNumber <= head.Number && (status.Ready || status.Role != api.RoleGateway) {
-			return ""
-		}
+	if g.options.Upstreams.IsHeadConfirmed(head.Number) {
+		return ""
 	}
 	return fmt.Sprintf("no upstream confirms that number %d is the latest", head.Number)
 }

@@ -110,7 +110,9 @@ func (l *Ledger) InstallSnapshot(certificate *protocol.Certificate) error {
 	if err := l.Store.CommitDownload(certificate.Header.Number); err != nil {
 		return err
 	}
-	l.GetState().Release()
+	l.headMutex.Lock()
+	l.accounts.Release()
+	l.headMutex.Unlock()
 	accounts, _, err := l.Store.LoadState(nil)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts(t *testing.T) {
@@ -27,4 +28,21 @@ func TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts(t *testing.T) {
 	}
 	n.waitUntil(5*time.Second, "the producer has every block", store.HasEveryBlock)
 	n.waitForReceipts(0, ids, 0)
+}
+
+func TestProducersWithEmptyDisksConfirmNoHead(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.runWithLoad(0, 3)
+	for index := len(n.getProducers()); index < len(n.nodes); index++ {
+		n.crash(index)
+	}
+	n.wipe(0, 1, 2, 3)
+	n.restart(0, 1, 2, 3)
+	for range 50 {
+		n.runFor(100 * time.Millisecond)
+		if account, err := n.nodes[0].producer.GetAccount(protocol.Address{}); err == nil {
+			t.Fatalf("the producer serves number %d, and number %d is final", account.Certificate.Header.Number, n.getFinalNumber())
+		}
+	}
 }

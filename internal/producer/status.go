@@ -3,6 +3,7 @@ package producer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -83,15 +84,23 @@ func (s *status) checkAdmission() error {
 func (p *Producer) findStaleReason() string {
 	head := &p.Ledger.Store.GetHead().Header
 	finalNumber := head.Number
+	// A producer that abstains has lost its disk or is behind, so its number excludes no later block.
+	countVoters := func(maxNumber uint64) int {
+		count := p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting && heartbeat.FinalNumber <= maxNumber })
+		if p.guard.WillVote(p.getBase()) {
+			count++
+		}
+		return count
+	}
 	switch {
 	case p.status.haltReason != "":
 		return p.status.haltReason
 	case p.backlog.IsStale(head) || !p.getBase().IsOpen():
 		return p.syncer.DescribeCatchUp(finalNumber)
-	case p.guard.IsSynchronized() && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack:
+	case p.guard.IsSynchronized() && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack && countVoters(math.MaxUint64) > 0:
 		return ""
-	case p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= finalNumber }) < p.node.GetFaultLimit():
-		// With that many peers at this number, the remaining producers are too few to have sealed a later block.
+	case countVoters(finalNumber) <= p.node.GetFaultLimit():
+		// With more producers at this number, the remaining ones are too few to have sealed a later block.
 		return fmt.Sprintf("too few producers confirm that number %d is the latest", finalNumber)
 	case !p.guard.IsSynchronized():
 		return "waiting for a quorum of producers"

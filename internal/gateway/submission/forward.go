@@ -23,8 +23,12 @@ const (
 
 var (
 	errNoUpstream   = api.NewError(api.CodeNotReady, "no upstream of this gateway accepts transfers")
+	errUnconfirmed  = api.NewError(api.CodeNotReady, "an upstream refused the transfer for a reason that this gateway's state does not confirm")
 	errBatchRefused = api.NewError(api.CodeOverloaded, "an upstream refused the batch with this transfer; send it again for the reason")
 )
+
+// verifiedCodes are the refusals that SubmitTransfers has ruled out. An upstream that gives one is a block ahead, or lies.
+var verifiedCodes = []api.ErrorCode{api.CodeNonceUsed, api.CodeExpired, api.CodePruned, api.CodeInvalidTransfer}
 
 // forwardBatch returns zero IDs, and a nil error for each transfer that any source accepts. A source that fails is replaced by the next.
 func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
@@ -52,7 +56,14 @@ func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash
 			for index, refusal := range refusals {
 				// A retryable refusal overrides a terminal one, which only one source would then claim.
 				reason, _ := errors.AsType[*api.Error](refusal)
-				if errs[index] != nil && (reason == nil || reason.IsRetryable() || errors.Is(errs[index], errNoUpstream)) {
+				hasReason := !errors.Is(errs[index], errNoUpstream) && !errors.Is(errs[index], errUnconfirmed)
+				switch {
+				case errs[index] == nil:
+				case reason != nil && slices.Contains(verifiedCodes, reason.Code):
+					if !hasReason {
+						errs[index] = errUnconfirmed
+					}
+				case reason == nil || reason.IsRetryable() || !hasReason:
 					errs[index] = refusal
 				}
 			}

@@ -50,19 +50,21 @@ func startUpstream(t *testing.T, codes []api.ErrorCode) string {
 }
 
 func TestForwardedBatchGetsTheBestAnswerForEachTransfer(t *testing.T) {
-	const used, notReady, overloaded = api.CodeNonceUsed, api.CodeNotReady, api.CodeOverloaded
+	const conflict, notReady, overloaded = api.CodeNonceConflict, api.CodeNotReady, api.CodeOverloaded
 	type codes = []api.ErrorCode
 	for name, test := range map[string]struct {
 		upstreams []codes
 		expected  codes
 	}{
 		"a silent upstream":                     {[]codes{nil, {"", ""}}, codes{"", ""}},
-		"a dishonest upstream":                  {[]codes{{used, used}, {"", ""}}, codes{"", ""}},
-		"an unknown code":                       {[]codes{{"", "unknown"}, {"", used}}, codes{"", used}},
+		"a dishonest upstream":                  {[]codes{{conflict, conflict}, {"", ""}}, codes{"", ""}},
+		"a false refusal and a slow upstream":   {[]codes{{"", api.CodeNonceUsed}, nil}, codes{"", notReady}},
+		"a false and a true refusal":            {[]codes{{"", api.CodeExpired}, {"", conflict}}, codes{"", conflict}},
+		"an unknown code":                       {[]codes{{"", "unknown"}, {"", conflict}}, codes{"", conflict}},
 		"one ready upstream of four":            {[]codes{{notReady, notReady}, {notReady, notReady}, {notReady, notReady}, {"", ""}}, codes{"", ""}},
 		"no ready upstream":                     {[]codes{{notReady, notReady}}, codes{notReady, notReady}},
-		"a retryable and a terminal refusal":    {[]codes{{"", used}, {"", overloaded}}, codes{"", overloaded}},
-		"only the first transfer has a refusal": {[]codes{{used, api.CodeSenderLimit}}, codes{used, overloaded}},
+		"a retryable and a terminal refusal":    {[]codes{{"", conflict}, {"", overloaded}}, codes{"", overloaded}},
+		"only the first transfer has a refusal": {[]codes{{conflict, api.CodeSenderLimit}}, codes{conflict, overloaded}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := upstream.Options{Chain: network.Chain, Loop: eventloop.NewRunner(), Logger: slog.New(slog.DiscardHandler)}

@@ -10,13 +10,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/query"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/node/service"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 const (
@@ -31,6 +34,8 @@ const (
 	// minForwardInterval is the least time between two forwards of one transfer. It ends a cycle of gateways.
 	minForwardInterval = 200 * time.Millisecond
 )
+
+var errNoState = api.NewError(api.CodeNotReady, "the gateway is loading a snapshot")
 
 // Options holds a Forwarder's dependencies.
 type Options struct {
@@ -89,17 +94,16 @@ func NewForwarder(options Options) *Forwarder {
 // SubmitTransfers implements service.Producer. It only checks the transfers, so ForwardTransfers must follow.
 func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	ids, errs := f.Chain.VerifyTransfers(transfers)
-	senders := make([]protocol.Address, len(transfers))
-	for index := range transfers {
-		senders[index] = transfers[index].Sender.Address()
-	}
 	store, refusal := f.Ledger.Store, f.CheckReady()
-	for index, account := range f.Ledger.GetAccounts(senders) {
-		switch transfer, head := &transfers[index], store.GetHead().Header.Number; {
+	head, accounts := f.readAccounts(listSenders(transfers)...)
+	for index := range transfers {
+		switch transfer := &transfers[index]; {
 		case errs[index] != nil:
 			errs[index] = api.NewError(api.CodeInvalidTransfer, "%v", errs[index])
-		case transfer.Nonce < account.Nonce:
-			errs[index] = query.ExplainStaleTransfer(store, transfer, ids[index], api.CodeNonceUsed, fmt.Errorf("nonce %d is used, and the next is %d", transfer.Nonce, account.Nonce))
+		case accounts == nil:
+			errs[index] = errNoState
+		case transfer.Nonce < accounts[index].Nonce:
+			errs[index] = query.ExplainStaleTransfer(store, transfer, ids[index], api.CodeNonceUsed, fmt.Errorf("nonce %d is used, and the next is %d", transfer.Nonce, accounts[index].Nonce))
 		case transfer.Expiry <= head:
 			errs[index] = query.ExplainStaleTransfer(store, transfer, ids[index], api.CodeExpired, fmt.Errorf("expiry is %d, and number %d is final", transfer.Expiry, head))
 		case refusal != nil:
@@ -109,15 +113,34 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 	return ids, errs
 }
 
-// isIncludable reports whether the next block could still hold transfer.
-func (f *Forwarder) isIncludable(transfer *pendingTransfer) bool {
-	return transfer.expiry > f.Ledger.Store.GetHead().Header.Number && transfer.nonce >= f.Ledger.GetState().GetAccount(transfer.sender.TrieKey()).Nonce
+func listSenders(transfers []protocol.Transfer) []protocol.Address {
+	senders := make([]protocol.Address, len(transfers))
+	for index := range transfers {
+		senders[index] = transfers[index].Sender.Address()
+	}
+	return senders
+}
+
+// readAccounts returns the head's number with the accounts after it. accounts is nil while the ledger has no state.
+func (f *Forwarder) readAccounts(addresses ...protocol.Address) (headNumber uint64, accounts []trie.Slot) {
+	f.Ledger.ReadHead(func(head *protocol.Certificate, current *state.State) {
+		headNumber, accounts = head.Header.Number, current.NewView(nil).GetAccounts(addresses)
+	})
+	return headNumber, accounts
+}
+
+// isIncludable reports whether the block after headNumber could hold the transfer.
+func (t *pendingTransfer) isIncludable(headNumber uint64, sender trie.Slot) bool {
+	return t.expiry > headNumber && t.nonce >= sender.Nonce
 }
 
 // IsPending reports whether a recently forwarded transfer awaits a block.
 func (f *Forwarder) IsPending(id protocol.Hash) bool {
 	transfer, exists := f.pending.Peek(id)
-	if !exists || !f.isIncludable(transfer) {
+	if !exists {
+		return false
+	}
+	if head, accounts := f.readAccounts(transfer.sender); accounts == nil || !transfer.isIncludable(head, accounts[0]) {
 		return false
 	}
 	attempt := transfer.attempt.Load()
@@ -131,12 +154,14 @@ func (f *Forwarder) ForwardTransfers(transfers []protocol.Transfer, ids []protoc
 	var batch []protocol.Transfer
 	var indexes []int
 	attempts, done := make([]*forwardAttempt, len(ids)), make(chan struct{})
+	senders := listSenders(transfers)
+	head, accounts := f.readAccounts(senders...)
 	for index, id := range ids {
-		if errs[index] != nil {
-			continue
+		if errs[index] == nil && accounts == nil {
+			errs[index] = errNoState
 		}
-		entry := &pendingTransfer{sender: transfers[index].Sender.Address(), nonce: transfers[index].Nonce, expiry: transfers[index].Expiry}
-		if !f.isIncludable(entry) {
+		entry := &pendingTransfer{sender: senders[index], nonce: transfers[index].Nonce, expiry: transfers[index].Expiry}
+		if errs[index] != nil || !entry.isIncludable(head, accounts[index]) {
 			continue
 		}
 		if stored, exists, _ := f.pending.PeekOrAdd(id, entry); exists {
@@ -161,7 +186,9 @@ func (f *Forwarder) ForwardTransfers(transfers []protocol.Transfer, ids []protoc
 	for index, attempt := range attempts {
 		if attempt != nil {
 			<-attempt.done
-			errs[index] = attempt.err
+			if errs[index] = attempt.err; client.GetErrorCode(attempt.err) == api.CodeUnknownSender && accounts[index].Exists {
+				errs[index] = errUnconfirmed
+			}
 		}
 	}
 }

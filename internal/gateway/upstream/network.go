@@ -28,6 +28,17 @@ const (
 	maxChunkAttempts = 64
 )
 
+// downloadScope ends with one snapshot download.
+type downloadScope struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func newDownloadScope() *downloadScope {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &downloadScope{ctx, cancel}
+}
+
 // gatewayTransport sets feed.GatewayHeader in each request.
 type gatewayTransport struct{ http.RoundTripper }
 
@@ -61,6 +72,8 @@ func (s *Set) Send(message wire.Message, peers ...wire.Peer) {
 	switch message.(type) {
 	case *wire.Final, *wire.Void, *wire.GossipRecord:
 		return
+	case *wire.SnapshotRequest:
+		s.download.Swap(newDownloadScope()).cancel()
 	}
 	for _, peer := range peers {
 		for node := range s.resolvePeer(peer) {
@@ -98,6 +111,10 @@ func (s *Set) sendRequest(ctx context.Context, node *Node, request wire.Message)
 		sizeLimit = feed.MaxMessageSize
 	case *wire.SnapshotChunkRequest:
 		attemptCount = maxChunkAttempts
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(s.download.Load(), cancel)()
 	}
 	var data []byte
 	var err error

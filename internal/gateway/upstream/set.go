@@ -37,8 +37,10 @@ type Node struct {
 	peer wire.Peer
 	// status is nil while the node does not answer for this chain.
 	status atomic.Pointer[api.Status]
-	// sentNumber is the number of the last certificate that the node sent, which is newer than its status.
+	// sentNumber is the number of the last certificate that the node sent, if that is newer than its status.
 	sentNumber atomic.Uint64
+	// isCurrent is set if the node took its head for the latest at the last poll. isHost is from its last answer.
+	isCurrent, isHost atomic.Bool
 	// missing is the node's latest list of the blocks that it lacks, or nil.
 	missing  atomic.Pointer[[]wire.BlockRange]
 	requests chan wire.Message
@@ -65,12 +67,15 @@ type Set struct {
 	handler wire.Handler
 	// hasFetchedBlock is set by ReportFetchedBlock, and cleared by runFeeds.
 	hasFetchedBlock atomic.Bool
+	// download is replaced by each request for a snapshot, which cancels the chunk requests of the last one.
+	download atomic.Pointer[downloadScope]
 }
 
 // NewSet returns a set that connects once Run is called.
 func NewSet(options Options) *Set {
 	s, httpClient := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}, client.NewHTTPClient()
 	httpClient.Transport = gatewayTransport{httpClient.Transport}
+	s.download.Store(newDownloadScope())
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
 	}
@@ -93,13 +98,14 @@ func (s *Set) Run(ctx context.Context, handler wire.Handler) error {
 func (s *Set) pollStatus(ctx context.Context, node *Node) {
 	var lastMissingPoll time.Time
 	for isFailing := false; ctx.Err() == nil; {
+		sentNumber := node.sentNumber.Load()
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := node.GetStatus(requestContext)
 		cancel()
 		if err == nil && status.ChainID != s.Chain.ID {
 			status, err = nil, fmt.Errorf("it serves chain %s, expected %s", status.ChainID, s.Chain.ID)
 		}
-		node.status.Store(status)
+		node.storeStatus(ctx, status, sentNumber)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			s.Logger.Warn("an upstream does not answer", "upstream", node.URL, "error", err)
 		}

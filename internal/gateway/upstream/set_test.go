@@ -1,7 +1,10 @@
 package upstream
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -63,5 +66,48 @@ func TestChunkArrivesThroughALoadBalancer(t *testing.T) {
 	err := set.sendRequest(t.Context(), set.nodes[0], &wire.SnapshotChunkRequest{})
 	if err != nil || requestCount.Load() != nodeCount || set.nodes[0].missing.Load() == nil {
 		t.Errorf("%d requests gave the error %v, expected the answer to request %d", requestCount.Load(), err, nodeCount)
+	}
+}
+
+func TestNewDownloadCancelsTheLastOnesChunkRequests(t *testing.T) {
+	var set *Set
+	set = newTestSet(t, 1, feed.RequestPath, func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		set.Send(&wire.SnapshotRequest{})
+		<-request.Context().Done()
+	})
+	if err := set.sendRequest(t.Context(), set.nodes[0], &wire.SnapshotChunkRequest{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v, expected %v", err, context.Canceled)
+	}
+}
+
+func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
+	const head = 7
+	producer, host := api.RoleProducer, api.RoleChecker
+	for name, test := range map[string]struct {
+		statuses []api.Status
+		// isServing makes every upstream serve balances.
+		isServing, expected bool
+	}{
+		"a producer in a halt":        {[]api.Status{{Role: producer, FinalNumber: head}}, true, true},
+		"a producer that is cut off":  {[]api.Status{{Role: producer, FinalNumber: head}}, false, false},
+		"upstreams that are behind":   {[]api.Status{{Role: producer, FinalNumber: head - 1}, {Role: host, Ready: true}}, true, false},
+		"a gateway that is not ready": {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
+		"a ready gateway":             {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
+		"half of the hosts":           {[]api.Status{{Role: host, FinalNumber: head}, {Role: host}}, false, false},
+		"most hosts in a halt":        {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {Role: host}}, false, true},
+	} {
+		set := newTestSet(t, len(test.statuses), "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
+			if !test.isServing {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+			_, _ = io.WriteString(writer, "{}")
+		})
+		for index, node := range set.nodes {
+			node.storeStatus(t.Context(), &test.statuses[index], 0)
+		}
+		if set.IsHeadConfirmed(head) != test.expected {
+			t.Errorf("%s: IsHeadConfirmed is %t", name, !test.expected)
+		}
 	}
 }

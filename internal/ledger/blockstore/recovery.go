@@ -51,7 +51,11 @@ func (s *Store) rebuildMetadata() error {
 		return nil
 	}
 	names, err := s.FileSystem.ListFiles()
-	rebuilt.IsArchive = slices.Contains(names, archiveFileName) || rebuilt.isStored(1) && s.isOverRetention(rebuilt)
+	stored := *rebuilt
+	if len(stored.Gaps) > 0 && stored.Gaps[0].First == 1 {
+		stored.First = stored.Gaps[0].Last + 1
+	}
+	rebuilt.IsArchive = slices.Contains(names, archiveFileName) || s.isOverRetention(&stored)
 	return err
 }
 

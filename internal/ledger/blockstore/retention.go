@@ -17,7 +17,7 @@ func (s *Store) applyRetention() error {
 	wasArchive := s.metadata.IsArchive
 	if s.metadata.Layout < layoutVersion {
 		s.Logger.Info("converting the index of the stored blocks", "first_number", s.metadata.First, "last_number", s.metadata.Head)
-		wasArchive = s.metadata.First == 1 && s.isOverRetention(&s.metadata)
+		wasArchive = s.isOverRetention(&s.metadata)
 		entries = []storage.Entry{newRangeDeletion(tableOldIDs, math.MaxUint64), newRangeDeletion(tableOldAccounts, math.MaxUint64)}
 	}
 	if wasArchive && !s.Archive && !s.PruneArchive {
@@ -56,8 +56,15 @@ func (s *Store) isOverByteLimit(current *metadata) bool {
 	return s.RetentionBytes > 0 && current.StoredBytes > s.RetentionBytes
 }
 
+// isOverRetention reports whether the store has more blocks than pruning leaves, which shows that it was an archive.
 func (s *Store) isOverRetention(current *metadata) bool {
-	return s.isOverBlockLimit(current) || s.isOverByteLimit(current)
+	// A store that has been pruned exceeds a limit between the commit that crosses it and the next step of maintenance.
+	tolerated := *current
+	if tolerated.First > 1 {
+		tolerated.First += 1 + s.RetentionBlocks/pruneFraction
+		tolerated.StoredBytes -= min(tolerated.StoredBytes, s.RetentionBytes/pruneFraction)
+	}
+	return s.isOverBlockLimit(&tolerated) || s.isOverByteLimit(&tolerated)
 }
 
 // prune deletes the blocks beyond the retention. It keeps the head, and every block that a restart reads.

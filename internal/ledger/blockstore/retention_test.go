@@ -68,3 +68,16 @@ func TestConvertedStoreAboveItsRetentionDoesNotBecomeAnArchive(t *testing.T) {
 		t.Errorf("metadata is %+v, expected layout %d and no archive", f.store.metadata, layoutVersion)
 	}
 }
+
+func TestArchiveOfLayout1ThatWasPrunedEarlierStaysAnArchive(t *testing.T) {
+	for archivedCount, expected := range map[int]bool{0: false, 1: false, 10: true} {
+		f := newFixture(t, 1, func(config *Config) { config.RetentionBlocks = 5 })
+		f.commitBlocks(12)
+		f.store.RetentionBlocks = 0
+		f.commitBlocks(archivedCount)
+		f.check(f.store.updateMetadata(nil, func(next *metadata) { next.Layout = 0 }))
+		if f.open(); f.store.Archive != expected {
+			t.Errorf("after %d blocks without pruning, Archive is %t", archivedCount, f.store.Archive)
+		}
+	}
+}

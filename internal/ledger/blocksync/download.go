@@ -103,8 +103,17 @@ func (d *download) requestChunk(index int) {
 	d.Network.Send(&wire.SnapshotChunkRequest{Number: d.manifest.Number, Index: uint32(index)}, d.source)
 }
 
+// getWindowSize shrinks a gateway's window after each download that was too slow. Its requests share the link, so no
+// chunk arrives until nearly the whole window has.
+func (d *download) getWindowSize() int {
+	if d.IsGateway {
+		return max(1, chunkWindow>>(2*d.slowDownloadCount))
+	}
+	return chunkWindow
+}
+
 func (d *download) fillWindow() {
-	for len(d.window) < min(chunkWindow, d.manifest.GetChunkCount()-d.writtenCount) {
+	for len(d.window) < min(d.getWindowSize(), d.manifest.GetChunkCount()-d.writtenCount) {
 		d.requestChunk(d.writtenCount + len(d.window))
 		d.window = append(d.window, nil)
 	}

@@ -1,0 +1,27 @@
+# A node that was behind confirmed an old head
+
+## How it showed
+
+Independent tests of the core and of gateways cut a gateway off from all but one upstream with an empty disk. It served old balances with status 200 for as long as that upstream answered.
+A test of the operator's tools restored one producer while no host ran, and it served the backup's balances.
+
+## Cause
+
+Once a block was overdue, any producer or host with at most the gateway's number confirmed its head. A producer likewise counted peers with empty disks.
+
+## Fix
+
+A confirmation needs the same number, from the status or from a later certificate of that upstream. The upstream must be ready, or be a producer that still serves a balance, which it does
+in a halt only while other producers confirm its head. A host cannot tell a halt from its own isolation, so hosts that are not ready count only if they are most of the gateway's hosts.
+A third of the stake was rejected as the bound: a gateway lists 150 of 1,000 hosts.
+
+A producer counts only producers that vote, itself included. One that has lost its disk abstains until the hosts have answered or the chain has advanced.
+
+## Cost and limits
+
+A producer that is not ready gets one balance read from each gateway every 500 ms. A gateway with only hosts may refuse reads for up to 5 s at the start of a halt.
+A gateway that is cut off together with most of its hosts takes that for a halt.
+
+## Tests
+
+`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt` and `TestProducersWithEmptyDisksConfirmNoHead`.
