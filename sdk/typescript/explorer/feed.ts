@@ -5,12 +5,14 @@ import { getArrayField, getField, type Endpoint } from '../src/client/endpoint.t
 import { sleep } from '../src/client/timers.ts';
 import { describeError, hasErrorCode } from '../src/errors.ts';
 import { Evidence, FraudProof, InclusionList, verifyEvidence, verifyFraudProof, verifyInclusionList, type FinalBlock, type LightClient } from '../src/index.ts';
-import { VISIBLE_ROW_COUNT, type Update } from './messages.ts';
+import { VISIBLE_ROW_COUNT, type RecordField, type Update } from './messages.ts';
 
 const BLOCK_POLL_INTERVAL_MS = 400;
 const RECORD_POLL_INTERVAL_MS = 2000;
 /** Slows the polling of a large record. */
 const RECORD_BYTES_PER_MS = 50;
+/** A latest block whose timestamp is older than this and than the halt timeout is not shown as live. */
+const MAX_LIVE_AGE_MS = 60_000;
 const MAX_PAGE_SIZE = 16 << 20;
 
 export class Feed {
@@ -28,15 +30,22 @@ export class Feed {
 
   /** Runs until the page closes. */
   async run(): Promise<never> {
-    const { chain, liveness } = this.client;
+    const { chain } = this.client;
     void this.pollRecords('inclusion_lists', (json) => ({ kind: 'list', list: verifyInclusionList(chain, decodeField(InclusionList, json, 'list')) }));
     void this.pollRecords('fraud_proofs', (json) => ({ kind: 'fraud', fraud: verifyFraudProof(chain, decodeField(FraudProof, json, 'proof')) }));
     void this.pollRecords('evidence', (json) => ({ kind: 'evidence', evidence: verifyEvidence(chain, decodeField(Evidence, json, 'evidence')) }));
     for (;;) {
       const error = await this.reportFailure(() => this.loadNewBlocks());
-      this.postUpdate({ kind: 'network', state: !error ? liveness.getState() : hasErrorCode(error, 'wrong_chain') ? 'wrong_chain' : 'unreachable' });
+      this.postUpdate({ kind: 'network', state: !error ? this.getChainState() : hasErrorCode(error, 'wrong_chain') ? 'wrong_chain' : 'unreachable' });
       await sleep(BLOCK_POLL_INTERVAL_MS);
     }
+  }
+
+  /** A node that replays old blocks makes progress too. */
+  private getChainState(): 'live' | 'halted' | 'behind' | undefined {
+    const { liveness, latestHeader } = this.client;
+    const state = liveness.getState();
+    return state === 'live' && Date.now() - Number(latestHeader.timestampMs) > Math.max(MAX_LIVE_AGE_MS, liveness.haltTimeoutMs) ? 'behind' : state;
   }
 
   private async loadNewBlocks(): Promise<void> {
@@ -67,19 +76,20 @@ export class Feed {
   }
 
   /** Reads the newest record of `field`, and a page of them whenever that has changed. */
-  private async pollRecords(field: string, verifyRecord: (json: unknown) => Update): Promise<never> {
+  private async pollRecords(field: RecordField, verifyRecord: (json: unknown) => Update): Promise<never> {
     const readNewest = async (limit: number) => {
       const page = await this.node.requestJson(`/v1/${field.replace('_', '-')}?order=newest&limit=${limit}`, { maxSize: MAX_PAGE_SIZE, extraTimeoutMs: 30_000 });
       return getArrayField(page, field, VISIBLE_ROW_COUNT).map((json) => JSON.stringify(json));
     };
     let seenRecords: string[] = [];
     for (;;) {
-      await this.reportFailure(async () => {
+      const error = await this.reportFailure(async () => {
         if ((await readNewest(1))[0] === seenRecords[0]) return;
         const records = await readNewest(VISIBLE_ROW_COUNT);
         for (const record of records.filter((other) => !seenRecords.includes(other))) await this.reportFailure(() => sleep(0).then(() => this.postUpdate(verifyRecord(JSON.parse(record)))));
         seenRecords = records;
       });
+      this.postUpdate({ kind: 'records', field, error: error ? describeError(error) : undefined });
       await sleep(RECORD_POLL_INTERVAL_MS + (seenRecords[0]?.length ?? 0) / RECORD_BYTES_PER_MS);
     }
   }

@@ -28,8 +28,14 @@ export interface ChainView {
 export interface NodeClaims {
   chainId: Hex;
   name: string;
-  isProducer: boolean;
+  role: 'producer' | 'gateway' | 'checker';
 }
+
+/** The demo wallet's values, by storage key. */
+export type StoredItems = Record<string, string | undefined>;
+
+/** The field of a route's answer that lists a node's records. */
+export type RecordField = 'inclusion_lists' | 'fraud_proofs' | 'evidence';
 
 /** A transaction in a verified block. */
 export interface TransactionView {
@@ -52,18 +58,23 @@ export interface Calls {
   getClaims: (path: string) => Promise<unknown>;
   getAccount: (address: string) => Promise<VerifiedAccount>;
   listPayments: (address: Address, cursor: string | undefined) => Promise<HistoryPage>;
-  sendTestPayment: (index: bigint, request: PaymentRequest) => Promise<Payment>;
+  /** Continues from `items`. A string is the reason why nothing was signed. After an error the payment may still be made. */
+  sendTestPayment: (index: bigint, request: PaymentRequest, items: StoredItems) => Promise<Payment | string>;
+  /** Answers an update of kind `items`. `error` is the reason why they were not saved. */
+  confirmItems: (error: string | undefined) => void;
 }
 
 /** What the worker reports by itself. */
 export type Update =
   | { kind: 'block'; block: BlockView; verificationMs: number }
-  | { kind: 'network'; state: NetworkState | undefined }
+  | { kind: 'network'; state: NetworkState | 'behind' | undefined }
   | { kind: 'timing'; number: bigint; finalityMs: number }
   | { kind: 'list'; list: VerifiedInclusionList }
   | { kind: 'fraud'; fraud: VerifiedFraud }
   | { kind: 'evidence'; evidence: VerifiedEvidence }
   | { kind: 'payment'; payment: Payment }
+  | { kind: 'items'; items: StoredItems }
+  | { kind: 'records'; field: RecordField; error: string | undefined }
   | { kind: 'alarm' | 'rejection'; message: string };
 
 /** A message from the page. */

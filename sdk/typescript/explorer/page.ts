@@ -4,13 +4,14 @@ import { describeError } from '../src/errors.ts';
 import { BlocksView } from './blocks-view.ts';
 import { createBadge, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent, showBanner, type Tone } from './dom.ts';
 import { startLookup } from './lookup-view.ts';
-import type { ChainView } from './messages.ts';
+import type { ChainView, NodeClaims } from './messages.ts';
 import { RecordsView } from './records-view.ts';
 import { startWallet } from './wallet-view.ts';
-import { callWorker, retryCall, watchUpdates } from './worker-client.ts';
+import { callWorker, retryCall, watchUpdates, workerFailure } from './worker-client.ts';
 
 const PIN_KEY = 'bucketchain/v1/explorer-pin';
-const STATE_LABELS = { checking: 'Checking…', live: 'Live', halted: 'Finality halted', unreachable: 'Node unreachable', wrong_chain: 'Another genesis', stopped: 'Stopped' };
+const STATE_LABELS = { checking: 'Checking…', live: 'Live', behind: 'Old blocks, by this device’s clock', halted: 'Finality halted', unreachable: 'Node unreachable', wrong_chain: 'Another genesis', stopped: 'Stopped' };
+const ROLE_LABELS = { producer: 'Producer', gateway: 'Gateway', checker: 'Checker' };
 
 let networkState: keyof typeof STATE_LABELS | undefined;
 
@@ -42,9 +43,9 @@ function startPinForm(pin: string | null): void {
   });
 }
 
-function startViews(chain: ChainView, isProducer: boolean): void {
+function startViews(chain: ChainView, role: NodeClaims['role']): void {
   const blocks = new BlocksView(chain.parameters.checkerCount);
-  const records = new RecordsView();
+  const records = new RecordsView(role);
   watchUpdates((update) => {
     switch (update.kind) {
       case 'block':
@@ -68,6 +69,9 @@ function startViews(chain: ChainView, isProducer: boolean): void {
       case 'evidence':
         records.addEvidence(update.evidence);
         break;
+      case 'records':
+        records.setReadResult(update.field, update.error);
+        break;
       case 'rejection':
         showBanner('rejection', 'This node sent data that does not verify. It is not shown.', update.message);
         break;
@@ -78,37 +82,41 @@ function startViews(chain: ChainView, isProducer: boolean): void {
     }
   });
   findElement('content').hidden = findElement('search').hidden = false;
-  startLookup(isProducer);
+  startLookup(role !== 'checker');
 }
 
-async function openChain(pin: string | null): Promise<{ chain: ChainView; isProducer: boolean }> {
-  const { chainId, name, isProducer } = await callWorker('getNodeClaims');
-  setContent('node', `${isProducer ? 'Producer' : 'Checker'} `, createUntrustedText(name));
+async function openChain(pin: string | null): Promise<{ chain: ChainView; role: NodeClaims['role'] }> {
+  const { chainId, name, role } = await callWorker('getNodeClaims');
+  setContent('node', `${ROLE_LABELS[role]} `, createUntrustedText(name));
   findInput('genesis').value ||= chainId;
   if (pin !== null && pin !== chainId) {
     showPinState('bad', 'Mismatch', 'Correct the pin, or use a node of the pinned network.');
     throw new Error(`The node serves genesis ${chainId}, which is not the pinned one.`);
   }
-  return { chain: await callWorker('start', chainId, isProducer), isProducer };
+  return { chain: await callWorker('start', chainId, role !== 'checker'), role };
 }
 
 async function startPage(): Promise<void> {
   const pin = localStorage.getItem(PIN_KEY);
   startPinForm(pin);
   showNetworkState('checking');
-  const { chain, isProducer } = await retryCall(() => openChain(pin), (message) => {
+  const { chain, role } = await retryCall(() => openChain(pin), (message) => {
     showNetworkState('unreachable');
     showBanner('rejection', 'The genesis did not load. Retrying…', message);
   });
   findElement('rejection').hidden = true;
-  if (pin !== null) showPinState('good', 'Pinned', 'The chain data below is verified against your pin.');
+  if (pin !== null) {
+    const showPinInput = () => (matchHash(findInput('genesis').value) === pin ? showPinState('good', 'Pinned', 'The chain data below is verified against your pin.') : showPinState('warning', 'Edited', 'This hash is not in use until you press Pin.'));
+    findInput('genesis').addEventListener('input', showPinInput);
+    showPinInput();
+  }
   const { checkerCount, bucketCount } = chain.parameters;
   setContent('chain', createUntrustedText(chain.name), ` · ${chain.producerCount} producers · ${formatInteger(checkerCount)} checkers · ${bucketCount} buckets`);
-  startViews(chain, isProducer);
-  await startWallet(chain, isProducer);
+  startViews(chain, role);
+  await startWallet(chain, role !== 'checker');
 }
 
-startPage().catch((error: unknown) => {
+Promise.race([startPage(), workerFailure]).catch((error: unknown) => {
   setContent('chain', 'No trusted genesis');
   showBanner('alarm', 'No chain data is shown.', describeError(error));
   showNetworkState('stopped');

@@ -1,13 +1,33 @@
 // Inclusion lists, fraud proofs and evidence.
 import type { VerifiedEvidence, VerifiedFraud, VerifiedInclusionList } from '../src/index.ts';
-import { createBadge, createButton, createElement, createRow, createTransferLink, createUntrustedText, formatInteger, type Content } from './dom.ts';
+import { createBadge, createButton, createElement, createRow, createTransferLink, createUntrustedText, formatInteger, setContent, type Content } from './dom.ts';
 import { LiveTable, type LiveRow } from './live-table.ts';
+import type { NodeClaims, RecordField } from './messages.ts';
 
 export class RecordsView {
   /** A row's rank is its list's deadline. */
   private readonly lists = new LiveTable<LiveRow & { state: HTMLElement }>('lists');
   private readonly faults = new LiveTable('faults');
   private finalNumber = 0n;
+  /** The result of each field's last request: its error, or undefined. */
+  private readonly readErrors = new Map<RecordField, string | undefined>();
+  private readonly role: NodeClaims['role'];
+
+  constructor(role: NodeClaims['role']) {
+    this.role = role;
+  }
+
+  /** An empty table says that the node has no records only after it has answered so. */
+  setReadResult(field: RecordField, error: string | undefined): void {
+    this.readErrors.set(field, error);
+    const describeResult = (fields: RecordField[], emptyText: string): Content[] => {
+      const [readError] = fields.flatMap((other) => this.readErrors.get(other) ?? []);
+      return readError === undefined ? [fields.every((other) => this.readErrors.has(other)) ? emptyText : 'Loading…'] : ['Unknown, because the request failed: ', createUntrustedText(readError)];
+    };
+    const listsNote = describeResult(['inclusion_lists'], 'This node has none. Checkers make one when a wallet cannot get a transfer past the producers.');
+    setContent('lists-note', ...(this.role === 'gateway' ? ['Not stored here: a gateway keeps no inclusion lists. A checker shows them.'] : listsNote));
+    setContent('faults-note', ...describeResult(['fraud_proofs', 'evidence'], 'This node has none. A proof appears here after this browser has executed its bucket again.'));
+  }
 
   setFinalNumber(number: bigint): void {
     if (number > this.finalNumber) this.finalNumber = number;

@@ -56,12 +56,13 @@ async function loadAccount(address: string, cursor: string | undefined, isProduc
   return { title: 'Account', content: [fields, createTransferTable(receipts, address), isTruncated ? createNote(`Older payments may exist: this node ${retention}.`) : '', pager] };
 }
 
-async function loadTransfer(id: string): Promise<View> {
+async function loadTransfer(id: string, isProducer: boolean): Promise<View> {
   const transfer = await callWorker('getTransfer', id);
   if (typeof transfer === 'object') {
     const trace = await callWorker('getClaims', `/v1/transactions/${id}/trace`).catch(() => undefined);
     return { title: 'Transfer', content: [createReceiptFields(transfer), ...createTraceTable(trace)], isProvisional: transfer.result === 'skipped' };
   }
+  if (transfer === 'unknown' && !isProducer) return { title: 'Not stored here', content: [createFields({ ID: createHash(id) }), createNote(CHECKER_NOTE)] };
   const [title, note] = transfer === 'pending'
     ? ['Pending transfer', 'The node claims that this transfer waits for a block. The receipt appears here once it is final.']
     : ['Not found', 'The node shows no transfer with this ID. That is not a proof: it may be on its way, or older than the blocks that this node keeps.'];
@@ -69,10 +70,15 @@ async function loadTransfer(id: string): Promise<View> {
 }
 
 /** 64 hexadecimal digits may be a transfer ID or an address. */
-async function resolveQuery(query: string): Promise<Route> {
+async function resolveQuery(query: string, isProducer: boolean): Promise<Route> {
   const compactQuery = query.replace(/\s/g, '').toLowerCase();
   const hash = matchHash(compactQuery);
-  if (hash) return (await callWorker('getTransfer', hash)) === 'unknown' && (await callWorker('getAccount', hash)).exists ? ['account', parseAddress(hash)] : ['transfer', hash];
+  // A checker refuses to prove most accounts.
+  const isAccount = (address: string) => callWorker('getAccount', address).then(({ exists }) => exists, (error: unknown) => {
+    if (isProducer) throw error;
+    return false;
+  });
+  if (hash) return (await callWorker('getTransfer', hash)) === 'unknown' && (await isAccount(hash)) ? ['account', parseAddress(hash)] : ['transfer', hash];
   if (compactQuery.startsWith('bkt')) return ['account', parseAddress(compactQuery, 'the address')];
   if (/^#?[\d,]{1,26}$/.test(compactQuery)) return ['block', parseInteger(query.replace('#', ''), 'the block number')];
   throw new Error('Enter a block number, an address that starts with bkt1, or the 64 hexadecimal digits of a transfer ID or an address.');
@@ -88,10 +94,10 @@ export async function loadRoute([kind, target = '', ...details]: string[], isPro
     case 'account':
       return loadAccount(parseAddress(target, 'the address'), details[0], isProducer);
     case 'transfer':
-      return loadTransfer(parseHash(target, 'the transfer ID'));
+      return loadTransfer(parseHash(target, 'the transfer ID'), isProducer);
     case 'participation':
       return { title: 'Participation', content: createParticipationTables(await callWorker('getClaims', '/v1/participation')), isProvisional: true };
     default:
-      return resolveQuery(target);
+      return resolveQuery(target, isProducer);
   }
 }

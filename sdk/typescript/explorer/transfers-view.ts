@@ -23,10 +23,16 @@ function describeFailure({ result, transfer, block }: TransactionView): string {
   return `The sender had no account, or its next nonce was not ${transfer.nonce}. Nothing moved in this block.`;
 }
 
-function createParties({ sender, transfer: { recipient } }: TransactionView, account: Address | undefined): HTMLElement {
+function createParties({ sender, transfer: { recipient }, result }: TransactionView, account: Address | undefined): HTMLElement {
   if (account === undefined) return createLine(createLine(createLabel('From '), createAccountLink(sender)), createLine(createLabel('To '), createAccountLink(recipient)));
-  if (sender === recipient) return createLine('Sent to itself');
-  return sender === account ? createLine(createLine('Sent to '), createAccountLink(recipient)) : createLine(createLine('Received from '), createAccountLink(sender));
+  const [sentLabel, receivedLabel] = result === 'executed' ? ['Sent to ', 'Received from '] : ['Not sent to ', 'Not received from '];
+  if (sender === recipient) return createLine(`${sentLabel}itself`);
+  return sender === account ? createLine(createLine(sentLabel), createAccountLink(recipient)) : createLine(createLine(receivedLabel), createAccountLink(sender));
+}
+
+/** Returns the fee that `account` paid. A failed transfer burns the whole balance if that is less. */
+function createFee({ sender, transfer: { fee }, result }: TransactionView, account: Address | undefined): Content {
+  return sender !== account || fee === 0n || result === 'skipped' ? '' : createLine(createLabel(`fee ${result === 'failed' ? 'up to ' : ''}−${formatInteger(fee)}`));
 }
 
 /** With `account`, each row states its direction. */
@@ -35,7 +41,7 @@ export function createTransferTable(transactions: TransactionView[], account?: A
   const rows = transactions.map((transaction) => {
     const { id, sender, transfer, result, block } = transaction;
     const sign = account === undefined || result !== 'executed' || sender === transfer.recipient ? '' : sender === account ? '−' : '+';
-    const amount = createLine(createLine(createElement('strong', '', sign + formatInteger(transfer.amount))), createResultBadge(transaction));
+    const amount = createLine(createLine(createElement('strong', '', sign + formatInteger(transfer.amount))), createFee(transaction, account), createResultBadge(transaction));
     return createRow(createLine(createTransferLink(id), createNote(formatTime(block.header))), createParties(transaction, account), amount, createLine(createMemo(transaction), createNote(describeFailure(transaction))));
   });
   const head = createElement('thead', '', createElement('tr', '', ...['Transfer', 'Direction', 'Amount', 'Memo'].map((heading) => createElement('th', '', heading))));

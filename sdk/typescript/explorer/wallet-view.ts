@@ -1,24 +1,30 @@
 // The demo wallet, which spends from the publicly derivable accounts of a test network.
 import { bytesToHex } from '../src/bytes.ts';
+import { Backoff } from '../src/client/timers.ts';
 import { describeError } from '../src/errors.ts';
-import { createSigner, deriveAddress, deriveTestAccountSeed, type Payment } from '../src/index.ts';
+import { createSigner, deriveAddress, deriveTestAccountSeed, type Payment, type PaymentRequest } from '../src/index.ts';
 import { createAccountLink, createBadge, createBlockLink, createTransferLink, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent } from './dom.ts';
 import { parseInteger } from './input.ts';
-import type { ChainView } from './messages.ts';
+import type { ChainView, StoredItems } from './messages.ts';
 import { callWorker, retryCall, watchUpdates } from './worker-client.ts';
 
 /** Holds the idempotency key and the form's values while a payment is open, so that a reload resumes it. */
 const OPEN_PAYMENT_KEY = 'bucketchain/v1/explorer-payment';
+/** Holds the wallet's storage for as long, so that the resumed payment is the transfer that was signed. */
+const ITEMS_KEY = 'bucketchain/v1/explorer-wallet';
 const FIELD_IDS = ['wallet-index', 'wallet-recipient', 'wallet-amount', 'wallet-memo'];
 
 const readInteger = (id: string, name: string) => parseInteger(findInput(id).value, name);
 const deriveTestAddress = (id: string, name: string) => deriveAddress(createSigner(deriveTestAccountSeed(readInteger(id, name))).publicKey);
-const hasFailed = ({ state }: Payment) => state === 'failed' || state === 'expired' || state === 'replaced';
+const hasFailed = ({ state }: Payment) => state === 'failed' || state === 'expired' || state === 'replaced' || state === 'unsent';
 
 function showPayment(payment: Payment): void {
   const { id, state, receipt } = payment;
   const tone = state === 'final' ? 'good' : hasFailed(payment) ? 'bad' : 'warning';
-  setContent('payment', createBadge(tone, state), ' ', id ? createTransferLink(id) : '', ...(receipt ? [' in block ', createBlockLink(receipt.block.header.number)] : []));
+  // The receipt of a replaced payment is that of the other transfer.
+  const transferId = receipt?.id ?? (hasFailed(payment) ? undefined : id);
+  const note = state === 'replaced' ? 'Not paid: another payment used this nonce, ' : hasFailed(payment) ? 'Not paid. ' : '';
+  setContent('payment', createBadge(tone, state), ` ${note}`, transferId ? createTransferLink(transferId) : '', ...(receipt ? [' in block ', createBlockLink(receipt.block.header.number)] : []));
 }
 
 /** Send stays disabled after a payment, so that a second click cannot pay again. */
@@ -32,11 +38,31 @@ async function showAccount(): Promise<void> {
   const indexText = findInput('wallet-index').value;
   try {
     const address = deriveTestAddress('wallet-index', 'the account index');
-    const { balance } = await retryCall(() => callWorker('getAccount', address), () => setContent('wallet-account', 'Reading the balance again…'));
-    if (findInput('wallet-index').value === indexText) setContent('wallet-account', createAccountLink(address), ` holds ${formatInteger(balance)}`);
+    const { balance, block } = await retryCall(() => callWorker('getAccount', address), () => setContent('wallet-account', 'Reading the balance again…'));
+    if (findInput('wallet-index').value === indexText) setContent('wallet-account', createAccountLink(address), ` holds ${formatInteger(balance)} as of block ${formatInteger(block.header.number)}`);
   } catch (error) {
     setContent('wallet-account', createUntrustedText(describeError(error)));
   }
+}
+
+/** Repeats the request after every error, because the payment may be stored. It throws only if nothing was signed. */
+async function waitForOutcome(index: bigint, request: PaymentRequest): Promise<void> {
+  for (const backoff = new Backoff(); ; await backoff.waitForRetry()) {
+    const items = JSON.parse(sessionStorage.getItem(ITEMS_KEY) ?? '{}') as StoredItems;
+    const result = await callWorker('sendTestPayment', index, request, items).catch((error: unknown) => setContent('payment', createBadge('warning', 'retrying'), ' ', createUntrustedText(describeError(error))));
+    if (typeof result === 'string') throw new Error(result);
+    if (result && (result.state === 'final' || hasFailed(result))) return;
+  }
+}
+
+function saveItems(items: StoredItems): void {
+  let failure: string | undefined;
+  try {
+    sessionStorage.setItem(ITEMS_KEY, JSON.stringify(items));
+  } catch (error) {
+    failure = describeError(error);
+  }
+  void callWorker('confirmItems', failure);
 }
 
 async function sendPayment(idempotencyKey: string, isNewKey: boolean): Promise<void> {
@@ -48,13 +74,11 @@ async function sendPayment(idempotencyKey: string, isNewKey: boolean): Promise<v
     const recipientText = findInput('wallet-recipient').value;
     const recipient = /^[\d,\s]{1,26}$/.test(recipientText) ? deriveTestAddress('wallet-recipient', 'the recipient index') : recipientText;
     const request = { idempotencyKey, isNewKey, recipient, amount: readInteger('wallet-amount', 'the amount'), memo: findInput('wallet-memo').value };
-    let payment: Payment;
-    do payment = await retryCall(() => callWorker('sendTestPayment', index, request), (message) => setContent('payment', createBadge('warning', 'retrying'), ' ', createUntrustedText(message)));
-    while (payment.state !== 'final' && !hasFailed(payment));
+    await waitForOutcome(index, request);
   } catch (error) {
     setContent('payment', createBadge('bad', 'error'), ' ', createUntrustedText(describeError(error)));
   }
-  sessionStorage.removeItem(OPEN_PAYMENT_KEY);
+  for (const key of [OPEN_PAYMENT_KEY, ITEMS_KEY]) sessionStorage.removeItem(key);
   setFormState('sent');
   await showAccount();
 }
@@ -68,11 +92,14 @@ export async function startWallet({ isTestNetwork, accountCount }: ChainView, is
   findElement('wallet-form').addEventListener('input', () => setFormState('editing'));
   findElement('wallet-new').addEventListener('click', () => {
     setFormState('editing');
+    // The field is required, so a repeated Enter cannot pay the old values again.
+    findInput('wallet-amount').value = '';
     findInput('wallet-amount').focus();
   });
   handleSubmit('wallet-form', () => sendPayment(bytesToHex(crypto.getRandomValues(new Uint8Array(16))), true));
   watchUpdates((update) => {
     if (update.kind === 'payment') showPayment(update.payment);
+    if (update.kind === 'items') saveItems(update.items);
   });
   const [idempotencyKey, ...values] = JSON.parse(sessionStorage.getItem(OPEN_PAYMENT_KEY) ?? '[]') as string[];
   if (idempotencyKey) {

@@ -11,6 +11,9 @@ worker.addEventListener('message', ({ data }: MessageEvent<WorkerMessage>) => {
   pendingCalls.delete(data.callId);
 });
 
+/** Rejects if the worker's script does not load. The worker catches its other errors. */
+export const workerFailure = new Promise<never>((_, reject) => worker.addEventListener('error', () => reject(new Error('worker.js did not load. Reload the page.'))));
+
 /** A failure in the worker. It is retryable if it is the node's fault. */
 export class CallError extends Error {
   readonly isRetryable: boolean = false;

@@ -2,17 +2,32 @@
 import { parseHash } from '../src/bytes.ts';
 import { verifyTransactionAnswer } from '../src/client/answers.ts';
 import { Endpoint, EndpointError, getField, isEndpointFault } from '../src/client/endpoint.ts';
-import { describeError, getElement, requireCondition } from '../src/errors.ts';
-import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, LightClient, MemoryStorage, verifyBlockBody, Wallet } from '../src/index.ts';
+import { FailoverError } from '../src/client/failover.ts';
+import { describeError, getElement, hasErrorCode, requireCondition } from '../src/errors.ts';
+import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, LightClient, verifyBlockBody, Wallet } from '../src/index.ts';
 import { computeTransferId } from '../src/protocol/hashes.ts';
 import { Feed } from './feed.ts';
 import { BUCKET_PAGE_LENGTH, type CallMessage, type Calls, type WorkerMessage } from './messages.ts';
+import { WalletStorage } from './wallet-storage.ts';
 
 const MAX_BLOCK_SIZE = 64 << 20;
 const HISTORY_PAGE_LENGTH = 20;
 
-const node = new Endpoint(new URL('.', location.href).href, 'the page URL', 5000);
+/** A web page in place of an API answer comes from a proxy or a network's sign-in, so it counts as a lost connection. */
+const fetchApi: typeof fetch = async (input, init) => {
+  const response = await fetch(input, init);
+  if (response.headers.get('Content-Type')?.startsWith('text/html')) throw new Error(`the answer is a web page with status ${response.status}`);
+  return response;
+};
+
+const node = new Endpoint(new URL('.', location.href).href, 'the page URL', 5000, fetchApi);
 const sendMessage = (message: WorkerMessage) => postMessage(message);
+/** Ends the wallet's current write. Its lock allows one at a time. */
+let endWrite: ((error: string | undefined) => void) | undefined;
+const storage = new WalletStorage((items) => new Promise((resolve, reject) => {
+  endWrite = (error) => (error === undefined ? resolve() : reject(new Error(error)));
+  sendMessage({ kind: 'items', items });
+}));
 let session: { client: LightClient; isProducer: boolean } | undefined;
 let lastBody: { number: bigint; buckets: ReturnType<typeof verifyBlockBody> } | undefined;
 
@@ -24,7 +39,8 @@ function getSession() {
 const calls: Calls = {
   async getNodeClaims() {
     const status = await node.requestJson('/v1/status');
-    return { chainId: parseHash(String(getField(status, 'chain_id')), 'chain_id'), name: String(getField(status, 'name')).slice(0, 64), isProducer: getField(status, 'role') !== 'checker' };
+    const role = getField(status, 'role');
+    return { chainId: parseHash(String(getField(status, 'chain_id')), 'chain_id'), name: String(getField(status, 'name')).slice(0, 64), role: role === 'checker' || role === 'gateway' ? role : 'producer' };
   },
 
   async start(genesisHash, isProducer) {
@@ -32,7 +48,9 @@ const calls: Calls = {
       genesisHash,
       producerUrls: isProducer ? [node.url] : [],
       checkerUrls: isProducer ? [] : [node.url],
-      storage: new MemoryStorage(),
+      storage,
+      storagePrefix: `${genesisHash}/`,
+      fetch: fetchApi,
       maxGenesisSize: 128 << 20,
       onConflict: ({ message }) => sendMessage({ kind: 'alarm', message }),
     });
@@ -42,7 +60,14 @@ const calls: Calls = {
     return { id, name: decodeText(spec.name) ?? '', isTestNetwork: spec.testNetwork, accountCount: spec.accountCount, producerCount: spec.producers.length, parameters };
   },
 
-  getBlock: (number) => getSession().client.getBlock(number),
+  async getBlock(number) {
+    const { client } = getSession();
+    return client.getBlock(number).catch((error: unknown) => {
+      if (!(error instanceof FailoverError && error.isDenied)) throw error;
+      requireCondition(number <= client.latestHeader.number, 'unavailable', `Block ${number} is not final yet.`);
+      throw new Error(`This node does not keep block ${number}.`);
+    });
+  },
 
   async getBucket(number, bucket, firstIndex) {
     const { client } = getSession();
@@ -74,16 +99,28 @@ const calls: Calls = {
     return client.getAccount(address, isProducer ? {} : { minNumber: 0n });
   },
 
-  listPayments: (address, cursor) => getSession().client.listPayments(address, { cursor, limit: HISTORY_PAGE_LENGTH }),
+  listPayments: (address, cursor) => getSession().client.listPayments(address, { cursor, limit: HISTORY_PAGE_LENGTH }).catch((error: unknown) => {
+    throw cursor && error instanceof FailoverError && error.isDenied ? new Error(`The node refuses this page of payments: ${error.message}`) : error;
+  }),
 
-  sendTestPayment(index, request) {
-    return new Wallet(getSession().client, createSigner(deriveTestAccountSeed(index))).send(request, { timeoutMs: Infinity, onUpdate: (payment) => sendMessage({ kind: 'payment', payment }) });
+  async sendTestPayment(index, request, items) {
+    storage.restoreItems(items);
+    const wallet = new Wallet(getSession().client, createSigner(deriveTestAccountSeed(index)));
+    return wallet.send(request, { timeoutMs: Infinity, onUpdate: (payment) => sendMessage({ kind: 'payment', payment }) }).catch(async (error: unknown) => {
+      if (isEndpointFault(error) || (await wallet.getPayment(request.idempotencyKey))) throw error;
+      return describeError(error);
+    });
   },
+
+  confirmItems: (error) => endWrite?.(error),
 };
 
 addEventListener('message', ({ data: { callId, name, parameters } }: MessageEvent<CallMessage>) => {
   Promise.resolve().then(() => (calls[name] as (...values: unknown[]) => Promise<unknown>)(...parameters)).then(
     (value) => sendMessage({ kind: 'result', callId, value }),
-    (error: unknown) => sendMessage({ kind: 'result', callId, error: { message: describeError(error), isRetryable: isEndpointFault(error) } }),
+    (error: unknown) => {
+      if (error instanceof FailoverError ? error.hasInvalidAnswer : hasErrorCode(error, 'invalid_encoding', 'invalid_proof')) sendMessage({ kind: 'rejection', message: describeError(error) });
+      sendMessage({ kind: 'result', callId, error: { message: describeError(error), isRetryable: isEndpointFault(error) } });
+    },
   );
 });

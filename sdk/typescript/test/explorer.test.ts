@@ -170,6 +170,7 @@ test('a halt shows as one, a pending transfer is found, and the demo wallet pays
   await waitForText(page, '#wallet-account', '999,999,900');
 
   await page.click('#wallet-new');
+  await page.fill('#wallet-amount', '100');
   await page.click('#wallet-send');
   await waitForText(page, '#payment a', /./);
   isReadFailing = true;
@@ -179,6 +180,102 @@ test('a halt shows as one, a pending transfer is found, and the demo wallet pays
   assert.deepEqual([await page.isDisabled('#wallet-send'), await page.innerText('#payment .badge')], [true, 'final']);
   isReadFailing = false;
   await waitForText(page, '#wallet-account', '999,999,800');
+});
+
+test('the demo wallet keeps its transfer across a reload without a history, and a repeated Enter pays nothing', async (context) => {
+  let isAnswerLost = true;
+  const url = await startServer(context, async (path, body) => {
+    if (/accounts.*transactions/.test(path)) return buildRefusal(429, 'overloaded');
+    const answer = await forwardRequest(devnet.producerUrl, path, body);
+    return isAnswerLost && path.startsWith('/v1/transactions') ? buildRefusal(429, 'overloaded') : answer;
+  });
+  const [page, client] = [await openPage(context, url), await devnet.openClient()];
+  await page.fill('#wallet-index', '11');
+  await page.click('#wallet-send');
+  while ((await client.getAccount(getTestAddress(11))).nonce === 0n) await page.waitForTimeout(100);
+  await page.reload();
+  isAnswerLost = false;
+  await waitForText(page, '#payment', /final.*in block|error/);
+  assert.equal(await page.innerText('#payment .badge'), 'final');
+  await page.focus('#wallet-new');
+  for (let index = 0; index < 2; index++) await page.keyboard.press('Enter');
+  assert.deepEqual([await page.isDisabled('#wallet-send'), await page.innerText('#payment .badge')], [false, 'final']);
+  await waitForText(page, '#wallet-account', /999,999,900 as of block \d/);
+});
+
+test('a replaced payment names the transfer that used its nonce, and an index above 2^64 is an error', async (context) => {
+  const page = await openPage(context, await startServer(context, (path, body) => (body ? buildRefusal(409, 'nonce_used') : forwardRequest(devnet.producerUrl, path, body))));
+  await page.fill('#wallet-index', '9'.repeat(20));
+  await page.click('#wallet-send');
+  await waitForText(page, '#payment', 'the account index must be at most');
+  await page.fill('#wallet-index', '12');
+  await page.click('#wallet-send');
+  await waitForText(page, '#payment', 'pending');
+  const { id = '' } = await new Wallet(await devnet.openClient(), getTestSigner(12)).send({ idempotencyKey: 'other tab', recipient: getTestAddress(13), amount: 1n });
+  await waitForText(page, '#payment', new RegExp(`replaced Not paid: another payment used this nonce, ${id.slice(0, 8)}.* in block`));
+});
+
+test('a checker says that it does not store a transfer, also to a search', async (context) => {
+  const page = await openPage(context, getElement(devnet.checkers, 0).api_url);
+  await lookUp(page, '1'.repeat(64));
+  await waitForText(page, '#lookup', /Not stored here.*This node is a checker/s);
+});
+
+test('a gateway is named, a failed request is no empty list, and old blocks are not live', async (context) => {
+  const testChain = new TestChain();
+  testChain.getTimeMs = () => Date.now() - 16 * 60_000;
+  let block = testChain.genesisBlock;
+  const status = { chain_id: testChain.chain.id, name: 'gateway-0', role: 'gateway' };
+  const nodeUrl = await startMockNode(context, testChain.chain.id, testChain.genesisBytes, [], { '/v1/status': status, '/v1/inclusion-lists': { inclusion_lists: [] } });
+  const page = await openPage(context, await startServer(context, (path, body) =>
+    (path.endsWith('/latest') ? Response.json({ certificate: encodeField(Certificate, (block = testChain.buildBlock(block)).certificate) }) : forwardRequest(nodeUrl, path, body))));
+  await waitForText(page, '#node', 'Gateway gateway-0');
+  await waitForText(page, '#lists-note', 'Not stored here');
+  await waitForText(page, '#faults-note', 'the request failed');
+  await waitForText(page, '#network-state', 'Old blocks');
+});
+
+test('a sign-in page raises no banner, and a forged receipt or account does', async (context) => {
+  const { id = '' } = await new Wallet(await devnet.openClient(), getTestSigner(14)).send({ idempotencyKey: 'forged', recipient: getTestAddress(15), amount: 1n });
+  let isSignInShown = false;
+  const url = await startServer(context, async (path, body) => {
+    if (isSignInShown) return new Response('<!doctype html>', { headers: { 'Content-Type': 'text/html' } });
+    const answer = await forwardRequest(devnet.producerUrl, path, body);
+    if (!path.includes(id) && !path.includes(convertAddressToHex(getTestAddress(15)))) return answer;
+    return new Response((await answer.text()).replace(/("(?:proof|receipt)":".{60})(.)/, (_, head: string, digit) => head + (digit === 'A' ? 'B' : 'A')));
+  });
+  for (const query of [id, getTestAddress(15)]) {
+    const page = await openPage(context, url);
+    for (const state of ['Live', 'Node unreachable', 'Live']) {
+      isSignInShown = state !== 'Live';
+      await waitForText(page, '#network-state', state);
+    }
+    assert.ok(await page.isHidden('#rejection'));
+    await lookUp(page, query);
+    await waitForText(page, '#rejection', 'does not verify');
+  }
+});
+
+test('the rows of an account show its fees, and a failed transfer is not received', async (context) => {
+  const wallet = new Wallet(await devnet.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(16), { isKeyUnused: true });
+  for (const amount of [100n, DEVNET_BALANCE]) await wallet.send({ idempotencyKey: String(amount), recipient: getTestAddress(17), amount, fee: 5n });
+  const page = await openPage(context, `${devnet.producerUrl}/#/account/${wallet.address}`);
+  await waitForText(page, '#lookup-result', /Not sent to.*fee up to −5failed.*Sent to.*−100fee −5executed/);
+  await lookUp(page, getTestAddress(17));
+  await waitForText(page, '#lookup-result', /Not received from.*Received from.*\+100executed/);
+});
+
+test('a missing worker, a future block, a bad cursor and an edited pin name their causes', async (context) => {
+  const url = await startServer(context, (path, body) => (path === '/worker.js' ? buildRefusal(502, 'internal') : forwardRequest(devnet.producerUrl, path, body)));
+  await waitForText(await openPage(context, url), '#alarm', 'worker.js did not load');
+  const page = await openPage(context, `${devnet.producerUrl}/#/block/99999999`);
+  await waitForText(page, '#lookup-result', 'is not final yet');
+  await page.goto(`${devnet.producerUrl}/#/account/${getTestAddress(0)}/bad`);
+  await waitForText(page, '#lookup-result', 'refuses this page of payments');
+  await page.press('#genesis', 'Enter');
+  await waitForText(page, '#pin-state', /^Pinned/);
+  await page.fill('#genesis', vectors.chain_id);
+  await waitForText(page, '#pin-state', 'Edited');
 });
 
 test('a support agent follows URLs and Back, and reads direction, time and failure at 390 px', async (context) => {

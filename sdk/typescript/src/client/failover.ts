@@ -1,4 +1,4 @@
-import { BucketchainError } from '../errors.ts';
+import { BucketchainError, hasErrorCode } from '../errors.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { createDeadline, sleep, waitForAbort, type HedgeTimer } from './timers.ts';
 
@@ -30,11 +30,14 @@ export function listEndpoints(...pools: EndpointPool[]): Endpoint[] {
 export class FailoverError extends BucketchainError {
   /** Every endpoint refused in a way that neither load nor a slow chain causes. */
   readonly isDenied: boolean;
+  /** An endpoint's answer was malformed or did not verify. */
+  readonly hasInvalidAnswer: boolean;
 
   constructor(failures: BucketchainError[]) {
     const code = (['unexplained_balance', 'stale', 'wrong_chain'] as const).find((candidate) => failures.some((failure) => failure.code === candidate)) ?? 'unavailable';
     super(code, `no endpoint gave a valid answer: ${failures.map(({ message }) => message).join('; ') || 'none is configured for this request'}`);
     this.isDenied = failures.every((failure) => failure instanceof EndpointError && failure.isDenial);
+    this.hasInvalidAnswer = failures.some((failure) => hasErrorCode(failure, 'invalid_encoding', 'invalid_proof'));
   }
 }
 
