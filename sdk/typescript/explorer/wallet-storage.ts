@@ -21,14 +21,19 @@ export class WalletStorage implements KeyValueStorage {
     return this.walletItems[key] ?? this.chainItems.getItem(key);
   }
 
-  async setItem(key: string, value: string | undefined): Promise<void> {
-    if (!isWalletKey(key)) return value === undefined ? this.chainItems.removeItem(key) : this.chainItems.setItem(key, value);
+  async setItem(key: string, value: string): Promise<void> {
+    if (isWalletKey(key)) await this.replaceWalletItem(key, value);
+    else this.chainItems.setItem(key, value);
+  }
+
+  async removeItem(key: string): Promise<void> {
+    if (isWalletKey(key)) await this.replaceWalletItem(key, undefined);
+    else this.chainItems.removeItem(key);
+  }
+
+  private async replaceWalletItem(key: string, value: string | undefined): Promise<void> {
     const items = { ...this.walletItems, [key]: value };
     await this.saveItems(items);
     this.walletItems = items;
-  }
-
-  removeItem(key: string): Promise<void> {
-    return this.setItem(key, undefined);
   }
 }

@@ -206,10 +206,10 @@ test('the demo wallet keeps its transfer across a reload without a history, and 
 test('a replaced payment names the transfer that used its nonce, and an index above 2^64 is an error', async (context) => {
   const page = await openPage(context, await startServer(context, (path, body) => (body ? buildRefusal(409, 'nonce_used') : forwardRequest(devnet.producerUrl, path, body))));
   await page.fill('#wallet-index', '9'.repeat(20));
-  await page.click('#wallet-send');
+  await page.press('#wallet-index', 'Enter');
   await waitForText(page, '#payment', 'the account index must be at most');
   await page.fill('#wallet-index', '12');
-  await page.click('#wallet-send');
+  await page.press('#wallet-index', 'Enter');
   await waitForText(page, '#payment', 'pending');
   const { id = '' } = await new Wallet(await devnet.openClient(), getTestSigner(12)).send({ idempotencyKey: 'other tab', recipient: getTestAddress(13), amount: 1n });
   await waitForText(page, '#payment', new RegExp(`replaced Not paid: another payment used this nonce, ${id.slice(0, 8)}.* in block`));

@@ -74,9 +74,12 @@ test('a high fee is refused after spending, although the read is slow', async ()
   await assert.rejects(wallet.send({ ...REQUEST, amount: 400n, fee: 300n }), { code: 'insufficient_funds' });
 });
 
-test('a slow signer sends what it has signed before the transfers expire', async () => {
+test('a slow signer sends what it has signed before the transfers expire', async (context) => {
   const [network, testSigner] = [new MockNetwork(), getTestSigner(0)];
-  const signer: Signer = { publicKey: testSigner.publicKey, signMessage: (message) => sleep(700).then(() => testSigner.signMessage(message)) };
-  const payments = await new Wallet(await network.openClient(), signer).sendBatch(createOrders(4));
+  const getTimeMs = performance.now.bind(performance);
+  let signingMs = 0;
+  context.mock.method(performance, 'now', () => getTimeMs() + signingMs);
+  const signer: Signer = { publicKey: testSigner.publicKey, signMessage: (message) => ((signingMs += 2000), testSigner.signMessage(message)) };
+  const payments = await new Wallet(await network.openClient(), signer, { expiryBlocks: 1000 }).sendBatch(createOrders(4));
   assert.deepEqual([new Set(listStates(payments)), new Set(payments.map(({ receipt }) => receipt?.block.hash)).size > 1], [new Set(['final']), true]);
 });

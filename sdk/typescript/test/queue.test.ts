@@ -87,3 +87,14 @@ test('the rows that a batch does not reach have their stored states', async () =
   const payments = await wallet.sendBatch([...createRows(1000), paid, open, unstored], stopAtState('queued'));
   assert.deepEqual(listStates(payments.slice(1000)), ['final', 'pending', 'unsent']);
 });
+
+test('a batch sends its stored rows first, and returns all in their order', async () => {
+  const network = new MockNetwork();
+  const { wallet, connection } = await openOfflineWallet(network);
+  const rows = createRows(3);
+  for (const row of rows.slice(2)) await wallet.send(row, stopAtState('queued'));
+  connection.isOnline = true;
+  const reportedKeys = new Set<string>();
+  const payments = await wallet.sendBatch(rows, { onUpdate: ({ idempotencyKey }) => reportedKeys.add(idempotencyKey) });
+  assert.deepEqual([[...reportedKeys], payments.map(({ idempotencyKey }) => idempotencyKey)], [['row-2', 'row-0', 'row-1'], ['row-0', 'row-1', 'row-2']]);
+});

@@ -1,11 +1,11 @@
 import assert from 'node:assert/strict';
-import { readFileSync } from 'node:fs';
-import { test, type TestContext } from 'node:test';
+import { test } from 'node:test';
 import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
-import { convertAddressToHex, decode, decodeBase64, deriveReference, encodeBase64, MemoryStorage, Transfer, type KeyValueStorage } from '../src/index.ts';
+import { convertAddressToHex, decodeBase64, deriveReference, encodeBase64, MemoryStorage, type KeyValueStorage } from '../src/index.ts';
 import type { Codec } from '../src/protocol/codec.ts';
 import { PaymentRecord, WalletState } from '../src/wallet/records.ts';
+import { loadFixture } from './support/fixtures.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
 import { countDistinctTransfers, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
@@ -17,18 +17,6 @@ const getRecordKey = (idempotencyKey: string) => `${STATE_KEY}/${deriveReference
 async function changeValue<T>(storage: MemoryStorage, key: string, codec: Codec<T>, change: (value: T) => T): Promise<void> {
   const stored = new StoredValue(storage, key, codec);
   await stored.write(change((await stored.read()) ?? assert.fail(`${key} is not stored`)));
-}
-
-/** Returns a storage of `version` that a release wrote, and its chain. */
-function loadFixture(context: TestContext, version: number): { network: MockNetwork; storage: MemoryStorage } {
-  const fixture = JSON.parse(readFileSync(new URL(`testdata/storage-version-${version}.json`, import.meta.url), 'utf8')) as { timestampMs: number; blocks: string[][]; items: Record<string, string> };
-  const network = new MockNetwork();
-  const clock = context.mock.method(Date, 'now', () => fixture.timestampMs);
-  for (const transfers of fixture.blocks) network.addBlock(...transfers.map((text) => decode(Transfer, decodeBase64(text))));
-  clock.mock.restore();
-  const storage = new MemoryStorage();
-  for (const [key, value] of Object.entries(fixture.items)) storage.setItem(key, value);
-  return { network, storage };
 }
 
 test('a storage that release 0.2.0 wrote keeps its closed, open and queued payments', async (context) => {

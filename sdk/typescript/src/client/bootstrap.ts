@@ -6,10 +6,12 @@ import { requestWithFailover, type EndpointPool } from './failover.ts';
 import type { GenesisCache } from './genesis-cache.ts';
 import type { Lineage } from './lineage.ts';
 import type { StoredValue } from './storage.ts';
+import { HedgeTimer } from './timers.ts';
 import { Verifier, type Checkpoint, type ConflictError } from './verifier.ts';
 
 /** Allows 2 MB at 300 kbit/s. */
 const GENESIS_TIMEOUT_MS = 60_000;
+const GENESIS_HEDGE_DELAY_MS = 3000;
 
 interface BootstrapOptions {
   genesisHash: Hex;
@@ -25,7 +27,7 @@ async function downloadChain({ genesisHash, storedCheckpoint, cache, lineage, ma
   const checkpoint = await storedCheckpoint.read();
   // The pin does not cover the predecessor certificate, so a failed succession check may be one endpoint's lie.
   const download = await requestWithFailover(pools, async (endpoint, options) => {
-    const bytes = await endpoint.requestBytes('/v1/genesis', { ...options, extraTimeoutMs: GENESIS_TIMEOUT_MS, maxSize: maxGenesisSize });
+    const bytes = await endpoint.requestBytes('/v1/genesis', { ...options, extraTimeoutMs: GENESIS_TIMEOUT_MS, maxDownloadMs: GENESIS_TIMEOUT_MS, maxSize: maxGenesisSize });
     const chain = verifyGenesis(genesisHash, bytes);
     try {
       if (checkpoint) await lineage.verifyDescent(chain, checkpoint.latest.header);
@@ -34,7 +36,7 @@ async function downloadChain({ genesisHash, storedCheckpoint, cache, lineage, ma
       if (hasErrorCode(error, 'invalid_successor')) return error;
       throw error;
     }
-  }, { isSufficient: (result) => !(result instanceof BucketchainError) });
+  }, { isSufficient: (result) => !(result instanceof BucketchainError), hedgeTimer: new HedgeTimer(GENESIS_HEDGE_DELAY_MS, GENESIS_HEDGE_DELAY_MS, 2) });
   if (download instanceof BucketchainError) throw download;
   await cache.saveChain(download.chain, download.bytes);
   return download.chain;

@@ -2,11 +2,13 @@
 import { concatBytes, decodeText } from '../bytes.ts';
 import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
 import { parseEndpointUrl } from './endpoint-url.ts';
-import { createDeadline } from './timers.ts';
+import { createDeadline, sleepExtensibly, waitForAbort } from './timers.ts';
 
-/** The response limit of one receipt, account, list or page, in bytes. */
+/** The response limit of one receipt, account or list, in bytes. */
 const DEFAULT_MAX_SIZE = 1 << 20;
 const MAX_RETRY_AFTER_MS = 10_000;
+/** The slowest download that keeps its time, which is 128 kbit/s. */
+const MIN_BYTES_PER_MS = 16;
 
 /** A request that gave no usable answer. `serverCode` and `retryAfterMs` are the server's claims. */
 export class EndpointError extends BucketchainError {
@@ -48,17 +50,20 @@ function parseJson(bytes: Uint8Array): unknown {
   }
 }
 
-async function readBody(response: Response, maxSize: number): Promise<Uint8Array> {
+async function readBody(response: Response, maxSize: number, signal: AbortSignal, onChunk: (size: number) => void): Promise<Uint8Array> {
   const chunks: Uint8Array[] = [];
   let size = 0;
   const addChunk = (chunk: Uint8Array) => {
     if ((size += chunk.length) > maxSize) throw new Error(`the response exceeds ${maxSize} bytes`);
+    onChunk(size);
     chunks.push(chunk);
     // Merging bounds the chunk count, which a server could otherwise drive to the byte count.
     if (chunks.length === 4096) chunks.push(concatBytes(...chunks.splice(0)));
   };
   // React Native's fetch has no body stream. There, only the timeout bounds the download.
   const reader = response.body?.getReader();
+  // The fetch of Node.js 20 and 22 may lose its signal in a garbage collection.
+  void waitForAbort(signal).then(() => reader?.cancel()).catch(() => undefined);
   if (!reader) addChunk(new Uint8Array(await response.arrayBuffer()));
   else for (let part = await reader.read(); !part.done; part = await reader.read()) addChunk(part.value);
   return concatBytes(...chunks);
@@ -71,6 +76,10 @@ export interface RequestOptions {
   /** Added to the endpoint's timeout, for a long poll or a large response. */
   extraTimeoutMs?: number;
   maxSize?: number;
+  /** The most time that the bytes of a large response add to the timeout as they arrive. */
+  maxDownloadMs?: number;
+  /** Receives the time that they have added. */
+  onDownload?: (downloadMs: number) => void;
   /** Receives the duration of a request with a 2xx response. */
   onAnswer?: (durationMs: number) => void;
 }
@@ -102,14 +111,29 @@ export class Endpoint {
   }
 
   /** Returns the body of a 2xx response, or throws an EndpointError. */
-  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE, onAnswer }: RequestOptions = {}): Promise<Uint8Array> {
-    const deadline = createDeadline(this.timeoutMs + extraTimeoutMs, signal);
+  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE, maxDownloadMs = 0, onDownload, onAnswer }: RequestOptions = {}): Promise<Uint8Array> {
+    const deadline = createDeadline(Infinity, signal);
+    let downloadMs = 0;
+    const addDownloadTime = (size: number) => {
+      downloadMs = Math.min(size / MIN_BYTES_PER_MS, maxDownloadMs);
+      onDownload?.(downloadMs);
+    };
+    // The timeout holds even if the platform ignores the signal.
+    const timeout = sleepExtensibly(() => this.timeoutMs + extraTimeoutMs + downloadMs, deadline.signal).then(() => {
+      deadline.cancel();
+      throw new Error('timed out');
+    });
+    const readResponse = async () => {
+      const response = await this.sendRequest(path, body, deadline.signal);
+      const bytes = await readBody(response, maxSize, deadline.signal, addDownloadTime);
+      // A cancelled body ends like a complete one.
+      return deadline.signal.aborted ? timeout : { response, bytes };
+    };
     const startMs = performance.now();
     let response: Response;
     let bytes: Uint8Array;
     try {
-      response = await this.sendRequest(path, body, deadline.signal);
-      bytes = await readBody(response, maxSize);
+      ({ response, bytes } = await Promise.race([readResponse(), timeout]));
     } catch (error) {
       throw new EndpointError(`${this.url}${path}: ${deadline.signal.aborted ? 'timed out' : describeError(error)}`);
     } finally {

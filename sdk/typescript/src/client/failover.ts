@@ -1,6 +1,6 @@
 import { BucketchainError, hasErrorCode } from '../errors.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
-import { createDeadline, sleep, waitForAbort, type HedgeTimer } from './timers.ts';
+import { createDeadline, sleepExtensibly, waitForAbort, type HedgeTimer } from './timers.ts';
 
 /** The most endpoints of one pool that a read tries, which bounds its duration when many are down. */
 const MAX_ATTEMPT_COUNT = 8;
@@ -63,13 +63,13 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
   const failures: BucketchainError[] = [];
   const results: { sufficient?: { value: T }; last?: { value: T }; fatal?: { error: unknown } } = {};
   const answeredEndpoints = new Set<Endpoint>();
-  const attemptRequest = async (endpoint: Endpoint) => {
+  const attemptRequest = async (endpoint: Endpoint, onDownload: RequestOptions['onDownload']) => {
     const onAnswer = (durationMs: number) => {
       answeredEndpoints.add(endpoint);
       hedgeTimer?.observeDuration(durationMs);
     };
     try {
-      results.last = { value: await request(endpoint, { signal: scope.signal, onAnswer }) };
+      results.last = { value: await request(endpoint, { signal: scope.signal, onAnswer, onDownload }) };
       if (isSufficient(results.last.value)) results.sufficient ??= results.last;
     } catch (error) {
       if (isEndpointFault(error)) failures.push(error.message.startsWith(endpoint.url) ? error : new BucketchainError(error.code, `${endpoint.url}: ${error.message}`));
@@ -80,8 +80,11 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
   const attempts: Promise<void>[] = [];
   for (const endpoint of listEndpoints(...pools)) {
     const turn = createDeadline(Infinity, scope.signal);
-    attempts.push(attemptRequest(endpoint).finally(turn.cancel));
-    await sleep(hedgeTimer?.delayMs ?? Infinity, turn.signal);
+    const delayMs = hedgeTimer ? hedgeTimer.delayMs * hedgeTimer.growthFactor ** attempts.length : Infinity;
+    // A second download would only share the link with one whose bytes are arriving.
+    let extraDelayMs = 0;
+    attempts.push(attemptRequest(endpoint, (downloadMs) => (extraDelayMs = downloadMs)).finally(turn.cancel));
+    await sleepExtensibly(() => delayMs + extraDelayMs, turn.signal);
     // The time to verify an answer is not the endpoint's.
     if (answeredEndpoints.has(endpoint)) await waitForAbort(turn.signal);
     turn.cancel();

@@ -1,13 +1,15 @@
 import { requireValid } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
-import type { UnsignedTransfer } from '../protocol/structures.ts';
+import type { Receipt, UnsignedTransfer } from '../protocol/structures.ts';
 import { decodeTransactionList, verifyReceipt } from './answers.ts';
 import { getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { sleep } from './timers.ts';
 import type { Verifier } from './verifier.ts';
 
 export const MAX_HISTORY_PAGE_LENGTH = 100;
+/** A page has up to 101 certificates, each with one bit for every checker. */
+export const PAGE_REQUEST_OPTIONS = { maxSize: 16 << 20, maxDownloadMs: 20_000 };
 
 /** Executed and failed transfers from and to one account, newest first. */
 export interface HistoryPage {
@@ -25,14 +27,29 @@ interface PageRequest extends RequestOptions {
   limit: number;
   /** Selects the transfers to verify and return. Each other block saves a pairing. */
   isSelected?: (transfer: UnsignedTransfer) => boolean;
+  /** Receives the verified position of the last transaction of a page that has a next one, which must not be empty. */
+  onLastPosition?: (position: bigint) => void;
+}
+
+/** Returns a number that orders the transactions of a chain. */
+export const getPosition = ({ certificate, proof }: Receipt): bigint => (certificate.header.number << 64n) | (BigInt(proof.bucket) << 32n) | BigInt(proof.index);
+
+/** Returns the `next_cursor` of a page, or undefined if it is the last. */
+export function readNextCursor(json: unknown): string | undefined {
+  const cursor = getField(json, 'next_cursor');
+  if (typeof cursor !== 'string' || cursor === '') return undefined;
+  // encodeURIComponent throws for a lone surrogate.
+  requireValid(/^[ -~]+$/.test(cursor), 'next_cursor is not printable ASCII');
+  return cursor;
 }
 
 /** Reads and verifies one page of the transactions of `address`. It yields to the event loop between blocks. */
-export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, address: Address, { cursor, limit, isSelected = () => true, ...options }: PageRequest): Promise<HistoryPage> {
-  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}/transactions?limit=${limit}&cursor=${encodeURIComponent(cursor)}`, options);
+export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, address: Address, { cursor, limit, isSelected = () => true, onLastPosition, ...options }: PageRequest): Promise<HistoryPage> {
+  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}/transactions?limit=${limit}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS });
+  const [page, nextCursor] = [decodeTransactionList(json, limit), readNextCursor(json)];
   const receipts: VerifiedReceipt[] = [];
   // A listed transfer may be skipped in several blocks, but has at most one other result.
-  for (const unverified of decodeTransactionList(json, limit).filter(({ proof }) => proof.result !== 'skipped' && isSelected(proof.transfer))) {
+  for (const unverified of page.filter(({ proof }) => proof.result !== 'skipped' && isSelected(proof.transfer))) {
     const receipt = await verifyReceipt(verifier, unverified);
     const { id, sender, transfer, block } = receipt;
     const previousNumber = receipts[receipts.length - 1]?.block.header.number ?? Infinity;
@@ -42,8 +59,14 @@ export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, ad
     receipts.push(receipt);
     if (block.header.number < previousNumber) await sleep(0);
   }
-  const [cursorField, numberField] = [getField(json, 'next_cursor'), getField(json, 'first_number')];
-  const nextCursor = typeof cursorField === 'string' && cursorField !== '' ? cursorField : undefined;
+  if (onLastPosition && nextCursor !== undefined) {
+    const last = page[page.length - 1];
+    requireValid(last, 'an empty page has a next_cursor');
+    const { id, sender, transfer } = await verifyReceipt(verifier, last);
+    requireValid(sender === address || transfer.recipient === address, `transfer ${id} is neither from nor to ${address}`);
+    onLastPosition(getPosition(last));
+  }
+  const numberField = getField(json, 'first_number');
   const firstNumber = Number.isSafeInteger(numberField) ? BigInt(numberField as number) : undefined;
   return { receipts, nextCursor, firstNumber, isTruncated: nextCursor === undefined && (firstNumber ?? Infinity) > 1n };
 }

@@ -16,6 +16,7 @@ import { GenesisCache } from './genesis-cache.ts';
 import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type HistoryPage } from './history.ts';
 import { Lineage, type GenesisSource } from './lineage.ts';
 import { Liveness } from './liveness.ts';
+import { compareWithEarlierReceipts } from './receipt-window.ts';
 import { getStatement, type StatementOptions } from './statements.ts';
 import { StoredValue, type KeyValueStorage } from './storage.ts';
 import { HedgeTimer, sleep } from './timers.ts';
@@ -93,7 +94,7 @@ export class LightClient {
   readonly liveness: Liveness;
   readonly answerTimer: HedgeTimer;
   readonly receiptTimer: HedgeTimer;
-  readonly historyTimer = new HedgeTimer(1000, 300);
+  readonly historyTimer = new HedgeTimer(1000, 300, 2);
   readonly lineage: Lineage;
 
   private constructor(verifier: Verifier, lineage: Lineage, producers: EndpointPool, checkers: EndpointPool, options: ClientOptions & { storagePrefix: string }) {
@@ -130,6 +131,7 @@ export class LightClient {
 
   /** Returns the latest final block. It is never older than one that this storage has seen. */
   async getLatestBlock(signal?: AbortSignal): Promise<FinalBlock> {
+    await this.verifier.synchronize();
     const { liveness, latestHeader } = this;
     let newest: FinalBlock | undefined;
     const block = await this.requestUntilFresh([this.producers, this.checkers], async (endpoint, options) => {
@@ -176,6 +178,7 @@ export class LightClient {
       return answer;
     }, { signal });
     if (minNumber !== undefined) return readFrom([this.producers, this.checkers], minNumber);
+    await this.verifier.synchronize();
     // A checker proves an account only as of the last transfer that it listed.
     const account = await readFrom([this.producers], this.latestHeader.number);
     if (this.liveness.hasRecentTimestamp(account.block.header)) return account;
@@ -227,6 +230,14 @@ export class LightClient {
 
   /** Verifies a receipt of any result, as bytes or base64, offline. It may be of a predecessor chain. A merchant calls `verifyPayment` instead. */
   async verifyReceipt(encoded: Uint8Array | string): Promise<VerifiedReceipt> {
+    await this.verifier.synchronize();
+    const receipt = await this.verifyStoredReceipt(encoded);
+    if (receipt.block.header.chainId === this.chain.id) await compareWithEarlierReceipts(this, receipt.block.certificate);
+    return receipt;
+  }
+
+  /** Verifies a receipt that this storage holds, and stores no copy of its certificate. */
+  async verifyStoredReceipt(encoded: Uint8Array | string): Promise<VerifiedReceipt> {
     const receipt = decodeReceipt(encoded);
     this.verifier.checkConflict();
     return receipt.certificate.header.chainId === this.chain.id ? verifyReceipt(this.verifier, receipt) : this.lineage.verifyReceipt(this.chain, receipt);

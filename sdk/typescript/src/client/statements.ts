@@ -6,7 +6,7 @@ import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isOpen
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { requestWithFailover } from './failover.ts';
-import { MAX_HISTORY_PAGE_LENGTH } from './history.ts';
+import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readNextCursor } from './history.ts';
 import type { LightClient } from './light-client.ts';
 import { StoredValue } from './storage.ts';
 import { sleep } from './timers.ts';
@@ -30,7 +30,7 @@ interface StatementRequest extends RequestOptions, StatementRange {
 /** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
 export async function readStatement({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, allowGap, ...options }: StatementRequest): Promise<Statement> {
   const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
-  let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, extraTimeoutMs: waitMs });
+  let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
   const end = getCheckpoint(await verifyAccountAnswer(verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
   const isGapAllowed = allowGap && Number(getField(json, 'first_number') ?? 1) <= 1;
@@ -39,17 +39,15 @@ export async function readStatement({ verifier }: LightClient, endpoint: Endpoin
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
       const receipt = await verifyReceipt(verifier, unverified);
-      const position = (receipt.block.header.number << 64n) | (BigInt(receipt.bucket) << 32n) | BigInt(unverified.proof.index);
+      const position = getPosition(unverified);
       requireValid(position < lastPosition && [receipt.sender, receipt.transfer.recipient].includes(start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
       if (position >> 64n !== lastPosition >> 64n) await sleep(0);
       lastPosition = position;
       receipts.push(receipt);
     }
-    const cursor = getField(json, 'next_cursor');
-    if (typeof cursor !== 'string' || page.length < MAX_HISTORY_PAGE_LENGTH) return (isGapAllowed ? replayAfterGap : replayReceipts)(start, end, receipts.reverse(), options);
-    // encodeURIComponent throws for a lone surrogate.
-    requireValid(/^[ -~]+$/.test(cursor), 'next_cursor is not printable ASCII');
-    json = await endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, options);
+    const cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json);
+    if (cursor === undefined) return (isGapAllowed ? replayAfterGap : replayReceipts)(start, end, receipts.reverse(), options);
+    json = await endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS });
   }
 }
 

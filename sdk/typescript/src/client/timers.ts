@@ -46,6 +46,15 @@ export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
   return waitForAbort(createDeadline(durationMs, signal).signal);
 }
 
+/** Resolves when `signal` aborts, or `getDurationMs()` after its call. That duration may grow meanwhile. */
+export async function sleepExtensibly(getDurationMs: () => number, signal: AbortSignal): Promise<void> {
+  for (let sleptMs = 0; !signal.aborted && sleptMs < getDurationMs(); ) {
+    const durationMs = getDurationMs();
+    await sleep(durationMs - sleptMs, signal);
+    sleptMs = durationMs;
+  }
+}
+
 const FIRST_BACKOFF_STEP_MS = 500;
 export const MAX_BACKOFF_STEP_MS = 4000;
 
@@ -64,10 +73,13 @@ export class Backoff {
 /** Derives from measured answer times when a request is overdue. It smooths the mean and the deviation as RFC 6298 does. */
 export class HedgeTimer {
   delayMs: number;
+  /** Multiplies the delay for each further endpoint of one read, because large downloads slow each other. */
+  readonly growthFactor: number;
   private readonly minDelayMs: number;
   private estimate: { meanMs: number; deviationMs: number } | undefined;
 
-  constructor(initialDelayMs: number, minDelayMs: number) {
+  constructor(initialDelayMs: number, minDelayMs: number, growthFactor = 1) {
+    this.growthFactor = growthFactor;
     this.delayMs = initialDelayMs;
     this.minDelayMs = minDelayMs;
   }

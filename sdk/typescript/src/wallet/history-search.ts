@@ -1,16 +1,16 @@
-import { EndpointError, isEndpointFault } from '../client/endpoint.ts';
-import { requestWithFailover } from '../client/failover.ts';
+import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from '../client/endpoint.ts';
+import { penalizeEndpoint, requestWithFailover } from '../client/failover.ts';
 import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage } from '../client/history.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { BucketchainError } from '../errors.ts';
+import { BucketchainError, requireValid } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import { deriveAddress } from '../protocol/hashes.ts';
 import type { UnsignedTransfer } from '../protocol/structures.ts';
 import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
 import type { PaymentStore } from './payment-store.ts';
 
-/** Bounds the work that one endpoint can cause. */
-const MAX_PAGE_COUNT = 1000;
+/** The cursor at which each wallet's last search ran out of time, with the nonces that it sought. */
+const interruptedSearches = new WeakMap<PaymentStore, { range: string; cursor: string }>();
 
 /** No endpoint served every transfer. `reason` is `missing` if one served its whole history, `refused` if one answered at all, and otherwise `unreachable`. */
 export class HistorySearchError extends BucketchainError {
@@ -24,7 +24,7 @@ export class HistorySearchError extends BucketchainError {
 
 /**
  * Saves the receipt of each transfer from `address` with a nonce from `firstNonce` to before `endNonce` that `excludedNonces` lacks, or throws a
- * HistorySearchError. Nonces enumerate an account's transfers, so an endpoint cannot hide one.
+ * HistorySearchError. Nonces enumerate an account's transfers, so an endpoint cannot hide one. Verified positions must fall, so the true history bounds the work.
  */
 export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, firstNonce: bigint, endNonce: bigint, signal: AbortSignal): Promise<void> {
   let coveredNonces = excludedNonces;
@@ -36,18 +36,38 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
     if (reason === 'unreachable' && !(error instanceof EndpointError && error.serverCode === undefined && !error.isDenial)) reason = 'refused';
     throw error;
   };
-  await requestWithFailover([client.producers], async (endpoint, options) => {
-    for (let cursor = '', pageCount = 1; ; pageCount++) {
-      const { receipts, nextCursor, firstNumber } = await readHistoryPage(client.verifier, endpoint, address, { ...options, cursor, limit: MAX_HISTORY_PAGE_LENGTH, isSelected }).catch(noteFailure);
-      await store.saveReceipts(receipts);
-      coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
-      if (isComplete()) return;
-      if (nextCursor === undefined || pageCount === MAX_PAGE_COUNT) {
-        reason = 'missing';
-        throw new BucketchainError('unavailable', `its history, with first_number ${firstNumber ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
+  const range = `${firstNonce}/${endNonce}`;
+  /** Reads from `cursor` until the search is complete or the history ends, and returns the history's `first_number`. */
+  const readPages = async (endpoint: Endpoint, options: RequestOptions, cursor: string | undefined) => {
+    let previousPosition: bigint | undefined;
+    const onLastPosition = (position: bigint) => {
+      requireValid(position < (previousPosition ?? Infinity), 'a page does not advance');
+      previousPosition = position;
+    };
+    try {
+      for (;;) {
+        const { receipts, nextCursor, firstNumber } = await readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, isSelected, onLastPosition }).catch(noteFailure);
+        await store.saveReceipts(receipts);
+        coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
+        if ((cursor = nextCursor) === undefined || isComplete()) return firstNumber;
       }
-      cursor = nextCursor;
+    } finally {
+      if (signal.aborted && cursor !== undefined) {
+        // The endpoint may be the cause, so the next call continues with another.
+        interruptedSearches.set(store, { range, cursor });
+        penalizeEndpoint(endpoint);
+      }
     }
+  };
+  const interrupted = interruptedSearches.get(store);
+  interruptedSearches.delete(store);
+  await requestWithFailover([client.producers], async (endpoint, options) => {
+    // The cursor is another endpoint's claim, so only a search from the newest page can show that a nonce is missing.
+    if (interrupted?.range === range) await readPages(endpoint, options, interrupted.cursor);
+    const firstNumber = isComplete() ? undefined : await readPages(endpoint, options, undefined);
+    if (isComplete()) return;
+    reason = 'missing';
+    throw new BucketchainError('unavailable', `its history, with first_number ${firstNumber ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
   }, { hedgeTimer: client.historyTimer, signal }).catch((error: unknown) => {
     throw isEndpointFault(error) ? new HistorySearchError(error, reason) : error;
   });

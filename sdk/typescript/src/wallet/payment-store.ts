@@ -16,7 +16,7 @@ import { adjustQueuedFee } from './request.ts';
 import { createGapTerms, isReservationActive, parseReservation, Reservations } from './reservation.ts';
 
 /** How long one operation signs. With a slow signer the other payments stay queued, so that no transfer expires before it is sent. */
-const MAX_SIGNING_DURATION_MS = 2000;
+const MAX_SIGNING_DURATION_MS = 5000;
 
 /** Returns the open payment of `terms`, which is to be added to `state`. */
 type SignPayment = (terms: PaymentTerms, nonce: bigint, state: WalletState) => Promise<PaymentRecord>;

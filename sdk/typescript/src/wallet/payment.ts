@@ -43,7 +43,7 @@ async function verifyOutcome(client: LightClient, record: PaymentRecord): Promis
   if (!outcome?.receipt) return undefined;
   let receipt: VerifiedReceipt | undefined;
   try {
-    receipt = await client.verifyReceipt(outcome.receipt);
+    receipt = await client.verifyStoredReceipt(outcome.receipt);
   } catch (error) {
     if (chainId !== client.chain.id && hasErrorCode(error, 'wrong_chain')) return undefined;
     if (!hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'wrong_chain')) throw error;

@@ -16,6 +16,8 @@ export const computeCost = (payments: PaymentTerms[]): bigint => payments.reduce
 export class WaitingPayments {
   /** By canonical reference, in the order of their calls. */
   readonly byReference = new Map<Hex, WaitingPayment>();
+  /** The references of the waiting keys, which every check needs. */
+  private readonly references = new Map<string, Hex>();
   private readonly senderKey: Hex;
 
   constructor(senderKey: Hex) {
@@ -23,13 +25,14 @@ export class WaitingPayments {
   }
 
   getReference(idempotencyKey: string): Hex {
-    return deriveCanonicalReference(this.senderKey, idempotencyKey);
+    return this.references.get(idempotencyKey) ?? deriveCanonicalReference(this.senderKey, idempotencyKey);
   }
 
   /** Adds those of `payments` that no other call has. */
   addPayments(payments: PaymentTerms[]): void {
     for (const terms of payments) {
       const reference = this.getReference(terms.idempotencyKey);
+      this.references.set(terms.idempotencyKey, reference);
       if (!this.byReference.has(reference)) this.byReference.set(reference, { terms, isChecked: false });
     }
   }
@@ -40,6 +43,7 @@ export class WaitingPayments {
 
   removePayment(idempotencyKey: string): void {
     this.byReference.delete(this.getReference(idempotencyKey));
+    this.references.delete(idempotencyKey);
   }
 
   listPayments(): PaymentTerms[] {

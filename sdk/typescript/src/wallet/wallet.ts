@@ -90,7 +90,6 @@ export class Wallet {
    */
   async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
     const terms = parseRequest(this.client.chain, request);
-    this.client.verifier.checkConflict();
     return getElement(await this.runCall([terms], (start) => runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate))), 0);
   }
 
@@ -105,16 +104,21 @@ export class Wallet {
       requireCondition(keys.add(canonicalizeText(terms.idempotencyKey)).size > index, 'invalid_argument', `idempotencyKey ${JSON.stringify(terms.idempotencyKey)} is repeated`);
       return terms;
     }));
-    this.client.verifier.checkConflict();
     return this.runCall(allTerms, async (start) => {
       await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal, 'required'));
-      return this.sendGroups(allTerms, start, options);
+      // Rows that an earlier call left open or queued go first, because they take the slots and the nonces that the others need.
+      const { openPayments, queuedPayments } = await this.store.readState();
+      const storedKeys = new Set([...openPayments, ...queuedPayments].map(({ idempotencyKey }) => canonicalizeText(idempotencyKey)));
+      const isStored = ({ idempotencyKey }: PaymentTerms) => storedKeys.has(canonicalizeText(idempotencyKey));
+      const payments = await this.sendGroups([...allTerms.filter(isStored), ...allTerms.filter((terms) => !isStored(terms))], start, options);
+      const paymentsByKey = new Map(payments.map((payment) => [payment.idempotencyKey, payment]));
+      return allTerms.flatMap(({ idempotencyKey }) => paymentsByKey.get(idempotencyKey) ?? []);
     });
   }
 
   /** Resumes every open and queued payment. An app calls it at start, and when the device comes online. */
   async resumePayments(options: WaitOptions = {}): Promise<Payment[]> {
-    this.client.verifier.checkConflict();
+    await this.client.verifier.synchronize();
     const { openPayments, queuedPayments } = await this.store.readState();
     const keys = [...openPayments, ...queuedPayments].map(({ idempotencyKey }) => idempotencyKey).filter((key) => !key.startsWith(GAP_KEY_PREFIX));
     const tracker = new PaymentTracker(this.client, this.store, keys, options.onUpdate);
@@ -123,7 +127,7 @@ export class Wallet {
 
   /** Returns the stored state of a payment, without a request. */
   async getPayment(idempotencyKey: string): Promise<Payment | undefined> {
-    this.client.verifier.checkConflict();
+    await this.client.verifier.synchronize();
     const [record] = await this.store.findPayments([idempotencyKey]);
     return record && describePayment(this.client, record);
   }
@@ -143,7 +147,12 @@ export class Wallet {
   /** Runs `operation` while `payments` wait. `idempotencyKeys` are all the keys that it may sign. */
   private runCall<T>(payments: PaymentTerms[], operation: (start: CallStart) => Promise<T>, idempotencyKeys = payments.map(({ idempotencyKey }) => idempotencyKey)): Promise<T> {
     this.waiting.addPayments(payments);
-    return this.signer.confirmation.runCall(() => this.store.readState().then(operation)).finally(() => idempotencyKeys.forEach((key) => this.waiting.removePayment(key)));
+    return this.signer.confirmation.runCall(async () => {
+      // The read comes first, so that it precedes every later cancellation.
+      const start = await this.store.readState();
+      await this.client.verifier.synchronize();
+      return operation(start);
+    }).finally(() => idempotencyKeys.forEach((key) => this.waiting.removePayment(key)));
   }
 
   private async sendGroups(allTerms: PaymentTerms[], start: CallStart, options: BatchOptions): Promise<Payment[]> {
