@@ -35,6 +35,8 @@ surveys and needs no copy, but only once the statements exist.
 | `record create`, then `record stop` | Refused until that record has a vote |
 | `--predecessor-data` and `record stop` read only the database | They also take the record's certificate. An alarm in either makes the statements insufficient |
 
+The first case cannot succeed instead: the old directory does not know the later votes. A check that expects exit status 0 there is wrong.
+
 ## A successor without a quorum
 
 The operator's own data, if it ended at the starting block, replaced the quorum with only a warning. A gateway that had stopped one block
