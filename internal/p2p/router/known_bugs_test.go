@@ -79,3 +79,14 @@ func TestKnownBugRestartWithAnEarlierClockLimitsTheMessageRate(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestKnownBugProducersDoNotReachALeafWhoseUnpinnedUplinksDropEnvelopes(t *testing.T) {
+	c := newCluster()
+	sender := c.findOtherProducer(firstLeaf)
+	c.Filter = func(from, to wire.Peer, _ wire.Message) bool { return to != firstLeaf || from == pinnedHost }
+	var violation error
+	if c.countRepetitionsDelivered(&wire.FinalRequest{}, sender, firstLeaf) == 0 {
+		violation = fmt.Errorf("none of %d messages took the pinned host's path", repetitionCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -66,8 +66,14 @@ func (r *Router) planFirstHops(sequence uint64, priority wire.Priority, recipien
 			leaf = recipients[sequence%uint64(len(recipients))]
 		}
 		for _, index := range indexes {
-			if uplink, exists := r.findUplink(leaf, index); exists && !slices.Contains(used, uplink) {
-				used = append(used, uplink)
+			uplink, exists := r.findUplink(leaf, index)
+			pathKey := uplink
+			if leaf == r.options.Self && r.isLeaf(recipient) {
+				// Paths that fall back to one uplink of this leaf still lead to different uplinks of the recipient.
+				pathKey = r.options.Overlay.GetUplinks(leaf)[index]
+			}
+			if exists && !slices.Contains(used, pathKey) {
+				used = append(used, pathKey)
 				plan.addRecipient(hop{uplink, index}, recipient)
 			}
 		}
@@ -76,14 +82,22 @@ func (r *Router) planFirstHops(sequence uint64, priority wire.Priority, recipien
 }
 
 // planNextHops omits this node. Only a path's first hop may pass an envelope to another uplink, so there are no cycles.
-func (r *Router) planNextHops(envelope *wire.Envelope, isFirstHop bool) *hopPlan {
+func (r *Router) planNextHops(envelope *wire.Envelope, priority wire.Priority, isFirstHop bool) *hopPlan {
 	plan, index := newHopPlan(), int(envelope.UplinkIndex)
+	// A producer sends nothing through a pinned host, so a mesh host that has lost a leaf adds that path. It omits
+	// multicast bucket data, which a running leaf pulls.
+	needsPinnedPath := wire.Peer(envelope.Origin).IsProducer(r.options.Chain) && index >= firstHostIndex &&
+		(priority == wire.Urgent || !envelope.IsMulticast)
 	for _, position := range envelope.Recipients {
 		if recipient := wire.Peer(position); r.IsConnected(recipient) {
 			plan.addRecipient(hop{recipient, index}, recipient)
 		} else if isFirstHop && r.isLeaf(recipient) {
-			if uplink, exists := r.findUplink(recipient, index); exists {
+			uplink, exists := r.findUplink(recipient, index)
+			if exists {
 				plan.addRecipient(hop{uplink, index}, recipient)
+			}
+			if pinned := r.options.Overlay.GetUplinks(recipient)[pinnedIndex]; needsPinnedPath && pinned != uplink && r.IsConnected(pinned) {
+				plan.addRecipient(hop{pinned, pinnedIndex}, recipient)
 			}
 		}
 	}

@@ -44,7 +44,7 @@ func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, pri
 	r.queues[priority].verifyEnvelope(sender, envelope, func() {
 		source, now := flow{sender, origin}, r.options.Loop.Now()
 		if !r.isLeaf(self) {
-			plan := r.planNextHops(envelope, sender == origin)
+			plan := r.planNextHops(envelope, priority, sender == origin)
 			if len(plan.hops) > 0 && r.chargeForwarding(source, len(plan.hops)*(len(envelope.Payload)+envelopeOverhead), now) {
 				r.sendCopies(envelope, priority, plan)
 			}
