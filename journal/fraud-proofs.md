@@ -63,5 +63,4 @@ aim of a few hundred milliseconds: each hop verifies and syncs it before passing
 A record's key names what it proves, not its bytes: 200 finders with different buckets of one header store and spread one record.
 Losses are repaired by offers of recent records on every new connection, and to one random peer every 2 s.
 
-Known gap: a node compares only the first three votes of a host for one header, so a host that sends invalid votes first can avoid
-evidence of its double vote. The auditor compares every stored vote.
+A producer compares every vote that it counts ([hidden-double-votes.md](hidden-double-votes.md)). The auditor compares every stored vote.

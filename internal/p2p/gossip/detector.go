@@ -12,8 +12,6 @@ const (
 	// observedHeightCount and observedListCount bound what the detector remembers.
 	observedHeightCount = 16
 	observedListCount   = protocol.MaxListSetSize
-	// maxVotesPerHeader bounds the votes that are remembered for one host, height and header.
-	maxVotesPerHeader = 3
 	// maxHeadersPerHeight bounds the sealed headers whose votes are compared at one height.
 	maxHeadersPerHeight = 4
 )
@@ -21,7 +19,7 @@ const (
 type observedHeader struct {
 	sealed *protocol.SealedHeader
 	// votes is indexed by host.
-	votes map[int][]*protocol.Vote
+	votes map[int]*hostVotes
 }
 
 type listKey struct {
@@ -63,37 +61,9 @@ func (g *Gossip) observeHeader(sealed *protocol.SealedHeader) (*observedHeader, 
 	if index := slices.IndexFunc(headers, isSameInstance); index >= 0 {
 		g.proposeEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*headers[index].sealed, *sealed}})
 	}
-	added := &observedHeader{sealed: sealed, votes: map[int][]*protocol.Vote{}}
+	added := &observedHeader{sealed: sealed, votes: map[int]*hostVotes{}}
 	g.detector.heights.Add(sealed.Header.Height, append(headers, added))
 	return added, headers
-}
-
-// ObserveVote detects a double vote. The caller has verified the seal, and that the vote's checkers belong to the host
-// that sent it. The vote's signature may be invalid. The caller does not modify sealed or vote later.
-func (g *Gossip) ObserveVote(sealed *protocol.SealedHeader, vote *protocol.Vote) {
-	own, headers := g.observeHeader(sealed)
-	if own == nil || g.options.Chain.CheckVoteFields(vote) != nil {
-		return
-	}
-	host := g.options.Chain.FindHost(vote.Checkers[0])
-	isRepeat := slices.ContainsFunc(own.votes[host], func(earlier *protocol.Vote) bool { return earlier.Signature == vote.Signature })
-	if isRepeat || len(own.votes[host]) == maxVotesPerHeader {
-		return
-	}
-	own.votes[host] = append(own.votes[host], vote)
-	for _, other := range headers {
-		if other == own {
-			continue
-		}
-		for _, earlier := range other.votes[host] {
-			evidence := &protocol.Evidence{
-				Kind: protocol.EvidenceDoubleVote, Headers: [2]protocol.SealedHeader{*other.sealed, *sealed}, Votes: [2]protocol.Vote{*earlier, *vote},
-			}
-			if len(evidence.GuiltyCheckers()) > 0 {
-				g.proposeEvidence(evidence)
-			}
-		}
-	}
 }
 
 // ObserveListProposal detects a double list. The caller has verified the author's signature of the first proposal

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -41,19 +42,18 @@ func (r *voteRecord) setRoots(descriptors []protocol.Descriptor) {
 	}
 }
 
-// add reports whether vote is new and within the limit of host, which runs checkerCount checkers.
-func (r *voteRecord) add(host, checkerCount int, vote *protocol.Vote) bool {
+// add records vote if it is new and within the limit of host, which runs checkerCount checkers.
+func (r *voteRecord) add(host, checkerCount int, vote *protocol.Vote) {
 	if r.seen == nil {
 		r.seen, r.checkerCounts = map[recordedVote]struct{}{}, map[int]int{}
 	}
 	key := recordedVote{host, vote.Signature}
 	if _, isSeen := r.seen[key]; isSeen || r.checkerCounts[host] >= recordedCheckerFactor*checkerCount {
-		return false
+		return
 	}
 	// A small vote is charged for its fixed size.
 	r.seen[key], r.checkerCounts[host] = struct{}{}, r.checkerCounts[host]+max(len(vote.Checkers), checkerCount/16)
 	r.pending = append(r.pending, *vote)
-	return true
 }
 
 func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
@@ -73,11 +73,21 @@ func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
 		return
 	}
 	block.votes.lastTime = c.Loop.Now()
-	if block.votes.add(host, int(end-first), vote) {
-		c.Gossip.ObserveVote(block.sealed, vote)
+	block.votes.add(host, int(end-first), vote)
+	// A vote counts only if it is compared with the host's votes for other headers.
+	if c.Gossip.ObserveVote(block.sealed, vote) {
+		c.countVote(sender, block, message)
+		return
 	}
+	c.Verify(sender, verification.ComputeKey(vote), func() error { return c.Chain.VerifyVote(block.sealed, vote) }, func() {
+		c.Gossip.ObserveVerifiedVote(block.sealed, vote)
+		c.countVote(sender, block, message)
+	})
+}
+
+func (c *Certifier) countVote(sender wire.Peer, block *sealedBlock, message *wire.Vote) {
 	if block.aggregator != nil {
-		if err := block.aggregator.AddVote(host, vote, message.Hint); err != nil {
+		if err := block.aggregator.AddVote(sender.HostIndex(c.Chain), &message.Vote, message.Hint); err != nil {
 			c.ReportInvalidMessage(sender, err)
 		}
 	}
