@@ -20,8 +20,8 @@ const (
 // pendingTransfer is a submitted transfer. The table's mutex guards it.
 type pendingTransfer struct {
 	candidate
-	firstSubmitTime, submitTime time.Duration
-	list                        *protocol.InclusionList
+	firstSubmitTime time.Duration
+	list            *protocol.InclusionList
 	// skippedNumber is that of an earlier submission's result. A list that could be resolved there does not count.
 	skippedNumber uint64
 	// idleSweepCount counts the sweeps since a client submitted or read the transfer.
@@ -47,6 +47,14 @@ type pendingTransfer struct {
 func (p *pendingTransfer) getResultClass() int {
 	if p.receipt.Proof != nil && p.receipt.Status != api.StatusSkipped {
 		return classFunded
+	}
+	return getClass(&p.ListCandidate)
+}
+
+// getEvictionClass counts a skipped transfer as unfunded, because it paid no fee and its proof of funds may be old.
+func (p *pendingTransfer) getEvictionClass() int {
+	if p.receipt.Status == api.StatusSkipped {
+		return classUnfunded
 	}
 	return getClass(&p.ListCandidate)
 }
@@ -115,13 +123,13 @@ func (t *pendingTable) admit(entry candidate, now time.Duration) error {
 	if existing := t.byID[entry.id]; existing != nil && existing.hasConclusiveReceipt() && existing.receipt.Status == api.StatusSkipped {
 		t.remove(func(transfer *pendingTransfer) bool { return transfer == existing })
 	} else if existing != nil {
-		existing.submitTime, existing.idleSweepCount = now, 0
+		existing.idleSweepCount = 0
 		if getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate) {
 			existing.ListCandidate = entry.ListCandidate
 		}
 		return nil
 	}
-	added := &pendingTransfer{candidate: entry, firstSubmitTime: now, submitTime: now}
+	added := &pendingTransfer{candidate: entry, firstSubmitTime: now}
 	if earlier, exists := t.finished.get(entry.id); exists {
 		if earlier.receipt.Proof != nil && earlier.receipt.Status != api.StatusSkipped {
 			return nil
@@ -130,15 +138,13 @@ func (t *pendingTable) admit(entry candidate, now time.Duration) error {
 			added.skippedNumber = earlier.receipt.Certificate.Header.Number
 		}
 	}
-	if limit := max(t.limit/senderShareDivisor, minSenderLimit); t.senderCounts[entry.Transfer.Sender] >= limit {
+	// Anyone can submit a sender's old transfers, so its share is divided by the same priority as the table.
+	if limit := max(t.limit/senderShareDivisor, minSenderLimit); t.senderCounts[entry.Transfer.Sender] >= limit &&
+		!t.evictFor(added, func(transfer *pendingTransfer) bool { return transfer.Transfer.Sender == entry.Transfer.Sender }) {
 		return api.NewError(api.CodeSenderLimit, "the sender has %d transfers pending at this host, which is the limit", limit)
 	}
-	if len(t.transfers) >= t.limit {
-		victim := t.findVictim(added)
-		if victim == nil {
-			return api.NewError(api.CodeOverloaded, "%d transfers are pending at this host; a proof of funds gives priority", t.limit)
-		}
-		t.remove(func(transfer *pendingTransfer) bool { return transfer == victim })
+	if len(t.transfers) >= t.limit && !t.evictFor(added, func(*pendingTransfer) bool { return true }) {
+		return api.NewError(api.CodeOverloaded, "%d transfers are pending at this host; a proof of funds gives priority", t.limit)
 	}
 	t.finished.remove(entry.id)
 	t.transfers, t.byID[entry.id] = append(t.transfers, added), added
@@ -147,27 +153,31 @@ func (t *pendingTable) admit(entry candidate, now time.Duration) error {
 	return nil
 }
 
-// findVictim returns the transfer that must make room for added, or nil: an unfunded one for a funded one, or
-// within a class the newest unlisted one of a client that has more.
-func (t *pendingTable) findVictim(added *pendingTransfer) *pendingTransfer {
-	getPriority := func(transfer *pendingTransfer) int {
-		priority := -2 * getClass(&transfer.ListCandidate)
-		if transfer.list != nil {
-			priority++
-		}
-		return priority
-	}
-	victim := t.transfers[0]
+// evictFor reports whether it has removed an eligible transfer to make room for added: one of a lower class, or within
+// a class one of a client that has more. It takes the client's newest unlisted transfer, or else its newest listed one.
+// At least one transfer must be eligible.
+func (t *pendingTable) evictFor(added *pendingTransfer, isEligible func(*pendingTransfer) bool) bool {
+	var victim *pendingTransfer
 	for _, transfer := range t.transfers {
-		order := cmp.Compare(getPriority(transfer), getPriority(victim))
-		if order < 0 || order == 0 && (transfer.source == victim.source || t.clientCounts[transfer.source] >= t.clientCounts[victim.source]) {
+		if isEligible(transfer) && (victim == nil || !t.hasPriority(transfer, victim)) {
 			victim = transfer
 		}
 	}
-	if order := cmp.Compare(getPriority(victim), getPriority(added)); order < 0 || order == 0 && t.clientCounts[victim.source] > t.clientCounts[added.source]+1 {
-		return victim
+	order := cmp.Compare(added.getEvictionClass(), victim.getEvictionClass())
+	if order > 0 || order == 0 && t.clientCounts[victim.source] <= t.clientCounts[added.source]+1 {
+		return false
 	}
-	return nil
+	t.remove(func(transfer *pendingTransfer) bool { return transfer == victim })
+	return true
+}
+
+// hasPriority reports whether first stays in the table rather than second.
+func (t *pendingTable) hasPriority(first, second *pendingTransfer) bool {
+	order := cmp.Compare(first.getEvictionClass(), second.getEvictionClass())
+	if order == 0 && first.source != second.source {
+		order = cmp.Compare(t.clientCounts[first.source], t.clientCounts[second.source])
+	}
+	return order < 0 || order == 0 && first.list != nil && second.list == nil
 }
 
 // remove removes the transfers that match. The listed ones remain readable as finished.

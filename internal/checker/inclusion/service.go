@@ -13,7 +13,7 @@ const (
 	// A pass over the table follows a submission after this delay, which bounds the passes' share of a core.
 	minWakeDelay         = 5 * time.Millisecond
 	wakeDelayPerTransfer = 20 * time.Microsecond
-	// unlistedLifetime is how long a transfer is retried after its last submission.
+	// unlistedLifetime is how long a transfer is retried after a client last submitted or read it.
 	unlistedLifetime = 2 * time.Minute
 )
 
@@ -45,14 +45,14 @@ func (s *Service) wakeForSubmissions(transferCount int) {
 
 // advanceTransfers takes the next step for every submitted transfer.
 func (s *Service) advanceTransfers() {
-	table, now := s.pending, s.Loop.Elapsed()
+	table := s.pending
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.remove(func(transfer *pendingTransfer) bool {
 		if transfer.list == nil {
 			table.assignList(transfer, s.listed[transfer.id])
 		}
-		return transfer.list == nil && now-transfer.submitTime > unlistedLifetime
+		return transfer.list == nil && transfer.idleSweepCount > int(unlistedLifetime/sweepInterval)
 	})
 	s.forwarder.forwardTransfers(table)
 	s.receipts.lookUpReceipts()
