@@ -1,6 +1,6 @@
 # Double votes without evidence
 
-Found by a review of the gossip package, and shown on real processes by an independent test of inclusion lists and leaves. There are two causes.
+There are two causes, both documented limits. An independent test of inclusion lists and leaves showed the second on real processes.
 
 ## Earlier votes hid a double vote (fixed)
 

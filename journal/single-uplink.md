@@ -1,0 +1,28 @@
+# One working uplink did not suffice
+
+Found by independent tests of inclusion lists and leaves, which closed a leaf's links with TCP proxies.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Leaves with only their pinned uplink never voted, and with 40% of the stake finality halted | No path of a producer's message included the pinned host | A mesh host that lacks a link to the leaf also passes the envelope to the pinned host. Multicast bucket data is exempt, since the leaf pulls it |
+| Leaves with different single uplinks got no list | A leaf's four paths all fell back to its one uplink, and only the first was kept. That one leads to the recipient's pinned host | Paths between leaves are merged by their assigned uplink, not by their fallback |
+| A first start took 40 s for each silent seed | Seeds were asked for the genesis one at a time | The next is asked too after 1 s without a response header |
+
+With 4 producers and 6 mesh hosts, 4 leaves with only the pinned uplink voted in 40 of 40 blocks, against 0. With 5 leaves on different single uplinks,
+32 of 106 confirmed lists had an author on a leaf, against 0 of 80. Those leaves have 45% of the stake. Each figure is from one run.
+
+While every link works, no node sends an added copy. A message from a producer to a stopped leaf costs one more, and a leaf with missing links sends no more than one with all.
+A single unpinned uplink is on the paths of about 2 in 5 messages, so such a leaf depends on repetitions.
+
+Rejected: passing an envelope around all 8 uplinks, which makes every message to a stopped leaf cost 8 hops in place of 2; and asking all seeds at once, which divides a home link among
+several downloads of a large genesis. A seed that stops in the middle of its response still costs the request's timeout of 40 s.
+
+`TestProducerReachesALeafThroughAnyOneUplink`, `TestLeavesWithDifferentSingleUplinksReachEachOther` and `TestSilentUpstreamDoesNotDelayTheGenesisUntilItsTimeout` fail without the fixes.
+
+## Open
+
+| Bug | Why it is open | Test |
+|---|---|---|
+| Seven uplinks that stay connected and drop envelopes cut a leaf off from the other producers | No node sees a missing link. Sending through the pinned host always would put every leaf's blocks on it. A leaf could instead ask for that path once it has missed a height | `TestKnownBugProducersDoNotReachALeafWhoseUnpinnedUplinksDropEnvelopes` |
+| Removing a default pinned host changes two uplinks of some leaves | Another mesh host is promoted. Ranking pinned hosts for the ordinary uplinks too still moves two where the promoted host outranks a leaf's pinned one. Choosing the pins from the genesis alone would pick leaves | `TestKnownBugRemovingADefaultPinnedHostChangesTwoUplinks` |
+| A restart with an earlier clock limits a node to 5 routed messages a second on each link | Sequence numbers start at the clock, so they look like replays. A stored counter would fix it, except after a lost disk | `TestKnownBugRestartWithAnEarlierClockLimitsTheMessageRate` |
