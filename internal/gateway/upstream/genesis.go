@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net/http"
 	"slices"
 	"time"
 
@@ -31,12 +29,11 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 	for warnings := (&rate.Sometimes{Interval: genesisLogInterval}); ctx.Err() == nil; timing.Sleep(ctx, genesisRetryInterval) {
 		var errs []error
 		var incomplete *protocol.Genesis
-		for _, index := range rand.Perm(len(urls)) {
-			endpoint := client.NewEndpoint(urls[index], httpClient)
-			genesis, err := requestGenesis(ctx, endpoint, hash)
+		for download := range downloadGeneses(ctx, urls, httpClient) {
+			genesis, err := verifyGenesis(download, hash)
 			switch {
 			case err != nil:
-				errs = append(errs, fmt.Errorf("%s: %w", endpoint.URL, err))
+				errs = append(errs, fmt.Errorf("%s: %w", download.url, err))
 			case len(genesis.PossessionProofs) == 0:
 				incomplete = genesis
 			default:
@@ -56,12 +53,11 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 	return nil, context.Cause(ctx)
 }
 
-func requestGenesis(ctx context.Context, endpoint *client.Endpoint, hash protocol.Hash) (*protocol.Genesis, error) {
-	data, err := readRoute(ctx, endpoint, http.MethodGet, "/v1/genesis?format=json", nil, maxGenesisSize)
-	if err != nil {
-		return nil, err
+func verifyGenesis(download genesisDownload, hash protocol.Hash) (*protocol.Genesis, error) {
+	if download.err != nil {
+		return nil, download.err
 	}
-	genesis, err := protocol.ParseGenesis(data)
+	genesis, err := protocol.ParseGenesis(download.data)
 	if err != nil {
 		return nil, err
 	}
