@@ -101,7 +101,9 @@ func (g *Gossip) ObserveVerifiedVote(sealed *protocol.SealedHeader, vote *protoc
 // An honest host's never are.
 func (g *Gossip) verifyConflictingVotes(sealed *protocol.SealedHeader, host int) {
 	headers, _ := g.detector.heights.Get(sealed.Header.Height)
-	if !slices.ContainsFunc(headers, func(other *observedHeader) bool { return other.votes[host] != nil && other.sealed.Header != sealed.Header }) {
+	if !slices.ContainsFunc(headers, func(other *observedHeader) bool {
+		return other.votes[host] != nil && other.sealed.Header != sealed.Header
+	}) {
 		return
 	}
 	for _, header := range headers {
