@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/health"
@@ -30,15 +31,33 @@ func (h *Host) publishStatus() {
 }
 
 func (h *Host) getNotReadyReason(height uint64) string {
-	switch {
+	switch lastNumber := h.signer.GetLastNumber(); {
 	case h.fatalErr != nil:
 		return fmt.Sprintf("signing has stopped after a storage failure: %v", h.fatalErr)
 	case h.signer.GetAlarm() != "":
 		return "signing has stopped after an alarm: " + h.signer.GetAlarm()
+	case lastNumber != nil && h.finality.GetHead().Header.Number >= *lastNumber:
+		return fmt.Sprintf("signing has stopped: the host's stop statement ends the chain at number %d", *lastNumber)
 	case h.recovery.IsRecovering():
 		return h.recovery.GetNotReadyReason()
 	}
-	return h.voter.GetNotReadyReason(height)
+	return cmp.Or(h.voter.GetNotReadyReason(height), h.gossip.GetNotReadyReason(), h.describeMissingVotes())
+}
+
+// describeMissingVotes returns "" if the host has voted on one of the final blocks of the last stall timeout, or on a later one.
+func (h *Host) describeMissingVotes() string {
+	e, votedNumber := h.environment, h.voter.GetVotedNumber()
+	if votedNumber > 0 && h.finality.GetHead().Header.Number <= votedNumber+e.Chain.CountBlocks(health.GetStallTimeout(e.Chain)) {
+		return ""
+	}
+	reason := "no vote since the start"
+	if votedNumber > 0 {
+		reason = fmt.Sprintf("no vote since number %d", votedNumber)
+	}
+	if !slices.ContainsFunc(e.Producers, e.IsReachable) {
+		reason += ", and no producer is reachable"
+	}
+	return reason
 }
 
 // GetStatus implements service.Node. A host that sees no finality cannot tell a halt from being cut off, so it is not ready.

@@ -156,7 +156,7 @@ func (p *Producer) createFollower() (err error) {
 	})
 	p.status = newStatus(node, health.NewMonitor(health.Options{
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
-		IsReachable: func(peer wire.Peer) bool { return p.certifier.IsResponsive(peer) }, MaxClockLag: p.Chain.MaxClockDrift() / 2,
+		IsReachable: p.isReachable, MaxClockLag: p.Chain.MaxClockDrift() / 2,
 	}, head.Header.Number))
 	p.recorder = participation.NewRecorder(node, func(peer wire.Peer) bool { return p.certifier.IsAbsent(peer) })
 	p.observer = participation.NewObserver(node, p.recorder.GetReport)

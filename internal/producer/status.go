@@ -20,11 +20,16 @@ const (
 	// maxAdmissionLag is how long after its head was last current a producer admits transfers. The mempool holds a
 	// transfer until its nonce is next.
 	maxAdmissionLag = time.Second
+	// isolationTimeout is the time without heartbeats of a quorum after which a producer counts as cut off.
+	isolationTimeout = 2 * time.Second
 )
 
-const tooSlowReason = "the other producers skip this producer's turns, because its machine or link is too slow"
+const (
+	tooSlowReason = "the other producers skip this producer's turns, because its machine or link is too slow"
+	stalledReason = "finality is stalled"
+)
 
-var errStalled = api.NewError(api.CodeNotReady, "finality is stalled")
+var errStalled = api.NewError(api.CodeNotReady, stalledReason)
 
 // status tells other goroutines whether the producer may serve reads and admit transfers.
 type status struct {
@@ -43,8 +48,8 @@ type statusSnapshot struct {
 	admissionDeadline time.Duration
 	leader            *int
 	hasHalted         bool
-	// isTooSlow makes the producer refuse transfers, because another producer gives their receipts sooner.
-	isTooSlow bool
+	// refusalReason tells why the producer refuses transfers although its head is current, or is empty.
+	refusalReason string
 }
 
 func newStatus(node *environment.Environment, monitor *health.Monitor) *status {
@@ -75,8 +80,8 @@ func (s *status) checkAdmission() error {
 	if s.IsStalled() {
 		return errStalled
 	}
-	if s.snapshot.Load().isTooSlow {
-		return api.NewError(api.CodeNotReady, tooSlowReason)
+	if reason := s.snapshot.Load().refusalReason; reason != "" {
+		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
 	return nil
 }
@@ -109,10 +114,15 @@ func (p *Producer) findStaleReason() string {
 }
 
 func (p *Producer) publishStatus() {
-	snapshot := &statusSnapshot{staleReason: p.findStaleReason(), hasHalted: p.node.Loop.IsClosed(), isTooSlow: p.liveness.IsTooSlow()}
+	snapshot := &statusSnapshot{staleReason: p.findStaleReason(), hasHalted: p.node.Loop.IsClosed(), refusalReason: p.findExclusionReason()}
+	if p.status.IsHeadOld(&p.Ledger.Store.GetHead().Header) {
+		snapshot.refusalReason = stalledReason
+	}
 	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.staleReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
-		state.IsSealed = p.getBase().IsSealed()
+		if state.IsSealed = p.getBase().IsSealed(); !state.IsSealed && snapshot.staleReason == "" && p.status.IsStalled() {
+			state.NotReadyReason = cmp.Or(p.getBase().DescribeMissingInputs(), state.NotReadyReason)
+		}
 		snapshot.leader, snapshot.admissionDeadline = new(int(p.getBase().GetLeader())), p.status.snapshot.Load().admissionDeadline
 	}
 	if snapshot.staleReason == "" && p.status.GetPauseReason() == "" {
@@ -129,10 +139,27 @@ func (p *Producer) findNotReadyReason() string {
 		return missing
 	case !p.guard.IsFinished():
 		return fmt.Sprintf("not voting up to height %d, at which it may have voted before it restarted", p.agreement.Log.NonVotingHeight)
-	case p.liveness.IsTooSlow():
+	}
+	return p.findExclusionReason()
+}
+
+// findExclusionReason tells why this producer takes no part in ordering, so that another gives receipts sooner, or returns "".
+func (p *Producer) findExclusionReason() string {
+	if count := p.liveness.CountHeardWithin(isolationTimeout); count < p.Chain.ProducerQuorum() {
+		return fmt.Sprintf("this producer hears from %d of %d producers, itself included, and needs %d", count, len(p.Chain.Producers), p.Chain.ProducerQuorum())
+	}
+	if p.liveness.IsTooSlow() {
 		return tooSlowReason
 	}
 	return ""
+}
+
+// isReachable implements health.Options.IsReachable. A producer that catches up is reachable. Only its votes show that a leaf is.
+func (p *Producer) isReachable(peer wire.Peer) bool {
+	if peer.IsProducer(p.Chain) {
+		return p.liveness.GetHeartbeat(peer) != nil
+	}
+	return p.certifier.IsResponsive(peer) && (!p.node.Overlay.IsLeaf(peer) || !p.certifier.IsAbsent(peer))
 }
 
 // GetStatus implements service.Node.

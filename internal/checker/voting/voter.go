@@ -66,7 +66,9 @@ type Voter struct {
 type shared struct {
 	Options
 	// sessions holds one session for each open block, in order of arrival.
-	sessions                                                    []*session
+	sessions []*session
+	// votedNumber is the highest number on which this process has sent a vote, or 0.
+	votedNumber                                                 uint64
 	listSetBudget, drawBudget, backupBudget                     *budget.Budget
 	sentVotes, backupVotes, voidVotes, missedVotes, holdSeconds prometheus.Counter
 	slowestBucket                                               prometheus.Histogram
@@ -188,6 +190,9 @@ func (v *Voter) HandleFinal(finalNumber uint64) {
 	v.finalNumber = finalNumber
 	v.missedVotes.Add(float64(missedCount))
 }
+
+// GetVotedNumber returns the highest number on which this process has sent a vote, or 0.
+func (v *Voter) GetVotedNumber() uint64 { return v.votedNumber }
 
 // GetNotReadyReason returns why a host that is not recovering refuses a header at height, or "".
 func (v *Voter) GetNotReadyReason(height uint64) string {

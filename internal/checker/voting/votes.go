@@ -210,7 +210,7 @@ func (s *session) signVote(ballot *ballot, batch *voteBatch, committee wire.Comm
 				s.sentVotes.Inc()
 			}
 		}
-		s.unsavedVotes = append(s.unsavedVotes, vote)
+		s.unsavedVotes, s.votedNumber = append(s.unsavedVotes, vote), max(s.votedNumber, s.block.Sealed.Header.Number)
 		if s.block.IsClosed {
 			s.saveVotes()
 		}

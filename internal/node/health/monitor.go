@@ -81,11 +81,16 @@ type Monitor struct {
 // GetMaxLag returns the longest time that a healthy chain takes for its next block, or for a receipt.
 func GetMaxLag(chain *protocol.Chain) time.Duration { return chain.BlockInterval() + lagSlack }
 
+// GetStallTimeout returns the time without a new head after which finality is stalled.
+func GetStallTimeout(chain *protocol.Chain) time.Duration {
+	return max(stallIntervalCount*chain.BlockInterval()+lagSlack, minStallTimeout)
+}
+
 // NewMonitor returns the monitor of a node whose disk has startNumber as its latest final number.
 func NewMonitor(options Options, startNumber uint64) *Monitor {
-	interval, now := options.Chain.BlockInterval(), options.Loop.Elapsed()
+	now := options.Loop.Elapsed()
 	m := &Monitor{
-		options: options, stallTimeout: max(stallIntervalCount*interval+lagSlack, minStallTimeout), startNumber: startNumber,
+		options: options, stallTimeout: GetStallTimeout(options.Chain), startNumber: startNumber,
 		number: startNumber, age: ageEstimator{maxLag: GetMaxLag(options.Chain), arrivalTime: now, timestamp: options.Loop.Now()}, tickTime: now,
 	}
 	m.lateness = NewLateness(options.Chain, options.Metrics, options.Logger, options.Loop.Elapsed)
@@ -188,6 +193,14 @@ func (m *Monitor) GetTimeSinceHead() time.Duration {
 
 // IsStalled reports whether no new head has arrived for the stall timeout.
 func (m *Monitor) IsStalled() bool { return m.GetTimeSinceHead() > m.stallTimeout }
+
+// IsHeadOld reports whether head is older than the stall timeout. Unlike IsStalled, it also counts the time before the
+// head arrived, and before the start.
+func (m *Monitor) IsHeadOld(head *protocol.Header) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.age.getAge(m.options.Loop.Elapsed()) > m.stallTimeout || m.number == m.startNumber && m.options.Loop.Now().Sub(getTimestamp(head)) > m.stallTimeout
+}
 
 // GetPauseReason returns a reason while the loop is paused, and afterwards while the messages that it handles may
 // be old ones. Otherwise it returns "".

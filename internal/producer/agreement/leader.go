@@ -1,6 +1,8 @@
 package agreement
 
 import (
+	"fmt"
+
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -16,6 +18,18 @@ func (s *Session) requestInputs() {
 	} else { // After a snapshot, only hosts may have it.
 		s.Network.Send(&wire.FinalRequest{Number: s.GetNamedNumber()}, append(s.SampleHosts(askedHostCount), s.Producers...)...)
 	}
+}
+
+// DescribeMissingInputs names what this producer lacks to build a block, or returns "".
+func (s *Session) DescribeMissingInputs() string {
+	named := s.options.GetCertificate(s.GetNamedNumber())
+	if named == nil {
+		return fmt.Sprintf("the next block needs a certificate of number %d, which no peer has supplied", s.GetNamedNumber())
+	}
+	if missing := s.options.Lists.FindUnknownLists(named.ListSet); len(missing) > 0 {
+		return fmt.Sprintf("the next block needs %d inclusion lists of number %d, which no peer has supplied", len(missing), s.GetNamedNumber())
+	}
+	return ""
 }
 
 // BuildIfReady answers the pending Build action once the block is due and its inputs are known.

@@ -78,6 +78,18 @@ func (t *Table) CountMatches(matches func(*wire.Heartbeat) bool) (count int) {
 	return count
 }
 
+// CountHeardWithin returns the count of producers, this one included, whose last heartbeat is at most maxAge old.
+// The start counts as a heartbeat of each.
+func (t *Table) CountHeardWithin(maxAge time.Duration) int {
+	count := 1
+	for _, producer := range t.Producers {
+		if t.Uptime-t.peers[producer].lastHeard <= maxAge {
+			count++
+		}
+	}
+	return count
+}
+
 // IsSuspected reports whether another producer is unlikely to propose. At the start, one that has not connected yet
 // gets suspicionTimeout.
 func (t *Table) IsSuspected(producer wire.Peer) bool {
