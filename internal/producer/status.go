@@ -120,8 +120,8 @@ func (p *Producer) publishStatus() {
 	}
 	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.staleReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
-		if state.IsSealed = p.getBase().IsSealed(); !state.IsSealed && snapshot.staleReason == "" && p.status.IsStalled() {
-			state.NotReadyReason = cmp.Or(p.getBase().DescribeMissingInputs(), state.NotReadyReason)
+		if state.IsSealed = p.getBase().IsSealed(); !state.IsSealed && p.backlog.IsEmpty() && p.status.IsStalled() {
+			state.NotReadyReason = health.JoinReasons(state.NotReadyReason, p.getBase().DescribeMissingInputs())
 		}
 		snapshot.leader, snapshot.admissionDeadline = new(int(p.getBase().GetLeader())), p.status.snapshot.Load().admissionDeadline
 	}

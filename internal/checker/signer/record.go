@@ -26,7 +26,7 @@ type record struct {
 	NodeKey protocol.PublicKey `json:"node_key,omitzero"`
 	// Sealed is the header of the highest height with a vote or a void vote.
 	Sealed *base64Value[protocol.SealedHeader] `json:"sealed_header,omitempty"`
-	// Parent and Void justified Sealed. At pipeline depth 2 no header names them yet, so this may be their only durable copy.
+	// Parent and Void justified Sealed. The host refuses their heights from then on, and this may be their only durable copy.
 	Parent *base64Value[protocol.Certificate]     `json:"parent_certificate,omitempty"`
 	Void   *base64Value[protocol.VoidCertificate] `json:"void_certificate,omitempty"`
 	// VotedNumber is the highest number with a vote.

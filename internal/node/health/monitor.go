@@ -177,7 +177,7 @@ func (m *Monitor) logFault(now time.Duration) {
 	case now < m.nextLogTime:
 		return
 	case stall != "":
-		m.options.Logger.Warn("finality is stalled", "final_number", m.number, "detail", joinReasons(m.role.NotReadyReason, clock, stall))
+		m.options.Logger.Warn("finality is stalled", "final_number", m.number, "detail", JoinReasons(m.role.NotReadyReason, clock, stall))
 	default:
 		m.options.Logger.Warn("the clock is wrong", "detail", clock)
 	}
@@ -216,14 +216,15 @@ func (m *Monitor) GetStatus(served *protocol.Header) api.Status {
 	defer m.mutex.RUnlock()
 	now := m.options.Loop.Elapsed()
 	stall := m.describeStall(now)
-	detail := cmp.Or(joinReasons(m.role.NotReadyReason, m.describeClock(now), m.describePause(now), stall), m.describeStaleHead(served))
+	detail := cmp.Or(JoinReasons(m.role.NotReadyReason, m.describeClock(now), m.describePause(now), stall), m.describeStaleHead(served))
 	return api.Status{
 		ChainID: m.options.Chain.ID, FinalNumber: served.Number, FinalHeight: served.Height, FinalHash: served.Hash(),
 		Height: m.role.Height, Ready: detail == "", Stalled: stall != "", Detail: detail,
 	}
 }
 
-func joinReasons(reasons ...string) string {
+// JoinReasons joins the reasons that are not empty.
+func JoinReasons(reasons ...string) string {
 	return strings.Join(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }), "; ")
 }
 
@@ -255,7 +256,7 @@ func (m *Monitor) describeStall(now time.Duration) string {
 	if m.role.IsSealed {
 		progress = "is sealed and lacks votes"
 	}
-	return joinReasons(
+	return JoinReasons(
 		fmt.Sprintf("no new final block for %s: height %d %s", (now-m.age.arrivalTime).Round(time.Second), m.role.Height, progress),
 		m.reachability.producers.describe("producers", m.options.Chain.ProducerQuorum()),
 		m.reachability.hosts.describe("checkers", m.options.Chain.PoolQuorum()))
