@@ -9,6 +9,7 @@
 | An account with over 100,000 newer transfers could never pay after a restore | The same limit of 1,000 pages, and each call began at the newest page | There is no page limit, and the next call continues at the last cursor |
 | The first `open` waited 65 s for each silent endpoint | The genesis download had no hedge | It is hedged after 3 s, then 6 s, and so on |
 | On a slow link, hedged pages made each other time out | The hedge and the timeout ignored arriving bytes | Each 16 bytes of a page or genesis add 1 ms to both, up to 20 s and 60 s. Their hedge delays double |
+| By the code, as shown in Go: a rate limit restarted a long history at its first page, and a statement failed behind a load balancer | Neither request was repeated | A later page is repeated for 10 s after 408, 429 or 5xx, and a first page while the endpoints are behind |
 | Valid pages of a pool of over 55,000 checkers were refused | Pages had the limit of 1 MiB of one receipt | They have the Go client's 16 MiB |
 | A page with a full or disabled `localStorage` could not open a client on another storage | The lock's workaround for Chromium always wrote to it | The lock goes on without its revision |
 

@@ -1,7 +1,8 @@
 // Each test asserts the right behavior, and passes only while that assertion fails. The README describes the bugs.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { MemoryStorage } from '../src/index.ts';
+import { getElement } from '../src/errors.ts';
+import { MemoryStorage, type Payment } from '../src/index.ts';
 import { loadFixture } from './support/fixtures.ts';
 import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
@@ -38,4 +39,24 @@ test('known bug: a history search stores a receipt for each past payment of the 
   assert.ok(receipt);
   const walletSize = [...storage.items].reduce((sum, [key, value]) => sum + (key.includes('/wallet/') ? value.length : 0), 0);
   expectFailure(() => assert.ok(walletSize < orders.length * receipt.bytes.length));
+});
+
+test('known bug: an endpoint that replays a whole payment confirms the outdated nonce of a restored only device', async (context) => {
+  // Equal clocks give both devices the same expiry, and so the same transfer.
+  context.mock.method(performance, 'now', () => 0);
+  context.mock.method(Date, 'now', () => 1000);
+  const [network, orders] = [new MockNetwork(), createOrders(3)];
+  const [first, second, third] = [getElement(orders, 0), getElement(orders, 1), getElement(orders, 2)];
+  await (await openWallet(network, {}, { isOnlyDevice: true })).sendBatch([first, second]);
+  const restored = await openWallet(network, { checkerUrls: [] }, { isOnlyDevice: true });
+  let readCount = 0;
+  network.setProducerBehavior(({ path }) => (/accounts\/\w+$/.test(path) && readCount++ === 0 ? network.buildAccountAnswer(network.testChain.genesisBlock, restored.address) : undefined));
+  let calls: Promise<Payment>[] = [];
+  const onUpdate = ({ state }: Payment) => {
+    if (state === 'final') calls = [third, second].map((order) => restored.send(order, stopAtState('pending')));
+  };
+  await restored.send(first, { onUpdate });
+  const [, repeated] = await Promise.all(calls);
+  assert.ok(repeated);
+  expectFailure(() => assert.notEqual(repeated.transfer?.nonce, 2n));
 });

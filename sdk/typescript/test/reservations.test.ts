@@ -27,7 +27,9 @@ for (const [name, orders] of Object.entries({ 'the last key': ORDERS.slice(5), '
     const copy = await network.openDevice({ storage: await copyDuringReservation(network) });
     const heldCount = network.receivedTransfers.length;
     const call = copy.sendBatch(orders);
-    await network.waitUntil(() => network.receivedTransfers.slice(heldCount).some(({ recipient }) => recipient !== copy.address));
+    const hasCopySigned = () => network.receivedTransfers.slice(heldCount).some(({ recipient }) => recipient !== copy.address);
+    await network.waitUntil(hasCopySigned);
+    assert.ok(hasCopySigned());
     const payments = network.receivedTransfers.filter(({ recipient }) => recipient !== copy.address);
     assert.equal(new Set(payments.map(({ memo, nonce }) => `${memo.join()} ${nonce}`)).size, 6);
     await network.executeDuring(call);

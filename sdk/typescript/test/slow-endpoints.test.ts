@@ -5,9 +5,10 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { Endpoint } from '../src/client/endpoint.ts';
 import { runWithLock } from '../src/client/locks.ts';
 import { getElement } from '../src/errors.ts';
+import { getCheckpoint } from '../src/index.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { HISTORY_PATH } from './support/manual-network.ts';
-import { buildTransactionList, MockNetwork, neverRespond } from './support/mock-network.ts';
+import { buildRefusal, buildTransactionList, MockNetwork, neverRespond } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
 import { openWallet, REQUEST } from './support/wallets.ts';
 
@@ -51,6 +52,20 @@ test('a history search that runs out of time continues at its cursor, with anoth
   };
   assert.equal((await wallet.send(REQUEST, { signal: controller.signal })).state, 'queued');
   assert.deepEqual([(await wallet.send(REQUEST)).state, cursors], ['final', ['100']]);
+});
+
+test('a later page is repeated after a rate limit, and a first page while the endpoint is behind', async () => {
+  const network = await createHistory(101);
+  const [options, address] = [{ producerUrls: ['http://producer0.invalid'] }, getTestAddress(0)];
+  let [laterPageCount, statementCount] = [0, 0];
+  network.behaviors.producer0 = ({ query }) => {
+    if (query.get('cursor')) return laterPageCount++ % 2 === 0 ? buildRefusal(429, 'overloaded') : undefined;
+    return query.has('after') && statementCount++ === 0 ? network.buildHistoryAnswer(address, query, undefined, getElement(network.blocks, 1)) : undefined;
+  };
+  const client = await network.openClient(options);
+  const start = { ...getCheckpoint(await client.getAccount(address)), number: 0n, timestampMs: 1n, balance: 1000n, nonce: 0n };
+  assert.equal((await client.getStatement(address, { start })).entries.length, 102);
+  assert.deepEqual([(await (await openWallet(network, options)).send(REQUEST)).state, laterPageCount], ['final', 4]);
 });
 
 test('the genesis comes from another endpoint if the first is silent', { timeout: 50_000 }, async () => {

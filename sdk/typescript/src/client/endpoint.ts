@@ -16,12 +16,15 @@ export class EndpointError extends BucketchainError {
   readonly retryAfterMs: number;
   /** The status is a 4xx that load does not cause. */
   readonly isDenial: boolean;
+  /** The endpoint answered with a status that load or a restart causes. */
+  readonly isTransient: boolean;
 
   constructor(message: string, status = 0, serverCode?: string, retryAfterMs = 0) {
     super('unavailable', message);
     this.serverCode = serverCode;
     this.retryAfterMs = retryAfterMs;
-    this.isDenial = status >= 400 && status < 500 && status !== 408 && status !== 429;
+    this.isTransient = status === 408 || status === 429 || status >= 500;
+    this.isDenial = status >= 400 && !this.isTransient;
   }
 }
 

@@ -3,13 +3,14 @@ import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import type { Receipt, UnsignedTransfer } from '../protocol/structures.ts';
 import { decodeTransactionList, verifyReceipt } from './answers.ts';
-import { getField, type Endpoint, type RequestOptions } from './endpoint.ts';
-import { sleep } from './timers.ts';
+import { EndpointError, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
+import { Backoff, sleep } from './timers.ts';
 import type { Verifier } from './verifier.ts';
 
 export const MAX_HISTORY_PAGE_LENGTH = 100;
 /** A page has up to 101 certificates, each with one bit for every checker. */
 export const PAGE_REQUEST_OPTIONS = { maxSize: 16 << 20, maxDownloadMs: 20_000 };
+const LATER_PAGE_RETRY_MS = 10_000;
 
 /** Executed and failed transfers from and to one account, newest first. */
 export interface HistoryPage {
@@ -41,6 +42,18 @@ export function readNextCursor(json: unknown): string | undefined {
   // encodeURIComponent throws for a lone surrogate.
   requireValid(/^[ -~]+$/.test(cursor), 'next_cursor is not printable ASCII');
   return cursor;
+}
+
+/** Repeats the request for a page after the first while a rate limit or a restart refuses it, because a failure discards the position. */
+export async function retryLaterPage<T>(requestPage: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  for (const [backoff, deadlineMs] = [new Backoff(), performance.now() + LATER_PAGE_RETRY_MS]; ; ) {
+    try {
+      return await requestPage();
+    } catch (error) {
+      const canRetry = error instanceof EndpointError && error.isTransient && performance.now() + error.retryAfterMs < deadlineMs;
+      if (!canRetry || !(await backoff.waitForRetry(signal, error.retryAfterMs))) throw error;
+    }
+  }
 }
 
 /** Reads and verifies one page of the transactions of `address`. It yields to the event loop between blocks. */

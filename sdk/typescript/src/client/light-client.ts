@@ -267,7 +267,7 @@ export class LightClient {
   }
 
   /** Repeats `requestAny` while endpoints lag. */
-  private async requestUntilFresh<T>(pools: EndpointPool[], request: EndpointRequest<T>, options: FailoverOptions<T>): Promise<T> {
+  async requestUntilFresh<T>(pools: EndpointPool[], request: EndpointRequest<T>, options: FailoverOptions<T>): Promise<T> {
     for (let retryCount = 0; ; retryCount++) {
       try {
         return await this.requestAny(pools, request, options);

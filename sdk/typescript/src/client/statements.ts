@@ -5,8 +5,7 @@ import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isOpenAfter, replayAfterGap, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
-import { requestWithFailover } from './failover.ts';
-import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readNextCursor } from './history.ts';
+import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readNextCursor, retryLaterPage } from './history.ts';
 import type { LightClient } from './light-client.ts';
 import { StoredValue } from './storage.ts';
 import { sleep } from './timers.ts';
@@ -47,7 +46,7 @@ export async function readStatement({ verifier }: LightClient, endpoint: Endpoin
     }
     const cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json);
     if (cursor === undefined) return (isGapAllowed ? replayAfterGap : replayReceipts)(start, end, receipts.reverse(), options);
-    json = await endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS });
+    json = await retryLaterPage(() => endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS }), options.signal);
   }
 }
 
@@ -55,8 +54,7 @@ export async function readStatement({ verifier }: LightClient, endpoint: Endpoin
 export function requestStatement(client: LightClient, start: AccountCheckpoint, request: StatementRequest, isSufficient: (end: AccountCheckpoint) => boolean): Promise<{ statement: Statement; endpoint: Endpoint }> {
   let best: { statement: Statement; endpoint: Endpoint } | undefined;
   const getScore = ({ isComplete, entries, end }: Statement) => (BigInt(entries.length) << 65n) | (BigInt(isComplete) << 64n) | end.number;
-  client.verifier.checkConflict();
-  return requestWithFailover([client.producers], async (endpoint, options) => {
+  return client.requestUntilFresh([client.producers], async (endpoint, options) => {
     const statement = await readStatement(client, endpoint, start, { ...request, ...options });
     return (best = best && getScore(best.statement) >= getScore(statement) ? best : { statement, endpoint });
   }, { isSufficient: ({ statement }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(statement.end), hedgeTimer: client.historyTimer, signal: request.signal });

@@ -1,6 +1,6 @@
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from '../client/endpoint.ts';
 import { penalizeEndpoint, requestWithFailover } from '../client/failover.ts';
-import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage } from '../client/history.ts';
+import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, retryLaterPage } from '../client/history.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { BucketchainError, requireValid } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
@@ -46,7 +46,8 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
     };
     try {
       for (;;) {
-        const { receipts, nextCursor, firstNumber } = await readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, isSelected, onLastPosition }).catch(noteFailure);
+        const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, isSelected, onLastPosition }).catch(noteFailure);
+        const { receipts, nextCursor, firstNumber } = await (cursor === undefined ? requestPage() : retryLaterPage(requestPage, options.signal));
         await store.saveReceipts(receipts);
         coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
         if ((cursor = nextCursor) === undefined || isComplete()) return firstNumber;
