@@ -121,6 +121,15 @@ func TestGoingFeeLeavesTheFundsOfEveryRow(t *testing.T) {
 	}
 }
 
+func TestExactBalancePaysNewRowsAboveAPaidOne(t *testing.T) {
+	f, drain := newFixtureWithMinFee(t), newDrainingRequest(13)
+	sender := f.openDevice()
+	f.sendConcurrently(sender, []client.PaymentRequest{drain})
+	_, err := sender.SendBatch(f.ctx, append(newBatch(6), drain), nil)
+	f.requireSuccess(err)
+	f.requireReceived(6)
+}
+
 func TestHighFeeIsCheckedAgainstTheCurrentBalance(t *testing.T) {
 	for _, hasRestart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart ", hasRestart), func(t *testing.T) {

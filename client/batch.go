@@ -18,7 +18,8 @@ var ErrInsufficientFunds = errors.New("the balance does not cover the batch")
 // errBalanceChanged makes a running batch read the balance again.
 var errBalanceChanged = errors.New("the balance may no longer cover the batch")
 
-// SendBatch pays requests in order, and returns the payments of those that it started. The error is nil only if all
+// SendBatch pays requests in order, but those of an interrupted call in that call's order. It returns their payments at
+// the same indexes, up to the last one that it started. One that it did not start has an empty State. The error is nil only if all
 // executed. Repeating the call, also after a crash, pays only the rest. If a request is invalid, or the new ones
 // exceed the available balance, it signs none, and it stops if another payment spends their funds.
 // onProgress, which may be nil, receives the growing count of closed payments. Its calls are serialized, may use the
@@ -58,20 +59,40 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 		payment, err := trackers[len(payments)].waitUntilClosed(ctx)
 		if payments = append(payments, payment); err != nil && paymentError == nil {
 			// Wrapping ErrNotExecuted would claim that no transfer of the batch executed.
-			paymentError = fmt.Errorf("payment %q: %s", requests[len(payments)-1].IdempotencyKey, err.Error())
+			paymentError = fmt.Errorf("payment %q: %s", trackers[len(payments)-1].getKey(), err.Error())
 		}
 		if onProgress != nil && payment.State != "" && !payment.State.IsOpen() {
 			closedCount++
 			closedCounts <- closedCount
 		}
 	}
+	payments, firstUnstarted := alignPayments(requests, trackers, payments)
 	if startError != nil {
-		startError = fmt.Errorf("from payment %q on, %w", requests[len(trackers)].IdempotencyKey, startError)
+		startError = fmt.Errorf("for payment %q and %d more, %w", requests[firstUnstarted].IdempotencyKey, len(requests)-len(trackers)-1, startError)
 	}
 	if paymentError != nil {
 		startError = cmp.Or(startError, context.Cause(s.lifetime), ctx.Err())
 	}
 	return payments, errors.Join(paymentError, startError)
+}
+
+// alignPayments gives each of payments, which belong to trackers, the index of its request. It returns the lowest index without one.
+func alignPayments(requests []PaymentRequest, trackers []*tracker, payments []Payment) (aligned []Payment, firstUnstarted int) {
+	byKey := make(map[string]*Payment, len(payments))
+	for index, t := range trackers {
+		byKey[canonicalizeText(t.getKey())] = &payments[index]
+	}
+	firstUnstarted = len(requests)
+	for index, request := range requests {
+		payment := byKey[canonicalizeText(request.IdempotencyKey)]
+		if payment == nil {
+			firstUnstarted = min(firstUnstarted, index)
+			continue
+		}
+		aligned = append(aligned, make([]Payment, index-len(aligned))...)
+		aligned = append(aligned, *payment)
+	}
+	return aligned, firstUnstarted
 }
 
 func checkDistinctKeys(requests []PaymentRequest) error {
@@ -112,19 +133,34 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 			available -= min(available, other.unsignedCost)
 		}
 	}
-	if cost := s.computeBatchCost(call); cost > available {
+	if !s.isBatchFunded(call, available) {
+		cost := addSaturating(call.unsignedCost, s.computeReservationFee(call))
 		call.err = fmt.Errorf("%w: its %d unpaid payments need %d with their fees, and %d is available", ErrInsufficientFunds, len(unsigned), cost, available)
 	}
 	return call.err
 }
 
-// computeBatchCost returns the least that the unsigned requests of call cost, with their reservation. The caller holds the mutex.
-func (s *Sender) computeBatchCost(call *signingCall) uint64 {
-	if min(call.unsignedCount, len(call.requests)) < minReservedCount || s.options.IsOnlyDevice || s.isBound(&call.requests[len(call.requests)-1]) {
-		return call.unsignedCost
+// isBatchFunded reports whether available covers the unsigned requests of call and their reservation. The caller holds the mutex.
+func (s *Sender) isBatchFunded(call *signingCall, available uint64) bool {
+	if available < call.unsignedCost {
+		return false
 	}
-	if open := s.byNonce[s.nonces.Next]; open != nil && open.payment.boundReferences != "" {
-		return call.unsignedCost
+	spare := available - call.unsignedCost
+	return spare >= s.client.chain.MinFee || s.computeReservationFee(call) == 0
+}
+
+// computeReservationFee returns 0 unless the requests of call still need a reservation. The caller holds the mutex.
+func (s *Sender) computeReservationFee(call *signingCall) uint64 {
+	if open := s.byNonce[s.nonces.Next]; s.options.IsOnlyDevice || open != nil && open.payment.boundReferences != "" {
+		return 0
 	}
-	return addSaturating(call.unsignedCost, s.client.chain.MinFee)
+	unboundCount := 0
+	for index := range call.requests {
+		if request := &call.requests[index]; !s.isBound(request) && s.isUnsigned(request) {
+			if unboundCount++; unboundCount == minReservedCount {
+				return s.client.chain.MinFee
+			}
+		}
+	}
+	return 0
 }

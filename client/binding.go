@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -64,20 +66,56 @@ func (s *Sender) isBound(request *PaymentRequest) bool {
 	return own != nil
 }
 
-// isUsable reports whether own is in its first half, in which its keys are signed behind open payments.
+// isUsable reports whether own lasts long enough for its keys to be signed behind open payments.
 func (s *Sender) isUsable(own *binding) bool {
-	return own != nil && s.isActive(own.reservation) && s.computeExpiry(s.getReservationBlocks()/2) <= own.LastNumber
+	return own != nil && s.isActive(own.reservation) && s.computeExpiry(max(s.getReservationBlocks()/6, minExpiryBlocks)) <= own.LastNumber
+}
+
+// findFirstBinding is findBinding for the first unsigned request of call.
+func (s *Sender) findFirstBinding(call *signingCall) (_ *binding, nonce uint64) {
+	for index := range call.requests {
+		if request := &call.requests[index]; s.isUnsigned(request) {
+			return s.findBinding(request)
+		}
+	}
+	return nil, 0
+}
+
+// sortBoundRequests puts the bound requests of a batch in the order of their nonces, before the unbound ones,
+// because a repeated batch may list them in any order.
+func (s *Sender) sortBoundRequests(call *signingCall) {
+	if len(call.requests) < 2 || !slices.ContainsFunc(s.bindings, func(own *binding) bool { return s.isActive(own.reservation) }) {
+		return
+	}
+	if own, nonce := s.findFirstBinding(call); own != nil && nonce == s.findFreeNonce() {
+		return
+	}
+	ranks, order, hasBound := make([]uint64, len(call.requests)), make([]int, len(call.requests)), false
+	for index := range call.requests {
+		order[index] = index
+		if request := &call.requests[index]; s.isUnsigned(request) {
+			ranks[index] = math.MaxUint64
+			if own, nonce := s.findBinding(request); own != nil {
+				ranks[index], hasBound = nonce, true
+			}
+		}
+	}
+	if !hasBound {
+		return
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
+	sorted := make([]PaymentRequest, len(order)) // the old slice is the caller's
+	for index, source := range order {
+		sorted[index] = call.requests[source]
+	}
+	call.requests = sorted
 }
 
 // addBoundCall puts call under the nonce of its first unsigned request, if that has a usable binding.
 func (s *Sender) addBoundCall(callsByNonce map[uint64]*signingCall, call *signingCall) {
-	for index := range call.requests {
-		if request := &call.requests[index]; s.isUnsigned(request) {
-			if own, nonce := s.findBinding(request); s.isUsable(own) && s.byNonce[nonce] == nil && (callsByNonce[nonce] == nil || call.isWaiting) {
-				callsByNonce[nonce] = call
-			}
-			return
-		}
+	s.sortBoundRequests(call)
+	if own, nonce := s.findFirstBinding(call); s.isUsable(own) && s.byNonce[nonce] == nil && (callsByNonce[nonce] == nil || call.isWaiting) {
+		callsByNonce[nonce] = call
 	}
 }
 
@@ -92,6 +130,9 @@ func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
 		s.addBoundCall(callsByNonce, call)
 	}
 	fillerLimit, defaultFee := uint64(max(minFillerLimit, len(callsByNonce))), s.computeDefaultFee(0)
+	if spare, _ := s.computeSpareBalance(); s.client.chain.MinFee > 0 {
+		fillerLimit = min(fillerLimit, spare/s.client.chain.MinFee)
+	}
 	for {
 		gapSize, nonce := uint64(0), s.findFreeNonce()
 		for ; callsByNonce[nonce] == nil; nonce++ {
@@ -104,7 +145,9 @@ func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
 			return true
 		}
 		delete(callsByNonce, nonce)
-		fillerLimit -= gapSize
+		if fillerLimit -= gapSize; gapSize > 0 {
+			defaultFee = s.client.chain.MinFee // the surcharge came from the same spare balance
+		}
 		if err := s.signBoundRequests(call, defaultFee); err != nil {
 			call.isWaiting, call.err = false, err
 		} else {

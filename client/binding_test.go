@@ -79,6 +79,34 @@ func TestRestartContinuesUnderItsReservation(t *testing.T) {
 	}
 }
 
+func TestRepeatedBatchMayHaveOtherRowsAndAnotherOrder(t *testing.T) {
+	orders := newBatch(21)
+	reversed := slices.Clone(orders[1:])
+	slices.Reverse(reversed)
+	for name, requests := range map[string][]client.PaymentRequest{"reversed": reversed, "inserted": orders} {
+		t.Run(name, func(t *testing.T) {
+			m := newManualChain(t)
+			m.config.Store = m.copyDuringReservation(orders[1:])
+			m.mutex.Lock()
+			m.transfers = nil
+			m.mutex.Unlock()
+			sender := m.openSender(client.SenderOptions{})
+			var calls sync.WaitGroup
+			calls.Go(func() {
+				payments, err := sender.SendBatch(m.ctx, requests, nil)
+				if !slices.EqualFunc(payments, requests, func(a client.Payment, b client.PaymentRequest) bool { return a.IdempotencyKey == b.IdempotencyKey }) || err != nil {
+					t.Errorf("the batch gave %d payments, expected those of its requests in order: %v", len(payments), err)
+				}
+			})
+			m.waitForTransfers(20, 1)
+			m.executeDuring(&calls)
+			if m.requireReceived(uint64(len(requests))); m.getNonce() != uint64(1+len(requests)) {
+				t.Fatalf("the account's nonce is %d, expected 1 reservation and no gap filler", m.getNonce())
+			}
+		})
+	}
+}
+
 func TestCallThatIsCancelledDuringItsReservationDelaysNoOther(t *testing.T) {
 	for _, cancelledCount := range []int{1, 4} {
 		t.Run(fmt.Sprint(cancelledCount, " cancelled"), func(t *testing.T) {

@@ -18,9 +18,15 @@ func (s *Sender) computeDefaultFee(extraCount uint64) uint64 {
 	if surcharge == 0 {
 		return minFee
 	}
-	spare, count := s.unspentBalance-min(s.unspentBalance, extraCount*minFee), extraCount
+	spare, count := s.computeSpareBalance()
+	return minFee + min(surcharge, (spare-min(spare, extraCount*minFee))/max(count+extraCount, 1))
+}
+
+// computeSpareBalance returns what the waiting requests leave at their least fee, and their count. The caller holds the mutex.
+func (s *Sender) computeSpareBalance() (spare, requestCount uint64) {
+	spare = s.unspentBalance
 	for call := range s.calls {
-		spare, count = spare-min(spare, call.unsignedCost), count+uint64(max(call.unsignedCount, 0))
+		spare, requestCount = spare-min(spare, call.unsignedCost), requestCount+uint64(max(call.unsignedCount, 0))
 	}
-	return minFee + min(surcharge, spare/max(count, 1))
+	return spare, requestCount
 }

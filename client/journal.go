@@ -42,6 +42,8 @@ type journal struct {
 	checksums []shortChecksum
 	// receiptNonces are the nonces whose transfer a segment holds with its receipt.
 	receiptNonces nonceSet
+	// keyForms holds the keys of version 2 segments that are not canonical, by their canonical form.
+	keyForms map[string][]string
 }
 
 // shortChecksum is the start of a segment's checksum. It stays in memory for every segment.
@@ -65,6 +67,7 @@ type indexRecord struct {
 	Previous      protocol.Hash   `json:"previous"`
 	Checksums     []shortChecksum `json:"checksums"`
 	ReceiptNonces nonceSet        `json:"receipt_nonces"`
+	KeyForms      []string        `json:"key_forms,omitempty"`
 }
 
 func formatSenderKey(address protocol.Address) string { return "sender-" + address.Hex() }
@@ -79,7 +82,7 @@ func (j *journal) formatIndexKey() string {
 
 // openJournal also returns the last segment, or nil if there is none.
 func openJournal(store Store, address protocol.Address) (_ *journal, last *segment, err error) {
-	j := &journal{store: store, address: address, locations: map[protocol.Reference]location{}}
+	j := &journal{store: store, address: address, keyForms: map[string][]string{}, locations: map[protocol.Reference]location{}}
 	j.cache, _ = lru.New[uint32, *segment](segmentCacheSize) // fails only for a size that is not positive
 	for j.startIndex(0); ; j.indexCount++ {
 		// An index record of version 2 has no checksums, and is rebuilt.
@@ -120,6 +123,9 @@ func (j *journal) addIndex(index *indexRecord) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	maps.Copy(j.locations, index.Locations)
+	for _, form := range index.KeyForms {
+		j.keyForms[canonicalizeText(form)] = append(j.keyForms[canonicalizeText(form)], form)
+	}
 	j.checksums = append(j.checksums, index.Checksums...)
 	for _, checksum := range index.Checksums {
 		j.digest = sha256.Sum256(binary.BigEndian.AppendUint64(j.digest[:], uint64(checksum)))
@@ -134,6 +140,9 @@ func (j *journal) addSegment(added *segment) {
 	index := &indexRecord{Locations: make(map[protocol.Reference]location, len(added.Payments)), Checksums: []shortChecksum{added.checksum}}
 	for reference, payment := range added.Payments {
 		index.Locations[reference] = location{j.unindexed.End, payment.State.IsOpen()}
+		if key := string(payment.IdempotencyKey); added.Previous == nil && key != canonicalizeText(key) {
+			index.KeyForms = append(index.KeyForms, key)
+		}
 		if transfer := new(protocol.Transfer); payment.Receipt != nil && protocol.Decode(payment.Transfer, transfer) == nil {
 			index.ReceiptNonces = index.ReceiptNonces.addRange(nonceRange{transfer.Nonce, transfer.Nonce + 1})
 		}
@@ -143,8 +152,16 @@ func (j *journal) addSegment(added *segment) {
 	for _, nonces := range index.ReceiptNonces {
 		j.unindexed.ReceiptNonces = j.unindexed.ReceiptNonces.addRange(nonces)
 	}
+	j.unindexed.KeyForms = append(j.unindexed.KeyForms, index.KeyForms...)
 	j.unindexed.Checksums = append(j.unindexed.Checksums, added.checksum)
 	j.unindexed.End++
+}
+
+// listKeyForms also has the forms of idempotencyKey that version 0.2 stored.
+func (j *journal) listKeyForms(idempotencyKey string) []string {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return append(listKeyForms(idempotencyKey), j.keyForms[canonicalizeText(idempotencyKey)]...)
 }
 
 // findNonceWithoutReceipt returns the lowest nonce from start on whose receipt no segment holds.

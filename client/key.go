@@ -47,7 +47,7 @@ func (s *Sender) deriveReference(idempotencyKey string) protocol.Reference {
 // findTracker returns nil if no payment has a form of idempotencyKey. It prefers one that is not dead, and then that of
 // the canonical form, which a retry uses. The caller holds the mutex.
 func (s *Sender) findTracker(idempotencyKey string) (found *tracker, _ error) {
-	for _, form := range listKeyForms(idempotencyKey) {
+	for _, form := range s.journal.listKeyForms(idempotencyKey) {
 		candidate, err := s.findByKeyForm(form)
 		if err != nil {
 			return nil, err
@@ -84,7 +84,7 @@ func (s *Sender) findByReference(reference protocol.Reference) (*tracker, error)
 
 // findExecutedForm returns the receipt of a transfer that paid any form of idempotencyKey, or nil. The caller holds the mutex.
 func (s *Sender) findExecutedForm(idempotencyKey string) (*Receipt, error) {
-	for _, form := range listKeyForms(idempotencyKey) {
+	for _, form := range s.journal.listKeyForms(idempotencyKey) {
 		if found, err := s.findByKeyForm(form); err != nil {
 			return nil, err
 		} else if found != nil && found.payment.State == StateFinal {

@@ -42,7 +42,7 @@ func parseReservation(chainID protocol.Hash, transfer *protocol.Transfer) *reser
 	return &reservation{ChainID: chainID, EndNonce: endNonce, LastNumber: transfer.Expiry}
 }
 
-// getReservationBlocks returns the lifetime of a reservation. Payments are signed only in its first half.
+// getReservationBlocks returns the lifetime of a reservation.
 func (s *Sender) getReservationBlocks() uint64 {
 	return max(uint64(defaultExpiry/s.client.chain.BlockInterval()), 2*minExpiryBlocks)
 }

@@ -133,7 +133,7 @@ func (s *Sender) listWaitingReferences() (references []protocol.Reference) {
 	isListed := map[protocol.Reference]bool{}
 	compareSizes := func(a, b *signingCall) int { return cmp.Compare(len(a.requests), len(b.requests)) }
 	for _, call := range slices.SortedFunc(maps.Keys(s.calls), compareSizes) {
-		if call.err != nil || s.checkUnpaid(call) != nil || call.isBatch && s.computeBatchCost(call) > s.unspentBalance {
+		if call.err != nil || s.checkUnpaid(call) != nil || call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
 			continue
 		}
 		for index := range call.requests {

@@ -165,7 +165,7 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 	if len(s.byNonce)+len(requests) > maxOpenPayments {
 		return fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
 	}
-	if call.isBatch && s.computeBatchCost(call) > s.unspentBalance {
+	if call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
 		return errBalanceChanged
 	}
 	for _, request := range requests {
@@ -178,6 +178,7 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 
 // signPayments is one attempt of waitUntilSigned. The caller holds the mutex.
 func (s *Sender) signPayments(call *signingCall) error {
+	s.sortBoundRequests(call)
 	// A concurrent request or a scan may have added a payment meanwhile.
 	trackers, unsigned, err := s.findPayments(call.getChunk())
 	var count int

@@ -243,6 +243,20 @@ func TestVersion2StoreSearchesTheNoncesThatItPassed(t *testing.T) {
 	}
 }
 
+func TestPaddedKeyOfAVersion2StoreIsFoundInAnyForm(t *testing.T) {
+	f, store, padded := newFixture(t), newRecordingStore(), "order "
+	f.sendFromStore(store, newRequest(padded, 5))
+	// Version 0.2 stored the payment under the reference of the padded key.
+	publicKey := protocol.DeriveTestAccountKey(0).PublicKey()
+	for key, value := range maps.Clone(store.values) {
+		edited := strings.ReplaceAll(string(value), protocol.DeriveReference(publicKey, "order").String(), protocol.DeriveReference(publicKey, padded).String())
+		f.requireSuccess(store.Save(key, []byte(edited)))
+	}
+	f.convertToVersion2(store)
+	f.sendPayment(f.openSender(client.SenderOptions{}), "order", 5)
+	f.requireReceived(5)
+}
+
 func TestVersion2StoreKeepsItsPayments(t *testing.T) {
 	f := newFixture(t)
 	store, _, _ := f.storePayments()

@@ -175,6 +175,12 @@ func (t *tracker) suspectNonce() {
 	sendSignal(t.sender.resolveSignal)
 }
 
+func (t *tracker) getKey() string {
+	t.sender.mutex.Lock()
+	defer t.sender.mutex.Unlock()
+	return t.payment.IdempotencyKey
+}
+
 // waitUntilStored returns the latest durable snapshot.
 func (t *tracker) waitUntilStored() (Payment, error) {
 	s := t.sender

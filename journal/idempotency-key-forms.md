@@ -20,6 +20,7 @@ that form and its NFD. Memos are signed as given and compared in canonical form.
 | Trim every key | Binary counters that end with the bytes 9 and 10 would be one key, and a payment would be skipped |
 
 **Cost.** Keys that differ only in form or padding are now one key. A merchant or a second device with version 0.2 does not recognize a new payment
-whose key was not canonical. A reference is a hash, so a key that version 0.2 paid with padding, or in a mixed form, is found only by those bytes.
+whose key was not canonical. A reference is a hash, so a key that version 0.2 paid with padding, or in a mixed form, is found by other stores only by those bytes.
+The Go store that paid it indexes its text. The first version of the fix lacked that, and an independent test paid `order-1 ` again through a batch, which trims its cells.
 
-**Tests.** `client/key_test.go`. The script that showed the prefix's double payment expects a submission, and so stops at the refusal.
+**Tests.** `client/key_test.go`, `TestPaddedKeyOfAVersion2StoreIsFoundInAnyForm`, and `keys.test.ts` in TypeScript. The script that showed the prefix's double payment expects a submission, and so stops at the refusal.

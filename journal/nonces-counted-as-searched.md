@@ -19,6 +19,9 @@ referred to an earlier one, `forgetPayment` kept the nonce, and the search passe
 A head record would also report a lost tail, for a second synced write in each step. It is not needed: such a journal is an older backup, and the
 account's nonce shows what it lacks.
 
+**TypeScript.** `forgetPayment` deletes only a final payment's receipt. A storage cannot list its keys, so a hash-chained index holds 8 bytes of each final record's name, and a
+missing record or segment is `invalid_storage`. Records that version 0.2 forgot or lost are not in it, which stays a known bug. Its tests are `keys.test.ts` and `wallet-faults.test.ts`.
+
 **Still open.** A store that began under version 0.1 does not search the nonces that it passed then. Its own payments of that time are stored under a hash
 of their keys and cannot be listed, so a search would refuse every recurring payment after the upgrade. `TestKnownBugNoncesThatAVersion1StorePassedAreNotSearched` shows it.
 

@@ -23,6 +23,9 @@ was the account's next. An `unresolved` payment counts as searched only if its n
 The argument has one gap. Two devices that sign the same order at the same nonce with the same expiry make one transfer, whose receipt may be old.
 That needs an endpoint that still serves the very block from which the other device computed its expiry, and no newer block seen by this one.
 
+**TypeScript** holds the same state in `NonceConfirmation`. An unresolved nonce counts as its own only after an endpoint has served its whole history without it.
+Its tests are `only-device.test.ts` and the turns in `wallet-faults.test.ts`.
+
 **Cost.** A burst from idle waits for one more receipt, and an idle payment makes one read. `Start` blocks behind the first open payment.
 
 **Tests.** `client/only_device_test.go` and `TestOnlyDevicesWithRandomTurnsNeverPayAnOrderTwice`. Three older tests opened two payments on a halted chain.

@@ -14,6 +14,11 @@ The available balance is that of a verified read, less every transfer that the s
 call, which is retried and then made through checkers. A batch is checked with the other running ones, and again before each reservation and group. A shortfall or
 a `failed` receipt makes it read again and stop. The surcharge comes from what all waiting requests leave. A gap filler expires with the payments behind it.
 
+The first version judged by a batch's last row whether its reservation was paid for. An independent test put a paid row last, and an exactly funded batch was refused.
+
+**TypeScript** also subtracts the checked payments of running calls for single and queued payments. Signing stops after 5 s and sends what it has, so a slow `Signer` makes progress.
+A repeated batch sends its stored rows first, which had filled the 1,280 slots. Its tests are `funds.test.ts` and `queue.test.ts`.
+
 **Cost.** A batch that no producer and no host gives a balance signs nothing. If producers refuse the read, it starts about 5 blocks later.
 
 **Tests.** `client/balance_test.go`.

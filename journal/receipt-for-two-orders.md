@@ -12,4 +12,4 @@ The script that showed the bug requires the ambiguous receipt to pass for `order
 
 **Cost.** A check by key alone refuses a payment with a free-text memo.
 
-**Test.** `TestReceiptProvesAtMostOneOrder`.
+**Tests.** `TestReceiptProvesAtMostOneOrder`, and `keys.test.ts` in TypeScript.

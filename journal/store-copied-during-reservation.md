@@ -21,12 +21,18 @@ for the same events. New keys are as in the earlier argument. Other keys and gap
 |---|---|
 | A restarted process waits | A batch that is killed and repeated would stop for 2 minutes, twice the command's timeout |
 | Fill every unused reserved nonce | One fee for each row |
-| Renew a reservation in its second half | The new one takes a nonce, which displaces the batch's next row to the end |
+| Renew a reservation near its end | The new one takes a nonce, which displaces the batch's next row to the end |
 
 In Go, whichever call runs first signs for all waiting calls in the order of their nonces. Calls that each waited for their own nonce would wake each other quadratically.
 
+**Failed attempt.** The first version signed a batch in the order of its rows. `releasecheck` and an independent test repeat a killed batch in another order, and it then
+waited for its own reservation, spent its funds on gap fillers, or displaced one row a block. A batch now signs its bound rows first, by nonce.
+
+**TypeScript** stores the bound references as one value, before the state. If that is lost, the reservation counts as another device's. A reservation now also counts
+retries, whose omission made a repeated batch wait for itself. Its tests are `reservations.test.ts` and `wallet-faults.test.ts`.
+
 **Cost.** A reservation's record holds 16 bytes for each key. A call that is cancelled during its reservation costs one gap filler if others wait behind it. A bound key behind
-more than 8 abandoned nonces, as in a batch that is repeated in another order, waits up to 2 minutes. A batch that outlasts half of its reservation pays one row a block until that has ended.
+more than 8 abandoned nonces, as after rows were removed from an interrupted batch, waits up to 2 minutes. A batch pays one row a block in the last sixth of its reservation.
 
 **Tests.** `client/binding_test.go` and `TestCopiedRestoredAndPartlyLostStoresNeverPayAnOrderTwice`. `TestBatchOutlastsItsReservation` has a fifth row,
 because its first is now paid alone, and still requires a second reservation.

@@ -56,7 +56,7 @@ func ReadBatchFile(path string, template client.PaymentRequest) (requests []clie
 type BatchView struct {
 	RowCount   int `json:"row_count"`
 	FinalCount int `json:"final_count"`
-	// Payments lacks the rows at the end that were not started.
+	// Payments lacks the rows that were not started.
 	Payments []BatchPaymentView `json:"payments"`
 }
 
@@ -72,6 +72,9 @@ type BatchPaymentView struct {
 func NewBatchView(rowCount int, payments []client.Payment) *BatchView {
 	view := &BatchView{RowCount: rowCount}
 	for _, payment := range payments {
+		if payment.State == "" {
+			continue
+		}
 		row := BatchPaymentView{IdempotencyKey: payment.IdempotencyKey, ID: payment.ID, State: payment.State}
 		if payment.Receipt != nil {
 			row.Number = payment.Receipt.Certificate.Header.Number
