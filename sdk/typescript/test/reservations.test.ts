@@ -4,7 +4,9 @@ import { test } from 'node:test';
 import { getElement } from '../src/errors.ts';
 import { MemoryStorage } from '../src/index.ts';
 import { createOrders, ManualNetwork, SHORT_WAIT } from './support/manual-network.ts';
-import { copyStorage } from './support/wallets.ts';
+import { MockNetwork } from './support/mock-network.ts';
+import { TestChain } from './support/test-chain.ts';
+import { copyStorage, openWallet, stopAtState } from './support/wallets.ts';
 
 const ORDERS = createOrders(6);
 
@@ -64,4 +66,22 @@ test('the nonce of a payment that is cancelled during the reservation is filled,
   assert.equal(await wallet.cancelPayment('order-2'), true);
   const states = (await network.executeDuring(...calls)).map(({ state }) => state);
   assert.deepEqual([states, network.receivedAmount, network.nonce], [['final', 'final', 'unsent', 'final', 'final', 'final'], 5n, 7n]);
+});
+
+test('no filler spends the funds of queued payments', async () => {
+  const [network, storage] = [new MockNetwork(new TestChain({ minFee: 1n, balance: 13n })), new MemoryStorage()];
+  await (await openWallet(network, { storage })).sendBatch(ORDERS, stopAtState('queued'));
+  const restarted = await openWallet(network, { storage });
+  await restarted.send(getElement(ORDERS, 5), { timeoutMs: 1500 });
+  assert.deepEqual([(await restarted.resumePayments()).map(({ state }) => state), network.getBalance(0)], [Array(6).fill('final'), 0n]);
+});
+
+test('a batch that is repeated in reverse order stores its bound rows in nonce order', async () => {
+  const [network, storage, orders] = [new MockNetwork(new TestChain({ balance: 2000n })), new MemoryStorage(), createOrders(1003)];
+  const wallet = await openWallet(network, { storage });
+  await wallet.sendBatch(orders, stopAtState('queued'));
+  for (const { idempotencyKey } of orders.slice(999)) await wallet.cancelPayment(idempotencyKey);
+  // The two groups have room for the 999 queued rows and for the one with the next nonce.
+  const payments = await wallet.sendBatch([...orders].reverse(), stopAtState('queued'));
+  assert.deepEqual(payments.slice(0, 4).map(({ state }) => state), ['unsent', 'unsent', 'unsent', 'queued']);
 });

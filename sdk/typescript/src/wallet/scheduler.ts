@@ -57,7 +57,7 @@ export class Scheduler implements SigningPolicy {
     if (openPayments.some(({ transfer }) => transfer.nonce >= accountNonce)) return [];
     const next = unpaid.find((terms) => getBoundNonce(terms) === accountNonce);
     if (next) return [next];
-    if (this.isOnlyDevice || unbound.length === 0 || !this.signer.canPayReservation()) return unbound.slice(0, 1);
+    if (this.isOnlyDevice || unbound.length === 0 || this.signer.countAffordableFees() < 1) return unbound.slice(0, 1);
     // Stored payments come first, so that none waits for a row that its batch has not reached. Their terms have the `firstNonce` of the first request.
     const queue = this.selectCheckedPayments(view, candidates);
     const waiting = [...queue.values(), ...this.waiting.listChecked([...queue.values()])];
@@ -87,7 +87,9 @@ export class Scheduler implements SigningPolicy {
     const readyPayments = new Map((await view.selectSignable(bound)).map((terms) => [terms.nonce, terms]));
     const awaitedNonces = new Set(Array.from(this.waiting.byReference.keys(), (reference) => reservations.findBinding(reference)?.nonce));
     const [selected, gapNonces]: [PaymentTerms[], bigint[]] = [[], []];
-    let fillerLimit = Math.max(MIN_FILLER_LIMIT, readyPayments.size);
+    // A queued payment that loses its nonce to a filler keeps its funds, and may need another reservation.
+    const unsentPayments = view.queue.filter(({ idempotencyKey }) => !this.waiting.byReference.get(this.waiting.getReference(idempotencyKey))?.isChecked);
+    let fillerLimit = Math.min(Math.max(MIN_FILLER_LIMIT, readyPayments.size), this.signer.countAffordableFees(unsentPayments) - Number(unsentPayments.length >= MIN_RESERVED_COUNT));
     for (const nonce of generateFreeNonces(state)) {
       const terms = readyPayments.get(nonce);
       if (terms) selected.push(...gapNonces.splice(0).map((gapNonce) => createGapTerms(this.client, this.signer.address, gapNonce, terms.expiry)), terms);

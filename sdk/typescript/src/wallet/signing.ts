@@ -134,9 +134,10 @@ export class PaymentSigner {
     this.raiseToGoingFee(unsigned.filter(({ needsGoingFee }) => needsGoingFee));
   }
 
-  /** Reports whether the balance covers a reservation as well as the checked payments. */
-  canPayReservation(): boolean {
-    return !this.isBalanceCurrent || this.isFunded([], this.options.client.chain.parameters.minFee);
+  /** Returns how many times `min_fee` the balance has beyond `payments` and the checked ones. It is Infinity without a balance or a fee. */
+  countAffordableFees(payments: PaymentTerms[] = []): number {
+    const { client: { chain: { parameters: { minFee } } }, waiting } = this.options;
+    return !this.isBalanceCurrent || minFee === 0n ? Infinity : Number((this.availableBalance - computeCost([...payments, ...waiting.listChecked(payments)])) / minFee);
   }
 
   raiseReservationFee(terms: PaymentTerms): void {

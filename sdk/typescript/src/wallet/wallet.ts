@@ -106,11 +106,7 @@ export class Wallet {
     }));
     return this.runCall(allTerms, async (start) => {
       await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal, 'required'));
-      // Rows that an earlier call left open or queued go first, because they take the slots and the nonces that the others need.
-      const { openPayments, queuedPayments } = await this.store.readState();
-      const storedKeys = new Set([...openPayments, ...queuedPayments].map(({ idempotencyKey }) => canonicalizeText(idempotencyKey)));
-      const isStored = ({ idempotencyKey }: PaymentTerms) => storedKeys.has(canonicalizeText(idempotencyKey));
-      const payments = await this.sendGroups([...allTerms.filter(isStored), ...allTerms.filter((terms) => !isStored(terms))], start, options);
+      const payments = await this.sendGroups(await this.sortRows(allTerms), start, options);
       const paymentsByKey = new Map(payments.map((payment) => [payment.idempotencyKey, payment]));
       return allTerms.flatMap(({ idempotencyKey }) => paymentsByKey.get(idempotencyKey) ?? []);
     });
@@ -153,6 +149,16 @@ export class Wallet {
       await this.client.verifier.synchronize();
       return operation(start);
     }).finally(() => idempotencyKeys.forEach((key) => this.waiting.removePayment(key)));
+  }
+
+  /** Rows that an earlier call left open or queued go first, and bound ones in nonce order, because they take the slots and the nonces that the others need. */
+  private async sortRows(allTerms: PaymentTerms[]): Promise<PaymentTerms[]> {
+    const [{ openPayments, queuedPayments }, reservations] = [await this.store.readState(), await this.store.readReservations()];
+    const storedKeys = new Set([...openPayments, ...queuedPayments].map(({ idempotencyKey }) => canonicalizeText(idempotencyKey)));
+    const rows = allTerms.map((terms) => ({
+      terms, isStored: storedKeys.has(canonicalizeText(terms.idempotencyKey)), nonce: reservations.findBinding(this.waiting.getReference(terms.idempotencyKey))?.nonce ?? MAX_U64,
+    }));
+    return rows.sort((left, right) => Number(right.isStored) - Number(left.isStored) || Number(left.nonce - right.nonce)).map(({ terms }) => terms);
   }
 
   private async sendGroups(allTerms: PaymentTerms[], start: CallStart, options: BatchOptions): Promise<Payment[]> {
