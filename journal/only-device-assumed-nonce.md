@@ -20,8 +20,9 @@ was the account's next. An `unresolved` payment counts as searched only if its n
 | Accept the receipt of a resumed payment | A restored backup holds payments that executed long ago |
 | Exempt new keys | A replaced payment could then not be signed again behind them |
 
-The argument has one gap. Two devices that sign the same order at the same nonce with the same expiry make one transfer, whose receipt may be old.
+**Still open**, in both clients: the argument has one gap. Two devices that sign the same order at the same nonce with the same expiry make one transfer, whose receipt may be old.
 That needs an endpoint that still serves the very block from which the other device computed its expiry, and no newer block seen by this one.
+`TestKnownBugOldReceiptOfAnIdenticalTransferConfirmsTheNonce` shows it. A fix needs a field that makes the confirming transfer unique.
 
 **TypeScript** holds the same state in `NonceConfirmation`. An unresolved nonce counts as its own only after an endpoint has served its whole history without it.
 Its tests are `only-device.test.ts` and the turns in `wallet-faults.test.ts`.
