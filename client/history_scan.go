@@ -156,8 +156,12 @@ func (s *Sender) recordSearchProgress(scan *historyScan) {
 	if scan.writeTime.IsZero() || scan.position.nonce <= scan.firstNonce {
 		return
 	}
-	s.nonces.Search = &searchProgress{scan.position.nonce, scan.endNonce, scan.position.cursor}
-	if time.Since(scan.writeTime) >= searchWriteInterval {
+	// Only the continuation of earlier progress has no last receipt. That progress is not replaced for a short way to it.
+	mustWrite := time.Since(scan.writeTime) >= searchWriteInterval || scan.position.last == nil
+	if scan.earlier == nil || mustWrite {
+		s.nonces.Search = &searchProgress{scan.position.nonce, scan.endNonce, scan.position.cursor}
+	}
+	if mustWrite {
 		scan.writeTime, s.changes = time.Now(), append(s.changes, change{nonces: s.nonces})
 		sendSignal(s.commitSignal)
 	}

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -33,14 +35,22 @@ func TestUnfinishedSearchContinuesInTheNextProcess(t *testing.T) {
 	}
 	var pageCount atomic.Int64
 	ctx, cancel := context.WithCancel(f.ctx)
+	secondContext, cancelSecond := context.WithCancel(f.ctx)
 	store := &client.MemoryStore{}
-	testapi.SetBehavior(limitPages(func(*http.Request) {
+	testapi.SetBehavior(limitPages(func(request *http.Request) {
 		switch pageCount.Add(1) {
 		case 6:
 			time.Sleep(1100 * time.Millisecond) // the progress after this page is stored
+		case 5002:
+			cancelSecond()
+			<-request.Context().Done()
 		case 7:
-			for segment := []byte(nil); segment == nil && ctx.Err() == nil; time.Sleep(time.Millisecond) {
-				segment, _ = store.Load(senderKey + "-0")
+			for sequence := 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				if segment, _ := store.Load(fmt.Sprint(senderKey, "-", sequence)); bytes.Contains(segment, []byte(request.URL.Query().Get("cursor"))) {
+					break
+				} else if segment != nil {
+					sequence++
+				}
 			}
 			cancel()
 		}
@@ -52,10 +62,17 @@ func TestUnfinishedSearchContinuesInTheNextProcess(t *testing.T) {
 	}
 	sender.Close()
 	f.sendPayment(other, "later", 10)
+	// This process stores the new transfer, and stops before its next page.
+	pageCount.Store(5000)
+	sender = f.openSender(client.SenderOptions{})
+	_, _ = sender.Send(secondContext, newRequest("order", 5))
+	_, err := sender.GetPayment("later")
+	f.requireSuccess(err)
+	sender.Close()
 	pageCount.Store(100)
 	sender = f.openSender(client.SenderOptions{})
-	if found := f.sendPayment(sender, "order", 5); found.ID != paid.ID || pageCount.Load() >= 110 {
-		t.Fatalf("the search found transfer %s in %d pages, expected %s in fewer than 10", found.ID, pageCount.Load()-100, paid.ID)
+	if found := f.sendPayment(sender, "order", 5); found.ID != paid.ID || pageCount.Load() > 104 {
+		t.Fatalf("the search found transfer %s in %d pages, expected %s in at most 4", found.ID, pageCount.Load()-100, paid.ID)
 	}
 	f.sendPayment(sender, "later", 10)
 	f.requireReceived(15)
