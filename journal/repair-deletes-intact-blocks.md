@@ -32,6 +32,8 @@ The search for the same mistake found more, by reading:
 - The node refuses a manifest whose invalid chunk no crash can explain, before Pebble opens it. A clean stop flushes the write-ahead log.
 - A later log version must cover its version byte with the header's checksum. Without that, an unknown version is damage.
 
+An independent retest found that the flush at a stop made Pebble panic on a failing disk. Recovering from it failed, because the panic unlocks a mutex twice. The node now tests a write first (`TestCloseOnAFailingDiskReturnsTheCause`), and waits at most 10 s for the flush.
+
 Rewriting only the damaged file in place was rejected: Pebble's caches are keyed by the file number, so it needs a reopen under running readers.
 
 ## Cost and limits

@@ -9,7 +9,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-func TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts(t *testing.T) {
+// loseOldBlocks restarts every producer without the blocks 1 to 5, and returns the IDs of the chain's transfers.
+func loseOldBlocks(t *testing.T) (*network, []protocol.Hash) {
 	const lastLostNumber = 5
 	n := newNetwork(t, 4, nil)
 	n.startAll()
@@ -22,6 +23,11 @@ func TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts(t *testing.T) {
 		n.check(node.database.Sync())
 	}
 	n.restart(0, 1, 2, 3)
+	return n, ids
+}
+
+func TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts(t *testing.T) {
+	n, ids := loseOldBlocks(t)
 	store := n.nodes[0].producer.Ledger.Store
 	if store.HasEveryBlock() {
 		t.Fatal("the producer has lost no block")
@@ -31,13 +37,27 @@ func TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts(t *testing.T) {
 }
 
 func TestProducersWithEmptyDisksConfirmNoHead(t *testing.T) {
+	requireNoOldBalance(t, func(n *network) { n.wipe(0, 1, 2, 3) })
+}
+
+func TestProducersBehindTheirLogsConfirmNoHead(t *testing.T) {
+	requireNoOldBalance(t, func(n *network) {
+		n.crash(0, 1, 2, 3)
+		for _, node := range n.getProducers() {
+			node.database = storage.NewMemoryDatabase()
+		}
+	})
+}
+
+// requireNoOldBalance stops the hosts, and restarts the producers after loseBlocks.
+func requireNoOldBalance(t *testing.T, loseBlocks func(*network)) {
 	n := newNetwork(t, 4, nil)
 	n.startAll()
-	n.runWithLoad(0, 3)
+	n.runWithLoad(0, 6)
 	for index := len(n.getProducers()); index < len(n.nodes); index++ {
 		n.crash(index)
 	}
-	n.wipe(0, 1, 2, 3)
+	loseBlocks(n)
 	n.restart(0, 1, 2, 3)
 	for range 50 {
 		n.runFor(100 * time.Millisecond)

@@ -18,7 +18,7 @@ func (n *Node) storeStatus(ctx context.Context, status *api.Status, sentNumber u
 		isCurrent = err == nil
 	}
 	if status != nil {
-		n.isHost.Store(status.Role == api.RoleChecker)
+		n.isSource.Store(status.Role != api.RoleChecker)
 	}
 	n.isCurrent.Store(isCurrent)
 	n.status.Store(status)
@@ -26,20 +26,27 @@ func (n *Node) storeStatus(ctx context.Context, status *api.Status, sentNumber u
 }
 
 // IsHeadConfirmed reports whether upstreams claim that number is the latest final one. That takes one that is current
-// at that number, or most of the hosts, none of which can tell a halt from its own isolation.
+// at that number. No host can tell a halt from its own isolation, so hosts count only together: with so much stake that
+// the others are no quorum, or as the majority of the upstreams that may be hosts.
 func (s *Set) IsHeadConfirmed(number uint64) bool {
-	hostCount, confirmingCount := 0, 0
+	possibleHostCount, confirmingNames := 0, map[string]bool{}
 	for _, node := range s.nodes {
 		status := node.status.Load()
 		isAtHead := status != nil && max(status.FinalNumber, node.sentNumber.Load()) == number
 		if isAtHead && node.isCurrent.Load() {
 			return true
 		}
-		if node.isHost.Load() {
-			if hostCount++; isAtHead {
-				confirmingCount++
+		if !node.isSource.Load() {
+			if possibleHostCount++; isAtHead {
+				confirmingNames[status.Name] = true
 			}
 		}
 	}
-	return 2*confirmingCount > hostCount
+	otherStake := int(s.Chain.CheckerCount)
+	for _, host := range s.Chain.Hosts {
+		if confirmingNames[host.Name] {
+			otherStake -= int(host.CheckerCount)
+		}
+	}
+	return otherStake < s.Chain.PoolQuorum() || len(confirmingNames) > max(1, possibleHostCount/2)
 }

@@ -39,8 +39,8 @@ type Node struct {
 	status atomic.Pointer[api.Status]
 	// sentNumber is the number of the last certificate that the node sent, if that is newer than its status.
 	sentNumber atomic.Uint64
-	// isCurrent is set if the node took its head for the latest at the last poll. isHost is from its last answer.
-	isCurrent, isHost atomic.Bool
+	// isCurrent is set if the node took its head for the latest at the last poll. isSource is from its last answer.
+	isCurrent, isSource atomic.Bool
 	// missing is the node's latest list of the blocks that it lacks, or nil.
 	missing  atomic.Pointer[[]wire.BlockRange]
 	requests chan wire.Message

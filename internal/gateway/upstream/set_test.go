@@ -1,9 +1,11 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -84,18 +86,25 @@ func TestNewDownloadCancelsTheLastOnesChunkRequests(t *testing.T) {
 func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 	const head = 7
 	producer, host := api.RoleProducer, api.RoleChecker
+	var everyHost []api.Status
+	for _, member := range network.Chain.Hosts {
+		everyHost = append(everyHost, api.Status{Name: member.Name, Role: host, FinalNumber: head})
+	}
 	for name, test := range map[string]struct {
 		statuses []api.Status
 		// isServing makes every upstream serve balances.
 		isServing, expected bool
 	}{
-		"a producer in a halt":        {[]api.Status{{Role: producer, FinalNumber: head}}, true, true},
-		"a producer that is cut off":  {[]api.Status{{Role: producer, FinalNumber: head}}, false, false},
-		"upstreams that are behind":   {[]api.Status{{Role: producer, FinalNumber: head - 1}, {Role: host, Ready: true}}, true, false},
-		"a gateway that is not ready": {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
-		"a ready gateway":             {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
-		"half of the hosts":           {[]api.Status{{Role: host, FinalNumber: head}, {Role: host}}, false, false},
-		"most hosts in a halt":        {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {Role: host}}, false, true},
+		"a producer in a halt":                {[]api.Status{{Role: producer, FinalNumber: head}}, true, true},
+		"a producer that is cut off":          {[]api.Status{{Role: producer, FinalNumber: head}}, false, false},
+		"upstreams that are behind":           {[]api.Status{{Role: producer, FinalNumber: head - 1}, {Role: host, Ready: true}}, true, false},
+		"a gateway that is not ready":         {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
+		"a ready gateway":                     {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
+		"the only host":                       {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
+		"the only hosts that have answered":   {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
+		"every host, and no producer answers": {append(everyHost, make([]api.Status, len(everyHost))...), false, true},
+		"half of the hosts":                   {[]api.Status{{Role: host, FinalNumber: head}, {Role: host}}, false, false},
+		"most hosts in a halt":                {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {Role: host}}, false, true},
 	} {
 		set := newTestSet(t, len(test.statuses), "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
 			if !test.isServing {
@@ -104,7 +113,10 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 			_, _ = io.WriteString(writer, "{}")
 		})
 		for index, node := range set.nodes {
-			node.storeStatus(t.Context(), &test.statuses[index], 0)
+			if status := &test.statuses[index]; status.Role != "" {
+				status.Name = cmp.Or(status.Name, fmt.Sprint("unknown-", index))
+				node.storeStatus(t.Context(), status, 0)
+			}
 		}
 		if set.IsHeadConfirmed(head) != test.expected {
 			t.Errorf("%s: IsHeadConfirmed is %t", name, !test.expected)

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func listDatabaseFiles(t *testing.T, fileSystem *vfs.MemFS, substring string) []string {
@@ -146,5 +147,15 @@ func TestLogWithAChangedVersionIsCorruptUnlessItsChecksumCoversThat(t *testing.T
 	binary.BigEndian.PutUint32(content[logHeaderSize-4:], crc32.Checksum(content[:logHeaderSize-4], checksumTable))
 	if _, err := decodeLog(content); !errors.Is(err, ErrFormat) {
 		t.Errorf("a later version: error = %v, expected ErrFormat", err)
+	}
+}
+
+func TestCloseOnAFailingDiskReturnsTheCause(t *testing.T) {
+	injector := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
+	database := openTestDatabase(t, errorfs.Wrap(vfs.NewMem(), injector))
+	requireNoError(t, database.Write(newTableEntry(0, 0)))
+	injector.On()
+	if err := database.Close(); err == nil || !strings.Contains(err.Error(), errorfs.ErrInjected.Error()) {
+		t.Errorf("the error is %v, expected the disk's", err)
 	}
 }

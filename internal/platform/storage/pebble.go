@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -194,7 +195,40 @@ func (p *PebbleDatabase) Close() error {
 	p.repairMutex.Lock()
 	defer p.repairMutex.Unlock()
 	p.isClosed = true
-	return errors.Join(p.database.Flush(), p.database.Close())
+	return errors.Join(p.flushBeforeClose(), p.database.Close())
+}
+
+// checkWritable creates, syncs and removes a file in the database's directory.
+func (p *PebbleDatabase) checkWritable() error {
+	path := p.options.FS.PathJoin(p.path, "close.tmp")
+	file, err := p.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.Sync(), file.Close(), p.options.FS.Remove(path))
+}
+
+// flushBeforeClose leaves the data in the write-ahead log if the disk fails. Pebble would panic beyond recovery if it
+// cannot start the next log, and it retries a failing table write without end.
+func (p *PebbleDatabase) flushBeforeClose() error {
+	const closeFlushTimeout = 10 * time.Second
+	if err := p.checkWritable(); err != nil {
+		return fmt.Errorf("flush database %s: %w", p.path, err)
+	}
+	if err := p.Sync(); err != nil {
+		return err
+	}
+	flushed, err := p.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-time.After(closeFlushTimeout):
+		p.logger.Warn("closing the database before its flush has finished", "timeout", closeFlushTimeout)
+	}
+	return nil
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

@@ -67,7 +67,8 @@ func (g *Guard) IsFinished() bool { return g.isFinished }
 
 // WillVote reports whether this producer votes in session once it hears from a quorum, so that its round is not skipped.
 func (g *Guard) WillVote(session *agreement.Session) bool {
-	return session.IsVoting() || !g.isRetired && (g.isFinished || !g.isSynchronized && session.Height <= g.trustedHeight)
+	// A log that begins above the session is ahead of the store, so later blocks are final.
+	return session.IsVoting() || !g.isRetired && session.Height >= g.log.GetFirstHeight() && (g.isFinished || !g.isSynchronized && session.Height <= g.trustedHeight)
 }
 
 // Retire makes this producer abstain in every instance in which it does not vote yet.
