@@ -11,6 +11,10 @@
 
 A position is a checkpoint and the count of incoming payments after it, because an account's state within a block has no proof.
 
+**Mistakes in the first fix,** which a second independent test found. The wait for the reader ended at SIGTERM, so a clean restart repeated processed lines; it now continues.
+It ignored sockets, which Node.js uses as pipes. Every position lay before its payment, so `--after` blocked once that was pruned or on a predecessor; an update's last line now has its end.
+`TestOutputIsDeliveredOnlyIfItsReaderReadsItAllEvenAfterASignal` covers the first two.
+
 **Why the gap needs consent.** No route proves an account at number 0, so a missed transfer of the predecessor looks exactly like one that every endpoint omits.
 The independent script for that case expects the watch to continue unasked, and so still fails. Its description also accepts an error that says what to do.
 

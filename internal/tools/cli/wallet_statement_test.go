@@ -28,6 +28,13 @@ func TestStatementOfAFundedAccountNeedsTheGenesisAccounts(t *testing.T) {
 	if output := f.requireFailure("has not ended", buildArguments(words, f.walletFlags, "--from", rows[1][0][:len(time.DateOnly)], "--to", tomorrow)); !strings.Contains(output, "1 verified transfers") || strings.Contains(output, "proved complete") {
 		t.Errorf("a range that has not ended gives %q", output)
 	}
+	date := rows[1][0][:len(time.DateOnly)]
+	if _, output, _ := runCommand(buildArguments(words, f.walletFlags, "--from", date, "--to", date)); !strings.Contains(output, "1 verified transfers") {
+		t.Errorf("the date %s gives %q", date, output)
+	}
+	if output := f.requireOutput(buildArguments(words+" --from 2020-01-01 --to 2020-01-01", f.walletFlags)); !strings.Contains(output, "0 verified transfers") || !strings.Contains(output, "proved complete") {
+		t.Errorf("a date that has ended gives %q", output)
+	}
 	for _, bound := range []string{rows[1][0], rows[1][1]} {
 		var view wallet.StatementView
 		if f.requireJSON(&view, buildArguments(words, f.walletFlags, "--from", bound, "--to", bound)); len(view.Transactions) != 1 || !view.IsComplete || view.OpeningBalance != protocol.TestAccountBalance {

@@ -79,6 +79,9 @@ func newWalletWatchCommand() *cobra.Command {
 			skippedCount := min(skipCount, uint64(len(incoming)))
 			for index := skippedCount; index < uint64(len(incoming)); index++ {
 				position := wallet.WatchPosition{Start: statement.Start, SkipCount: index + 1}
+				if position.SkipCount == uint64(len(incoming)) {
+					position = wallet.WatchPosition{Start: statement.End} // a restart then needs none of these payments again
+				}
 				if view := (wallet.WatchView{EntryView: wallet.NewEntryView(address, incoming[index]), Position: position.String()}); !output.IsJSON {
 					view.WriteText(writer)
 				} else if err := json.NewEncoder(writer).Encode(view); err != nil {
@@ -92,7 +95,7 @@ func newWalletWatchCommand() *cobra.Command {
 			if err := writer.Flush(); err != nil || len(incoming) == 0 {
 				return err
 			}
-			return wallet.WaitUntilDelivered(command.Context(), command.OutOrStdout())
+			return wallet.WaitUntilDelivered(ctx, command.OutOrStdout())
 		}
 		return ignoreCancellation(lightClient.WatchPayments(ctx, address, options))
 	}

@@ -89,8 +89,15 @@ func TestWatchContinuesExactlyAfterThePositionOfALine(t *testing.T) {
 	lines := strings.SplitAfter(f.requireOutput(buildArguments("wallet watch --test-account 1 --count 3 --json", f.walletFlags)), "\n")
 	var first wallet.WatchView
 	f.requireSuccess(json.Unmarshal([]byte(lines[0]), &first))
-	if output := f.requireOutput(buildArguments("wallet watch --test-account 1 --count 2 --json --after", nil, append([]string{first.Position}, f.walletFlags...)...)); output != lines[1]+lines[2] {
+	output := f.requireOutput(buildArguments("wallet watch --test-account 1 --count 2 --json", f.walletFlags, "--after", first.Position))
+	if expected, _, _ := strings.Cut(lines[2], `"position"`); !strings.HasPrefix(output, lines[1]+expected) || strings.Count(output, "\n") != 2 {
 		t.Errorf("the output after the first line is %q, expected %q", output, lines[1:])
+	}
+	// The last position needs no printed payment, which may be pruned or on a predecessor by then.
+	var last wallet.WatchView
+	f.requireSuccess(json.Unmarshal([]byte(lines[2]), &last))
+	if position, err := wallet.ParseWatchPosition(last.Position); err != nil || position.Start.Number < last.Number || position.SkipCount != 0 {
+		t.Errorf("the position after number %d is %+v, %v", last.Number, position, err)
 	}
 	f.requireFailure("--after", buildArguments("wallet watch --test-account 1", f.walletFlags, "--after", strings.Replace(first.Position, "AAAA", "AAAB", 1)))
 	f.requireFailure("is of account", buildArguments("wallet watch --test-account 2", f.walletFlags, "--after", first.Position))

@@ -14,6 +14,7 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"golang.org/x/sys/unix"
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
@@ -63,11 +64,17 @@ func UpgradeKeyFile(path string, file *KeyFile, passphrase string) (protocol.Add
 		return protocol.Address{}, err
 	}
 	address := key.PublicKey().Address()
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		// A read-only file stays as it is, and needs its passphrase again.
+	if target, err := filepath.EvalSymlinks(path); err == nil && isOwnFile(target) {
+		// A file that cannot be replaced stays as it is, and needs its passphrase again.
 		_ = durablefile.Replace(target, durablefile.Private, durablefile.JSON{Value: KeyFile{keyFormat, address.String(), file.EncryptedSeed}})
 	}
 	return address, nil
+}
+
+// isOwnFile keeps root from replacing another user's file with one that only root can read.
+func isOwnFile(path string) bool {
+	var status unix.Stat_t
+	return unix.Stat(path, &status) == nil && int(status.Uid) == os.Geteuid()
 }
 
 // CheckKeyFileAbsent returns an error that wraps fs.ErrExist if path exists.

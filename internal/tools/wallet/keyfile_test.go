@@ -244,3 +244,15 @@ func TestPassphraseFileInUTF16HoldsItsText(t *testing.T) {
 		t.Errorf("a new passphrase in Latin-1 gave %v", err)
 	}
 }
+
+func TestUpgradeLeavesTheKeyFileOfAnotherUser(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can read another user's key file")
+	}
+	path, released := filepath.Join(t.TempDir(), "key.json"), encryptSeed(t, protocol.DeriveTestAccountKey(0), passphrase)
+	requireSuccess(t, errors.Join(durablefile.Create(path, durablefile.Private, durablefile.JSON{Value: released}), os.Chown(path, 1, 1)))
+	original := readFile(t, path)
+	if _, err := wallet.UpgradeKeyFile(path, released, passphrase); err != nil || !bytes.Equal(readFile(t, path), original) {
+		t.Fatalf("the file was replaced, or the error is %v", err)
+	}
+}

@@ -8,4 +8,4 @@ import (
 )
 
 // Only Linux reports a pipe's unread size at its writing end.
-func waitUntilPipeIsEmpty(context.Context, *os.File) error { return nil }
+func waitUntilRead(context.Context, *os.File, bool) error { return nil }
