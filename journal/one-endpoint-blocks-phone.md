@@ -17,4 +17,5 @@ A failover for each page, as in the Go client, was not built: one endpoint's cur
 
 **Cost.** One more certificate is verified for each history page. An endpoint that sends junk at 128 kbit/s delays a page by up to 20 s, and the genesis by 60 s.
 
-**Tests.** `sdk/typescript/test/slow-endpoints.test.ts`.
+**Tests.** `sdk/typescript/test/slow-endpoints.test.ts`. The review's script for large pages now gets both pages and pays. It still fails, because it also expects a
+statement of an account that the genesis funded, without `start`, for which `unexplained_balance` is the documented answer.

@@ -14,5 +14,6 @@ each payment, misses the later groups of a batch, and fixes the `firstNonce` of 
 
 **Cost.** Storage version 3, which release 0.2.0 cannot read. A repeated `send` of a queued payment that the balance does not cover resolves as `unsent`
 and no longer throws. A payment whose history no node serves stays queued until the app cancels it.
+With the other wallet fixes of this release, a batch of 10,000 took 35 and 36 s on two busy cores, against 28 and 30 s for release 0.2.0 in alternating runs.
 
 **Tests.** `sdk/typescript/test/queue.test.ts`, and the storage of release 0.2.0 in `storage.test.ts`.
