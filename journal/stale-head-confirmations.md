@@ -14,6 +14,7 @@ Once a block was overdue, any producer or host with at most the gateway's number
 A confirmation needs the same number, from the status or from a later certificate of that upstream. The upstream must be ready, or be a producer that still serves a balance, which it does
 in a halt only while other producers confirm its head. A host cannot tell a halt from its own isolation, so hosts that are not ready count only with a third of the stake, or as at least two and most of the gateway's hosts,
 because it may list only 150 of 1,000. The first version counted only hosts that had answered, so an independent retest fooled a restarted gateway with one. An upstream of unknown role now counts as a host.
+It also required hosts at exactly the same number, so a gateway that alone had the last certificate served nothing. They may now be the pipeline depth behind.
 
 A producer counts only producers that vote, itself included. One that has lost its disk abstains until the hosts have answered or the chain has advanced.
 A retest kept the ordering logs and removed only the databases, so a producer whose log begins above its store no longer counts as voting either (`TestProducersBehindTheirLogsConfirmNoHead`).

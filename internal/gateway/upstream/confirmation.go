@@ -31,15 +31,20 @@ func (n *Node) storeStatus(ctx context.Context, status *api.Status, sentNumber u
 func (s *Set) IsHeadConfirmed(number uint64) bool {
 	possibleHostCount, confirmingNames := 0, map[string]bool{}
 	for _, node := range s.nodes {
+		if !node.isSource.Load() {
+			possibleHostCount++
+		}
 		status := node.status.Load()
-		isAtHead := status != nil && max(status.FinalNumber, node.sentNumber.Load()) == number
-		if isAtHead && node.isCurrent.Load() {
+		if status == nil {
+			continue
+		}
+		claimed := max(status.FinalNumber, node.sentNumber.Load())
+		if claimed == number && node.isCurrent.Load() {
 			return true
 		}
-		if !node.isSource.Load() {
-			if possibleHostCount++; isAtHead {
-				confirmingNames[status.Name] = true
-			}
+		// The producers may have stopped after they sent the last certificates to this gateway alone.
+		if status.Role == api.RoleChecker && claimed <= number && claimed+s.Chain.GetDepth() >= number {
+			confirmingNames[status.Name] = true
 		}
 	}
 	otherStake := int(s.Chain.CheckerCount)

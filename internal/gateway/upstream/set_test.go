@@ -95,16 +95,18 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		// isServing makes every upstream serve balances.
 		isServing, expected bool
 	}{
-		"a producer in a halt":                {[]api.Status{{Role: producer, FinalNumber: head}}, true, true},
-		"a producer that is cut off":          {[]api.Status{{Role: producer, FinalNumber: head}}, false, false},
-		"upstreams that are behind":           {[]api.Status{{Role: producer, FinalNumber: head - 1}, {Role: host, Ready: true}}, true, false},
-		"a gateway that is not ready":         {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
-		"a ready gateway":                     {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
-		"the only host":                       {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
-		"the only hosts that have answered":   {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
-		"every host, and no producer answers": {append(everyHost, make([]api.Status, len(everyHost))...), false, true},
-		"half of the hosts":                   {[]api.Status{{Role: host, FinalNumber: head}, {Role: host}}, false, false},
-		"most hosts in a halt":                {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {Role: host}}, false, true},
+		"a producer in a halt":                 {[]api.Status{{Role: producer, FinalNumber: head}}, true, true},
+		"a producer that is cut off":           {[]api.Status{{Role: producer, FinalNumber: head}}, false, false},
+		"upstreams that are behind":            {[]api.Status{{Role: producer, FinalNumber: head - 1}, {Role: host, Ready: true}}, true, false},
+		"a gateway that is not ready":          {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
+		"a ready gateway":                      {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
+		"the only host":                        {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
+		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
+		"every host, and no producer answers":  {append(everyHost, make([]api.Status, len(everyHost))...), false, true},
+		"hosts that lack the last certificate": {[]api.Status{{Role: host, FinalNumber: head - 1}, {Role: host, FinalNumber: head - 1}}, false, true},
+		"hosts that are further behind":        {[]api.Status{{Role: host, FinalNumber: head - 3}, {Role: host, FinalNumber: head - 3}}, false, false},
+		"half of the hosts":                    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host}}, false, false},
+		"most hosts in a halt":                 {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {Role: host}}, false, true},
 	} {
 		set := newTestSet(t, len(test.statuses), "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
 			if !test.isServing {
