@@ -34,8 +34,8 @@ var plantedBugs = []plantedBug{
 		"done func(protocol.Signature)) {\n\ts.AfterSync(func() {",
 		"done func(protocol.Signature)) {\n\tfunc(callback func()) { callback() }(func() {",
 	}}},
-	// Several unsynced frames can also leave a log corrupt, and too many lost records halt finality.
-	{"log_append_without_fsync", []Promise{PromiseSingleVote, PromiseSingleSeal, PromiseInclusion, PromiseProgress}, []patch{{
+	// Several unsynced frames can also leave a log corrupt, and too many lost records halt finality or a rebuild.
+	{"log_append_without_fsync", []Promise{PromiseSingleVote, PromiseSingleSeal, PromiseInclusion, PromiseProgress, PromiseDurability}, []patch{{
 		"internal/platform/storage/log.go",
 		"if err := l.file.Sync(); err", "if err := error(nil); err",
 	}}},
