@@ -94,19 +94,23 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		}
 		scan.firstNonce = scan.lowestOpenNonce
 		extendScan(scan)
+		// Only a nonce that every endpoint states to lack is pruned. One that is down may be the archive.
+		isPruned := !scan.writeTime.IsZero() && s.nonces.Recorded < s.nonces.Passed
 		s.mutex.Unlock()
 		defer s.closeReplacedPayments(scan.endNonce)
 		endpoints := s.client.endpoints.listEndpoints(api.RoleProducer)
 		hasUsedCursor, err := s.walkHistory(ctx, scan, endpoints)
 		// Nothing proves a cursor. One endpoint's may have led all of them past a transfer that it omitted.
 		scan.earlier = nil
-		for index := 0; err != nil && hasUsedCursor && index < len(endpoints) && ctx.Err() == nil; index++ {
+		for index := 0; err != nil && (hasUsedCursor || isPruned) && index < len(endpoints) && ctx.Err() == nil; index++ {
 			scan.position = &scanPosition{nonce: scan.position.nonce}
-			if _, retryError := s.walkHistory(ctx, scan, endpoints[index:index+1]); retryError == nil {
+			_, retryError := s.walkHistory(ctx, scan, endpoints[index:index+1])
+			if retryError == nil {
 				return nil
 			}
+			isPruned = isPruned && errors.Is(retryError, errMissingNonce)
 		}
-		if errors.Is(err, errMissingNonce) && ctx.Err() == nil && !scan.writeTime.IsZero() {
+		if isPruned && errors.Is(err, errMissingNonce) && ctx.Err() == nil {
 			s.mutex.Lock()
 			s.nonces.Recorded = max(s.nonces.Recorded, s.nonces.Passed)
 			s.mutex.Unlock()

@@ -47,6 +47,14 @@ func TestRestartResumesTheSignedTransfer(t *testing.T) {
 	sender.Close()
 
 	sender = f.openSender(client.SenderOptions{IsOnlyDevice: true})
+	if open := sender.ListOpenPayments(); len(open) != 1 || open[0].Transfer != first.Transfer {
+		t.Fatalf("the open payments are %+v, expected only transfer %s", open, first.ID)
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	if early, err := sender.Start(ctx, newRequest("next", 7)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("a payment got nonce %d while the resumed one held %d: %v", early.Transfer.Nonce, first.Transfer.Nonce, err)
+	}
 	f.SetHalted(false)
 	second, err := sender.Start(f.ctx, newRequest("next", 7))
 	f.requireSuccess(err)

@@ -233,7 +233,15 @@ func TestVersion2StoreSearchesTheNoncesThatItPassed(t *testing.T) {
 			if f.config.Store = store; isPruned {
 				testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
 			}
-			_, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 5))
+			sender := f.openSender(client.SenderOptions{})
+			if isPruned {
+				testapi.SetBehavior(refuseEverything, f.Producers[0])
+				if _, err := sender.Send(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
+					t.Fatalf("the order gave %v while one endpoint was down, expected ErrIncompleteHistory", err)
+				}
+				testapi.SetBehavior(pruneHistory(1<<30), f.Producers[0])
+			}
+			_, err := sender.Send(f.ctx, newRequest("order", 5))
 			if isPruned {
 				f.requireSuccess(err)
 			} else if !errors.Is(err, client.ErrSameTerms) {

@@ -14,7 +14,7 @@ referred to an earlier one, `forgetPayment` kept the nonce, and the search passe
 |---|---|
 | Lost or mixed segments | Each segment and index record of version 3 holds a digest of all earlier segments, those of version 2 included. An index record also holds the checksum of each of its segments. A mismatch is `ErrDamagedStore` |
 | A transfer without a reference | The search stores it under its recipient, amount and memo. A request with those terms is refused and names it, until the caller sets `AllowSameTerms` |
-| A store of version 0.2 | Its first search covers the nonces without a stored receipt, as far as an endpoint still has them |
+| A store of version 0.2 | Its first search covers the nonces without a stored receipt, unless every endpoint answers that it lacks them. The first version accepted one such answer while an archive was down |
 
 A head record would also report a lost tail, for a second synced write in each step. It is not needed: such a journal is an older backup, and the
 account's nonce shows what it lacks.

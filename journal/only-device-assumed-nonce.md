@@ -30,4 +30,5 @@ Its tests are `only-device.test.ts` and the turns in `wallet-faults.test.ts`.
 **Cost.** A burst from idle waits for one more receipt, and an idle payment makes one read. `Start` blocks behind the first open payment.
 
 **Tests.** `client/only_device_test.go` and `TestOnlyDevicesWithRandomTurnsNeverPayAnOrderTwice`. Three older tests opened two payments on a halted chain.
-The two of nonce gaps now begin with a confirming payment, and `TestRestartResumesTheSignedTransfer` ends the halt before its second payment.
+The two of nonce gaps now begin with a confirming payment, and `TestRestartResumesTheSignedTransfer` requires that nothing is signed
+while the resumed payment holds its nonce, and then ends the halt.
