@@ -20,15 +20,18 @@ const (
 )
 
 // waitUntilReady returns once a final block is verified and a quorum of the endpoints' producers is healthy.
+// Phones that use gateways also need a healthy one: without it they all fall back on inclusion lists.
 func (r *runner) waitUntilReady(ctx context.Context) error {
 	startTime, progressTime := time.Now(), time.Now()
 	for ; ctx.Err() == nil; timing.Sleep(ctx, statusInterval/4) {
 		producerCount, healthyCount := len(r.nodes.listTargets()), len(r.nodes.listHealthyProducers())
 		knownNodes := slices.Concat(r.nodes.listNodes(api.RoleProducer), r.nodes.listNodes(api.RoleChecker), r.nodes.listNodes(api.RoleGateway))
-		isComplete := healthyCount == producerCount && len(knownNodes) == len(r.Endpoints)
+		gatewayCount, healthyGatewayCount := r.countPhoneGateways()
+		isComplete := healthyCount == producerCount && healthyGatewayCount == gatewayCount && len(knownNodes) == len(r.Endpoints)
 		hasQuorum := healthyCount > 0 && healthyCount >= min(r.Chain.ProducerQuorum(), producerCount)
+		hasGateway := gatewayCount == 0 || healthyGatewayCount > 0
 		number := r.verifier.GetLatestCertificate().Header.Number
-		if hasQuorum && number > 0 && (isComplete || time.Since(startTime) > discoveryGracePeriod) {
+		if hasQuorum && hasGateway && number > 0 && (isComplete || time.Since(startTime) > discoveryGracePeriod) {
 			return nil
 		}
 		if isComplete && producerCount == 0 {
@@ -39,6 +42,9 @@ func (r *runner) waitUntilReady(ctx context.Context) error {
 			continue
 		}
 		state := fmt.Sprintf("%d producers are ready and the latest final number is %d", healthyCount, number)
+		if !hasGateway {
+			state += ", but no gateway is ready"
+		}
 		if err := r.nodes.swapError(nil); err != nil {
 			state += ": " + err.Error()
 		}
@@ -49,6 +55,20 @@ func (r *runner) waitUntilReady(ctx context.Context) error {
 		progressTime = time.Now()
 	}
 	return ctx.Err()
+}
+
+// countPhoneGateways returns zeros unless the load uses phones.
+func (r *runner) countPhoneGateways() (count, healthyCount int) {
+	if !r.UsesPhones {
+		return 0, 0
+	}
+	gateways := r.nodes.listNodes(api.RoleGateway)
+	for _, gateway := range gateways {
+		if gateway.isAvailable() {
+			healthyCount++
+		}
+	}
+	return len(gateways), healthyCount
 }
 
 func computeDrainTimeout(blockInterval time.Duration) time.Duration {

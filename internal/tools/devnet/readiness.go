@@ -20,13 +20,13 @@ const (
 	progressInterval = 5 * time.Second
 	// stragglerTimeout is the wait for the last nodes to be ready, once a new block is final.
 	stragglerTimeout = 10 * time.Second
+	// gatewayTimeout replaces it for a gateway, whose first start begins only once other nodes serve the genesis and a snapshot.
+	gatewayTimeout = 2 * time.Minute
 )
 
 // waitForFinality returns once a block became final after the start, and every node is ready and has it or
-// stragglerTimeout has passed. It fails if a node exits.
-func (n *Network) waitForFinality(ctx context.Context, isNew bool) error {
-	httpClient := &http.Client{Timeout: statusTimeout, Transport: &http.Transport{}}
-	defer httpClient.CloseIdleConnections()
+// its role's timeout has passed. It fails if a node exits.
+func (n *Network) waitForFinality(ctx context.Context, httpClient *http.Client, isNew bool) error {
 	nodes := n.GetManifest().Nodes
 	var startNumber uint64
 	var finalTime time.Time
@@ -35,6 +35,7 @@ func (n *Network) waitForFinality(ctx context.Context, isNew bool) error {
 		statuses := fetchStatuses(ctx, httpClient, nodes)
 		var highestNumber uint64
 		var pending []string
+		timeout := stragglerTimeout
 		for index, status := range statuses {
 			if started := n.getChild(index); started.hasExited() && ctx.Err() == nil {
 				return fmt.Errorf("%s exited during the start (%s); the end of %s:\n%s",
@@ -43,6 +44,9 @@ func (n *Network) waitForFinality(ctx context.Context, isNew bool) error {
 			highestNumber = max(highestNumber, status.FinalNumber)
 			if !status.Ready || status.FinalNumber <= startNumber {
 				pending = append(pending, fmt.Sprintf("%s (number %d) %s", nodes[index].Name, status.FinalNumber, status.Detail))
+				if nodes[index].Role == api.RoleGateway {
+					timeout = gatewayTimeout
+				}
 			}
 		}
 		if !isStartNumberKnown {
@@ -54,7 +58,7 @@ func (n *Network) waitForFinality(ctx context.Context, isNew bool) error {
 			return nil
 		}
 		summary := strings.Join(pending[:min(len(pending), 3)], "; ")
-		if !finalTime.IsZero() && time.Since(finalTime) > stragglerTimeout {
+		if !finalTime.IsZero() && time.Since(finalTime) > timeout {
 			n.options.ReportProgress("blocks are final, but %d nodes are not ready: %s", len(pending), summary)
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,7 +81,9 @@ func (n *Network) launch(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := n.waitForFinality(ctx, isNew); err != nil {
+	httpClient := &http.Client{Timeout: statusTimeout, Transport: &http.Transport{}}
+	defer httpClient.CloseIdleConnections()
+	if err := n.waitForFinality(ctx, httpClient, isNew); err != nil {
 		return err
 	}
 	n.mutex.Lock()
