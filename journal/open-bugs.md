@@ -4,7 +4,7 @@ The README's [known issues](../README.md#known-issues) list each open cause with
 
 ## Open finds
 
-None of these has a test yet. Each comes from reading, or is a documented limit that nobody has reproduced in isolation.
+None of these has a test yet. Most come from reading, or are documented limits that nobody has reproduced in isolation.
 
 - A key that release 0.2.0 paid with surrounding white space is found by its trimmed form only in the Go store that paid it. Other stores, and the TypeScript client, need the original bytes.
 - A gateway that is cut off together with most of its hosts takes that for a halt. An upstream that lies about its hop count decides a gateway's going fee.
@@ -13,13 +13,13 @@ None of these has a test yet. Each comes from reading, or is a documented limit 
 - During a halt the first wallets use up the 16 open authors. On a slow chain a wallet postpones its list by up to 20 s.
 - A few dishonest peers can impose work or delay through the list hold, receipt queries, invalid votes, ignored block requests and withheld parts.
 - `detail` does not name a clock step, or a kept `ordering.log`, as the cause of a halt.
+- `wallet watch` ignores a first SIGTERM while a write to a full pipe blocks. Without `--after`, a reader over TCP loses the lines that it has not read (reproduced; no sender can detect it).
 - `wallet history` on a successor does not say that older transfers are on the predecessor.
 
 ## Untried leads
 
 ### Could lose data or give a wrong answer
 
-- `Passed` in `client/history_scan.go` may accept missing history for good while the only archive is briefly down.
 - With 256 stored checkpoints, `saveCheckpoint` can evict the one that the same call needs.
 - An endpoint can omit a failed incoming transfer from a complete statement. It moves no money.
 - A crash within a line of `wallet watch` merges it with the next run's first line.
@@ -37,6 +37,7 @@ None of these has a test yet. Each comes from reading, or is a documented limit 
 - A node does not reload its stored highest certificate. A lone producer that crashed between that sync and the block's write refuses `producer export` until a peer returns it.
 - One host's stop statement can keep another, wiped host from recovering. After an invalid final block, a statement that carries its certificate failed the documented successor steps once.
 - `record import` on a leaf's new disk finds no genesis. `record stop` refuses a freshly imported directory.
+- `gateway_mib_per_second` has no upper bound, and is shifted by 20 bits.
 - The flush at a stop may hang on EDQUOT. Lost metadata may turn a producer with a small retention into an archive.
 - Gateways that list each other may block `POST /v1/fraud-proofs`. Evicted fraud proofs may be fetched again without end. One unconfirmed refusal may fail a downstream gateway's whole batch.
 - The Go client discovers roles only at `Open`, so an offline start with over 64 endpoints may miss every producer.
@@ -48,3 +49,4 @@ None of these has a test yet. Each comes from reading, or is a documented limit 
   CI runs it without a partition or an invalid bucket.
 - The loosened checks and the unexplained observations in [release-check.md](release-check.md) and [test-stability.md](test-stability.md) are unchanged.
 - The independent records of requests under faults did not cover two seals, alarms, dishonest hosts, censorship, overload, clock faults or large networks.
+- No Go test covers that a host's configuration extends its certificate retention to that of its buckets, and `TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted` no longer prunes by retention.

@@ -15,6 +15,9 @@ A position is a checkpoint and the count of incoming payments after it, because 
 It ignored sockets, which Node.js uses as pipes. Every position lay before its payment, so `--after` blocked once that was pruned or on a predecessor; an update's last line now has its end.
 `TestOutputIsDeliveredOnlyIfItsReaderReadsItAllEvenAfterASignal` covers the first two.
 
+A third test found that such a reader had no position before its first payment, and an outdated one after an outgoing transfer. `--after latest` and lines with only a position
+supply both (`TestWatchGivesItsReaderAFirstPositionAndOneAfterAnOutgoingTransfer`). Its scripts use the earlier procedure. No system call shows what a TCP peer has read, so such a reader needs `--after`.
+
 **Why the gap needs consent.** No route proves an account at number 0, so a missed transfer of the predecessor looks exactly like one that every endpoint omits.
 The independent script for that case expects the watch to continue unasked, and so still fails. Its description also accepts an error that says what to do.
 

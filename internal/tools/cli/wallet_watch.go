@@ -22,6 +22,8 @@ const (
 	maxGenesisRetryDelay = 30 * time.Second
 )
 
+const latestPosition = "latest"
+
 func newWalletWatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch [ADDRESS]",
@@ -35,14 +37,14 @@ func newWalletWatchCommand() *cobra.Command {
 	output, network, key := NewOutput(command), addWalletNetworkFlags(command), addAccountFlags(command)
 	var count decimalFlag
 	command.Flags().Var(&count, "count", "exit once it has caught up and printed at least this many payments")
-	after := command.Flags().String("after", "", "continue after the line with this `position`, in place of the position in --state-dir")
+	after := command.Flags().String("after", "", "continue after the line with this `position`, or after the '"+latestPosition+"' block, in place of the position in --state-dir")
 	allowGap := command.Flags().Bool("allow-gap", false, "continue on a successor chain although payments on its predecessor were not printed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		writer, warnings := bufio.NewWriter(command.OutOrStdout()), rate.Sometimes{Interval: 30 * time.Second}
 		options, printedCount, skipCount, isWatching := client.WatchOptions{AllowGap: *allowGap}, uint64(0), uint64(0), false
-		if *after != "" {
+		if *after != "" && *after != latestPosition {
 			position, err := wallet.ParseWatchPosition(*after)
 			if err != nil {
 				return fmt.Errorf("--after: %w", err)
@@ -63,6 +65,23 @@ func newWalletWatchCommand() *cobra.Command {
 		}
 		if err != nil {
 			return ignoreCancellation(err)
+		}
+		// A reader that owns the position also needs its first one, and the one after each transfer that is not printed.
+		printPosition := func(checkpoint client.Checkpoint) error {
+			if *after == "" || !output.IsJSON {
+				return nil
+			}
+			return json.NewEncoder(writer).Encode(map[string]string{"position": wallet.WatchPosition{Start: checkpoint}.String()})
+		}
+		if *after == latestPosition {
+			account, err := lightClient.GetAccount(ctx, address)
+			if account == nil {
+				return ignoreCancellation(err)
+			}
+			options.Start = new(account.GetCheckpoint())
+			if err := errors.Join(printPosition(*options.Start), writer.Flush()); err != nil {
+				return err
+			}
 		}
 		options.OnUpdate = func(statement *client.Statement) error {
 			if !isWatching {
@@ -88,6 +107,11 @@ func newWalletWatchCommand() *cobra.Command {
 					return err
 				}
 				printedCount++
+			}
+			if len(incoming) == 0 && skipCount == 0 && (len(statement.Entries) > 0 || statement.HasGap) {
+				if err := printPosition(statement.End); err != nil {
+					return err
+				}
 			}
 			if skipCount -= skippedCount; count.isSet && printedCount >= count.value {
 				cancel()

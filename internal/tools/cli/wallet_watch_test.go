@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
@@ -137,4 +138,20 @@ func TestWatchPositionIsNotDroppedAtASkippedSuccessor(t *testing.T) {
 	second.AddBlock()
 	third := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), second.GetLatestBlock()))
 	f.requireFailure("--predecessor-genesis", buildArguments("wallet watch --test-account 1 --count 0", third.networkFlags, "--state-dir", f.getPath("state")))
+}
+
+func TestWatchGivesItsReaderAFirstPositionAndOneAfterAnOutgoingTransfer(t *testing.T) {
+	f := newFixture(t)
+	readPosition := func(after string) (string, client.Checkpoint) {
+		var line struct{ Position string }
+		f.requireJSON(&line, buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags, "--after", after))
+		position, err := wallet.ParseWatchPosition(line.Position)
+		f.requireSuccess(err)
+		return line.Position, position.Start
+	}
+	first, _ := readPosition("latest")
+	f.AddBlock(f.NewTransfer(1, 0, 5, 0))
+	if _, checkpoint := readPosition(first); checkpoint.Nonce != 1 {
+		t.Errorf("the position after the outgoing transfer is %+v", checkpoint)
+	}
 }
