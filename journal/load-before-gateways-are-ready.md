@@ -18,6 +18,12 @@ began to listen 20 s after their first log line and 6 s after `devnet.json` was 
 - `devnet` waits up to 2 minutes while a gateway is not ready. Other nodes keep the limit of 10 s. The fault scenarios start their networks the same way.
 - `bench --phones` waits for one ready gateway if any gateway answers.
 
+## Wrong guesses
+
+The new syncs, the shared forward attempts and the client's store reads were suspects. With ready gateways, both builds ran at the same time on the same
+overloaded cores, five times at 1,500 or 2,000 transfers a second. The new nodes had the lower receipt p99 in four, and a gateway used between 7% less and 13% more CPU.
+Two earlier pairs of consecutive runs beside other work favored the old build, by a factor of 3. That noise can hide a small cost, but no run collapsed.
+
 ## Rejected
 
 Without the verification, one upstream could leave false proofs in the stored genesis for good. In the background it would take the same cores during the first payments.
@@ -25,6 +31,7 @@ Without the verification, one upstream could leave false proofs in the stored ge
 ## Cost
 
 `devnet` returns later: after 35 s instead of 22 s for the network above, in one run each on those shared cores. A gateway's first start still includes the verification.
+Its snapshot is also later, so an archive gateway fetches older blocks for about 2 s after it is ready.
 `bench` cannot know the role of an endpoint that does not listen yet, so with `--endpoints` the gateways must have started.
 
 ## Tests
