@@ -10,6 +10,7 @@
 | `config.toml` in UTF-16, `genesis.json` with a byte order mark, a ligature in a phrase | Refused without the cause | Each reader had its own decoding, or none | `durablefile.ReadText`, and normal form KD |
 
 The first fix let root rewrite, and so take, another user's file, as a second independent test found (`TestUpgradeLeavesTheKeyFileOfAnotherUser`).
+It also refused an existing key whose UTF-16 passphrase file starts with an empty line (`TestKeyOfAUTF16PassphraseFileWithAnEmptyFirstLineStillOpens`).
 
 **Rejected.** Ending the prompt at a valid checksum or an empty line: half of a pasted phrase can have both. Ctrl-D: `term.ReadPassword` ignores it.
 Trusting the hex of an older file until its next payment: a merchant's key may never pay.

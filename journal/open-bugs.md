@@ -14,6 +14,7 @@ None of these has a test yet. Most come from reading, or are documented limits t
 - A few dishonest peers can impose work or delay through the list hold, receipt queries, invalid votes, ignored block requests and withheld parts.
 - `detail` does not name a clock step, or a kept `ordering.log`, as the cause of a halt.
 - `wallet watch` ignores a first SIGTERM while a write to a full pipe blocks. Without `--after`, a reader over TCP loses the lines that it has not read (reproduced; no sender can detect it).
+- With 20,000 checkers, a gateway's first start verifies the genesis for about 24 s without a log line, and SIGTERM waits for that (reproduced).
 - `wallet history` on a successor does not say that older transfers are on the predecessor.
 
 ## Untried leads
@@ -23,6 +24,7 @@ None of these has a test yet. Most come from reading, or are documented limits t
 - With 256 stored checkpoints, `saveCheckpoint` can evict the one that the same call needs.
 - An endpoint can omit a failed incoming transfer from a complete statement. It moves no money.
 - A crash within a line of `wallet watch` merges it with the next run's first line.
+- An alarm that a fraud proof raises may not reach gateways. A listed transfer that a host evicts from its pending table may stay `listed` there.
 - Pinning a successor clears a stored conflict after checking only the latest certificate.
 - A stale gateway still serves `/v1/certificates/latest`. A gateway may answer 202 to a resubmission during an index rebuild.
 - An archive gateway replaces the configured `[retention]` sizes with the defaults, and one that stays an archive still prunes certificates (`internal/node/process.go`).
@@ -37,6 +39,7 @@ None of these has a test yet. Most come from reading, or are documented limits t
 - A node does not reload its stored highest certificate. A lone producer that crashed between that sync and the block's write refuses `producer export` until a peer returns it.
 - One host's stop statement can keep another, wiped host from recovering. After an invalid final block, a statement that carries its certificate failed the documented successor steps once.
 - `record import` on a leaf's new disk finds no genesis. `record stop` refuses a freshly imported directory.
+- Consistently slow hosts may never be ready with 100 ms blocks.
 - `gateway_mib_per_second` has no upper bound, and is shifted by 20 bits.
 - The flush at a stop may hang on EDQUOT. Lost metadata may turn a producer with a small retention into an archive.
 - Gateways that list each other may block `POST /v1/fraud-proofs`. Evicted fraud proofs may be fetched again without end. One unconfirmed refusal may fail a downstream gateway's whole batch.

@@ -16,7 +16,8 @@ It ignored sockets, which Node.js uses as pipes. Every position lay before its p
 `TestOutputIsDeliveredOnlyIfItsReaderReadsItAllEvenAfterASignal` covers the first two.
 
 A third test found that such a reader had no position before its first payment, and an outdated one after an outgoing transfer. `--after latest` and lines with only a position
-supply both (`TestWatchGivesItsReaderAFirstPositionAndOneAfterAnOutgoingTransfer`). Its scripts use the earlier procedure. No system call shows what a TCP peer has read, so such a reader needs `--after`.
+supply both (`TestWatchGivesItsReaderAFirstPositionAndOneAfterAnOutgoingTransfer`). Its lead that a position's count skips payments of a reverting successor was true too (`TestPositionOfARevertedPaymentSkipsNoPaymentOfTheSuccessor`).
+Its scripts use the earlier procedure. No system call shows what a TCP peer has read, so such a reader needs `--after`.
 
 **Why the gap needs consent.** No route proves an account at number 0, so a missed transfer of the predecessor looks exactly like one that every endpoint omits.
 The independent script for that case expects the watch to continue unasked, and so still fails. Its description also accepts an error that says what to do.

@@ -73,6 +73,9 @@ func newWalletWatchCommand() *cobra.Command {
 			}
 			return json.NewEncoder(writer).Encode(map[string]string{"position": wallet.WatchPosition{Start: checkpoint}.String()})
 		}
+		if options.Start != nil && options.Start.ChainID != lightClient.Chain().ID {
+			skipCount = 0 // those lines were on a predecessor
+		}
 		if *after == latestPosition {
 			account, err := lightClient.GetAccount(ctx, address)
 			if account == nil {
@@ -88,8 +91,6 @@ func newWalletWatchCommand() *cobra.Command {
 				output.PrintProgress("Watching %s after block %d.", address, statement.Start.Number)
 			}
 			if isWatching = true; statement.HasGap {
-				// The lines that --after skips were on the predecessor.
-				skipCount = 0
 				output.PrintProgress("Warning: %v. This chain's first balance is %d.", client.ErrSuccessorGap, statement.Start.Balance)
 			} else if !statement.IsComplete {
 				output.PrintProgress("Warning: up to block %d, %v.", statement.End.Number, errUnprovedStatement)

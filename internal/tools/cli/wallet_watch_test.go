@@ -16,6 +16,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func TestWatchPrintsEachPaymentInExactlyOneRun(t *testing.T) {
@@ -153,5 +154,19 @@ func TestWatchGivesItsReaderAFirstPositionAndOneAfterAnOutgoingTransfer(t *testi
 	f.AddBlock(f.NewTransfer(1, 0, 5, 0))
 	if _, checkpoint := readPosition(first); checkpoint.Nonce != 1 {
 		t.Errorf("the position after the outgoing transfer is %+v", checkpoint)
+	}
+}
+
+func TestPositionOfARevertedPaymentSkipsNoPaymentOfTheSuccessor(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	last := f.GetLatestBlock()
+	start := client.Checkpoint{ChainID: f.Chain.ID, Address: testchain.GetAddress(1), Number: last.Header.Number, Balance: protocol.TestAccountBalance}
+	successor := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), last))
+	successor.AddBlock(successor.NewTransfer(0, 1, 7, 0))
+	output := f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0 --json", successor.walletFlags,
+		"--predecessor-genesis", f.genesisFlags[1], "--after", wallet.WatchPosition{Start: start, SkipCount: 1}.String()))
+	if !strings.Contains(output, `"credit":"7"`) {
+		t.Errorf("the output is %q, expected the payment of 7", output)
 	}
 }

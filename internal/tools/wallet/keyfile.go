@@ -174,6 +174,9 @@ func isSeed(secret []byte) bool { return len(secret) == len(protocol.Hash{}) }
 func (f *KeyFile) decryptSecret(passphrase string) (key protocol.PrivateKey, secret []byte, _ error) {
 	var identities []age.Identity
 	for _, form := range listPassphraseForms(passphrase) {
+		if form == "" { // the text of a UTF-16 file whose undecoded first line is the passphrase
+			continue
+		}
 		identity, err := age.NewScryptIdentity(form)
 		if err != nil {
 			return key, nil, err

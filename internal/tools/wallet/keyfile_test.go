@@ -256,3 +256,13 @@ func TestUpgradeLeavesTheKeyFileOfAnotherUser(t *testing.T) {
 		t.Fatalf("the file was replaced, or the error is %v", err)
 	}
 }
+
+func TestKeyOfAUTF16PassphraseFileWithAnEmptyFirstLineStillOpens(t *testing.T) {
+	const undecodedLine = "\xff\xfe\r\x00"
+	path := filepath.Join(t.TempDir(), "passphrase")
+	requireSuccess(t, os.WriteFile(path, []byte(undecodedLine+"\n\x00a\x00"), 0o600))
+	fromFile, err := wallet.ReadPassphrase(t.Context(), path, false, io.Discard)
+	requireSuccess(t, err)
+	_, err = encryptSeed(t, protocol.DeriveTestAccountKey(0), undecodedLine).Decrypt(fromFile)
+	requireSuccess(t, err)
+}

@@ -48,7 +48,7 @@ func ReadPassphrase(ctx context.Context, path string, isNew bool, prompts io.Wri
 		}
 	}
 	switch text := listPassphraseForms(passphrase)[0]; {
-	case text == "":
+	case passphrase == "" || isNew && text == "":
 		return "", errors.New("the passphrase is empty")
 	case isNew && (!utf8.ValidString(text) || strings.Contains(text, "\x00")):
 		return "", errors.New("the passphrase is not text in UTF-8, or in UTF-16 with a byte order mark, so it could not be typed again")
