@@ -26,3 +26,6 @@ until its operator replaces `genesis.json` with the assembler's file.
 
 `TestFieldsOutsideTheGenesisHashAreVerified`, `TestGenesisWithoutProofsIsOnlyAFallback`, `TestStoredGenesisWithoutItsPredecessorCertificateIsReplaced` and
 `TestFetchedGenesisPassesVerification`. `TestKnownBugPredecessorCertificateWithAFalseSignatureIsAccepted` shows the limit.
+
+A later independent test found that this verification was silent and deferred SIGTERM, for 24 s with 20,000 checkers on 2 cores. It now logs a line and ends with its context
+(`TestVerificationOfAFetchedGenesisIsLoggedAndCanBeInterrupted`).

@@ -13,8 +13,6 @@ None of these has a test yet. Most come from reading, or are documented limits t
 - During a halt the first wallets use up the 16 open authors. On a slow chain a wallet postpones its list by up to 20 s.
 - A few dishonest peers can impose work or delay through the list hold, receipt queries, invalid votes, ignored block requests and withheld parts.
 - `detail` does not name a clock step, or a kept `ordering.log`, as the cause of a halt.
-- `wallet watch` ignores a first SIGTERM while a write to a full pipe blocks. Without `--after`, a reader over TCP loses the lines that it has not read (reproduced; no sender can detect it).
-- With 20,000 checkers, a gateway's first start verifies the genesis for about 24 s without a log line, and SIGTERM waits for that (reproduced).
 - `wallet history` on a successor does not say that older transfers are on the predecessor.
 
 ## Untried leads

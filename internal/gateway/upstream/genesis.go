@@ -30,8 +30,10 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 		var errs []error
 		var incomplete *protocol.Genesis
 		for download := range downloadGeneses(ctx, urls, httpClient) {
-			genesis, err := verifyGenesis(download, hash)
+			genesis, err := verifyGenesis(ctx, download, hash, logger)
 			switch {
+			case ctx.Err() != nil:
+				return nil, context.Cause(ctx)
 			case err != nil:
 				errs = append(errs, fmt.Errorf("%s: %w", download.url, err))
 			case len(genesis.PossessionProofs) == 0:
@@ -53,7 +55,7 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 	return nil, context.Cause(ctx)
 }
 
-func verifyGenesis(download genesisDownload, hash protocol.Hash) (*protocol.Genesis, error) {
+func verifyGenesis(ctx context.Context, download genesisDownload, hash protocol.Hash, logger *slog.Logger) (*protocol.Genesis, error) {
 	if download.err != nil {
 		return nil, download.err
 	}
@@ -69,7 +71,15 @@ func verifyGenesis(download genesisDownload, hash protocol.Hash) (*protocol.Gene
 		return nil, fmt.Errorf("predecessor_certificate: %w", err)
 	}
 	if len(genesis.PossessionProofs) > 0 {
-		return genesis, genesis.Verify()
+		logger.Info("verifying the proofs of possession of the fetched genesis", "checker_count", genesis.Spec.CheckerCount)
+		result := make(chan error, 1)
+		go func() { result <- genesis.Verify() }()
+		select {
+		case err := <-result:
+			return genesis, err
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
 	}
 	_, err = genesis.Open()
 	return genesis, err
