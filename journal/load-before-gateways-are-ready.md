@@ -37,3 +37,5 @@ Its snapshot is also later, so an archive gateway fetches older blocks for about
 ## Tests
 
 `TestStartWaitsLongerForAGatewayThanForAHost` and `TestPhonesWaitForAReadyGateway`.
+
+The comparison on a quiet machine was repeated with the fix, and no run collapsed. [Its figures](votes-before-durable-data.md#cost) are with the cost of the added syncs.

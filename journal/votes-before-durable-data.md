@@ -50,6 +50,19 @@ and accepts a directory without that file. Gateways store no lists, so theirs ha
 ## Cost
 
 One more sync for each host and block, between verification and the vote. A host whose disk stalls no longer votes.
+
+Receipt p99 in ms at 5,000 transfers/s on one 32-core machine, from three alternating 30 s runs of each build, with the commands of [Performance](../docs/performance.md#one-machine).
+The later build has the other fixes too, among them the sync of producers and gateways before a receipt. The hypervisor took much CPU time from the first run of 0.2.0 in each row.
+
+| Interval | Load | 0.2.0 | With the fix | Build |
+|---|---|---|---|---|
+| 1 s | Phones | 1,284, 1,202, 1,184 | 1,225, 1,178, 1,192 | 5fd7a04 |
+| 100 ms | Phones | 897, 154, 153 | 159, 154, 156 | 70c8fb5 |
+| 15 ms | Phones | 269, 95, 87 | 98, 106, 96 | 70c8fb5 |
+| 15 ms | Batches | 78, 57, 57 | 68, 63, 67 | 5fd7a04 |
+
+So the cost is about 10 ms with 15 ms blocks, and within the spread otherwise.
+
 `bucket_store_mib = 0` still stores no buckets. A block that is sealed, but that too few hosts have verified when every copy is lost, still halts the chain.
 
 ## Tests
