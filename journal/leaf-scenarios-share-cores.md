@@ -18,3 +18,19 @@ in two runs on 12 cores, so the wait is not the cause. It may add to a delay tha
 
 **Fix.** The leaf scenarios run one at a time. Their limits, loads and seeds are unchanged. That adds about 1.5 minutes to CI.
 A network whose hosts all lack CPU time stays slow, as [overload.md](overload.md) records.
+
+## What remains: stolen CPU time
+
+The first full run with this change still failed `censor` with leaves, and `fallback-storm`, while the hypervisor took CPU time from the machine.
+Both were then run on the same machine, once it was quiet, to tell that from a regression. The later build has the fixes up to 70c8fb5, and that of the CI run those up to d43d5e9.
+
+| Scenario | Build | Stolen time | Worst figure, ms | Limit, ms |
+|---|---|---|---|---|
+| `censor` with leaves | In CI | 23 to 30%, sampled just after it | 13,587 | 3,000 |
+| | Later, two runs | Under 1% | 1,994 and 1,415 | 3,000 |
+| | 0.2.0 | Under 1% | 1,463 | 3,000 |
+| `fallback-storm` | In CI | 5 to 9% | 12,288 | 1,616 |
+| | Later | Under 1% | 1,475 | 1,516 |
+| | 0.2.0 | Under 1% | 1,413 | 1,491 |
+
+Each pair used the same CPU time within 10%. Release 0.2.0 was not run under such a loss. These scenarios need their 32 cores, and `fallback-storm` has under 100 ms to spare on both builds.

@@ -51,3 +51,4 @@ None of these has a test yet. Most come from reading, or are documented limits t
 - The loosened checks and the unexplained observations in [release-check.md](release-check.md) and [test-stability.md](test-stability.md) are unchanged.
 - The independent records of requests under faults did not cover two seals, alarms, dishonest hosts, censorship, overload, clock faults or large networks.
 - No Go test covers that a host's configuration extends its certificate retention to that of its buckets, and `TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted` no longer prunes by retention.
+- `fallback-storm` and the scenarios with leaves fail when a hypervisor takes CPU time from their 32 cores; see [leaf-scenarios-share-cores.md](leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).
