@@ -14,11 +14,11 @@ import (
 )
 
 // GapKeyPrefix starts the idempotency key of a payment that the sender makes by itself: a transfer of 1 to its own
-// account, which takes the nonce of an expired transfer so that later ones can execute, or reserves nonces. It costs one fee.
+// account, which takes the nonce of an expired transfer so that later ones can execute, reserves nonces or confirms the nonce. It costs one fee.
 // A request with such a key is refused.
 const GapKeyPrefix = "nonce-gap/"
 
-// isInternal reports whether the payment is a gap filler or a reservation. Version 0.2 accepted GapKeyPrefix in a request.
+// isInternal reports whether the payment is a gap filler, a reservation or a confirmation. Version 0.2 accepted GapKeyPrefix in a request.
 func (t *tracker) isInternal() bool {
 	return strings.HasPrefix(t.payment.IdempotencyKey, GapKeyPrefix) && t.payment.Transfer.Recipient == t.sender.address
 }
@@ -34,8 +34,9 @@ type nonceState struct {
 	// Recorded is the lowest nonce that this store has neither signed nor read from the history.
 	// If Next is higher, another device or a lost store has made payments.
 	Recorded uint64 `json:"recorded,string"`
-	// Passed is the Recorded of version 0.2, which also covered transfers that the store did not keep. Those are searched
-	// again, and count as recorded if the endpoints no longer have them.
+	// Passed is an earlier Recorded that covered transfers which the store did not keep: that of version 0.1 or 0.2, or
+	// the one before an only device's payment became unresolved. Those are searched again, and count as recorded if the
+	// endpoints no longer have them.
 	Passed uint64 `json:"passed,string,omitempty"`
 	// Search is the progress of an unfinished search of the nonces from Recorded on.
 	Search *searchProgress `json:"search,omitempty"`
@@ -60,7 +61,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 	err = s.preparations.run(ctx, -1, func(ctx context.Context) error {
 		s.mutex.Lock()
 		isNonceKnown := s.nonces.IsKnown
-		// IsOnlyDevice takes the nonce of an unresolved payment for its own, so an idle sender must not assume it.
+		// IsOnlyDevice takes the pruned nonce of an unresolved payment for its own, so an idle sender must not assume it.
 		isIdleOnlyDevice := s.options.IsOnlyDevice && !s.isNonceConfirmed && len(s.byNonce) == 0 && s.proofTime.Before(startTime)
 		prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && time.Since(s.proofTime).Abs() < maxProofAge
 		s.mutex.Unlock()

@@ -3,16 +3,20 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 var (
@@ -94,8 +98,9 @@ func TestOnlyDevicesThatTakeTurnsPayEachOrderOnce(t *testing.T) {
 				calls.Wait()
 				testapi.SetBehavior(nil, f.Producers...)
 				f.sendConcurrently(active, replay)
-				if f.requireReceived(10); f.GetLatestBlock().Accounts[testchain.GetAddress(0).TrieKey()].Nonce != 10 {
-					t.Fatal("the account's nonce is not 10, expected no reservation")
+				f.requireReceived(10)
+				if nonce := f.getNonce(); nonce > 12 || f.hasUpdate(func(payment client.Payment) bool { return strings.HasPrefix(payment.Transfer.Memo, "reserve") }) {
+					t.Fatalf("the account's nonce is %d, expected 10 payments, at most one confirmation for each of two bursts, and no reservation", nonce)
 				}
 			})
 		}
@@ -117,7 +122,7 @@ func TestOnlyDeviceSignsBehindAnOpenPaymentOnlyAfterItsOwnReceipt(t *testing.T) 
 		t.Fatal("the receipt of a resumed payment let the sender sign behind an open one")
 	}
 	m.AddBlock(first)
-	m.waitForTransfers(5, 1)
+	m.waitForTransfers(6, 1)
 	m.executeDuring(&calls)
 	m.requireReceived(105)
 }
@@ -143,9 +148,120 @@ func TestUnresolvedPaymentOfAnOnlyDeviceBlocksOthersOnlyIfItsNonceWasAssumed(t *
 			if _, err := sender.Wait(m.ctx, "lost"); !errors.Is(err, client.ErrUnresolved) {
 				t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
 			}
+			if _, err := sender.Start(m.ctx, newRequest("next", 100)); !errors.Is(err, client.ErrIncompleteHistory) {
+				t.Fatalf("the next payment gave %v while the history was unavailable, expected ErrIncompleteHistory", err)
+			}
+			testapi.SetBehavior(pruneHistory(1<<30), m.Producers...)
 			if _, err := sender.Start(m.ctx, newRequest("next", 100)); errors.Is(err, client.ErrIncompleteHistory) != isReadRefused {
 				t.Fatalf("the next payment gave %v", err)
 			}
 		})
 	}
+}
+
+// Signatures are deterministic, so the second device's transfer for the first order is the first device's, and its receipt is old.
+func TestOldReceiptOfAnIdenticalTransferDoesNotConfirmTheNonce(t *testing.T) {
+	for _, indexes := range [][]int{{0, 2, 1}, {0, 2, 1, 3}} {
+		t.Run(fmt.Sprint(indexes), func(t *testing.T) {
+			f, orders := newFixture(t), newBatch(4)
+			for index := range orders {
+				orders[index].ExpiryBlocks = math.MaxUint64
+			}
+			outdatedAnswer, first := f.recordAccountAnswer(), f.openSender(onlyDevice)
+			f.sendConcurrently(first, orders[:1])
+			f.sendConcurrently(first, orders[1:2])
+			f.setAccountBehavior(outdatedAnswer)
+			f.config.Store = &client.MemoryStore{}
+			second := f.openSender(onlyDevice)
+			var replay []client.PaymentRequest
+			for _, index := range indexes {
+				replay = append(replay, orders[index])
+			}
+			_, _ = second.SendBatch(f.ctx, replay, nil) // the outdated read may end a payment as replaced
+			for index := range orders {
+				orders[index].AllowRetry = true
+			}
+			f.sendConcurrently(second, orders)
+			f.requireReceived(4)
+		})
+	}
+}
+
+func TestOnlyDevicePaysForAConfirmationOnlyIfItNeedsOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		count, expectedNonce     int
+		isNewKey, isBalanceExact bool
+	}{"3 payments": {3, 3, false, false}, "10 payments": {10, 11, false, false}, "new keys": {10, 10, true, false}, "exact balance": {5, 5, false, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := testapi.NewOptions()
+			options.MinFee = 1
+			f, orders := startFixture(t, testchain.New(options), &client.MemoryStore{}), newBatch(test.count)
+			for index := range orders {
+				orders[index].IsNewKey = test.isNewKey
+			}
+			if test.isBalanceExact {
+				orders[0].Amount = protocol.TestAccountBalance - 2*uint64(test.count) + 1
+			}
+			_, err := f.openSender(onlyDevice).SendBatch(f.ctx, orders, nil)
+			if f.requireSuccess(err); f.getNonce() != uint64(test.expectedNonce) {
+				t.Fatalf("the account's nonce is %d, expected %d", f.getNonce(), test.expectedNonce)
+			}
+		})
+	}
+}
+
+func TestOnlyDeviceConfirmsItsNonceInALoopOfStartButNotOfSend(t *testing.T) {
+	m, orders := newManualChain(t), newBatch(12)
+	sender := m.openSender(onlyDevice)
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		for index := range 5 {
+			m.sendConcurrently(sender, orders[index:index+1])
+		}
+	})
+	if m.executeDuring(&calls); m.getNonce() != 5 {
+		t.Fatalf("5 sequential Send calls used %d nonces", m.getNonce())
+	}
+	calls.Go(func() {
+		for _, order := range orders[5:] {
+			if _, err := sender.Start(m.ctx, order); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for nonce := uint64(5); nonce < 9; nonce++ { // three payments and the confirmation
+		transfer := m.waitForTransfers(nonce, 1)[0]
+		for nonce < 8 && client.CountCalls(sender) == 0 && m.ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		m.AddBlock(transfer)
+	}
+	m.waitForTransfers(12, 1)
+	m.executeDuring(&calls)
+	m.requireReceived(12)
+}
+
+func TestOnlyDeviceSearchesTheNonceOfAnUnresolvedPayment(t *testing.T) {
+	f := newFixture(t)
+	f.config.HaltTimeout = 200 * time.Millisecond
+	sender, outdatedAnswer := f.openSender(onlyDevice), f.recordAccountAnswer()
+	f.sendPayment(f.openDevice(), "order", 5)
+	var hasSubmitted atomic.Bool
+	testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		switch hasSubmitted.CompareAndSwap(false, request.Method == http.MethodPost); {
+		case request.URL.Path == historyPath:
+			refuseEverything(writer, request, honest)
+		case request.URL.Path == accountPath && !hasSubmitted.Load():
+			outdatedAnswer(writer, request, honest)
+		default:
+			honest.ServeHTTP(writer, request)
+		}
+	}, f.Producers...)
+	if _, err := sender.Send(f.ctx, newRequest("other", 100)); !errors.Is(err, client.ErrUnresolved) {
+		t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
+	}
+	testapi.SetBehavior(nil, f.Producers...)
+	f.sendPayment(sender, "order", 5)
+	f.requireReceived(5)
 }

@@ -71,8 +71,8 @@ func (m *manualChain) holdSubmission(request *http.Request) bool {
 	return request.Context().Err() == nil
 }
 
-func (m *manualChain) getNonce() uint64 {
-	return m.GetLatestBlock().Accounts[testchain.GetAddress(0).TrieKey()].Nonce
+func (f *fixture) getNonce() uint64 {
+	return f.GetLatestBlock().Accounts[testchain.GetAddress(0).TrieKey()].Nonce
 }
 
 func (m *manualChain) canExecute(transfer protocol.Transfer) bool {

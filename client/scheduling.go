@@ -52,14 +52,11 @@ func (s *Sender) endCall(call *signingCall) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.calls, call)
-	s.isNonceConfirmed = s.isNonceConfirmed && len(s.byNonce)+len(s.calls) > 0
+	s.resetConfirmationIfIdle()
 }
 
-// canPipeline reports whether a payment may be signed behind open ones without a reservation.
-// The caller holds the mutex, as for the other methods here but waitForTurn.
-func (s *Sender) canPipeline() bool { return s.options.IsOnlyDevice && s.isNonceConfirmed }
-
 // wakeCalls follows each event that may end errSenderBusy.
+// The caller holds the mutex, as for the other methods here but waitForTurn.
 func (s *Sender) wakeCalls() {
 	if len(s.byNonce) == 0 {
 		s.broadcastIdleSignal()
@@ -73,7 +70,7 @@ func (s *Sender) broadcastIdleSignal() {
 
 // schedulePayments returns how many of unsigned, the first requests of call that need a transfer, may take the next free
 // nonces. It returns 0 and nil if a reservation has served the call. If enough requests wait, it signs their reservation
-// instead, and returns errSenderBusy.
+// or a confirmation instead, and returns errSenderBusy.
 func (s *Sender) schedulePayments(call *signingCall, unsigned []*PaymentRequest) (count int, _ error) {
 	own, boundNonce := s.findBinding(unsigned[0])
 	isNonceClaimed := (own != nil || len(s.byNonce) == 0) && s.signBoundPayments()
@@ -96,11 +93,18 @@ func (s *Sender) schedulePayments(call *signingCall, unsigned []*PaymentRequest)
 			return index, nil
 		}
 		return len(unsigned), nil
-	case own != nil || s.options.IsOnlyDevice:
+	case own != nil:
 		return 1, nil
 	}
 	if err := s.checkSignable(call, unsigned[:1]); err != nil {
 		return 0, err
+	}
+	if s.options.IsOnlyDevice {
+		if !s.needsConfirmation(unsigned[0]) {
+			return 1, nil
+		}
+		s.signConfirmation(call.prepared)
+		return 0, errSenderBusy
 	}
 	references := s.listWaitingReferences()
 	if len(references) < minReservedCount {

@@ -23,8 +23,9 @@ type SenderOptions struct {
 	// the sender gets the nonce through checkers, which takes about 5 blocks.
 	IsKeyUnused bool
 	// IsOnlyDevice states that no other store ever has open payments or running calls for this key while this one does.
-	// The sender then makes no reservations: after the receipt of one payment it signs the others at once, until it is
-	// idle again. If the statement is false, two devices can both pay one order.
+	// The sender then makes no reservations. Once a receipt has confirmed its nonce, it signs every payment at once until it is
+	// idle again. That takes a payment with IsNewKey or, from the fourth payment on, a transfer to itself, which costs one fee.
+	// If the statement is false, two devices can both pay one order.
 	IsOnlyDevice bool
 	// MaxFee bounds the going fee that a request without a fee pays under congestion. Default: 10 times min_fee, or 10.
 	MaxFee uint64
@@ -54,9 +55,11 @@ type Sender struct {
 	// mutex guards the fields below and every tracker.
 	mutex  sync.Mutex
 	nonces nonceState
-	// isNonceConfirmed is set from the receipt of a transfer that this process signed until the sender is idle.
+	// isNonceConfirmed is set from the receipt of a unique transfer until the sender is idle.
 	// A read cannot replace that receipt, because a lagging endpoint proves an outdated nonce.
 	isNonceConfirmed bool
+	// busyPaymentCount payments have been signed since the sender was last idle.
+	busyPaymentCount int
 	// account is the newest verified state, which also serves as a proof of funds. It may be nil.
 	account *Account
 	// unspentBalance is the balance of the last read, less what has been signed for later nonces.
@@ -165,7 +168,7 @@ func (s *Sender) Send(ctx context.Context, request PaymentRequest) (Payment, err
 }
 
 // Start signs the transfer, stores it and starts sending it. For a known idempotency key it returns that payment.
-// It first waits for another device's reservation and for the open payments, with SenderOptions.IsOnlyDevice only for the first.
+// It first waits for another device's reservation and for the open payments, with SenderOptions.IsOnlyDevice only until its nonce is confirmed.
 func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, error) {
 	started, err := s.startPayment(ctx, request)
 	if err != nil {

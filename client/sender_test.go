@@ -185,7 +185,7 @@ func TestHaltIsReportedAndEndsNoPayment(t *testing.T) {
 // It returns the transfer with nonce 1, which expires first.
 func (m *manualChain) startExpiringAndLaterPayments(calls *sync.WaitGroup, sender *client.Sender) protocol.Transfer {
 	first, expiring := newRequest("first", 1), newRequest("expiring", 5)
-	first.Recipient, expiring.ExpiryBlocks = testchain.GetAddress(2), 2
+	first.Recipient, first.IsNewKey, expiring.ExpiryBlocks = testchain.GetAddress(2), true, 2
 	calls.Go(func() {
 		_, _ = sender.SendBatch(m.ctx, []client.PaymentRequest{first, expiring, newRequest("later", 70)}, nil)
 	})

@@ -212,7 +212,8 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 		payment := s.signRequest(&request, maxExpiry)
 		payment.hasAssumedNonce = call.prepared.isNonceAssumed && !s.canPipeline()
 		trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), payment)
-		trackers[index].request, trackers[index].preparation = request, call.prepared
+		trackers[index].request, trackers[index].preparation, trackers[index].isUnique = request, call.prepared, !request.needsHistory()
+		s.busyPaymentCount++
 	}
 	if len(trackers) > 0 {
 		call.isWaiting, call.started, call.requests = false, trackers, call.requests[len(trackers):]

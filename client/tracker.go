@@ -24,6 +24,8 @@ type tracker struct {
 	// request and preparation are set if this process signed the payment.
 	request PaymentRequest
 	preparation
+	// isUnique is set if this process signed the transfer and no other store can have signed it before.
+	isUnique bool
 	// isLate hands the payment to resolvePayments. isNonceSuspect is an unproven sign that the nonce is used.
 	isLate, isNonceSuspect bool
 	// searchTime is when the search for the transfer that used the nonce first failed.
@@ -65,15 +67,12 @@ func (t *tracker) setPayment(next Payment) {
 		t.cancel()
 		delete(s.byNonce, nonce)
 		s.wakeCalls()
-		// A resumed payment may come from a backup, and other devices may have paid since its receipt.
-		if isSignedHere := t.request.IdempotencyKey != ""; isSignedHere && next.Receipt != nil && next.ID == t.payment.ID {
-			s.isNonceConfirmed = len(s.byNonce)+len(s.calls) > 0
-		} else if len(s.byNonce) == 0 {
-			s.isNonceConfirmed = false
-		}
+		s.updateConfirmation(t, &next)
 		// Another device may use this nonce, or may have used it.
 		if next.State == StateExpired || next.State == StateUnresolved && (!s.options.IsOnlyDevice || next.hasAssumedNonce) {
 			s.nonces.Recorded, s.nonces.Passed = min(s.nonces.Recorded, nonce), min(s.nonces.Passed, nonce)
+		} else if next.State == StateUnresolved && nonce < s.nonces.Recorded { // the read of the nonce may have been outdated
+			s.nonces.Recorded, s.nonces.Passed = nonce, max(s.nonces.Passed, s.nonces.Recorded)
 		}
 		if next.State == StateExpired {
 			s.freeNonce = min(s.freeNonce, nonce)

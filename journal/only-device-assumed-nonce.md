@@ -10,24 +10,29 @@ payment, whose outdated nonce cannot execute. `IsOnlyDevice` signed any number b
 
 ## Fix
 
-An idle sender reads the account and signs one payment. It signs behind open payments only from the receipt of a transfer that this process signed,
-until it is idle again. That transfer was open from its signature to its receipt, so by the caller's statement no other device paid in between, and its nonce
-was the account's next. An `unresolved` payment counts as searched only if its nonce was read or confirmed, which its record states.
+An idle sender reads the account and signs one transfer at a time. It signs behind open payments only from the receipt of a *unique* transfer until it is
+idle again. That is a payment with `IsNewKey`, or a confirmation: a transfer to the own account with a random reference, which the sender makes from the fourth payment on.
+No other store can have signed it, so it executed after its signature. It was open until its receipt, so by the caller's statement no other device paid in between,
+and its nonce was the account's next.
+
+The nonce of an `unresolved` payment is searched like any other, because its read may have been outdated. It counts as the sender's own only if it was read
+or confirmed, and every endpoint states that it lacks the transfer.
 
 | Rejected | Reason |
 |---|---|
 | Require only a successful read | A lagging endpoint proves an outdated nonce. The test's `outdated` case pays twice with it |
 | Accept the receipt of a resumed payment | A restored backup holds payments that executed long ago |
 | Exempt new keys | A replaced payment could then not be signed again behind them |
-
-**Still open**, in both clients: the argument has one gap. Two devices that sign the same order at the same nonce with the same expiry make one transfer, whose receipt may be old.
-That needs an endpoint that still serves the very block from which the other device computed its expiry, and no newer block seen by this one.
-`TestKnownBugOldReceiptOfAnIdenticalTransferConfirmsTheNonce` shows it. A fix needs a field that makes the confirming transfer unique.
+| Accept the receipt of any payment that this process signed | The first fix did. Two stores that sign one order with the same nonce and expiry make one transfer, whose receipt may be old |
+| Make each payment unique at no fee | An ID omits the signature, the expiry has a few free bits, and a salt in the memo would fail the checks of released merchants |
+| Prove freshness by a skipped transfer through checkers | It takes about 5 blocks and a list for each burst |
+| Count an `unresolved` nonce as searched after any read | The first fix did. An outdated read and an outage of the history then hid another device's order at that nonce |
 
 **TypeScript** holds the same state in `NonceConfirmation`. An unresolved nonce counts as its own only after an endpoint has served its whole history without it.
 Its tests are `only-device.test.ts` and the turns in `wallet-faults.test.ts`.
 
-**Cost.** A burst from idle waits for one more receipt, and an idle payment makes one read. `Start` blocks behind the first open payment.
+**Cost.** A burst of 4 or more from idle costs one fee and waits for one more receipt, or up to 4 if its calls come one by one. A program that starts payments
+one by one must fund that fee. A batch without funds for it is paid one at a time. An idle payment makes one read.
 
 **Tests.** `client/only_device_test.go` and `TestOnlyDevicesWithRandomTurnsNeverPayAnOrderTwice`. Three older tests opened two payments on a halted chain.
 The two of nonce gaps now begin with a confirming payment, and `TestRestartResumesTheSignedTransfer` requires that nothing is signed
