@@ -207,9 +207,13 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 		}
 		transfer, isExecuted := &receipt.Proof.Transfer, receipt.Proof.Result == protocol.ResultExecuted
 		_, reference := protocol.SplitMemo(transfer.Memo)
-		if reference == nil && !isExecuted {
-			continue
-		} else if reference == nil {
+		if reference == nil {
+			if err := s.loadVersion1Transfers(); err != nil {
+				return err
+			}
+			if !isExecuted || s.version1IDs[receipt.ID] { // the store knows the key of an own transfer
+				continue
+			}
 			reference = new(s.deriveTermsReference(transfer.Recipient, transfer.Amount, transfer.Memo))
 		}
 		known, err := s.findByReference(*reference)

@@ -164,6 +164,13 @@ func (j *journal) listKeyForms(idempotencyKey string) []string {
 	return append(listKeyForms(idempotencyKey), j.keyForms[canonicalizeText(idempotencyKey)]...)
 }
 
+// addReceiptNonce counts a receipt that the store holds outside the journal, until the process ends.
+func (j *journal) addReceiptNonce(nonce uint64) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.receiptNonces = j.receiptNonces.addRange(nonceRange{nonce, nonce + 1})
+}
+
 // findNonceWithoutReceipt returns the lowest nonce from start on whose receipt no segment holds.
 func (j *journal) findNonceWithoutReceipt(start uint64) uint64 {
 	j.mutex.Lock()

@@ -9,18 +9,22 @@ import (
 )
 
 // A version 1 store has one record for each sender, with its open payments, and one for each closed payment.
-// The first segment of the journal takes over the former. The latter stay in place, since a Store cannot list its keys.
+// The first segment of the journal takes over the former. All stay in place, since a Store need not list its keys.
+
+const version1PaymentPrefix = "payment-"
+
+type version1SenderRecord struct {
+	NextNonce    uint64           `json:"next_nonce,string"`
+	IsNonceKnown bool             `json:"nonce_known"`
+	Account      *accountRecord   `json:"account"`
+	Open         []*paymentRecord `json:"open"`
+}
 
 // loadVersion1Sender returns the open payments. It trusts no stored nonce, because that has neither a checksum nor a
 // proof: the next payment reads the nonce.
 func (s *Sender) loadVersion1Sender() (map[protocol.Reference]*Payment, error) {
 	key, open := formatSenderKey(s.address), map[protocol.Reference]*Payment{}
-	record, err := loadRecord[struct {
-		NextNonce    uint64           `json:"next_nonce,string"`
-		IsNonceKnown bool             `json:"nonce_known"`
-		Account      *accountRecord   `json:"account"`
-		Open         []*paymentRecord `json:"open"`
-	}](s.client.config.Store, key, uncheckedVersion)
+	record, err := loadRecord[version1SenderRecord](s.client.config.Store, key, uncheckedVersion)
 	if record == nil {
 		return nil, err
 	}
@@ -38,22 +42,63 @@ func (s *Sender) loadVersion1Sender() (map[protocol.Reference]*Payment, error) {
 			open[protocol.DeriveReference(s.key.PublicKey(), payment.IdempotencyKey)] = payment
 		}
 	}
-	return open, nil
+	return open, s.migrateNonces(record.NextNonce)
 }
 
-// migrateVersion2Nonces makes the next search cover the nonces without a stored receipt. It leaves a store that began as
-// version 1 alone: a search could not tell its own payments of that time from those of other devices.
-func (s *Sender) migrateVersion2Nonces() error {
-	version1Record, err := s.client.config.Store.Load(formatSenderKey(s.address))
-	if nonce := s.journal.findNonceWithoutReceipt(0); version1Record == nil && nonce < min(s.nonces.Recorded, s.nonces.Next) {
+// migrateNonces makes the next search cover the nonces below endNonce whose receipts the store lacks.
+func (s *Sender) migrateNonces(endNonce uint64) error {
+	if err := s.loadVersion1Transfers(); err != nil {
+		return err
+	}
+	if nonce := s.journal.findNonceWithoutReceipt(0); nonce < endNonce {
 		s.nonces.Recorded, s.nonces.Passed = nonce, s.nonces.Recorded
 	}
-	return err
+	return nil
+}
+
+// loadVersion1Transfers sets version1IDs, once, and tells the journal the nonces that have a receipt in those records.
+// It leaves out a damaged record, so that its transfer counts as another device's. The caller holds the mutex.
+func (s *Sender) loadVersion1Transfers() error {
+	if s.version1IDs != nil {
+		return nil
+	}
+	store, ids := s.client.config.Store, map[protocol.Hash]bool{}
+	addTransfer := func(record *paymentRecord) {
+		if payment, err := decodePayment(record, nil); err == nil && payment.Transfer.Sender == s.key.PublicKey() {
+			if ids[payment.ID] = true; payment.Receipt != nil && payment.Receipt.ID == payment.ID {
+				s.journal.addReceiptNonce(payment.Transfer.Nonce)
+			}
+		}
+	}
+	sender, err := loadRecord[version1SenderRecord](store, formatSenderKey(s.address), uncheckedVersion)
+	if err != nil && !errors.Is(err, ErrDamagedStore) {
+		return err
+	}
+	var keys []string
+	if lister, canList := store.(KeyLister); canList && (sender != nil || err != nil) {
+		if keys, err = lister.ListKeys(version1PaymentPrefix); err != nil {
+			return err
+		}
+	}
+	if sender != nil {
+		for _, record := range sender.Open {
+			addTransfer(record)
+		}
+	}
+	for _, key := range keys {
+		record, err := loadRecord[paymentRecord](store, key, uncheckedVersion)
+		if err != nil && !errors.Is(err, ErrDamagedStore) {
+			return err
+		}
+		addTransfer(record)
+	}
+	s.version1IDs = ids
+	return nil
 }
 
 // loadVersion1Payment returns nil if the store has no closed version 1 payment with idempotencyKey.
 func (s *Sender) loadVersion1Payment(idempotencyKey string) (*Payment, error) {
-	key := fmt.Sprintf("payment-%x", sha256.Sum256(append(s.address[:], idempotencyKey...)))
+	key := fmt.Sprintf("%s%x", version1PaymentPrefix, sha256.Sum256(append(s.address[:], idempotencyKey...)))
 	record, err := loadRecord[paymentRecord](s.client.config.Store, key, uncheckedVersion)
 	if record == nil {
 		return nil, err

@@ -147,8 +147,9 @@ func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, erro
 func (s *Sender) observeAccount(account *Account) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.nonces.IsKnown { // Recorded may come from an unchecked version 1 record
+	if !s.nonces.IsKnown { // Recorded and Passed may come from an unchecked version 1 record
 		s.nonces.Recorded = min(s.nonces.Recorded, account.Nonce+uint64(len(s.byNonce)))
+		s.nonces.Passed = min(s.nonces.Passed, account.Nonce+uint64(len(s.byNonce)))
 	}
 	s.nonces.Next, s.nonces.IsKnown = max(s.nonces.Next, account.Nonce), true
 	if s.account == nil || account.GetCompleteNumber() >= s.account.GetCompleteNumber() {

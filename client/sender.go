@@ -72,6 +72,8 @@ type Sender struct {
 	// byReference holds the payments that are open or whose closing is not yet durable, and byNonce the open ones.
 	byReference map[protocol.Reference]*tracker
 	byNonce     map[uint64]*tracker
+	// version1IDs are the transfers that this store signed under version 0.1. It is nil until they are needed.
+	version1IDs map[protocol.Hash]bool
 	// reservationScanNonce is the end of the nonces that scanForReservations has tried.
 	reservationScanNonce uint64
 	// freeNonce is a lower bound of the nonces that no open payment holds.
@@ -137,7 +139,11 @@ func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 		s.account = account
 	}
 	if last.Previous == nil {
-		if err := s.migrateVersion2Nonces(); err != nil {
+		endNonce := s.nonces.Recorded
+		if s.nonces.IsKnown { // the nonces from Next on are those of open payments
+			endNonce = min(endNonce, s.nonces.Next)
+		}
+		if err := s.migrateNonces(endNonce); err != nil {
 			return nil, err
 		}
 	}

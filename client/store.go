@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +26,13 @@ type Store interface {
 	Save(key string, value []byte) error
 	// Lock waits until the caller is the only holder of key's lock among all users of the store.
 	Lock(ctx context.Context, key string) (unlock func(), err error)
+}
+
+// KeyLister is an optional method of a Store, which only one with payments of version 0.1 needs. Without it, the
+// sender takes those payments for another device's, so that a new request with the terms of one gets ErrSameTerms.
+type KeyLister interface {
+	// ListKeys returns the keys that start with prefix, in any order.
+	ListKeys(prefix string) ([]string, error)
 }
 
 // FileStore is a Store with one private file for each key. Several processes may share its directory.
@@ -50,6 +58,17 @@ func (s *FileStore) Load(key string) ([]byte, error) {
 // Save implements Store.
 func (s *FileStore) Save(key string, value []byte) error {
 	return durablefile.Replace(filepath.Join(s.directory, key), durablefile.Private, bytes.NewReader(value))
+}
+
+// ListKeys implements KeyLister.
+func (s *FileStore) ListKeys(prefix string) (keys []string, _ error) {
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, prefix) && !strings.Contains(name, ".") { // locks and temporary files have a dot
+			keys = append(keys, name)
+		}
+	}
+	return keys, err
 }
 
 // Lock implements Store. The operating system releases the lock of a process that dies.
@@ -78,6 +97,16 @@ func (s *MemoryStore) Load(key string) ([]byte, error) {
 func (s *MemoryStore) Save(key string, value []byte) error {
 	s.values.Store(key, bytes.Clone(value))
 	return nil
+}
+
+// ListKeys implements KeyLister.
+func (s *MemoryStore) ListKeys(prefix string) (keys []string, _ error) {
+	for key := range s.values.Range {
+		if key := key.(string); strings.HasPrefix(key, prefix) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
 }
 
 // Lock implements Store.

@@ -97,15 +97,14 @@ func (f *fixture) storeVersion1Payments() *recordingStore {
 	encode := func(payment client.Payment, receipt []byte) map[string]any {
 		return map[string]any{"idempotency_key": []byte(payment.IdempotencyKey), "chain_id": payment.ChainID, "transfer": protocol.Encode(&payment.Transfer), "state": payment.State, "receipt": receipt}
 	}
-	for key, record := range map[string]any{
-		"chain":   map[string]any{"chain_id": f.Chain.ID, "latest": protocol.Encode(closed.Receipt.Certificate)},
-		senderKey: map[string]any{"next_nonce": "9", "nonce_known": true, "open": []any{encode(open, nil)}},
+	f.config.Store = store
+	for key, record := range map[string]map[string]any{
+		"chain":   {"chain_id": f.Chain.ID, "latest": protocol.Encode(closed.Receipt.Certificate)},
+		senderKey: {"next_nonce": "9", "nonce_known": true, "open": []any{encode(open, nil)}},
 		fmt.Sprintf("payment-%x", sha256.Sum256(append(address[:], "closed"...))): encode(closed, closed.Receipt.Encode()),
 	} {
-		encoded, err := json.Marshal(map[string]any{"version": 1, "record": record})
-		f.requireSuccess(errors.Join(err, store.Save(key, encoded)))
+		f.saveVersion1Record(key, record)
 	}
-	f.config.Store = store
 	f.openClient()
 	return store
 }

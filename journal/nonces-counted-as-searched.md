@@ -15,6 +15,10 @@ referred to an earlier one, `forgetPayment` kept the nonce, and the search passe
 | Lost or mixed segments | Each segment and index record of version 3 holds a digest of all earlier segments, those of version 2 included. An index record also holds the checksum of each of its segments. A mismatch is `ErrDamagedStore` |
 | A transfer without a reference | The search stores it under its recipient, amount and memo. A request with those terms is refused and names it, until the caller sets `AllowSameTerms` |
 | A store of version 0.2 | Its first search covers the nonces without a stored receipt, unless every endpoint answers that it lacks them. The first version accepted one such answer while an archive was down |
+| A store that began under version 0.1 | The same. Its own payments of that time have no reference and are stored under a hash of their keys, so the sender lists those records and recognizes the transfers by ID |
+
+The first fix left stores of version 0.1 out, because `Store` cannot list its keys and a search would have refused every recurring payment. A directory can be listed,
+so `KeyLister` is an optional method. A store without it gets those refusals, which `AllowSameTerms` overrides.
 
 A head record would also report a lost tail, for a second synced write in each step. It is not needed: such a journal is an older backup, and the
 account's nonce shows what it lacks.
@@ -22,10 +26,7 @@ account's nonce shows what it lacks.
 **TypeScript.** `forgetPayment` deletes only a final payment's receipt. A storage cannot list its keys, so a hash-chained index holds 8 bytes of each final record's name, and a
 missing record or segment is `invalid_storage`. Records that version 0.2 forgot or lost are not in it, which stays a known bug. Its tests are `keys.test.ts` and `wallet-faults.test.ts`.
 
-**Still open.** A store that began under version 0.1 does not search the nonces that it passed then. Its own payments of that time are stored under a hash
-of their keys and cannot be listed, so a search would refuse every recurring payment after the upgrade. `TestKnownBugNoncesThatAVersion1StorePassedAreNotSearched` shows it.
-
-**Cost.** Version 0.2 cannot read the new segments. The first open after the upgrade reads every segment. A sender keeps 8 more bytes in memory for each segment.
+**Cost.** Version 0.2 cannot read the new segments. The first open after the upgrade reads every segment, and every payment record of version 0.1. A sender keeps 8 more bytes in memory for each segment.
 
 **Tests.** `TestLostSegmentsNeverPayAnOrderAgain`, `TestBackupOverAnotherStoreNeverPaysAnOrderAgain`, `TestTransferWithoutAReferenceStopsARequestWithItsTerms`,
-`TestVersion2StoreSearchesTheNoncesThatItPassed` and `TestCopiedRestoredAndPartlyLostStoresNeverPayAnOrderTwice`.
+`TestVersion2StoreSearchesTheNoncesThatItPassed`, `client/migration_test.go` and `TestCopiedRestoredAndPartlyLostStoresNeverPayAnOrderTwice`.
