@@ -216,6 +216,9 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 			}
 			reference = new(s.deriveTermsReference(transfer.Recipient, transfer.Amount, transfer.Memo))
 		}
+		if form, exists := findKeyFormInMemo(transfer); exists { // lookups precede the write
+			s.journal.addKeyForm(form)
+		}
 		known, err := s.findByReference(*reference)
 		isOwn := known != nil && known.payment.Receipt != nil && known.payment.boundReferences != ""
 		if reserved := parseReservation(receipt.Certificate.Header.ChainID, transfer); reserved != nil && !isOwn {

@@ -42,7 +42,7 @@ type journal struct {
 	checksums []shortChecksum
 	// receiptNonces are the nonces whose transfer a segment holds with its receipt.
 	receiptNonces nonceSet
-	// keyForms holds the keys of version 2 segments that are not canonical, by their canonical form.
+	// keyForms holds the keys that are not canonical, of version 2 segments and from memos, by their canonical form.
 	keyForms map[string][]string
 }
 
@@ -120,12 +120,12 @@ func (j *journal) startIndex(start uint32) {
 
 // addIndex makes the segments of index part of the journal.
 func (j *journal) addIndex(index *indexRecord) {
+	for _, form := range index.KeyForms {
+		j.addKeyForm(form)
+	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	maps.Copy(j.locations, index.Locations)
-	for _, form := range index.KeyForms {
-		j.keyForms[canonicalizeText(form)] = append(j.keyForms[canonicalizeText(form)], form)
-	}
 	j.checksums = append(j.checksums, index.Checksums...)
 	for _, checksum := range index.Checksums {
 		j.digest = sha256.Sum256(binary.BigEndian.AppendUint64(j.digest[:], uint64(checksum)))
@@ -145,6 +145,9 @@ func (j *journal) addSegment(added *segment) {
 		}
 		if transfer := new(protocol.Transfer); payment.Receipt != nil && protocol.Decode(payment.Transfer, transfer) == nil {
 			index.ReceiptNonces = index.ReceiptNonces.addRange(nonceRange{transfer.Nonce, transfer.Nonce + 1})
+			if form, exists := findKeyFormInMemo(transfer); exists {
+				index.KeyForms = append(index.KeyForms, form)
+			}
 		}
 	}
 	j.addIndex(index)
@@ -157,7 +160,15 @@ func (j *journal) addSegment(added *segment) {
 	j.unindexed.End++
 }
 
-// listKeyForms also has the forms of idempotencyKey that version 0.2 stored.
+func (j *journal) addKeyForm(form string) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if canonical := canonicalizeText(form); !slices.Contains(j.keyForms[canonical], form) {
+		j.keyForms[canonical] = append(j.keyForms[canonical], form)
+	}
+}
+
+// listKeyForms also has the forms of idempotencyKey in keyForms.
 func (j *journal) listKeyForms(idempotencyKey string) []string {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()

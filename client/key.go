@@ -21,16 +21,29 @@ func canonicalizeText(text string) string {
 	return cmp.Or(strings.TrimSpace(norm.NFC.String(text)), text)
 }
 
-// listKeyForms returns the forms under which idempotencyKey may have been paid: as given, canonical and decomposed.
-// Version 0.2 derived the reference from the bytes that it was given.
+// keyPaddings are the prefixes and suffixes that a key commonly gets from a line of a file or a pasted field.
+var keyPaddings = [][2]string{{"", " "}, {"", "\t"}, {"", "\n"}, {"", "\r"}, {"", "\r\n"}, {"", "\u00a0"}, {" ", ""}, {" ", " "}}
+
+// listKeyForms returns the forms under which idempotencyKey may have been paid: as given, canonical, decomposed and padded.
+// Version 0.2 derived the reference from the bytes that it was given, and a hash can only confirm a guess of those.
 func listKeyForms(idempotencyKey string) []string {
 	forms, canonical := []string{idempotencyKey}, canonicalizeText(idempotencyKey)
-	for _, form := range []string{canonical, norm.NFD.String(canonical)} {
+	candidates := []string{canonical, norm.NFD.String(canonical)}
+	for _, padding := range keyPaddings {
+		candidates = append(candidates, padding[0]+canonical+padding[1])
+	}
+	for _, form := range candidates {
 		if !slices.Contains(forms, form) && canonicalizeText(form) == canonical {
 			forms = append(forms, form)
 		}
 	}
 	return forms
+}
+
+// findKeyFormInMemo returns the memo of transfer if its reference proves that to be its key, and it is not canonical.
+func findKeyFormInMemo(transfer *protocol.Transfer) (form string, exists bool) {
+	memo, reference := protocol.SplitMemo(transfer.Memo)
+	return memo, reference != nil && memo != canonicalizeText(memo) && *reference == protocol.DeriveReference(transfer.Sender, memo)
 }
 
 // getMemoText returns the canonical form of the transfer's memo, without its reference.
@@ -48,7 +61,7 @@ func (s *Sender) deriveReference(idempotencyKey string) protocol.Reference {
 // the canonical form, which a retry uses. The caller holds the mutex.
 func (s *Sender) findTracker(idempotencyKey string) (found *tracker, _ error) {
 	for _, form := range s.journal.listKeyForms(idempotencyKey) {
-		candidate, err := s.findByKeyForm(form)
+		candidate, err := s.findByKeyForm(idempotencyKey, form)
 		if err != nil {
 			return nil, err
 		}
@@ -65,9 +78,10 @@ func (s *Sender) findTracker(idempotencyKey string) (found *tracker, _ error) {
 	return found, nil
 }
 
-func (s *Sender) findByKeyForm(form string) (*tracker, error) {
+// findByKeyForm looks for a record of version 1, which costs a read of the store, under no padding but that of idempotencyKey.
+func (s *Sender) findByKeyForm(idempotencyKey, form string) (*tracker, error) {
 	reference := protocol.DeriveReference(s.key.PublicKey(), form)
-	if found, err := s.findByReference(reference); found != nil || err != nil {
+	if found, err := s.findByReference(reference); found != nil || err != nil || form != idempotencyKey && form != strings.TrimSpace(form) {
 		return found, err
 	}
 	payment, err := s.loadVersion1Payment(form)
@@ -85,7 +99,7 @@ func (s *Sender) findByReference(reference protocol.Reference) (*tracker, error)
 // findExecutedForm returns the receipt of a transfer that paid any form of idempotencyKey, or nil. The caller holds the mutex.
 func (s *Sender) findExecutedForm(idempotencyKey string) (*Receipt, error) {
 	for _, form := range s.journal.listKeyForms(idempotencyKey) {
-		if found, err := s.findByKeyForm(form); err != nil {
+		if found, err := s.findByKeyForm(idempotencyKey, form); err != nil {
 			return nil, err
 		} else if found != nil && found.payment.State == StateFinal {
 			return found.payment.Receipt, nil

@@ -42,22 +42,39 @@ func TestFormsOfOneKeyPayOnceAndVerify(t *testing.T) {
 	}
 }
 
+// executeVersion2Transfer pays as version 0.2 did from another store, with the reference of the bytes of key.
+func (f *fixture) executeVersion2Transfer(key, memo string) protocol.Hash {
+	return f.executeTransfer(5, protocol.JoinMemo(memo, protocol.DeriveReference(protocol.DeriveTestAccountKey(0).PublicKey(), key)))
+}
+
 func TestKeyThatWasPaidWithoutNormalizationIsFound(t *testing.T) {
-	for _, keys := range [][2]string{{"Jose\u0301", "Jose\u0301"}, {"Jose\u0301", "Jos\u00e9"}, {" a", " a"}, {"\u095b", "\u095b"}} {
+	const mixed = "  e\u0301\u00e9  "
+	for _, test := range []struct{ paidKey, key, memo string }{
+		{"Jose\u0301", "Jose\u0301", ""}, {"Jose\u0301", "Jos\u00e9", ""}, {"   a", "   a", ""}, {"\u095b", "\u095b", ""},
+		{"order-1\r\n", "order-1", ""}, {"order-1 ", "order-1\n", "rent"}, {" a", "a", ""}, {mixed, "\u00e9\u00e9", mixed},
+	} {
 		for _, isNonceCached := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%+q cached nonce %t", keys, isNonceCached), func(t *testing.T) {
-				f := newFixture(t)
-				sender := f.openDevice()
+			t.Run(fmt.Sprintf("%+q cached nonce %t", test, isNonceCached), func(t *testing.T) {
+				f, request := newFixture(t), newRequest(test.key, 5)
+				sender := f.openSender(client.SenderOptions{})
 				if f.sendPayment(sender, "initial", 100); !isNonceCached {
-					sender = f.openDevice()
+					sender.Close()
+					f.config.Store = &client.MemoryStore{}
+					sender = f.openSender(client.SenderOptions{})
 				}
-				id := f.executeTransfer(5, protocol.JoinMemo("", protocol.DeriveReference(protocol.DeriveTestAccountKey(0).PublicKey(), keys[0])))
-				payment := f.sendPayment(sender, keys[1], 5)
-				if f.requireReceived(105); payment.ID != id {
-					t.Fatalf("the payment is transfer %s, expected %s", payment.ID, id)
+				id := f.executeVersion2Transfer(test.paidKey, test.memo)
+				request.Memo = test.memo
+				for range 2 {
+					payment, err := sender.Send(f.ctx, request)
+					f.requireSuccess(err)
+					if f.requireReceived(105); payment.ID != id {
+						t.Fatalf("the payment is transfer %s, expected %s", payment.ID, id)
+					}
+					expected := client.Expectation{Recipient: testchain.GetAddress(1), Amount: 5, IdempotencyKey: test.key, AllowAnyOrder: test.memo == "rent"}
+					f.requireSuccess(expected.Check(payment.Receipt))
+					sender.Close()
+					sender = f.openSender(client.SenderOptions{})
 				}
-				expected := client.Expectation{Recipient: testchain.GetAddress(1), Amount: 5, IdempotencyKey: keys[1]}
-				f.requireSuccess(expected.Check(payment.Receipt))
 			})
 		}
 	}

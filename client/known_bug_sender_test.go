@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/client"
@@ -16,4 +17,15 @@ func TestKnownBugPrunedUnresolvedPaymentBlocksLaterOrders(t *testing.T) {
 		f.requireSuccess(err)
 	}
 	knownbug.ExpectFailure(t, err)
+}
+
+// The chain has only the hash of the key. Version 0.2 also took the two forms for two keys.
+func TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore(t *testing.T) {
+	f := newFixture(t)
+	id := f.executeVersion2Transfer("order-1   ", "")
+	var violation error
+	if payment := f.sendPayment(f.openDevice(), "order-1", 5); payment.ID != id {
+		violation = fmt.Errorf("transfer %s pays the key of %s again", payment.ID, id)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

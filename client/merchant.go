@@ -36,6 +36,10 @@ func (e *Expectation) Check(receipt *Receipt) error {
 	hasReferenceOf := func(form string) bool {
 		return reference != nil && *reference == protocol.DeriveReference(transfer.Sender, form)
 	}
+	keyForms := listKeyForms(e.IdempotencyKey)
+	if getMemoText(transfer) == canonicalizeText(e.IdempotencyKey) {
+		keyForms = append(keyForms, memo)
+	}
 	switch {
 	case receipt.Proof.Result != protocol.ResultExecuted:
 		return fmt.Errorf("%w: the result is %s, so no money moved", ErrUnexpectedPayment, receipt.Proof.Result)
@@ -45,7 +49,7 @@ func (e *Expectation) Check(receipt *Receipt) error {
 		return fmt.Errorf("%w: the amount is %d, expected %d", ErrUnexpectedPayment, transfer.Amount, e.Amount)
 	case e.Memo != nil && getMemoText(transfer) != canonicalizeText(*e.Memo):
 		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, memo, *e.Memo)
-	case e.IdempotencyKey != "" && !slices.ContainsFunc(listKeyForms(e.IdempotencyKey), hasReferenceOf):
+	case e.IdempotencyKey != "" && !slices.ContainsFunc(keyForms, hasReferenceOf):
 		return fmt.Errorf("%w: its reference is not that of order %q", ErrUnexpectedPayment, e.IdempotencyKey)
 	case e.IdempotencyKey != "" && e.Memo == nil && !e.AllowAnyOrder && memo != "" && getMemoText(transfer) != canonicalizeText(e.IdempotencyKey):
 		return fmt.Errorf("%w: its memo %q could name another order than %q; also state the memo that the order has", ErrUnexpectedPayment, memo, e.IdempotencyKey)

@@ -11,7 +11,7 @@ that prefix in a request, so such a payment did not wait for another device's re
 ## Fix
 
 The senders own the rule. A new transfer's reference derives from the trimmed NFC form. Every lookup, the merchant's check included, tries the key as given,
-that form and its NFD. Memos are signed as given and compared in canonical form. The reserved prefix is refused.
+that form, its NFD and eight common paddings. A transfer whose memo hashes to its reference reveals its key, and the store indexes that form too. Memos are signed as given and compared in canonical form. The reserved prefix is refused.
 
 | Rejected | Reason |
 |---|---|
@@ -20,7 +20,10 @@ that form and its NFD. Memos are signed as given and compared in canonical form.
 | Trim every key | Binary counters that end with the bytes 9 and 10 would be one key, and a payment would be skipped |
 
 **Cost.** Keys that differ only in form or padding are now one key. A merchant or a second device with version 0.2 does not recognize a new payment
-whose key was not canonical. A reference is a hash, so a key that version 0.2 paid with padding, or in a mixed form, is found by other stores only by those bytes.
-The Go store that paid it indexes its text. The first version of the fix lacked that, and an independent test paid `order-1 ` again through a batch, which trims its cells.
+whose key was not canonical. A lookup hashes up to 11 forms.
+
+**Still open.** A reference is a hash, and the forms of a key are unbounded. So a key that version 0.2 paid with another padding or in a mixed form, and with another memo,
+is found by other stores only by those bytes: `TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore`. Equal terms cannot decide it, since recurring payments have them.
+It is no regression: version 0.2 took such a pair for two keys even in one store. The Go store that paid it indexes its text. The first version of the fix lacked that, and an independent test paid `order-1 ` again through a batch, which trims its cells.
 
 **Tests.** `client/key_test.go`, `TestPaddedKeyOfAVersion2StoreIsFoundInAnyForm`, and `keys.test.ts` in TypeScript. The script that showed the prefix's double payment expects a submission, and so stops at the refusal.
