@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
@@ -58,29 +57,6 @@ func TestKnownBugWithheldRecoveryAnswersStopLists(t *testing.T) {
 	var violation error
 	if host.GetInclusionList(id) == nil {
 		violation = fmt.Errorf("no list formed during 8 final blocks; the wiped host is %s", n.hosts[0].GetStatus().Detail)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugOneChangedBitInAThirdOfSigningRecordsHaltsFinality(t *testing.T) {
-	const offset = 100 // within the first entry
-	n := newFullNetwork(t, nil, nil)
-	damaged := n.hosts[:4]
-	n.crashHosts(damaged...)
-	for _, host := range damaged {
-		content, err := host.fileSystem.ReadFile(signer.FileName)
-		n.check(err)
-		content[offset] ^= 1
-		file, err := host.fileSystem.OpenFile(signer.FileName, 0)
-		n.check(err)
-		_, err = file.Write(content)
-		n.check(errors.Join(err, file.Sync(), file.Close()))
-	}
-	n.startHosts(damaged...)
-	number := n.getFinalNumber()
-	var violation error
-	if !n.scheduler.RunUntil(15*time.Second, func() bool { return n.getFinalNumber() >= number+2 }) {
-		violation = fmt.Errorf("finality is halted: %s", damaged[0].GetStatus().Detail)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -204,4 +205,21 @@ func TestPowerLossNeverLowersTheReportedNumber(t *testing.T) {
 	if restored := host.GetStatus().FinalNumber; reported < 3 || restored < reported {
 		t.Fatalf("final_number is %d after a power loss, and was %d before", restored, reported)
 	}
+}
+
+func TestOneChangedBitInEverySigningRecordDoesNotHaltFinality(t *testing.T) {
+	const offset = 100 // within the first entry
+	n := newFullNetwork(t, nil, nil)
+	n.crashHosts(n.hosts...)
+	for _, host := range n.hosts {
+		content, err := host.fileSystem.ReadFile(signer.FileName)
+		n.check(err)
+		content[offset] ^= 1
+		file, err := host.fileSystem.OpenFile(signer.FileName, 0)
+		n.check(err)
+		_, err = file.Write(content)
+		n.check(errors.Join(err, file.Sync(), file.Close()))
+	}
+	n.startHosts(n.hosts...)
+	n.waitForBlocks(2, 5*time.Second)
 }

@@ -212,7 +212,7 @@ func (s *Signer) writeLog(entries [][]byte, isWhole bool) (err error) {
 	case s.isClosed:
 		return newRefusal("the signer is closed")
 	case s.log == nil:
-		s.log, err = storage.CreateLog(s.options.FileSystem, FileName, entries...)
+		s.log, err = storage.CreateMirroredLog(s.options.FileSystem, FileName, entries...)
 		return err
 	case isWhole:
 		return s.log.Replace(entries...)

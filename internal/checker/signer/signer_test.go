@@ -281,8 +281,8 @@ func TestLogStaysBoundedOnAHostThatNeverVotes(t *testing.T) {
 	content, err := h.fileSystem.ReadFile(signer.FileName)
 	h.check(err)
 	h.restart()
-	if len(content) > 1200_000 || len(h.ListConfirmed()) != 4 {
-		t.Fatalf("the log has %d bytes and %d confirmed lists", len(content), len(h.ListConfirmed()))
+	if len(content)/2 > 1200_000 || len(h.ListConfirmed()) != 4 {
+		t.Fatalf("the two copies of the log have %d bytes and %d confirmed lists", len(content), len(h.ListConfirmed()))
 	}
 }
 

@@ -34,7 +34,7 @@ func CreateRecord(fileSystem storage.FileSystem, chainID protocol.Hash, nodeKey 
 }
 
 func createRecordLog(fileSystem storage.FileSystem, content *record) error {
-	log, err := storage.CreateLog(fileSystem, FileName, content.encode())
+	log, err := storage.CreateMirroredLog(fileSystem, FileName, content.encode())
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func ForceCreateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, hos
 
 // ExportRecord returns the record as JSON. The host must be stopped. The error wraps fs.ErrNotExist if there is none.
 func ExportRecord(fileSystem storage.FileSystem) ([]byte, error) {
-	log, stored, err := readRecord(fileSystem)
+	log, stored, err := readRecord(fileSystem, slog.Default())
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func removeExportMarker(fileSystem storage.FileSystem) error {
 // ReadFinality returns the unverified certificate that justified the latest vote, and whether the record has an alarm.
 // parent is nil if the record holds none, or is lost. The host must be stopped.
 func ReadFinality(fileSystem storage.FileSystem) (parent *protocol.Certificate, hasAlarm bool, err error) {
-	log, stored, err := readRecord(fileSystem)
+	log, stored, err := readRecord(fileSystem, slog.Default())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
 		return nil, false, nil
 	} else if err != nil {
@@ -138,10 +138,13 @@ func (r *record) checkOwner(chain *protocol.Chain, host int) error {
 }
 
 // readRecord opens the log and merges its entries.
-func readRecord(fileSystem storage.FileSystem) (*storage.FileLog, *record, error) {
-	log, entries, err := storage.OpenLog(fileSystem, FileName)
+func readRecord(fileSystem storage.FileSystem, logger *slog.Logger) (*storage.FileLog, *record, error) {
+	log, entries, isRepaired, err := storage.OpenMirroredLog(fileSystem, FileName)
 	if err != nil {
 		return nil, nil, err
+	}
+	if isRepaired {
+		logger.Error("signing record was damaged and is repaired from its other copy; check the disk", "file", FileName)
 	}
 	merged := &record{}
 	for index, entry := range entries {
@@ -159,10 +162,10 @@ func readRecord(fileSystem storage.FileSystem) (*storage.FileLog, *record, error
 }
 
 // openRecord returns the host's record, compacted. If the record is lost, it returns a nil log
-// and an empty record. A corrupt record counts as lost and is renamed.
+// and an empty record. A record that its two copies cannot restore counts as lost and is renamed.
 func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, logger *slog.Logger) (*storage.FileLog, *record, error) {
 	owner := &record{ChainID: chain.ID, NodeKey: chain.Hosts[host].NodeKey}
-	log, stored, err := readRecord(fileSystem)
+	log, stored, err := readRecord(fileSystem, logger)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, owner, nil

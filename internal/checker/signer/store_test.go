@@ -103,7 +103,7 @@ func TestDamagedRecordCountsAsLostAndDoesNotBlockTheStart(t *testing.T) {
 	h.check(h.vote(1, 0))
 	content, err := h.fileSystem.ReadFile(signer.FileName)
 	h.check(err)
-	content = bytes.Replace(content, []byte("node_key"), []byte("node_kex"), 1)
+	content = bytes.ReplaceAll(content, []byte("node_key"), []byte("node_kex")) // in both copies
 	file, err := h.fileSystem.OpenFile(signer.FileName, 0)
 	h.check(err)
 	_, err = file.Write(content)

@@ -137,7 +137,7 @@ func TestTornManifestIsNotDamaged(t *testing.T) {
 }
 
 func TestLogWithAChangedVersionIsCorruptUnlessItsChecksumCoversThat(t *testing.T) {
-	_, content, _ := encodeLog([][]byte{[]byte("record")}, 0)
+	_, content, _ := encodeLog(logVersion, [][]byte{[]byte("record")}, 0)
 	for version := logVersion + 1; version < 256; version++ {
 		content[len(logMagic)] = byte(version)
 		if _, err := decodeLog(content); !errors.Is(err, ErrCorrupt) {

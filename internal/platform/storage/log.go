@@ -18,6 +18,7 @@ const maxSpareSize = 896 << 10
 type FileLog struct {
 	fileSystem FileSystem
 	name       string
+	version    byte
 
 	mutex  sync.Mutex // Held across write and sync, so that only the last frame can be torn.
 	file   File
@@ -29,37 +30,46 @@ type FileLog struct {
 
 // CreateLog durably creates the log name with the records. The error wraps fs.ErrExist if the log exists.
 func CreateLog(fileSystem FileSystem, name string, records ...[]byte) (*FileLog, error) {
-	_, err := fileSystem.ReadFile(name)
-	if err == nil {
-		err = fs.ErrExist
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("create log %s: %w", name, err)
-	}
-	log := &FileLog{fileSystem: fileSystem, name: name}
-	if err := log.Replace(records...); err != nil {
+	log := &FileLog{fileSystem: fileSystem, name: name, version: logVersion}
+	if err := log.createFile(records); err != nil {
 		return nil, err
 	}
 	return log, nil
 }
 
+func (l *FileLog) createFile(records [][]byte) error {
+	_, err := l.fileSystem.ReadFile(l.name)
+	if err == nil {
+		err = fs.ErrExist
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("create log %s: %w", l.name, err)
+	}
+	return l.Replace(records...)
+}
+
 // OpenLog opens the log name, removes a torn last frame and returns the records, which are then durable.
 // It never creates a log: the error wraps fs.ErrNotExist if there is none, and ErrCorrupt or ErrFormat if it is unreadable.
 func OpenLog(fileSystem FileSystem, name string) (*FileLog, [][]byte, error) {
-	content, err := fileSystem.ReadFile(name)
+	log := &FileLog{fileSystem: fileSystem, name: name, version: logVersion}
+	records, err := log.loadFile(decodeLog)
 	if err != nil {
-		return nil, nil, fmt.Errorf("open log %s: %w", name, err)
-	}
-	records, err := decodeLog(content)
-	if err != nil {
-		return nil, nil, fmt.Errorf("open log %s: %w", name, err)
-	}
-	// A process that was killed before its sync leaves readable records that a power loss would still remove.
-	log := &FileLog{fileSystem: fileSystem, name: name}
-	if err := log.Replace(records...); err != nil {
 		return nil, nil, err
 	}
 	return log, records, nil
+}
+
+func (l *FileLog) loadFile(decode func(content []byte) ([][]byte, error)) ([][]byte, error) {
+	content, err := l.fileSystem.ReadFile(l.name)
+	if err != nil {
+		return nil, fmt.Errorf("open log %s: %w", l.name, err)
+	}
+	records, err := decode(content)
+	if err != nil {
+		return nil, fmt.Errorf("open log %s: %w", l.name, err)
+	}
+	// A process that was killed before its sync leaves readable records that a power loss would still remove.
+	return records, l.Replace(records...)
 }
 
 func (l *FileLog) getSpareSize() int { return min(3*l.size, maxSpareSize) }
@@ -73,7 +83,7 @@ func (l *FileLog) writeAndSync(data []byte, offset, size, reservedSize int) erro
 		return err
 	}
 	l.size, l.reservedSize = size, reservedSize
-	_, err := l.file.WriteAt(encodeSizes(size, reservedSize), int64(syncedSizeOffset))
+	_, err := l.file.WriteAt(encodeLogHeader(l.version, size, reservedSize)[syncedSizeOffset:], int64(syncedSizeOffset))
 	return err
 }
 
@@ -108,7 +118,11 @@ func (l *FileLog) Replace(records ...[]byte) error {
 	if l.failure != nil {
 		return l.failure
 	}
-	marker, content, size := encodeLog(records, l.getSpareSize())
+	marker, content, size := encodeLog(l.version, records, l.getSpareSize())
+	reservedSize := len(content)
+	if l.version == mirroredLogVersion {
+		content = interleaveCopies(content)
+	}
 	file, err := replaceFile(l.fileSystem, l.name, content)
 	if err != nil {
 		l.failure = fmt.Errorf("replace log %s: %w", l.name, err)
@@ -117,7 +131,10 @@ func (l *FileLog) Replace(records ...[]byte) error {
 	if l.file != nil {
 		_ = l.file.Close() // The file is unlinked, so its content no longer matters.
 	}
-	l.file, l.marker, l.size, l.reservedSize = file, marker, size, len(content)
+	if l.version == mirroredLogVersion {
+		file = mirroredFile{file}
+	}
+	l.file, l.marker, l.size, l.reservedSize = file, marker, size, reservedSize
 	return nil
 }
 

@@ -21,17 +21,21 @@ func areRecordsEqual(first, second [][]byte) bool {
 }
 
 func TestCrashAtAnyOperationKeepsAcknowledgedRecords(t *testing.T) {
+	checkCrashes(t, CreateLog, OpenLog, 40)
+}
+
+func checkCrashes(t *testing.T, create func(FileSystem, string, ...[]byte) (*FileLog, error), open func(FileSystem, string) (*FileLog, [][]byte, error), maxRecordSize int) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		fileSystem := NewMemoryFileSystem()
-		log, err := CreateLog(fileSystem, "log")
+		log, err := create(fileSystem, "log")
 		requireNoError(t, err)
 		var acknowledged [][]byte
 		for range 5 {
 			fileSystem.FailAfter(random.IntN(20))
 			var attempted [][]byte
 			for err = nil; err == nil; {
-				record := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(40))
+				record := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(maxRecordSize))
 				if random.IntN(4) == 0 {
 					attempted, err = [][]byte{record}, log.Replace(record)
 				} else {
@@ -46,7 +50,7 @@ func TestCrashAtAnyOperationKeepsAcknowledgedRecords(t *testing.T) {
 				t.Fatalf("seed %d: a write succeeded after a failed one", seed)
 			}
 			var records [][]byte
-			log, records, err = OpenLog(fileSystem, "log")
+			log, records, err = open(fileSystem, "log")
 			requireNoError(t, err)
 			if !areRecordsEqual(records, acknowledged) && !areRecordsEqual(records, attempted) {
 				t.Fatalf("seed %d: records = %x, expected %x or %x", seed, records, acknowledged, attempted)
@@ -58,7 +62,7 @@ func TestCrashAtAnyOperationKeepsAcknowledgedRecords(t *testing.T) {
 
 func TestTornTailIsRemovedAndEarlierDamageIsAnError(t *testing.T) {
 	expected := [][]byte{[]byte("first"), []byte("second")}
-	marker, content, size := encodeLog(expected[:1], 99)
+	marker, content, size := encodeLog(logVersion, expected[:1], 99)
 	syncedSize := len(appendFrame(content[:size], marker, expected[1:]))
 	beforeTear := bytes.Clone(content)
 	for offset := range appendFrame(content[:syncedSize], marker, [][]byte{[]byte("third")}) {
@@ -133,11 +137,13 @@ func TestVersion1LogIsMigratedUnlessDamageExceedsItsLastFrame(t *testing.T) {
 	}
 }
 
-func BenchmarkLogAppend(b *testing.B) {
+func BenchmarkLogAppend(b *testing.B) { runAppendBenchmark(b, CreateLog) }
+
+func runAppendBenchmark(b *testing.B, create func(FileSystem, string, ...[]byte) (*FileLog, error)) {
 	directory, err := OpenDirectory(b.TempDir(), "checker")
 	requireNoError(b, err)
 	defer directory.Close()
-	log, err := CreateLog(directory, "log")
+	log, err := create(directory, "log")
 	requireNoError(b, err)
 	defer log.Close()
 	for record := make([]byte, 500); b.Loop(); {
@@ -188,14 +194,14 @@ func TestDirectoryRefusesSecondOpenAndOtherRole(t *testing.T) {
 }
 
 func FuzzDecodeLog(f *testing.F) {
-	marker, content, size := encodeLog([][]byte{{1, 2}, nil}, 99)
+	marker, content, size := encodeLog(logVersion, [][]byte{{1, 2}, nil}, 99)
 	f.Add(appendFrame(content[:size], marker, [][]byte{{3}})[:len(content)])
 	f.Fuzz(func(t *testing.T, content []byte) {
 		records, err := decodeLog(content)
 		if err != nil {
 			return
 		}
-		_, replaced, _ := encodeLog(records, 0)
+		_, replaced, _ := encodeLog(logVersion, records, 0)
 		if again, err := decodeLog(replaced); err != nil || !areRecordsEqual(records, again) {
 			t.Fatalf("the replaced log has records %x and error %v, expected %x", again, err, records)
 		}

@@ -24,16 +24,17 @@ import (
 // sync writes no file system metadata (journal/pipeline.md).
 //
 // The header of version 1 ends after the version. A later version must keep the header's size, and end it with the
-// CRC-32C of all its other bytes, so that this version can tell it from a damaged one.
+// CRC-32C of all its other bytes, so that this version can tell it from a damaged one. Version 3 is in mirroredlog.go.
 const (
-	logMagic         = "bucketchain log\n"
-	logTrailer       = "end of log\n"
-	logVersion       = 2
-	syncedSizeOffset = len(logMagic) + 1
-	logHeaderSize    = syncedSizeOffset + 16 + 4
-	markerSize       = 8
-	checksumEnd      = markerSize + 4
-	frameHeaderSize  = checksumEnd + 8
+	logMagic             = "bucketchain log\n"
+	logTrailer           = "end of log\n"
+	logVersion           = 2
+	syncedSizeOffset     = len(logMagic) + 1
+	headerChecksumOffset = syncedSizeOffset + 16
+	logHeaderSize        = headerChecksumOffset + 4
+	markerSize           = 8
+	checksumEnd          = markerSize + 4
+	frameHeaderSize      = checksumEnd + 8
 )
 
 type frameMarker [markerSize]byte
@@ -45,12 +46,12 @@ func computeChecksum(frame []byte) uint32 {
 }
 
 // encodeLog returns a log with spareSize bytes of reserved space, and the size of the part before that.
-func encodeLog(records [][]byte, spareSize int) (marker frameMarker, content []byte, size int) {
+func encodeLog(version byte, records [][]byte, spareSize int) (marker frameMarker, content []byte, size int) {
 	_, _ = rand.Read(marker[:]) // Read never fails.
 	content = appendFrame(make([]byte, logHeaderSize), marker, records)
 	size = len(content)
 	content = append(content, encodeReservedSpace(spareSize)...)
-	copy(content, slices.Concat([]byte(logMagic), []byte{logVersion}, encodeSizes(size, len(content))))
+	copy(content, encodeLogHeader(version, size, len(content)))
 	return marker, content, size
 }
 
@@ -58,9 +59,21 @@ func encodeReservedSpace(spareSize int) []byte {
 	return append(make([]byte, spareSize, spareSize+len(logTrailer)), logTrailer...)
 }
 
-func encodeSizes(syncedSize, reservedSize int) []byte {
-	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(syncedSize)), uint64(reservedSize))
-	return binary.BigEndian.AppendUint32(fields, crc32.Checksum(fields, checksumTable))
+func encodeLogHeader(version byte, syncedSize, reservedSize int) []byte {
+	header := binary.BigEndian.AppendUint64(append([]byte(logMagic), version), uint64(syncedSize))
+	header = binary.BigEndian.AppendUint64(header, uint64(reservedSize))
+	return binary.BigEndian.AppendUint32(header, computeHeaderChecksum(header))
+}
+
+func computeHeaderChecksum(header []byte) uint32 {
+	if header[len(logMagic)] > logVersion {
+		return crc32.Checksum(header[:headerChecksumOffset], checksumTable)
+	}
+	return crc32.Checksum(header[syncedSizeOffset:headerChecksumOffset], checksumTable)
+}
+
+func hasValidHeaderChecksum(content []byte) bool {
+	return computeHeaderChecksum(content) == binary.BigEndian.Uint32(content[headerChecksumOffset:])
 }
 
 // decodeLogHeader returns the offset of the first frame and a size up to which frames cannot be torn.
@@ -71,21 +84,23 @@ func decodeLogHeader(content []byte) (firstOffset, syncedSize int, err error) {
 	if isLogVersion1(content) {
 		return syncedSizeOffset, syncedSizeOffset + frameHeaderSize, nil // The first frame is synced before the file gets its name.
 	}
-	if version := content[len(logMagic)]; version > logVersion {
-		if checksumOffset := logHeaderSize - 4; crc32.Checksum(content[:checksumOffset], checksumTable) != binary.BigEndian.Uint32(content[checksumOffset:]) {
-			return 0, 0, fmt.Errorf("%w: invalid checksum of a header with version %d", ErrCorrupt, version)
-		}
-		return 0, 0, fmt.Errorf("%w: log version %d, expected at most %d", ErrFormat, version, logVersion)
+	switch version := content[len(logMagic)]; {
+	case !hasValidHeaderChecksum(content):
+		return 0, 0, fmt.Errorf("%w: invalid checksum of a header with version %d", ErrCorrupt, version)
+	case version > logVersion:
+		return 0, 0, fmt.Errorf("%w: log version %d is not supported for this file", ErrFormat, version)
 	}
-	syncedSize = int(binary.BigEndian.Uint64(content[syncedSizeOffset:]))
+	syncedSize, err = decodeSizes(content)
+	return logHeaderSize, syncedSize, err
+}
+
+// decodeSizes returns the header's synced size, and checks the trailer at its reserved size.
+func decodeSizes(content []byte) (syncedSize int, err error) {
 	reservedSize := int(binary.BigEndian.Uint64(content[syncedSizeOffset+8:]))
-	if !bytes.HasPrefix(content[syncedSizeOffset:], encodeSizes(syncedSize, reservedSize)) {
-		return 0, 0, fmt.Errorf("%w: invalid checksum of the synced size", ErrCorrupt)
-	}
 	if reservedSize < 0 || reservedSize > len(content) || !bytes.HasSuffix(content[:reservedSize], []byte(logTrailer)) {
-		return 0, 0, fmt.Errorf("%w: missing trailer before offset %d", ErrCorrupt, reservedSize)
+		return 0, fmt.Errorf("%w: missing trailer before offset %d", ErrCorrupt, reservedSize)
 	}
-	return logHeaderSize, syncedSize, nil
+	return int(binary.BigEndian.Uint64(content[syncedSizeOffset:])), nil
 }
 
 func isLogVersion1(content []byte) bool { return content[len(logMagic)] == 1 }
@@ -112,17 +127,28 @@ func decodeLog(content []byte) (records [][]byte, err error) {
 		return nil, err
 	}
 	marker := frameMarker(content[offset:])
-	for {
-		frameRecords, frameSize := decodeFrame(content[offset:], marker)
-		if frameSize == 0 {
-			break
+	records, offset, err = decodeFrames(offset, syncedSize, marker, content)
+	if err == nil && isLogVersion1(content) && !isWithinOneFrame(content[offset:], marker) {
+		return nil, fmt.Errorf("%w: invalid frame at offset %d of %d", ErrCorrupt, offset, len(content))
+	}
+	return records, err
+}
+
+// decodeFrames returns the records from offset on, and the end of their last frame. It takes each frame from the first of
+// copies in which it is valid.
+func decodeFrames(offset, syncedSize int, marker frameMarker, copies ...[]byte) (records [][]byte, end int, err error) {
+	getTail := func(content []byte) []byte { return content[min(offset, len(content)):] }
+	for index := 0; index < len(copies); {
+		if frameRecords, frameSize := decodeFrame(getTail(copies[index]), marker); frameSize > 0 {
+			records, offset, index = append(records, frameRecords...), offset+frameSize, 0
+		} else {
+			index++
 		}
-		records, offset = append(records, frameRecords...), offset+frameSize
 	}
-	if tail := content[offset:]; offset < syncedSize || bytes.LastIndex(tail, marker[:]) > 0 || isLogVersion1(content) && !isWithinOneFrame(tail, marker) {
-		return nil, fmt.Errorf("%w: missing or invalid frame at offset %d of %d", ErrCorrupt, offset, max(syncedSize, len(content)))
+	if offset < syncedSize || slices.ContainsFunc(copies, func(content []byte) bool { return bytes.LastIndex(getTail(content), marker[:]) > 0 }) {
+		return nil, 0, fmt.Errorf("%w: missing or invalid frame at offset %d of %d", ErrCorrupt, offset, max(syncedSize, len(copies[0])))
 	}
-	return records, nil
+	return records, offset, nil
 }
 
 // isWithinOneFrame reports whether tail is too short for a frame, or starts with a frame header that covers all of it.

@@ -27,15 +27,10 @@ type memoryFile struct {
 	owner *MemoryFileSystem
 	// content is synced with the unsynced writes applied.
 	content, synced []byte
-	unsynced        []memoryWrite
+	unsynced        []fileWrite
 }
 
-type memoryWrite struct {
-	offset int
-	data   []byte
-}
-
-func (w memoryWrite) apply(content []byte) []byte {
+func (w fileWrite) apply(content []byte) []byte {
 	content = append(content, make([]byte, max(0, w.offset+len(w.data)-len(content)))...)
 	copy(content[w.offset:], w.data)
 	return content
@@ -85,7 +80,7 @@ func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 		// One draw for each file keeps the caller's later draws independent of the count of writes.
 		content, random := bytes.Clone(survivors[name].synced), rand.New(rand.NewPCG(random.Uint64(), 0))
 		for _, write := range survivors[name].unsynced {
-			if write.offset > 0 && write.offset+len(write.data) <= logHeaderSize {
+			if isHeaderWrite(write) {
 				if !keepsChanges {
 					continue
 				}
@@ -97,6 +92,12 @@ func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 		m.files[name] = m.newSyncedFile(content)
 	}
 	m.syncedFiles, m.faults = maps.Clone(m.files), faultInjector{}
+}
+
+// isHeaderWrite reports whether write is within the header of a log, or of the second copy in a mirrored log.
+func isHeaderWrite(write fileWrite) bool {
+	start := write.offset % mirrorBlockSize
+	return write.offset < 2*mirrorBlockSize && start > 0 && start+len(write.data) <= logHeaderSize
 }
 
 // Clone returns an independent, fully synced copy, like a backup.
@@ -184,7 +185,7 @@ func (f *memoryFile) Write(data []byte) (int, error) { return f.WriteAt(data, in
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.owner.apply(func() {
-		write := memoryWrite{int(offset), bytes.Clone(data)}
+		write := fileWrite{int(offset), bytes.Clone(data)}
 		f.content, f.unsynced, count = write.apply(f.content), append(f.unsynced, write), len(data)
 	})
 	return count, err
