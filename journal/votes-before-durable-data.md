@@ -39,7 +39,11 @@ The same holds for whatever makes a host refuse a height. Recovery raises the si
 and the signing record has the parent's certificate with each header at every pipeline depth.
 
 A backup or export now has `next-inputs.json`, with the certificate of n - 1 and the lists that the last two certificates name. `producer restore` verifies and stores them,
-and accepts a directory without that file. Gateways store no lists, so theirs has only the certificate (`TestKnownBugGatewayStoresNoListsForItsExport`).
+and accepts a directory without that file.
+
+Gateways first stored no lists, so their export halted a restored chain. They now ask a producer or gateway for the lists that their last certificates name, after each commit and every 500 ms,
+and verify and sync them (`TestGatewayStoresAndServesTheListsThatItsHeadNames`). That costs one signature check and one sync for each list. Pushing the lists with the certificate was rejected: a set of 216 would overflow a feed's queue.
+A gateway thus lacks a list if its sources end within a round trip of the block. The restored producer then asks the hosts.
 
 ## Rejected
 

@@ -54,7 +54,10 @@ func (g *Gateway) commitBlocks(blocks []ledger.FinalBlock) {
 			}
 		}
 		return g.options.Database.Sync()
-	}, func() { g.maintainer.HandleCommit(blocks) })
+	}, func() {
+		g.maintainer.HandleCommit(blocks)
+		g.requestNamedLists()
+	})
 	g.executor.advance(&last.Certificate.Header, last.Changes)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/gateway/submission"
 	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
@@ -75,6 +76,7 @@ type Gateway struct {
 	syncer     *blocksync.Syncer
 	maintainer *ledger.Maintainer
 	executor   executor
+	lists      *liststore.Store
 
 	isCommitting bool
 	startNumber  uint64
@@ -102,6 +104,9 @@ func New(options Options) (*Gateway, error) {
 		Metrics: options.Metrics, MetricPrefix: "bucketchain_gateway_", Fail: g.fail,
 	})
 	g.node, g.backlog, g.Server = node, blocksync.NewBacklog(node, head()), blocksync.NewServer(node, g.Ledger)
+	if g.lists, err = g.openLists(); err != nil {
+		return nil, err
+	}
 	g.maintainer = ledger.NewMaintainer(node, g.Ledger)
 	g.maintainer.KeepsSnapshots, g.startNumber = true, head().Header.Number
 	g.executor = executor{Environment: node, ledger: g.Ledger, head: &head().Header, onTimely: upstreams.ReportTimelyBlock, onExecuted: g.handleExecutedBlock}
@@ -161,6 +166,7 @@ func (g *Gateway) tick() {
 		g.node.Network.Send(&wire.FinalRequest{}, peers...)
 		g.node.Network.Send(&wire.GossipNotice{}, peers...)
 		g.updateGoingFee()
+		g.requestNamedLists()
 	} else if g.syncer.IsRebuilding() {
 		g.node.Network.Send(&wire.FinalRequest{}, g.node.SampleHosts(1)...)
 	}
@@ -183,6 +189,10 @@ func (g *Gateway) HandleMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.SealedBody:
 		g.executor.addBody(sender, message)
+	case *wire.StoredLists:
+		for index := range message.Lists[:min(len(message.Lists), protocol.MaxListSetSize)] {
+			g.lists.HandleList(sender, &message.Lists[index])
+		}
 	case *wire.ParticipationReport:
 		g.observer.HandleReport(g.options.Upstreams.GetClaimedMember(sender), message)
 	case *wire.Final:

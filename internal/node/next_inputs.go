@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"net/http"
 	"path/filepath"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
@@ -38,25 +37,21 @@ type nextInputs struct {
 func readNextInputs(store *blockstore.Store, certificates *records.Store, number uint64) (*nextInputs, error) {
 	inputs := &nextInputs{Format: nextInputsFormat}
 	var hashes protocol.ListSet
-	for age := range min(store.Chain.GetDepth(), number) {
-		certificate, err := certificates.GetCertificate(number - age)
-		if err != nil {
-			return nil, err
-		} else if certificate == nil {
-			continue
-		}
-		if hashes = append(hashes, certificate.ListSet...); age > 0 {
+	named, err := certificates.ListNamedCertificates(number)
+	if err != nil {
+		return nil, err
+	}
+	for _, certificate := range named {
+		if hashes = append(hashes, certificate.ListSet...); certificate.Header.Number < number {
 			inputs.ParentCertificate = protocol.Encode(certificate)
 		}
 	}
-	lists, err := store.GetLists()
+	lists, err := store.FindLists(hashes)
 	if err != nil {
 		return nil, err
 	}
 	for _, list := range lists {
-		if slices.Contains(hashes, list.Proposal.Hash()) {
-			inputs.Lists = append(inputs.Lists, protocol.Encode(list))
-		}
+		inputs.Lists = append(inputs.Lists, protocol.Encode(&list))
 	}
 	return inputs, nil
 }

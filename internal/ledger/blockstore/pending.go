@@ -3,6 +3,7 @@ package blockstore
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -56,4 +57,18 @@ func (t tables) GetLists() (lists []*protocol.CertifiedList, err error) {
 		return err == nil
 	})
 	return lists, errors.Join(err, scanErr)
+}
+
+// FindLists returns the stored lists whose proposals have one of hashes.
+func (t tables) FindLists(hashes protocol.ListSet) (found []protocol.CertifiedList, _ error) {
+	lists, err := t.GetLists()
+	if err != nil {
+		return nil, err
+	}
+	for _, list := range lists {
+		if slices.Contains(hashes, list.Proposal.Hash()) {
+			found = append(found, *list)
+		}
+	}
+	return found, nil
 }

@@ -66,8 +66,12 @@ func (s *Server) HandleMessage(requester wire.Peer, message wire.Message) bool {
 // AnswerGateway returns the answer to a gateway's request, or nil. It blocks, and is safe for concurrent use.
 // A heartbeat asks for the numbers of the missing blocks.
 func (s *Server) AnswerGateway(request wire.Message) (wire.Message, error) {
-	if _, isHeartbeat := request.(*wire.Heartbeat); isHeartbeat {
+	switch request := request.(type) {
+	case *wire.Heartbeat:
 		return &wire.Heartbeat{Missing: s.ListMissingBlocks()}, nil
+	case *wire.ListRequest:
+		lists, err := s.ledger.Store.FindLists(request.Hashes)
+		return &wire.StoredLists{Lists: lists}, err
 	}
 	return s.answerRequest(&s.snapshots[len(s.snapshots)-1], request)
 }

@@ -86,6 +86,18 @@ func (s *Store) GetCertificate(number uint64) (*protocol.Certificate, error) {
 	return readValue[protocol.Certificate](s.database, makeKey(tableCertificate, number))
 }
 
+// ListNamedCertificates returns those stored certificates up to number that later blocks name, newest first.
+func (s *Store) ListNamedCertificates(number uint64) (certificates []*protocol.Certificate, _ error) {
+	for age := range min(s.chain.GetDepth(), number) {
+		if certificate, err := s.GetCertificate(number - age); err != nil {
+			return nil, err
+		} else if certificate != nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	return certificates, nil
+}
+
 // PutVoidCertificate stores the void certificate of a height.
 func (s *Store) PutVoidCertificate(void *protocol.VoidCertificate) error {
 	return s.database.Write(storage.Entry{Key: makeKey(tableVoid, void.Height), Value: protocol.Encode(void)})

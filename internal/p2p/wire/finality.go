@@ -31,6 +31,7 @@ func init() {
 	register[StoredBucketsRequest](13, Urgent, smallMessageSize)
 	register[StoredBuckets](14, Bulk, bucketMessageSize)
 	register[SealedBody](15, Bulk, blockMessageSize)
+	register[StoredLists](16, Bulk, bucketMessageSize)
 }
 
 // SealedBlock announces a sealed header. From a producer it also asks for draw 0 votes over ListSet, and a repeat
@@ -112,6 +113,11 @@ type CertifiedList struct {
 // ListRequest asks any node for the CertifiedList of each proposal hash.
 type ListRequest struct {
 	Hashes protocol.ListSet
+}
+
+// StoredLists answers a gateway's ListRequest.
+type StoredLists struct {
+	Lists []protocol.CertifiedList
 }
 
 // SealQuery asks a host for a sealed header of Instance, for a producer that lost its log.
