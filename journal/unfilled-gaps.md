@@ -15,7 +15,7 @@ A heartbeat also merged all but the newest 32 missing ranges, which hid the bloc
 
 ## Fix
 
-- When no source has a missing block, the syncer asks hosts, from each end of each gap inward. It never splits a gap: hosts keep certificates for a day and buckets for two hours,
+- When no source has a missing block, the syncer asks hosts, from each end of each gap inward, and then in a window inside it. The first version had no such window, and never rebuilt a block between two lost ones. Only a block with transfers splits a gap: hosts keep certificates for a day and buckets for two hours,
   so taking every block that can be rebuilt would leave thousands of gaps between empty blocks, each with its own index file. A pass that finds nothing repeats after 2 s, rising to a minute.
 - A gateway sends a `Heartbeat` to a source whose `first_number` is above 1, and gets the missing ranges. With over 32 ranges, heartbeats list them in turns.
 - The store records the end of its first gap, and `--from-snapshot` skips only the blocks up to that.
@@ -25,10 +25,11 @@ A heartbeat also merged all but the newest 32 missing ranges, which hid the bloc
 
 ## Cost and limits
 
-Two new mesh messages, which a chain with fewer than 16 fraud proofs never sends. A node with an unfillable gap asks a few hosts for 32 blocks at each of its ends, once a minute.
-Blocks between two that the hosts have lost are not rebuilt. A gateway is ready before it has the old blocks and proofs.
+Two new mesh messages, which a chain with fewer than 16 fraud proofs never sends. A node with an unfillable gap asks a few hosts for 32 blocks at each of its ends and inside it, once a minute.
+The window inside a gap moves down by 32 blocks in each pass, and asks for the buckets of at most 32,000 transfers, so it can pass a short run between large lost blocks.
+A gateway is ready before it has the old blocks and proofs.
 
 ## Tests
 
-`TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts`, `TestGatewaysFetchEveryOldBlockThatTheyShouldKeep`, `TestHeartbeatsClaimEveryStoredBlockAndNoMissingOne`,
+`TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts`, `TestBlockBetweenTwoThatHostsHaveLostIsRebuilt`, `TestGatewaysFetchEveryOldBlockThatTheyShouldKeep`, `TestHeartbeatsClaimEveryStoredBlockAndNoMissingOne`,
 `TestReplacingEveryDiskInTurnLosesNoFraudProof` and `TestFalseProofListsDelayReadinessOnlyAfterTheStart`.

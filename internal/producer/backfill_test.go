@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -34,6 +35,19 @@ func TestOldBlocksThatNoProducerStoresAreRebuiltFromHosts(t *testing.T) {
 	}
 	n.waitUntil(5*time.Second, "the producer has every block", store.HasEveryBlock)
 	n.waitForReceipts(0, ids, 0)
+}
+
+func TestBlockBetweenTwoThatHostsHaveLostIsRebuilt(t *testing.T) {
+	n, _ := loseOldBlocks(t)
+	dropMessages(n, func(_, _ wire.Peer, request *wire.FinalRequest) bool {
+		return request.Number == 2 || request.Number == 4
+	})
+	n.runFor(15 * time.Second)
+	store := n.nodes[0].producer.Ledger.Store
+	for _, number := range []uint64{1, 3, 5} {
+		_, err := store.GetFinal(number)
+		n.check(err)
+	}
 }
 
 func TestProducersWithEmptyDisksConfirmNoHead(t *testing.T) {

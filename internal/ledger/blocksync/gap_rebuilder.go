@@ -18,38 +18,58 @@ const (
 	maxGapPause = time.Minute
 )
 
+// The probes of one gap, in their order.
+const (
+	upperEndProbe = iota
+	lowerEndProbe
+	interiorProbe
+	probesPerGap
+)
+
 // gapRebuilder collects the old blocks that no source stores from hosts. It works inward from each end of a gap, newest
-// gap first, until a block is unavailable. It never splits a gap: hosts keep certificates longer than buckets, and each
-// empty block that it took from between two lost ones would need its own index file.
+// gap first, until a block is unavailable. Each pass then probes another window inside the gap. Only a block with transfers
+// splits a gap: hosts keep certificates longer than buckets, and each empty block between two lost ones would need its own index file.
 type gapRebuilder struct {
 	Rebuilder
-	// skippedEndCount is the count of gap ends at which this pass has timed out.
-	skippedEndCount int
+	// skippedProbeCount is the count of probes that have timed out in this pass.
+	skippedProbeCount int
+	passCount         uint64
 	// deadline and pauseEnd are uptimes.
 	deadline, pauseEnd, pause time.Duration
 }
 
-// collectGapBlocks sends the due requests. It returns the complete blocks at the current end of gaps, in ascending order.
+// collectGapBlocks sends the due requests. It returns consecutive complete blocks of the current probe, in ascending order.
 func (g *gapRebuilder) collectGapBlocks(gaps []blockstore.Range, backlog *Backlog) (blocks []wire.FinalBlock) {
 	if len(gaps) == 0 || g.Uptime < g.pauseEnd {
-		g.finals, g.skippedEndCount = nil, 0
+		g.finals, g.skippedProbeCount = nil, 0
 		return nil
 	}
-	if g.skippedEndCount >= 2*len(gaps) {
+	if g.skippedProbeCount >= probesPerGap*len(gaps) {
 		g.pause = min(max(2*g.pause, minGapPause), maxGapPause)
-		g.pauseEnd = g.Uptime + g.pause
+		g.pauseEnd, g.passCount = g.Uptime+g.pause, g.passCount+1
 		return nil
 	}
-	isDescending := g.skippedEndCount%2 == 0
-	g.fillWindow(gaps[len(gaps)-1-g.skippedEndCount/2], isDescending)
-	for ; len(g.finals) > 0 && g.finals[0].block != nil; g.finals = g.finals[1:] {
+	gap, probe := gaps[len(gaps)-1-g.skippedProbeCount/probesPerGap], g.skippedProbeCount%probesPerGap
+	if probe == interiorProbe {
+		gap.Last -= g.passCount % ((gap.Last-gap.First)/gapWindow + 1) * gapWindow
+	}
+	isDescending := probe != lowerEndProbe
+	g.fillWindow(gap, isDescending)
+	if probe == interiorProbe {
+		if index := slices.IndexFunc(g.finals, func(r *rebuild) bool { return r.block != nil && len(r.block.Transfers) > 0 }); index >= 0 {
+			r := g.finals[index]
+			g.finals, g.skippedProbeCount, g.pause = nil, g.skippedProbeCount-interiorProbe, 0
+			return []wire.FinalBlock{{Certificate: *r.certificate, Block: *r.block}}
+		}
+	}
+	for ; probe != interiorProbe && len(g.finals) > 0 && g.finals[0].block != nil; g.finals = g.finals[1:] {
 		blocks = append(blocks, wire.FinalBlock{Certificate: *g.finals[0].certificate, Block: *g.finals[0].block})
 	}
 	switch {
 	case len(blocks) > 0:
 		g.deadline, g.pause = g.Uptime+gapTimeout, 0
 	case g.Uptime >= g.deadline:
-		g.finals, g.skippedEndCount = nil, g.skippedEndCount+1
+		g.finals, g.skippedProbeCount = nil, g.skippedProbeCount+1
 	default:
 		g.collectBlocks(backlog.GetHighestNumber()+1, backlog) // From that number on, it adds no block to the window.
 	}
