@@ -36,7 +36,7 @@ func (s *Server) answerGateway(_ http.ResponseWriter, request *http.Request) (re
 	}
 	startTime, encoded := time.Now(), response{status: http.StatusOK, contentType: contentTypeBinary}
 	defer func() {
-		duration, sendTime := time.Since(startTime), time.Duration(len(encoded.body))*time.Second/time.Duration(s.options.Settings.GatewayMiBPerSecond<<20)
+		duration, sendTime := time.Since(startTime), time.Duration(len(encoded.body))*time.Second>>20/time.Duration(s.options.Settings.GatewayMiBPerSecond)
 		time.AfterFunc(max(min(syncPauseFactor*duration, maxSyncPause), sendTime-duration), s.syncs.release)
 	}()
 	answer, err := gossip.AnswerGateway(s.options.Records, message)
