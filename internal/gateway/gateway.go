@@ -95,6 +95,9 @@ func New(options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
+	if store.Archive {
+		options.Records.RetainAllCertificates()
+	}
 	g, head := &Gateway{Service: &query.Service{Chain: chain}, options: options}, store.GetHead
 	if g.Ledger, err = ledger.Open(store, options.Records, nil); err != nil {
 		return nil, err

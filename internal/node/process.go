@@ -107,9 +107,7 @@ func (p *process) openStorage(role api.Role) (err error) {
 	p.closers = append(p.closers, database)
 	p.database = applyWrapper[storage.Database](p.hooks.WrapDatabase, database)
 	retention := p.config.Retention
-	if role == api.RoleGateway && p.config.Gateway.Archive {
-		retention = records.NewArchiveRetention()
-	} else if role == api.RoleChecker { // A producer rebuilds a block only with its certificate.
+	if role == api.RoleChecker { // A producer rebuilds a block only with its certificate.
 		retention.ExtendCertificates(p.Chain, p.config.Checker.GetBucketRetention())
 	}
 	p.records, err = records.Open(p.database, p.Chain, retention)

@@ -38,6 +38,11 @@ func NewArchiveRetention() Retention {
 	return retention
 }
 
+// RetainAllCertificates lifts the limits on certificates and votes. It must precede any concurrent use of the store.
+func (s *Store) RetainAllCertificates() {
+	s.retention.CertificateCount, s.retention.VoteHeightCount = 0, 0
+}
+
 // ExtendCertificates raises CertificateCount, if needed, so that it keeps the certificates of at least minAge.
 func (r *Retention) ExtendCertificates(chain *protocol.Chain, minAge time.Duration) {
 	if r.CertificateCount > 0 || r.CertificateCount == automaticCount && minAge > defaultCertificateAge {
