@@ -39,7 +39,7 @@ Rewriting only the damaged file in place was rejected: Pebble's caches are keyed
 ## Cost and limits
 
 A stop writes one table, which the next start wrote before. A start reads every stored fraud proof, evidence and list once.
-After a crash, damage in the last synced 32 KB of the write-ahead log still looks like a torn write; peers supply those blocks again.
+Damage to the write-ahead log after a crash has [its own entry](damaged-write-ahead-log.md).
 The blocks after a damaged one that follows the snapshot get `not_ready` until a peer supplies that block or a snapshot.
 
 ## Tests

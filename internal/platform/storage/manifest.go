@@ -31,12 +31,7 @@ func checkManifest(fileSystem vfs.FS, path string) error {
 	} else if err != nil {
 		return err
 	}
-	file, err := fileSystem.Open(description.ManifestFilename)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	manifest, err := io.ReadAll(file)
+	manifest, err := readDatabaseFile(fileSystem, description.ManifestFilename)
 	if err != nil {
 		return err
 	}
@@ -44,6 +39,15 @@ func checkManifest(fileSystem vfs.FS, path string) error {
 		return fmt.Errorf("%s is damaged at offset %d", description.ManifestFilename, offset)
 	}
 	return nil
+}
+
+func readDatabaseFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 // findManifestDamage returns the offset of the first invalid chunk, unless a crash can have torn it. A crash leaves

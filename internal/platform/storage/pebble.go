@@ -92,13 +92,18 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 	options.EnsureDefaults()
 	p.repairMutex.Lock()
 	defer p.repairMutex.Unlock()
-	err := checkManifest(fileSystem, path)
+	err := errors.Join(checkManifest(fileSystem, path), checkWriteAheadLog(fileSystem, path))
 	if err == nil {
 		p.database, err = pebble.Open(path, options)
 	}
 	if err != nil {
 		p.isClosed = true
 		return nil, fmt.Errorf("open database %s: %w", path, err)
+	}
+	// Pebble writes a database's first log in an older format, without the synced offsets. A flush starts the next log.
+	if err := p.database.Flush(); err != nil {
+		p.isClosed = true
+		return nil, errors.Join(fmt.Errorf("flush database %s: %w", path, err), p.database.Close())
 	}
 	return p, nil
 }
@@ -190,7 +195,7 @@ func (p *PebbleDatabase) Write(entries ...Entry) error {
 func (p *PebbleDatabase) Sync() error { return p.database.LogData(nil, pebble.Sync) }
 
 // Close syncs and closes the database. No other call may be in progress or follow.
-// It leaves no data in the write-ahead log, where damage near the end looks like a torn write and drops all that follows.
+// It leaves no data in the write-ahead log, where damage to the last writes looks like a torn write.
 func (p *PebbleDatabase) Close() error {
 	p.repairMutex.Lock()
 	defer p.repairMutex.Unlock()
