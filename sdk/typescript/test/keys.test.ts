@@ -51,12 +51,23 @@ test('a queued payment is found and cancelled by another form of its key', async
 });
 
 test('a key that an earlier release paid in its raw form is found', async () => {
-  for (const [paidForm, form] of [['Jose\u0301', 'Jose\u0301'], ['Jose\u0301', 'Jos\u00e9'], [' a', ' a']] as const) {
+  for (const [paidForm, form] of [['Jose\u0301', 'Jose\u0301'], ['Jose\u0301', 'Jos\u00e9'], [' a', ' a'], [' a', 'a'], ['order-1\r\n', 'order-1'], ['a\u00a0', ' a']] as const) {
     const network = new MockNetwork();
     await executeEarlierTransfer(network, joinMemo(new Uint8Array(), deriveReference(SIGNER.publicKey, paidForm)));
     const { receipt } = await (await openWallet(network)).send({ ...REQUEST, idempotencyKey: form });
     await (await network.openClient()).verifyPayment(receipt?.bytes ?? '', { ...REQUEST, idempotencyKey: form, memo: null });
     assert.equal(network.getBalance(1), 1010n);
+  }
+});
+
+test('a key that an earlier release paid in any raw form is found by the memo that has that form', async () => {
+  const [network, storage, paidForm, request] = [new MockNetwork(), new MemoryStorage(), '  e\u0301\u00e9  ', { ...REQUEST, idempotencyKey: '\u00e9\u00e9', memo: '\u00e9\u00e9' }];
+  await executeEarlierTransfer(network, joinMemo(encodeText(paidForm), deriveReference(SIGNER.publicKey, paidForm)));
+  await (await openWallet(network, { storage })).send(REQUEST);
+  for (const options of [{ storage }, {}]) {
+    const { receipt } = await (await openWallet(network, options)).send(request);
+    await (await network.openClient()).verifyPayment(receipt?.bytes ?? '', { ...request, memo: null });
+    assert.equal(network.getBalance(1), 1020n);
   }
 });
 

@@ -2,10 +2,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { MemoryStorage, type ClientOptions, type Wallet } from '../src/index.ts';
-import { createOrders } from './support/manual-network.ts';
-import { buildRefusal, MockNetwork, type Behavior } from './support/mock-network.ts';
-import { getTestAddress } from './support/test-chain.ts';
+import { MemoryStorage, type ClientOptions, type Payment, type Wallet } from '../src/index.ts';
+import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
+import { buildRefusal, buildTransactionList, MockNetwork, type Behavior } from './support/mock-network.ts';
+import { getTestAddress, TestChain } from './support/test-chain.ts';
 import { copyStorage, getTransfer, openWallet, stopAtState } from './support/wallets.ts';
 
 const ORDERS = createOrders(10);
@@ -58,8 +58,69 @@ test('the receipt of an open payment in a restored backup does not confirm the n
   assert.equal(network.getBalance(1), 1010n);
 });
 
-test('a burst from idle takes two blocks and no reservation', async () => {
+test('the old receipt of an identical transfer does not confirm the nonce', async (context) => {
+  // Equal clocks give both devices the same expiry, and so the same transfer.
+  context.mock.method(performance, 'now', () => 0);
+  context.mock.method(Date, 'now', () => 1000);
   const network = new MockNetwork();
-  await (await openDevice(network)).sendBatch(ORDERS);
-  assert.deepEqual([network.listReceipts().length, new Set(network.listReceipts().map(({ certificate }) => certificate.header.number)).size], [10, 2]);
+  const [first = assert.fail(), second = assert.fail(), third = assert.fail()] = ORDERS;
+  const [original] = await (await openDevice(network)).sendBatch([first, second]);
+  const restored = await openDevice(network);
+  let readCount = 0;
+  network.setProducerBehavior(({ path }) => (/accounts\/\w+$/.test(path) && readCount++ === 0 ? network.buildAccountAnswer(network.testChain.genesisBlock, restored.address) : undefined));
+  let calls: Promise<Payment>[] = [];
+  const onUpdate = ({ state }: Payment) => {
+    if (state === 'final') calls = [third, second].map((order) => restored.send(order));
+  };
+  const { transfer } = await restored.send(first, { onUpdate });
+  const [, repeated] = await Promise.all(calls);
+  assert.deepEqual([transfer, repeated?.transfer?.nonce, network.getBalance(1)], [original?.transfer, 1n, 1003n]);
+});
+
+test('an unresolved nonce is not counted as own while a producer withholds its history', async () => {
+  const network = new MockNetwork();
+  const [first = assert.fail(), second = assert.fail()] = ORDERS;
+  const oldBlock = network.addBlock();
+  await (await openDevice(network)).send(first);
+  const wallet = await openDevice(network, { haltTimeoutMs: 100 });
+  let readCount = 0;
+  const createBehavior = (answerHistory: () => Response): Behavior => ({ path }) => {
+    if (HISTORY_PATH.test(path)) return answerHistory();
+    return /accounts\/\w+$/.test(path) && readCount++ === 0 ? network.buildAccountAnswer(oldBlock, wallet.address) : undefined;
+  };
+  network.behaviors.producer0 = createBehavior(() => buildTransactionList([], undefined, 2));
+  network.behaviors.producer1 = createBehavior(() => buildRefusal(429, 'overloaded'));
+  assert.equal((await wallet.send(second)).state, 'unresolved');
+  await assert.rejects(wallet.send(first), { code: 'incomplete_history' });
+  network.behaviors.producer1 = undefined;
+  assert.deepEqual([(await wallet.send(first)).state, network.getBalance(1)], ['final', 1001n]);
+});
+
+test('a burst from idle takes two blocks, and a confirmation unless its first key is new', async () => {
+  for (const isNewKey of [false, true]) {
+    const network = new MockNetwork();
+    await (await openDevice(network)).sendBatch(ORDERS.map((order) => ({ ...order, isNewKey })));
+    assert.deepEqual([network.listReceipts().length, new Set(network.listReceipts().map(({ certificate }) => certificate.header.number)).size], [isNewKey ? 10 : 11, 2]);
+  }
+});
+
+test('three concurrent payments and sequential ones need no confirmation', async () => {
+  const network = new MockNetwork();
+  const wallet = await openDevice(network);
+  await sendConcurrently(wallet, ORDERS.slice(0, 3));
+  for (const order of ORDERS.slice(3)) await wallet.send(order);
+  assert.equal(network.listReceipts().length, 10);
+});
+
+test('calls that return at the signature have several open payments after a confirmation', async () => {
+  const network = new MockNetwork();
+  const wallet = await openDevice(network);
+  for (const order of ORDERS) await wallet.send(order, stopAtState('pending'));
+  assert.deepEqual([(await wallet.resumePayments()).length, network.listReceipts().length], [7, 11]);
+});
+
+test('a batch that needs the whole balance is paid without a confirmation', async () => {
+  const network = new MockNetwork(new TestChain({ minFee: 1n }));
+  const payments = await (await openDevice(network)).sendBatch(ORDERS.slice(0, 5).map((order) => ({ ...order, amount: 199n })));
+  assert.deepEqual([new Set(payments.map(({ state }) => state)), network.getBalance(1)], [new Set(['final']), 1995n]);
 });

@@ -1,7 +1,7 @@
 import { decodeBase64, encodeText, parseHash, type Hex } from '../bytes.ts';
 import { convertFailure, hasErrorCode, requireCondition, requireValid } from '../errors.ts';
 import { parseAddress, type Address } from '../protocol/address.ts';
-import { areMemosEqual, listKeyReferences } from '../protocol/canonical-text.ts';
+import { areMemosEqual, isPaymentOfKey } from '../protocol/canonical-text.ts';
 import type { FinalBlock } from '../protocol/certificate.ts';
 import type { Chain } from '../protocol/chain.ts';
 import { Reader } from '../protocol/codec.ts';
@@ -254,7 +254,7 @@ export class LightClient {
     requireCondition(recipient === parseAddress(expected.recipient, 'recipient'), 'payment_mismatch', `the recipient is ${recipient}, expected ${expected.recipient}`);
     requireCondition(amount === expected.amount, 'payment_mismatch', `the amount is ${amount}, expected ${expected.amount}`);
     requireCondition(!memo || areMemosEqual(receipt.memo, memo), 'payment_mismatch', 'the memo is not the expected one');
-    requireCondition(idempotencyKey === undefined || listKeyReferences(senderKey, idempotencyKey).includes(receipt.reference ?? ''), 'payment_mismatch', 'the reference is not that of the expected idempotencyKey');
+    requireCondition(idempotencyKey === undefined || isPaymentOfKey(senderKey, receipt, idempotencyKey), 'payment_mismatch', 'the reference is not that of the expected idempotencyKey');
     // The payer chooses the memo and the reference independently, so each could name another order.
     const isMemoUnchecked = !memo && idempotencyKey !== undefined && receipt.memo.length > 0 && !areMemosEqual(receipt.memo, encodeText(idempotencyKey));
     requireCondition(allowAnyOrder || !isMemoUnchecked, 'payment_mismatch', 'the receipt has a memo other than idempotencyKey, which may name another order: pass the expected memo too, or set allowAnyOrder and accept each receipt ID once');

@@ -1,6 +1,6 @@
 // The canonical form of idempotency keys and memos, which the Go client shares. Hermes has no Unicode property escapes.
 import { decodeText, equalBytes, type Hex } from '../bytes.ts';
-import { deriveReference } from './reference.ts';
+import { deriveReference, type MemoParts } from './reference.ts';
 
 /** The Unicode property White_Space, which differs from the characters that `trim` removes. */
 const WHITE_SPACE = '[\\t-\\r \\x85\\xa0\\u1680\\u2000-\\u200a\\u2028\\u2029\\u202f\\u205f\\u3000]+';
@@ -20,11 +20,30 @@ export function listKeyForms(idempotencyKey: string): string[] {
   return [...new Set([idempotencyKey, canonicalKey, canonicalKey.normalize('NFD')])];
 }
 
+/** Returns the canonical key with the paddings that files and forms commonly add. Release 0.2.0 derived a reference from the padded text. */
+export function listPaddedKeyForms(idempotencyKey: string): string[] {
+  const key = canonicalizeText(idempotencyKey);
+  return canonicalizeText(`${key} `) === key ? [...[' ', '\t', '\n', '\r', '\r\n', '\u00a0'].map((suffix) => key + suffix), ` ${key}`, ` ${key} `] : [];
+}
+
 /** Returns the reference that a new transfer of `idempotencyKey` has. */
 export const deriveCanonicalReference = (senderKey: Hex, idempotencyKey: string): Hex => deriveReference(senderKey, canonicalizeText(idempotencyKey));
 
 /** Returns every reference that identifies a payment of `idempotencyKey`. */
-export const listKeyReferences = (senderKey: Hex, idempotencyKey: string): Hex[] => listKeyForms(idempotencyKey).map((form) => deriveReference(senderKey, form));
+export const listKeyReferences = (senderKey: Hex, idempotencyKey: string): Hex[] => [...listKeyForms(idempotencyKey), ...listPaddedKeyForms(idempotencyKey)].map((form) => deriveReference(senderKey, form));
+
+/** Returns the reference of a transfer, and the canonical one if its memo is its key in another form. */
+export function listTransferReferences(senderKey: Hex, { memo, reference }: MemoParts): Hex[] {
+  const text = decodeText(memo);
+  if (reference === undefined) return [];
+  return text !== undefined && text !== canonicalizeText(text) && deriveReference(senderKey, text) === reference ? [reference, deriveCanonicalReference(senderKey, text)] : [reference];
+}
+
+/** Reports whether the transfer of `senderKey` with `parts` is a payment of `idempotencyKey`. */
+export function isPaymentOfKey(senderKey: Hex, parts: MemoParts, idempotencyKey: string): boolean {
+  const references = listKeyReferences(senderKey, idempotencyKey);
+  return listTransferReferences(senderKey, parts).some((reference) => references.includes(reference));
+}
 
 /** Returns undefined if `memo` is not UTF-8. */
 export function canonicalizeMemo(memo: Uint8Array): string | undefined {

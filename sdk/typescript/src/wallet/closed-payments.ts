@@ -1,50 +1,61 @@
-// The payments that have an outcome, each in its own value. The caller holds the lock of the wallet's state.
+// The payments that have an outcome, each in its own value or among the imported transfers. The caller holds the lock of the wallet's state.
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, type Hex } from '../bytes.ts';
 import { StoredValue, type KeyValueStorage } from '../client/storage.ts';
 import { requireCondition } from '../errors.ts';
-import { canonicalizeMemo, canonicalizeText, deriveCanonicalReference, listKeyForms, listKeyReferences } from '../protocol/canonical-text.ts';
+import { canonicalizeMemo, canonicalizeText, deriveCanonicalReference, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences } from '../protocol/canonical-text.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference, splitMemo } from '../protocol/reference.ts';
+import { ImportedTransfers } from './imported-transfers.ts';
 import { convertReceipt } from './outcome.ts';
 import { PaidIndex } from './paid-index.ts';
-import { decodeEarlierRecord, isDead, PaymentRecord, type IndexSegment, type PaymentTerms } from './records.ts';
+import { decodeEarlierRecord, isDead, PaymentRecord, type IndexSegment, type PaymentTerms, type WalletState } from './records.ts';
 
 const isFinal = (record: PaymentRecord | undefined): boolean => record?.outcome?.kind === 'final';
 const removeReceipt = (record: PaymentRecord): PaymentRecord => ({ ...record, outcome: { kind: 'final', receipt: undefined } });
 
+/** Storage version 1 names a record by the hash of its key. */
+const deriveVersion1Name = (keyForm: string): Hex => bytesToHex(sha256(encodeText(keyForm)));
+
 /** Returns the name of the record of a transfer without a reference. */
 function hashTerms({ recipient, amount, memo }: Pick<PaymentTerms, 'recipient' | 'amount' | 'memo'>): Hex {
   const text = canonicalizeMemo(memo);
-  return bytesToHex(sha256(concatBytes(encodeText(`terms/${recipient}/${amount}/`), text === undefined ? memo : encodeText(text))));
+  return bytesToHex(sha256(concatBytes(encodeText(`terms/${recipient}/${amount}/`), text === undefined ? memo : encodeText(text))).subarray(0, 16));
 }
 
 /** A record is named by its reference. The methods that store one return the names that the index must get. */
 export class ClosedPayments {
   readonly index: PaidIndex;
+  private readonly imported: ImportedTransfers;
   private readonly storage: KeyValueStorage;
   private readonly keyPrefix: string;
   private readonly senderKey: Hex;
 
   constructor(storage: KeyValueStorage, keyPrefix: string, senderKey: Hex) {
     this.index = new PaidIndex(storage, `${keyPrefix}index/`);
+    this.imported = new ImportedTransfers(storage, `${keyPrefix}imported/`, senderKey);
     this.storage = storage;
     this.keyPrefix = keyPrefix;
     this.senderKey = senderKey;
   }
 
   /** Returns the record of each key, in any of its forms. It throws `invalid_storage` if `paidIndex` names one that is lost. */
-  async findRecords(paidIndex: IndexSegment, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
+  async findRecords({ paidIndex, earlierNonces }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
     const isIndexed = await this.index.loadNames(paidIndex);
     return Promise.all(idempotencyKeys.map(async (idempotencyKey) => {
       const canonicalKey = canonicalizeText(idempotencyKey);
       let dead: PaymentRecord | undefined;
-      for (const form of listKeyForms(idempotencyKey)) {
-        const [reference, version1Name] = this.listNames(form);
-        const record = (await this.getValue(reference).read()) ?? (await this.getValue(version1Name).read());
+      const forms = listKeyForms(idempotencyKey);
+      for (const form of new Set([...forms, ...listPaddedKeyForms(idempotencyKey)])) {
+        const reference = deriveReference(this.senderKey, form);
+        let record: PaymentRecord | undefined;
+        if (forms.includes(form)) record = (await this.readRecord(reference)) ?? (await this.getValue(deriveVersion1Name(form)).read());
+        else if (isIndexed(reference)) record = await this.readRecord(reference);
+        // The index lacks the records of an earlier storage version.
+        else if (earlierNonces.length > 0) record = await this.getValue(reference).read();
         requireCondition(!record?.idempotencyKey || canonicalizeText(record.idempotencyKey) === canonicalKey, 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
         if (record && !isDead(record)) return record;
-        requireCondition(!isIndexed(reference), 'invalid_storage', `payment ${JSON.stringify(idempotencyKey)} is final, and storage key ${this.keyPrefix}${reference} has lost its record`);
+        requireCondition(!isIndexed(reference), 'invalid_storage', `payment ${JSON.stringify(idempotencyKey)} is final, and the storage has lost its record ${reference}`);
         if (record && (!dead || form === canonicalKey)) dead = record;
       }
       return dead;
@@ -57,8 +68,8 @@ export class ClosedPayments {
     return Promise.all(payments.map(async (terms) => {
       const name = hashTerms(terms);
       if (terms.allowSameTerms || !isIndexed(name)) return undefined;
-      const record = await this.getValue(name).read();
-      requireCondition(record, 'invalid_storage', `storage key ${this.keyPrefix}${name} is missing`);
+      const record = await this.imported.readRecord(name);
+      requireCondition(record, 'invalid_storage', `a transfer has the terms of payment ${JSON.stringify(terms.idempotencyKey)}, and the storage has lost its record ${name}`);
       return record;
     }));
   }
@@ -66,37 +77,54 @@ export class ClosedPayments {
   /** Stores a payment of this storage. One of an earlier release may have the reference of a key that is not canonical, and is then stored under both. */
   async saveRecord(record: PaymentRecord): Promise<Hex[]> {
     const { idempotencyKey, transfer } = record;
-    const ownName = listKeyReferences(this.senderKey, idempotencyKey).find((name) => name === splitMemo(transfer.memo).reference) ?? deriveReference(this.senderKey, idempotencyKey);
+    const { reference } = splitMemo(transfer.memo);
+    const forms = [...listKeyForms(idempotencyKey), ...listPaddedKeyForms(idempotencyKey)];
+    const ownName = deriveReference(this.senderKey, forms.find((form) => deriveReference(this.senderKey, form) === reference) ?? idempotencyKey);
     const names = [...new Set([ownName, deriveCanonicalReference(this.senderKey, idempotencyKey)])];
     for (const name of names) await (name === ownName && isFinal(record) ? this.getValue(name).write(record) : this.writeUnlessFinal(name, record));
     return isFinal(record) ? names : [];
   }
 
-  /** Stores a transfer that no open payment accounts for: by its reference, or else by its terms if it executed. */
-  async importReceipt(receipt: VerifiedReceipt): Promise<Hex[]> {
+  /** Stores a transfer that no open payment accounts for: by its reference, or else by its terms if it executed. Its receipt is stored only if `isRequested`. */
+  async importReceipt(receipt: VerifiedReceipt, isRequested: boolean): Promise<Hex[]> {
     const record = convertReceipt(receipt);
-    const name = receipt.reference ?? hashTerms(receipt.transfer);
-    if (receipt.reference !== undefined) await this.writeUnlessFinal(name, record);
-    else if (isFinal(record)) await this.writeUnlessFinal(name, removeReceipt(record));
-    return isFinal(record) ? [name] : [];
+    const names = new Set(listTransferReferences(this.senderKey, receipt));
+    if (receipt.reference === undefined && isFinal(record)) names.add(hashTerms(receipt.transfer));
+    // The iteration includes the names that it adds.
+    for (const name of names) {
+      const stored = await this.readRecord(name);
+      // An earlier storage version has its own payment only under the key's original form.
+      if (stored?.idempotencyKey) names.add(deriveCanonicalReference(this.senderKey, stored.idempotencyKey));
+      if (isFinal(stored)) continue;
+      const hasOwnValue = stored !== undefined && stored.importedName === undefined;
+      await (isRequested || hasOwnValue ? this.getValue(name).write(record) : this.imported.writeRecord(name, record));
+    }
+    return isFinal(record) ? [...names] : [];
+  }
+
+  /** Stores `receipt` under `name`, if that still is the imported record of its transfer. */
+  async attachReceipt(name: Hex, receipt: VerifiedReceipt): Promise<void> {
+    const stored = await this.readRecord(name);
+    if (stored?.importedName !== undefined && stored.transfer.nonce === receipt.transfer.nonce && receipt.result !== 'skipped') await this.getValue(name).write(convertReceipt(receipt));
   }
 
   /** Removes the dead records of a key, and only the receipt of a final one, so that the key stays paid. */
   async forgetRecords(idempotencyKey: string): Promise<void> {
-    for (const stored of listKeyForms(idempotencyKey).flatMap((form) => this.listNames(form)).map((name) => this.getValue(name))) {
-      const record = await stored.read();
-      if (record) await (isFinal(record) ? stored.write(removeReceipt(record)) : stored.remove());
+    for (const name of new Set([...listKeyReferences(this.senderKey, idempotencyKey), ...listKeyForms(idempotencyKey).map(deriveVersion1Name)])) {
+      const record = await this.readRecord(name);
+      if (!record) continue;
+      await (isFinal(record) ? this.getValue(name).write(removeReceipt(record)) : this.getValue(name).remove());
+      if (!isFinal(record)) await this.imported.removeRecord(name);
     }
   }
 
   private async writeUnlessFinal(name: Hex, record: PaymentRecord): Promise<void> {
-    const stored = this.getValue(name);
-    if (!isFinal(await stored.read())) await stored.write(record);
+    if (!isFinal(await this.readRecord(name))) await this.getValue(name).write(record);
   }
 
-  /** Storage version 1 names a record by the hash of its key. */
-  private listNames(keyForm: string): [Hex, Hex] {
-    return [deriveReference(this.senderKey, keyForm), bytesToHex(sha256(encodeText(keyForm)))];
+  /** A record's own value is always the later one. */
+  private async readRecord(name: Hex): Promise<PaymentRecord | undefined> {
+    return (await this.getValue(name).read()) ?? this.imported.readRecord(name);
   }
 
   private getValue(name: Hex): StoredValue<PaymentRecord> {

@@ -9,10 +9,21 @@ import type { UnsignedTransfer } from '../protocol/structures.ts';
 import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
 import type { PaymentStore } from './payment-store.ts';
 
-/** The cursor at which each wallet's last search ran out of time, with the nonces that it sought. */
-const interruptedSearches = new WeakMap<PaymentStore, { range: string; cursor: string }>();
+/** How far a search for the nonces of `range` has read. */
+interface SearchProgress {
+  range: string;
+  /** Where the last call ran out of time. */
+  lastCursor: string | undefined;
+  /** Where each endpoint's history, read from its newest page, continues. */
+  cursors: Map<Endpoint, string | undefined>;
+  /** The `first_number` of each endpoint whose history has been read from its newest page to its end. */
+  firstNumbers: Map<Endpoint, bigint | undefined>;
+}
 
-/** No endpoint served every transfer. `reason` is `missing` if one served its whole history, `refused` if one answered at all, and otherwise `unreachable`. */
+/** Each wallet's last search, if it ran out of time. */
+const interruptedSearches = new WeakMap<PaymentStore, SearchProgress>();
+
+/** No endpoint served every transfer. `reason` is `missing` if each one served its whole history, `refused` if one answered at all, and otherwise `unreachable`. */
 export class HistorySearchError extends BucketchainError {
   readonly reason: 'missing' | 'refused' | 'unreachable';
 
@@ -25,8 +36,9 @@ export class HistorySearchError extends BucketchainError {
 /**
  * Saves the receipt of each transfer from `address` with a nonce from `firstNonce` to before `endNonce` that `excludedNonces` lacks, or throws a
  * HistorySearchError. Nonces enumerate an account's transfers, so an endpoint cannot hide one. Verified positions must fall, so the true history bounds the work.
+ * Only with `needsEveryEndpoint` does it try more endpoints than other reads.
  */
-export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, firstNonce: bigint, endNonce: bigint, signal: AbortSignal): Promise<void> {
+export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, firstNonce: bigint, endNonce: bigint, signal: AbortSignal, needsEveryEndpoint = false): Promise<void> {
   let coveredNonces = excludedNonces;
   const isComplete = () => findMissingNonce(coveredNonces, firstNonce) >= endNonce;
   const isSelected = ({ senderKey, nonce }: UnsignedTransfer) => nonce >= firstNonce && !hasNonce(coveredNonces, nonce) && deriveAddress(senderKey) === address;
@@ -36,40 +48,45 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
     if (reason === 'unreachable' && !(error instanceof EndpointError && error.serverCode === undefined && !error.isDenial)) reason = 'refused';
     throw error;
   };
-  const range = `${firstNonce}/${endNonce}`;
-  /** Reads from `cursor` until the search is complete or the history ends, and returns the history's `first_number`. */
-  const readPages = async (endpoint: Endpoint, options: RequestOptions, cursor: string | undefined) => {
+  const [range, interrupted] = [`${firstNonce}/${endNonce}`, interruptedSearches.get(store)];
+  const progress: SearchProgress = interrupted?.range === range ? interrupted : { range, lastCursor: undefined, cursors: new Map(), firstNumbers: new Map() };
+  const { lastCursor, cursors, firstNumbers } = progress;
+  interruptedSearches.delete(store);
+  /** Reads from `cursor` until the search is complete or the history ends. `isFromNewest` says that `endpoint` has served all pages before `cursor`. */
+  const readPages = async (endpoint: Endpoint, options: RequestOptions, cursor: string | undefined, isFromNewest: boolean) => {
     let previousPosition: bigint | undefined;
     const onLastPosition = (position: bigint) => {
       requireValid(position < (previousPosition ?? Infinity), 'a page does not advance');
       previousPosition = position;
     };
     try {
-      for (;;) {
+      do {
         const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, isSelected, onLastPosition }).catch(noteFailure);
         const { receipts, nextCursor, firstNumber } = await (cursor === undefined ? requestPage() : retryLaterPage(requestPage, options.signal));
         await store.saveReceipts(receipts);
         coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
-        if ((cursor = nextCursor) === undefined || isComplete()) return firstNumber;
-      }
+        cursor = nextCursor;
+        if (isFromNewest) cursors.set(endpoint, cursor);
+        if (isFromNewest && cursor === undefined) firstNumbers.set(endpoint, firstNumber);
+      } while (cursor !== undefined && !isComplete());
+      if (!isFromNewest) progress.lastCursor = undefined;
     } finally {
       if (signal.aborted && cursor !== undefined) {
         // The endpoint may be the cause, so the next call continues with another.
-        interruptedSearches.set(store, { range, cursor });
+        progress.lastCursor = cursor;
         penalizeEndpoint(endpoint);
       }
     }
   };
-  const interrupted = interruptedSearches.get(store);
-  interruptedSearches.delete(store);
-  await requestWithFailover([client.producers], async (endpoint, options) => {
+  await requestWithFailover(needsEveryEndpoint ? client.producers.map((endpoint) => [endpoint]) : [client.producers], async (endpoint, options) => {
     // The cursor is another endpoint's claim, so only a search from the newest page can show that a nonce is missing.
-    if (interrupted?.range === range) await readPages(endpoint, options, interrupted.cursor);
-    const firstNumber = isComplete() ? undefined : await readPages(endpoint, options, undefined);
+    if (lastCursor !== undefined && !cursors.has(endpoint)) await readPages(endpoint, options, lastCursor, false);
+    if (!isComplete() && !firstNumbers.has(endpoint)) await readPages(endpoint, options, cursors.get(endpoint), true);
     if (isComplete()) return;
-    reason = 'missing';
-    throw new BucketchainError('unavailable', `its history, with first_number ${firstNumber ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
+    reason = firstNumbers.size === client.producers.length ? 'missing' : 'refused';
+    throw new BucketchainError('unavailable', `its history, with first_number ${firstNumbers.get(endpoint) ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
   }, { hedgeTimer: client.historyTimer, signal }).catch((error: unknown) => {
+    if (signal.aborted) interruptedSearches.set(store, progress);
     throw isEndpointFault(error) ? new HistorySearchError(error, reason) : error;
   });
 }

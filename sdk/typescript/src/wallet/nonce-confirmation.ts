@@ -1,6 +1,7 @@
-// A read does not prove that a nonce is current, because a lagging endpoint serves a valid old one. Only the receipt of a new transfer does.
+// A read does not prove that a nonce is current, because a lagging endpoint serves a valid old one. Only the receipt of a unique transfer does:
+// one whose key no other device knows. Another device may have signed any other in the same bytes, so its receipt may be old.
 import { bytesToHex, type Hex } from '../bytes.ts';
-import type { PaymentRecord, WalletState } from './records.ts';
+import type { PaymentRecord, PaymentTerms, WalletState } from './records.ts';
 
 /** What a wallet knew of a transfer's nonce when it signed. */
 export type NonceSource = 'assumed' | 'read' | 'confirmed';
@@ -9,17 +10,41 @@ const getSignature = ({ transfer }: PaymentRecord): Hex => bytesToHex(transfer.s
 
 /** Tracks whether another device, which takes turns with this one, may have used the wallet's next nonce. It is never stored, because a storage can be restored. */
 export class NonceConfirmation {
+  /** The transfers that this wallet has signed since it was last idle. */
+  signedCount = 0;
   private callCount = 0;
-  /** A transfer that this wallet signed is in a final block, and a call has been running ever since. */
+  /** A unique transfer that this wallet signed is in a final block, and a call has been running ever since. */
   private hasReceipt = false;
   /** The open transfers that this wallet signed, by signature. */
   private readonly sources = new Map<Hex, NonceSource>();
+  /** The signatures of the unique ones among them. */
+  private readonly uniqueSignatures = new Set<Hex>();
+  /** The keys with `isNewKey` that running calls have stored and not yet signed. */
+  private readonly newKeys = new Set<string>();
 
-  runCall<T>(operation: () => Promise<T>): Promise<T> {
-    this.callCount++;
-    return operation().finally(() => {
-      if (--this.callCount === 0) this.hasReceipt = false;
-    });
+  /** Runs `operation` with the state at the start of its call. */
+  async runCall<T>(readState: () => Promise<WalletState>, operation: (start: WalletState) => Promise<T>): Promise<T> {
+    const isOnlyCall = this.callCount++ === 0;
+    try {
+      const start = await readState();
+      if (isOnlyCall && start.openPayments.every(({ transfer }) => transfer.nonce < (start.accountNonce ?? 0n))) this.signedCount = 0;
+      return await operation(start);
+    } finally {
+      if (--this.callCount === 0) {
+        this.hasReceipt = false;
+        this.newKeys.clear();
+      }
+    }
+  }
+
+  /** Receives the requests that a call is about to store. */
+  observeRequests(payments: PaymentTerms[]): void {
+    for (const { idempotencyKey, firstNonce } of payments) if (firstNonce === undefined) this.newKeys.add(idempotencyKey);
+  }
+
+  /** Reports whether the next transfer of `terms` is unique. */
+  hasNewKey({ idempotencyKey }: PaymentTerms): boolean {
+    return this.newKeys.has(idempotencyKey);
   }
 
   /** Reports whether this wallet has been busy since its last receipt. */
@@ -32,16 +57,19 @@ export class NonceConfirmation {
     return this.sources.get(getSignature(record));
   }
 
-  observeSignature(record: PaymentRecord, source: NonceSource): void {
+  observeSignature(record: PaymentRecord, source: NonceSource, isKeyRandom: boolean): void {
+    this.signedCount++;
+    if (this.newKeys.delete(record.idempotencyKey) || isKeyRandom) this.uniqueSignatures.add(getSignature(record));
     this.sources.set(getSignature(record), source);
   }
 
   /** `closed` is `record` with its outcome, which may be that of another device's transfer. */
   observeOutcome(record: PaymentRecord, closed: PaymentRecord): void {
-    const isOwn = this.sources.delete(getSignature(record));
+    const provesNonce = this.uniqueSignatures.delete(getSignature(record)) || this.getSource(record) === 'confirmed';
+    this.sources.delete(getSignature(record));
     const isIncluded = getSignature(closed) === getSignature(record) && (closed.outcome?.kind === 'final' || closed.outcome?.kind === 'failed');
     if (isIncluded) {
-      this.hasReceipt ||= isOwn && this.callCount > 0;
+      this.hasReceipt ||= provesNonce && this.callCount > 0;
     } else {
       this.hasReceipt = false;
       for (const [signature, source] of this.sources) if (source === 'confirmed') this.sources.set(signature, 'read');

@@ -8,12 +8,15 @@ export type NonceSet = Decoded<typeof NonceSet>;
 
 export const hasNonce = (set: NonceSet, nonce: bigint): boolean => set.some(({ start, end }) => start <= nonce && nonce < end);
 
-/** Returns `set` with `nonce`. A full set loses its lowest range. */
-export function addNonce(set: NonceSet, nonce: bigint): NonceSet {
-  if (hasNonce(set, nonce)) return set;
-  const merged = { start: set.find(({ end }) => end === nonce)?.start ?? nonce, end: set.find(({ start }) => start === nonce + 1n)?.end ?? nonce + 1n };
-  return [...set.filter(({ end }) => end < nonce), merged, ...set.filter(({ start }) => start > nonce + 1n)].slice(-MAX_RANGE_COUNT);
+/** Returns `set` with the nonces from `start` to before `end`. A full set loses its lowest range. */
+export function addRange(set: NonceSet, { start, end }: NonceSet[number]): NonceSet {
+  if (start >= end) return set;
+  const findRange = (nonce: bigint) => set.find((range) => range.start <= nonce && nonce <= range.end);
+  const merged = { start: findRange(start)?.start ?? start, end: findRange(end)?.end ?? end };
+  return [...set.filter((range) => range.end < start), merged, ...set.filter((range) => range.start > end)].slice(-MAX_RANGE_COUNT);
 }
+
+export const addNonce = (set: NonceSet, nonce: bigint): NonceSet => addRange(set, { start: nonce, end: nonce + 1n });
 
 /** Returns the lowest nonce from `firstNonce` on that `set` lacks. */
 export const findMissingNonce = (set: NonceSet, firstNonce: bigint): bigint => set.find(({ start, end }) => start <= firstNonce && firstNonce < end)?.end ?? firstNonce;

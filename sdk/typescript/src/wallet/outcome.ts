@@ -1,6 +1,6 @@
 // The proofs that end a payment. A server's refusal is never one: the transfer may have reached another node.
 import { convertFailure } from '../errors.ts';
-import { listKeyReferences } from '../protocol/canonical-text.ts';
+import { isPaymentOfKey } from '../protocol/canonical-text.ts';
 import type { Chain } from '../protocol/chain.ts';
 import { computeTransferId } from '../protocol/hashes.ts';
 import { isProvablyExpired, type VerifiedAccount, type VerifiedReceipt } from '../protocol/receipt.ts';
@@ -21,7 +21,7 @@ export function resolvePayment(record: PaymentRecord, receipt: VerifiedReceipt):
   const proven = convertReceipt(receipt);
   if (receipt.id === computeTransferId(chainId, transfer)) return { ...record, outcome: proven.outcome };
   const hasSameNonce = receipt.transfer.nonce === transfer.nonce;
-  const hasSameReference = listKeyReferences(transfer.senderKey, idempotencyKey).includes(receipt.reference ?? '');
+  const hasSameReference = isPaymentOfKey(transfer.senderKey, receipt, idempotencyKey);
   if (hasSameReference && (hasSameNonce || receipt.result === 'executed')) return { ...proven, idempotencyKey };
   if (!hasSameNonce) return undefined;
   requireIntactRecord(record);

@@ -5,15 +5,16 @@ import type { LightClient } from '../client/light-client.ts';
 import { StoredValue } from '../client/storage.ts';
 import { requireCondition } from '../errors.ts';
 import { convertAddressToHex } from '../protocol/address.ts';
-import { canonicalizeText, deriveCanonicalReference, listKeyReferences } from '../protocol/canonical-text.ts';
+import { canonicalizeText, deriveCanonicalReference, listKeyReferences, listTransferReferences } from '../protocol/canonical-text.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { ClosedPayments } from './closed-payments.ts';
-import { addNonce, hasNonce } from './nonce-set.ts';
+import { addNonce, addRange, findMissingNonce, hasNonce } from './nonce-set.ts';
 import { getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
 import { Bindings, decodeEarlierState, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, WalletState, type Binding, type PaymentRecord, type PaymentTerms, type QueuedPayment } from './records.ts';
 import { adjustQueuedFee } from './request.ts';
 import { createGapTerms, isReservationActive, parseReservation, Reservations } from './reservation.ts';
+import type { WaitingPayments } from './waiting-payments.ts';
 
 /** How long one operation signs. With a slow signer the other payments stay queued, so that no transfer expires before it is sent. */
 const MAX_SIGNING_DURATION_MS = 5000;
@@ -47,6 +48,15 @@ function createKeyLookup<T extends { idempotencyKey: string }>(payments: T[]): (
   return (idempotencyKey) => paymentsByKey.get(idempotencyKey) ?? paymentsByKey.get(canonicalizeText(idempotencyKey));
 }
 
+/** Returns a function that finds the one of `payments` whose key has one of the given references. It derives theirs at the first use. */
+function createReferenceLookup<T extends { idempotencyKey: string }>(senderKey: Hex, payments: T[]): (references: Hex[]) => T | undefined {
+  let paymentsByReference: Map<Hex, T> | undefined;
+  return (references) => references.map((reference) => {
+    paymentsByReference ??= new Map(payments.flatMap((payment) => listKeyReferences(senderKey, payment.idempotencyKey).map((form) => [form, payment])));
+    return paymentsByReference.get(reference);
+  }).find(Boolean);
+}
+
 /** The state of the storage at the start of a call. */
 export type CallStart = Pick<WalletState, 'cancellationCount'>;
 
@@ -65,8 +75,9 @@ export class PaymentStore {
   private readonly bindings: StoredValue<Binding[]>;
   private readonly closedPayments: ClosedPayments;
   private readonly onOutcome: OutcomeListener;
+  private readonly waiting: WaitingPayments;
 
-  constructor(client: LightClient, senderKey: Hex, onOutcome: OutcomeListener) {
+  constructor(client: LightClient, senderKey: Hex, waiting: WaitingPayments, onOutcome: OutcomeListener) {
     const key = `${client.storagePrefix}wallet/${convertAddressToHex(deriveAddress(senderKey))}`;
     this.client = client;
     this.senderKey = senderKey;
@@ -74,6 +85,7 @@ export class PaymentStore {
     this.bindings = new StoredValue(client.storage, `${key}/bindings`, Bindings);
     this.closedPayments = new ClosedPayments(client.storage, `${key}/`, senderKey);
     this.onOutcome = onOutcome;
+    this.waiting = waiting;
   }
 
   readState(): Promise<WalletState> {
@@ -170,19 +182,24 @@ export class PaymentStore {
       const importedReferences = new Set<Hex>();
       const paidNames: Hex[] = [];
       const paymentsByNonce = new Map(state.openPayments.map((record) => [record.transfer.nonce, record]));
-      const paymentsByReference = new Map(state.openPayments.flatMap((record) => listKeyReferences(this.senderKey, record.idempotencyKey).map((reference) => [reference, record])));
+      const [findOpen, findQueued] = [createReferenceLookup(this.senderKey, state.openPayments), createReferenceLookup(this.senderKey, state.queuedPayments)];
       for (const receipt of receipts) {
-        const { reference, result, transfer: { senderKey, nonce } } = receipt;
+        const { result, transfer: { senderKey, nonce } } = receipt;
         if (senderKey !== this.senderKey || result === 'skipped' || (hasNonce(knownNonces, nonce) && !paymentsByNonce.has(nonce))) continue;
         const holder = paymentsByNonce.get(nonce);
         const isOwn = holder !== undefined && computeTransferId(holder.chainId, holder.transfer) === receipt.id;
         const reservation = parseReservation(receipt);
         if (reservation) reservations.push(reservation);
         const isNonceReserved = reservations.some(({ endNonce }) => nonce < endNonce);
-        const sameIntent = isOwn || reference === undefined ? undefined : paymentsByReference.get(reference);
-        if (!isOwn && !(sameIntent && openPayments.has(sameIntent))) {
-          if (reference !== undefined) importedReferences.add(reference);
-          paidNames.push(...(await this.closedPayments.importReceipt(receipt)));
+        const references = isOwn ? [] : listTransferReferences(senderKey, receipt);
+        const sameIntent = findOpen(references);
+        // The app has had the outcome of this failure, and may have queued a retry or forgotten it.
+        const isReportedFailure = result === 'failed' && hasNonce(state.earlierNonces, nonce);
+        if (!isOwn && !isReportedFailure && !(sameIntent && openPayments.has(sameIntent))) {
+          const isRequested = findQueued(references) !== undefined || references.some((reference) => this.waiting.byReference.has(reference));
+          const names = await this.closedPayments.importReceipt(receipt, isRequested);
+          for (const name of [...references, ...names]) importedReferences.add(name);
+          paidNames.push(...names);
         }
         for (const record of [sameIntent, holder]) {
           const closed = record && openPayments.has(record) && resolvePayment(record, receipt);
@@ -199,6 +216,24 @@ export class PaymentStore {
       };
       await this.state.write(nextState);
       if (nextState.reservations.length < reservations.length && (await this.loadReservations(nextState)).own.length === 0) await this.bindings.remove();
+    });
+  }
+
+  /** Stores element i of `receipts` with element i of `records`, which were imported without one. */
+  attachReceipts(records: PaymentRecord[], receipts: (VerifiedReceipt | undefined)[]): Promise<void> {
+    return this.withState(async () => {
+      for (const [index, { importedName }] of records.entries()) {
+        const receipt = receipts[index];
+        if (receipt && importedName !== undefined) await this.closedPayments.attachReceipt(importedName, receipt);
+      }
+    });
+  }
+
+  /** Counts the `earlierNonces` from `firstNonce` on as known again, after a search that no endpoint could complete. */
+  acceptEarlierNonces(firstNonce: bigint): Promise<void> {
+    return this.withState(async (state) => {
+      const ranges = state.earlierNonces.map(({ start, end }) => ({ start: start > firstNonce ? start : firstNonce, end }));
+      if (ranges.some(({ start, end }) => findMissingNonce(state.knownNonces, start) < end)) await this.state.write({ ...state, knownNonces: ranges.reduce(addRange, state.knownNonces) });
     });
   }
 
@@ -277,10 +312,10 @@ export class PaymentStore {
    * A closed payment is written before the state releases its nonce. After a crash between the two the open record wins, so that it is closed again.
    * A queued retry hides the dead record of its key.
    */
-  private async findInState({ openPayments, queuedPayments, paidIndex }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
-    const [findOpen, findQueued] = [createKeyLookup(openPayments), createKeyLookup(queuedPayments)];
+  private async findInState(state: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
+    const [findOpen, findQueued] = [createKeyLookup(state.openPayments), createKeyLookup(state.queuedPayments)];
     const closedKeys = idempotencyKeys.filter((idempotencyKey) => !findOpen(idempotencyKey));
-    const closedRecords = await this.closedPayments.findRecords(paidIndex, closedKeys);
+    const closedRecords = await this.closedPayments.findRecords(state, closedKeys);
     const recordsByKey = new Map(closedKeys.map((idempotencyKey, index) => [idempotencyKey, closedRecords[index]]));
     return idempotencyKeys.map((idempotencyKey) => {
       const record = findOpen(idempotencyKey) ?? recordsByKey.get(idempotencyKey);

@@ -44,7 +44,8 @@ const version2Fields = {
 
 /** One signed payment. It is open until it has an outcome. A `final` one has no receipt once the app has forgotten it. */
 export const PaymentRecord = struct({ ...version2Fields, allowSameTerms: bool });
-export type PaymentRecord = Decoded<typeof PaymentRecord>;
+/** A record that was read from an ImportedPartition has its `importedName`, and no receipt. */
+export type PaymentRecord = Decoded<typeof PaymentRecord> & { importedName?: Hex };
 
 /** Reports whether the transfer of `record` provably moved no money and never can. */
 export const isDead = (record: PaymentRecord | undefined): boolean => record?.outcome !== undefined && record.outcome.kind !== 'final';
@@ -58,7 +59,7 @@ const version2QueuedFields = { idempotencyKey, recipient: address, amount: u64, 
 const QueuedPayment = struct({ ...version2QueuedFields, isFeeNamed: bool, allowSameTerms: bool });
 export type QueuedPayment = Decoded<typeof QueuedPayment>;
 /** A request in canonical form. A new key has no `firstNonce` until it is stored. The optional fields are not stored in the queue. */
-export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; allowRetry?: boolean; expiry?: bigint; nonce?: bigint; boundReferences?: Hex[] };
+export type PaymentTerms = Omit<QueuedPayment, 'firstNonce'> & { firstNonce: bigint | undefined; needsGoingFee?: boolean; allowRetry?: boolean; expiry?: bigint; nonce?: bigint; boundReferences?: Hex[]; isKeyRandom?: boolean };
 
 /** Reports whether `terms` are to be signed, given the record of their key. */
 export const needsTransfer = ({ allowRetry = false }: PaymentTerms, record: PaymentRecord | undefined): boolean => !record || (allowRetry && isDead(record));
@@ -74,6 +75,15 @@ const Binding = struct({ reference, nonce: u64, boundReferences: list(reference,
 export type Binding = Decoded<typeof Binding>;
 export const Bindings = list(Binding, MAX_RESERVED_COUNT);
 
+/** The imported transfers whose record names have one prefix. */
+export const ImportedPartition = list(struct({
+  name: reference,
+  chainId: hash,
+  isExecuted: bool,
+  transfer: struct({ recipient: address, amount: u64, fee: u64, nonce: u64, expiry: u64, memo: boundedBytes(MAX_MEMO_SIZE) }),
+}), 1 << 16);
+export type ImportedPartition = Decoded<typeof ImportedPartition>;
+
 /** A part of the index of final records. A fingerprint is the first 8 bytes of a record's name. */
 export const IndexSegment = struct({ previousHash: optional(hash), fingerprints: list(u64, INDEX_SEGMENT_LENGTH) });
 export type IndexSegment = Decoded<typeof IndexSegment>;
@@ -84,6 +94,8 @@ export const WalletState = struct({
   accountNonce: optional(u64),
   /** The used nonces whose transfers are recorded by reference. Any other used nonce may have paid any idempotency key. */
   knownNonces: NonceSet,
+  /** The nonces that an earlier storage version counted as known. It may lack their records, so they are searched once, unless every endpoint lacks them. */
+  earlierNonces: NonceSet,
   openPayments: list(PaymentRecord, MAX_OPEN_PAYMENT_COUNT),
   queuedPayments: list(QueuedPayment, MAX_OPEN_PAYMENT_COUNT),
   /** Those among `knownNonces` that were active at the last receipt. */
@@ -97,7 +109,7 @@ export const WalletState = struct({
 });
 export type WalletState = Decoded<typeof WalletState>;
 
-export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [], paidIndex: { previousHash: undefined, fingerprints: [] } };
+export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], earlierNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [], paidIndex: { previousHash: undefined, fingerprints: [] } };
 
 const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
 const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });
@@ -118,9 +130,8 @@ export function decodeEarlierState(content: Uint8Array, version: number): Wallet
     const state = decode(Version2State, content);
     const queuedPayments = state.queuedPayments.map((terms) => ({ ...terms, isFeeNamed: false, allowSameTerms: false }));
     // Its reservations bind no keys, so they count as another device's.
-    return { ...EMPTY_STATE, ...state, queuedPayments, reservations: state.reservations.map((reservation) => ({ ...reservation, reference: undefined })) };
+    return { ...EMPTY_STATE, ...state, knownNonces: [], earlierNonces: state.knownNonces, queuedPayments, reservations: state.reservations.map((reservation) => ({ ...reservation, reference: undefined })) };
   }
-  // The transfers of version 1 have no reference, so a search of their nonces could find nothing.
   const state = decode(Version1State, content);
-  return { ...EMPTY_STATE, ...state, knownNonces: state.accountNonce ? [{ start: 0n, end: state.accountNonce }] : [] };
+  return { ...EMPTY_STATE, ...state, earlierNonces: state.accountNonce ? [{ start: 0n, end: state.accountNonce }] : [] };
 }

@@ -57,13 +57,16 @@ export class Scheduler implements SigningPolicy {
     if (openPayments.some(({ transfer }) => transfer.nonce >= accountNonce)) return [];
     const next = unpaid.find((terms) => getBoundNonce(terms) === accountNonce);
     if (next) return [next];
-    if (this.isOnlyDevice || unbound.length === 0 || this.signer.countAffordableFees() < 1) return unbound.slice(0, 1);
+    const { confirmation } = this.signer;
+    const [first] = unbound;
+    if (!first || (this.isOnlyDevice && confirmation.hasNewKey(first)) || this.signer.countAffordableFees() < 1) return unbound.slice(0, 1);
     // Stored payments come first, so that none waits for a row that its batch has not reached. Their terms have the `firstNonce` of the first request.
     const queue = this.selectCheckedPayments(view, candidates);
     const waiting = [...queue.values(), ...this.waiting.listChecked([...queue.values()])];
     // The count is exact, because a reserved nonce that stays unused delays other devices.
     const reserved = (await view.selectSignable(waiting.filter((terms) => isProvablyUnpaid(terms) && getBoundNonce(terms) === undefined))).slice(0, MAX_RESERVED_COUNT - reservations.boundCount);
-    return reserved.length < MIN_RESERVED_COUNT ? unbound.slice(0, 1) : [this.createReservation(accountNonce, reserved)];
+    if (this.isOnlyDevice) return [confirmation.signedCount + reserved.length < MIN_RESERVED_COUNT ? first : this.createUniqueTerms(accountNonce, this.signer.computeExpiry())];
+    return [reserved.length < MIN_RESERVED_COUNT ? first : this.createReservation(accountNonce, reserved)];
   };
 
   /** Returns the stored payments that a running call has checked, by reference. */
@@ -100,13 +103,17 @@ export class Scheduler implements SigningPolicy {
   }
 
   private createReservation(nonce: bigint, payments: PaymentTerms[]): PaymentTerms {
-    const terms = {
-      ...createGapTerms(this.client, this.signer.address, nonce, this.signer.computeExpiry(this.reservationBlocks)),
-      // Two devices must never sign the same reservation. The key needs no secrecy, and React Native may lack `crypto`.
-      idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${Date.now()}/${Math.random()}/${Math.random()}`,
+    return {
+      ...this.createUniqueTerms(nonce, this.signer.computeExpiry(this.reservationBlocks)),
       memo: encodeReservationMemo(nonce + 1n + BigInt(payments.length)),
       boundReferences: payments.map(({ idempotencyKey }) => this.waiting.getReference(idempotencyKey)),
     };
+  }
+
+  /** Returns a transfer to the wallet's own account that no other device ever signs. With its empty memo it is a confirmation, which reserves nothing. */
+  private createUniqueTerms(nonce: bigint, expiry: bigint): PaymentTerms {
+    // The key needs no secrecy, and React Native may lack `crypto`.
+    const terms = { ...createGapTerms(this.client, this.signer.address, nonce, expiry), idempotencyKey: `${GAP_KEY_PREFIX}${nonce}/${Date.now()}/${Math.random()}/${Math.random()}`, isKeyRandom: true };
     this.signer.raiseReservationFee(terms);
     return terms;
   }

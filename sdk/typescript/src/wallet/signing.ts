@@ -1,4 +1,3 @@
-import { isEndpointFault } from '../client/endpoint.ts';
 import { FailoverError } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { Backoff, sleep } from '../client/timers.ts';
@@ -10,6 +9,7 @@ import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { joinMemo, splitMemo } from '../protocol/reference.ts';
 import { isBuiltInSigner, signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
 import { HistorySearchError, searchHistory } from './history-search.ts';
+import { requestReceipt } from './imported-receipts.ts';
 import { readAccountThroughCheckers } from './inclusion.ts';
 import { NonceConfirmation } from './nonce-confirmation.ts';
 import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
@@ -141,7 +141,7 @@ export class PaymentSigner {
   }
 
   raiseReservationFee(terms: PaymentTerms): void {
-    this.raiseToGoingFee([terms]);
+    this.raiseToGoingFee([terms], true);
   }
 
   /** Returns the expiry of a transfer that stays valid for `blockCount` blocks. */
@@ -149,14 +149,14 @@ export class PaymentSigner {
     return (this.estimateNumber() ?? this.options.client.latestHeader.number) + BigInt(blockCount);
   }
 
-  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, allowSameTerms, firstNonce = 0n, expiry = this.computeExpiry() }: PaymentTerms, nonce: bigint, state: WalletState): Promise<PaymentRecord> => {
+  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, allowSameTerms, firstNonce = 0n, expiry = this.computeExpiry(), isKeyRandom = false }: PaymentTerms, nonce: bigint, state: WalletState): Promise<PaymentRecord> => {
     const { client: { chain }, signer, waiting } = this.options;
     const fields = { recipient, amount, fee, nonce, expiry, memo: joinMemo(memo, deriveCanonicalReference(signer.publicKey, idempotencyKey)) };
     const transfer = await signTransfer(chain.id, signer, fields);
     // An invalid signature from an external signer would reserve the nonce for good.
     if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
     const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
-    this.confirmation.observeSignature(record, this.isNonceConfirmed(state) ? 'confirmed' : this.hasCachedNonce ? 'assumed' : 'read');
+    this.confirmation.observeSignature(record, this.isNonceConfirmed(state) ? 'confirmed' : this.hasCachedNonce ? 'assumed' : 'read', isKeyRandom);
     this.signedCosts.set(nonce, this.computeDebit(record));
     this.availableBalance -= this.computeDebit(record);
     waiting.removePayment(idempotencyKey);
@@ -167,13 +167,13 @@ export class PaymentSigner {
     return recipient === this.address ? fee : amount + fee;
   }
 
-  /** Raises the fees of `payments` to the newest hint, up to `maxFee`. All waiting payments and their reservation get equal shares of the spare balance. */
-  private raiseToGoingFee(payments: PaymentTerms[]): void {
+  /** Raises the fees of `payments` to the newest hint, up to `maxFee`. All waiting payments and their reservation or confirmation get equal shares of the spare balance. */
+  private raiseToGoingFee(payments: PaymentTerms[], isReservation = false): void {
     if (payments.length === 0) return;
-    const { client, maxFee, waiting, isOnlyDevice } = this.options;
+    const { client, maxFee, waiting } = this.options;
     const goingFee = client.producers.map((endpoint) => endpoint.goingFee).sort((left, right) => right.timeMs - left.timeMs)[0]?.value ?? 0n;
     const waitingPayments = waiting.listPayments();
-    const reservationCount = isOnlyDevice || waitingPayments.length < MIN_RESERVED_COUNT ? 0n : 1n;
+    const reservationCount = isReservation || waitingPayments.length >= MIN_RESERVED_COUNT ? 1n : 0n;
     const spareBalance = (this.isBalanceCurrent ? this.availableBalance : 0n) - computeCost(waitingPayments) - reservationCount * client.chain.parameters.minFee;
     const surcharge = spareBalance / (BigInt(Math.max(waitingPayments.length, 1)) + reservationCount);
     for (const terms of payments) {
@@ -243,15 +243,16 @@ export class PaymentSigner {
   private async importOtherTransfers(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
     const { client, store, isActive, isOnlyDevice } = this.options;
     const state = await store.readState();
-    const { accountNonce = 0n, knownNonces, openPayments } = state;
+    const { accountNonce = 0n, knownNonces, earlierNonces, openPayments } = state;
     const firstNonce = payments.reduce((min, terms) => ((terms.firstNonce ?? min) < min ? (terms.firstNonce ?? min) : min), accountNonce);
     const addNonces = (set: NonceSet, records: PaymentRecord[]) => records.map(({ transfer }) => transfer.nonce).reduce(addNonce, set);
     const activePayments = openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey));
     const excludedNonces = addNonces(knownNonces, activePayments);
     try {
-      await searchHistory(client, store, this.address, excludedNonces, firstNonce, accountNonce, signal);
+      await searchHistory(client, store, this.address, excludedNonces, firstNonce, accountNonce, signal, isOnlyDevice || earlierNonces.length > 0);
     } catch (error) {
       if (!(error instanceof HistorySearchError)) throw error;
+      if (error.reason === 'missing') await store.acceptEarlierNonces(firstNonce);
       // Under censorship, only a checker has the receipt of a payment that an earlier call left open.
       const usedPayments = openPayments.filter(({ transfer: { nonce } }) => nonce >= firstNonce && nonce < accountNonce && !hasNonce(excludedNonces, nonce));
       const unresolved = isOnlyDevice && error.reason === 'missing' ? usedPayments.filter((record) => this.confirmation.getSource(record) !== 'assumed') : [];
@@ -267,12 +268,9 @@ export class PaymentSigner {
     }
   }
 
-  private async importReceipt({ chainId, transfer }: PaymentRecord, signal: AbortSignal): Promise<void> {
-    const { client, store } = this.options;
-    const receipt = await client.getReceipt(computeTransferId(chainId, transfer), signal).catch((error: unknown) => {
-      if (!isEndpointFault(error)) throw error;
-    });
-    await store.saveReceipts(receipt ? [receipt] : []);
+  private async importReceipt(record: PaymentRecord, signal: AbortSignal): Promise<void> {
+    const receipt = await requestReceipt(this.options.client, record, signal);
+    await this.options.store.saveReceipts(receipt ? [receipt] : []);
   }
 
   private async waitForAccount(signal: AbortSignal): Promise<VerifiedAccount | undefined> {

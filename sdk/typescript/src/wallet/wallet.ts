@@ -7,6 +7,7 @@ import { MAX_U64 } from '../protocol/codec.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Signer } from '../protocol/transfer.ts';
 import { Delivery, type WalletContext } from './delivery.ts';
+import { fetchImportedReceipts } from './imported-receipts.ts';
 import { watchChain } from './monitor.ts';
 import { PaymentStore, type CallStart } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
@@ -29,7 +30,7 @@ export interface WalletOptions {
   censorshipTimeoutMs?: number;
   /** Says that the key has never paid. If producers refuse its first read, that saves the 5 blocks of a read through checkers. */
   isKeyUnused?: boolean;
-  /** Says that no other storage ever has open payments of this key while this one has any, or a running call. After one receipt, each payment is then signed at once, without a reservation. */
+  /** Says that no other storage ever has open payments of this key while this one has any, or a running call. After the receipt of a new key or a confirmation, each payment is then signed at once, without a reservation. */
   isOnlyDevice?: boolean;
   /** The most that a payment without a `fee` pays under congestion. Default: 10 times `min_fee`, or 10. */
   maxFee?: bigint;
@@ -72,7 +73,7 @@ export class Wallet {
     const deliveries = new Map<string, Delivery>();
     this.client = client;
     this.waiting = new WaitingPayments(signer.publicKey);
-    this.store = new PaymentStore(client, signer.publicKey, (record, closed) => this.signer.observeOutcome(record, closed));
+    this.store = new PaymentStore(client, signer.publicKey, this.waiting, (record, closed) => this.signer.observeOutcome(record, closed));
     this.signer = new PaymentSigner({ client, store: this.store, signer, waiting: this.waiting, expiryBlocks, isKeyUnused, isOnlyDevice, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
     this.scheduler = new Scheduler(client, this.signer, this.waiting, isOnlyDevice);
     this.address = this.signer.address;
@@ -143,9 +144,8 @@ export class Wallet {
   /** Runs `operation` while `payments` wait. `idempotencyKeys` are all the keys that it may sign. */
   private runCall<T>(payments: PaymentTerms[], operation: (start: CallStart) => Promise<T>, idempotencyKeys = payments.map(({ idempotencyKey }) => idempotencyKey)): Promise<T> {
     this.waiting.addPayments(payments);
-    return this.signer.confirmation.runCall(async () => {
-      // The read comes first, so that it precedes every later cancellation.
-      const start = await this.store.readState();
+    // The read comes first, so that it precedes every later cancellation.
+    return this.signer.confirmation.runCall(() => this.store.readState(), async (start) => {
       await this.client.verifier.synchronize();
       return operation(start);
     }).finally(() => idempotencyKeys.forEach((key) => this.waiting.removePayment(key)));
@@ -213,7 +213,9 @@ export class Wallet {
     for (const [index, terms] of payments.entries()) requireSameTerms(queuedPayments[index] ?? terms, terms);
     const newPayments = payments.filter((_, index) => !queuedPayments[index]);
     const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal, 'recent');
+    this.signer.confirmation.observeRequests(newPayments);
     await this.store.addPayments(newPayments, start, isOnline ? this.scheduler : undefined);
+    await fetchImportedReceipts(this.client, this.store, [...termsByKey.keys()], signal);
     const results = new Map((await this.deliverPayments(tracker, signal)).map((payment) => [payment.idempotencyKey, payment]));
     for (const idempotencyKey of termsByKey.keys()) this.waiting.removePayment(idempotencyKey);
     return payments.map((terms) => results.get(terms.idempotencyKey) ?? describeUnsigned(terms, 'unsent', 'the payment was cancelled'));

@@ -28,7 +28,7 @@ export function createConnection(network: MockNetwork) {
 /** Pays the wallet's own account, and starts `operation` at that receipt, when a wallet with `isOnlyDevice` has confirmed its nonce. */
 export async function runAfterReceipt<T>(wallet: Wallet, operation: () => Promise<T>): Promise<T> {
   let result: Promise<T> | undefined;
-  await wallet.send({ idempotencyKey: 'confirming', recipient: wallet.address, amount: 1n }, { onUpdate: ({ state }) => void (state === 'final' && (result = operation())) });
+  await wallet.send({ idempotencyKey: 'confirming', recipient: wallet.address, amount: 1n, isNewKey: true }, { onUpdate: ({ state }) => void (state === 'final' && (result = operation())) });
   return result ?? assert.fail('the confirming payment is not final');
 }
 

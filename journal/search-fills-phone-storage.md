@@ -1,0 +1,19 @@
+# A history search filled a phone's storage
+
+**Found by** an independent test of the TypeScript client. A restored phone paid one order without `isNewKey`, the search filled its 5 MiB, and no payment completed afterwards.
+
+**Cause.** The search stored each of the account's past transfers in its own value, with its receipt of 5 to 6 KB. Beside a genesis of 20,000 checkers about 450 fit.
+
+**Fix.** A found transfer is stored without its receipt, sender and signature, in one of 256 values that the first byte of its name selects. The index of final records names it,
+so a lost value is still `invalid_storage`. A receipt is stored only for a key that a call or the queue has. When the app repeats another key, `send` requests that receipt by ID.
+
+| Rejected | Reason |
+|---|---|
+| One value for each transfer, without the receipt | Its key, checksum and encoding take 490 characters, so only 5,000 fit |
+| Only a fingerprint of each reference | A repeated order could not be compared with its terms or returned as `final` once its block is pruned |
+| Store nothing but the match | Every payment would read the whole history |
+
+**Cost.** A repeated order takes one more request, for at most 10 s a call, and is `final` without a receipt if its block has been pruned since the search.
+The size still grows with the history, at about 200 characters a payment: about 13,000 fit beside that genesis. A larger account needs `isNewKey` or a larger storage.
+
+**Tests.** `history-search.test.ts`.

@@ -1,0 +1,108 @@
+// What a search of the account's history stores, and the search that follows an upgrade of the storage.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { getElement } from '../src/errors.ts';
+import { MemoryStorage } from '../src/index.ts';
+import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
+import { signTransfer } from '../src/protocol/transfer.ts';
+import { loadFixture } from './support/fixtures.ts';
+import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
+import { buildRefusal, buildTransactionList, MockNetwork, type Behavior } from './support/mock-network.ts';
+import { getTestAddress, getTestSigner } from './support/test-chain.ts';
+import { copyStorage, openWallet, REQUEST } from './support/wallets.ts';
+
+const FORGOTTEN_REQUEST = { ...REQUEST, idempotencyKey: 'forgotten' };
+
+const pruneHistory: Behavior = ({ path, transfer }) => {
+  if (HISTORY_PATH.test(path)) return buildTransactionList([], undefined, 100);
+  return !transfer && path.startsWith('/v1/transactions/') ? buildRefusal(404, 'not_found') : undefined;
+};
+const refuseHistory: Behavior = ({ path }) => (HISTORY_PATH.test(path) ? buildRefusal(429, 'overloaded') : undefined);
+const countHistoryRequests = ({ requestLog }: MockNetwork) => requestLog.filter((entry) => /accounts.*transactions/.test(entry)).length;
+
+/** Returns a storage that has paid one order after `orderCount` orders of another device. */
+async function restoreStorage(orderCount: number) {
+  const [network, storage, orders] = [new MockNetwork(), new MemoryStorage(), createOrders(orderCount)];
+  const payments = await (await openWallet(network)).sendBatch(orders);
+  assert.ok((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'new' })).receipt);
+  return { network, storage, orders, payments };
+}
+
+test('a search stores under 300 characters for each past payment', async () => {
+  const [network, storage, signer, paymentCount] = [new MockNetwork(), new MemoryStorage(), getTestSigner(0), 400];
+  network.addBlock(...await Promise.all(createOrders(paymentCount).map(({ idempotencyKey, recipient, amount }, nonce) => {
+    const memo = joinMemo(new Uint8Array(), deriveReference(signer.publicKey, idempotencyKey));
+    return signTransfer(network.testChain.chain.id, signer, { recipient, amount, fee: 0n, nonce: BigInt(nonce), expiry: 1000n, memo });
+  })));
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'new' })).receipt?.transfer.nonce, 400n);
+  const walletSize = [...storage.items].reduce((sum, [key, value]) => sum + (key.includes('/wallet/') ? key.length + value.length : 0), 0);
+  assert.ok(walletSize < 300 * paymentCount, `the wallet has ${walletSize} characters`);
+});
+
+test('an order that an earlier search recorded gets its receipt when it is repeated, and stays paid without one', async () => {
+  const { network, storage, orders, payments } = await restoreStorage(20);
+  const backup = copyStorage(storage);
+  const repeated = await (await openWallet(network, { storage })).sendBatch(orders);
+  assert.deepEqual(repeated.map(({ receipt }) => receipt?.bytes), payments.map(({ receipt }) => receipt?.bytes));
+  network.setProducerBehavior(pruneHistory);
+  assert.ok((await (await openWallet(network, { storage })).getPayment('order-0'))?.receipt);
+  const wallet = await openWallet(network, { storage: backup, checkerUrls: [] });
+  assert.deepEqual((await wallet.sendBatch(orders)).map(({ state, id, receipt }) => [state, id, receipt]), payments.map(({ id }) => ['final', id, undefined]));
+  await assert.rejects(wallet.send({ ...getElement(orders, 0), amount: 2n }), { code: 'idempotency_conflict' });
+  assert.equal(network.getBalance(1), 1030n);
+});
+
+test('a storage that lost its imported transfers signs nothing for their keys', async () => {
+  const { network, storage, orders } = await restoreStorage(2);
+  for (const key of storage.items.keys()) if (key.includes('/imported/')) storage.removeItem(key);
+  await assert.rejects((await openWallet(network, { storage })).send(getElement(orders, 0)), { code: 'invalid_storage' });
+});
+
+test('an upgraded storage searches once, and finds a key that release 0.2.0 forgot', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  const { state, receipt } = await (await openWallet(network, { storage })).send(FORGOTTEN_REQUEST);
+  assert.deepEqual([state, receipt?.transfer.nonce, network.getBalance(1)], ['final', 1n, 1020n]);
+  const wallet = await openWallet(network, { storage });
+  await wallet.resumePayments();
+  assert.deepEqual([(await wallet.send(REQUEST)).state, countHistoryRequests(network)], ['final', 1]);
+});
+
+test('an upgraded storage pays without its old history only if every producer lacks that', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  const producerUrls = Array.from({ length: 10 }, (_, index) => `http://producer${index}.invalid`);
+  for (const index of producerUrls.keys()) network.behaviors[`producer${index}`] = index === 9 ? refuseHistory : pruneHistory;
+  await assert.rejects((await openWallet(network, { storage, producerUrls })).send(FORGOTTEN_REQUEST), { code: 'incomplete_history' });
+  network.behaviors.producer9 = undefined;
+  assert.equal((await (await openWallet(network, { storage: copyStorage(storage), producerUrls })).send(FORGOTTEN_REQUEST)).transfer?.nonce, 1n);
+  network.behaviors.producer9 = pruneHistory;
+  assert.equal((await (await openWallet(network, { storage, producerUrls })).send(REQUEST)).state, 'final');
+  network.setProducerBehavior(refuseHistory);
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'order-2' })).state, 'final');
+});
+
+test('the search after an upgrade ends although each pruned history takes several calls to read', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  for (let nonce = 0n; nonce < 6n; nonce++) network.addBlock(await signTransfer(network.testChain.chain.id, getTestSigner(2), { recipient: getTestAddress(0), amount: 1n, fee: 0n, nonce, expiry: 1000n, memo: new Uint8Array() }));
+  const credits = network.listReceipts(({ recipient }) => recipient === getTestAddress(0)).reverse();
+  let [controller, pageCount] = [new AbortController(), 0];
+  network.setProducerBehavior(({ path, query }) => {
+    if (!HISTORY_PATH.test(path)) return undefined;
+    // Each call ends at its fourth page.
+    if (++pageCount % 4 === 0) return sleep(0).then(() => controller.abort()).then(() => Promise.reject(new Error('aborted')));
+    const index = Number(query.get('cursor'));
+    return buildTransactionList([getElement(credits, index)], index + 1 < credits.length ? String(index + 1) : undefined, 3);
+  });
+  const wallet = await openWallet(network, { storage });
+  let state = 'queued';
+  for (let callCount = 0; callCount < 10 && state === 'queued'; callCount++) ({ state } = await wallet.send(REQUEST, { signal: (controller = new AbortController()).signal }));
+  assert.equal(state, 'final');
+});
+
+test('an upgraded storage of release 0.1 refuses the terms of a transfer that it may not have made, and returns its own key', async (context) => {
+  const { network, storage } = loadFixture(context, 1);
+  const [wallet, request] = [await openWallet(network, { storage }), { ...REQUEST, memo: 'invoice 1' }];
+  await assert.rejects(wallet.send(request), { code: 'same_terms' });
+  assert.equal((await wallet.send({ ...request, idempotencyKey: 'closed' })).receipt?.transfer.nonce, 0n);
+  assert.equal((await wallet.send({ ...request, allowSameTerms: true })).state, 'final');
+});
