@@ -13,11 +13,11 @@ import (
 // the network has halted, or the endpoints hide newer blocks.
 var ErrHalted = errors.New("no recent block is final")
 
-// ErrOldTimestamp is wrapped by the error of Client.CheckTimestamp.
+// ErrOldTimestamp is wrapped by the error that accompanies a proved state of an old block. Payments do not depend on the local clock.
 var ErrOldTimestamp = errors.New("the block may be old: every endpoint lags, or this machine's clock is ahead")
 
-// CheckTimestamp fails if header is over half of Config.HaltTimeout old on the local clock. GetAccount accepts such a block
-// while the chain advances, so that a device with a wrong clock can pay. Progress does not prove that the endpoints are current.
+// CheckTimestamp fails if header is over half of Config.HaltTimeout old on the local clock.
+// Progress does not prove that the endpoints are current.
 func (c *Client) CheckTimestamp(header *protocol.Header) error {
 	if age := time.Duration(getAgeMS(header.TimestampMS)) * time.Millisecond; age > c.config.HaltTimeout/2 {
 		return fmt.Errorf("%w: number %d has a timestamp of %s ago", ErrOldTimestamp, header.Number, age.Round(100*time.Millisecond))

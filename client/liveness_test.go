@@ -18,9 +18,21 @@ func TestLivenessDoesNotDependOnClocks(t *testing.T) {
 			f := newFixture(t)
 			f.SetClockOffset(offset)
 			f.AddBlock()
-			_, err := f.openClient().GetAccount(f.ctx, testchain.GetAddress(0))
+			// Endpoints that all lag by an hour look like a clock that is ahead.
+			account, err := f.openClient().GetAccount(f.ctx, testchain.GetAddress(0))
+			statement, statementError := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{})
+			for _, err := range []error{err, statementError} {
+				if account == nil || statement == nil || offset > 0 && err != nil || offset < 0 && !errors.Is(err, client.ErrOldTimestamp) {
+					t.Fatalf("the reads gave %v, %v and %v", account, statement, err)
+				}
+			}
+			_, err = f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{ToNumber: 1})
 			f.requireSuccess(err)
-			_, err = f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 5))
+			highFee := newRequest("high fee", 5000)
+			highFee.Fee = 1000
+			sender := f.openSender(client.SenderOptions{})
+			f.sendConcurrently(sender, []client.PaymentRequest{newRequest("order", 5), highFee})
+			_, err = sender.SendBatch(f.ctx, newBatch(5), nil)
 			f.requireSuccess(err)
 			f.SetHalted(true)
 			f.config.HaltTimeout = 200 * time.Millisecond

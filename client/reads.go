@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -20,7 +21,25 @@ var ErrOlderBlock = errors.New("the answer is older than the latest verified blo
 // GetAccount returns the account's state at a block that is recent, and not older than any block that the client
 // has verified. If the block's timestamp disagrees with the local clock, it waits for the next block. If none comes
 // within Config.HaltTimeout, or ctx ends first, it returns the state together with an error that wraps ErrHalted.
+// If the new blocks are old too, it returns the state together with an error that wraps ErrOldTimestamp.
 func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Account, error) {
+	for retryCount := uint64(0); ; retryCount++ {
+		account, err := c.readAdvancingAccount(ctx, address)
+		if err != nil {
+			return account, err
+		}
+		// The blocks that were in flight during a stall have old timestamps.
+		if err = c.CheckTimestamp(&account.Certificate.Header); err == nil || retryCount > c.chain.GetDepth() {
+			return account, err
+		}
+		if timing.Sleep(ctx, c.chain.BlockInterval()); ctx.Err() != nil {
+			return account, errors.Join(err, ctx.Err())
+		}
+	}
+}
+
+// readAdvancingAccount is GetAccount for a block of any age, provided that the endpoints serve new ones.
+func (c *Client) readAdvancingAccount(ctx context.Context, address protocol.Address) (*Account, error) {
 	account, err := c.requestAccount(ctx, address)
 	if err != nil || c.isRecent(account.Certificate.Header.TimestampMS) {
 		return account, err

@@ -8,12 +8,14 @@
 
 - A block that agrees with the uncorrected clock is always recent, and the offset expires after a minute.
 - Statements and watches compare all endpoints whenever the answer disagrees with the uncorrected clock.
-- `wallet balance` marks such a balance as stale, and names both causes. Programs call `CheckTimestamp` or `liveness.agreesWithClock`.
-- Payments and `GetAccount` work with any clock, as before.
+- `GetAccount`, and `GetStatement` for a range that is not over, return such a state with `ErrOldTimestamp`, which names both causes. `wallet balance` marks it as stale.
+- Payments work with any clock: the sender has its own reads, and an outdated nonce cannot execute.
+
+The first fix left the check to the caller of `CheckTimestamp`, on the wrong assumption that a payment needs `GetAccount` to succeed.
 
 **Not changed.** A new process accepts a block of up to half the halt timeout ago without waiting for the next. During a halt that balance is still the true latest one,
 and waiting would add a block to every read. The independent script for that case demands the wait, and still fails.
 
-**Cost.** On a machine whose clock is ahead by over half the halt timeout, `wallet balance` exits with 1, and a watch asks every producer once for each poll.
+**Cost.** On a machine whose clock is ahead by over half the halt timeout, those calls take a few more block intervals and return that error, `wallet balance` and such a `wallet statement` exit with 1, and a watch asks every producer once for each poll.
 
-**Tests.** `TestBalanceFromAdvancingOldBlocksIsStaleButAPaymentSucceeds`, `TestWatchComparesAllEndpointsWhileItsBlocksLookOld` and its twin in `statement.test.ts`.
+**Tests.** `TestLivenessDoesNotDependOnClocks`, `TestBalanceFromAdvancingOldBlocksIsStaleButAPaymentSucceeds`, `TestWatchComparesAllEndpointsWhileItsBlocksLookOld` and its twin in `statement.test.ts`.

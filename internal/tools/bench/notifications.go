@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -32,7 +33,7 @@ func (r *runner) connectPhones(ctx context.Context) error {
 		group.Go(func() error {
 			phone, address := r.phoneClient.Fork(httpClient), protocol.DeriveTestAccountKey(r.getPartitionAccount(position)).PublicKey().Address()
 			account, err := phone.GetAccount(startContext, address)
-			if err != nil {
+			if err != nil && !errors.Is(err, client.ErrOldTimestamp) { // a watch may start at a block of any age
 				return fmt.Errorf("connecting phone %d: %w", position, err)
 			}
 			connected, markConnected := context.WithCancel(startContext)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
-	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -38,7 +36,7 @@ func newWalletBalanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		account, err := readCurrentAccount(command.Context(), lightClient, address)
+		account, err := lightClient.GetAccount(command.Context(), address)
 		if account == nil {
 			return err
 		}
@@ -46,22 +44,6 @@ func newWalletBalanceCommand() *cobra.Command {
 		return errors.Join(output.PrintResult(view, view.WriteText), err)
 	}
 	return command
-}
-
-// readCurrentAccount returns the account with an error if its block is old. The blocks that were in flight during a stall
-// have old timestamps, so it first waits for those after them.
-func readCurrentAccount(ctx context.Context, lightClient *client.Client, address protocol.Address) (*client.Account, error) {
-	chain := lightClient.Chain()
-	for retryCount := uint64(0); ; retryCount++ {
-		account, err := lightClient.GetAccount(ctx, address)
-		if err != nil {
-			return account, err
-		}
-		if err = lightClient.CheckTimestamp(&account.Certificate.Header); err == nil || retryCount > chain.GetDepth() {
-			return account, err
-		}
-		timing.Sleep(ctx, chain.BlockInterval())
-	}
 }
 
 func newWalletHistoryCommand() *cobra.Command {
