@@ -23,13 +23,15 @@ type Statement struct {
 	Start, End                     Checkpoint
 	OpeningBalance, ClosingBalance uint64
 	Entries                        []StatementEntry
-	// IsComplete is false with IsRangeOpen or HasGap, and if a failed transfer, in or after the range, burned a balance below its fee.
+	// IsComplete is false with IsRangeOpen, HasGap or HasLateStart, and if a failed transfer, in or after the range, burned a balance below its fee.
 	// That can hide earlier credits which total less than that fee.
 	IsComplete bool
 	// IsRangeOpen reports that a block after End may still fall within ToTime or ToNumber.
 	IsRangeOpen bool
 	// HasGap reports that WatchOptions.AllowGap has passed transfers of a predecessor. Start is then derived from the entries, and is not proved.
 	HasGap bool
+	// HasLateStart marks the transfers between the call of a first watch and its first answer. Start is then derived as with HasGap.
+	HasLateStart bool
 }
 
 // StatementEntry is a transfer with its effect on the account.
@@ -128,7 +130,8 @@ func (o *StatementOptions) isOpenAfter(end Checkpoint) bool {
 
 // GetStatement returns the account's transfers in a range, proved complete. The proof reads every transfer up to the latest
 // block, from the last checkpoint before the range or else from an empty account. Each call stores a checkpoint, even if it fails.
-// As for GetAccount, a statement whose End is not recent comes with an error that wraps ErrHalted.
+// As for GetAccount, a statement whose End is not recent comes with an error that wraps ErrHalted or ErrOldTimestamp,
+// unless the range has ended.
 // If ToTime has passed on the local clock, the call waits up to Config.HaltTimeout for the block that ends the range.
 func (c *Client) GetStatement(ctx context.Context, address protocol.Address, options StatementOptions) (*Statement, error) {
 	account, haltError := c.GetAccount(ctx, address)

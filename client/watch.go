@@ -19,9 +19,11 @@ var ErrSuccessorGap = errors.New("the account may have transfers on a predecesso
 // WatchOptions configure WatchPayments. OnUpdate is required.
 type WatchOptions struct {
 	// Start is the End of the last update that the caller has stored. Storing both in one transaction counts each payment
-	// exactly once. If Start is nil, the client's Store keeps the position, at first the latest block, and saves it after
+	// exactly once. If Start is nil, the client's Store keeps the position, at first the latest block at the call, and saves it after
 	// OnUpdate returns, so a crash can repeat the last update's entries.
 	Start *Checkpoint
+	// StartTime is when the caller began to wait for payments, if that was before the call. It applies only without a position.
+	StartTime time.Time
 	// AllowGap continues at the successor's first block in place of an ErrSuccessorGap, with an update that HasGap.
 	AllowGap bool
 	// OnUpdate receives consecutive statements, also empty ones. Its error ends the watch.
@@ -103,6 +105,7 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 // watchFromStore runs a watch whose position is in the client's store.
 func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, options WatchOptions) error {
 	store, key, onUpdate := c.config.Store, "watch-"+address.Hex(), options.OnUpdate
+	options.StartTime = cmp.Or(options.StartTime, time.Now())
 	lockContext, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	unlock, err := store.Lock(lockContext, key)
@@ -111,15 +114,6 @@ func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, o
 	}
 	defer unlock()
 	options.Start, err = loadRecord[Checkpoint](store, key, recordVersion)
-	for retries := newWatchBackoff(); options.Start == nil && err == nil; {
-		if account, readError := c.GetAccount(ctx, address); account != nil {
-			options.Start = new(account.GetCheckpoint())
-			err = saveRecord(store, key, options.Start)
-		} else if err = cmp.Or(context.Cause(c.alarm), ctx.Err()); err == nil {
-			options.OnError(readError)
-			retries.sleep(ctx, readError)
-		}
-	}
 	if err != nil {
 		return err
 	}
@@ -128,6 +122,24 @@ func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, o
 			return err
 		}
 		return saveRecord(store, key, statement.End)
+	}
+	for retries := newWatchBackoff(); options.Start == nil; {
+		first, err := c.requestFirstStatement(ctx, address, &options)
+		if err := cmp.Or(context.Cause(c.alarm), ctx.Err()); err != nil {
+			return err
+		}
+		if err != nil {
+			options.OnError(err)
+			retries.sleep(ctx, err)
+			continue
+		}
+		if err = saveRecord(store, key, first.Start); err == nil && first.HasLateStart {
+			err = options.OnUpdate(first)
+		}
+		if err != nil {
+			return err
+		}
+		options.Start = &first.End
 	}
 	return c.WatchPayments(ctx, address, options)
 }

@@ -7,7 +7,10 @@
 | `wallet watch \| program` restarts with lines in the pipe | A write into the buffer counted as delivery, and a file was not synced | The position is saved after the pipe is empty or the file is synced. Each JSON line has a `position` for `--after` |
 | The state directory only watches, and skips a successor | Only payments made the wallet ask for the missing genesis | A watch position does too |
 | The account had a transfer on the predecessor after the position | The replay failed for good, and the error blamed the endpoints | The error names the gap, and `AllowGap` continues at the successor's first block |
-| The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started. No proof exists of the payments between an unknown state and the first answer |
+| The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started, and then reports the transfers whose blocks are later than its call. No proof shows those to be complete, so it takes the longest answer and marks the update |
+| The output is a TCP socket, and its reader exits early | An acknowledgement counted as delivery, and no system call shows what the peer has read | Such an output needs `--after`, with which the reader owns the position |
+| SIGTERM or a crash while a stalled reader's pipe is full | The write blocked, ignored the signal, and could end within a line | Whole lines are written only when they fit, and that wait has the timeout |
+| A crash or a full disk cuts a line of a file | The next run appended to that line, so that the repeated payment was unreadable | A run first ends the line |
 
 A position is a checkpoint and the count of incoming payments after it, because an account's state within a block has no proof.
 
@@ -17,16 +20,19 @@ It ignored sockets, which Node.js uses as pipes. Every position lay before its p
 
 A third test found that such a reader had no position before its first payment, and an outdated one after an outgoing transfer. `--after latest` and lines with only a position
 supply both (`TestWatchGivesItsReaderAFirstPositionAndOneAfterAnOutgoingTransfer`). Its lead that a position's count skips payments of a reverting successor was true too (`TestPositionOfARevertedPaymentSkipsNoPaymentOfTheSuccessor`).
-Its scripts use the earlier procedure. No system call shows what a TCP peer has read, so such a reader needs `--after`.
+Its scripts use the earlier procedure.
 
 **Why the gap needs consent.** No route proves an account at number 0, so a missed transfer of the predecessor looks exactly like one that every endpoint omits.
 The independent script for that case expects the watch to continue unasked, and so still fails. Its description also accepts an error that says what to do.
 
 **Still open.** A failed transfer that burns a balance below its fee can hide a smaller credit. The update is marked incomplete, but the position moves on.
-Holding the position would stop such an account's watch for good, also with honest endpoints. A fix needs a proof of the balance before the burn, such as the failed transfer's bucket.
+Holding the position would stop such an account's watch for good, also with honest endpoints. No route proves the balance before the burn, since producers keep no old state.
+The only proof is every block since the position. Reading those would stop an honest watch for as long as a download of the whole chain's traffic takes, and with a
+bound on it the same endpoints would only have to delay the watch first. A fix needs a new proof in the API.
 `TestKnownBugWatchPassesACreditThatABurnedFeeHides` shows it.
 
-**Cost.** The command waits for its reader, also with `--count`, and syncs a redirected file once for each update with a payment.
+**Cost.** The command waits for its reader, also with `--count`, and syncs a redirected file once for each update with a payment. A watch that writes to a TCP socket needs `--after`.
 
 **Tests.** `TestWatchRepeatsThePaymentsThatItsReaderLeftInThePipe`, `TestWatchContinuesExactlyAfterThePositionOfALine`, `TestWatchPositionIsNotDroppedAtASkippedSuccessor`,
-`TestWatchReportsAnAllowedGapAndContinues`, `TestFirstWatchRetriesTheGenesisDownload` and `statement.test.ts`.
+`TestWatchReportsAnAllowedGapAndContinues`, `TestFirstWatchRetriesTheGenesisDownload`, `TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart`,
+`TestWatchNeverCountsOutputOverTCPAsDelivered`, `TestWatchAppendsToAFileOnANewLine`, `TestInterruptedWriteToAStalledReaderEndsAfterAWholeLine` and `statement.test.ts`.

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,8 +42,15 @@ func newWalletWatchCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
-		writer, warnings := bufio.NewWriter(command.OutOrStdout()), rate.Sometimes{Interval: 30 * time.Second}
-		options, printedCount, skipCount, isWatching := client.WatchOptions{AllowGap: *allowGap}, uint64(0), uint64(0), false
+		writer, warnings := &bytes.Buffer{}, rate.Sometimes{Interval: 30 * time.Second}
+		options, printedCount, skipCount, isWatching := client.WatchOptions{AllowGap: *allowGap, StartTime: time.Now()}, uint64(0), uint64(0), false
+		flushLines := func() error { return wallet.WriteLines(ctx, command.OutOrStdout(), writer.Next(writer.Len())) }
+		if *after == "" && wallet.IsNetworkSocket(command.OutOrStdout()) {
+			return errors.New("the output is a network socket, which does not show what its reader has read; pass --json and --after, and let the reader store the position")
+		}
+		if err := wallet.EndPartialLine(command.OutOrStdout()); err != nil {
+			return err
+		}
 		if *after != "" && *after != latestPosition {
 			position, err := wallet.ParseWatchPosition(*after)
 			if err != nil {
@@ -77,12 +84,12 @@ func newWalletWatchCommand() *cobra.Command {
 			skipCount = 0 // those lines were on a predecessor
 		}
 		if *after == latestPosition {
-			account, err := lightClient.GetAccount(ctx, address)
+			account, err := lightClient.GetAccount(ctx, address) // a block of any age is a position
 			if account == nil {
 				return ignoreCancellation(err)
 			}
 			options.Start = new(account.GetCheckpoint())
-			if err := errors.Join(printPosition(*options.Start), writer.Flush()); err != nil {
+			if err := errors.Join(printPosition(*options.Start), flushLines()); err != nil {
 				return err
 			}
 		}
@@ -92,6 +99,8 @@ func newWalletWatchCommand() *cobra.Command {
 			}
 			if isWatching = true; statement.HasGap {
 				output.PrintProgress("Warning: %v. This chain's first balance is %d.", client.ErrSuccessorGap, statement.Start.Balance)
+			} else if statement.HasLateStart {
+				output.PrintProgress("Warning: the watch got its first position at block %d, so the endpoints' list of its earlier payments has no proof of completeness.", statement.End.Number)
 			} else if !statement.IsComplete {
 				output.PrintProgress("Warning: up to block %d, %v.", statement.End.Number, errUnprovedStatement)
 			}
@@ -117,7 +126,7 @@ func newWalletWatchCommand() *cobra.Command {
 			if skipCount -= skippedCount; count.isSet && printedCount >= count.value {
 				cancel()
 			}
-			if err := writer.Flush(); err != nil || len(incoming) == 0 {
+			if err := flushLines(); err != nil || len(incoming) == 0 {
 				return err
 			}
 			return wallet.WaitUntilDelivered(ctx, command.OutOrStdout())
@@ -134,7 +143,7 @@ func describeWatchError(err error, isWatching bool) string {
 	case isWatching:
 		return fmt.Sprintf("Payments may be delayed: %v", addFlagHint(err))
 	}
-	return fmt.Sprintf("The watch has not started, and a first run does not print the payments before its start: %v", addFlagHint(err))
+	return fmt.Sprintf("The watch has not started. If a first run ends now, the next does not print the payments until then: %v", addFlagHint(err))
 }
 
 func ignoreCancellation(err error) error {

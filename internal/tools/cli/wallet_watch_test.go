@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
@@ -79,7 +81,7 @@ func TestFirstWatchRetriesTheGenesisDownload(t *testing.T) {
 		}
 	}, "/v1/genesis"), f.Producers...)
 	status, _, stderr := runCommand(f.buildFirstWatchArguments("--count", "0"))
-	if status != 0 || !strings.Contains(stderr, "does not print the payments before its start: no endpoint served the genesis") || !strings.Contains(stderr, "Watching") {
+	if status != 0 || !strings.Contains(stderr, "does not print the payments until then: no endpoint served the genesis") || !strings.Contains(stderr, "Watching") {
 		t.Fatalf("exit status is %d, expected 0 after a warning:\n%s", status, stderr)
 	}
 }
@@ -168,5 +170,94 @@ func TestPositionOfARevertedPaymentSkipsNoPaymentOfTheSuccessor(t *testing.T) {
 		"--predecessor-genesis", f.genesisFlags[1], "--after", wallet.WatchPosition{Start: start, SkipCount: 1}.String()))
 	if !strings.Contains(output, `"credit":"7"`) {
 		t.Errorf("the output is %q, expected the payment of 7", output)
+	}
+}
+
+// runWatchInto returns the exit status and the standard error of a watch of test account 1 that ends once it has caught up.
+func (f *fixture) runWatchInto(output *os.File, extra ...string) (int, string) {
+	if runtime.GOOS != "linux" {
+		f.t.Skip("only Linux describes the output")
+	}
+	var stderr strings.Builder
+	root := NewRootCommand()
+	root.SetArgs(buildArguments("wallet watch --test-account 1 --count 0 --json", f.walletFlags, extra...))
+	root.SetOut(output)
+	root.SetErr(&stderr)
+	return Execute(root), stderr.String()
+}
+
+func TestWatchNeverCountsOutputOverTCPAsDelivered(t *testing.T) {
+	f := newFixture(t)
+	f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags))
+	f.requireOutput(buildArguments(sendWords, f.walletFlags, "--memo", "unread"))
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	f.requireSuccess(err)
+	defer listener.Close()
+	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	f.requireSuccess(err)
+	defer connection.Close()
+	output, err := connection.File()
+	f.requireSuccess(err)
+	defer output.Close()
+	if status, stderr := f.runWatchInto(output); status != 1 || !strings.Contains(stderr, "--after") {
+		t.Errorf("exit status is %d, expected 1 and a hint:\n%s", status, stderr)
+	}
+	if status, stderr := f.runWatchInto(output, "--after", "latest"); status != 0 {
+		t.Errorf("exit status with --after is %d, expected 0:\n%s", status, stderr)
+	}
+	if output := f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags)); !strings.Contains(output, "unread") {
+		t.Errorf("the next run printed %q, expected the unread payment", output)
+	}
+}
+
+func TestWatchAppendsToAFileOnANewLine(t *testing.T) {
+	for earlier, expectedPrefix := range map[string]string{"": "", "{}\n": "{}\n", `{"id":`: "{\"id\":\n"} {
+		t.Run(earlier, func(t *testing.T) {
+			f := newFixture(t)
+			f.requireOutput(buildArguments("wallet watch --test-account 1 --count 0", f.walletFlags))
+			f.requireOutput(buildArguments(sendWords, f.walletFlags))
+			path := f.getPath("payments")
+			f.requireSuccess(os.WriteFile(path, []byte(earlier), 0o600))
+			output, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+			f.requireSuccess(err)
+			defer output.Close()
+			status, _ := f.runWatchInto(output)
+			content, err := os.ReadFile(path)
+			if line, hasPrefix := strings.CutPrefix(string(content), expectedPrefix); status != 0 || err != nil || !hasPrefix || line[0] != '{' || !json.Valid([]byte(line)) {
+				t.Errorf("exit status is %d, and the file holds %q: %v", status, content, err)
+			}
+		})
+	}
+}
+
+func TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart(t *testing.T) {
+	for _, path := range []string{"/v1/genesis", "/v1/accounts"} {
+		t.Run(path, func(t *testing.T) {
+			f := newFixture(t)
+			earlier := f.AddBlock(f.NewTransfer(0, 1, 1, 0))
+			time.Sleep(time.Until(time.UnixMilli(int64(earlier.Header.TimestampMS + 2))))
+			var requestCount atomic.Int32
+			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				if requestCount.Add(1) > 1 {
+					next.ServeHTTP(writer, request)
+					return
+				}
+				time.Sleep(300 * time.Millisecond)
+				f.AddBlock(f.NewTransfer(0, 1, 2, 1), f.NewTransfer(1, 0, 5, 0), f.NewTransfer(0, 1, 3, 2))
+				testapi.Refuse(api.CodeOverloaded)(writer, request, next)
+			}, path), f.Producers...)
+			lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")), "\n")
+			if len(lines) != 3 || !strings.Contains(lines[0], `"credit":"2"`) || !strings.Contains(lines[1], `"credit":"3"`) {
+				t.Fatalf("the output is %q, expected the payments of 2 and 3", lines)
+			}
+			var first wallet.WatchView
+			f.requireSuccess(json.Unmarshal([]byte(lines[0]), &first))
+			if output := f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json", "--after", first.Position)); strings.Count(output, "\n") != 1 || !strings.Contains(output, `"credit":"3"`) {
+				t.Errorf("the output after the first line is %q, expected the payment of 3", output)
+			}
+			if output := f.requireOutput(f.buildFirstWatchArguments("--count", "0")); output != "" {
+				t.Errorf("the next run printed %q, expected nothing", output)
+			}
+		})
 	}
 }
