@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -43,8 +44,9 @@ func (c *Client) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoin
 	return checkpoint, err
 }
 
-// saveCheckpoint returns the account's stored checkpoints, oldest first. A full record loses the one that is nearest to its predecessor.
-func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint) (checkpoints []Checkpoint, _ error) {
+// saveCheckpoint returns the account's stored checkpoints, oldest first. A full record loses the one that is nearest to its
+// predecessor, but not the last before the range of options.
+func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint, options *StatementOptions) (checkpoints []Checkpoint, _ error) {
 	key := "checkpoints-" + latest.Address.Hex()
 	unlock, err := c.config.Store.Lock(ctx, key)
 	if err != nil {
@@ -60,9 +62,15 @@ func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint) (checkpo
 		return checkpoints, nil
 	}
 	if len(checkpoints) >= maxCheckpointCount {
-		gaps := make([]uint64, len(checkpoints)-1)
-		for index := range gaps {
-			gaps[index] = checkpoints[index+1].TimestampMS - checkpoints[index].TimestampMS
+		gaps, startIndex := make([]uint64, len(checkpoints)-1), -1
+		for index, next := range checkpoints[1:] {
+			gaps[index] = next.TimestampMS - checkpoints[index].TimestampMS
+			if next.ChainID != c.chain.ID || options.isBeforeRange(next.Number, next.TimestampMS) {
+				startIndex = index
+			}
+		}
+		if startIndex >= 0 {
+			gaps[startIndex] = math.MaxUint64
 		}
 		index := slices.Index(gaps, slices.Min(gaps)) + 1
 		checkpoints = slices.Delete(checkpoints, index, index+1)

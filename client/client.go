@@ -88,7 +88,8 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := newClient(&chainView{config: config}, endpoints)
 	c.alarm, c.raiseAlarm = context.WithCancelCause(context.Background())
-	endpoints.discoverRoles(ctx, config.GenesisHash, max(config.HedgeDelay, minHedgeDelay), max(config.HedgeDelay, initialHedgeDelay))
+	endpoints.discovery.chainID = config.GenesisHash
+	endpoints.discoverRoles(ctx, max(config.HedgeDelay, minHedgeDelay), max(config.HedgeDelay, initialHedgeDelay))
 	if err := c.openGenesis(ctx); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -104,4 +105,19 @@ func TestBalanceIsNeverOlderThanAnotherProcessHasSeen(t *testing.T) {
 	if account, err := lightClient.GetAccount(f.ctx, testchain.GetAddress(2)); !errors.Is(err, client.ErrOlderBlock) {
 		t.Fatalf("the read gave %+v, %v, expected ErrOlderBlock", account, err)
 	}
+}
+
+func TestSuccessorDoesNotClearAConflict(t *testing.T) {
+	f := newFixture(t)
+	accepted, other := f.buildFork()
+	f.requireSuccess(verifyBlock(f.openClient(), accepted))
+	f.requireConflict(verifyBlock(f.openClient(), other))
+	successor := testchain.NewSuccessor(testapi.NewOptions(), f.BuildBlock(f.BuildBlock(other)))
+	config := client.Config{GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: f.config.Store}
+	_, err := client.Open(f.ctx, config)
+	if _, isRefused := errors.AsType[*client.StoreChainError](err); !isRefused {
+		t.Fatalf("the successor of the other branch gave %v, expected a StoreChainError", err)
+	}
+	_, err = client.Open(f.ctx, f.config)
+	f.requireConflict(err)
 }

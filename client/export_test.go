@@ -1,5 +1,13 @@
 package client
 
+import "context"
+
+// SaveCheckpoint stores checkpoint as a statement without bounds does.
+func SaveCheckpoint(ctx context.Context, c *Client, checkpoint Checkpoint) error {
+	_, err := c.saveCheckpoint(ctx, checkpoint, &StatementOptions{})
+	return err
+}
+
 // CountCalls returns how many calls of sender have requests to sign.
 func CountCalls(sender *Sender) int {
 	sender.mutex.Lock()

@@ -21,14 +21,18 @@ type PaymentPage struct {
 	NextCursor string
 	// FirstNumber is the oldest block that the endpoint claims to cover, or 0 if it states none.
 	FirstNumber uint64
+	// HasPredecessor reports that the chain is a successor, whose history lacks the transactions before its genesis.
+	HasPredecessor bool
 }
 
 // IsTruncated reports whether this is the last page although older transactions may exist.
-func (p *PaymentPage) IsTruncated() bool { return p.NextCursor == "" && p.FirstNumber > 1 }
+func (p *PaymentPage) IsTruncated() bool {
+	return p.NextCursor == "" && (p.FirstNumber > 1 || p.HasPredecessor)
+}
 
 // ListPayments returns up to limit verified transactions from or to address. cursor is empty for the first page.
 // Each element is proved, but no proof shows that an endpoint left none out: GetStatement has such a proof.
-// The page IsTruncated only if no producer that answers has an older history.
+// The page IsTruncated only if no producer that answers has an older history, or on a successor chain.
 func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
 	getCoverage := func(page *PaymentPage) uint64 { return math.MaxUint64 - page.FirstNumber }
 	page, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, getCoverage, func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
@@ -39,6 +43,7 @@ func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cur
 		return page, err
 	})
 	if page != nil && ctx.Err() == nil {
+		page.HasPredecessor = c.chain.Predecessor.ChainID != protocol.Hash{}
 		return page, nil
 	}
 	return nil, cmp.Or(err, ctx.Err())

@@ -24,13 +24,18 @@ const (
 	// maxAttemptCount bounds the endpoints that one call tries.
 	maxAttemptCount      = 64
 	discoveryConcurrency = 64
+	// minDiscoveryInterval separates the end of a discovery of the roles from the next.
+	minDiscoveryInterval = 2 * time.Second
+	// rediscoveryTimeout is the longest that a call waits for a repeated discovery.
+	rediscoveryTimeout = time.Second
 )
 
 // endpointSet orders one client's endpoints. The order affects only speed.
 type endpointSet struct {
-	// endpoints and roles, which holds each endpoint's api.Role, are shared with forks.
+	// endpoints, discovery and roles, which holds each endpoint's api.Role, are shared with forks.
 	endpoints  []*Endpoint
 	roles      []atomic.Value
+	discovery  *roleDiscovery
 	httpClient *http.Client
 	// seed fixes a random order, which spreads clients over the endpoints and lets each reuse its connection.
 	seed maphash.Seed
@@ -40,8 +45,16 @@ type endpointSet struct {
 	goingFee atomic.Uint64
 }
 
+// roleDiscovery is the state of discoverRoles.
+type roleDiscovery struct {
+	// chainID is zero for a set that needs no roles.
+	chainID protocol.Hash
+	// isRunning is set during a discovery and for minDiscoveryInterval after it.
+	isRunning atomic.Bool
+}
+
 func newEndpointSet(urls []string, httpClient *http.Client) (*endpointSet, error) {
-	set := &endpointSet{roles: make([]atomic.Value, len(urls))}
+	set := &endpointSet{roles: make([]atomic.Value, len(urls)), discovery: &roleDiscovery{}}
 	for _, url := range urls {
 		if err := CheckEndpointURL(url); err != nil {
 			return nil, err
@@ -52,16 +65,19 @@ func newEndpointSet(urls []string, httpClient *http.Client) (*endpointSet, error
 }
 
 func (s *endpointSet) fork(httpClient *http.Client) *endpointSet {
-	return &endpointSet{endpoints: s.endpoints, roles: s.roles, httpClient: cmp.Or(httpClient, defaultHTTPClient), seed: maphash.MakeSeed()}
+	return &endpointSet{endpoints: s.endpoints, roles: s.roles, discovery: s.discovery, httpClient: cmp.Or(httpClient, defaultHTTPClient), seed: maphash.MakeSeed()}
 }
 
 func (s *endpointSet) recordFailure(endpoint *Endpoint) {
 	s.failureTimes.Store(endpoint.base, time.Now())
 }
 
-// discoverRoles asks every endpoint for its role. It returns extraDelay after the first producer's answer, or after
-// maxDelay, and the remaining requests finish in the background.
-func (s *endpointSet) discoverRoles(ctx context.Context, chainID protocol.Hash, extraDelay, maxDelay time.Duration) {
+// discoverRoles asks each endpoint that has not stated its role, unless a discovery isRunning. It returns extraDelay after
+// the first producer's answer, or after maxDelay, and the remaining requests finish in the background.
+func (s *endpointSet) discoverRoles(ctx context.Context, extraDelay, maxDelay time.Duration) {
+	if s.discovery.chainID == (protocol.Hash{}) || s.discovery.isRunning.Swap(true) {
+		return
+	}
 	waitContext, endWait := context.WithTimeout(ctx, maxDelay)
 	go func() {
 		defer endWait()
@@ -70,9 +86,12 @@ func (s *endpointSet) discoverRoles(ctx context.Context, chainID protocol.Hash, 
 		var group errgroup.Group
 		group.SetLimit(discoveryConcurrency)
 		for index := range s.endpoints {
+			if s.roles[index].Load() != nil {
+				continue
+			}
 			group.Go(func() error {
 				status, err := s.bindEndpoint(index).GetStatus(ctx)
-				if err != nil || status.ChainID != chainID {
+				if err != nil || status.ChainID != s.discovery.chainID {
 					s.recordFailure(s.endpoints[index])
 				} else if status.Role == api.RoleChecker {
 					s.roles[index].Store(api.RoleChecker)
@@ -84,6 +103,7 @@ func (s *endpointSet) discoverRoles(ctx context.Context, chainID protocol.Hash, 
 			})
 		}
 		_ = group.Wait()
+		time.AfterFunc(minDiscoveryInterval, func() { s.discovery.isRunning.Store(false) })
 	}()
 	<-waitContext.Done()
 }
@@ -103,7 +123,18 @@ func (s *endpointSet) sampleEndpoints(role api.Role) []*Endpoint {
 	return s.sortEndpoints(role, maphash.MakeSeed())
 }
 
+// sortEndpoints first repeats the discovery if one call cannot try every candidate, and none is known to serve role.
+// That follows a start without a network.
 func (s *endpointSet) sortEndpoints(role api.Role, seed maphash.Seed) []*Endpoint {
+	endpoints, needsDiscovery := s.selectEndpoints(role, seed)
+	if needsDiscovery {
+		s.discoverRoles(context.Background(), 0, rediscoveryTimeout)
+		endpoints, _ = s.selectEndpoints(role, seed)
+	}
+	return endpoints
+}
+
+func (s *endpointSet) selectEndpoints(role api.Role, seed maphash.Seed) (_ []*Endpoint, needsDiscovery bool) {
 	type candidate struct {
 		index, group int
 		failureTime  time.Time
@@ -131,5 +162,5 @@ func (s *endpointSet) sortEndpoints(role api.Role, seed maphash.Seed) []*Endpoin
 	for index := range endpoints {
 		endpoints[index] = s.bindEndpoint(candidates[index].index)
 	}
-	return endpoints
+	return endpoints, role != anyRole && len(candidates) > maxAttemptCount && candidates[0].group > 0
 }

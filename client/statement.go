@@ -143,7 +143,7 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if account == nil {
 		return nil, haltError
 	}
-	checkpoints, err := c.saveCheckpoint(ctx, account.GetCheckpoint())
+	checkpoints, err := c.saveCheckpoint(ctx, account.GetCheckpoint(), &options)
 	if err != nil {
 		return nil, err
 	}

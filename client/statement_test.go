@@ -138,6 +138,30 @@ func TestStatementOfAPrunedHistoryStartsAtAStoredCheckpoint(t *testing.T) {
 	f.requireBalances(client.StatementOptions{FromNumber: f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 1)).Header.Number}, true, 4, 11)
 }
 
+func TestFullRecordKeepsTheCheckpointThatTheStatementNeeds(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	lightClient := f.openClient()
+	var needed client.Checkpoint
+	for nonce := range uint64(256) {
+		f.SetClockOffset(time.Duration(min(nonce, 254)) * time.Hour) // the last two checkpoints are the nearest
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 1, nonce))
+		needed = client.Checkpoint{ChainID: f.Chain.ID, Address: merchant, Number: f.GetLatestBlock().Header.Number, TimestampMS: f.GetLatestBlock().Header.TimestampMS, Balance: nonce + 1}
+		f.requireSuccess(client.SaveCheckpoint(f.ctx, lightClient, needed))
+	}
+	f.SetClockOffset(0)
+	f.SetHalted(false)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 256))
+	testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
+		for len(list.Results) > 1 {
+			omitResult(list, 1)
+		}
+	}), f.Producers...)
+	for range 2 {
+		f.requireBalances(client.StatementOptions{FromNumber: needed.Number + 1}, true, 256, 263)
+	}
+}
+
 // startWatch runs a new process's watch from the store. It returns the incoming amounts and the reported errors.
 func (f *fixture) startWatch() (amounts chan uint64, errs chan error, stop func()) {
 	amounts, errs = make(chan uint64, 100), make(chan error, 1000)

@@ -25,7 +25,12 @@ func (e *StoreChainError) Error() string {
 // Unwrap returns the cause.
 func (e *StoreChainError) Unwrap() error { return e.cause }
 
-var errStoreMoved = errors.New("another client has moved the store")
+var (
+	errStoreMoved = errors.New("another client has moved the store")
+	// Two headers do not show which of the store's results lie on the successor's branch.
+	errStoredConflict = fmt.Errorf("%w: the store has seen conflicting final blocks, so any successor reverts one of them, and perhaps payments that the store reports as final; "+
+		"check those against the successor's predecessor, and use a new store", protocol.ErrInvalid)
+)
 
 // succession is one step between two chains. The pinned hash covers all of it but the genesis's predecessor certificate.
 type succession struct {
@@ -101,6 +106,9 @@ func (c *Client) checkSuccession(stored *chainRecord) error {
 	var steps []succession
 	if err == nil {
 		steps, err = c.listSuccessions(stored.ChainID)
+	}
+	if err == nil && len(stored.Conflict) > 0 {
+		err = errStoredConflict
 	}
 	for index, step := range steps {
 		var latestHeader *protocol.Header

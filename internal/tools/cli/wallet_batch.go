@@ -19,7 +19,8 @@ func newWalletSendBatchCommand() *cobra.Command {
 		Use:   "send-batch FILE",
 		Short: "Pay each row of a CSV file exactly once",
 		Long: "Pay each row of a CSV file with the columns id, recipient, amount and, optionally, memo. The same id never pays\n" +
-			"twice, so repeat the command after any interruption. The exit status is zero only if every payment executed.",
+			"twice, unless --new-id is passed for one that another wallet has used. So repeat the command after any interruption.\n" +
+			"The exit status is zero only if every payment executed.",
 		Example: "  bucketchain wallet send-batch payroll.csv --dir devnet --test-account 0",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -31,7 +32,7 @@ func newWalletSendBatchCommand() *cobra.Command {
 		if err != nil {
 			return addFlagHint(err)
 		}
-		payer, err := flags.openPayer(command, false)
+		payer, err := flags.openPayer(command, false, requests...)
 		if err != nil {
 			return err
 		}

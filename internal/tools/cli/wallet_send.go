@@ -53,8 +53,8 @@ type payerFlags struct {
 func addPayerFlags(command *cobra.Command) *payerFlags {
 	f := &payerFlags{network: addWalletNetworkFlags(command), key: addAccountFlags(command)}
 	f.key.addPassphraseFlag(command)
-	command.Flags().Var(&f.fee, "fee", "the fee to burn (default: the going fee, which is min_fee, or under congestion up to 10 times that)")
-	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee even if it reaches the amount or overdraws the account")
+	command.Flags().Var(&f.fee, "fee", "the fee to burn (default: the going fee, which is min_fee, or under congestion up to 10 times that, or 10 if that is 0)")
+	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee, and above 10, even if it reaches the amount or overdraws the account")
 	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has been given the ID, so that the history is not searched for it")
 	command.Flags().BoolVar(&f.request.AllowRetry, "allow-retry", false, "sign a new transfer for an ID whose transfer is failed, expired or replaced, unless another wallet has paid the ID; overrides --new-id")
 	command.Flags().BoolVar(&f.request.AllowSameTerms, "allow-same-terms", false, "pay although a transfer without a reference, as from version 0.1, has the same recipient, amount and memo")
@@ -69,7 +69,7 @@ type payer struct {
 	isKeyUnused bool
 }
 
-func (f *payerFlags) openPayer(command *cobra.Command, hasTestRecipient bool) (p payer, err error) {
+func (f *payerFlags) openPayer(command *cobra.Command, hasTestRecipient bool, requests ...client.PaymentRequest) (p payer, err error) {
 	if p.key, err = f.key.unlockKey(command); err != nil {
 		return p, err
 	}
@@ -78,6 +78,9 @@ func (f *payerFlags) openPayer(command *cobra.Command, hasTestRecipient bool) (p
 	}
 	if chain := p.client.Chain(); (f.key.testAccount.isSet || hasTestRecipient) && !chain.IsTestNetwork {
 		return p, fmt.Errorf("chain %q is not a test network, and anyone can spend from a test account", chain.Name)
+	}
+	if err := wallet.CheckNoTestRecipient(p.client.Chain(), requests...); err != nil {
+		return p, err
 	}
 	p.isKeyUnused = f.key.claimUnusedKey(p.key)
 	return p, nil
@@ -103,7 +106,7 @@ func newWalletSendCommand() *cobra.Command {
 	}
 	output, flags, transfer := NewOutput(command), addPayerFlags(command), addTransferFlags(command)
 	var job sendJob
-	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice (default: a fresh one)")
+	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice, unless --new-id is passed for one that another wallet has used (default: a fresh one)")
 	command.Flags().DurationVar(&job.timeout, "timeout", defaultSendTimeout, "longest wait for the receipt")
 	command.Flags().StringVar(&job.receiptPath, "receipt", "", "save the receipt, for 'wallet verify', to `file`")
 	command.MarkFlagsOneRequired("to", "to-test-account")
@@ -117,7 +120,7 @@ func newWalletSendCommand() *cobra.Command {
 		if err := wallet.CheckReceiptPath(job.receiptPath); err != nil {
 			return err
 		}
-		if job.payer, err = flags.openPayer(command, transfer.testRecipient.isSet); err != nil {
+		if job.payer, err = flags.openPayer(command, transfer.testRecipient.isSet, job.request); err != nil {
 			return err
 		}
 		return job.sendPayment(command.Context(), output)

@@ -96,11 +96,14 @@ type HistoryView struct {
 	NextCursor   string            `json:"next_cursor,omitempty"`
 	FirstNumber  uint64            `json:"first_number"`
 	IsTruncated  bool              `json:"truncated"`
+	// HasPredecessor is set on a successor chain.
+	HasPredecessor bool `json:"has_predecessor,omitempty"`
 }
 
 // NewHistoryView returns the view of page.
 func NewHistoryView(address protocol.Address, page *client.PaymentPage) *HistoryView {
 	view := &HistoryView{Address: address.String(), FirstNumber: page.FirstNumber, IsTruncated: page.IsTruncated(), Transactions: []TransactionView{}, NextCursor: page.NextCursor}
+	view.HasPredecessor = page.HasPredecessor
 	for _, receipt := range page.Receipts {
 		view.Transactions = append(view.Transactions, NewTransactionView(receipt))
 	}
@@ -124,7 +127,10 @@ func (v *HistoryView) WriteText(writer io.Writer) {
 	if v.NextCursor != "" {
 		fmt.Fprintf(writer, "Older ones: --cursor %q\n", v.NextCursor)
 	}
-	if v.IsTruncated {
+	if v.IsTruncated && v.FirstNumber > 1 {
 		fmt.Fprintf(writer, "No endpoint covers the blocks before %d, so older transactions may exist.\n", v.FirstNumber)
+	}
+	if v.IsTruncated && v.HasPredecessor {
+		fmt.Fprintln(writer, "This chain continues a predecessor. Transactions before its genesis are only in an archive of that chain.")
 	}
 }
