@@ -2,26 +2,20 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"iter"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
 	// headSlack is how long after the next block is due a head counts as the latest without an upstream's confirmation.
 	headSlack = 500 * time.Millisecond
-	// A submitted fraud proof goes to fraudProofCopyCount upstreams, among which there should be an honest one.
-	fraudProofCopyCount = 16
-	fraudProofTimeout   = 2 * time.Second
 	// maxGoingFeeHops ends a going fee that only circulates among gateways.
 	maxGoingFeeHops = 16
 )
@@ -112,16 +106,7 @@ func (g *Gateway) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudE
 	if err != nil {
 		return nil, err
 	}
-	nodes, encoded := g.options.Upstreams.RankNodes(true), protocol.Encode(proof)
-	ctx, cancel := context.WithTimeout(context.Background(), fraudProofTimeout)
-	defer cancel()
-	var isTaken atomic.Bool
-	parallel.Run(fraudProofCopyCount, min(len(nodes), fraudProofCopyCount), func(index int) {
-		if _, err := nodes[index].SubmitFraudProof(ctx, encoded); err == nil {
-			isTaken.Store(true)
-		}
-	})
-	if !isTaken.Load() {
+	if !g.options.Upstreams.ForwardFraudProof(proof) {
 		return nil, api.NewError(api.CodeNotReady, "the proof is valid and stored, but no upstream has taken it")
 	}
 	return fraud, nil

@@ -13,9 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/timing"
@@ -69,6 +72,8 @@ type Set struct {
 	hasFetchedBlock atomic.Bool
 	// download is replaced by each request for a snapshot, which cancels the chunk requests of the last one.
 	download atomic.Pointer[downloadScope]
+	// takenProofs holds the time at which an upstream last took each fraud proof.
+	takenProofs *lru.Cache[wire.RecordKey, time.Time]
 }
 
 // NewSet returns a set that connects once Run is called.
@@ -76,6 +81,7 @@ func NewSet(options Options) *Set {
 	s, httpClient := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}, client.NewHTTPClient()
 	httpClient.Transport = gatewayTransport{httpClient.Transport}
 	s.download.Store(newDownloadScope())
+	s.takenProofs = verification.NewCache[wire.RecordKey, time.Time](takenProofCount)
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
 	}
