@@ -19,11 +19,20 @@ It also required hosts at exactly the same number, so a gateway that alone had t
 A producer counts only producers that vote, itself included. One that has lost its disk abstains until the hosts have answered or the chain has advanced.
 A retest kept the ordering logs and removed only the databases, so a producer whose log begins above its store no longer counts as voting either (`TestProducersBehindTheirLogsConfirmNoHead`).
 
+A later independent test of gateways showed three more cases, all because a confirmation had no age:
+
+| Case | Old balances for | Now |
+|---|---|---|
+| A gateway was cut off, and kept the statuses of its hosts | 5 s | A confirmation lasts 1.5 s. Hosts are polled every 500 ms while no source supplies one |
+| Two gateways listed each other, and lost their producer | The stall timeout | A gateway's status has the age of its own confirmation, and passes on no younger one. A hop count was rejected: it ends a cycle only after 16 polls |
+| The only upstream was a gateway that was catching up | As long as that took | A new head counts by itself only if some upstream is current. The head's timestamp was rejected, because a steady lag looks like a wrong clock |
+
 ## Cost and limits
 
-A producer that is not ready gets one balance read from each gateway every 500 ms. A gateway with only hosts may refuse reads for up to 5 s at the start of a halt.
+A producer that is not ready gets one balance read from each gateway every 500 ms. Without such a source, each of its hosts gets two status requests a second. A gateway with only hosts may refuse reads for up to 500 ms at the start of a halt.
+A gateway of release 0.2.0 confirms nothing, and neither does an upstream that takes over a second to answer.
 A gateway that is cut off together with most of its hosts takes that for a halt.
 
 ## Tests
 
-`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt` and `TestProducersWithEmptyDisksConfirmNoHead`.
+`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt`, `TestNewHeadIsOldWhileEveryUpstreamIsBehind`, `TestHostsArePolledOftenOnlyWhileTheyAreNeeded` and `TestProducersWithEmptyDisksConfirmNoHead`.

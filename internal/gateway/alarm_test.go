@@ -22,6 +22,11 @@ func (f *fixture) receiveAlarm(certificates ...*protocol.Certificate) {
 	for _, certificate := range certificates {
 		status.Alarm.Certificates = append(status.Alarm.Certificates, protocol.Encode(certificate))
 	}
+	f.receiveStatus(status)
+}
+
+// receiveStatus replaces the upstreams with one that answers with status.
+func (f *fixture) receiveStatus(status api.Status) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(status) }))
 	defer server.Close()
 	upstreams := upstream.NewSet(upstream.Options{Chain: network.Chain, URLs: []string{server.URL}, Logger: f.options.Logger})

@@ -35,11 +35,11 @@ func (g *Gateway) findStaleReason(head *protocol.Header) string {
 		return fmt.Sprintf("catching up from number %d to %d", head.Number, g.backlog.GetHighestNumber())
 	case g.executor.scope == nil:
 		return "waiting for a snapshot of the state"
-	case head.Number > g.startNumber && g.health.GetTimeSinceHead() < g.Chain.BlockInterval()+headSlack:
+	case head.Number > g.startNumber && g.health.GetTimeSinceHead() < g.Chain.BlockInterval()+headSlack && !g.options.Upstreams.AreAllBehind():
 		return ""
 	}
 	// Balances stay provable during a halt, as long as the gateway can tell a halt from its own isolation.
-	if g.options.Upstreams.IsHeadConfirmed(head.Number) {
+	if g.options.Upstreams.ConfirmHead(head.Number) {
 		return ""
 	}
 	return fmt.Sprintf("no upstream confirms that number %d is the latest", head.Number)
@@ -58,6 +58,9 @@ func (g *Gateway) GetStatus() api.Status {
 	status := g.health.GetStatus(&g.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.FirstNumber = g.options.Settings.Name, api.RoleGateway, g.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	status.GoingFeeHops = cmp.Or(int(g.goingFeeHops.Load()), maxGoingFeeHops+1)
+	if age, isConfirmed := g.options.Upstreams.GetConfirmationAge(status.FinalNumber); isConfirmed {
+		status.ConfirmationAgeMS = new(uint32(age.Milliseconds()))
+	}
 	return status
 }
 

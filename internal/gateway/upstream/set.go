@@ -42,8 +42,9 @@ type Node struct {
 	status atomic.Pointer[api.Status]
 	// sentNumber is the number of the last certificate that the node sent, if that is newer than its status.
 	sentNumber atomic.Uint64
-	// isCurrent is set if the node took its head for the latest at the last poll. isSource is from its last answer.
-	isCurrent, isSource atomic.Bool
+	// confirmation and isSource are from the node's last answer.
+	confirmation atomic.Pointer[confirmation]
+	isSource     atomic.Bool
 	// missing is the node's latest list of the blocks that it lacks, or nil.
 	missing  atomic.Pointer[[]wire.BlockRange]
 	requests chan wire.Message
@@ -70,6 +71,8 @@ type Set struct {
 	handler wire.Handler
 	// hasFetchedBlock is set by ReportFetchedBlock, and cleared by runFeeds.
 	hasFetchedBlock atomic.Bool
+	// hostsNeededTime is the last time at which the gateway needed a confirmation that no source supplied.
+	hostsNeededTime atomic.Pointer[time.Time]
 	// download is replaced by each request for a snapshot, which cancels the chunk requests of the last one.
 	download atomic.Pointer[downloadScope]
 	// takenProofs holds the time at which an upstream last took each fraud proof.
@@ -81,6 +84,7 @@ func NewSet(options Options) *Set {
 	s, httpClient := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}, client.NewHTTPClient()
 	httpClient.Transport = gatewayTransport{httpClient.Transport}
 	s.download.Store(newDownloadScope())
+	s.hostsNeededTime.Store(&time.Time{})
 	s.takenProofs = verification.NewCache[wire.RecordKey, time.Time](takenProofCount)
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
@@ -119,11 +123,17 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 			lastMissingPoll = time.Now()
 			s.Send(&wire.Heartbeat{}, node.peer)
 		}
-		interval := sourcePollInterval
-		if isFailing = err != nil; !isFailing && status.Role == api.RoleChecker {
-			interval = hostPollInterval
+		isFailing = err != nil
+		s.waitForNextPoll(ctx, !isFailing && status.Role == api.RoleChecker)
+	}
+}
+
+func (s *Set) waitForNextPoll(ctx context.Context, isHost bool) {
+	for startTime := time.Now(); ctx.Err() == nil; {
+		timing.Sleep(ctx, sourcePollInterval)
+		if !isHost || time.Since(startTime) >= hostPollInterval || s.hostsNeededTime.Load().After(startTime) {
+			return
 		}
-		timing.Sleep(ctx, interval)
 	}
 }
 
@@ -168,7 +178,7 @@ func (s *Set) GetClaim(peer wire.Peer) *wire.Heartbeat {
 	if status == nil || status.Role == api.RoleChecker {
 		return nil
 	}
-	claim := &wire.Heartbeat{FinalNumber: max(status.FinalNumber, node.sentNumber.Load()), Missing: []wire.BlockRange{{Last: max(status.FirstNumber, 1) - 1}}}
+	claim := &wire.Heartbeat{FinalNumber: node.getClaimedNumber(status), Missing: []wire.BlockRange{{Last: max(status.FirstNumber, 1) - 1}}}
 	// The status has only the end of the newest missing range, but it is polled more often.
 	if missing := node.missing.Load(); missing != nil && (*missing)[len(*missing)-1].Last == claim.Missing[0].Last {
 		claim.Missing = *missing

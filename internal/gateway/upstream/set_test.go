@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -99,7 +100,9 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"a producer that is cut off":           {[]api.Status{{Role: producer, FinalNumber: head}}, false, false},
 		"upstreams that are behind":            {[]api.Status{{Role: producer, FinalNumber: head - 1}, {Role: host, Ready: true}}, true, false},
 		"a gateway that is not ready":          {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
-		"a ready gateway":                      {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
+		"a ready gateway":                      {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(0))}}, false, true},
+		"a gateway without a confirmation":     {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, false},
+		"a gateway with an old confirmation":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(1500))}}, false, false},
 		"the only host":                        {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
 		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
 		"every host, and no producer answers":  {append(everyHost, make([]api.Status, len(everyHost))...), false, true},
@@ -120,8 +123,31 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 				node.storeStatus(t.Context(), status, 0)
 			}
 		}
-		if set.IsHeadConfirmed(head) != test.expected {
-			t.Errorf("%s: IsHeadConfirmed is %t", name, !test.expected)
+		if set.ConfirmHead(head) != test.expected {
+			t.Errorf("%s: ConfirmHead is %t", name, !test.expected)
+		}
+		for _, node := range set.nodes {
+			if answer := node.confirmation.Load(); answer != nil {
+				node.confirmation.Store(&confirmation{answer.isCurrent, answer.time.Add(-maxConfirmationAge)})
+			}
+		}
+		if set.ConfirmHead(head) {
+			t.Errorf("%s: old answers confirm the head", name)
 		}
 	}
+}
+
+func TestHostsArePolledOftenOnlyWhileTheyAreNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := NewSet(Options{Chain: network.Chain})
+		for _, expected := range []time.Duration{hostPollInterval, sourcePollInterval, hostPollInterval} {
+			if expected == sourcePollInterval {
+				time.AfterFunc(time.Millisecond, func() { set.ConfirmHead(1) })
+			}
+			startTime := time.Now()
+			if set.waitForNextPoll(t.Context(), true); time.Since(startTime) != expected {
+				t.Errorf("the next poll follows after %s, expected %s", time.Since(startTime), expected)
+			}
+		}
+	})
 }
