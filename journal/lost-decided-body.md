@@ -1,18 +1,48 @@
-# Producers stay locked on a block that nobody has (open)
+# Producers stayed locked on a block that nobody had
 
 Found by an independent test that followed "Damaged files" in `docs/operations.md`. Three of four producers decided a block that no host received, and then lost `database/`
-and kept `ordering.log`. The log holds the block's hash, and the database held its body. They resume the decision, spread it to the fourth, and wait for a header that only the body supplies.
-Every node reports `has no sealed header`. `TestKnownBugKeptOrderingLogsLockProducersOnALostBody` shows it, and resumes if the logs are lost too.
+and kept `ordering.log`. The log held the block's hash, and only the database its body. They resumed the decision, spread it to the fourth, and waited for a header that only the body supplies.
 
-Removing `ordering.log` on all producers ends the halt, at the risk of [a double seal](double-seal-from-lost-logs.md).
+## Fix
 
-## Design
+Each proposed body is also synced to a file `ordering.log.body-N`, before the producer prevotes or precommits it. At a start, the producer puts the bodies of undecided heights
+back into a database that lacks them. A file is overwritten once its height's outcome is synced. The code is `internal/producer/proposal/bodylog.go`.
 
-Store the bodies of undecided heights in a file that is kept with the log, and sync each before the first log entry that names it. A kept log then always has its body,
-and a lost or damaged file makes the log count as lost, which is an existing path. No voting rule changes, so the safety argument is the present one.
-The cost is a second synced write of each block, on the path of ordering.
+**Safety.** No voting rule changes. A restored body is validated like any other, and a torn, damaged or foreign file is ignored.
 
-Rejected: dropping a lock once a quorum of producers lacks the body and a pool quorum knows no seal. An absent producer may hold both, so this would make the double seal
-reachable without a lost log.
+**Liveness.** Every lock and decision has a prevote quorum, and each of its honest members has the body in two places. This also finishes a sealed block whose buckets reached no host,
+if a producer has kept its body files. A stall whose body no peer supplies now says so in `detail`.
 
-It is not built because it changes what a producer recovers from and adds a stored format, and has not had the simulation's seeds.
+## Rejected
+
+- **Counting a log without its bodies as lost.** It costs no write. But an absent producer may hold the seal, so a [double seal](double-seal-from-lost-logs.md) would need no lost log.
+  An intact producer that learned the decision without the body would also spread the lock again, and a seal that reached the hosts would still halt.
+- **Syncing only the file.** The database is synced again before a block's receipts are served, so that sync would have taken over the body's cost.
+- **Writing the file only in a stall.** The model's mutation `body file written later` halts.
+- **A `storage.FileLog`, or `ordering.log` itself.** It fills new space with zeros before it appends, so a large body would take two writes and three syncs.
+
+## Cost
+
+Each producer writes and syncs each body once more, concurrently with the database's sync and the execution. The files take the space of at most about six blocks.
+The ordering stage did not change beyond the noise, with 4 producers and 4 hosts on 5 cores of a busy machine (`bucketchain bench --duration 8s`, median in ms, three alternating runs):
+
+| Load | Before | After |
+|---|---|---|
+| 100 ms blocks, 500 transfers/s | 4.4, 15.6, 15.5 | 5.1, 15.3, 16.5 |
+| 1 s blocks, 5,000 transfers/s | 43.5, 29.0, 54.5 | 40.7, 43.2, 50.2 |
+
+Full blocks were not measured. One of 100,000 transfers adds about 16 MB of writes.
+
+## Tests
+
+`lost_database_test.go` in `internal/producer`, `TestBodyStorageRule` in the model, with two mutations, and the simulation's script `databases_lost_after_precommit`, with a planted bug.
+The expected-failure test removed every file but `ordering.log`. Its replacement keeps the body files too, as the documented repair does.
+
+With this change and the [timestamp rules](future-timestamp-halt.md), no fresh seed failed. The script ran with 240 seeds.
+
+| Network | Seeds |
+|---|---|
+| Depth 2 | 2,000,000 to 2,003,499 |
+| Version 1 | 2,010,000 to 2,013,499 |
+| Depth 1 | 2,020,000 to 2,022,699 |
+| Depth 2 with leaves | 2,030,000 to 2,030,299 |

@@ -281,6 +281,8 @@ func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
 		h.blocks.HandleSealedBlockRequest(sender, message)
 	case *wire.SealQuery:
 		h.blocks.HandleSealQuery(sender, message)
+	case *wire.ClockQuery:
+		h.environment.Network.Send(&wire.ClockAnswer{UnixMS: h.environment.Loop.Now().UnixMilli()}, sender)
 	case *wire.ReceiptQuery:
 		h.buckets.HandleReceiptQuery(sender, message)
 	case *wire.RecoveryQuery:

@@ -24,6 +24,8 @@ func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
 		p.tracker.HandleVoid(sender, &message.Certificate)
 	case *wire.SealedBlock:
 		p.handleSealedBlock(sender, message)
+	case *wire.ClockAnswer:
+		p.clock.HandleAnswer(sender, message)
 	case *wire.SealAnswer:
 		p.handleSealAnswer(sender, message)
 	default:
@@ -92,6 +94,7 @@ func (p *Producer) HandleConnect(peer wire.Peer) {
 	default:
 		p.certifier.SetConnected(peer, true)
 		p.announcer.handleConnect(peer)
+		p.clock.HandleConnect()
 		for _, session := range p.sessions {
 			if message := p.certifier.GetSealedBlock(session.Instance, 0); message != nil {
 				p.node.Network.Send(message, peer)

@@ -45,6 +45,9 @@ func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
 
 // handleCertificate takes each certificate that the tracker accepted.
 func (p *Producer) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
+	if isNewHead {
+		p.clock.ObserveFinal(&certificate.Header)
+	}
 	p.lists.HandleCertificate(certificate)
 	isFirst := p.syncer.AddCertificate(certificate, isNewHead)
 	if isFirst {

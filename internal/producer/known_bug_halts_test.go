@@ -2,12 +2,11 @@ package producer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/platform/storage"
-	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -52,38 +51,22 @@ func startIdleNetwork(t *testing.T) *network {
 	return n
 }
 
-func TestKnownBugForwardClockStepOnProducersHaltsFinality(t *testing.T) {
-	n := startIdleNetwork(t)
-	setOffset := func(offset time.Duration) {
-		for _, machine := range n.getProducers()[:3] {
-			machine.loop.ClockOffset = offset
-		}
+// expectHalt requires that producer 0 names cause, and records the halt as the expected failure.
+func (n *network) expectHalt(cause string) {
+	n.t.Helper()
+	violation := n.checkFinalityResumes()
+	if violation != nil && !strings.Contains(violation.Error(), cause) {
+		n.t.Fatalf("%v; expected the cause %q", violation, cause)
 	}
-	setOffset(time.Hour)
-	n.runFor(2500 * time.Millisecond)
-	setOffset(0)
-	knownbug.ExpectFailure(t, n.checkFinalityResumes())
+	knownbug.ExpectFailure(n.t, violation)
 }
 
-func TestKnownBugKeptOrderingLogsLockProducersOnALostBody(t *testing.T) {
+func TestKnownBugLongForwardStepOfAllClocksHaltsFinality(t *testing.T) {
 	n := startIdleNetwork(t)
-	n.crash(3, 4, 5, 6, 7)
-	n.runFor(4 * time.Second)
-	n.crash(0, 1, 2)
-	for _, machine := range n.getProducers()[:3] {
-		machine.database = storage.NewMemoryDatabase()
-		names, err := machine.fileSystem.ListFiles()
-		n.check(err)
-		for _, name := range names {
-			if name != agreement.LogFileName {
-				n.check(machine.fileSystem.Remove(name))
-			}
-		}
-	}
-	for index := range n.nodes {
-		n.start(index)
-	}
-	knownbug.ExpectFailure(t, n.checkFinalityResumes())
+	setClockOffset(n.nodes, time.Hour)
+	n.runFor(35 * time.Second)
+	setClockOffset(n.nodes, 0)
+	n.expectHalt("the sealed header has the timestamp")
 }
 
 func TestKnownBugLostOrderingLogsGiveADoubleSeal(t *testing.T) {
@@ -100,11 +83,7 @@ func TestKnownBugLostOrderingLogsGiveADoubleSeal(t *testing.T) {
 	n.setPartition(0, 1, 1, 1, 0, 0, 1, 1)
 	n.runFor(6 * time.Second)
 	n.links.Heal()
-	violation := n.checkFinalityResumes()
-	if violation != nil && len(n.nodes[0].records.ListRecords(0, 100, wire.KindDoubleSeal)) == 0 {
-		t.Fatalf("there is no double seal, but %v", violation)
-	}
-	knownbug.ExpectFailure(t, violation)
+	n.expectHalt("has two sealed headers")
 }
 
 func TestKnownBugSealedBlockThatNobodyHasHaltsFinality(t *testing.T) {
@@ -118,5 +97,5 @@ func TestKnownBugSealedBlockThatNobodyHasHaltsFinality(t *testing.T) {
 	for index := range n.getProducers() {
 		n.start(index)
 	}
-	knownbug.ExpectFailure(t, n.checkFinalityResumes())
+	n.expectHalt("no reachable producer or host supplies its body")
 }

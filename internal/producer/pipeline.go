@@ -148,6 +148,7 @@ func (p *Producer) commit(blocks []ledger.FinalBlock, block *proposal.Valid, was
 
 func (p *Producer) handleOutcomeSynced() {
 	p.agreement.Log.Release(p.committer.syncedHeight + 1)
+	p.agreement.Proposals.BodyLog.Release(p.committer.syncedHeight + 1)
 	for _, session := range p.sessions {
 		session.SetSyncedHeight(p.committer.syncedHeight)
 	}

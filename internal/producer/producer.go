@@ -23,6 +23,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/admission"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/certification"
+	"github.com/sitarapay/bucketchain/internal/producer/chaintime"
 	"github.com/sitarapay/bucketchain/internal/producer/instance"
 	"github.com/sitarapay/bucketchain/internal/producer/lists"
 	"github.com/sitarapay/bucketchain/internal/producer/liveness"
@@ -55,6 +56,7 @@ type Producer struct {
 	tracker    *finality.Tracker
 	gossip     *gossip.Gossip
 	liveness   *liveness.Table
+	clock      *chaintime.Clock
 	admission  *admission.Controller
 	lists      *lists.Store
 	agreement  *agreement.Options
@@ -75,6 +77,8 @@ type Producer struct {
 	committer committer
 	// startInstance is the first instance after the disk's last outcome.
 	startInstance *instance.Instance
+	// startCertificate is the disk's highest certificate. A crash may have preceded the write of its block.
+	startCertificate *protocol.Certificate
 	// early holds the producers' messages of later heights.
 	early     *instance.EarlyMessages
 	announcer announcer
@@ -143,7 +147,7 @@ func (p *Producer) createFollower() (err error) {
 	} else if previous != nil {
 		p.backlog.Add(previous)
 	}
-	p.announcer = announcer{Environment: node, liveness: p.liveness}
+	p.announcer, p.clock = announcer{Environment: node, liveness: p.liveness}, chaintime.New(node, &head.Header)
 	p.maintainer, p.server = ledger.NewMaintainer(node, p.Ledger), blocksync.NewServer(node, p.Ledger)
 	p.syncer = blocksync.NewSyncer(blocksync.Options{
 		Environment: node, Ledger: p.Ledger, Backlog: p.backlog,
@@ -154,10 +158,13 @@ func (p *Producer) createFollower() (err error) {
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Network: node.Network, Records: options.Records, Random: node.Random, Logger: node.Logger,
 		Overlay: node.Overlay, OnFraud: p.handleFraud, OnFatal: p.fail,
 	})
+	if p.startCertificate, err = options.Records.GetHighestCertificate(); err != nil {
+		return err
+	}
 	p.status = newStatus(node, health.NewMonitor(health.Options{
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
 		IsReachable: p.isReachable, MaxClockLag: p.Chain.MaxClockDrift() / 2,
-	}, head.Header.Number))
+	}, max(head.Header.Number, p.startCertificate.Header.Number)))
 	p.recorder = participation.NewRecorder(node, func(peer wire.Peer) bool { return p.certifier.IsAbsent(peer) })
 	p.observer = participation.NewObserver(node, p.recorder.GetReport)
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
@@ -192,6 +199,11 @@ func (p *Producer) createProposer() (err error) {
 	if err != nil {
 		return err
 	}
+	p.startInstance = instance.New(node, &p.Ledger.Store.GetHead().Header, nil, void)
+	bodyLog, err := proposal.OpenBodyLog(node, options.FileSystem, p.Ledger.Store, max(p.startInstance.Height, log.GetFirstHeight()))
+	if err != nil {
+		return errors.Join(err, log.Close())
+	}
 	p.agreement = &agreement.Options{
 		NodeKey: options.NodeKey, Log: log, Liveness: p.liveness, Recorder: p.recorder, Admission: p.admission, Lists: p.lists,
 		ProposeTimeout: settings.getProposeTimeout(),
@@ -203,11 +215,10 @@ func (p *Producer) createProposer() (err error) {
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
 			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
 			IsCertificateVerified: func(hash protocol.Hash) bool { return p.tracker.FindCertificate(hash) != nil },
-			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock,
+			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock, Clock: p.clock, BodyLog: bodyLog,
 		},
 		OnValid: p.handleValidBlock, OnSeal: p.acceptSeal, OnLead: p.announcer.announce,
 	}
-	p.startInstance = instance.New(node, &p.Ledger.Store.GetHead().Header, nil, void)
 	p.committer = committer{Environment: node, syncedHeight: p.startInstance.Height - 1, onSynced: p.handleOutcomeSynced}
 	p.guard = rejoin.NewGuard(node, log, p.liveness, p.backlog, p.startInstance.Height)
 	return nil
@@ -225,6 +236,7 @@ func (p *Producer) Start() {
 	p.backlog.Add(p.tracker.GetHead())
 	p.openSession(p.startInstance, time.Time{})
 	p.handleNewSessions()
+	p.tracker.AcceptCertificate(p.startCertificate, nil)
 	p.node.Loop.After(p.getTickInterval(), p.tick)
 }
 
@@ -250,6 +262,7 @@ func (p *Producer) tick() {
 			p.announcer.pollIfOverdue(base.DueUptime, p.backlog.Get(base.Parent.Number))
 		}
 	}
+	p.clock.Tick()
 	p.admission.Tick()
 	p.certifier.Tick()
 	p.syncer.Advance()

@@ -120,8 +120,8 @@ func (p *Producer) publishStatus() {
 	}
 	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.staleReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
-		if state.IsSealed = p.getBase().IsSealed(); !state.IsSealed && p.backlog.IsEmpty() && p.status.IsStalled() {
-			state.NotReadyReason = health.JoinReasons(state.NotReadyReason, p.getBase().DescribeMissingInputs())
+		if state.IsSealed = p.getBase().IsSealed(); p.backlog.IsEmpty() && p.status.IsStalled() {
+			state.NotReadyReason = health.JoinReasons(state.NotReadyReason, p.findStallCause())
 		}
 		snapshot.leader, snapshot.admissionDeadline = new(int(p.getBase().GetLeader())), p.status.snapshot.Load().admissionDeadline
 	}
@@ -130,6 +130,23 @@ func (p *Producer) publishStatus() {
 	}
 	p.status.snapshot.Store(snapshot)
 	p.status.SetRoleState(state)
+}
+
+// findStallCause tells what keeps the base instance from a certificate, other than absent nodes, or returns "".
+func (p *Producer) findStallCause() string {
+	base := p.getBase()
+	sealed := base.Blocks.GetSealedHeader()
+	if sealed == nil {
+		return cmp.Or(base.Blocks.DescribeMissingBody(), base.DescribeMissingInputs())
+	}
+	if p.options.Records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: base.Height}) != nil {
+		return fmt.Sprintf("height %d has two sealed headers, and each host signs only one", base.Height)
+	}
+	if timestamp := time.UnixMilli(int64(sealed.Header.TimestampMS)); timestamp.After(p.node.Loop.Now().Add(p.Chain.MaxClockDrift())) {
+		return fmt.Sprintf("the sealed header has the timestamp %s, so either this producer's clock is behind, or earlier clocks were ahead and hosts vote only within %s of that time",
+			timestamp.UTC().Format(time.RFC3339), p.Chain.MaxClockDrift())
+	}
+	return base.Blocks.DescribeMissingBody()
 }
 
 // findNotReadyReason covers a producer that serves current reads, but is not a full member yet.

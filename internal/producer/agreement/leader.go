@@ -29,7 +29,7 @@ func (s *Session) DescribeMissingInputs() string {
 	if missing := s.options.Lists.FindUnknownLists(named.ListSet); len(missing) > 0 {
 		return fmt.Sprintf("the next block needs %d inclusion lists of number %d, which no peer has supplied", len(missing), s.GetNamedNumber())
 	}
-	return ""
+	return s.Blocks.Clock.DescribeMissingAnswers()
 }
 
 // BuildIfReady answers the pending Build action once the block is due and its inputs are known.
@@ -43,8 +43,12 @@ func (s *Session) BuildIfReady() {
 	if s.Loop.Elapsed() < s.dueTime || len(missing) > 0 {
 		return
 	}
+	timestampMS, isKnown := s.Blocks.Clock.ChooseTimestamp()
+	if s.isAwaitingClocks = !isKnown; !isKnown {
+		return
+	}
 	s.buildRound = ordering.NoRound
-	s.Blocks.Build(named, lists, s.options.Admission.GetBlockLimit(), func() bool { return round == s.GetRound() }, func(hash protocol.Hash) {
+	s.Blocks.Build(timestampMS, named, lists, s.options.Admission.GetBlockLimit(), func() bool { return round == s.GetRound() }, func(hash protocol.Hash) {
 		s.executeActions(s.machine.ProposeValue(round, hash))
 	})
 }

@@ -63,7 +63,9 @@ type Session struct {
 	lateProposalCount      int
 	// buildRound is the round whose Build action waits for the due time or for lists, or ordering.NoRound.
 	buildRound int32
-	decision   *ordering.Decide
+	// isAwaitingClocks reports that the last attempt to build lacked a timestamp.
+	isAwaitingClocks bool
+	decision         *ordering.Decide
 	// heldSends waits for maySend.
 	heldSends []func()
 	maySend   bool
@@ -189,6 +191,9 @@ func (s *Session) Tick() {
 	if !s.isSealed && s.IsTimerDue(&s.nextResend, resendInterval) {
 		s.Resend(s.Producers...)
 		s.requestInputs()
+	}
+	if s.isAwaitingClocks {
+		s.BuildIfReady()
 	}
 	s.Blocks.Tick()
 }

@@ -28,11 +28,11 @@ type draft struct {
 	limit       int
 }
 
-// Build builds a block that resolves the lists of named and has up to limit other transfers. If isCurrent still holds then, it
-// sends the body and calls onBuilt. The other producers execute it while the signed proposal and the body are synced.
-func (s *Candidates) Build(named *protocol.Certificate, lists []protocol.ListProposal, limit int, isCurrent func() bool, onBuilt func(protocol.Hash)) {
+// Build builds a block of at least timestampMS that resolves the lists of named and has up to limit other transfers. If isCurrent
+// still holds then, it sends the body and calls onBuilt. The other producers execute it while the signed proposal and the body are synced.
+func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, lists []protocol.ListProposal, limit int, isCurrent func() bool, onBuilt func(protocol.Hash)) {
 	startTime := s.Loop.Now()
-	input := &draft{timestampMS: max(uint64(max(0, startTime.UnixMilli())), s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit}
+	input := &draft{timestampMS: max(timestampMS, s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit}
 	s.Loop.Go(func() func() {
 		block, shortIDs, err := s.buildBlock(input)
 		return func() {
@@ -99,7 +99,7 @@ func (s *Candidates) sendOwnBlock(block *ledger.Block, shortIDs []byte, startTim
 	if s.findCandidate(hash) == nil {
 		c := s.addCandidate(hash)
 		c.phase, c.header, c.Valid = phaseExecuting, &block.Body.Header, Valid{Block: block, IsOwn: true, StartTime: startTime}
-		s.Write(func() error { return s.Ledger.Store.PutBody(block.Body) }, s.Loop.Guard(func() { s.acceptCandidate(c, block) }))
+		s.storeBody(block.Body, func() { s.acceptCandidate(c, block) })
 	}
 	return hash
 }

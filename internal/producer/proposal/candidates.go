@@ -249,11 +249,21 @@ func (s *Candidates) Validate(request ordering.Validate) {
 	s.Loop.Post(func() { s.reportValidity(c) })
 }
 
+// reportValidity gives no answer while the hosts' clocks do not confirm an otherwise acceptable timestamp.
+// The earliest timestamp after the parent's is always acceptable, so that a producer with a slow clock keeps voting after a
+// leader with a fast one.
 func (s *Candidates) reportValidity(c *candidate) {
-	if c.isRequested && (c.phase == phaseValid || c.phase == phaseInvalid) {
-		c.isRequested = false
-		s.events.OnValidity(c.hash, c.phase == phaseValid && (c.hasQuorum || s.isTimestampAcceptable(c.header)))
+	if !c.isRequested || c.phase != phaseValid && c.phase != phaseInvalid {
+		return
 	}
+	isValid := c.phase == phaseValid
+	if isValid && !c.hasQuorum && c.header.TimestampMS > s.Parent.TimestampMS+1 {
+		if isValid = s.isTimestampAcceptable(c.header); isValid && !s.Clock.ConfirmTimestamp(c.header.TimestampMS) {
+			return
+		}
+	}
+	c.isRequested = false
+	s.events.OnValidity(c.hash, isValid)
 }
 
 // acceptCandidate runs once block is executed and durable.
@@ -268,9 +278,7 @@ func (s *Candidates) acceptCandidate(c *candidate, block *ledger.Block) {
 	s.events.OnValid(&c.Valid)
 }
 
-// isTimestampAcceptable applies half of the hosts' bound. The earliest timestamp after the parent's is always
-// acceptable, so that a producer with a slow clock keeps voting after a leader with a fast one.
+// isTimestampAcceptable applies half of the hosts' bound to this producer's clock.
 func (s *Candidates) isTimestampAcceptable(header *protocol.Header) bool {
-	limit := s.Loop.Now().Add(s.Chain.MaxClockDrift() / 2).UnixMilli()
-	return header.TimestampMS <= max(uint64(max(limit, 0)), s.Parent.TimestampMS+1)
+	return header.TimestampMS <= uint64(max(s.Loop.Now().Add(s.Chain.MaxClockDrift()/2).UnixMilli(), 0))
 }

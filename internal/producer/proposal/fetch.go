@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -53,7 +54,11 @@ func (s *Candidates) waitForPeer(c *candidate) {
 }
 
 // Tick requests overdue bodies: of every block with a quorum, and otherwise of the latest one.
+// It also answers the validations that waited for the hosts' clocks.
 func (s *Candidates) Tick() {
+	for _, c := range slices.Clone(s.candidates) {
+		s.reportValidity(c)
+	}
 	for index, c := range s.candidates {
 		if c.phase != phaseFetching || s.Uptime < c.nextFetch || !c.hasQuorum && index < len(s.candidates)-1 {
 			continue
@@ -73,6 +78,16 @@ func (s *Candidates) Tick() {
 		c.fetchCount++
 		s.waitForPeer(c)
 	}
+}
+
+// DescribeMissingBody names a block with a quorum that repeated requests have not obtained, or returns "".
+func (s *Candidates) DescribeMissingBody() string {
+	for _, c := range s.candidates {
+		if c.hasQuorum && c.phase == phaseFetching && c.fetchCount > rebuildAfterFetches {
+			return fmt.Sprintf("producers agreed on block %s at height %d, but no reachable producer or host supplies its body", c.hash, s.Height)
+		}
+	}
+	return ""
 }
 
 // HandleMessage takes a producer's request for a part of a candidate, or its answer to one. It ignores other messages.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/producer/chaintime"
 	"github.com/sitarapay/bucketchain/internal/producer/liveness"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -17,6 +18,8 @@ type Services struct {
 	Policy   Policy
 	Liveness *liveness.Table
 	Counters *Counters
+	Clock    *chaintime.Clock
+	BodyLog  *BodyLog
 	// FullBodies sends whole transfers in proposals, in place of short IDs.
 	FullBodies bool
 	// ForwardTransfers sends the other producers the transfers that were just admitted here.

@@ -172,6 +172,13 @@ func (s *Candidates) handleMissingTransfers(sender wire.Peer, message *wire.Miss
 	})
 }
 
+// storeBody syncs body to the database and to the body log concurrently, and then runs onDurable if the instance is open.
+func (s *Candidates) storeBody(body *blockstore.Body, onDurable func()) {
+	finish := eventloop.NewJoin(2, s.Loop.Guard(onDurable))
+	s.Write(func() error { return s.Ledger.Store.PutBody(body) }, finish)
+	s.BodyLog.putBody(body, finish)
+}
+
 // executeAndStore executes the block while its body is synced.
 func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 	var block *ledger.Block
@@ -184,7 +191,7 @@ func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 		}
 	})
 	isNamedVerified := s.IsCertificateVerified(v.body.Header.ParentCertificateHash)
-	s.Write(func() error { return s.Ledger.Store.PutBody(v.body) }, s.Loop.Guard(finish))
+	s.storeBody(v.body, finish)
 	s.Loop.Go(func() func() {
 		if v.context == nil {
 			block, err = ledger.ExecuteSealed(s.getView(), v.body, v.ids)

@@ -69,6 +69,8 @@ var (
 	counterSnapshotChunk        = newCounter("snapshot_chunk_served")
 	counterStoredBucket         = newCounter("stored_bucket_served")
 	counterRebuiltAfterOutage   = newCounter("receipts_rebuilt_after_total_outage")
+	counterClockStep            = newCounter("producer_clocks_far_ahead")
+	counterLostDatabases        = newCounter("databases_lost_after_precommit")
 	counterProgress             = newCounter("progress_checked")
 )
 

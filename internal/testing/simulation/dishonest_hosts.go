@@ -81,6 +81,8 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 		answer, checkers := d.forgeAnswer(0), aggregator.AppendCheckers(nil, d.chain, signer.Self.HostIndex(d.chain))
 		signature := d.Sign(d.chain.BuildSurveyMessage(m.Root, survey.HashClaims(answer, m.SharedLists)), checkers)
 		signer.Network.Send(&wire.SurveyAnswer{RoundID: m.RoundID, Answer: *answer, Signature: signature}, sender)
+	case *wire.ClockQuery:
+		signer.Network.Send(d.forgeClockAnswer(), sender)
 	case *wire.SealQuery:
 		signer.Network.Send(&wire.SealAnswer{Nonce: m.Nonce}, sender)
 	default:

@@ -24,6 +24,7 @@ var faultKinds = []func(*simulation){
 	(*simulation).injectWriteFailure,
 	(*simulation).injectEmptyDisks,
 	(*simulation).injectOldDisk,
+	(*simulation).injectProducerClockStep,
 }
 
 // lossTargets are the messages whose selective loss splits the nodes' views.

@@ -19,6 +19,12 @@ var version2Bugs = []plantedBug{
 	{"log_keeps_latest_height", []Promise{PromiseProgress}, []patch{{
 		"internal/producer/agreement/log.go", "l.Release(record.FirstHeight)", "l.Release(record.Height)",
 	}}},
+	{"own_clock_is_trusted", []Promise{PromiseProgress}, []patch{{
+		"internal/producer/chaintime/clock.go", "if unixMS <= c.extrapolateTime(c.final) {", "if true {",
+	}}},
+	{"body_files_are_not_restored", []Promise{PromiseProgress}, []patch{{
+		"internal/producer/proposal/bodylog.go", "header.Height >= firstHeight &&", "false &&",
+	}}},
 	{"producer_abstains_forever", []Promise{PromiseProgress}, []patch{{
 		"internal/producer/rejoin/guard.go", "\t\tg.querySeal(base)\n", "",
 	}}},
@@ -56,6 +62,12 @@ var scriptedBugs = []struct {
 	}}},
 	{"host_counts_headers_by_height", "checker", "TestDiscardedChildNeverBlocksItsHeight", []patch{{
 		"internal/checker/recovery/guard.go", "g.Chain.GetInstanceID(&other.Header) == g.Chain.GetInstanceID(header)", "other.Header.Height == header.Height",
+	}}},
+	{"prevote_ignores_hosts_clocks", "producer", "TestProducersThatAreAheadRefuseALeadersUnconfirmedTimestamp", []patch{{
+		"internal/producer/proposal/candidates.go", "!s.Clock.ConfirmTimestamp(c.header.TimestampMS)", "false",
+	}}},
+	{"clock_step_is_adopted_at_once", "producer", "TestFinalityContinuesThroughAForwardClockStep", []patch{{
+		"internal/producer/chaintime/clock.go", "c.Loop.Elapsed() < c.stepEnd", "false",
 	}}},
 	{"full_table_forwards_headers", "checker", "TestManyUndecidedHeadersArePassedOnABoundedNumberOfTimes", []patch{{
 		"internal/checker/blocks/table.go", "if !isFull {", "if true {",

@@ -1,0 +1,167 @@
+// Package chaintime keeps a producer from sealing a timestamp that hosts will refuse, even if its own clock is ahead.
+//
+// The reference time advances with the monotonic clock, from the final timestamps or from the clocks of a pool quorum.
+// Hosts are queried only while a timestamp is too far ahead of it, so an ordinary block causes no message.
+package chaintime
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// minTolerance covers the delay of a certificate or an answer on a chain with a small max_clock_drift_ms.
+	minTolerance  = time.Second
+	queryInterval = 500 * time.Millisecond
+	// maxAnswerAge is the time after which a host's answer is ignored, because its clock may have been corrected.
+	maxAnswerAge = 10 * time.Second
+	// stepDelay is how long a forward step of the own clock must last before hosts may confirm it, because they may
+	// share its time source.
+	stepDelay   = 30 * time.Second
+	logInterval = time.Minute
+	// maxUnixMS keeps sums of times from overflowing.
+	maxUnixMS = 1 << 60
+)
+
+// reading is a Unix time in milliseconds, and the value of Loop.Elapsed at which it was observed.
+type reading struct {
+	unixMS  int64
+	elapsed time.Duration
+}
+
+// hostReading is a host's latest answer, with its stake. The zero value has no stake.
+type hostReading struct {
+	reading
+	checkerCount int
+}
+
+// Clock is a producer's reference time. Its methods run on the loop.
+type Clock struct {
+	*environment.Environment
+	toleranceMS int64
+	final       reading
+	// own is the latest reading of the own clock. stepEnd is the value of Loop.Elapsed at which its last step is stepDelay old.
+	own     reading
+	stepEnd time.Duration
+	// answers is indexed by host.
+	answers            []hostReading
+	nextQuery, nextLog time.Duration
+}
+
+// New returns the clock of a producer whose latest final header is head.
+func New(environment *environment.Environment, head *protocol.Header) *Clock {
+	c := &Clock{
+		Environment: environment, toleranceMS: max(environment.Chain.MaxClockDrift()/2, minTolerance).Milliseconds(),
+		own: reading{unixMS: maxUnixMS}, answers: make([]hostReading, len(environment.Hosts)),
+	}
+	c.ObserveFinal(head)
+	return c
+}
+
+// readOwnTime reads the own clock, and notes a forward step since the last reading.
+func (c *Clock) readOwnTime() int64 {
+	unixMS := max(c.Loop.Now().UnixMilli(), 0)
+	if unixMS > c.extrapolateTime(c.own)+c.toleranceMS {
+		c.stepEnd = c.Loop.Elapsed() + stepDelay
+	}
+	c.own = reading{unixMS, c.Loop.Elapsed()}
+	return unixMS
+}
+
+// extrapolateTime returns the time of r, plus the monotonic time since then.
+func (c *Clock) extrapolateTime(r reading) int64 {
+	return r.unixMS + (c.Loop.Elapsed() - r.elapsed).Milliseconds()
+}
+
+// ObserveFinal takes a new final head. An old timestamp does not lower the reference time, but the own clock does, so
+// that the error of the monotonic clock does not accumulate.
+func (c *Clock) ObserveFinal(head *protocol.Header) {
+	c.final = reading{max(int64(min(head.TimestampMS, maxUnixMS)), min(c.extrapolateTime(c.final), c.readOwnTime())), c.Loop.Elapsed()}
+}
+
+// HandleAnswer takes the answer of any peer.
+func (c *Clock) HandleAnswer(sender wire.Peer, answer *wire.ClockAnswer) {
+	if !sender.IsProducer(c.Chain) {
+		host := sender.HostIndex(c.Chain)
+		c.answers[host] = hostReading{reading{min(max(answer.UnixMS, 0), maxUnixMS), c.Loop.Elapsed()}, int(c.Chain.Hosts[host].CheckerCount)}
+	}
+}
+
+// HandleConnect makes the next query due, because a host that was absent may complete the quorum.
+func (c *Clock) HandleConnect() { c.nextQuery = 0 }
+
+func (c *Clock) isCurrent(answer hostReading) bool {
+	return answer.checkerCount > 0 && c.Loop.Elapsed()-answer.elapsed <= maxAnswerAge
+}
+
+// getQuorumTime returns the latest time that the clocks of a pool quorum have reached, if one has answered.
+func (c *Clock) getQuorumTime() (unixMS int64, exists bool) {
+	answers := slices.DeleteFunc(slices.Clone(c.answers), func(answer hostReading) bool { return !c.isCurrent(answer) })
+	slices.SortFunc(answers, func(a, b hostReading) int {
+		return cmp.Compare(b.unixMS-b.elapsed.Milliseconds(), a.unixMS-a.elapsed.Milliseconds())
+	})
+	checkerCount := 0
+	for _, answer := range answers {
+		if checkerCount += answer.checkerCount; checkerCount >= c.Chain.PoolQuorum() {
+			return c.extrapolateTime(answer.reading), true
+		}
+	}
+	return 0, false
+}
+
+// confirmTime reports whether the reference time has reached unixMS. If not, it queries the hosts that have not reported so.
+func (c *Clock) confirmTime(unixMS int64) bool {
+	if unixMS <= c.extrapolateTime(c.final) {
+		return true
+	}
+	if quorumTime, exists := c.getQuorumTime(); exists && unixMS <= quorumTime {
+		return true
+	}
+	if c.IsTimerDue(&c.nextQuery, queryInterval) {
+		c.Network.Send(&wire.ClockQuery{}, c.FilterHosts(func(host int) bool {
+			return !c.isCurrent(c.answers[host]) || c.extrapolateTime(c.answers[host].reading) < unixMS
+		})...)
+	}
+	return false
+}
+
+// Tick queries the hosts before a block needs their answers.
+func (c *Clock) Tick() { c.confirmTime(c.readOwnTime() - c.toleranceMS) }
+
+// ChooseTimestamp returns the time for this producer's proposal: its own if that is at most one tolerance ahead of the
+// reference time, and otherwise the reference time. isKnown is false while that needs more answers.
+func (c *Clock) ChooseTimestamp() (timestampMS uint64, isKnown bool) {
+	ownTime, finalTime := c.readOwnTime(), c.extrapolateTime(c.final)
+	if ownTime-c.toleranceMS > finalTime && c.Loop.Elapsed() < c.stepEnd {
+		return uint64(finalTime), true
+	}
+	if c.confirmTime(ownTime - c.toleranceMS) {
+		return uint64(ownTime), true
+	}
+	quorumTime, exists := c.getQuorumTime()
+	referenceTime := max(quorumTime, finalTime)
+	if exists && c.IsTimerDue(&c.nextLog, logInterval) {
+		c.Logger.Warn("the clock is ahead of the hosts' clocks, so proposals take their time", "lead_ms", ownTime-referenceTime)
+	}
+	return uint64(referenceTime), exists
+}
+
+// ConfirmTimestamp reports whether a proposal's timestampMS, which is near the own clock, is at most two tolerances ahead
+// of the reference time. The second one covers the difference between the leader's reference time and this one.
+func (c *Clock) ConfirmTimestamp(timestampMS uint64) bool {
+	return c.confirmTime(int64(timestampMS) - 2*c.toleranceMS)
+}
+
+// DescribeMissingAnswers tells why ChooseTimestamp has no result, or returns "".
+func (c *Clock) DescribeMissingAnswers() string {
+	if _, isKnown := c.ChooseTimestamp(); isKnown {
+		return ""
+	}
+	return fmt.Sprintf("the next timestamp needs the clocks of %d checkers, and fewer have answered", c.Chain.PoolQuorum())
+}
