@@ -1,21 +1,30 @@
 # Lost ordering logs give a double seal (open)
 
-A documented limit, shown on real processes by an independent test of the core. Two of four producers lose their logs after sealing a header. A pool quorum tells them, at different times,
-that it knows no seal, and they seal another. Half of the hosts sign each, and finality halts. No checker signs twice. `TestKnownBugLostOrderingLogsGiveADoubleSeal` shows it, and resumes if the logs are kept.
+A documented limit, shown on real processes by an independent test of the core. Two of four producers lose their logs after sealing a header A. A pool quorum tells them, at different times,
+that it knows no seal, and they seal B. Half of the hosts sign each, and finality halts. No checker signs twice. `TestKnownBugLostOrderingLogsGiveADoubleSeal` shows it, and resumes if the logs are kept.
+A producer's `detail` says that the height has two sealed headers.
 
-The cause is that the answer "no seal" binds a host to nothing: it may sign the first header a moment later.
+The cause is that the answer "no seal" binds a host to nothing: it may sign A a moment later.
 
-## Design
+## Attempts
 
-Make the answer a durable promise, as in the first phase of Paxos. The query names an attempt number of the instance, and a header names its attempt.
-A host answers "no seal" only if it has signed nothing there, syncs the number first, and then signs no header of a lower attempt. Producers start the attempt with a pool quorum of promises.
+`TestCandidateRulesAgainstADoubleSeal` searches each rule with 4 hosts.
 
-A host still signs one header at a height, so safety is unchanged. The first header can then get votes only from the hosts outside that quorum, and from dishonest ones.
-The quorum itself is free to sign the second.
+| Rule | Result |
+|---|---|
+| The answer is a promise not to sign A | Halts without any dishonest host: two promise, and two sign A. That needs no second seal, so it is worse than no rule |
+| A producer that learns A releases the promises | Halts: others seal B meanwhile, and the hosts split |
+| Producers agree to either release the promises or seal B | Live if every host is honest and returns. With one dishonest host it halts: two honest hosts and that one answer, the third signs A, and B lacks a quorum |
+| After a double seal, a host may abandon the height in place of a vote | Safe, and halts once the votes have split |
+| A host may abandon the height after its vote | Unsafe: the height becomes both final and abandoned |
 
-## Why it is not built
+No exit after the split can be safe. With half of the stake signing B, 30% may be dishonest and have signed A too, so A may have a certificate that a client has accepted.
 
-- One dishonest producer could collect promises at every height, and so keep the honest seal from its votes. A query must therefore be signed by a quorum of producers.
-- Hosts that signed the first header cannot sign the second. If they and the dishonest hosts have a third of the stake, the height still halts. Only a rule that lets a host sign
-  a second header removes that, and a certificate is final because none does.
-- It adds a header field and a field of the signing record, and has had neither the model nor the simulation's seeds.
+The agreed release would end the tested case, but not its kind. It needs a second consensus among the producers that have just lost their logs, an attempt number in every header and ordering
+signature, and a promise in the signing record. It is not built.
+
+## Rejected without a model
+
+- **Voting afresh only once every producer is reachable.** It prevents the tested case. But one absent producer then blocks every restore from a backup, which today resumes,
+  and a seal that only a minority of hosts knows still splits the votes.
+- **Letting answers expire.** That only shortens the time in which the partition must move.

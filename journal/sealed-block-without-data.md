@@ -2,19 +2,23 @@
 
 Known from the simulation ([producer-recovery.md](producer-recovery.md#a-sealed-block-that-nobody-has)), and shown on real processes by an independent test of the core. Hosts receive a seal but not its buckets,
 and every producer loses its disk. The producers learn the seal from the hosts, and may order no other header. `TestKnownBugSealedBlockThatNobodyHasHaltsFinality` shows it, and resumes if the buckets arrive.
+A producer's `detail` says that no reachable producer or host supplies the body.
 
-## Prevention does not suffice
+The halt needs the loss of whole disks. If one producer of the quorum keeps its database or its [body files](lost-decided-body.md), it finishes the block.
 
-Producers cannot relay first and announce the seal afterwards, because the seal draws the committees. They could store the erasure-coded body on hosts before they seal, which sends every block twice
-and adds a round trip to each.
+## Attempts
 
-## Design
+An **abandon vote** would be a host's signature for skipping a height without a fraud proof. A pool quorum of them would act as a void certificate.
+`TestCandidateRulesAgainstASealWithoutData` searches each rule with 4 hosts.
 
-Hosts skip the height with [abandon votes](future-timestamp-halt.md#design), once a quorum of producers has signed that it lacks the body. The safety argument is the same: no honest host signs
-both a vote and an abandon vote at one instance.
+| Rule | Result |
+|---|---|
+| A host signs either a vote or an abandon vote | Safe, and halts without any dishonest host: two have their buckets and vote before the body is lost. A host votes at once for empty buckets, so with small blocks that is the usual case |
+| A host may abandon after its vote | Unsafe: the height becomes both final and abandoned |
+| Hosts store the body before producers seal | Safe and live, also with a dishonest host |
 
-That is not live. A host votes as soon as it has its own buckets, and empty ones need no data. If over a third of the stake has voted while one bucket is lost, neither quorum can form.
-Releasing those hosts needs a proof that the lost bucket has no quorum in any draw. A pool quorum of promises never to sign it leaves 63% of the stake that still may, dishonest hosts included,
-and among up to 64 sampled committees one probably has two thirds of such members.
+The first rule would also let dishonest stake turn a temporary halt into a permanent one, by splitting votes and abandon votes. A host with an old record could sign both, which today does harm only with two seals.
 
-So the design ends the halt only where almost no bucket arrived. It has the open problems of abandon votes too, and is not built.
+The last rule is a fix, and is not built because of its cost. The seal draws the committees, so the buckets cannot go to their committees earlier. Producers would have to spread an erasure-coded
+body and collect a pool quorum of synced acknowledgements before each seal. That sends every block to the hosts twice, and adds a round trip and a sync on each host to every block,
+against a halt that loses no final transfer and needs the disks of all producers to fail within one height.
