@@ -44,8 +44,8 @@ func (c *Client) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoin
 	return checkpoint, err
 }
 
-// saveCheckpoint returns the account's stored checkpoints, oldest first. A full record loses the one that is nearest to its
-// predecessor, but not the last before the range of options.
+// saveCheckpoint returns the account's stored checkpoints, oldest first. A full record loses the one of its older half that is
+// nearest to its predecessor, but not the last before the range of options. Recent ones must stay closer than a retention period.
 func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint, options *StatementOptions) (checkpoints []Checkpoint, _ error) {
 	key := "checkpoints-" + latest.Address.Hex()
 	unlock, err := c.config.Store.Lock(ctx, key)
@@ -72,7 +72,7 @@ func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint, options 
 		if startIndex >= 0 {
 			gaps[startIndex] = math.MaxUint64
 		}
-		index := slices.Index(gaps, slices.Min(gaps)) + 1
+		index := slices.Index(gaps, slices.Min(gaps[:len(gaps)/2])) + 1
 		checkpoints = slices.Delete(checkpoints, index, index+1)
 	}
 	checkpoints = append(checkpoints, latest)

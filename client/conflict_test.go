@@ -121,3 +121,27 @@ func TestSuccessorDoesNotClearAConflict(t *testing.T) {
 	_, err = client.Open(f.ctx, f.config)
 	f.requireConflict(err)
 }
+
+func TestSenderReportsNoStoredPaymentAfterTheConflictOfAnotherProcess(t *testing.T) {
+	request := newRequest("order", 5)
+	for name, call := range map[string]func(*fixture, *client.Sender) (any, error){
+		"Send":       func(f *fixture, sender *client.Sender) (any, error) { return sender.Send(f.ctx, request) },
+		"Wait":       func(f *fixture, sender *client.Sender) (any, error) { return sender.Wait(f.ctx, "order") },
+		"GetPayment": func(_ *fixture, sender *client.Sender) (any, error) { return sender.GetPayment("order") },
+		"SendBatch": func(f *fixture, sender *client.Sender) (any, error) {
+			return sender.SendBatch(f.ctx, []client.PaymentRequest{request}, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			sender := f.openSender(client.SenderOptions{})
+			f.sendPayment(sender, "order", 5)
+			first, second := f.buildFork()
+			other := f.openClient()
+			f.requireSuccess(verifyBlock(other, first))
+			f.requireConflict(verifyBlock(other, second))
+			_, err := call(f, sender)
+			f.requireConflict(err)
+		})
+	}
+}

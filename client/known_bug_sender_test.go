@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 )
 
 // No node keeps the transfer that used the nonce, so the sender cannot tell it from another device's payment of the next order.
@@ -26,6 +27,19 @@ func TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore(t *testing.T
 	var violation error
 	if payment := f.sendPayment(f.openDevice(), "order-1", 5); payment.ID != id {
 		violation = fmt.Errorf("transfer %s pays the key of %s again", payment.ID, id)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The sender sees the same as when its own transfer executed and was pruned, where a refusal would block it for good.
+func TestKnownBugOnlyDeviceTakesAPrunedNonceOfAnotherDeviceForItsOwn(t *testing.T) {
+	f := newFixture(t)
+	sender := f.loseNonceToAnOutdatedRead()
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	var violation error
+	if payment, err := sender.Start(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
+		f.requireSuccess(err)
+		violation = fmt.Errorf("the order executed at nonce 0, and was signed again with nonce %d", payment.Transfer.Nonce)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -242,8 +242,8 @@ func TestOnlyDeviceConfirmsItsNonceInALoopOfStartButNotOfSend(t *testing.T) {
 	m.requireReceived(12)
 }
 
-func TestOnlyDeviceSearchesTheNonceOfAnUnresolvedPayment(t *testing.T) {
-	f := newFixture(t)
+// loseNonceToAnOutdatedRead returns an only device with an unresolved payment at the nonce with which another device paid "order".
+func (f *fixture) loseNonceToAnOutdatedRead() *client.Sender {
 	f.config.HaltTimeout = 200 * time.Millisecond
 	sender, outdatedAnswer := f.openSender(onlyDevice), f.recordAccountAnswer()
 	f.sendPayment(f.openDevice(), "order", 5)
@@ -259,8 +259,14 @@ func TestOnlyDeviceSearchesTheNonceOfAnUnresolvedPayment(t *testing.T) {
 		}
 	}, f.Producers...)
 	if _, err := sender.Send(f.ctx, newRequest("other", 100)); !errors.Is(err, client.ErrUnresolved) {
-		t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
+		f.t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
 	}
+	return sender
+}
+
+func TestOnlyDeviceSearchesTheNonceOfAnUnresolvedPayment(t *testing.T) {
+	f := newFixture(t)
+	sender := f.loseNonceToAnOutdatedRead()
 	testapi.SetBehavior(nil, f.Producers...)
 	f.sendPayment(sender, "order", 5)
 	f.requireReceived(5)

@@ -184,6 +184,9 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 }
 
 func (s *Sender) getTracker(idempotencyKey string) (*tracker, error) {
+	if err := s.client.saveProgress(); err != nil { // another process may have stored a conflict
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	found, err := s.findTracker(idempotencyKey)

@@ -47,8 +47,13 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		s.beginCall(call, unsigned)
 	}
 	s.mutex.Unlock()
-	if err != nil || len(unsigned) == 0 {
-		return trackers, err
+	if err == nil && len(unsigned) == 0 {
+		err = s.client.saveProgress() // another process may have stored a conflict
+	}
+	if err != nil {
+		return nil, err
+	} else if len(unsigned) == 0 {
+		return trackers, nil
 	}
 	if !call.isBatch && s.hasHighFee(unsigned[0]) {
 		if err := s.readFunds(ctx); err != nil {

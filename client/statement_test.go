@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -139,26 +140,32 @@ func TestStatementOfAPrunedHistoryStartsAtAStoredCheckpoint(t *testing.T) {
 }
 
 func TestFullRecordKeepsTheCheckpointThatTheStatementNeeds(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	lightClient := f.openClient()
-	var needed client.Checkpoint
-	for nonce := range uint64(256) {
-		f.SetClockOffset(time.Duration(min(nonce, 254)) * time.Hour) // the last two checkpoints are the nearest
-		f.AddBlock(f.NewTransfer(0, merchantIndex, 1, nonce))
-		needed = client.Checkpoint{ChainID: f.Chain.ID, Address: merchant, Number: f.GetLatestBlock().Header.Number, TimestampMS: f.GetLatestBlock().Header.TimestampMS, Balance: nonce + 1}
-		f.requireSuccess(client.SaveCheckpoint(f.ctx, lightClient, needed))
-	}
-	f.SetClockOffset(0)
-	f.SetHalted(false)
-	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 256))
-	testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
-		for len(list.Results) > 1 {
-			omitResult(list, 1)
-		}
-	}), f.Producers...)
-	for range 2 {
-		f.requireBalances(client.StatementOptions{FromNumber: needed.Number + 1}, true, 256, 263)
+	// The statement's own call would evict an old checkpoint, and an earlier call a recent one.
+	for neededCount, totalCount := range map[uint64]uint64{100: 256, 256: 257} {
+		t.Run(fmt.Sprint("checkpoint ", neededCount), func(t *testing.T) {
+			f := newFixture(t)
+			f.SetHalted(true)
+			lightClient, neededNumber, expected := f.openClient(), uint64(0), []uint64{}
+			for count := uint64(1); count <= totalCount; count++ {
+				checkpoint := client.Checkpoint{ChainID: f.Chain.ID, Address: merchant, TimestampMS: 1000 * count, Balance: count}
+				if checkpoint.Number = f.AddBlock(f.NewTransfer(0, merchantIndex, 1, count-1)).Header.Number; count == neededCount {
+					neededNumber, checkpoint.TimestampMS = checkpoint.Number, checkpoint.TimestampMS-999
+				}
+				if f.requireSuccess(client.SaveCheckpoint(f.ctx, lightClient, checkpoint)); count >= neededCount {
+					expected = append(expected, count)
+				}
+			}
+			f.SetHalted(false)
+			f.AddBlock(f.NewTransfer(0, merchantIndex, 7, totalCount))
+			testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
+				for len(list.Results) > 0 && list.Results[len(list.Results)-1].Number <= neededNumber {
+					omitResult(list, len(list.Results)-1)
+				}
+			}), f.Producers...)
+			for range 2 {
+				f.requireBalances(client.StatementOptions{FromNumber: neededNumber + 1}, true, append(expected, totalCount+7)...)
+			}
+		})
 	}
 }
 

@@ -22,6 +22,8 @@ type WatchOptions struct {
 	// exactly once. If Start is nil, the client's Store keeps the position, at first the latest block at the call, and saves it after
 	// OnUpdate returns, so a crash can repeat the last update's entries.
 	Start *Checkpoint
+	// IgnoreStoredPosition starts a watch without Start as a first one, and saves no position.
+	IgnoreStoredPosition bool
 	// StartTime is when the caller began to wait for payments, if that was before the call. It applies only without a position.
 	StartTime time.Time
 	// AllowGap continues at the successor's first block in place of an ErrSuccessorGap, with an update that HasGap.
@@ -105,6 +107,9 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 // watchFromStore runs a watch whose position is in the client's store.
 func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, options WatchOptions) error {
 	store, key, onUpdate := c.config.Store, "watch-"+address.Hex(), options.OnUpdate
+	if options.IgnoreStoredPosition {
+		store = &MemoryStore{}
+	}
 	options.StartTime = cmp.Or(options.StartTime, time.Now())
 	lockContext, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()

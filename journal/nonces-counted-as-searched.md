@@ -24,7 +24,9 @@ A head record would also report a lost tail, for a second synced write in each s
 account's nonce shows what it lacks.
 
 **TypeScript.** `forgetPayment` deletes only a final payment's receipt. A storage cannot list its keys, so a hash-chained index holds 8 bytes of each final record's name, and a
-missing record or segment is `invalid_storage`. Records that version 0.2 forgot or lost are not in it, which stays a known bug. Its tests are `keys.test.ts` and `wallet-faults.test.ts`.
+missing record or segment is `invalid_storage`. Records that version 0.2 forgot or lost are not in it, so an upgraded storage searches all its used nonces once, unless every producer lacks them.
+Each producer's cursor survives a timeout, or a long pruned history would block the wallet for good. It cannot list its own transfers of 0.1, so a repeat of their terms needs
+`allowSameTerms` or `isNewKey`. Its tests are `keys.test.ts`, `history-search.test.ts` and `wallet-faults.test.ts`.
 
 **Cost.** Version 0.2 cannot read the new segments. The first open after the upgrade reads every segment, and every payment record of version 0.1. A sender keeps 8 more bytes in memory for each segment.
 

@@ -28,12 +28,16 @@ or confirmed, and every endpoint states that it lacks the transfer.
 | Prove freshness by a skipped transfer through checkers | It takes about 5 blocks and a list for each burst |
 | Count an `unresolved` nonce as searched after any read | The first fix did. An outdated read and an outage of the history then hid another device's order at that nonce |
 
-**TypeScript** holds the same state in `NonceConfirmation`. An unresolved nonce counts as its own only after an endpoint has served its whole history without it.
+**Still open.** After an outdated read, an `unresolved` nonce may hold another device's order. If every endpoint prunes it before the search, that order can be paid again:
+`TestKnownBugOnlyDeviceTakesAPrunedNonceOfAnotherDeviceForItsOwn`. The sender sees exactly what it sees when its own transfer executed and was pruned, as for a phone that
+was offline for a day. Refusing there would block such a phone for good, and a confirmation before every payment would double its fee and its latency.
+
+**TypeScript** holds the same state in `NonceConfirmation`. It had counted an unresolved nonce as its own once one producer's history lacked it, and now needs that of every producer.
 Its tests are `only-device.test.ts` and the turns in `wallet-faults.test.ts`.
 
 **Cost.** A burst of 4 or more from idle costs one fee and waits for one more receipt, or up to 4 if its calls come one by one. A program that starts payments
 one by one must fund that fee. A batch without funds for it is paid one at a time. An idle payment makes one read.
 
 **Tests.** `client/only_device_test.go` and `TestOnlyDevicesWithRandomTurnsNeverPayAnOrderTwice`. Three older tests opened two payments on a halted chain.
-The two of nonce gaps now begin with a confirming payment, and `TestRestartResumesTheSignedTransfer` requires that nothing is signed
+The two of nonce gaps now begin with a confirming payment that has `IsNewKey`, and `TestRestartResumesTheSignedTransfer` requires that nothing is signed
 while the resumed payment holds its nonce, and then ends the halt.

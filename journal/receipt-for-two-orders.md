@@ -13,3 +13,5 @@ The script that showed the bug requires the ambiguous receipt to pass for `order
 **Cost.** A check by key alone refuses a payment with a free-text memo.
 
 **Tests.** `TestReceiptProvesAtMostOneOrder`, and `keys.test.ts` in TypeScript.
+
+A later independent test found that `wallet verify` skipped the rule when `--id` was its only expectation, which it did not count as one (`TestVerifyWithOnlyAnIDRefusesAMemoThatNamesAnotherOrder`).

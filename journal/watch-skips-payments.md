@@ -8,6 +8,7 @@
 | The state directory only watches, and skips a successor | Only payments made the wallet ask for the missing genesis | A watch position does too |
 | The account had a transfer on the predecessor after the position | The replay failed for good, and the error blamed the endpoints | The error names the gap, and `AllowGap` continues at the successor's first block |
 | The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started, and then reports the transfers whose blocks are later than its call. No proof shows those to be complete, so it takes the longest answer and marks the update |
+| `--after latest` starts during an outage | It read the account once, and exited | It starts as a first watch does |
 | The output is a TCP socket, and its reader exits early | An acknowledgement counted as delivery, and no system call shows what the peer has read | Such an output needs `--after`, with which the reader owns the position |
 | SIGTERM or a crash while a stalled reader's pipe is full | The write blocked, ignored the signal, and could end within a line | Whole lines are written only when they fit, and that wait has the timeout |
 | A crash or a full disk cuts a line of a file | The next run appended to that line, so that the repeated payment was unreadable | A run first ends the line |
@@ -35,4 +36,4 @@ bound on it the same endpoints would only have to delay the watch first. A fix n
 
 **Tests.** `TestWatchRepeatsThePaymentsThatItsReaderLeftInThePipe`, `TestWatchContinuesExactlyAfterThePositionOfALine`, `TestWatchPositionIsNotDroppedAtASkippedSuccessor`,
 `TestWatchReportsAnAllowedGapAndContinues`, `TestFirstWatchRetriesTheGenesisDownload`, `TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart`,
-`TestWatchNeverCountsOutputOverTCPAsDelivered`, `TestWatchAppendsToAFileOnANewLine`, `TestInterruptedWriteToAStalledReaderEndsAfterAWholeLine` and `statement.test.ts`.
+`TestWatchAfterTheLatestBlockOutlastsAnOutageAtItsStart`, `TestWatchNeverCountsOutputOverTCPAsDelivered`, `TestWatchAppendsToAFileOnANewLine`, `TestInterruptedWriteToAStalledReaderEndsAfterAWholeLine` and `statement.test.ts`.

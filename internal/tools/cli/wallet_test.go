@@ -257,3 +257,10 @@ func TestRecoveryPhraseRestoresTheKey(t *testing.T) {
 		t.Fatalf("the address is %s with markers %q, expected %s without one", restored, markers, address)
 	}
 }
+
+func TestVerifyWithOnlyAnIDRefusesAMemoThatNamesAnotherOrder(t *testing.T) {
+	f := newFixture(t)
+	f.requireOutput(buildArguments(sendWords, f.walletFlags, "--id", "order-1", "--memo", "order-2", "--receipt", f.getPath("receipt")))
+	f.requireFailure("could name another order", buildArguments("wallet verify --id order-1", f.walletFlags, f.getPath("receipt")))
+	f.requireOutput(buildArguments("wallet verify --id order-1 --memo order-2", f.walletFlags, f.getPath("receipt")))
+}

@@ -97,7 +97,7 @@ func (f *transferFlags) checkReceipt(command *cobra.Command, receipt *client.Rec
 		expected.Memo = &f.memo
 	}
 	// Without any expectation the command only shows what the receipt proves.
-	expected.AllowAnyOrder = expected.AllowAnyOrder || !hasRecipient && !f.amount.isSet && expected.Memo == nil
+	expected.AllowAnyOrder = expected.AllowAnyOrder || !hasRecipient && !f.amount.isSet && expected.Memo == nil && expected.IdempotencyKey == ""
 	if err = expected.Check(receipt); errors.Is(err, client.ErrNoOrder) {
 		return errors.New("an earlier order's receipt would also match: name the order with --memo or --id, or pass --any-order and accept each transfer ID only once")
 	}

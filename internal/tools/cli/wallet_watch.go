@@ -43,8 +43,7 @@ func newWalletWatchCommand() *cobra.Command {
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		writer, warnings := &bytes.Buffer{}, rate.Sometimes{Interval: 30 * time.Second}
-		options, printedCount, skipCount, isWatching := client.WatchOptions{AllowGap: *allowGap, StartTime: time.Now()}, uint64(0), uint64(0), false
-		flushLines := func() error { return wallet.WriteLines(ctx, command.OutOrStdout(), writer.Next(writer.Len())) }
+		options, printedCount, skipCount, isWatching := client.WatchOptions{AllowGap: *allowGap, StartTime: time.Now(), IgnoreStoredPosition: *after == latestPosition}, uint64(0), uint64(0), false
 		if *after == "" && wallet.IsNetworkSocket(command.OutOrStdout()) {
 			return errors.New("the output is a network socket, which does not show what its reader has read; pass --json and --after, and let the reader store the position")
 		}
@@ -83,19 +82,14 @@ func newWalletWatchCommand() *cobra.Command {
 		if options.Start != nil && options.Start.ChainID != lightClient.Chain().ID {
 			skipCount = 0 // those lines were on a predecessor
 		}
-		if *after == latestPosition {
-			account, err := lightClient.GetAccount(ctx, address) // a block of any age is a position
-			if account == nil {
-				return ignoreCancellation(err)
-			}
-			options.Start = new(account.GetCheckpoint())
-			if err := errors.Join(printPosition(*options.Start), flushLines()); err != nil {
-				return err
-			}
-		}
 		options.OnUpdate = func(statement *client.Statement) error {
 			if !isWatching {
 				output.PrintProgress("Watching %s after block %d.", address, statement.Start.Number)
+			}
+			if !isWatching && *after == latestPosition {
+				if err := printPosition(statement.Start); err != nil {
+					return err
+				}
 			}
 			if isWatching = true; statement.HasGap {
 				output.PrintProgress("Warning: %v. This chain's first balance is %d.", client.ErrSuccessorGap, statement.Start.Balance)
@@ -126,7 +120,7 @@ func newWalletWatchCommand() *cobra.Command {
 			if skipCount -= skippedCount; count.isSet && printedCount >= count.value {
 				cancel()
 			}
-			if err := flushLines(); err != nil || len(incoming) == 0 {
+			if err := wallet.WriteLines(ctx, command.OutOrStdout(), writer.Next(writer.Len())); err != nil || len(incoming) == 0 {
 				return err
 			}
 			return wallet.WaitUntilDelivered(ctx, command.OutOrStdout())

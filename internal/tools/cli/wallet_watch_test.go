@@ -230,22 +230,27 @@ func TestWatchAppendsToAFileOnANewLine(t *testing.T) {
 	}
 }
 
+// failFirstRequest refuses one request for path after an outage in which test account 1 receives 2 and 3. It has received 1 before.
+func (f *fixture) failFirstRequest(path string) {
+	earlier := f.AddBlock(f.NewTransfer(0, 1, 1, 0))
+	time.Sleep(time.Until(time.UnixMilli(int64(earlier.Header.TimestampMS + 2))))
+	var requestCount atomic.Int32
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if requestCount.Add(1) > 1 {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		time.Sleep(300 * time.Millisecond)
+		f.AddBlock(f.NewTransfer(0, 1, 2, 1), f.NewTransfer(1, 0, 5, 0), f.NewTransfer(0, 1, 3, 2))
+		testapi.Refuse(api.CodeOverloaded)(writer, request, next)
+	}, path), f.Producers...)
+}
+
 func TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart(t *testing.T) {
 	for _, path := range []string{"/v1/genesis", "/v1/accounts"} {
 		t.Run(path, func(t *testing.T) {
 			f := newFixture(t)
-			earlier := f.AddBlock(f.NewTransfer(0, 1, 1, 0))
-			time.Sleep(time.Until(time.UnixMilli(int64(earlier.Header.TimestampMS + 2))))
-			var requestCount atomic.Int32
-			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-				if requestCount.Add(1) > 1 {
-					next.ServeHTTP(writer, request)
-					return
-				}
-				time.Sleep(300 * time.Millisecond)
-				f.AddBlock(f.NewTransfer(0, 1, 2, 1), f.NewTransfer(1, 0, 5, 0), f.NewTransfer(0, 1, 3, 2))
-				testapi.Refuse(api.CodeOverloaded)(writer, request, next)
-			}, path), f.Producers...)
+			f.failFirstRequest(path)
 			lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")), "\n")
 			if len(lines) != 3 || !strings.Contains(lines[0], `"credit":"2"`) || !strings.Contains(lines[1], `"credit":"3"`) {
 				t.Fatalf("the output is %q, expected the payments of 2 and 3", lines)
@@ -259,5 +264,14 @@ func TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart(t *testing.T) {
 				t.Errorf("the next run printed %q, expected nothing", output)
 			}
 		})
+	}
+}
+
+func TestWatchAfterTheLatestBlockOutlastsAnOutageAtItsStart(t *testing.T) {
+	f := newFixture(t)
+	f.failFirstRequest("/v1/accounts")
+	lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json", "--after", "latest")), "\n")
+	if len(lines) != 4 || !strings.HasPrefix(lines[0], `{"position":`) || !strings.Contains(lines[1], `"credit":"2"`) {
+		t.Fatalf("the output is %q, expected a position and the payments of 2 and 3", lines)
 	}
 }
