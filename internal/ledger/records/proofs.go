@@ -58,14 +58,21 @@ func (s *Store) getFraudBudget(key wire.RecordKey) int64 {
 	return s.retention.ProposalFraudSize
 }
 
-// IsFraudProofRetained reports whether a proof with key and size fits in the retention, or is newer than a stored one.
-// It does no I/O.
+// IsFraudProofRetained reports whether a proof with key and size fits in the retention beside the stored ones that are
+// at least as new. One from the latest final height on always does. It does no I/O.
 func (s *Store) IsFraudProofRetained(key wire.RecordKey, size int) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	members := s.index.groups[getGroupKey(key)]
-	return members.charge+(&Metadata{Size: size}).getCharge() <= s.getFraudBudget(key) ||
-		slices.ContainsFunc(members.records, func(stored *Metadata) bool { return stored.Key.Height < key.Height })
+	excess := members.charge + (&Metadata{Size: size}).getCharge() - s.getFraudBudget(key)
+	for _, stored := range members.records {
+		if excess <= 0 {
+			break
+		} else if stored.Key.Height < key.Height {
+			excess -= stored.getCharge()
+		}
+	}
+	return excess <= 0 || key.Height >= s.latest.Load().Header.Height
 }
 
 // PutEvidence stores evidence and syncs. It reports false if its key is stored already or its signer's limit is reached.

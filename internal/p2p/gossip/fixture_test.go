@@ -72,7 +72,11 @@ func newCluster(t testing.TB, seed uint64, nodeCount int) *cluster {
 }
 
 func (c *cluster) startNode(peer wire.Peer, database *storage.MemoryDatabase) *testNode {
-	store, err := records.Open(database, c.chain, records.NewDefaultRetention())
+	return c.startNodeWithRetention(peer, database, records.NewDefaultRetention())
+}
+
+func (c *cluster) startNodeWithRetention(peer wire.Peer, database *storage.MemoryDatabase, retention records.Retention) *testNode {
+	store, err := records.Open(database, c.chain, retention)
 	if err != nil {
 		c.t.Fatal(err)
 	}

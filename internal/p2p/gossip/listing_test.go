@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
@@ -43,5 +44,28 @@ func TestFalseProofListsDelayReadinessOnlyAfterTheStart(t *testing.T) {
 		if c.scheduler.RunFor(listingTimeout + time.Second); node.listingCount != 0 {
 			t.Errorf("listing %d has not ended", peer)
 		}
+	}
+}
+
+func TestDeletedProofsAreNotFetchedAgain(t *testing.T) {
+	const proofCount = 8
+	c, retention := newCluster(t, 1, 10), records.NewDefaultRetention()
+	retention.SealedFraudSize = 200_000
+	c.cutPower(1)
+	node := c.startNodeWithRetention(1, storage.NewMemoryDatabase(), retention)
+	for height := range uint64(proofCount) {
+		// A small old proof always fits beside the newest, and must not make a large old one count as newer.
+		c.nodes[0].PublishFraudProof(buildInvalidBlock(height+1, min(100+int(height)*30_000, 50_000)).BuildFraudProof(0))
+		c.scheduler.RunFor(time.Second)
+	}
+	if err := node.options.Records.PutCertificate(buildInvalidBlock(proofCount+1, 100).Certificate); err != nil {
+		t.Fatal(err)
+	}
+	c.scheduler.RunFor(time.Minute)
+	settledCount := node.fraudCount
+	c.scheduler.RunFor(time.Minute)
+	newestKey := records.GetFraudProofKey(buildInvalidBlock(proofCount, 50_000).BuildFraudProof(0))
+	if storedCount := countRecords(node, wire.KindSealedFraud); node.fraudCount != settledCount || storedCount == proofCount || node.options.Records.FindRecord(newestKey) == nil {
+		t.Errorf("the node stores %d proofs and has fetched %d in a minute, expected the newest ones and no fetch", storedCount, node.fraudCount-settledCount)
 	}
 }

@@ -60,7 +60,9 @@ func (g *Gossip) addOffers(peer wire.Peer, offers []wire.GossipOffer) {
 		if offer.Key.Kind == wire.KindSealedFraud {
 			limit = maxOffersPerPeer
 		}
-		if g.peers[peer].offerCount < limit && g.isAcceptable(offer.Key, int(offer.Size)) {
+		// Peers with a larger retention keep offering the proofs that this node has deleted.
+		if g.peers[peer].offerCount < limit && g.isAcceptable(offer.Key, int(offer.Size)) &&
+			(!offer.Key.Kind.IsFraudProof() || g.options.Records.IsFraudProofRetained(offer.Key, int(offer.Size))) {
 			g.addSource(offer.Key, source{peer, offer.Size})
 		}
 	}
