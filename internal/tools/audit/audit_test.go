@@ -167,3 +167,14 @@ func TestEveryLineOfALongHistoryCountsAndABadOneIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestProofThatHostsMayHaveDeletedIsNoViolation(t *testing.T) {
+	f := newFixture(t)
+	deleted := network.BuildEditedBlock(f.last, mintMoney)
+	f.extendEdited(skipHeight)
+	f.addFraudProof(firstHost, network.BuildEditedBlock(f.last, mintMoney))
+	f.extendEdited(skipHeight)
+	f.requireIncomplete()
+	f.addFraudProof(0, deleted)
+	f.requireViolations()
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -20,7 +21,8 @@ type voidedBlock struct {
 
 // checkFraudProofs checks that no final header has a valid fraud proof, and that a checker serves a proof against
 // a sealed header for every height that the final chain skips. A host that did not answer may hold that proof, so
-// its absence is a violation only if every endpoint answered, and one of them is a host.
+// its absence is a violation only if every endpoint answered, and one of them is a host. A host whose proofs are all newer
+// may have deleted it.
 func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	var voided []voidedBlock
 	for number := range a.getFinalNumber() {
@@ -31,6 +33,7 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	}
 	var proofs verifiedSet[protocol.FraudProof, *protocol.FraudProof]
 	isServed, isServedByChecker := map[voidedBlock]bool{}, map[voidedBlock]bool{}
+	lowestHostHeights := map[*node]uint64{}
 	visit := func(node *node, page *api.FraudProofPage) string {
 		for _, served := range page.FraudProofs {
 			proof, err := proofs.add(served.Proof, func(proof *protocol.FraudProof) error {
@@ -41,6 +44,9 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 				a.report.update(func() {
 					block := voidedBlock{proof.Header.Height, cmp.Or(proof.Parent, &proof.Named.Header).Number}
 					isServed[block], isServedByChecker[block] = true, isServedByChecker[block] || node.status.Role == api.RoleChecker
+					if lowest, exists := lowestHostHeights[node]; node.status.Role == api.RoleChecker && (!exists || block.height < lowest) {
+						lowestHostHeights[node] = block.height
+					}
 				})
 			}
 		}
@@ -54,15 +60,16 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	if slices.ContainsFunc(voided, func(block voidedBlock) bool { return !isServedByChecker[block] }) {
 		answerCount += visitPages(ctx, a, others, (*client.Endpoint).ListFraudProofs, visit)
 	}
+	firstRetainedHeight := slices.Max(slices.AppendSeq([]uint64{0}, maps.Values(lowestHostHeights)))
 	for _, block := range voided {
 		switch hostCount := len(a.nodes) - a.producerCount; {
-		case answerCount == len(a.Endpoints) && hostCount > 0:
+		case answerCount == len(a.Endpoints) && hostCount > 0 && block.height >= firstRetainedHeight:
 			a.report.check(PromiseFraudProofs, isServedByChecker[block],
 				"height %d is skipped, but none of %d reachable hosts serves a fraud proof for it", block.height, hostCount)
 		case isServed[block]:
 			a.report.addChecks(PromiseFraudProofs, 1)
 		default:
-			a.unprovenVoidErr = fmt.Errorf("%w: no reachable node serves a fraud proof for the skipped height %d; an audit then needs the hosts", ErrUnavailable, block.height)
+			a.unprovenVoidErr = fmt.Errorf("%w: no reachable node serves a fraud proof for the skipped height %d; an audit then needs a host or another node that retains it", ErrUnavailable, block.height)
 		}
 	}
 	a.accused = map[protocol.Hash]bool{}
