@@ -78,5 +78,8 @@ func TestLeafJoinsFromSeedsWithOnlyItsKeys(t *testing.T) {
 		waitForNumber(t, "http://"+apiAddress, number)
 		joined.terminate(t)
 	}
-	runBinary(t, "checker", "record", "export", "--config", "")
+	exported := runBinary(t, "checker", "record", "export", "--config", "")
+	requireSuccess(t, os.WriteFile("record.json", []byte(exported), 0o600))
+	runBinary(t, "checker", "record", "import", "record.json", "--config", "", "--data-dir", "new-disk",
+		"--set", "leaf.genesis_hash='"+chain.ID.String()+"'", "--set", "leaf.seeds=['"+seedURLs[0]+"']")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -32,6 +33,11 @@ type Member struct {
 // LoadMember reads the genesis and the keys that configuration names. The keys must have the given role.
 func LoadMember(configuration *config.Config, role api.Role) (*Member, error) {
 	return loadMember(context.Background(), configuration, role, nil, nil)
+}
+
+// BootstrapHost is LoadMember for a host. On a leaf with seeds, it fetches a missing genesis as a start does.
+func BootstrapHost(ctx context.Context, configuration *config.Config, logOutput io.Writer) (*Member, error) {
+	return loadMember(ctx, configuration, api.RoleChecker, configuration.Leaf.Seeds, newLogger(configuration, logOutput))
 }
 
 // loadMember is LoadMember, but fetches a missing genesis from seedURLs.

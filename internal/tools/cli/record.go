@@ -26,7 +26,7 @@ func addRecordAction(command *cobra.Command, action func(*node.Member, *storage.
 		if err != nil {
 			return err
 		}
-		member, err := node.LoadMember(configuration, api.RoleChecker)
+		member, err := node.BootstrapHost(command.Context(), configuration, command.ErrOrStderr())
 		if err != nil {
 			return err
 		}
