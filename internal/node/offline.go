@@ -35,6 +35,8 @@ type StoredFinality struct {
 	// Latest is verified.
 	Latest   *protocol.Certificate
 	HasAlarm bool
+	// Invalid is the final header of the alarm if the node stores a valid fraud proof against it, and otherwise nil.
+	Invalid *protocol.Header
 }
 
 // ReadStoredFinality reads the data directory of a stopped node of any role.
@@ -80,8 +82,27 @@ func readDatabaseFinality(path string, chain *protocol.Chain) (stored StoredFina
 	if stored.Latest, err = store.GetHighestCertificate(); err != nil {
 		return stored, err
 	}
-	stored.HasAlarm, err = finality.HasStoredAlarm(database)
+	alarm, err := finality.ReadAlarm(database)
+	if stored.HasAlarm = alarm != nil; stored.HasAlarm {
+		stored.Invalid, err = findInvalidFinalHeader(alarm, store, chain)
+	}
 	return stored, cmp.Or(err, chain.VerifyCertificate(stored.Latest))
+}
+
+func findInvalidFinalHeader(alarm *api.Alarm, store *records.Store, chain *protocol.Chain) (*protocol.Header, error) {
+	evidence, err := finality.DecodeEvidence(alarm)
+	if err != nil {
+		return nil, err
+	}
+	for _, certificate := range evidence.Certificates {
+		if proof, err := store.GetSealedFraudProof(certificate.Header.Hash()); err != nil {
+			return nil, err
+		} else if proof != nil {
+			_, err := chain.VerifyFraudProof(proof)
+			return &certificate.Header, cmp.Or(err, chain.VerifyCertificate(certificate))
+		}
+	}
+	return nil, nil
 }
 
 // useStoppedLedger calls use with the ledger of a stopped producer. It needs no keys.

@@ -67,7 +67,7 @@ func (f *successionFlags) loadEvidence() (evidence succession.Evidence, err erro
 		if err != nil {
 			return evidence, err
 		}
-		evidence.OwnFinal, evidence.HasOwnAlarm = &stored.Latest.Header, stored.HasAlarm
+		evidence.OwnFinal, evidence.HasOwnAlarm, evidence.OwnInvalid = &stored.Latest.Header, stored.HasAlarm, stored.Invalid
 	}
 	if f.statementDirectory != "" {
 		evidence.Statements, err = succession.LoadStatements(f.statementDirectory, evidence.Chain)

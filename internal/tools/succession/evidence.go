@@ -22,11 +22,16 @@ type Evidence struct {
 	OwnFinal *protocol.Header
 	// HasOwnAlarm reports that this node has an alarm. Two quorums may then share no honest host.
 	HasOwnAlarm bool
+	// OwnInvalid is a final header against which this node has a valid fraud proof, or nil.
+	OwnInvalid *protocol.Header
 }
 
 // CheckLastBlock returns nil if no block after the final block start has a certificate, or can ever get one.
 // That needs a pool quorum of statements that end at start or earlier, since any two quorums share an honest host.
 func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
+	if e.OwnInvalid != nil && e.OwnInvalid.ParentHash == start.HeaderHash {
+		return fmt.Errorf("%w: the successor reverts number %d, which has a certificate and a valid fraud proof, and every block after it", ErrUnproven, e.OwnInvalid.Number)
+	}
 	if err := checkNotReverted(start, e.OwnFinal, "this operator's node"); err != nil {
 		return err
 	}

@@ -30,13 +30,25 @@ func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
 		"later certificate in own data":    {nil, later, ErrReverts},
 		"fork":                             {quorum, fork, ErrReverts},
 	} {
-		evidence, predecessor := Evidence{chain, test.statements, test.ownFinal, false}, protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}
+		evidence, predecessor := Evidence{chain, test.statements, test.ownFinal, false, nil}, protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}
 		if err := evidence.CheckLastBlock(predecessor); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
 		}
 		evidence.HasOwnAlarm = true
 		if err, expected := evidence.CheckLastBlock(predecessor), cmp.Or(test.expected, ErrUnproven); !errors.Is(err, expected) {
 			t.Errorf("%s, with an alarm: got %v, expected %v", name, err, expected)
+		}
+	}
+}
+
+func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
+	chain, start := &protocol.Chain{Hosts: []protocol.Host{{CheckerCount: 1}}}, &protocol.Header{Number: 5}
+	child := &protocol.Header{Number: 6, ParentHash: start.Hash()}
+	grandchild := &protocol.Header{Number: 7, ParentHash: child.Hash()}
+	for invalid, expected := range map[*protocol.Header]error{child: ErrUnproven, grandchild: ErrReverts, nil: ErrReverts} {
+		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{&chain.Hosts[0], 7, grandchild}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
+		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, expected) {
+			t.Errorf("with the invalid header %v the error is %v, expected %v", invalid, err, expected)
 		}
 	}
 }
