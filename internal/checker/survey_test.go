@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // newLeafNetwork returns 20 hosts, none of them started. The hosts with the indexes 0 and meshHosts have an address,
@@ -73,6 +74,8 @@ func TestLeavesStartAndRestartAtOnceWithThirtyPercentStopped(t *testing.T) {
 	}) {
 		t.Fatal("a recovery query was routed")
 	}
+	// The stopped hosts are asked until any list that only they remember is past its deadline.
+	n.waitForBlocks(protocol.ListDeadlineOffset-1, 5*time.Second)
 	n.sent = nil
 	n.waitForBlocks(2, 5*time.Second)
 	if slices.ContainsFunc(n.sent, func(entry envelope) bool { return unwrapMessage[wire.SurveyQuery](entry) != nil }) {

@@ -108,7 +108,7 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 		return
 	}
 	// The certificates are verified concurrently with the seal. They are useful even if the seal is invalid.
-	if named != nil && named.Header.Number > t.Finality.GetHead().Header.Number {
+	if named != nil && (named.Header.Number > t.Finality.GetHead().Header.Number || !isProducer && t.isMissingFromHead(&sealed.Header, named)) {
 		t.Finality.VerifyCertificate(sender, named)
 	}
 	if message.Void != nil {
@@ -131,6 +131,11 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 			t.pullInputs(block, sender)
 		}
 	})
+}
+
+// isMissingFromHead reports whether header is the head's and names the certificate named, which the host lacks. Recovery requests that one.
+func (t *Table) isMissingFromHead(header *protocol.Header, named *protocol.Certificate) bool {
+	return *header == t.Finality.GetHead().Header && t.Finality.FindCertificate(header.ParentCertificateHash) == nil && named.Hash() == header.ParentCertificateHash
 }
 
 // HandleSealedBlockRequest sends a justified block with its certificates.

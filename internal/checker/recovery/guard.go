@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -37,8 +37,8 @@ const (
 	phaseAwaitingHeight
 	// phaseAwaitingNumber waits until the two numbers after Guard.number are final.
 	phaseAwaitingNumber
-	// phaseTrusting relies on the record, and checks each header up to Guard.uncertainHeight
-	// against the answers.
+	// phaseTrusting relies on the record. It checks each header up to Guard.uncertainHeight
+	// against the answers, and enforces the lists that the record may lack.
 	phaseTrusting
 	phaseRecovered
 )
@@ -49,13 +49,19 @@ type Headers interface {
 	HandleSealedBlock(wire.Peer, *wire.SealedBlock)
 }
 
+// Finality is the part of finality.Tracker that recovery uses.
+type Finality interface {
+	survey.Finality
+	FindCertificate(hash protocol.Hash) *protocol.Certificate
+}
+
 // Options are a Guard's dependencies.
 type Options struct {
 	*environment.Environment
 	Signer   *signer.Signer
-	Finality survey.Finality
+	Finality Finality
 	Headers  Headers
-	Lists    blocks.Lists
+	Lists    Lists
 	// GetTimeSinceHead returns the time since the host learned a new final block, or started.
 	GetTimeSinceHead func() time.Duration
 	// HasDoubleSeal reports whether the host has evidence of two seals at a height.
@@ -76,6 +82,14 @@ type Guard struct {
 	// number is the final number at which phaseAwaitingHeight ended or phaseTrusting began.
 	number uint64
 
+	// enforcedLists holds the lists that phaseTrusting has added to the record.
+	enforcedLists map[protocol.Hash]bool
+	// headCount is the count of heads since uncertainHeight is decided, and countedNumber is the last of them.
+	headCount     int
+	countedNumber uint64
+	// examinedNumber is the latest head whose freshness was checked, and requestedNumber the latest whose named certificate was requested.
+	examinedNumber, requestedNumber uint64
+
 	nextQueryTime, queryDelay time.Duration
 	queryRoundCount           int
 }
@@ -94,19 +108,40 @@ func (g *Guard) GetNotReadyReason() string {
 	if !g.Signer.HasRecord() {
 		state = "recovering without a signing record"
 	}
+	if g.Signer.IsSigningOnlyLists() {
+		state += ", and signing only inclusion lists"
+	}
 	switch g.phase {
 	case phaseQuerying:
 		if stake, _ := g.tallyAnswers(g.mayHideLastNumber); stake > 0 {
 			return fmt.Sprintf("%s: waiting for answers from %d checkers; those of %d do not count, because their hosts have signed stop statements and this host may have lost its own",
 				state, g.Chain.PoolQuorum(), stake)
 		}
-		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering", state, g.Chain.PoolQuorum())
+		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering%s", state, g.Chain.PoolQuorum(), g.describeSilentHosts())
 	case phaseAwaitingHeight:
 		return fmt.Sprintf("%s: waiting for a final block at height %d or above", state, g.uncertainHeight)
 	case phaseAwaitingNumber:
 		return fmt.Sprintf("%s: waiting for number %d to be final", state, g.number+excludedNumberCount)
 	}
 	return ""
+}
+
+// describeSilentHosts names the hosts without an answer once the queries have stalled, and otherwise returns "".
+func (g *Guard) describeSilentHosts() string {
+	var names []string
+	for host := 0; g.hasStalledQueries() && host < len(g.Hosts); host++ {
+		if peer := g.Hosts[host]; peer != g.Self && g.answers.getAnswer(peer) == nil {
+			names = append(names, g.Chain.Hosts[host].Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return " (no answer from: " + health.JoinNames(names) + ")"
+}
+
+func (g *Guard) hasStalledQueries() bool {
+	return g.phase == phaseQuerying && g.queryRoundCount > maxQueryRoundCount
 }
 
 // isProven reports whether verified certificates support the answer's heights, so that a dishonest host cannot inflate them.
@@ -131,7 +166,7 @@ func (g *Guard) mayHideLastNumber(answer *wire.RecoveryAnswer) bool {
 func (g *Guard) listOpenHashes(answer *wire.RecoveryAnswer) protocol.ListSet {
 	var hashes protocol.ListSet
 	for _, reference := range answer.Confirmed {
-		if g.Chain.GetLastListVoteNumber(reference.Slot) > g.Finality.GetHead().Header.Number {
+		if g.isListOpen(reference.Slot) {
 			hashes = append(hashes, reference.Hash)
 		}
 	}
@@ -160,27 +195,31 @@ func (g *Guard) Advance() {
 		// A signature at height k needed a pool quorum's at k-1, and one honest host of that quorum is in this one.
 		if stake, height := g.tallyAnswers(g.isEligible); stake >= g.Chain.PoolQuorum() {
 			g.phase, g.uncertainHeight = phaseAwaitingHeight, height+1
+		} else if !g.Signer.HasRecord() {
+			g.enableListsIfHeadIsFresh()
 		}
 	}
 	if g.phase == phaseAwaitingHeight && final.Height >= g.uncertainHeight {
 		g.phase, g.number = phaseAwaitingNumber, final.Number
 	}
 	if g.phase == phaseAwaitingNumber && final.Number >= g.number+excludedNumberCount {
-		g.enableSigner(signer.Floors{MinHeight: final.Height + 1, MinNumber: final.Number + 1, MinSlot: g.number + 1}, nil)
+		g.enableSigner(signer.Floors{MinHeight: final.Height + 1, MinNumber: final.Number + 1, MinSlot: g.number + 1})
 		g.Logger.Info("recovered", "final_number", final.Number)
 		g.phase, g.answers = phaseRecovered, nil
 	}
 	if g.IsRecovering() && g.Signer.HasRecord() && g.isStalled() {
 		g.trustRecord()
 	}
-	if g.phase == phaseTrusting && g.Finality.IsDecided(g.uncertainHeight) {
-		g.phase, g.answers = phaseRecovered, nil
+	if g.phase == phaseTrusting {
+		if g.enforceForgottenLists(); g.hasPassedForgottenDeadlines() {
+			g.phase, g.answers, g.enforcedLists = phaseRecovered, nil, nil
+		}
 	}
 }
 
 // enableSigner waits for the certificates that justify floors. If every node lost those, the host would refuse an open height for good.
-func (g *Guard) enableSigner(floors signer.Floors, lists []*protocol.CertifiedList) {
-	g.AfterDecisionsSync(func() { g.Signer.Enable(floors, lists) })
+func (g *Guard) enableSigner(floors signer.Floors) {
+	g.AfterDecisionsSync(func() { g.Signer.Enable(floors) })
 }
 
 // isStalled reports whether finality has stalled, by this host's timer or because the hosts without
@@ -188,7 +227,7 @@ func (g *Guard) enableSigner(floors signer.Floors, lists []*protocol.CertifiedLi
 // Unanswered queries count too: dishonest stake can keep finality going while it withholds its answers, and each
 // host that then stays recovering is missing from the quorums of inclusion lists.
 func (g *Guard) isStalled() bool {
-	if g.phase == phaseQuerying && g.queryRoundCount > maxQueryRoundCount {
+	if g.hasStalledQueries() {
 		return true
 	}
 	if g.GetTimeSinceHead() >= max(2*g.Chain.BlockInterval(), minTrustDelay) {
@@ -201,27 +240,18 @@ func (g *Guard) isStalled() bool {
 }
 
 // trustRecord enables signing if a pool quorum, this host included, has answered. The record may be old, so the host
-// takes over the lists that those hosts confirmed, and signs for no slot that it may have seen before.
+// signs for no slot that it may have seen before. Advance then enforces the lists that those hosts confirmed.
 func (g *Guard) trustRecord() {
 	stake, height := g.tallyAnswers(g.hasConfirmedLists)
 	if stake+len(g.Signer.ListCheckers()) < g.Chain.PoolQuorum() {
 		return
 	}
-	var hashes []protocol.Hash
-	for _, entry := range g.answers.entries {
-		if g.isProven(entry.answer) && g.hasConfirmedLists(entry.answer) {
-			hashes = append(hashes, g.listOpenHashes(entry.answer)...)
-		}
-	}
-	var lists []*protocol.CertifiedList
-	for _, hash := range protocol.NewListSet(hashes...) {
-		lists = append(lists, g.Lists.GetCertifiedList(hash))
-	}
 	if signed := g.Signer.GetSignedHeader(); signed != nil {
 		height = max(height, signed.Header.Height)
 	}
+	g.enforcedLists = map[protocol.Hash]bool{}
 	g.phase, g.number, g.uncertainHeight = phaseTrusting, g.Finality.GetHead().Header.Number, max(height, g.Finality.GetDecidedHeight())+1
-	g.enableSigner(signer.Floors{MinHeight: g.Finality.GetDecidedHeight() + 1, MinSlot: g.Finality.GetHead().Header.Number + 1}, lists)
+	g.enableSigner(signer.Floors{MinHeight: g.Finality.GetDecidedHeight() + 1, MinSlot: g.Finality.GetHead().Header.Number + 1})
 	g.Logger.Info("finality is stalled and a pool quorum has answered, so the signing record is trusted", "final_number", g.Finality.GetHead().Header.Number)
 }
 

@@ -7,10 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/recovery"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
-	"github.com/sitarapay/bucketchain/internal/consensus/survey"
+	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
@@ -21,9 +20,9 @@ import (
 
 // fixture runs the guard of host 0 of 10, and implements its dependencies. No height is void.
 type fixture struct {
-	survey.Finality
+	recovery.Finality
 	recovery.Headers
-	blocks.Lists
+	recovery.Lists
 	wire.Network
 	guard         *recovery.Guard
 	hosts         []wire.Peer
@@ -44,6 +43,7 @@ func (f *fixture) IsDecided(height uint64) bool                            { ret
 func (*fixture) ListSealedHeaders() []*protocol.SealedHeader               { return nil }
 func (f *fixture) HandleSealedBlock(sender wire.Peer, _ *wire.SealedBlock) { f.headerSender = sender }
 func (*fixture) FindUnknownLists(set protocol.ListSet) protocol.ListSet    { return set }
+func (*fixture) GetLists() []*liststore.List                               { return nil }
 func (*fixture) IsConnected(wire.Peer) bool                                { return true }
 func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 	switch message := message.(type) {

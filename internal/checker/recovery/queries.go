@@ -46,7 +46,8 @@ func (g *Guard) rankAnswer(answer *wire.RecoveryAnswer) int {
 		return 0
 	}
 	rank := rankProven
-	if g.hasConfirmedLists(answer) {
+	// Only a host with a record enforces an answer's lists. Any other needs the earliest answer (countLaterSigners).
+	if !g.Signer.HasRecord() || g.hasConfirmedLists(answer) {
 		rank |= rankListsKnown
 	}
 	if g.phase != phaseQuerying || g.isEligible(answer) {
@@ -100,7 +101,7 @@ func (g *Guard) buildClaims() *wire.RecoveryAnswer {
 		}
 	}
 	for _, list := range g.Signer.ListConfirmed() {
-		if slot := list.Proposal.Slot; g.Chain.GetLastListVoteNumber(slot) > g.Finality.GetHead().Header.Number {
+		if slot := list.Proposal.Slot; g.isListOpen(slot) {
 			answer.Confirmed = append(answer.Confirmed, wire.ListReference{Slot: slot, Hash: list.Proposal.Hash()})
 		}
 	}

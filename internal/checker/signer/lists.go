@@ -46,7 +46,7 @@ func (s *Signer) recordProposal(proposal *protocol.ListProposal) error {
 	if existing := s.record.findAcknowledgement(entry.Slot, entry.Author); existing == nil {
 		change := newSlotChange(entry.Slot)
 		change.Acknowledgements = []acknowledgement{entry}
-		s.apply(change)
+		s.applyOrDefer(change)
 	} else if *existing != entry {
 		return newRefusal("another proposal of author %d is recorded for slot %d", entry.Author, entry.Slot)
 	}
@@ -104,11 +104,24 @@ func (s *Signer) SignConfirmation(list *protocol.CertifiedList, anchor uint64, d
 	if findList(s.record.Confirmed, hash) == nil {
 		change := newSlotChange(list.Proposal.Slot)
 		change.Confirmed = []requiredList{*findList(s.dueLists, hash)}
-		s.apply(change)
+		s.applyOrDefer(change)
 	}
 	s.sign(s.options.Chain.BuildConfirmationMessage(hash, anchor), s.checkers, done)
 	return nil
 }
+
+// EnforceList makes votes enforce a verified list from its slot on, as if this host had confirmed it for that anchor.
+func (s *Signer) EnforceList(list *protocol.CertifiedList) {
+	s.enforcedListCount++
+	entry := newRequiredList(list)
+	if recorded := findList(s.record.Confirmed, entry.Hash); recorded == nil || recorded.FirstAnchor != 0 {
+		s.applyOrDefer(&record{Confirmed: []requiredList{entry}})
+	}
+}
+
+// GetEnforcedListCount returns the count of calls of EnforceList. Only such a call can invalidate a list set on
+// a number that the host has recorded for a vote.
+func (s *Signer) GetEnforcedListCount() int { return s.enforcedListCount }
 
 // SignResolvedConfirmation confirms a list that the final block with number has resolved. That needs no record.
 func (s *Signer) SignResolvedConfirmation(hash protocol.Hash, number, anchor uint64, done func(protocol.Signature)) error {

@@ -49,7 +49,11 @@ type Signer struct {
 	record    *record
 	hasRecord bool
 	isEnabled bool
-	isStopped bool
+	// isSigningOnlyLists is set from EnableLists until Enable. The record is then lost, and changes only in memory.
+	isSigningOnlyLists bool
+	// enforcedListCount is the count of calls of EnforceList.
+	enforcedListCount int
+	isStopped         bool
 	// dueLists holds the lists that became due in this process. Only their first anchors prove what no vote has omitted.
 	dueLists []requiredList
 	// limit caches the result of GetLimit.
@@ -72,7 +76,7 @@ type batch struct {
 	waiters []func()
 }
 
-// Open reads the signing record, which may be lost. The signer refuses every request until Enable.
+// Open reads the signing record, which may be lost. The signer refuses every request until Enable or EnableLists.
 func Open(options Options) (*Signer, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if err := removeExportMarker(options.FileSystem); err != nil {
@@ -109,16 +113,21 @@ func (s *Signer) HasRecord() bool { return s.hasRecord }
 // ListCheckers returns the host's pool indexes in ascending order. The caller must not modify them.
 func (s *Signer) ListCheckers() []uint32 { return s.checkers }
 
-// Enable ends recovery. It raises the floors, makes votes enforce lists as if this host had confirmed them,
-// and creates the record if it was lost.
-func (s *Signer) Enable(floors Floors, lists []*protocol.CertifiedList) {
-	change := &record{Floors: floors}
-	for _, list := range lists {
-		change.Confirmed = append(change.Confirmed, newRequiredList(list))
-	}
-	s.isEnabled = true
-	s.apply(change)
+// Enable ends recovery. It raises the floors, and creates the record if it was lost.
+func (s *Signer) Enable(floors Floors) {
+	s.isEnabled, s.isSigningOnlyLists = true, false
+	s.apply(&record{Floors: floors})
 }
+
+// EnableLists allows signatures on lists of minSlot and above, but no vote, while the record is lost. It creates no
+// record, so the next start again assumes that the host has forgotten signatures.
+func (s *Signer) EnableLists(minSlot uint64) {
+	s.isSigningOnlyLists = true
+	s.merge(&record{Floors: Floors{MinSlot: minSlot}})
+}
+
+// IsSigningOnlyLists reports whether EnableLists was called, and Enable was not.
+func (s *Signer) IsSigningOnlyLists() bool { return s.isSigningOnlyLists }
 
 // RaiseAlarm stops signing on this chain for good. The first reason is kept in the record, if there is one.
 func (s *Signer) RaiseAlarm(reason string) { s.applyOrDefer(&record{Alarm: reason}) }
@@ -128,7 +137,7 @@ func (s *Signer) applyOrDefer(change *record) {
 	if s.hasRecord {
 		s.apply(change)
 	} else {
-		s.record.merge(change)
+		s.merge(change)
 	}
 }
 
@@ -141,7 +150,7 @@ func (s *Signer) checkEnabled() error {
 		return newRefusal("the signer has stopped")
 	case s.record.Alarm != "":
 		return newRefusal("alarm: %s", s.record.Alarm)
-	case !s.isEnabled:
+	case !s.isEnabled && !s.isSigningOnlyLists:
 		return newRefusal("the host is recovering")
 	}
 	return nil

@@ -107,7 +107,7 @@ func (h *harness) open() (err error) {
 func (h *harness) restart() {
 	h.t.Helper()
 	h.check(h.open())
-	h.Enable(signer.Floors{}, nil)
+	h.Enable(signer.Floors{})
 	h.settle()
 }
 
@@ -212,7 +212,7 @@ func TestNothingIsSignedBeforeEnableOrBelowTheFloors(t *testing.T) {
 	h.check(h.open())
 	h.checkRefused(h.vote(1, 0))
 	h.checkRefused(h.CheckSlot(0))
-	h.Enable(signer.Floors{MinHeight: 2, MinNumber: 3, MinSlot: 3}, nil)
+	h.Enable(signer.Floors{MinHeight: 2, MinNumber: 3, MinSlot: 3})
 	h.settle()
 	h.restart()
 	h.checkRefused(h.vote(2, 0))

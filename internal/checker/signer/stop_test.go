@@ -38,7 +38,7 @@ func (h *harness) recordLastNumber(lastNumber uint64) error {
 
 func TestLastNumberCoversTheVotesBeforeARecovery(t *testing.T) {
 	h := newHarness(t)
-	h.Enable(signer.Floors{MinNumber: 10}, nil)
+	h.Enable(signer.Floors{MinNumber: 10})
 	h.settle()
 	h.checkRefused(h.recordLastNumber(8))
 	h.check(h.recordLastNumber(9))

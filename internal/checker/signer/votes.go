@@ -45,6 +45,9 @@ func (s *Signer) recordBlock(block Block, isVote bool) error {
 	if err := cmp.Or(s.checkEnabled(), s.record.checkLastNumber(block.getNumber())); err != nil {
 		return err
 	}
+	if s.isSigningOnlyLists {
+		return newRefusal("the host is recovering, and signs only lists")
+	}
 	header, number := &block.Sealed.Header, block.getNumber()
 	if err := s.options.Chain.CheckSuccession(header, block.Parent, block.Void); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)

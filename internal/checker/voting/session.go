@@ -22,6 +22,8 @@ type session struct {
 
 	// requests holds each producer's ballots, oldest first. Producers that ask for one list set share its ballot.
 	requests [][]*ballot
+	// enforcedListCount is the signer's count at which the ballots were accepted.
+	enforcedListCount int
 	// isReserved is set once the signing record holds the header and its number.
 	isReserved bool
 	isHeld     bool

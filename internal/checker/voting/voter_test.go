@@ -46,7 +46,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	if err := errors.Join(signerErr, storeErr); err != nil {
 		t.Fatal(err)
 	}
-	keys.Enable(signer.Floors{}, nil)
+	keys.Enable(signer.Floors{})
 	parent := network.BuildBlock(network.GenesisBlock)
 	built, verifiedHeights := []*testchain.Block{parent, network.BuildBlock(parent)}, map[uint64]bool{}
 	voter := voting.New(voting.Options{

@@ -91,12 +91,30 @@ func (s *session) signVotes() {
 		return
 	}
 	s.schedulePartialVote()
+	s.reopenBallots()
 	batch := &voteBatch{}
 	for _, ballots := range s.requests {
 		for _, ballot := range ballots {
 			if s.acceptListSet(ballot) {
 				s.signFirstVote(ballot, batch)
 				s.signBackupVotes(ballot, batch)
+			}
+		}
+	}
+}
+
+// reopenBallots has the accepted list sets checked again once recovery has enforced another list, so that their
+// producers learn which list is missing.
+func (s *session) reopenBallots() {
+	count := s.Signer.GetEnforcedListCount()
+	if count == s.enforcedListCount {
+		return
+	}
+	s.enforcedListCount = count
+	for producer, ballots := range s.requests {
+		for _, ballot := range ballots {
+			if ballot.isAccepted = false; !slices.Contains(ballot.unanswered, wire.Peer(producer)) {
+				ballot.unanswered = append(ballot.unanswered, wire.Peer(producer))
 			}
 		}
 	}

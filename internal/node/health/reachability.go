@@ -40,9 +40,14 @@ func (t *tally) describe(unit string, quorum int) string {
 	if len(t.missingNames) == 0 {
 		return ""
 	}
-	names := strings.Join(t.missingNames[:min(len(t.missingNames), maxNameCount)], ", ")
-	if len(t.missingNames) > maxNameCount {
-		names += fmt.Sprintf(" and %d more", len(t.missingNames)-maxNameCount)
+	return fmt.Sprintf("%d of %d %s are reachable and %d are needed (missing: %s)", t.weight, t.totalWeight, unit, quorum, JoinNames(t.missingNames))
+}
+
+// JoinNames lists the first maxNameCount of names, and counts the others.
+func JoinNames(names []string) string {
+	text := strings.Join(names[:min(len(names), maxNameCount)], ", ")
+	if len(names) > maxNameCount {
+		text += fmt.Sprintf(" and %d more", len(names)-maxNameCount)
 	}
-	return fmt.Sprintf("%d of %d %s are reachable and %d are needed (missing: %s)", t.weight, t.totalWeight, unit, quorum, names)
+	return text
 }

@@ -16,6 +16,7 @@ func TestStopStatementRules(t *testing.T) {
 
 		{"own copy not restored", revertedBlock, false, stopModel{ignoresOwnCopy: true}},
 		{"stopped responder counts", revertedBlock, false, stopModel{hasNoCopies: true, losesOnlyAfterQuorum: true, countsStoppedHosts: true}},
+		{"votes after the answers that allow lists", revertedBlock, false, stopModel{losesOnlyAfterQuorum: true, needsOneAnswer: true}},
 	})
 }
 
@@ -23,7 +24,7 @@ func TestStopStatementRules(t *testing.T) {
 type stopModel struct {
 	hasNoCopies, losesOnlyAfterQuorum bool
 
-	ignoresOwnCopy, countsStoppedHosts bool
+	ignoresOwnCopy, countsStoppedHosts, needsOneAnswer bool
 }
 
 type stopHost struct {
@@ -58,6 +59,11 @@ func (m stopModel) expandState(state stopState, emit emitFunc[stopState]) {
 		}
 		if host.isRecordLost {
 			emitEdit("queries its peers", func(next *stopState) { m.recoverHost(next, index) })
+			for peer, answer := range state {
+				if m.needsOneAnswer && !answer.isRecordLost && !answer.hasLimit && !answer.hasCopy[index] {
+					emitEdit(fmt.Sprintf("recovers with the answer of host %d", peer), func(next *stopState) { next[index].isRecordLost = false })
+				}
+			}
 			continue
 		}
 		if !m.losesOnlyAfterQuorum || statementCount >= 2 {

@@ -191,6 +191,7 @@ func (o *observer) observeConfirmation(host *node, fields []byte) {
 		anchor = binary.BigEndian.Uint64(encoded)
 	}
 	l.confirmers |= 1 << host.peer
+	o.checkConfirmationWithoutRecord(host, l)
 	if (!l.isBinding || anchor < l.anchor) && o.assembleQuorumSignature(o.chain.BuildConfirmationMessage(l.hash, anchor)) != nil {
 		o.writeTrace("inclusion list: slot %d, anchor %d, hash %.6s", l.proposal.Slot, anchor, l.hash)
 		o.count(counterInclusionList)

@@ -80,6 +80,8 @@ type node struct {
 	process     *process
 	clockOffset time.Duration
 	startCount  int
+	// startNumber is the final number at the latest start.
+	startNumber uint64
 	// isDiskFailing reports an injected failure, which only a power loss clears.
 	isDiskFailing bool
 	// hasLostDisk and hasOldDisk report an earlier restart with an empty or an old disk.
@@ -151,6 +153,7 @@ func (n *node) newProcess(network wire.Network) *process {
 	s := n.simulation
 	s.writeTrace("%s starts", n.name)
 	n.startCount++
+	n.startNumber = s.observer.getFinalNumber()
 	p := &process{loop: &stallingLoop{Loop: s.scheduler.NewLoop(), simulation: s}}
 	p.loop.ClockOffset, p.loop.MaxWorkDelay = n.clockOffset, s.MaxWorkDelay
 	var err error

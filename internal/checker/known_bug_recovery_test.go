@@ -1,0 +1,35 @@
+package checker_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
+)
+
+// The restored hosts cannot tell this run from one in which no list was confirmed (journal/old-disks-lose-a-list.md).
+func TestKnownBugQuorumOfOldDisksVotesWhileEveryNodeWithTheListIsDown(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	_, restored, _ := n.restoreQuorum(n.countBlocksBeforeLastVote())
+	block := n.buildValidBlock()
+	n.announce(block)
+	var violation error
+	if !slices.ContainsFunc(restored, func(host *hostMachine) bool { return len(n.listVotes(host, block)) == 0 }) {
+		violation = errors.New("a pool quorum voted for a list set without the list that it had confirmed")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The silent hosts could be those that know of this host's stop statement (journal/withheld-recovery-answers.md).
+func TestKnownBugWithheldRecoveryAnswersKeepAWipedHostFromVoting(t *testing.T) {
+	n, wiped := wipeHostWithoutAnswers(t)
+	n.waitForBlocks(12, 20*time.Second)
+	var violation error
+	if n.getMetric(wiped, "recovering") != 0 {
+		violation = fmt.Errorf("after 12 final blocks the wiped host is %s", wiped.GetStatus().Detail)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
