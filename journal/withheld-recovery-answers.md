@@ -1,18 +1,51 @@
-# Withheld recovery answers stop lists (open)
+# Withheld recovery answers stopped lists (fixed for lists)
 
 Found by the simulation, and shown on real processes by an independent test of inclusion lists. 30% of the stake votes but sends nothing to other hosts. A host with 10% then loses its record.
-Only 60% answer its query, so it never signs again, and no list gets a quorum while blocks stay final. `TestKnownBugWithheldRecoveryAnswersStopLists` shows it.
+Only 60% answer its query, so it never signed again, and no list got a quorum while blocks stayed final.
 
-## Design
+## Fix
 
-The host needs one fact: a height above everything that it may have signed. A final block that commits to a nonce drawn after its start supplies that. The block's header was sealed after the start.
-The host signs at a height only once the one before is final or void, so a forgotten signature is at that block's height or below: a higher one needed this height decided
-before the header existed. That takes two outcomes at one height, which the 30% assumption excludes. The host would then continue with step 2 of [the normal path](host-recovery.md#the-normal-path).
+The host needs one fact: a final block whose header did not exist at its start. Every header already commits to something that can be shown to be new, the certificate that it names.
 
-But the producers choose what a header commits to, and censoring producers gain from omitting the nonce. The list that would force them lacks its quorum. So the commitment must be a condition of
-honest votes: a host that has received a query refuses, a few blocks later, a header that omits the nonce. Producers must then choose between the host's recovery and a halt, as with lists.
-That needs a new header field, and a rule under which a dishonest host's query to only some hosts cannot halt the chain.
+A host without a record or a quorum of answers looks at each new head. It counts the signers of the head's named certificate whose hosts answered, while not recovering, with a signed height below that certificate's.
+If they are at least 2q - N checkers, for a pool of N with the quorum q, it signs lists of slots above that head. It does not vote, creates no record, and keeps asking. `detail` says so, and names the hosts that have not answered.
 
-Rejected: a certificate with a recent timestamp, which trusts the clock for safety; and fewer answers than a pool quorum, which lose the intersection with the voters.
+## Safety
 
-It is not built because it needs a new protocol version, the model and the simulation's seeds.
+1. Dishonest stake is below 2q - N, as for every other rule. So an honest host signed the certificate after its answer, and it answered after the start, because the answer covers the nonce.
+2. The header holds the hash of that certificate with its signature, so it was made after the start too.
+3. Let n be its number. One block is final at n, so n was not final at the start. The host signs a list only for a final slot and anchor, and votes only on the child of a final block.
+   So every forgotten list has a slot and an anchor below n, and every forgotten vote a number of at most n.
+4. A list of a slot above n therefore conflicts with no forgotten acknowledgement, and no forgotten vote is in its window.
+5. These signatures are stored only in memory. If the host later recovers by the normal path, its new record has them. If it restarts first, it has no record, and both paths assume that it has forgotten signatures.
+
+An import of an older export or `record create` in that state gives a record without those confirmations, which is an [old record](old-disks-lose-a-list.md).
+
+`TestFreshHeadRule` in the model has four mutations that fail at both depths: a lower threshold, answers at the certificate's height, answers of recovering hosts, and any certificate of the block in place of the named one.
+The last was the first guess. A new certificate proves nothing about its block, because producers can replay an old block to hosts that lag.
+
+The simulation's script `list_confirmed_without_signing_record` reaches the state, and every seed checks the slots that such a host confirms. [The seeds](old-disks-lose-a-list.md#safety-and-liveness) are those of the other recovery rule.
+
+## Liveness
+
+Any certificate has q signers, of which at most N - q are dishonest. The others answer, and 2q - N suffice. So producers cannot name a certificate that fails the test, and lists resume D + 1 blocks after the answers.
+If they keep the named certificate from the host, it asks other hosts for it. A host without a record keeps each peer's first eligible answer, since fresher ones would never be below the certificate.
+
+| Rejected | Why |
+|---|---|
+| A header field with the host's nonce | It needs a new protocol version, and a rule that forces censoring producers to include it |
+| A certificate with a recent timestamp | It trusts the clock for safety |
+| Fewer answers alone | They lose the intersection with the voters |
+
+## Cost and tests
+
+A host with a record does no more work. `withheld_answers_test.go` in `checker` shows the fix, the slots that stay refused, and the request for the named certificate.
+
+## What remains: that host does not vote
+
+The same proof would make votes safe against double signing. But a host that lost its machine may have signed a [stop statement](forgotten-stop-statement.md), and only a pool quorum of answers shows that it has not.
+
+Compare the run above with one in which the silent 30% are honest and cut off, and have signed stop statements together with this host and the dishonest 30%, which deny theirs. Up to the last number, which can be any, the host receives the same
+messages in both. If it votes in the first, it votes above that number in the second, and completes a certificate that a successor reverts. The mutation `votes after the answers that allow lists` of the stop model finds that trace.
+
+So the host waits, and finality depends on the withholding stake meanwhile. `TestKnownBugWithheldRecoveryAnswersKeepAWipedHostFromVoting` shows it. An operator who knows that the host signed no statement can run `checker record create`.

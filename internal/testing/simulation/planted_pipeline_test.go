@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -30,11 +31,13 @@ var version2Bugs = []plantedBug{
 	}}},
 }
 
-// scriptedBugs need an interleaving or a replay that seeds rarely or never produce. Each must fail one test.
-var scriptedBugs = []struct {
+// scriptedBug needs an interleaving or a replay that seeds rarely or never produce. It must fail one test.
+type scriptedBug struct {
 	name, packageName, testName string
 	patches                     []patch
-}{
+}
+
+var scriptedBugs = []scriptedBug{
 	{"anchor_not_final", "checker", "TestHostConfirmsOnlyFinalAnchorsFromItsFirst", []patch{{
 		"internal/checker/inclusion/member.go", "&& anchor <= max(", "&& 0 <= max(",
 	}}},
@@ -75,7 +78,7 @@ var scriptedBugs = []struct {
 }
 
 func TestPlantedBugsAreCaughtByScriptedTests(t *testing.T) {
-	for _, bug := range scriptedBugs {
+	for _, bug := range slices.Concat(scriptedBugs, recoveryBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug.patches)
 			if !*plantedFlag {

@@ -33,6 +33,7 @@ var scripts = []*script{
 	{counter: counterStoredBucket, mode: modeHonestQuorum, inject: (*simulation).injectDiskLossBetweenHeights},
 	{counter: counterRebuiltAfterOutage, mode: modeHonestQuorum, inject: (*simulation).injectTotalOutage},
 	{counter: counterLostDatabases, mode: modeHonestQuorum, inject: (*simulation).injectDatabaseLoss},
+	withheldAnswersScript,
 	{counter: counterConflictingVoid, mode: modeEquivocating, attack: (*adversary).sealInvalidAndValidSiblings},
 	{counter: counterRestartAttack, mode: modeEquivocating, attack: (*adversary).attackRestart},
 	{counter: counterForgedParent, mode: modeEquivocating, attack: func(a *adversary, target *position) { a.sealWithForgedParent(target) }},

@@ -18,8 +18,6 @@ var withheldAnswersScript = &script{
 	},
 }
 
-func init() { scripts = append(scripts, withheldAnswersScript) }
-
 // injectWithheldAnswers empties the disk of the smallest honest host. The hosts that keep it from a pool quorum of
 // answers, the dishonest ones first, still vote.
 func (s *simulation) injectWithheldAnswers() {
