@@ -34,5 +34,8 @@ func (g *Gateway) checkUpstreamAlarms() {
 		for _, certificate := range evidence.Certificates {
 			g.tracker.HandleCertificate(peer, certificate)
 		}
+		if evidence.MissedDeadline != nil {
+			g.tracker.HandleMissedDeadline(peer, evidence.MissedDeadline)
+		}
 	}
 }

@@ -64,3 +64,17 @@ func TestForgedAlarmOfAnUpstreamHasNoEffect(t *testing.T) {
 		t.Errorf("the gateway has the alarm %q", f.tracker.GetAlarm())
 	}
 }
+
+func TestMissedDeadlineInAnUpstreamsAlarmStopsTheGateway(t *testing.T) {
+	f, list := newFixture(t), network.ConfirmList(network.ProposeList(0, 0, network.NewTransfer(0, 1, 5, 0)))
+	last := network.GenesisBlock
+	for last.Header.Number < list.Deadline() {
+		last = network.BuildBlock(last)
+	}
+	f.receiveStatus(api.Status{ChainID: network.Chain.ID, Role: api.RoleChecker, Alarm: &api.Alarm{Reason: "claimed", MissedDeadline: &api.MissedDeadline{
+		InclusionList: protocol.Encode(list), Certificate: protocol.Encode(last.Certificate), ListSets: [][]byte{protocol.Encode(&protocol.ListSet{})},
+	}}})
+	if err := f.checkCurrent(); err == nil || !strings.Contains(err.Error(), list.Proposal.Hash().String()) {
+		t.Errorf("a read gives the error %v, expected the alarm", err)
+	}
+}

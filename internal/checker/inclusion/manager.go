@@ -64,7 +64,7 @@ func New(options Options) *Manager {
 	m.Service = newService(s, m.member.hasProposal)
 	m.Store = liststore.New(liststore.Options{
 		Environment: s.Environment, Records: s.Records, OnList: m.member.acceptList, OnConfirmed: m.handleInclusionList,
-		OnResolved: s.Signer.ReleaseLists, OnExpired: m.member.forgetExpiredLists, OnMissed: s.Finality.RaiseAlarm,
+		OnResolved: s.Signer.ReleaseLists, OnExpired: m.member.forgetExpiredLists, OnMissed: s.Finality.AcceptMissedDeadline,
 	}, s.Signer.ListConfirmed())
 	s.store, s.deliver = m.Store, m.HandleMessage
 	return m
@@ -77,6 +77,8 @@ func (m *Manager) HandleMessage(sender wire.Peer, message wire.Message) bool {
 		m.Store.HandleList(sender, &message.List)
 	case *wire.ListRequest:
 		m.member.handleListRequest(sender, message)
+	case *wire.MissedDeadline:
+		m.shared.Finality.HandleMissedDeadline(sender, message)
 	case *wire.ListNotice:
 		m.shared.fetchList(sender, message.Hash)
 	default:

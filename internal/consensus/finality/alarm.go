@@ -14,8 +14,9 @@ import (
 
 const (
 	// alarmKey is the database key of the alarm, which is stored as CBOR.
-	alarmKey     = "alarm"
-	alarmVersion = 1
+	alarmKey = "alarm"
+	// Version 1 lacks MissedDeadline.
+	alarmVersion = 2
 )
 
 // alarm describes a failure of the stake assumption. Reason is empty if there is none.
@@ -23,10 +24,12 @@ type alarm struct {
 	Version  int
 	Reason   string
 	Evidence decisions
+	// MissedDeadline is the evidence of an alarm about an inclusion list, or nil.
+	MissedDeadline *wire.MissedDeadline
 }
 
 func (a *alarm) isWellFormed() bool {
-	return a.Version == alarmVersion && a.Reason != "" && !slices.Contains(a.Evidence.Certificates, nil) && !slices.Contains(a.Evidence.Voids, nil)
+	return a.Version >= 1 && a.Version <= alarmVersion && a.Reason != "" && !slices.Contains(a.Evidence.Certificates, nil) && !slices.Contains(a.Evidence.Voids, nil)
 }
 
 // GetAlarm returns the reason of the alarm, also of one before a restart, or "".
@@ -38,7 +41,7 @@ func HasStoredAlarm(database storage.Database) (bool, error) {
 	return value != nil, err
 }
 
-// RaiseAlarm raises an alarm that the node has found or recorded elsewhere.
+// RaiseAlarm raises an alarm that the node has recorded elsewhere.
 func (t *Tracker) RaiseAlarm(reason string) { t.checkConflict(&alarm{Reason: reason}) }
 
 // checkConflict raises conflict, which may be nil, and reports whether the tracker still has no alarm.
@@ -68,13 +71,16 @@ func (t *Tracker) logAlarm() {
 	t.options.Logger.Error("the stake assumption has failed, so this node has stopped signing and following the chain", "alarm", t.alarm.Reason)
 }
 
-// SendEvidence sends the certificates that justify the alarm, if there is one. A role calls it for each new connection.
+// SendEvidence sends the evidence of the alarm, if there is one. A role calls it for each new connection.
 func (t *Tracker) SendEvidence(peers ...wire.Peer) {
 	for _, void := range t.alarm.Evidence.Voids {
 		t.options.Network.Send(&wire.Void{Certificate: *void}, peers...)
 	}
 	for _, certificate := range t.alarm.Evidence.Certificates {
 		t.options.Network.Send(&wire.Final{Certificate: *certificate}, peers...)
+	}
+	if missed := t.alarm.MissedDeadline; missed != nil {
+		t.options.Network.Send(missed, peers...)
 	}
 }
 
@@ -86,7 +92,7 @@ func (t *Tracker) loadAlarm() error {
 	}
 	if value != nil {
 		if cbor.Unmarshal(value, &t.alarm) != nil || !t.alarm.isWellFormed() {
-			return fmt.Errorf("%w: the stored alarm is not a record of version %d", storage.ErrFormat, alarmVersion)
+			return fmt.Errorf("%w: the stored alarm is not a record of version 1 to %d", storage.ErrFormat, alarmVersion)
 		}
 		t.logAlarm()
 		return nil

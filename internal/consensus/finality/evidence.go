@@ -1,11 +1,13 @@
 package finality
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -16,10 +18,16 @@ import (
 const (
 	maxEvidenceCertificateCount = 2
 	maxEvidenceVoidCount        = 1
+	// maxResolvingCount bounds the numbers that may resolve a list, since a list set has room for a list of each.
+	maxResolvingCount = protocol.MaxListSetSize
 )
 
-// Evidence holds the unverified certificates of another node's alarm.
-type Evidence decisions
+// Evidence holds the unverified evidence of another node's alarm.
+type Evidence struct {
+	decisions
+	// MissedDeadline may be nil.
+	MissedDeadline *wire.MissedDeadline
+}
 
 // ReadAlarm returns the alarm that database holds, or nil.
 func ReadAlarm(database storage.Database) (*api.Alarm, error) {
@@ -38,6 +46,15 @@ func ReadAlarm(database storage.Database) (*api.Alarm, error) {
 	for _, void := range stored.Evidence.Voids {
 		served.VoidCertificates = append(served.VoidCertificates, protocol.Encode(void))
 	}
+	if missed := stored.MissedDeadline; missed != nil {
+		served.MissedDeadline = &api.MissedDeadline{InclusionList: protocol.Encode(&missed.List), Certificate: protocol.Encode(&missed.Certificate)}
+		for _, header := range missed.Ancestors {
+			served.MissedDeadline.Ancestors = append(served.MissedDeadline.Ancestors, protocol.Encode(&header))
+		}
+		for _, set := range missed.ListSets {
+			served.MissedDeadline.ListSets = append(served.MissedDeadline.ListSets, protocol.Encode(&set.Hashes))
+		}
+	}
 	return served, nil
 }
 
@@ -46,7 +63,23 @@ func DecodeEvidence(served *api.Alarm) (evidence Evidence, err error) {
 	if evidence.Certificates, err = decodeValues[protocol.Certificate](served.Certificates, maxEvidenceCertificateCount); err == nil {
 		evidence.Voids, err = decodeValues[protocol.VoidCertificate](served.VoidCertificates, maxEvidenceVoidCount)
 	}
+	if err == nil && served.MissedDeadline != nil {
+		evidence.MissedDeadline, err = decodeMissedDeadline(served.MissedDeadline)
+	}
 	return evidence, err
+}
+
+func decodeMissedDeadline(served *api.MissedDeadline) (*wire.MissedDeadline, error) {
+	missed := &wire.MissedDeadline{}
+	ancestors, ancestorsErr := decodeValues[protocol.Header](served.Ancestors, maxResolvingCount)
+	sets, setsErr := decodeValues[protocol.ListSet](served.ListSets, maxResolvingCount)
+	for _, header := range ancestors {
+		missed.Ancestors = append(missed.Ancestors, *header)
+	}
+	for _, set := range sets {
+		missed.ListSets = append(missed.ListSets, wire.ResolvedSet{Hashes: *set})
+	}
+	return missed, errors.Join(ancestorsErr, setsErr, protocol.Decode(served.InclusionList, &missed.List), protocol.Decode(served.Certificate, &missed.Certificate))
 }
 
 func decodeValues[T any, P interface {
@@ -66,8 +99,13 @@ func decodeValues[T any, P interface {
 	return values, nil
 }
 
-// Verify checks the signatures of every certificate.
+// Verify checks the signatures of every certificate, and all of MissedDeadline.
 func (e Evidence) Verify(chain *protocol.Chain) error {
+	if e.MissedDeadline != nil {
+		if err := verifyMissedDeadline(chain, e.MissedDeadline); err != nil {
+			return err
+		}
+	}
 	for _, certificate := range e.Certificates {
 		if err := chain.VerifyCertificate(certificate); err != nil {
 			return err

@@ -22,8 +22,7 @@ func (s *Store) HandleCertificate(certificate *protocol.Certificate) {
 	header := &certificate.Header
 	s.AddListSet(certificate.ListSet)
 	s.updateSet(header.ResolvedListsHash, recentSet{s.FindListSet(header.ResolvedListsHash), header.Number})
-	s.resolvedHashes.Add(header.Number, header.ResolvedListsHash)
-	s.checkDeadlines(max(s.finalNumber, header.Number))
+	s.deadlines.addCertificate(certificate)
 	s.advance(header.Number)
 	maps.DeleteFunc(s.resolvedNumbers, func(_ protocol.Hash, number uint64) bool {
 		return number+s.options.Chain.GetListWindow() < s.finalNumber

@@ -1,5 +1,5 @@
 // Package liststore holds the certified lists that a node of any role knows. It follows which of them are
-// confirmed (store.go) and which a final block has resolved (resolution.go).
+// confirmed (store.go), which a final block has resolved (resolution.go), and which missed their deadline (deadline.go).
 package liststore
 
 import (
@@ -18,8 +18,8 @@ import (
 type List struct {
 	*protocol.CertifiedList
 	Hash protocol.Hash
-	// confirmed is the first verified inclusion list, or nil.
-	confirmed *protocol.InclusionList
+	// isConfirmed reports whether the store has received a verified inclusion list of the proposal.
+	isConfirmed bool
 }
 
 // Options are a Store's dependencies. The callbacks run on the loop, and all but OnList may be nil.
@@ -32,8 +32,8 @@ type Options struct {
 	OnConfirmed func(*protocol.InclusionList)
 	// OnResolved receives the list set that a final block has resolved.
 	OnResolved func(protocol.ListSet)
-	// OnMissed receives the description of a missed deadline.
-	OnMissed func(reason string)
+	// OnMissed receives the evidence of a missed deadline.
+	OnMissed func(*wire.MissedDeadline)
 	// OnExpired receives the lists that no further block can resolve.
 	OnExpired func([]*protocol.CertifiedList)
 }
@@ -52,8 +52,7 @@ type Store struct {
 	// recentSets is keyed by list set hash, and resolvedNumbers by proposal hash.
 	recentSets      *lru.Cache[protocol.Hash, recentSet]
 	resolvedNumbers map[protocol.Hash]uint64
-	// resolvedHashes holds the ResolvedListsHash of recent final numbers.
-	resolvedHashes *lru.Cache[uint64, protocol.Hash]
+	deadlines       *deadlineMonitor
 }
 
 // New returns a store with lists that were verified before a restart.
@@ -61,9 +60,9 @@ func New(options Options, stored []*protocol.CertifiedList) *Store {
 	cacheSize := recentSetCount + int(options.Chain.GetListWindow())
 	s := &Store{
 		options: options, byHash: map[protocol.Hash]*List{}, recentSets: verification.NewCache[protocol.Hash, recentSet](cacheSize),
-		resolvedHashes:     verification.NewCache[uint64, protocol.Hash](cacheSize),
 		earlyConfirmations: map[wire.Peer]*wire.ListConfirmed{}, resolvedNumbers: map[protocol.Hash]uint64{},
 	}
+	s.deadlines = newDeadlineMonitor(s, cacheSize)
 	for _, list := range stored {
 		s.addList(&List{CertifiedList: list, Hash: list.Proposal.Hash()})
 	}
@@ -129,16 +128,16 @@ func (s *Store) HandleConfirmation(sender wire.Peer, message *wire.ListConfirmed
 	if list == nil {
 		s.earlyConfirmations[sender] = message
 	}
-	if list == nil || list.confirmed != nil {
+	if list == nil || list.isConfirmed {
 		return
 	}
 	confirmed := &protocol.InclusionList{Proposal: list.Proposal, Quorum: message.Quorum, Anchor: message.Anchor}
 	o.Verify(sender, verification.ComputeKey(confirmed), func() error { return o.Chain.VerifyInclusionList(confirmed) }, func() {
-		if list.confirmed != nil {
+		if list.isConfirmed {
 			return
 		}
-		list.confirmed = confirmed
-		s.checkDeadlines(s.finalNumber)
+		list.isConfirmed = true
+		s.deadlines.addOpenList(confirmed, list.Hash)
 		o.Write(func() error { return o.Records.PutInclusionList(confirmed) }, nil)
 		if o.OnConfirmed != nil {
 			o.OnConfirmed(confirmed)

@@ -32,6 +32,7 @@ func init() {
 	register[StoredBuckets](14, Bulk, bucketMessageSize)
 	register[SealedBody](15, Bulk, blockMessageSize)
 	register[StoredLists](16, Bulk, bucketMessageSize)
+	register[MissedDeadline](17, Bulk, bucketMessageSize)
 }
 
 // SealedBlock announces a sealed header. From a producer it also asks for draw 0 votes over ListSet, and a repeat
@@ -103,6 +104,22 @@ type FinalRequest struct {
 // Void announces a void certificate.
 type Void struct {
 	Certificate protocol.VoidCertificate
+}
+
+// MissedDeadline is the evidence that no final block resolved List in time.
+type MissedDeadline struct {
+	List protocol.InclusionList
+	// Certificate is of the last number that may resolve List.
+	Certificate protocol.Certificate
+	// Ancestors holds the headers from Certificate's parent down to the first number that may resolve List.
+	Ancestors []protocol.Header
+	// ListSets holds the distinct sets that those headers and Certificate's resolve.
+	ListSets []ResolvedSet
+}
+
+// ResolvedSet wraps a list set, so that one byte of a message cannot decode to a whole slice.
+type ResolvedSet struct {
+	Hashes protocol.ListSet
 }
 
 // CertifiedList carries a certified proposal to hosts and producers. It also answers a ListRequest.

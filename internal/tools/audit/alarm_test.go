@@ -44,6 +44,13 @@ func TestBothAuditsVerifyTheEvidenceOfAnAlarm(t *testing.T) {
 			tracker.AcceptCertificate(network.BuildBlock(f.last).Certificate, nil)
 			tracker.AcceptCertificate(network.BuildBlock(f.last, payment).Certificate, nil)
 		}, PromiseSingleChain, []string{findingConflict, checkerQuorum}},
+		"missed deadline of a list that no node serves": {func(f *fixture, tracker *finality.Tracker) {
+			list, last := network.ConfirmList(network.ProposeList(f.last.Header.Number, 0, payment)), f.last
+			for last.Header.Number < list.Deadline() {
+				last = network.BuildBlock(last)
+			}
+			tracker.AcceptMissedDeadline(&wire.MissedDeadline{List: *list, Certificate: *last.Certificate, ListSets: []wire.ResolvedSet{{}}})
+		}, PromiseInclusion, []string{findingMissedDeadline, checkerQuorum}},
 		"void final height": {func(f *fixture, tracker *finality.Tracker) {
 			tracker.AcceptVoid(network.Void(&f.last.Header))
 		}, PromiseSingleChain, []string{findingConflict, checkerQuorum}},

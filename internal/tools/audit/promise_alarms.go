@@ -24,6 +24,9 @@ func verifyAlarm(chain *protocol.Chain, served *api.Alarm, isAccused func(header
 	if err != nil || evidence.Verify(chain) != nil {
 		return nil
 	}
+	if missed := evidence.MissedDeadline; missed != nil {
+		return &provenAlarm{PromiseInclusion, findingMissedDeadline, finality.DescribeMissedDeadline(missed), missed.List.Deadline()}
+	}
 	if conflict := evidence.DescribeConflict(); conflict != "" {
 		return &provenAlarm{PromiseSingleChain, findingConflict, conflict, evidence.Certificates[len(evidence.Certificates)-1].Header.Height}
 	}

@@ -1,0 +1,43 @@
+# The alarm of a missed list deadline reached no other node
+
+An independent test of the clients' record found this on real processes, with censoring producers and 7 of 10 hosts that sign anything. Only a host that ran
+from the list's confirmation to its deadline stopped. Its gateway, a host that had restarted and one that had been down stayed ready, and followed the censoring chain.
+
+## Cause
+
+This alarm had a reason and no evidence, so there was nothing to send or verify. A host also kept the confirmations that it checks only in memory.
+
+## Fix
+
+The evidence is the inclusion list, the certificate of the last number that may resolve it, the headers from there down to `slot` + 4, and the list sets that those
+headers resolve. It is stored with the alarm, sent to each peer as `MissedDeadline`, and served as `alarm.missed_deadline` in `/v1/status`. Every role and both audits verify it.
+At a start, a host loads its stored inclusion lists whose window is open, and the certificates since their slots.
+
+A host that never gets a header of those numbers still cannot build the evidence, and depends on one that does. A network without an alarm sends nothing more.
+
+## Why under a third of the stake and all producers cannot construct it
+
+An alarm is permanent, so false evidence would halt the chain for good. Take valid evidence for a list of slot s and anchor a, at depth D. Let c = min(a, s + W - 1) and n = c + 4 - D,
+so its certificate has the number n + D. The steps are those of [Inclusion lists](../docs/protocol.md#inclusion-lists).
+
+1. The certificate has a pool quorum of draw 0 votes, whatever its committees are. So an honest host voted for its header. That host knew the parent to be final,
+   had verified the named certificate C of number n, and had compared `ResolvedListsHash` with the list set of C. The other headers are bound by parent hashes,
+   and each set by its hash. So they are those of the only final chain, and no set of the numbers s + 4 to n + D holds the list.
+2. C and the confirmations are pool quorums, so an honest host h is in both. The confirmation message binds the proposal, the anchor and the chain ID, and differs from an acknowledgement.
+3. If h confirmed because a final block r resolves the list, then r ≤ a + 4. Honest hosts allow a list only in its window, so s + 4 ≤ r ≤ n + D. That contradicts 1.
+4. Otherwise the list was due at h with a first anchor f ≤ a and f < s + W, so f ≤ c. A vote on n before then would have given f ≥ n - 1 > c. So h voted on n afterwards.
+   By step 6, the set of C holds the list, which n + D then resolves, or a final block up to n resolves it. Both contradict 1.
+
+A restart keeps the list and f, which were synced before the confirmation. A host that lost its record signs only numbers above m + 2, for a final m > a, and n ≤ a + 3.
+A [rolled-back record](old-disks-lose-a-list.md) can forget the list. The deadline is then really missed, and every node now stops where only the witnesses did.
+
+The predicate is `Chain.IsDeadlineMissed`, as before. The simulation fails a seed in which a host raises that alarm for a list that was not lost. No signing rule changed.
+
+## Rejected
+
+A certificate for each resolving number, which costs up to 216 pairing checks where the parent hashes cost one.
+
+## Tests
+
+`TestMissedDeadlineAlarmReachesEveryHost`, `TestRestartedHostChecksTheDeadlineOfAStoredList`, `TestMissedDeadlineInAnUpstreamsAlarmStopsTheGateway`,
+`TestEvidenceOfAMissedDeadlineRaisesADurableAlarmAndIsPassedOn`, `TestFalseEvidenceOfAMissedDeadlineHasNoEffect` and `TestBothAuditsVerifyTheEvidenceOfAnAlarm`.
