@@ -118,6 +118,28 @@ func TestRepairDoesNotRevertTheMetadata(t *testing.T) {
 	}
 }
 
+func TestMissingMarkerFilesDeleteNothing(t *testing.T) {
+	for _, substring := range []string{"marker.manifest.", "marker."} {
+		fileSystem := newLayeredDatabase(t)
+		for _, name := range listDatabaseFiles(t, fileSystem, substring) {
+			requireNoError(t, fileSystem.Remove("database/"+name))
+		}
+		if _, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "marker.manifest") {
+			t.Fatalf("without %s* the error is %v, expected one that names the marker", substring, err)
+		}
+		if substring == "marker.manifest." {
+			marker, err := fileSystem.Create("database/marker.manifest.000001."+slices.Max(listDatabaseFiles(t, fileSystem, "MANIFEST-")), vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			requireNoError(t, marker.Close())
+			database := openTestDatabase(t, fileSystem)
+			if lost := listLostKeys(t, database); len(lost) > 0 {
+				t.Errorf("with a new marker, the keys %v are lost", lost)
+			}
+			requireNoError(t, database.Close())
+		}
+	}
+}
+
 func TestTornManifestIsNotDamaged(t *testing.T) {
 	fileSystem := newLayeredDatabase(t)
 	file, err := fileSystem.Open("database/" + listDatabaseFiles(t, fileSystem, "MANIFEST-")[0])

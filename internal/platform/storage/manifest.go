@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,10 +28,12 @@ const (
 // write, and would delete every table that the later chunks add.
 func checkManifest(fileSystem vfs.FS, path string) error {
 	description, err := pebble.Peek(path, fileSystem)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !description.Exists {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
+	} else if !description.Exists {
+		return checkUnused(fileSystem, path)
 	}
 	manifest, err := readDatabaseFile(fileSystem, description.ManifestFilename)
 	if err != nil {
@@ -39,6 +43,15 @@ func checkManifest(fileSystem vfs.FS, path string) error {
 		return fmt.Errorf("%s is damaged at offset %d", description.ManifestFilename, offset)
 	}
 	return nil
+}
+
+// checkUnused fails if the directory at path, which has no manifest marker, holds data. Pebble would delete its tables.
+func checkUnused(fileSystem vfs.FS, path string) error {
+	names, err := fileSystem.List(path)
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }) {
+		return errors.New("the empty file marker.manifest.* is missing; create marker.manifest.000001.MANIFEST-N, with the highest N of the MANIFEST files")
+	}
+	return err
 }
 
 func readDatabaseFile(fileSystem vfs.FS, path string) ([]byte, error) {
