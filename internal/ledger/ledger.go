@@ -28,7 +28,7 @@ type Ledger struct {
 // Open loads the state after the last block of store. It calls loadGenesisState, unless that is nil, if no
 // snapshot is stored.
 func Open(store *blockstore.Store, records *records.Store, loadGenesisState func() (*state.State, error)) (*Ledger, error) {
-	accounts, replayed, err := store.LoadState(loadGenesisState)
+	accounts, replayed, err := store.LoadState(loadGenesisState, store.Chain.VerifyCertificate)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func (l *Ledger) InstallSnapshot(certificate *protocol.Certificate) error {
 	l.headMutex.Lock()
 	l.accounts.Release()
 	l.headMutex.Unlock()
-	accounts, _, err := l.Store.LoadState(nil)
+	accounts, _, err := l.Store.LoadState(nil, l.Store.Chain.VerifyCertificate)
 	if err != nil {
 		return err
 	}

@@ -63,8 +63,9 @@ func (s *Store) replaceSnapshot(number uint64, replace func() error) error {
 }
 
 // LoadState returns the state after the head: the stored snapshot, or the genesis state, with later blocks replayed.
-// A newer snapshot moves the head forward. With no snapshot and a nil loadGenesisState, the state is empty.
-func (s *Store) LoadState(loadGenesisState func() (*state.State, error)) (*state.State, Progress, error) {
+// A newer snapshot moves the head forward if verify accepts its certificate, which no checksum covers.
+// With no snapshot and a nil loadGenesisState, the state is empty.
+func (s *Store) LoadState(loadGenesisState func() (*state.State, error), verify func(*protocol.Certificate) error) (*state.State, Progress, error) {
 	certificate, accounts, err := s.readSnapshotFile(snapshotFileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		if loadGenesisState == nil {
@@ -81,6 +82,9 @@ func (s *Store) LoadState(loadGenesisState func() (*state.State, error)) (*state
 	}
 	s.snapshotNumber.Store(certificate.Header.Number)
 	if certificate.Header.Number > s.GetHead().Header.Number {
+		if err := verify(certificate); err != nil {
+			return nil, Progress{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, snapshotFileName, err)
+		}
 		return accounts, Progress{}, s.rebase(certificate)
 	}
 	progress, err := s.replayBlocks(accounts, certificate)

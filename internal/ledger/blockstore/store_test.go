@@ -62,7 +62,7 @@ func (f *fixture) open() {
 	f.check(err)
 	f.accounts, f.progress, err = f.store.LoadState(func() (*state.State, error) {
 		return state.Build(0, testNetwork.GenesisBlock.Accounts.ListLeaves())
-	})
+	}, func(*protocol.Certificate) error { return nil }) // The model's certificates have no signatures.
 	f.check(err)
 	head := &f.store.GetHead().Header
 	if number, root := f.accounts.GetHead(); number != head.Number || root != head.StateRoot {
