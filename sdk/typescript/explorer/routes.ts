@@ -50,10 +50,10 @@ async function loadAccount(address: string, cursor: string | undefined, isProduc
   if (!exists) return { title: 'Not found', content: [createNote(`No account has this address, as proven at ${provenAt}. The first payment to an address creates its account.`)] };
   const fields = createFields({ Address: createHash(address), Balance: formatInteger(balance), Nonce: String(nonce), 'Proven at': provenAt });
   if (!isProducer) return { title: 'Account', content: [fields, createNote('The balance may have changed since that block. ', CHECKER_NOTE)] };
-  const { receipts, nextCursor, isTruncated, firstNumber } = await callWorker('listPayments', address, cursor);
+  const { receipts, nextCursor, isTruncated, hasPredecessor, firstNumber } = await callWorker('listPayments', address, cursor);
   const retention = firstNumber === undefined ? 'does not say which blocks it keeps' : `keeps blocks from ${formatInteger(firstNumber)} on`;
   const pager = createPager(cursor ? createLink(['account', address], '', 'Newest payments') : '', nextCursor ? createLink(['account', address, nextCursor], '', 'Older payments') : '');
-  return { title: 'Account', content: [fields, createTransferTable(receipts, address), isTruncated ? createNote(`Older payments may exist: this node ${retention}.`) : '', pager] };
+  return { title: 'Account', content: [fields, createTransferTable(receipts, address), isTruncated ? createNote(`Older payments may exist: ${hasPredecessor ? 'this chain continues an earlier one, and ' : ''}this node ${retention}.`) : '', pager] };
 }
 
 async function loadTransfer(id: string, isProducer: boolean): Promise<View> {

@@ -4,7 +4,7 @@ import { verifyTransactionAnswer } from '../src/client/answers.ts';
 import { Endpoint, EndpointError, getField, isEndpointFault } from '../src/client/endpoint.ts';
 import { FailoverError } from '../src/client/failover.ts';
 import { describeError, getElement, hasErrorCode, requireCondition } from '../src/errors.ts';
-import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, LightClient, verifyBlockBody, Wallet } from '../src/index.ts';
+import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, LightClient, parseAddress, verifyBlockBody, Wallet } from '../src/index.ts';
 import { computeTransferId } from '../src/protocol/hashes.ts';
 import { Feed } from './feed.ts';
 import { BUCKET_PAGE_LENGTH, type CallMessage, type Calls, type WorkerMessage } from './messages.ts';
@@ -95,8 +95,8 @@ const calls: Calls = {
 
   getAccount(address) {
     const { client, isProducer } = getSession();
-    // A checker proves only the senders that it listed, as of that block.
-    return client.getAccount(address, isProducer ? {} : { minNumber: 0n });
+    // The page names the block, and reports an old one itself. A checker proves only the senders that it listed, as of that block.
+    return isProducer ? client.readLatestAccount(parseAddress(address)) : client.getAccount(address, { minNumber: 0n });
   },
 
   listPayments: (address, cursor) => getSession().client.listPayments(address, { cursor, limit: HISTORY_PAGE_LENGTH }).catch((error: unknown) => {

@@ -4,6 +4,7 @@ export { BucketchainError, type ErrorCode } from './errors.ts';
 
 export type { HistoryPage } from './client/history.ts';
 export { LightClient, type ClientOptions, type ExpectedPayment, type NetworkState } from './client/light-client.ts';
+export { OldTimestampError } from './client/liveness.ts';
 export type { StatementOptions } from './client/statements.ts';
 export type { WatchOptions } from './client/watch.ts';
 export { AccountCheckpoint, getCheckpoint, type Statement, type StatementEntry } from './protocol/statement.ts';

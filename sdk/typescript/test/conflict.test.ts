@@ -67,3 +67,15 @@ test('a false predecessor certificate in the cache is replaced', async () => {
   await third.openClient({ storage, getPredecessorGenesis: () => genesisBytes });
   await third.openClient({ storage });
 });
+
+test('a storage with a conflict moves to no successor, and keeps the conflict', async () => {
+  const { network, storage, first, second, openClient } = await buildFork();
+  const client = await openClient();
+  await client.verifyReceipt(second);
+  await assert.rejects(client.verifyReceipt(first), { code: 'conflict' });
+  network.addBlock();
+  const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock() }));
+  await assert.rejects(successor.openClient({ storage }), { code: 'invalid_successor', message: /conflicting.*new storage/ });
+  await assert.rejects((await openClient()).getLatestBlock(), { code: 'conflict' });
+  await successor.openClient({ storage, storagePrefix: 'successor/' });
+});

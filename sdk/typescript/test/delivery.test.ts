@@ -110,3 +110,13 @@ test('final blocks that ignore a list raise an alarm, and its deadline is not po
   await assert.rejects(wallet.send(REQUEST, { timeoutMs: 120_000, onUpdate: ({ deadline }) => deadline && deadlines.add(deadline) }), { code: 'deadline_missed' });
   assert.deepEqual([deadlines.size, (await wallet.getPayment(REQUEST.idempotencyKey))?.state], [1, 'listed']);
 });
+
+test('a censored payment gets its receipt from the one of 48 checkers that has it', async () => {
+  const [network, storage] = [new MockNetwork(), new MemoryStorage()];
+  network.addBlock(getTransfer(await (await openWallet(network, { storage })).send(REQUEST, stopAtState('pending'))));
+  const checkerUrls = Array.from({ length: 48 }, (_, index) => `http://checker${index}.invalid`);
+  network.setProducerBehavior(({ path }) => (path.includes('transactions') ? buildRefusal(409, 'nonce_used') : undefined));
+  for (const index of checkerUrls.keys()) network.behaviors[`checker${index}`] = ({ path }) => (index < 47 && path.includes('transactions') ? buildRefusal(404, 'not_found') : undefined);
+  const wallet = await openWallet(network, { storage, checkerUrls, haltTimeoutMs: 100 }, { censorshipTimeoutMs: 20 });
+  assert.equal((await wallet.send(REQUEST)).state, 'final');
+});

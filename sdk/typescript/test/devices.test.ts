@@ -40,6 +40,7 @@ test('the nonce of an unresolved payment may have paid any order', async () => {
 test('a withheld account delays an order and does not repeat it', async () => {
   const network = new ManualNetwork();
   const first = await network.openDevice();
+  network.executeTransfers();
   await first.getAccount();
   await network.executeDuring((await network.openDevice()).send(REQUEST));
   network.withheldPaths = [ACCOUNT_PATH, ACCOUNT_PATH];

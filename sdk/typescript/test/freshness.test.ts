@@ -2,7 +2,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { Liveness } from '../src/client/liveness.ts';
-import { MemoryStorage } from '../src/index.ts';
+import { MemoryStorage, OldTimestampError } from '../src/index.ts';
+import { createOrders } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, TestChain } from './support/test-chain.ts';
 import { openWallet, REQUEST } from './support/wallets.ts';
@@ -83,4 +84,40 @@ test('a client skips a successor, verifies the receipts that it kept, and names 
   assert.equal((await client.verifyPayment(receipt.bytes, { ...REQUEST, memo: null })).id, receipt.id);
   await assert.rejects(client.verifyReceipt(revertedReceipt.bytes), { code: 'invalid_proof', message: /not part of its successor/ });
   assert.deepEqual([(await (await openWallet(third, { storage })).send(REQUEST)).receipt?.id, third.receivedTransfers], [receipt.id, []]);
+});
+
+test('a balance from endpoints that all lag and advance is an error that has the account', async () => {
+  const network = new MockNetwork();
+  network.testChain.getTimeMs = () => Date.now() - 45_000;
+  const [client, wallet] = [await network.openClient(), await openWallet(network)];
+  assert.equal(await client.getNetworkState(), 'live');
+  for (const readAccount of [() => client.getAccount(SENDER), () => wallet.getAccount()]) {
+    await assert.rejects(readAccount(), (error) => error instanceof OldTimestampError && error.code === 'stale' && error.account.balance === 1000n);
+  }
+});
+
+for (const offsetMs of [-3_600_000, 3_600_000]) {
+  test(`with the chain's clock off by ${offsetMs} ms, a payment, a batch and a high fee are paid`, async () => {
+    const network = new MockNetwork();
+    network.testChain.getTimeMs = () => Date.now() + offsetMs;
+    const wallet = await openWallet(network);
+    const payments = [await wallet.send({ ...REQUEST, idempotencyKey: 'single' }), ...(await wallet.sendBatch(createOrders(4))), await wallet.send({ ...REQUEST, idempotencyKey: 'high', amount: 100n, fee: 50n })];
+    assert.deepEqual(new Set(payments.map(({ state }) => state)), new Set(['final']));
+  });
+}
+
+test('a read with minNumber goes back to an older block only if no endpoint has a current state', async () => {
+  const network = new MockNetwork();
+  const [client, oldBlock] = [await network.openClient(), network.addBlock()];
+  await (await openWallet(network)).send(REQUEST);
+  await client.getLatestBlock();
+  network.behaviors.producer0 = () => network.buildAccountAnswer(oldBlock, SENDER);
+  assert.equal((await client.getAccount(SENDER, { minNumber: 0n })).balance, 990n);
+  network.behaviors.producer1 = () => network.buildAccountAnswer(network.testChain.genesisBlock, SENDER);
+  assert.equal((await client.getAccount(SENDER, { minNumber: 0n })).number, 1n);
+});
+
+test('the last history page of a successor says that the predecessor has older transfers', async () => {
+  const { isTruncated, hasPredecessor } = await (await new MockNetwork(new TestChain({ predecessor: new MockNetwork().addBlock() })).openClient()).listPayments(SENDER);
+  assert.deepEqual([isTruncated, hasPredecessor], [true, true]);
 });

@@ -6,7 +6,7 @@ import { MemoryStorage, type ClientOptions, type Payment, type Wallet } from '..
 import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, MockNetwork, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, TestChain } from './support/test-chain.ts';
-import { copyStorage, getTransfer, openWallet, stopAtState } from './support/wallets.ts';
+import { copyStorage, getTransfer, openWallet, refuseAccountReads, stopAtState } from './support/wallets.ts';
 
 const ORDERS = createOrders(10);
 const openDevice = (network: MockNetwork, options: Partial<ClientOptions> = {}) => openWallet(network, { checkerUrls: [], ...options }, { isOnlyDevice: true, censorshipTimeoutMs: 20 });
@@ -94,6 +94,16 @@ test('an unresolved nonce is not counted as own while a producer withholds its h
   await assert.rejects(wallet.send(first), { code: 'incomplete_history' });
   network.behaviors.producer1 = undefined;
   assert.deepEqual([(await wallet.send(first)).state, network.getBalance(1)], ['final', 1001n]);
+});
+
+test('the assumed nonce of a payment is not counted as own after a restart', async () => {
+  const [network, storage] = [new MockNetwork(), new MemoryStorage()];
+  const [first = assert.fail(), second = assert.fail(), third = assert.fail()] = ORDERS;
+  await (await openDevice(network, { storage })).send(first);
+  await (await openDevice(network)).send(second);
+  await (await openDevice(network, { storage, fetch: refuseAccountReads(network.fetch) })).send(third, stopAtState('pending'));
+  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined));
+  await assert.rejects((await openDevice(network, { storage })).send(second), { code: 'incomplete_history' });
 });
 
 test('a burst from idle takes two blocks, and a confirmation unless its first key is new', async () => {

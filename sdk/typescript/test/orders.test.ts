@@ -51,6 +51,7 @@ test('a payment without a fee pays the going fee within its limits', async () =>
 test('equal payments of two devices under different keys have different IDs, and both are paid', async () => {
   const network = new MockNetwork();
   const devices = [await openWallet(network), await openWallet(network)];
+  network.addBlock();
   network.isHalted = true;
   for (const device of devices) await device.getAccount();
   network.isHalted = false;

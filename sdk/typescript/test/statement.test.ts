@@ -1,8 +1,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
-import { MemoryStorage, type Receipt, type StatementOptions, type WatchOptions } from '../src/index.ts';
+import { AccountCheckpoint, convertAddressToHex, getCheckpoint, MemoryStorage, type Receipt, type Statement, type StatementOptions, type WatchOptions } from '../src/index.ts';
+import { list } from '../src/protocol/codec.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { buildRefusal, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain, type TestBlock } from './support/test-chain.ts';
@@ -182,3 +184,41 @@ test('a watch compares all endpoints while its blocks look old', async (context)
   await client.watchPayments(MERCHANT, { onUpdate: () => undefined, pollTimeoutMs: 100, signal: controller.signal });
   assert.deepEqual(requests, ['comparison', 'comparison', 'poll', 'comparison', 'comparison', 'poll']);
 });
+
+test('a first watch reports the payments between its call and its first answer, and no earlier one', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  const [network, controller] = [new MerchantNetwork(), new AbortController()];
+  await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
+  const client = await network.openClient({ storage: network.storage });
+  nowMs += 100;
+  network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
+  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: (statement) => controller.abort(statement) });
+  nowMs += 500;
+  await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
+  nowMs += 500;
+  network.addBlock();
+  network.setProducerBehavior(undefined);
+  await watch;
+  const { incoming, openingBalance, isComplete, hasLateStart } = controller.signal.reason as Statement;
+  assert.deepEqual([incoming.map(({ credit }) => credit), openingBalance, isComplete, hasLateStart], [[2n], 1n, false, true]);
+  await network.addTransfers([0, MERCHANT_INDEX, 3n, 2n]);
+  assert.deepEqual(await network.watchOnce(), [3n]);
+});
+
+for (const [name, neededIndex] of [['the last one before the range', 100], ['its newer half', 255]] as const) {
+  test(`a full list of checkpoints keeps ${name}`, async () => {
+    const network = new MerchantNetwork();
+    await network.addTransfers([0, MERCHANT_INDEX, 100n, 0n]);
+    const needed = getCheckpoint(await (await network.openClient()).getAccount(MERCHANT));
+    // It is the nearest to its predecessor, and no other leads to the account's state.
+    const checkpoints = Array.from({ length: 256 }, (_, index) => {
+      const offset = BigInt(index - neededIndex);
+      return offset === 0n ? needed : { ...needed, number: offset < 0n ? 1n : 2n, balance: 1000n + BigInt(index), timestampMs: needed.timestampMs + 1000n * offset + 999n };
+    });
+    await new StoredValue(network.storage, `bucketchain/checkpoints/${convertAddressToHex(MERCHANT)}`, list(AccountCheckpoint, 256)).write(checkpoints);
+    const { number } = await network.addTransfers([0, MERCHANT_INDEX, 5n, 1n]);
+    if (neededIndex === 255) await network.readBalances();
+    assert.deepEqual(await network.readBalances({ fromNumber: number }), [true, 100n, 105n]);
+  });
+}

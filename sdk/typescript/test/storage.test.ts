@@ -6,6 +6,7 @@ import { convertAddressToHex, decodeBase64, deriveReference, encodeBase64, Memor
 import type { Codec } from '../src/protocol/codec.ts';
 import { PaymentRecord, WalletState } from '../src/wallet/records.ts';
 import { loadFixture } from './support/fixtures.ts';
+import { createOrders } from './support/manual-network.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
 import { countDistinctTransfers, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
@@ -27,6 +28,16 @@ test('a storage that release 0.2.0 wrote keeps its closed, open and queued payme
   assert.deepEqual((await wallet.resumePayments()).map(({ state }) => state), ['final', 'final']);
   for (const idempotencyKey of keys) assert.equal((await wallet.send({ ...REQUEST, idempotencyKey })).state, 'final');
   assert.equal(network.getBalance(0), 960n);
+});
+
+test('a storage of release 0.2.0 waits for its own reservation, because it may be a copy whose original signed under that', async (context) => {
+  const { network, storage, heldTransfers } = loadFixture(context, '2-reservation');
+  const [wallet, orders] = [await openWallet(network, { storage }), createOrders(4).reverse()];
+  await wallet.getAccount();
+  const payments = await wallet.sendBatch(orders, { timeoutMs: 2000 });
+  assert.deepEqual([new Set(payments.map(({ state }) => state)), network.receivedTransfers], [new Set(['queued']), []]);
+  network.addBlock(...heldTransfers);
+  assert.deepEqual([new Set((await wallet.sendBatch(orders)).map(({ state }) => state)), network.getBalance(1)], [new Set(['final']), 1004n]);
 });
 
 test('a storage that release 0.1.1 wrote keeps its genesis, checkpoint and payments', async (context) => {

@@ -1,13 +1,13 @@
 // From a pinned hash to a verifier: the genesis comes from the cache or an endpoint, and must extend what the storage has seen.
 import type { Hex } from '../bytes.ts';
-import { BucketchainError, hasErrorCode } from '../errors.ts';
+import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import { buildGenesisCertificate, verifyGenesis, type Chain } from '../protocol/chain.ts';
 import { requestWithFailover, type EndpointPool } from './failover.ts';
 import type { GenesisCache } from './genesis-cache.ts';
 import type { Lineage } from './lineage.ts';
-import type { StoredValue } from './storage.ts';
+import { StoredValue, type KeyValueStorage } from './storage.ts';
 import { HedgeTimer } from './timers.ts';
-import { Verifier, type Checkpoint, type ConflictError } from './verifier.ts';
+import { Checkpoint, Verifier, type ConflictError } from './verifier.ts';
 
 /** Allows 2 MB at 300 kbit/s. */
 const GENESIS_TIMEOUT_MS = 60_000;
@@ -15,7 +15,8 @@ const GENESIS_HEDGE_DELAY_MS = 3000;
 
 interface BootstrapOptions {
   genesisHash: Hex;
-  storedCheckpoint: StoredValue<Checkpoint>;
+  storage: KeyValueStorage;
+  storagePrefix: string;
   cache: GenesisCache;
   lineage: Lineage;
   maxGenesisSize: number;
@@ -23,11 +24,23 @@ interface BootstrapOptions {
   pools: EndpointPool[];
 }
 
-async function downloadChain({ genesisHash, storedCheckpoint, cache, lineage, maxGenesisSize, pools }: BootstrapOptions): Promise<Chain> {
-  const checkpoint = await storedCheckpoint.read();
+const createStoredCheckpoint = (storage: KeyValueStorage, storagePrefix: string) => new StoredValue(storage, `${storagePrefix}checkpoint`, Checkpoint);
+
+/** Returns the stored checkpoint. The two headers of a conflict do not show which of the storage's results a successor keeps, so it moves to none. */
+async function readCheckpoint({ genesisHash, storage, storagePrefix }: BootstrapOptions): Promise<Checkpoint | undefined> {
+  const checkpoint = await createStoredCheckpoint(storage, storagePrefix).read();
+  const chainId = checkpoint?.latest.header.chainId;
+  requireCondition(!checkpoint?.conflict || chainId === genesisHash, 'invalid_successor',
+    `the storage has seen conflicting final blocks of chain ${chainId ?? ''}, so genesis ${genesisHash} may revert its payments: check them there, and use a new storage or storagePrefix`);
+  return checkpoint;
+}
+
+async function downloadChain(options: BootstrapOptions): Promise<{ chain: Chain; bytes: Uint8Array }> {
+  const { genesisHash, lineage, maxGenesisSize, pools } = options;
+  const checkpoint = await readCheckpoint(options);
   // The pin does not cover the predecessor certificate, so a failed succession check may be one endpoint's lie.
-  const download = await requestWithFailover(pools, async (endpoint, options) => {
-    const bytes = await endpoint.requestBytes('/v1/genesis', { ...options, extraTimeoutMs: GENESIS_TIMEOUT_MS, maxDownloadMs: GENESIS_TIMEOUT_MS, maxSize: maxGenesisSize });
+  const download = await requestWithFailover(pools, async (endpoint, requestOptions) => {
+    const bytes = await endpoint.requestBytes('/v1/genesis', { ...requestOptions, extraTimeoutMs: GENESIS_TIMEOUT_MS, maxDownloadMs: GENESIS_TIMEOUT_MS, maxSize: maxGenesisSize });
     const chain = verifyGenesis(genesisHash, bytes);
     try {
       if (checkpoint) await lineage.verifyDescent(chain, checkpoint.latest.header);
@@ -38,20 +51,23 @@ async function downloadChain({ genesisHash, storedCheckpoint, cache, lineage, ma
     }
   }, { isSufficient: (result) => !(result instanceof BucketchainError), hedgeTimer: new HedgeTimer(GENESIS_HEDGE_DELAY_MS, GENESIS_HEDGE_DELAY_MS, 2) });
   if (download instanceof BucketchainError) throw download;
-  await cache.saveChain(download.chain, download.bytes);
-  return download.chain;
+  return download;
 }
 
 /** Returns a verifier of the pinned chain. It makes no request if the genesis is cached. */
 export async function bootstrapVerifier(options: BootstrapOptions): Promise<Verifier> {
-  const { genesisHash, storedCheckpoint, cache, lineage, onConflict } = options;
-  const chain = (await cache.loadChain(genesisHash)) ?? (await downloadChain(options));
+  const { genesisHash, storage, storagePrefix, cache, lineage, onConflict } = options;
+  const storedCheckpoint = createStoredCheckpoint(storage, storagePrefix);
+  const cachedChain = await cache.loadChain(genesisHash);
+  const { chain, bytes } = cachedChain ? { chain: cachedChain, bytes: undefined } : await downloadChain(options);
   return storedCheckpoint.runExclusive(async () => {
-    let checkpoint = await storedCheckpoint.read();
+    let checkpoint = await readCheckpoint(options);
     if (checkpoint?.latest.header.chainId !== genesisHash) {
       if (checkpoint) await lineage.verifyDescent(chain, checkpoint.latest.header);
       await storedCheckpoint.write((checkpoint = { latest: buildGenesisCertificate(chain), conflict: undefined }));
     }
-    return new Verifier(chain, storedCheckpoint, checkpoint, onConflict);
+    // This may evict the predecessor's genesis, which only the move above needs.
+    if (bytes) await cache.saveChain(chain, bytes);
+    return new Verifier(chain, createStoredCheckpoint(cache.createEvictingStorage(chain), storagePrefix), checkpoint, onConflict);
   });
 }

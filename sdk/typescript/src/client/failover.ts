@@ -50,6 +50,8 @@ export interface FailoverOptions<T> {
   isSufficient?: (value: T) => boolean;
   /** Gives the time after which the next endpoint is asked too. Default: only after a failure. */
   hedgeTimer?: HedgeTimer;
+  /** Lifts MAX_ATTEMPT_COUNT, for a value that only a few endpoints may have. */
+  needsEveryEndpoint?: boolean;
   signal?: AbortSignal;
 }
 
@@ -58,7 +60,7 @@ export interface FailoverOptions<T> {
  * returns the last value, or throws a FailoverError if no endpoint gave one. Errors that are not an endpoint's fault, such as
  * a conflict, pass through. No call of `request` outlives it.
  */
-export async function requestWithFailover<T>(pools: EndpointPool[], request: EndpointRequest<T>, { isSufficient = () => true, hedgeTimer, signal }: FailoverOptions<T> = {}): Promise<T> {
+export async function requestWithFailover<T>(pools: EndpointPool[], request: EndpointRequest<T>, { isSufficient = () => true, hedgeTimer, needsEveryEndpoint = false, signal }: FailoverOptions<T> = {}): Promise<T> {
   const scope = createDeadline(Infinity, signal);
   const failures: BucketchainError[] = [];
   const results: { sufficient?: { value: T }; last?: { value: T }; fatal?: { error: unknown } } = {};
@@ -78,7 +80,7 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
     if (results.sufficient ?? results.fatal) scope.cancel();
   };
   const attempts: Promise<void>[] = [];
-  for (const endpoint of listEndpoints(...pools)) {
+  for (const endpoint of listEndpoints(...(needsEveryEndpoint ? pools.flat().map((other) => [other]) : pools))) {
     const turn = createDeadline(Infinity, scope.signal);
     const delayMs = hedgeTimer ? hedgeTimer.delayMs * hedgeTimer.growthFactor ** attempts.length : Infinity;
     // A second download would only share the link with one whose bytes are arriving.

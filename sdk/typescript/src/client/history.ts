@@ -19,9 +19,14 @@ export interface HistoryPage {
   nextCursor: string | undefined;
   /** The oldest block that the endpoint claims to retain, or undefined if it does not say. */
   firstNumber: bigint | undefined;
-  /** This is the last page, and older transfers may exist in blocks before `firstNumber`. */
+  /** This is the last page, and older transfers may exist in blocks before `firstNumber`, or on a predecessor. */
   isTruncated: boolean;
+  /** This is the last page of a successor chain, whose endpoints do not have the predecessor's transfers. */
+  hasPredecessor: boolean;
 }
+
+/** A page as one endpoint serves it. */
+export type EndpointPage = Omit<HistoryPage, 'hasPredecessor'>;
 
 interface PageRequest extends RequestOptions {
   cursor: string;
@@ -57,7 +62,7 @@ export async function retryLaterPage<T>(requestPage: () => Promise<T>, signal: A
 }
 
 /** Reads and verifies one page of the transactions of `address`. It yields to the event loop between blocks. */
-export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, address: Address, { cursor, limit, isSelected = () => true, onLastPosition, ...options }: PageRequest): Promise<HistoryPage> {
+export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, address: Address, { cursor, limit, isSelected = () => true, onLastPosition, ...options }: PageRequest): Promise<EndpointPage> {
   const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}/transactions?limit=${limit}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS });
   const [page, nextCursor] = [decodeTransactionList(json, limit), readNextCursor(json)];
   const receipts: VerifiedReceipt[] = [];

@@ -13,14 +13,14 @@ import { bootstrapVerifier } from './bootstrap.ts';
 import { Endpoint, EndpointError } from './endpoint.ts';
 import { requestWithFailover, shuffleEndpoints, type EndpointPool, type EndpointRequest, type FailoverOptions } from './failover.ts';
 import { GenesisCache } from './genesis-cache.ts';
-import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type HistoryPage } from './history.ts';
+import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type EndpointPage, type HistoryPage } from './history.ts';
 import { Lineage, type GenesisSource } from './lineage.ts';
 import { Liveness } from './liveness.ts';
 import { compareWithEarlierReceipts } from './receipt-window.ts';
-import { getStatement, type StatementOptions } from './statements.ts';
-import { StoredValue, type KeyValueStorage } from './storage.ts';
+import { getStatement, isSuccessor, type StatementOptions } from './statements.ts';
+import type { KeyValueStorage } from './storage.ts';
 import { HedgeTimer, sleep } from './timers.ts';
-import { Checkpoint, type ConflictError, type Verifier } from './verifier.ts';
+import type { ConflictError, Verifier } from './verifier.ts';
 import { watchPayments, type WatchOptions } from './watch.ts';
 
 /** How often a read is repeated while endpoints lag behind the latest verified block. */
@@ -119,9 +119,8 @@ export class LightClient {
     const genesisHash = parseHash(options.genesisHash, 'genesisHash');
     const cache = new GenesisCache(storage, storagePrefix);
     const lineage = new Lineage(cache, options.getPredecessorGenesis);
-    const storedCheckpoint = new StoredValue(storage, `${storagePrefix}checkpoint`, Checkpoint);
-    const verifier = await bootstrapVerifier({ genesisHash, storedCheckpoint, cache, lineage, maxGenesisSize, onConflict, pools: [producers, checkers] });
-    return new LightClient(verifier, lineage, producers, checkers, { ...options, storagePrefix });
+    const verifier = await bootstrapVerifier({ genesisHash, storage, storagePrefix, cache, lineage, maxGenesisSize, onConflict, pools: [producers, checkers] });
+    return new LightClient(verifier, lineage, producers, checkers, { ...options, storage: cache.createEvictingStorage(verifier.chain), storagePrefix });
   }
 
   /** The final header with the highest number that this storage has seen. */
@@ -169,25 +168,42 @@ export class LightClient {
     }
   }
 
-  /** Returns the current state of an account. With `minNumber` it accepts any state from that block on, such as a checker's. */
+  /**
+   * Returns the current state of an account, or throws an OldTimestampError that has the newest one. With `minNumber` it accepts any state
+   * from that block on, such as a checker's, but only if no endpoint has one of the latest block that this storage has seen.
+   */
   async getAccount(address: string, { minNumber, signal }: { minNumber?: bigint; signal?: AbortSignal } = {}): Promise<VerifiedAccount> {
     const canonicalAddress = parseAddress(address);
-    const readFrom = (pools: EndpointPool[], number: bigint) => this.requestUntilFresh(pools, async (endpoint, options) => {
-      const answer = await readAccount(this.verifier, endpoint, canonicalAddress, number, options);
-      requireValid(minNumber !== undefined || !answer.proof.afterBucket, 'the account proof is of the state after a bucket, expected the state after a block');
-      return answer;
-    }, { signal });
-    if (minNumber !== undefined) return readFrom([this.producers, this.checkers], minNumber);
+    if (minNumber === undefined) return this.liveness.requireCurrentAccount(() => this.readLatestAccount(canonicalAddress, signal));
     await this.verifier.synchronize();
-    // A checker proves an account only as of the last transfer that it listed.
-    const account = await readFrom([this.producers], this.latestHeader.number);
-    if (this.liveness.hasRecentTimestamp(account.block.header)) return account;
-    const { number } = (await this.getLatestBlock(signal)).header;
-    return account.number >= number ? account : readFrom([this.producers], number);
+    const latestNumber = this.latestHeader.number;
+    let newest: VerifiedAccount | undefined;
+    return this.requestUntilFresh([this.producers, this.checkers], async (endpoint, options) => {
+      const answer = await readAccount(this.verifier, endpoint, canonicalAddress, minNumber, options);
+      return (newest = newest && newest.number > answer.number ? newest : answer);
+    }, { isSufficient: ({ block }) => block.header.number >= latestNumber, signal });
   }
 
-  /** Returns a transaction's receipt, preferring one that is not `skipped`. Undefined means that no endpoint showed one, which proves nothing. */
-  async getReceipt(id: Hex, signal?: AbortSignal): Promise<VerifiedReceipt | undefined> {
+  /** Returns an account as of the newest block that any endpoint proves, whatever its timestamp. Payments, statements and watches work with any clock. */
+  async readLatestAccount(address: Address, signal?: AbortSignal): Promise<VerifiedAccount> {
+    // A checker proves an account only as of the last transfer that it listed.
+    const readFromProducers = (minNumber: bigint) => this.requestUntilFresh([this.producers], async (endpoint, options) => {
+      const answer = await readAccount(this.verifier, endpoint, address, minNumber, options);
+      requireValid(!answer.proof.afterBucket, 'the account proof is of the state after a bucket, expected the state after a block');
+      return answer;
+    }, { signal });
+    await this.verifier.synchronize();
+    const account = await readFromProducers(this.latestHeader.number);
+    if (this.liveness.hasRecentTimestamp(account.block.header)) return account;
+    const { number } = (await this.getLatestBlock(signal)).header;
+    return account.number >= number ? account : readFromProducers(number);
+  }
+
+  /**
+   * Returns a transaction's receipt, preferring one that is not `skipped`. Undefined means that no endpoint showed one, which proves nothing.
+   * With `needsEveryEndpoint` it tries more endpoints than other reads.
+   */
+  async getReceipt(id: Hex, signal?: AbortSignal, needsEveryEndpoint = false): Promise<VerifiedReceipt | undefined> {
     const canonicalId = parseHash(id, 'id');
     let receipt: VerifiedReceipt | undefined;
     return this.requestAny([this.producers, this.checkers], async (endpoint, options) => {
@@ -197,7 +213,7 @@ export class LightClient {
         if (!(error instanceof EndpointError && error.serverCode === 'not_found')) throw error;
       }
       return receipt;
-    }, { isSufficient: (found) => found !== undefined && found.result !== 'skipped', signal });
+    }, { isSufficient: (found) => found !== undefined && found.result !== 'skipped', needsEveryEndpoint, signal });
   }
 
   /**
@@ -207,12 +223,14 @@ export class LightClient {
   async listPayments(address: string, { cursor = '', limit = 20, signal }: { cursor?: string; limit?: number; signal?: AbortSignal } = {}): Promise<HistoryPage> {
     const canonicalAddress = parseAddress(address);
     requireCondition(Number.isInteger(limit) && limit >= 1 && limit <= MAX_HISTORY_PAGE_LENGTH, 'invalid_argument', `limit must be 1 to ${MAX_HISTORY_PAGE_LENGTH}, got ${limit}`);
-    let best: HistoryPage | undefined;
-    return this.requestAny([this.producers], async (endpoint, options) => {
+    let best: EndpointPage | undefined;
+    const result = await this.requestAny([this.producers], async (endpoint, options) => {
       const page = await readHistoryPage(this.verifier, endpoint, canonicalAddress, { ...options, cursor, limit });
       const isBetter = !best || !page.isTruncated || page.receipts.length > best.receipts.length || (page.receipts.length === best.receipts.length && (page.firstNumber ?? Infinity) < (best.firstNumber ?? Infinity));
       return (best = isBetter ? page : (best ?? page));
     }, { isSufficient: ({ isTruncated }) => !isTruncated, hedgeTimer: this.historyTimer, signal });
+    const hasPredecessor = result.nextCursor === undefined && isSuccessor(this);
+    return { ...result, isTruncated: result.isTruncated || hasPredecessor, hasPredecessor };
   }
 
   /**

@@ -4,7 +4,7 @@ import { verifyCertificate } from '../protocol/certificate.ts';
 import { verifyGenesis, type Chain } from '../protocol/chain.ts';
 import { ZERO_HASH } from '../protocol/hashes.ts';
 import { verifyTransactionProof, type VerifiedReceipt } from '../protocol/receipt.ts';
-import type { Header, Receipt } from '../protocol/structures.ts';
+import type { Header, Receipt, Spec } from '../protocol/structures.ts';
 import { isExtendedBy, verifySuccessor } from '../protocol/successor.ts';
 import type { GenesisCache } from './genesis-cache.ts';
 
@@ -45,8 +45,16 @@ export class Lineage {
     return verifyTransactionProof(succession.predecessor, verifyCertificate(succession.predecessor, certificate), proof);
   }
 
+  /** Throws `wrong_chain` unless `chain` is `ancestorId` or descends from it. The specs of evicted geneses suffice. */
+  async requireAncestor(chain: Chain, ancestorId: Hex): Promise<void> {
+    for (let spec: Spec | undefined = chain.spec; spec && chain.id !== ancestorId; spec = this.chains.get(spec.predecessorChainId)?.spec ?? (await this.cache.loadSpec(spec.predecessorChainId))) {
+      if (spec.predecessorChainId === ancestorId && ancestorId !== ZERO_HASH) return;
+    }
+    await this.listSuccessions(chain, ancestorId, 'wrong_chain');
+  }
+
   /** Returns each step from `chain` back to `ancestorId`, or throws an error with `code`. */
-  async listSuccessions(chain: Chain, ancestorId: Hex, code: ErrorCode): Promise<{ predecessor: Chain; successor: Chain }[]> {
+  private async listSuccessions(chain: Chain, ancestorId: Hex, code: ErrorCode): Promise<{ predecessor: Chain; successor: Chain }[]> {
     const successions = [];
     for (let successor = chain; successor.id !== ancestorId; ) {
       const id = successor.spec.predecessorChainId;
@@ -68,7 +76,7 @@ export class Lineage {
     const bytes = await this.getGenesis?.(id);
     if (!bytes) return undefined;
     const chain = verifyGenesis(id, bytes);
-    await this.cache.saveChain(chain, bytes);
+    await this.cache.savePredecessor(chain, bytes);
     this.chains.set(id, chain);
     return chain;
   }

@@ -1,18 +1,34 @@
+import { BucketchainError } from '../errors.ts';
+import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Header, Parameters } from '../protocol/structures.ts';
 
 /** How long a measured difference between the chain's clock and the device's is used. */
 const CLOCK_OFFSET_LIFETIME_MS = 60_000;
 
+/** The newest state that any endpoint proves is old on the device's clock. */
+export class OldTimestampError extends BucketchainError {
+  /** Verified, but possibly outdated. */
+  readonly account: VerifiedAccount;
+
+  constructor(account: VerifiedAccount, ageMs: number) {
+    super('stale', `block ${account.number}, the newest that any endpoint proves, is ${ageMs} ms old on the device's clock: the chain has halted, every endpoint lags, or that clock is ahead`);
+    this.account = account;
+  }
+}
+
 /** Judges the chain's progress by monotonic time, because a block's timestamp and the device's clock may both be wrong. */
 export class Liveness {
   readonly haltTimeoutMs: number;
   private readonly maxHeadAgeMs: number;
+  private readonly maxAccountAgeMs: number;
   /** The head was lower at `risenAfterMs`, and was `number` from `firstSeenMs` to `lastSeenMs`. */
   private head: { number: bigint; risenAfterMs: number; firstSeenMs: number; lastSeenMs: number } | undefined;
   private clockOffset = { offsetMs: 0, expiryMs: 0 };
 
-  constructor({ blockIntervalMs }: Parameters, haltTimeoutMs = Math.max(10 * blockIntervalMs, 10_000)) {
-    this.haltTimeoutMs = haltTimeoutMs;
+  constructor({ blockIntervalMs }: Parameters, haltTimeoutMs?: number) {
+    const defaultTimeoutMs = Math.max(10 * blockIntervalMs, 10_000);
+    this.haltTimeoutMs = haltTimeoutMs ?? defaultTimeoutMs;
+    this.maxAccountAgeMs = Math.max(this.haltTimeoutMs, defaultTimeoutMs) / 2;
     this.maxHeadAgeMs = 2 * blockIntervalMs + 2000;
   }
 
@@ -38,6 +54,14 @@ export class Liveness {
   /** Reports whether `header` is recent on the device's clock. If not, that clock is wrong, the chain has stalled, or the endpoint lags. */
   agreesWithClock(header: Pick<Header, 'timestampMs'>, offsetMs = 0): boolean {
     return Math.abs(Number(header.timestampMs) - Date.now() - offsetMs) <= this.maxHeadAgeMs;
+  }
+
+  /** Returns the account of `read`, unless its block was already old at the call: a phone may verify it for seconds. Progress is no proof that endpoints are current. */
+  async requireCurrentAccount(read: () => Promise<VerifiedAccount>): Promise<VerifiedAccount> {
+    const [callTimeMs, account] = [Date.now(), await read()];
+    const ageMs = callTimeMs - Number(account.block.header.timestampMs);
+    if (ageMs > this.maxAccountAgeMs) throw new OldTimestampError(account, ageMs);
+    return account;
   }
 
   /** Records that no endpoint has a block after `header`, so that a wrong clock does not multiply every read. */

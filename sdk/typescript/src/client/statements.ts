@@ -24,15 +24,17 @@ interface StatementRequest extends RequestOptions, StatementRange {
   minNumber?: bigint;
   waitMs?: number;
   allowGap?: boolean;
+  /** The state of `start` is unknown, and follows from the transfers. */
+  isStartDerived?: boolean;
 }
 
 /** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
-export async function readStatement({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, allowGap, ...options }: StatementRequest): Promise<Statement> {
+export async function readStatement({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, allowGap, isStartDerived = false, ...options }: StatementRequest): Promise<Statement> {
   const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
   let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
   const end = getCheckpoint(await verifyAccountAnswer(verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
-  const isGapAllowed = allowGap && Number(getField(json, 'first_number') ?? 1) <= 1;
+  const isGapAllowed = isStartDerived || (allowGap && Number(getField(json, 'first_number') ?? 1) <= 1);
   const receipts: VerifiedReceipt[] = [];
   for (let lastPosition = 1n << 128n; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
@@ -66,17 +68,18 @@ export const isSuccessor = ({ chain }: LightClient): boolean => /[^0]/.test(chai
 export async function rebaseCheckpoint({ chain, lineage }: LightClient, address: Address, checkpoint: AccountCheckpoint): Promise<AccountCheckpoint> {
   const hasNumbers = [checkpoint.number, checkpoint.balance, checkpoint.nonce].every((value) => typeof value === 'bigint');
   requireCondition(checkpoint.address === address && hasNumbers, 'invalid_argument', `start must be a checkpoint of ${address}, with bigint fields`);
-  await lineage.listSuccessions(chain, checkpoint.chainId, 'wrong_chain');
+  await lineage.requireAncestor(chain, checkpoint.chainId);
   return checkpoint.chainId === chain.id ? checkpoint : { ...checkpoint, chainId: chain.id, number: 0n };
 }
 
-/** Returns the account's stored checkpoints, oldest first. A full list loses the one that is nearest to its predecessor. */
-function saveCheckpoint({ storage, storagePrefix }: LightClient, latest: AccountCheckpoint): Promise<AccountCheckpoint[]> {
+/** Returns the account's stored checkpoints, oldest first. A full list loses the one of its older half that is nearest to its predecessor, but not the last before `range`. */
+function saveCheckpoint({ storage, storagePrefix }: LightClient, latest: AccountCheckpoint, range: StatementRange): Promise<AccountCheckpoint[]> {
   const stored = new StoredValue(storage, `${storagePrefix}checkpoints/${convertAddressToHex(latest.address)}`, list(AccountCheckpoint, MAX_CHECKPOINT_COUNT));
   return stored.runExclusive(async () => {
     const older = (await stored.read()) ?? [];
     if (older.some((checkpoint) => haveEqualState(checkpoint, latest))) return older;
-    const gaps = older.map(({ timestampMs }, index) => Number(timestampMs) - Number(older[index - 1]?.timestampMs ?? -Infinity));
+    const startIndex = older.map((checkpoint) => checkpoint.chainId !== latest.chainId || isBeforeRange(checkpoint, range)).lastIndexOf(true);
+    const gaps = older.slice(0, MAX_CHECKPOINT_COUNT / 2).map(({ timestampMs }, index) => (index === startIndex ? Infinity : Number(timestampMs) - Number(older[index - 1]?.timestampMs ?? -Infinity)));
     const droppedIndex = older.length < MAX_CHECKPOINT_COUNT ? -1 : gaps.indexOf(Math.min(...gaps));
     const checkpoints = [...older.filter((_, index) => index !== droppedIndex), latest];
     await stored.write(checkpoints);
@@ -91,14 +94,14 @@ export async function getStatement(client: LightClient, address: Address, { star
     requireCondition(typeof value === 'bigint' || Number.isFinite(value), 'invalid_argument', `${name} must be a finite number, got ${value}`);
   }
   const { chain } = client;
-  let account = await client.getAccount(address, { signal: options.signal });
+  let account = await client.readLatestAccount(address, options.signal);
   const deadlineMs = performance.now() + client.liveness.haltTimeoutMs;
   while (isOpenAfter(getCheckpoint(account), options) && (options.toTimeMs ?? Infinity) <= Date.now() && performance.now() < deadlineMs) {
     await sleep(chain.spec.parameters.blockIntervalMs / 2, options.signal);
-    account = await client.getAccount(address, { signal: options.signal });
+    account = await client.readLatestAccount(address, options.signal);
   }
   let start: AccountCheckpoint = { chainId: chain.id, address, number: 0n, timestampMs: chain.spec.timestampMs, balance: 0n, nonce: 0n };
-  for (const known of (await saveCheckpoint(client, getCheckpoint(account))).concat(supplied ?? [])) {
+  for (const known of (await saveCheckpoint(client, getCheckpoint(account), options)).concat(supplied ?? [])) {
     const checkpoint = await rebaseCheckpoint(client, address, known);
     if (checkpoint.number === 0n && start.number === 0n && haveEqualState(checkpoint, start)) {
       if (checkpoint.timestampMs < start.timestampMs) start = checkpoint; // the account has had no transfer since then

@@ -1,18 +1,19 @@
 import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
-import { AccountCheckpoint, getCheckpoint, type Statement } from '../protocol/statement.ts';
+import { AccountCheckpoint, type Statement } from '../protocol/statement.ts';
 import { isEndpointFault, type Endpoint } from './endpoint.ts';
 import { penalizeEndpoint } from './failover.ts';
 import type { LightClient } from './light-client.ts';
 import { isSuccessor, readStatement, rebaseCheckpoint, requestStatement } from './statements.ts';
 import { MemoryStorage, StoredValue } from './storage.ts';
 import { Backoff } from './timers.ts';
+import { requestWatchStart } from './watch-start.ts';
 
 /** The options of `LightClient.watchPayments`. */
 export interface WatchOptions {
   /**
    * The `end` of the last update that the app has stored. Storing both in one transaction counts each payment exactly once. Without it,
-   * the client's storage keeps the position, at first the latest block, and saves it after `onUpdate`, so a crash can repeat the last update's entries.
+   * the client's storage keeps the position, at first the latest block at the call, and saves it after `onUpdate`, so a crash can repeat the last update's entries.
    */
   start?: AccountCheckpoint;
   /** Continues at a successor's first block, with an update that `hasGap`, if the account has unreported transfers on the predecessor. */
@@ -46,7 +47,8 @@ function explainGap(error: unknown): unknown {
 }
 
 /** Implements `LightClient.watchPayments`. Watches that share a stored position, as in several tabs, each get a part of the updates. */
-export async function watchPayments(client: LightClient, address: Address, { start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }: WatchOptions): Promise<void> {
+export async function watchPayments(client: LightClient, address: Address, options: WatchOptions): Promise<void> {
+  const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }, callTimeMs] = [options, Date.now()];
   requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
   const storage = start ? Object.assign(new MemoryStorage(), { runExclusive: <T>(_: string, operation: () => Promise<T>) => operation() }) : client.storage;
   const stored = new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
@@ -61,12 +63,13 @@ export async function watchPayments(client: LightClient, address: Address, { sta
   let source: Endpoint | undefined;
   for (let backoff = new Backoff(); !signal?.aborted; ) {
     const saved = await stored.read();
-    const position = saved ? await rebaseCheckpoint(client, address, saved) : await client.getAccount(address, { signal }).then(getCheckpoint).catch(reportFault);
-    let statement: Statement | undefined;
+    const first = saved ? undefined : await requestWatchStart(client, address, callTimeMs, options).catch(reportFault);
+    const position = saved ? await rebaseCheckpoint(client, address, saved) : first?.position;
+    let statement = first?.statement;
     if (position && source) {
       if ((statement = await pollStatement(client, source, position, pollTimeoutMs, signal))) backoff = new Backoff();
       if (statement && !client.liveness.agreesWithClock(statement.end)) source = undefined; // it may lag, so all endpoints are compared again
-    } else if (position) {
+    } else if (position && !statement) {
       const isOnPredecessor = position.number === 0n && isSuccessor(client);
       const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (end) => client.liveness.agreesWithClock(end));
       ({ statement, endpoint: source } = (await request.catch((error: unknown) => reportFault(isOnPredecessor ? explainGap(error) : error))) ?? {});

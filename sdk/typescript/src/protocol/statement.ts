@@ -33,12 +33,14 @@ export interface Statement {
   readonly entries: StatementEntry[];
   /** The executed entries from other accounts. */
   readonly incoming: StatementEntry[];
-  /** False with `isRangeOpen` or `hasGap`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee. */
+  /** False with `isRangeOpen`, `hasGap` or `hasLateStart`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee. */
   readonly isComplete: boolean;
   /** A block after `end` may still fall within `toTimeMs` or `toNumber`. */
   readonly isRangeOpen: boolean;
   /** A watch's `allowGap` has passed transfers of a predecessor. `start` is then derived from the entries, and is not proved. */
   readonly hasGap: boolean;
+  /** The entries are those between the call of a first watch and its first answer. `start` is then derived as with `hasGap`. */
+  readonly hasLateStart: boolean;
 }
 
 /** A range of blocks. `toTimeMs` is exclusive, and the other bounds are inclusive. */
@@ -87,7 +89,7 @@ export function replayReceipts(start: AccountCheckpoint, end: AccountCheckpoint,
     if (!isAfterRange(header, range)) entries.push({ ...receipt, credit, debit, paidFee, balance });
   }
   requireCondition(balance === end.balance && nonce === end.nonce, 'unexplained_balance', `the transfers after number ${start.number} give balance ${balance} and nonce ${nonce}, expected ${end.balance} and ${end.nonce}`);
-  return { start, end, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false };
+  return { start, end, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false, hasLateStart: false };
 }
 
 /** Like `replayReceipts`, from the state that `receipts` lead back to. The statement `hasGap` unless that is the state of `start`. */
@@ -103,5 +105,6 @@ export function replayAfterGap(start: AccountCheckpoint, end: AccountCheckpoint,
     if (transfer.recipient === start.address) balance -= amount;
     if (sender === start.address && result !== 'skipped') [balance, nonce] = [balance + amount + transfer.fee, nonce - 1n];
   }
+  requireCondition(balance >= 0n, 'unexplained_balance', `the transfers after number ${start.number} lead back to balance ${balance}`);
   return { ...replayReceipts({ ...start, balance, nonce }, end, receipts, {}), isComplete: false, hasGap: true };
 }

@@ -78,14 +78,14 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
       }
     }
   };
-  await requestWithFailover(needsEveryEndpoint ? client.producers.map((endpoint) => [endpoint]) : [client.producers], async (endpoint, options) => {
+  await requestWithFailover([client.producers], async (endpoint, options) => {
     // The cursor is another endpoint's claim, so only a search from the newest page can show that a nonce is missing.
     if (lastCursor !== undefined && !cursors.has(endpoint)) await readPages(endpoint, options, lastCursor, false);
     if (!isComplete() && !firstNumbers.has(endpoint)) await readPages(endpoint, options, cursors.get(endpoint), true);
     if (isComplete()) return;
     reason = firstNumbers.size === client.producers.length ? 'missing' : 'refused';
     throw new BucketchainError('unavailable', `its history, with first_number ${firstNumbers.get(endpoint) ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
-  }, { hedgeTimer: client.historyTimer, signal }).catch((error: unknown) => {
+  }, { hedgeTimer: client.historyTimer, needsEveryEndpoint, signal }).catch((error: unknown) => {
     if (signal.aborted) interruptedSearches.set(store, progress);
     throw isEndpointFault(error) ? new HistorySearchError(error, reason) : error;
   });

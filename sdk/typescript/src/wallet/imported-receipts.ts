@@ -11,9 +11,9 @@ const CONCURRENT_REQUEST_COUNT = 8;
 /** The outcomes are known without the receipts, so the call's other payments wait no longer for them. */
 const FETCH_TIMEOUT_MS = 10_000;
 
-/** Returns the receipt of the transfer of `record`, or undefined if no endpoint serves one. */
-export function requestReceipt(client: LightClient, { chainId, transfer }: PaymentRecord, signal: AbortSignal): Promise<VerifiedReceipt | undefined> {
-  return client.getReceipt(computeTransferId(chainId, transfer), signal).catch((error: unknown) => {
+/** Returns the receipt of the transfer of `record`, or undefined if no endpoint serves one. That of an open payment may be only at the checkers that listed it. */
+export function requestReceipt(client: LightClient, { chainId, transfer, outcome }: PaymentRecord, signal: AbortSignal): Promise<VerifiedReceipt | undefined> {
+  return client.getReceipt(computeTransferId(chainId, transfer), signal, outcome === undefined).catch((error: unknown) => {
     if (!isEndpointFault(error)) throw error;
     return undefined;
   });

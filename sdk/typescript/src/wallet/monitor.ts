@@ -83,7 +83,8 @@ async function checkAccount(delivery: Delivery): Promise<bigint> {
   if (record) {
     await delivery.attemptStep(() => searchHistory(client, store, address, [], record.transfer.nonce, account.nonce, signal));
     await delivery.attemptStep(async () => {
-      const receipt = await client.getReceipt(computeTransferId(record.chainId, record.transfer), signal);
+      // Under censorship only the checkers that listed the transfer have its receipt.
+      const receipt = await client.getReceipt(computeTransferId(record.chainId, record.transfer), signal, true);
       await store.saveReceipts(receipt ? [receipt] : []);
     });
   }

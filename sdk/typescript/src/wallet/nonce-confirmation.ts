@@ -3,9 +3,6 @@
 import { bytesToHex, type Hex } from '../bytes.ts';
 import type { PaymentRecord, PaymentTerms, WalletState } from './records.ts';
 
-/** What a wallet knew of a transfer's nonce when it signed. */
-export type NonceSource = 'assumed' | 'read' | 'confirmed';
-
 const getSignature = ({ transfer }: PaymentRecord): Hex => bytesToHex(transfer.signature);
 
 /** Tracks whether another device, which takes turns with this one, may have used the wallet's next nonce. It is never stored, because a storage can be restored. */
@@ -15,9 +12,9 @@ export class NonceConfirmation {
   private callCount = 0;
   /** A unique transfer that this wallet signed is in a final block, and a call has been running ever since. */
   private hasReceipt = false;
-  /** The open transfers that this wallet signed, by signature. */
-  private readonly sources = new Map<Hex, NonceSource>();
-  /** The signatures of the unique ones among them. */
+  /** The signatures of the open transfers that this wallet signed while its nonce was confirmed. */
+  private readonly confirmedSignatures = new Set<Hex>();
+  /** Those of its open unique transfers. */
   private readonly uniqueSignatures = new Set<Hex>();
   /** The keys with `isNewKey` that running calls have stored and not yet signed. */
   private readonly newKeys = new Set<string>();
@@ -49,30 +46,28 @@ export class NonceConfirmation {
 
   /** Reports whether this wallet has been busy since its last receipt. */
   isConfirmed({ accountNonce = 0n, openPayments }: WalletState): boolean {
-    return this.hasReceipt || openPayments.some((record) => record.transfer.nonce >= accountNonce && this.getSource(record) === 'confirmed');
+    return this.hasReceipt || openPayments.some((record) => record.transfer.nonce >= accountNonce && this.hasConfirmedNonce(record));
   }
 
-  /** Returns undefined for a transfer that this wallet did not sign. */
-  getSource(record: PaymentRecord): NonceSource | undefined {
-    return this.sources.get(getSignature(record));
+  hasConfirmedNonce(record: PaymentRecord): boolean {
+    return this.confirmedSignatures.has(getSignature(record));
   }
 
-  observeSignature(record: PaymentRecord, source: NonceSource, isKeyRandom: boolean): void {
+  observeSignature(record: PaymentRecord, isConfirmed: boolean, isKeyRandom: boolean): void {
     this.signedCount++;
     if (this.newKeys.delete(record.idempotencyKey) || isKeyRandom) this.uniqueSignatures.add(getSignature(record));
-    this.sources.set(getSignature(record), source);
+    if (isConfirmed) this.confirmedSignatures.add(getSignature(record));
   }
 
   /** `closed` is `record` with its outcome, which may be that of another device's transfer. */
   observeOutcome(record: PaymentRecord, closed: PaymentRecord): void {
-    const provesNonce = this.uniqueSignatures.delete(getSignature(record)) || this.getSource(record) === 'confirmed';
-    this.sources.delete(getSignature(record));
+    const [isUnique, isConfirmed] = [this.uniqueSignatures.delete(getSignature(record)), this.confirmedSignatures.delete(getSignature(record))];
     const isIncluded = getSignature(closed) === getSignature(record) && (closed.outcome?.kind === 'final' || closed.outcome?.kind === 'failed');
     if (isIncluded) {
-      this.hasReceipt ||= provesNonce && this.callCount > 0;
+      this.hasReceipt ||= (isUnique || isConfirmed) && this.callCount > 0;
     } else {
       this.hasReceipt = false;
-      for (const [signature, source] of this.sources) if (source === 'confirmed') this.sources.set(signature, 'read');
+      this.confirmedSignatures.clear();
     }
   }
 }

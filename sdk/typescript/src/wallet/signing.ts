@@ -81,7 +81,7 @@ export class PaymentSigner {
   }
 
   async readAccount(signal?: AbortSignal): Promise<VerifiedAccount> {
-    const account = await this.options.client.getAccount(this.address, { signal });
+    const account = await this.options.client.readLatestAccount(this.address, signal);
     this.isReadDenied = false;
     return this.saveAccount(account);
   }
@@ -104,7 +104,7 @@ export class PaymentSigner {
 
   /** Returns the nonces of open payments that, by `isOnlyDevice`, no other device has used. */
   listOwnNonces({ openPayments }: WalletState): bigint[] {
-    return openPayments.filter((record) => this.confirmation.getSource(record) === 'confirmed' || this.unresolvedNonces.has(record.transfer.nonce)).map(({ transfer }) => transfer.nonce);
+    return openPayments.filter((record) => this.confirmation.hasConfirmedNonce(record) || this.unresolvedNonces.has(record.transfer.nonce)).map(({ transfer }) => transfer.nonce);
   }
 
   /** Throws unless each of `payments` has a transfer with the same terms, here or on the chain, or all the others can be signed. */
@@ -155,8 +155,9 @@ export class PaymentSigner {
     const transfer = await signTransfer(chain.id, signer, fields);
     // An invalid signature from an external signer would reserve the nonce for good.
     if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
-    const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
-    this.confirmation.observeSignature(record, this.isNonceConfirmed(state) ? 'confirmed' : this.hasCachedNonce ? 'assumed' : 'read', isKeyRandom);
+    const [hasCachedNonce, isConfirmed] = [this.hasCachedNonce, this.isNonceConfirmed(state)];
+    const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce, allowSameTerms, isNonceAssumed: hasCachedNonce && !isConfirmed };
+    this.confirmation.observeSignature(record, isConfirmed, isKeyRandom);
     this.signedCosts.set(nonce, this.computeDebit(record));
     this.availableBalance -= this.computeDebit(record);
     waiting.removePayment(idempotencyKey);
@@ -255,7 +256,7 @@ export class PaymentSigner {
       if (error.reason === 'missing') await store.acceptEarlierNonces(firstNonce);
       // Under censorship, only a checker has the receipt of a payment that an earlier call left open.
       const usedPayments = openPayments.filter(({ transfer: { nonce } }) => nonce >= firstNonce && nonce < accountNonce && !hasNonce(excludedNonces, nonce));
-      const unresolved = isOnlyDevice && error.reason === 'missing' ? usedPayments.filter((record) => this.confirmation.getSource(record) !== 'assumed') : [];
+      const unresolved = isOnlyDevice && error.reason === 'missing' ? usedPayments.filter(({ isNonceAssumed }) => !isNonceAssumed) : [];
       for (const { transfer } of unresolved) this.unresolvedNonces.add(transfer.nonce);
       const ownNonces = this.listOwnNonces(state);
       await Promise.all(usedPayments.filter(({ transfer }) => !ownNonces.includes(transfer.nonce)).slice(0, MAX_RECEIPT_LOOKUP_COUNT).map((record) => this.importReceipt(record, signal)));

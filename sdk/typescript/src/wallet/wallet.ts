@@ -80,9 +80,9 @@ export class Wallet {
     this.context = { client, store: this.store, signer: this.signer, deliveries, censorshipTimeoutMs };
   }
 
-  /** Returns the verified balance and nonce, and closes the payments that they prove expired. */
+  /** Returns the verified balance and nonce, and closes the payments that they prove expired. It throws an OldTimestampError for an old block. */
   getAccount(signal?: AbortSignal): Promise<VerifiedAccount> {
-    return this.signer.readAccount(signal);
+    return this.client.liveness.requireCurrentAccount(() => this.signer.readAccount(signal));
   }
 
   /**
