@@ -34,11 +34,12 @@ func (p *Producer) Drain(onDone func()) {
 }
 
 // areQuorumsConnected reports whether enough producers and stake are connected to seal and certify a block.
+// A leaf counts even without a direct link, because its votes arrive through its uplinks.
 func (p *Producer) areQuorumsConnected() bool {
 	producerCount, checkerCount := 1, 0
 	for _, peer := range slices.Concat(p.node.Producers, p.node.Hosts) {
 		switch {
-		case !p.node.Network.IsConnected(peer):
+		case !p.node.IsReachable(peer):
 		case peer.IsProducer(p.Chain):
 			producerCount++
 		default:

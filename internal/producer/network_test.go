@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -48,8 +49,10 @@ type network struct {
 	scheduler *looptest.Scheduler
 	links     *wiretest.Network
 	settings  producer.Settings
-	nodes     []*node
-	nonces    map[uint64]uint64
+	// overlay, if not nil, tells the producers which hosts are leaves. Messages still use direct links.
+	overlay *membership.Overlay
+	nodes   []*node
+	nonces  map[uint64]uint64
 	// finalTimes holds the time at which any producer first had each number, from number 1.
 	finalTimes []time.Duration
 }
@@ -123,8 +126,9 @@ func (n *network) start(index int) {
 		n.startHost(index, endpoint, random)
 		return
 	}
+	network := leafHidingNetwork{endpoint, n.overlay}
 	machine.producer, err = producer.New(producer.Options{
-		Chain: n.Chain, Index: index, NodeKey: n.NodeKeys[index], SealKey: n.SealKeys[index], Loop: machine.loop, Network: endpoint,
+		Chain: n.Chain, Index: index, NodeKey: n.NodeKeys[index], SealKey: n.SealKeys[index], Loop: machine.loop, Network: network, Overlay: n.overlay,
 		FileSystem: machine.fileSystem, Database: machine.database, Records: machine.records,
 		LoadGenesisState: func() (*state.State, error) { return state.Build(0, n.GenesisBlock.Accounts.ListLeaves()) },
 		Logger:           n.newLogger(index), Random: random, OnFatal: func(err error) { machine.fatalError = err },
@@ -133,6 +137,16 @@ func (n *network) start(index int) {
 	n.check(err)
 	machine.loop.Post(machine.producer.Start)
 	endpoint.Attach(machine.loop, machine.producer)
+}
+
+// leafHidingNetwork reports no connection to a leaf, like the router of a producer that is not among its uplinks.
+type leafHidingNetwork struct {
+	wire.Network
+	overlay *membership.Overlay
+}
+
+func (l leafHidingNetwork) IsConnected(peer wire.Peer) bool {
+	return !l.overlay.IsLeaf(peer) && l.Network.IsConnected(peer)
 }
 
 // crash cuts the power of nodes, which loses their unsynced writes.

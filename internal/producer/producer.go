@@ -82,9 +82,9 @@ type Producer struct {
 	// early holds the producers' messages of later heights.
 	early     *instance.EarlyMessages
 	announcer announcer
-	// nextHeartbeat is an uptime, like each producer's element of nextRepairs.
-	nextHeartbeat time.Duration
-	nextRepairs   []time.Duration
+	// nextHeartbeat and nextProbe are uptimes, like each producer's element of nextRepairs.
+	nextHeartbeat, nextProbe time.Duration
+	nextRepairs              []time.Duration
 	// reportedHeight is the Height of the last heartbeat.
 	reportedHeight uint64
 	hasFailed      bool
@@ -165,7 +165,7 @@ func (p *Producer) createFollower() (err error) {
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
 		IsReachable: p.isReachable, MaxClockLag: p.Chain.MaxClockDrift() / 2,
 	}, max(head.Header.Number, p.startCertificate.Header.Number)))
-	p.recorder = participation.NewRecorder(node, func(peer wire.Peer) bool { return p.certifier.IsAbsent(peer) })
+	p.recorder = participation.NewRecorder(node, p.isAbsent)
 	p.observer = participation.NewObserver(node, p.recorder.GetReport)
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
 	p.tracker, err = finality.Open(finality.Options{
@@ -250,7 +250,7 @@ func (p *Producer) tick() {
 	if p.node.IsTimerDue(&p.nextHeartbeat, liveness.HeartbeatInterval) {
 		p.sendHeartbeat()
 		p.metrics.suspectedProducers.Set(float64(len(p.liveness.ListSuspected())))
-		p.metrics.unresponsiveHosts.Set(float64(len(p.node.FilterHosts(func(host int) bool { return p.certifier.IsAbsent(p.node.Hosts[host]) }))))
+		p.metrics.unresponsiveHosts.Set(float64(len(p.node.FilterHosts(func(host int) bool { return p.isAbsent(p.node.Hosts[host]) }))))
 	}
 	if base := p.getBase(); base.IsOpen() {
 		p.liveness.Tick(base.Height, base.GetSizeAllowance())
@@ -263,6 +263,7 @@ func (p *Producer) tick() {
 		}
 	}
 	p.clock.Tick()
+	p.probeHostsIfDue()
 	p.admission.Tick()
 	p.certifier.Tick()
 	p.syncer.Advance()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
@@ -67,6 +68,18 @@ func TestBackupRestoresTheChainAfterAGracefulStopAtEveryPhase(t *testing.T) {
 			}
 			n.waitForReceipts(1, ids, 0)
 		})
+	}
+}
+
+func TestGracefulStopFinishesItsBlockWithStakeOnLeaves(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.overlay = membership.NewOverlay(n.Chain, func(peer wire.Peer) bool { return peer < 6 }, nil)
+	n.startAll()
+	n.waitForMatchingSeal(func(*protocol.Header) bool { return true })
+	number := n.getFinalNumber() + 1
+	n.stopGracefully(func(...int) {}, 0, 1, 2, 3)
+	if n.runFor(time.Second); n.getFinalNumber() != number {
+		t.Errorf("the producers stopped at number %d, expected %d", n.getFinalNumber(), number)
 	}
 }
 

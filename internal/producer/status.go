@@ -171,14 +171,6 @@ func (p *Producer) findExclusionReason() string {
 	return ""
 }
 
-// isReachable implements health.Options.IsReachable. A producer that catches up is reachable. Only its votes show that a leaf is.
-func (p *Producer) isReachable(peer wire.Peer) bool {
-	if peer.IsProducer(p.Chain) {
-		return p.liveness.GetHeartbeat(peer) != nil
-	}
-	return p.certifier.IsResponsive(peer) && (!p.node.Overlay.IsLeaf(peer) || !p.certifier.IsAbsent(peer))
-}
-
 // GetStatus implements service.Node.
 func (p *Producer) GetStatus() api.Status {
 	status := p.status.GetStatus(&p.Ledger.Store.GetHead().Header)
