@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/client"
@@ -92,7 +93,7 @@ func TestBinaryAndBlankKeysStayDistinct(t *testing.T) {
 func TestReservedAndRepeatedKeysAreRefused(t *testing.T) {
 	f := newFixture(t)
 	sender := f.openDevice()
-	for _, keys := range [][]string{{client.GapKeyPrefix + "7"}, {" " + client.GapKeyPrefix}, {"Jose\u0301", "Jos\u00e9"}} {
+	for _, keys := range [][]string{{client.GapKeyPrefix + "7"}, {" " + client.GapKeyPrefix}, {"x" + strings.Repeat("\u0301", 31)}, {"Jose\u0301", "Jos\u00e9"}} {
 		var requests []client.PaymentRequest
 		for _, key := range keys {
 			requests = append(requests, newRequest(key, 1))

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -150,6 +152,9 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 		return errors.New("PaymentRequest.IdempotencyKey is empty")
 	case strings.HasPrefix(canonicalizeText(request.IdempotencyKey), GapKeyPrefix):
 		return fmt.Errorf("the idempotency key starts with %q, which is reserved for the sender's own transfers", GapKeyPrefix)
+	case strings.Count(canonicalizeText(request.IdempotencyKey), norm.GraphemeJoiner) > strings.Count(request.IdempotencyKey, norm.GraphemeJoiner):
+		// Package norm inserts that character and JavaScript does not, so the two clients would derive different references.
+		return errors.New("the idempotency key has over 30 consecutive combining marks")
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}

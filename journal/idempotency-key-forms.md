@@ -12,6 +12,7 @@ that prefix in a request, so such a payment did not wait for another device's re
 
 The senders own the rule. A new transfer's reference derives from the trimmed NFC form. Every lookup, the merchant's check included, tries the key as given,
 that form, its NFD and eight common paddings. A transfer whose memo hashes to its reference reveals its key, and the store indexes that form too. Memos are signed as given and compared in canonical form. The reserved prefix is refused.
+Go also refuses to sign a key with over 30 consecutive combining marks, into which its normalization inserts U+034F and JavaScript's does not.
 
 | Rejected | Reason |
 |---|---|
