@@ -19,10 +19,21 @@ several downloads of a large genesis. A seed that stops in the middle of its res
 
 `TestProducerReachesALeafThroughAnyOneUplink`, `TestLeavesWithDifferentSingleUplinksReachEachOther` and `TestSilentUpstreamDoesNotDelayTheGenesisUntilItsTimeout` fail without the fixes.
 
-## Open
+## Uplinks that stay connected and drop envelopes
 
-| Bug | Why it is open | Test |
-|---|---|---|
-| Seven uplinks that stay connected and drop envelopes cut a leaf off from the other producers | No node sees a missing link. Sending through the pinned host always would put every leaf's blocks on it. A leaf could instead ask for that path once it has missed a height | `TestKnownBugProducersDoNotReachALeafWhoseUnpinnedUplinksDropEnvelopes` |
-| Removing a default pinned host changes two uplinks of some leaves | Another mesh host is promoted. Ranking pinned hosts for the ordinary uplinks too still moves two where the promoted host outranks a leaf's pinned one. Choosing the pins from the genesis alone would pick leaves | `TestKnownBugRemovingADefaultPinnedHostChangesTwoUplinks` |
-| A restart with an earlier clock limits a node to 5 routed messages a second on each link | Sequence numbers start at the clock, so they look like replays. A stored counter would fix it, except after a lost disk | `TestKnownBugRestartWithAnEarlierClockLimitsTheMessageRate` |
+A review of that fix found that no node sees a missing link then. So seven such uplinks cut a leaf off from the other producers, and finality halted if it was needed.
+
+The router now adds the pinned host's path to a message to or from a producer that its sender repeats: the same bytes, first sent at least 250 ms ago, with no gap above 5 s.
+Vote requests, pulls, their answers and votes are all repeated until they succeed. Multicast bucket data is exempt.
+
+| Cost | Size |
+|---|---|
+| Without faults | A hash and a cache entry for each such message, and no copy |
+| While votes are overdue | One more path for each repetition |
+| A block that needs such a leaf | About 7 s on simulated time, since each step waits for its repetition. The leaf misses the blocks that do not need it |
+
+Rejected: always using the pinned host, which puts every leaf's blocks on it; a request by a leaf that hears nothing, which its uplinks prevent by passing on some other
+message; and keeping the path for a while after a repetition, which loads the pinned hosts of a network that is merely slow.
+
+`TestRepetitionsPassThroughThePinnedHostIfTheOtherUplinksDropEnvelopes` and `TestLeafVotesWhileItsUnpinnedUplinksDropEveryMessage` fail without the fix.
+`TestNoProducerMessageTakesThePinnedPathWithoutFaults` guards its cost.

@@ -18,7 +18,8 @@ const (
 	ProducerUplinkCount = 2
 )
 
-// defaultPinnedCount mesh hosts are pinned if the address book pins none. With 30% dishonest, all are in 1 network of 120.
+// If the address book pins no host, the hosts form defaultPinnedCount classes by their genesis position, and one mesh
+// host of each is pinned. With 30% dishonest, all are in 1 network of 120.
 const defaultPinnedCount = 4
 
 // Overlay divides the hosts into mesh hosts, which connect to each other and to every producer, and leaves, which
@@ -26,6 +27,7 @@ const defaultPinnedCount = 4
 // It is safe for concurrent use.
 type Overlay struct {
 	// isLeaf, seeds and uplinks are indexed by peer. An element of uplinks is computed at its first use.
+	// A default pinned host has the seed of its class, so its successor gets exactly its leaves.
 	isLeaf  []bool
 	seeds   []uint64
 	uplinks []atomic.Pointer[[UplinkCount]wire.Peer]
@@ -39,9 +41,7 @@ func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHo
 	members := ListGenesisMembers(chain)
 	o := &Overlay{isLeaf: make([]bool, len(members)), seeds: make([]uint64, len(members)), uplinks: make([]atomic.Pointer[[UplinkCount]wire.Peer], len(members))}
 	for index, member := range members {
-		// The chain ID depends on every key, so nobody can choose a key to become the uplink of a given leaf.
-		seed := sha256.Sum256(append(member.Key[:], chain.ID[:]...))
-		o.seeds[index] = binary.BigEndian.Uint64(seed[:])
+		o.seeds[index] = computeSeed(chain, member.Key[:])
 		switch peer := wire.Peer(index); {
 		case !hasAddress(peer):
 			o.isLeaf[peer] = member.Role == RoleHost
@@ -57,10 +57,30 @@ func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHo
 		return nil
 	}
 	if len(o.pinnedHosts) == 0 {
-		o.pinnedHosts = o.rankPeers(0, o.unpinnedHosts)[:min(len(o.unpinnedHosts), defaultPinnedCount)]
-		o.unpinnedHosts = slices.DeleteFunc(o.unpinnedHosts, func(host wire.Peer) bool { return slices.Contains(o.pinnedHosts, host) })
+		o.pinDefaultHosts(chain)
 	}
 	return o
+}
+
+func (o *Overlay) pinDefaultHosts(chain *protocol.Chain) {
+	var classes [defaultPinnedCount][]wire.Peer
+	for _, host := range o.unpinnedHosts {
+		class := host.HostIndex(chain) % defaultPinnedCount
+		classes[class] = append(classes[class], host)
+	}
+	for class, hosts := range classes {
+		if len(hosts) > 0 {
+			pinned := o.rankPeers(0, hosts)[0]
+			o.pinnedHosts, o.seeds[pinned] = append(o.pinnedHosts, pinned), computeSeed(chain, []byte{byte(class)})
+		}
+	}
+	o.unpinnedHosts = slices.DeleteFunc(o.unpinnedHosts, func(host wire.Peer) bool { return slices.Contains(o.pinnedHosts, host) })
+}
+
+// computeSeed includes the chain ID, which depends on every key, so nobody can choose a key to become the uplink of a given leaf.
+func computeSeed(chain *protocol.Chain, name []byte) uint64 {
+	seed := sha256.Sum256(slices.Concat(name, chain.ID[:]))
+	return binary.BigEndian.Uint64(seed[:])
 }
 
 // IsLeaf reports whether peer is a leaf.

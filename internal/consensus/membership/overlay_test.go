@@ -64,3 +64,29 @@ func TestOverlayPinsMeshHostsByDefault(t *testing.T) {
 		t.Fatalf("pinned hosts are %v, expected %d mesh hosts", pinned, defaultPinnedCount)
 	}
 }
+
+func TestRemovingAMeshHostChangesOneUplinkWithDefaultPinnedHosts(t *testing.T) {
+	const firstHost, leafCount = 8, 200
+	chain := newOverlayChain()
+	chain.Hosts = chain.Hosts[:20+leafCount]
+	for firstLeaf := wire.Peer(firstHost + 1); firstLeaf <= firstHost+20; firstLeaf++ {
+		overlay := NewOverlay(chain, func(peer wire.Peer) bool { return peer < firstLeaf }, nil)
+		for removed := wire.Peer(firstHost); removed < firstLeaf; removed++ {
+			smaller := NewOverlay(chain, func(peer wire.Peer) bool { return peer < firstLeaf && peer != removed }, nil)
+			for leaf := firstLeaf; leaf < firstLeaf+leafCount; leaf++ {
+				before, after := overlay.GetUplinks(leaf), smaller.GetUplinks(leaf)
+				// A pinned host that is two uplinks of a leaf, for lack of other mesh hosts, can replace two producers.
+				hasDuplicate := slices.Index(before[:], before[UplinkCount-1]) < UplinkCount-1
+				if countMissingUplinks(before, after) > 1 || !hasDuplicate && countMissingUplinks(after, before) > 1 {
+					t.Fatalf("without host %d of %d mesh hosts, the uplinks of leaf %d change from %v to %v", removed, firstLeaf-firstHost, leaf, before, after)
+				}
+			}
+		}
+	}
+}
+
+// countMissingUplinks returns the count of distinct peers that are only in first.
+func countMissingUplinks(first, second *[UplinkCount]wire.Peer) int {
+	distinct := slices.Compact(slices.Sorted(slices.Values(first[:])))
+	return len(slices.DeleteFunc(distinct, func(uplink wire.Peer) bool { return slices.Contains(second[:], uplink) }))
+}

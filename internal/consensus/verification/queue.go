@@ -38,6 +38,8 @@ func ComputeKey(value protocol.Encodable) Key {
 type Queue struct {
 	// MaxWaitingCount bounds each peer's queued checks.
 	MaxWaitingCount int
+	// OnBan, if not nil, receives each peer whose checks a ban has dropped.
+	OnBan func(wire.Peer)
 
 	chain   *protocol.Chain
 	loop    eventloop.Loop
@@ -86,6 +88,9 @@ func (q *Queue) getPeer(peer wire.Peer) *peerState {
 
 // MarkValid records that the value with key was verified elsewhere.
 func (q *Queue) MarkValid(key Key) { q.valid.Add(key, struct{}{}) }
+
+// IsValid reports whether the value with key was recently verified.
+func (q *Queue) IsValid(key Key) bool { return q.valid.Contains(key) }
 
 // IsBanned reports whether peer recently sent an invalid value.
 func (q *Queue) IsBanned(peer wire.Peer) bool { return q.getPeer(peer).isBanned }
@@ -163,4 +168,7 @@ func (q *Queue) Ban(sender wire.Peer, cause error) {
 	q.logger.Warn("peer sent an invalid value", "peer", int(sender), "ban", duration, "error", cause)
 	peer.isBanned, peer.waiting = true, nil
 	q.loop.After(duration, func() { peer.isBanned = false })
+	if q.OnBan != nil {
+		q.OnBan(sender)
+	}
 }

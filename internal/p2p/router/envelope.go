@@ -16,19 +16,29 @@ func (r *Router) signEnvelope(message wire.Message, recipients []wire.Peer) *wir
 		Origin: uint32(r.options.Self), Sequence: r.sequence.Add(1), IsMulticast: len(recipients) > 1,
 		Payload: wire.Encode(message), Recipients: []uint32{uint32(recipients[0])},
 	}
-	envelope.Signature = r.options.Key.Sign(buildSignedMessage(r.options.Chain, envelope))
+	envelope.Signature = r.options.Key.Sign(buildSignedMessage(r.options.Chain, r.options.Self, recipients[0], extractSignedFields(envelope)))
 	return envelope
+}
+
+func extractSignedFields(envelope *wire.Envelope) *wire.SequenceNotice {
+	return &wire.SequenceNotice{Sequence: envelope.Sequence, IsMulticast: envelope.IsMulticast, PayloadHash: sha256.Sum256(envelope.Payload), Signature: envelope.Signature}
 }
 
 // buildSignedMessage binds a message for one recipient to it, so that an uplink cannot redirect the answer to one node's
 // query to another node.
-func buildSignedMessage(chain *protocol.Chain, envelope *wire.Envelope) []byte {
-	payloadHash := sha256.Sum256(envelope.Payload)
-	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(payloadHash[:], envelope.Origin), envelope.Sequence)
-	if !envelope.IsMulticast {
-		fields = binary.BigEndian.AppendUint32(fields, envelope.Recipients[0])
+func buildSignedMessage(chain *protocol.Chain, origin, recipient wire.Peer, signed *wire.SequenceNotice) []byte {
+	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(signed.PayloadHash[:], uint32(origin)), signed.Sequence)
+	if !signed.IsMulticast {
+		fields = binary.BigEndian.AppendUint32(fields, uint32(recipient))
 	}
 	return protocol.BuildMessage("envelope", chain.ID, fields)
+}
+
+func verifySignature(chain *protocol.Chain, origin wire.Peer, message []byte, signature protocol.Ed25519Signature) error {
+	if !getNodeKey(chain, origin).Verify(message, signature) {
+		return fmt.Errorf("%w: envelope lacks the signature of node %d", protocol.ErrInvalid, origin)
+	}
+	return nil
 }
 
 // checkFields checks all but the signature and the payload.

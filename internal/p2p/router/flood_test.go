@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
 func (c *cluster) countDelivered(peer, origin wire.Peer) (count int) {
@@ -107,4 +110,61 @@ func TestRedirectedMulticastsCannotEvictAMessageInFlight(t *testing.T) {
 	if count := c.countDelivered(victim, 0); count != 1 {
 		t.Fatalf("%d messages were delivered, expected 1", count)
 	}
+}
+
+func TestManyOriginsCannotFillAnHonestUplinksQueue(t *testing.T) {
+	const flooderCount = maxLinkBacklog/maxHostBacklog + 1
+	options := testchain.NewOptions()
+	options.HostCount = 10 * flooderCount / 3 // The flooders have 30% of the stake.
+	options.CheckerCount = uint32(options.HostCount)
+	keys, scheduler := testchain.New(options), looptest.NewScheduler(1)
+	hosts := wire.ListHosts(keys.Chain)
+	uplink, victim, honest, flooders := hosts[0], hosts[1], hosts[2], hosts[3:3+flooderCount]
+	overlay := membership.NewOverlay(keys.Chain, func(peer wire.Peer) bool { return peer <= uplink }, nil)
+	network, nodes := wiretest.NewNetwork(scheduler, options.ProducerCount+options.HostCount), map[wire.Peer]*testNode{}
+	network.HasLink = func(first, second wire.Peer) bool { return min(first, second) == uplink }
+	for _, peer := range hosts[:3+flooderCount] {
+		loop, endpoint, node := scheduler.NewLoop(), network.NewEndpoint(peer), &testNode{}
+		node.Router = New(Options{Chain: keys.Chain, Self: peer, Key: keys.NodeKeys[peer], Overlay: overlay, Loop: loop, Links: endpoint})
+		endpoint.Attach(loop, node.WrapHandler(node))
+		nodes[peer] = node
+	}
+	scheduler.RunFor(time.Second)
+	isHonestDelivered := func() bool {
+		nodes[victim].delivered = nil
+		nodes[honest].Send(&wire.ListDemand{}, victim)
+		scheduler.RunFor(time.Minute)
+		for _, entry := range nodes[victim].delivered {
+			if entry.sender == honest {
+				return true
+			}
+		}
+		return false
+	}
+	// The leaf's loop takes 100 ms to reach a completion, as on a saturated core.
+	nodes[victim].options.Loop.(*looptest.Loop).MinWorkDelay = 100 * time.Millisecond
+	if !isHonestDelivered() {
+		t.Fatal("the honest message was lost without a flood")
+	}
+	for _, flooder := range flooders {
+		nodes[flooder].Send(&wire.ShardPull{Buckets: []wire.BucketPull{{Indexes: make([]byte, maxHostBacklog)}}}, victim)
+	}
+	scheduler.RunFor(50 * time.Millisecond)
+	if !isHonestDelivered() {
+		t.Fatal("the leaf dropped an honest host's message behind those of 30% of the hosts")
+	}
+}
+
+func TestBanDropsTheBacklogOfItsLink(t *testing.T) {
+	c, uplink := newCluster(), wire.Peer(1)
+	c.nodes[0].options.Loop.(*looptest.Loop).MinWorkDelay = 100 * time.Millisecond
+	for range 20 {
+		forged := c.nodes[firstLeaf].signEnvelope(&wire.ListDemand{}, []wire.Peer{0})
+		forged.Signature[0]++
+		c.nodes[uplink].links.Send(forged, 0)
+	}
+	c.scheduler.RunFor(2 * time.Second)
+	c.nodes[uplink].links.Send(c.nodes[firstLeaf].signEnvelope(&wire.ListDemand{}, []wire.Peer{0}), 0)
+	c.scheduler.RunFor(time.Second)
+	c.requireDelivered(t, 0, delivery{firstLeaf, &wire.ListDemand{}})
 }

@@ -38,32 +38,39 @@ func (p *hopPlan) addRecipient(next hop, recipient wire.Peer) {
 
 // chooseUplinkIndexes returns one index for each path of a message. Bucket data takes one path, because a leaf
 // can pull it from its producers. Any other message to or from a producer takes a producer's and a mesh host's, and its
-// repetition probably two others. Messages between hosts must arrive against the producers, so they take the pinned
+// repetition probably two others and the pinned host's. Messages between hosts must arrive against the producers, so they take the pinned
 // host's path and a mesh host's. Urgent ones also take a second mesh host's and a producer's.
-func (r *Router) chooseUplinkIndexes(sequence uint64, priority wire.Priority, recipients []wire.Peer) []int {
-	random := rand.New(rand.NewPCG(r.options.Seed, sequence))
+func (r *Router) chooseUplinkIndexes(envelope *wire.Envelope, priority wire.Priority, recipients []wire.Peer) []int {
+	random := rand.New(rand.NewPCG(r.options.Seed, envelope.Sequence))
 	hostIndex := firstHostIndex + random.IntN(pinnedIndex-firstHostIndex)
 	isHost := func(peer wire.Peer) bool { return !peer.IsProducer(r.options.Chain) }
 	switch isBetweenHosts := isHost(r.options.Self) && slices.ContainsFunc(recipients, isHost); {
 	case priority == wire.Bulk && isBetweenHosts:
 		return []int{pinnedIndex, hostIndex}
-	case priority == wire.Bulk:
+	case priority == wire.Bulk && envelope.IsMulticast:
 		return []int{hostIndex}
 	case !isBetweenHosts:
-		return []int{hostIndex, random.IntN(firstHostIndex)}
+		indexes := []int{hostIndex}
+		if priority == wire.Urgent {
+			indexes = append(indexes, random.IntN(firstHostIndex))
+		}
+		if r.repetitions.recordTransmission(envelope, r.options.Loop.Elapsed()) {
+			indexes = append(indexes, pinnedIndex)
+		}
+		return indexes
 	}
 	// The pinned index is first, so that it is the one that remains of an uplink that repeats.
 	return []int{pinnedIndex, hostIndex, firstHostIndex + (hostIndex-firstHostIndex+1)%(pinnedIndex-firstHostIndex), random.IntN(firstHostIndex)}
 }
 
-func (r *Router) planFirstHops(sequence uint64, priority wire.Priority, recipients []wire.Peer) *hopPlan {
-	plan, indexes := newHopPlan(), r.chooseUplinkIndexes(sequence, priority, recipients)
+func (r *Router) planFirstHops(envelope *wire.Envelope, priority wire.Priority, recipients []wire.Peer) *hopPlan {
+	plan, indexes := newHopPlan(), r.chooseUplinkIndexes(envelope, priority, recipients)
 	for _, recipient := range recipients {
 		leaf, used := recipient, make([]wire.Peer, 0, membership.UplinkCount)
 		if r.isLeaf(r.options.Self) {
 			leaf = r.options.Self
 		} else if priority == wire.Bulk {
-			leaf = recipients[sequence%uint64(len(recipients))]
+			leaf = recipients[envelope.Sequence%uint64(len(recipients))]
 		}
 		for _, index := range indexes {
 			uplink, exists := r.findUplink(leaf, index)
@@ -84,8 +91,8 @@ func (r *Router) planFirstHops(sequence uint64, priority wire.Priority, recipien
 // planNextHops omits this node. Only a path's first hop may pass an envelope to another uplink, so there are no cycles.
 func (r *Router) planNextHops(envelope *wire.Envelope, priority wire.Priority, isFirstHop bool) *hopPlan {
 	plan, index := newHopPlan(), int(envelope.UplinkIndex)
-	// A producer sends nothing through a pinned host, so a mesh host that has lost a leaf adds that path. It omits
-	// multicast bucket data, which a running leaf pulls.
+	// A producer sends only repetitions through a pinned host, so a mesh host that has lost a leaf adds that path.
+	// It omits multicast bucket data, which a running leaf pulls.
 	needsPinnedPath := wire.Peer(envelope.Origin).IsProducer(r.options.Chain) && index >= firstHostIndex &&
 		(priority == wire.Urgent || !envelope.IsMulticast)
 	for _, position := range envelope.Recipients {

@@ -2,10 +2,10 @@ package router
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/p2p/fairqueue"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -13,63 +13,76 @@ import (
 const (
 	// envelopeOverhead is the size that an envelope counts as, in addition to its lists.
 	envelopeOverhead = 1 << 10
-	// An envelope is dropped while this many bytes wait on its link: in all, or from its origin.
+	// These bound the bytes that wait on a link: in all, and from one origin. The latter are also the origins' weights.
 	maxLinkBacklog     = 16 << 20
 	maxProducerBacklog = 4 << 20
 	maxHostBacklog     = 128 << 10
 )
 
-// envelopeQueue verifies envelopes outside the loop. One origin cannot displace the others behind an uplink.
+// envelopeQueue verifies envelopes outside the loop. They wait in the backlog of their link, so that no origins can
+// displace or delay the others behind an uplink.
 type envelopeQueue struct {
 	chain    *protocol.Chain
 	checks   *verification.Queue
 	backlogs map[wire.Peer]*backlog
 }
 
-// backlog counts the bytes of one link's unverified envelopes.
+// backlog holds the functions that start the checks of one link.
 type backlog struct {
-	size        int
-	originSizes map[wire.Peer]int
+	fairqueue.Queue[func()]
+	// isStarting prevents a recursion of startChecks.
+	isStarting bool
 }
 
 func newEnvelopeQueue(options *Options) *envelopeQueue {
-	checks := verification.NewQueue(options.Chain, options.Loop, options.Logger)
-	checks.MaxWaitingCount = maxLinkBacklog / envelopeOverhead
-	return &envelopeQueue{chain: options.Chain, checks: checks, backlogs: map[wire.Peer]*backlog{}}
+	q := &envelopeQueue{chain: options.Chain, checks: verification.NewQueue(options.Chain, options.Loop, options.Logger), backlogs: map[wire.Peer]*backlog{}}
+	q.checks.OnBan = func(sender wire.Peer) { delete(q.backlogs, sender) }
+	return q
 }
 
 // verifyEnvelope bans the sender of an invalid envelope, since honest nodes forward only verified ones.
-func (q *envelopeQueue) verifyEnvelope(sender wire.Peer, envelope *wire.Envelope, onValid func()) {
+func (q *envelopeQueue) verifyEnvelope(sender wire.Peer, envelope *wire.Envelope, onValid func(signed *wire.SequenceNotice)) {
 	if err := checkFields(q.chain, envelope); err != nil {
 		q.checks.Ban(sender, err)
 	}
 	if q.checks.IsBanned(sender) {
 		return
 	}
-	if q.checks.CountWaiting(sender) == 0 { // This also forgets the envelopes that a ban has dropped.
-		q.backlogs[sender] = &backlog{originSizes: map[wire.Peer]int{}}
+	if q.backlogs[sender] == nil {
+		q.backlogs[sender] = &backlog{}
 	}
 	link, origin, originLimit := q.backlogs[sender], wire.Peer(envelope.Origin), maxHostBacklog
 	if origin.IsProducer(q.chain) {
 		originLimit = maxProducerBacklog
 	}
-	if link.size >= maxLinkBacklog || link.originSizes[origin] >= originLimit {
+	if link.GetOriginSize(origin) >= originLimit {
 		return
 	}
-	signed, size := buildSignedMessage(q.chain, envelope), len(envelope.Payload)+4*len(envelope.Recipients)+envelopeOverhead
-	link.addSize(origin, size)
-	q.checks.Verify(sender, sha256.Sum256(slices.Concat(signed, envelope.Signature[:])), func() error {
-		if !getNodeKey(q.chain, origin).Verify(signed, envelope.Signature) {
-			return fmt.Errorf("%w: envelope lacks the signature of node %d", protocol.ErrInvalid, origin)
-		}
-		return nil
-	}, func() {
-		link.addSize(origin, -size)
-		onValid()
-	})
+	signed := extractSignedFields(envelope)
+	message := buildSignedMessage(q.chain, origin, wire.Peer(envelope.Recipients[0]), signed)
+	key := sha256.Sum256(slices.Concat(message, signed.Signature[:]))
+	if q.checks.IsValid(key) {
+		onValid(signed)
+		return
+	}
+	link.AddValue(origin, originLimit, func() {
+		q.checks.Verify(sender, key, func() error { return verifySignature(q.chain, origin, message, signed.Signature) }, func() {
+			onValid(signed)
+			q.startChecks(sender)
+		})
+	}, len(envelope.Payload)+4*len(envelope.Recipients)+envelopeOverhead, maxLinkBacklog)
+	q.startChecks(sender)
 }
 
-func (b *backlog) addSize(origin wire.Peer, size int) {
-	b.size += size
-	b.originSizes[origin] += size
+// startChecks passes the checks of a link on until one has to wait. The completion of each calls it again.
+func (q *envelopeQueue) startChecks(sender wire.Peer) {
+	link := q.backlogs[sender]
+	if link == nil || link.isStarting {
+		return
+	}
+	link.isStarting = true
+	for link.GetSize() > 0 && q.checks.CountWaiting(sender) == 0 {
+		link.TakeValue()()
+	}
+	link.isStarting = false
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
@@ -14,14 +15,17 @@ type receiver struct {
 	queues         [2]*envelopeQueue
 	forwardedBytes flowLimiters
 	replays        *replayFilter
+	noticeChecks   *verification.Queue
 }
 
 // WrapHandler returns the handler of Options.Links. handler receives a routed message as if its origin had sent it.
 func (r *Router) WrapHandler(handler wire.Handler) wire.Handler {
-	return &receiver{
+	wrapper := &receiver{
 		Router: r, Handler: handler, queues: [2]*envelopeQueue{newEnvelopeQueue(&r.options), newEnvelopeQueue(&r.options)},
-		forwardedBytes: newFlowLimiters(), replays: newReplayFilter(),
+		forwardedBytes: newFlowLimiters(), noticeChecks: verification.NewQueue(r.options.Chain, r.options.Loop, r.options.Logger),
 	}
+	wrapper.replays = newReplayFilter(wrapper.sendSequenceNotice)
+	return wrapper
 }
 
 // HandleMessage implements wire.Handler.
@@ -32,7 +36,7 @@ func (r *receiver) HandleMessage(sender wire.Peer, message wire.Message) {
 	case *wire.BulkEnvelope:
 		r.handleEnvelope(sender, (*wire.Envelope)(envelope), wire.Bulk)
 	default:
-		r.Handler.HandleMessage(sender, message)
+		r.deliverMessage(sender, message)
 	}
 }
 
@@ -41,7 +45,7 @@ func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, pri
 	if r.isLeaf(sender) && sender != origin {
 		return
 	}
-	r.queues[priority].verifyEnvelope(sender, envelope, func() {
+	r.queues[priority].verifyEnvelope(sender, envelope, func(signed *wire.SequenceNotice) {
 		source, now := flow{sender, origin}, r.options.Loop.Now()
 		if !r.isLeaf(self) {
 			plan := r.planNextHops(envelope, priority, sender == origin)
@@ -49,7 +53,7 @@ func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, pri
 				r.sendCopies(envelope, priority, plan)
 			}
 		}
-		if origin != self && slices.Contains(envelope.Recipients, uint32(self)) && r.replays.acceptSequence(source, envelope.Sequence, now) {
+		if origin != self && slices.Contains(envelope.Recipients, uint32(self)) && r.replays.acceptSequence(source, signed, now) {
 			r.deliverPayload(origin, envelope)
 		}
 	})
@@ -61,5 +65,13 @@ func (r *receiver) deliverPayload(origin wire.Peer, envelope *wire.Envelope) {
 		r.options.Logger.Debug("dropping a malformed routed message", "origin", int(origin), "error", err)
 		return
 	}
-	r.Handler.HandleMessage(origin, message)
+	r.deliverMessage(origin, message)
+}
+
+func (r *receiver) deliverMessage(sender wire.Peer, message wire.Message) {
+	if notice, isNotice := message.(*wire.SequenceNotice); isNotice {
+		r.handleSequenceNotice(sender, notice)
+	} else {
+		r.Handler.HandleMessage(sender, message)
+	}
 }

@@ -20,10 +20,19 @@ const (
 
 // replayFilter drops the copies of delivered messages.
 type replayFilter struct {
-	// windows holds each origin's sequence numbers in ascending order.
-	windows      map[wire.Peer][]uint64
+	// windows is keyed by origin.
+	windows      map[wire.Peer]*replayWindow
 	oldMessages  flowLimiters
 	deliveredOld *lru.Cache[messageID, struct{}]
+	// onRateLimited receives the origin of each message that exceeded oldMessageRate.
+	onRateLimited func(origin wire.Peer)
+}
+
+type replayWindow struct {
+	// sequences is in ascending order, and highest belongs to its last element.
+	sequences      []uint64
+	highest        *wire.SequenceNotice
+	nextNoticeTime time.Duration
 }
 
 type messageID struct {
@@ -31,27 +40,42 @@ type messageID struct {
 	sequence uint64
 }
 
-func newReplayFilter() *replayFilter {
-	return &replayFilter{windows: map[wire.Peer][]uint64{}, oldMessages: newFlowLimiters(), deliveredOld: verification.NewCache[messageID, struct{}](8 * windowSize)}
+func newReplayFilter(onRateLimited func(origin wire.Peer)) *replayFilter {
+	return &replayFilter{
+		windows: map[wire.Peer]*replayWindow{}, oldMessages: newFlowLimiters(), deliveredOld: verification.NewCache[messageID, struct{}](8 * windowSize),
+		onRateLimited: onRateLimited,
+	}
 }
 
 // acceptSequence reports whether a message should be delivered, and records it if so.
-func (f *replayFilter) acceptSequence(source flow, sequence uint64, now time.Time) bool {
-	window := f.windows[source.origin]
-	switch index, isKnown := slices.BinarySearch(window, sequence); {
+func (f *replayFilter) acceptSequence(source flow, signed *wire.SequenceNotice, now time.Time) bool {
+	window, sequence := f.windows[source.origin], signed.Sequence
+	if window == nil {
+		window = &replayWindow{}
+		f.windows[source.origin] = window
+	}
+	index, isKnown := slices.BinarySearch(window.sequences, sequence)
+	if index == len(window.sequences) {
+		window.highest = signed
+	}
+	switch {
 	case isKnown:
 		return false
-	case len(window) < windowSize:
-		f.windows[source.origin] = slices.Insert(window, index, sequence)
+	case len(window.sequences) < windowSize:
+		window.sequences = slices.Insert(window.sequences, index, sequence)
 	case index == 0:
 		id := messageID{source.origin, sequence}
-		if f.deliveredOld.Contains(id) || !f.oldMessages.getLimiter(source, oldMessageRate, oldMessageRate).AllowN(now, 1) {
+		if f.deliveredOld.Contains(id) {
+			return false
+		}
+		if !f.oldMessages.getLimiter(source, oldMessageRate, oldMessageRate).AllowN(now, 1) {
+			f.onRateLimited(source.origin)
 			return false
 		}
 		f.deliveredOld.Add(id, struct{}{})
 	default:
-		copy(window, window[1:index])
-		window[index-1] = sequence
+		copy(window.sequences, window.sequences[1:index])
+		window.sequences[index-1] = sequence
 	}
 	return true
 }

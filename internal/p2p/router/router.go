@@ -37,14 +37,15 @@ type Options struct {
 // Router implements wire.Network.
 type Router struct {
 	options Options
-	// sequence starts at the time in nanoseconds, so that it also increases across restarts.
-	sequence atomic.Uint64
+	// sequence starts at the time in nanoseconds, so that it also increases across restarts. sequence.go covers an earlier clock.
+	sequence    atomic.Uint64
+	repetitions *repetitionDetector
 }
 
 // New returns a router that sends at once, and receives through WrapHandler.
 func New(options Options) *Router {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	r := &Router{options: options}
+	r := &Router{options: options, repetitions: newRepetitionDetector()}
 	r.sequence.Store(uint64(options.Loop.Now().UnixNano()))
 	return r
 }
@@ -73,7 +74,7 @@ func (r *Router) Send(message wire.Message, peers ...wire.Peer) {
 	}
 	if len(routed) > 0 {
 		envelope := r.signEnvelope(message, routed)
-		r.sendCopies(envelope, priority, r.planFirstHops(envelope.Sequence, priority, routed))
+		r.sendCopies(envelope, priority, r.planFirstHops(envelope, priority, routed))
 	}
 }
 

@@ -86,3 +86,36 @@ func TestPinnedHostGetsNoProducerMessageForConnectedLeavesAndNoMulticastBuckets(
 	}
 	c.scheduler.RunFor(time.Second)
 }
+
+func TestRepetitionsPassThroughThePinnedHostIfTheOtherUplinksDropEnvelopes(t *testing.T) {
+	c := newCluster()
+	producer := c.findOtherProducer(firstLeaf)
+	c.Filter = func(from, to wire.Peer, _ wire.Message) bool {
+		return from != firstLeaf && to != firstLeaf || from == pinnedHost || to == pinnedHost
+	}
+	for name, count := range map[string]int{
+		"requests": c.countRepetitionsDelivered(&wire.FinalRequest{}, producer, firstLeaf),
+		"shards":   c.countRepetitionsDelivered(&wire.Shards{}, producer, firstLeaf),
+		"votes":    c.countRepetitionsDelivered(&wire.VoidVote{}, firstLeaf, producer),
+	} {
+		if count < minDeliveredCount {
+			t.Errorf("the pinned host delivered %d of %d %s, expected at least %d", count, repetitionCount, name, minDeliveredCount)
+		}
+	}
+}
+
+func TestEqualMessagesForOtherLeavesOrAfterALongGapAvoidThePinnedHost(t *testing.T) {
+	c := newCluster()
+	c.Filter = func(_, receiver wire.Peer, message wire.Message) bool {
+		if receiver == pinnedHost {
+			t.Errorf("the pinned host received %T", message)
+		}
+		return true
+	}
+	for range 2 {
+		for _, leaf := range c.peers[firstLeaf:] {
+			c.nodes[0].Send(&wire.Shards{}, leaf)
+			c.scheduler.RunFor(maxRepetitionGap / 10)
+		}
+	}
+}

@@ -42,9 +42,10 @@ func appendChunk(buffer []byte, kind chunkKind, body []byte) []byte {
 
 // sendQueue holds a connection's unsent data. It references frames without copying them.
 type sendQueue struct {
-	control []byte // Encoded chunks.
-	frames  [priorityCount][][]byte
-	sizes   [priorityCount]int
+	control   []byte // Encoded chunks.
+	frames    [priorityCount][][]byte
+	sizes     [priorityCount]int
+	envelopes envelopeBacklog
 }
 
 func (q *sendQueue) pushControl(kind chunkKind, body []byte) {
@@ -62,11 +63,15 @@ func (q *sendQueue) pushFrame(priority wire.Priority, frame []byte) bool {
 	return true
 }
 
-func (q *sendQueue) isEmpty() bool { return len(q.control) == 0 && q.sizes == [priorityCount]int{} }
+func (q *sendQueue) isEmpty() bool {
+	return len(q.control) == 0 && q.sizes == [priorityCount]int{} && q.envelopes.isEmpty()
+}
 
 // popBatch appends chunks to batch, in priority order, until it reaches batchSize or the queue is empty.
 func (q *sendQueue) popBatch(batch []byte) []byte {
 	batch, q.control = append(batch, q.control...), q.control[:0]
+	q.releaseEnvelopes()
+	bulkSize := q.sizes[wire.Bulk]
 	for priority, frames := range q.frames {
 		for len(frames) > 0 && len(batch) < batchSize {
 			if frame := frames[0]; len(frame) > maxChunkSize {
@@ -81,6 +86,7 @@ func (q *sendQueue) popBatch(batch []byte) []byte {
 		}
 		q.frames[priority] = frames
 	}
+	q.envelopes.bulkCredit -= bulkSize - q.sizes[wire.Bulk]
 	return batch
 }
 

@@ -34,6 +34,7 @@ type Config struct {
 
 // A connection has one ordered stream of frames for each wire.Priority. A full urgent queue closes the connection,
 // so an urgent frame is lost only together with a disconnection. Bulk frames are dropped while their queue is full.
+// Envelopes are exempt from the order and from closing the connection (envelope_queue.go).
 const priorityCount = wire.Bulk + 1
 
 const (

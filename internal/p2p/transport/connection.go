@@ -107,10 +107,12 @@ func (c *connection) enqueue(priority wire.Priority, frame []byte) bool {
 	return isQueued
 }
 
-func (c *connection) getUrgentQueueSize() int {
+func (c *connection) enqueueEnvelope(priority wire.Priority, origin wire.Peer, frame []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.queue.sizes[wire.Urgent]
+	isQueued := c.closeCause == nil && c.queue.pushEnvelope(priority, origin, frame)
+	c.wakeWriter()
+	return isQueued
 }
 
 func (c *connection) enqueueControl(kind chunkKind, body []byte) {

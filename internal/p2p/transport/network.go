@@ -15,10 +15,6 @@ const (
 	deliverySlotSize  = 32 << 10
 )
 
-// maxEnvelopeQueueSize is the size of the urgent queue from which envelopes are dropped, so that the messages of other
-// nodes cannot fill it and close the connection.
-const maxEnvelopeQueueSize = maxQueueSize / 4
-
 // Network implements wire.Network on a Mesh.
 type Network struct {
 	mesh *Mesh
@@ -46,16 +42,24 @@ func (n *Network) CountSockets() int { return n.mesh.topology.countSockets() }
 // Send implements wire.Network.
 func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 	priority := wire.GetPriority(message)
-	_, isEnvelope := message.(*wire.Envelope)
+	envelope, _ := message.(*wire.Envelope)
+	if bulk, isBulk := message.(*wire.BulkEnvelope); isBulk {
+		envelope = (*wire.Envelope)(bulk)
+	}
 	var frame []byte
 	for _, peer := range peers {
-		if current := n.mesh.links[peer].current.Load(); current == nil || isEnvelope && current.getUrgentQueueSize() >= maxEnvelopeQueueSize {
+		current := n.mesh.links[peer].current.Load()
+		if current == nil {
 			continue
 		}
 		if frame == nil {
 			frame = wire.Encode(message)
 		}
-		n.mesh.Send(peer, priority, frame)
+		if envelope == nil {
+			n.mesh.Send(peer, priority, frame)
+		} else if !current.enqueueEnvelope(priority, wire.Peer(envelope.Origin), frame) {
+			n.mesh.droppedFrames.Add(1)
+		}
 	}
 }
 

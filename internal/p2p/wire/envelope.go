@@ -7,10 +7,11 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// The codes 120 and 121 belong to this file.
+// The codes 120 to 122 belong to this file.
 func init() {
 	register[Envelope](120, Urgent, 2*mediumMessageSize)
 	register[BulkEnvelope](121, Bulk, MaxHostMessageSize)
+	register[SequenceNotice](122, Urgent, smallMessageSize)
 }
 
 // Envelope carries an urgent message to or from a leaf, through its uplinks. It names nodes by their genesis position.
@@ -32,6 +33,14 @@ type Envelope struct {
 
 // BulkEnvelope is the Envelope of a bulk message.
 type BulkEnvelope Envelope
+
+// SequenceNotice returns to an origin the signed fields of its envelope with the highest Sequence that the sender has received.
+type SequenceNotice struct {
+	Sequence    uint64
+	IsMulticast bool
+	PayloadHash protocol.Hash
+	Signature   protocol.Ed25519Signature
+}
 
 // PositionList holds genesis positions. Each is encoded in 4 bytes, so decoding allocates no more than it reads.
 type PositionList []uint32
