@@ -53,6 +53,26 @@ func checkSubscriptions(a *analysis, p *promiseResult) {
 	}
 }
 
+// findWorkingEndpoint returns the name of one of the client's endpoints that had no outage during run, or "".
+// Such a node is ready with every block at each poll, and leaves no request unanswered and none refused for its own state.
+func (a *analysis) findWorkingEndpoint(run ClientRun) string {
+	for node, identity := range a.Nodes {
+		before, after := a.findSurroundingStatuses(Call{Node: node, StartMS: run.StartMS, EndMS: run.EndMS})
+		isDuringRun := func(call Call) bool {
+			return call.Node == node && call.EndMS >= before.StartMS && call.StartMS <= after.EndMS
+		}
+		isUnready := func(read StatusRead) bool {
+			return isDuringRun(read.Call) && (!read.Body.Ready || read.Body.FirstNumber > 1)
+		}
+		isUnserved := func(call Call) bool { return isDuringRun(call) && (call.Status == 0 || isTemporaryStatus(call.Status)) }
+		if identity.Role == a.Clients[run.Client].EndpointRole && before.Body.Ready && after.Body.Ready &&
+			!slices.ContainsFunc(a.statusesByNode[node], isUnready) && !slices.ContainsFunc(a.Calls, isUnserved) {
+			return identity.Name
+		}
+	}
+	return ""
+}
+
 func checkStatements(a *analysis, p *promiseResult) {
 	lastRuns := make([]ClientRun, len(a.Clients))
 	for _, run := range a.ClientRuns {
@@ -64,6 +84,10 @@ func checkStatements(a *analysis, p *promiseResult) {
 			difference := describeDifference(run.Transfers, expected)
 			p.CheckedCount += len(expected)
 			p.require(difference == "", "%s: numbers %d to %d: %s", a.describeRun(run), run.FromNumber, run.LastNumber, difference)
+		} else if run.ExitCode > 0 || run.EndMS-run.StartMS >= clientTimeout.Milliseconds() { // Others were killed when the observers stopped.
+			name := a.findWorkingEndpoint(run)
+			p.require(name == "", "%s: failed, although %s worked throughout: %s", a.describeRun(run), name, run.Error)
+			a.notes["statements_failed_in_an_outage"]++
 		}
 	}
 	for client, run := range lastRuns {

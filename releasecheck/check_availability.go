@@ -71,35 +71,26 @@ func checkDarkProducers(a *analysis, p *promiseResult) {
 	}
 }
 
-// checkHaltRefusals covers only the first submission of a transfer, because a retry may find it pending or final.
-// A gateway passes on the answer of a producer, which may have resumed first.
-func checkHaltRefusals(a *analysis, p *promiseResult) {
-	hasOutcome := map[Hash]bool{}
-	for _, outcome := range a.Outcomes {
-		isRetry := hasOutcome[outcome.ID] || outcome.StartMS-a.Transfers[outcome.ID].FirstSentMS >= retryDelay.Milliseconds()
-		if hasOutcome[outcome.ID] = true; isRetry || outcome.Route != "POST "+routeTransactions || a.Nodes[outcome.Node].Role != roleProducer {
-			continue
-		}
-		if before, after := a.findSurroundingStatuses(outcome.Call); before.Body.Stalled && after.Body.Stalled && before.Body.FinalNumber == after.Body.FinalNumber {
-			p.expect(outcome.State == "refused", "%s: new transfer %s is %s, although the producer is stalled at number %d",
-				a.describeCall(outcome.Call), outcome.ID, outcome.State, before.Body.FinalNumber)
+// findDegradedPeriods returns each period of computeProgressMS in which a node is down or disconnected, and a quorum works.
+// It needs such a node, because polls do not show a partition that comes from elsewhere.
+func (a *analysis) findDegradedPeriods() (periods []timeSpan) {
+	var outages []timeSpan
+	for _, reads := range a.statusesByNode {
+		outages = append(outages, findOutages(reads)...)
+	}
+	for _, fault := range a.Faults {
+		if fault.hasAction(actionDisconnect) {
+			outages = append(outages, timeSpan{fault.StartMS, fault.EndMS})
 		}
 	}
-}
-
-// findDegradedPeriods returns each period of computeStaleMS in which a node is down and a quorum works.
-// It needs a node that is down, because polls do not show a partition among the nodes.
-func (a *analysis) findDegradedPeriods() (periods []timeSpan) {
-	periodMS, isChecked := a.computeStaleMS(), map[int64]bool{}
-	for _, reads := range a.statusesByNode {
-		for _, outage := range findOutages(reads) {
-			for startMS := outage.startMS; startMS+periodMS <= outage.endMS; startMS += int64(a.BlockIntervalMS) {
-				interval, period := startMS/int64(a.BlockIntervalMS), timeSpan{startMS, startMS + periodMS}
-				if isChecked[interval] || !a.hasWorkingQuorum(period) {
-					continue
-				}
-				isChecked[interval], periods = true, append(periods, period)
+	periodMS, isChecked := a.computeProgressMS(), map[int64]bool{}
+	for _, outage := range outages {
+		for startMS := outage.startMS; startMS+periodMS <= outage.endMS; startMS += int64(a.BlockIntervalMS) {
+			interval, period := startMS/int64(a.BlockIntervalMS), timeSpan{startMS, startMS + periodMS}
+			if isChecked[interval] || !a.hasWorkingQuorum(period) {
+				continue
 			}
+			isChecked[interval], periods = true, append(periods, period)
 		}
 	}
 	return periods
@@ -120,7 +111,7 @@ func checkListProgress(a *analysis, p *promiseResult) {
 	}
 }
 
-// checkReadyHosts covers each series of consecutive ready polls of a host in which it learned the blocks of half a stale time.
+// checkReadyHosts covers each series of consecutive ready polls of a host in which it learned the blocks of a stall timeout.
 func checkReadyHosts(a *analysis, p *promiseResult) {
 	var hostNames []string // Indexed by checker.
 	for _, host := range a.Hosts {
@@ -132,7 +123,7 @@ func checkReadyHosts(a *analysis, p *promiseResult) {
 				end++
 			}
 			first, last := reads[start].Body.FinalNumber, reads[max(start, end-1)].Body.FinalNumber
-			if 2*int64(last-first)*int64(a.BlockIntervalMS) < a.computeStaleMS() {
+			if int64(last-first)*int64(a.BlockIntervalMS) < a.computeStallMS() {
 				continue
 			}
 			p.expect(slices.ContainsFunc(a.votes, func(v verifiedVote) bool {
@@ -142,7 +133,7 @@ func checkReadyHosts(a *analysis, p *promiseResult) {
 	}
 }
 
-// hasWorkingQuorum counts the nodes that were ready at their first poll of period and answered all the others.
+// hasWorkingQuorum counts the nodes that were ready at their first poll of period, answered all the others and were not disconnected.
 func (a *analysis) hasWorkingQuorum(period timeSpan) bool {
 	checkerCounts := map[string]int{}
 	for _, host := range a.Hosts {
@@ -152,7 +143,7 @@ func (a *analysis) hasWorkingQuorum(period timeSpan) bool {
 	for node, reads := range a.statusesByNode {
 		first := sort.Search(len(reads), func(index int) bool { return reads[index].EndMS >= period.startMS })
 		end := sort.Search(len(reads), func(index int) bool { return reads[index].StartMS > period.endMS })
-		if first >= end || !reads[first].Body.Ready || len(findOutages(reads[first:end])) > 0 {
+		if first >= end || !reads[first].Body.Ready || len(findOutages(reads[first:end])) > 0 || a.hasFault(node, period, actionDisconnect) {
 			continue
 		}
 		switch a.Nodes[node].Role {
@@ -165,42 +156,18 @@ func (a *analysis) hasWorkingQuorum(period timeSpan) bool {
 	return producerCount >= computeQuorum(len(a.Spec.Producers)) && 100*checkerCount >= workingStakePercent*int(a.CheckerCount)
 }
 
-// checkFreshness allows an old balance from a node that is not ready, because the balance carries its number.
-func checkFreshness(a *analysis, p *promiseResult) {
-	staleMS := a.computeStaleMS()
-	for _, read := range a.Statuses {
-		if isReadinessProbe := read.Route == "GET /readyz"; read.Body.Ready || isReadinessProbe && read.Status == http.StatusOK {
-			oldNumber := a.getNumberAt(read.StartMS - staleMS)
-			p.expect(read.Body.FinalNumber >= oldNumber, "%s: ready at number %d, although number %d was final %d ms earlier",
-				a.describeCall(read.Call), read.Body.FinalNumber, oldNumber, staleMS)
-			p.require(!isReadinessProbe || read.StartMS < staleMS || read.Body.FinalNumber > oldNumber || a.hasJustLearned(read, staleMS),
-				"%s: ready, although it has had number %d for over %d ms", a.describeCall(read.Call), read.Body.FinalNumber, staleMS)
-		}
-	}
-	for _, read := range a.Accounts {
-		if !a.Nodes[read.Node].hasLedger() {
-			continue
-		}
-		if before, after := a.findSurroundingStatuses(read.Call); before.Body.Ready && after.Body.Ready {
-			p.expect(read.Number >= before.Body.FinalNumber, "%s: balance of number %d from a ready node that had reported %d",
-				a.describeCall(read.Call), read.Number, before.Body.FinalNumber)
-		} else if read.Number < a.getNumberAt(read.StartMS-staleMS) {
-			a.notes["old_balances_from_unready_producers"]++
-		}
-	}
-}
-
-// hasJustLearned reports whether the node lacked its final number at some poll in the last periodMS.
-func (a *analysis) hasJustLearned(read StatusRead, periodMS int64) bool {
-	return slices.ContainsFunc(a.statusesByNode[read.Node], func(poll StatusRead) bool {
-		return poll.Status == http.StatusOK && poll.EndMS > read.StartMS-periodMS && poll.StartMS <= read.StartMS && poll.Body.FinalNumber < read.Body.FinalNumber
-	})
+func isTemporaryStatus(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
 func checkErrors(a *analysis, p *promiseResult) {
 	for _, run := range a.ClientRuns {
 		a.notes[fmt.Sprintf("%s_exit_%d", run.Command, run.ExitCode)]++
 		p.require(run.ParseError == "", "%s: %s", a.describeRun(run), run.ParseError)
+	}
+	for _, outcome := range a.Outcomes {
+		p.require(outcome.Route != "POST "+routeTransactions || outcome.State != "pending" || outcome.Status == http.StatusAccepted,
+			"%s: status %d with a pending transfer", a.describeCall(outcome.Call), outcome.Status)
 	}
 	for _, call := range a.Calls {
 		if call.Status == 0 {
@@ -211,15 +178,9 @@ func checkErrors(a *analysis, p *promiseResult) {
 		if call.Status < 300 && call.ExpectedCode == "" {
 			continue
 		}
-		isTemporary := call.Status == http.StatusTooManyRequests || call.Status == http.StatusServiceUnavailable
+		isTemporary := isTemporaryStatus(call.Status)
 		p.expect(errorStatuses[call.Code] == call.Status && (!isTemporary || call.HasRetryAfter) && (isTemporary || call.ExpectedCode == "" || call.ExpectedCode == call.Code),
 			"%s: status %d, code %q, expected code %q, Retry-After: %t", a.describeCall(call), call.Status, call.Code, call.ExpectedCode, call.HasRetryAfter)
-	}
-}
-
-func checkEvents(a *analysis, p *promiseResult) {
-	for _, event := range a.Events {
-		p.expect(event.ID > event.PreviousID, "%s: event %d follows event %d", a.describeCall(event.Call), event.ID, event.PreviousID)
 	}
 }
 

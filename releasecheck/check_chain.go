@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 )
 
 func checkQuorums(a *analysis, p *promiseResult) {
@@ -41,6 +43,12 @@ func checkVoidedHeights(a *analysis, p *promiseResult) {
 				a.notes["voided_heights"]++
 				p.require(isAccused[attempt{height, parent.hash}], "the chain skips height %d, and no node serves a fraud proof for it", height)
 			}
+		}
+	}
+	for _, fault := range a.Faults {
+		if first, last := a.headers[a.getNumberAt(fault.StartMS)], a.headers[a.getNumberAt(fault.EndMS+fault.RecoveryMS)]; fault.hasAction(actionForge) && first != nil && last != nil {
+			voidedCount := (last.height - last.number) - (first.height - first.number)
+			p.require(voidedCount > 0, "%s at %d ms: no height is voided from number %d to %d", fault.Kind, fault.StartMS, first.number, last.number)
 		}
 	}
 }
@@ -105,16 +113,33 @@ func checkGateways(a *analysis, p *promiseResult) {
 	}
 }
 
-// checkNoRevert allows a lower number only from a node that says that it is not ready, as after a lost disk.
+// checkNoRevert allows a lower number only from a node that says that it is not ready. A host must also have lost its disk,
+// which the record shows only for the faults that it injected.
 func checkNoRevert(a *analysis, p *promiseResult) {
 	var sweptNumber, earlierNumber uint64
-	for _, reads := range a.statusesByNode {
+	served := make([][]CertificateRead, len(a.Nodes))
+	for _, read := range a.Certificates {
+		if a.Nodes[read.Node].hasLedger() && (strings.Contains(read.Route, routeTransactions) || strings.Contains(read.Route, "/v1/accounts/")) {
+			served[read.Node] = append(served[read.Node], read)
+		}
+	}
+	for node, reads := range a.statusesByNode {
+		a.checkServedNumbers(reads, served[node], p)
 		var highest uint64
+		var previous StatusRead
 		for _, read := range reads {
+			if read.Status != http.StatusOK {
+				continue
+			}
+			if a.Nodes[node].Role == roleChecker && len(a.Faults) > 0 && read.Body.FinalNumber < previous.Body.FinalNumber {
+				p.require(slices.ContainsFunc(a.Faults, func(f Fault) bool {
+					return f.StartMS <= read.EndMS && f.EndMS >= previous.StartMS && slices.Contains(strings.Split(f.WipedNodes, ","), a.Nodes[node].Name)
+				}), "%s: number %d after %d, although the host kept its disk", a.describeCall(read.Call), read.Body.FinalNumber, previous.Body.FinalNumber)
+			}
 			if read.Body.Ready {
 				p.expect(read.Body.FinalNumber >= highest, "%s: ready at number %d after it reported %d", a.describeCall(read.Call), read.Body.FinalNumber, highest)
 			}
-			highest = max(highest, read.Body.FinalNumber)
+			highest, previous = max(highest, read.Body.FinalNumber), read
 		}
 	}
 	for _, read := range a.Certificates {

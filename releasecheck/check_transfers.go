@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -82,7 +83,7 @@ func checkReceipts(a *analysis, p *promiseResult) {
 	}
 }
 
-// checkReceiptsKept accepts not_found from one producer, which the API allows, but not from all of them.
+// checkReceiptsKept accepts not_found from a node that is not ready or lacks the block, but not from all producers at the end.
 func checkReceiptsKept(a *analysis, p *promiseResult) {
 	first, isServedAtEnd := map[Hash]Outcome{}, map[Hash]bool{}
 	for _, outcome := range a.Outcomes {
@@ -95,10 +96,8 @@ func checkReceiptsKept(a *analysis, p *promiseResult) {
 			p.require(outcome.State == earlier.State && outcome.Number == earlier.Number, "%s: %s is %s at number %d, and was %s at number %d",
 				a.describeCall(outcome.Call), outcome.ID, outcome.State, outcome.Number, earlier.State, earlier.Number)
 			isServedAtEnd[outcome.ID] = isServedAtEnd[outcome.ID] || outcome.StartMS >= a.SweepStartMS
-		case hasReceipt && a.Nodes[outcome.Node].hasLedger() && (outcome.State == "pending" || outcome.State == "skipped"):
-			before, after := a.findSurroundingStatuses(outcome.Call)
-			p.require(!before.Body.Ready || !after.Body.Ready || before.Body.FinalNumber < earlier.Number, "%s: %s is %s, although the node had reported number %d and the receipt has number %d",
-				a.describeCall(outcome.Call), outcome.ID, outcome.State, before.Body.FinalNumber, earlier.Number)
+		case a.Nodes[outcome.Node].hasLedger():
+			a.checkMissingReceipt(outcome, p)
 		}
 		// This also holds for hosts, and for nodes that are behind: whoever proves the later entry must not present it as the result.
 		if settled := a.findSettlement(outcome.ID); outcome.State == "skipped" && settled.result != 0 {
@@ -109,6 +108,20 @@ func checkReceiptsKept(a *analysis, p *promiseResult) {
 	for id, outcome := range first {
 		p.expect(isServedAtEnd[id], "no producer still serves the receipt of %s at number %d", id, outcome.Number)
 	}
+}
+
+// checkMissingReceipt takes a producer's or gateway's answer without a receipt.
+func (a *analysis) checkMissingReceipt(outcome Outcome, p *promiseResult) {
+	settled := a.findSettlement(outcome.ID)
+	before, after := a.findSurroundingStatuses(outcome.Call)
+	if settled.result == 0 || !before.Body.Ready || !after.Body.Ready || before.Body.FinalNumber < settled.number {
+		return
+	}
+	isDenied := outcome.Code == "not_found" || outcome.Code == "pruned" || outcome.RefusalCode == "pruned"
+	hasBlock := max(before.Body.FirstNumber, after.Body.FirstNumber) <= settled.number
+	p.require(outcome.State != "pending" && outcome.State != "skipped" && (!isDenied || !hasBlock),
+		"%s: %s is %s, although the node had reported number %d and the receipt has number %d",
+		a.describeCall(outcome.Call), outcome.ID, cmp.Or(outcome.RefusalCode, outcome.State, outcome.Code), before.Body.FinalNumber, settled.number)
 }
 
 func checkBadTransfers(a *analysis, p *promiseResult) {

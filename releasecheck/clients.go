@@ -51,23 +51,23 @@ type lightClient struct {
 // The last client has a device with the program and the endpoints of each other one.
 func (r *recorder) createClients(o *options, directory string) (clients []*lightClient, err error) {
 	scriptFile, hosts := filepath.Join(directory, "phone.mjs"), r.joinURLs(roleChecker)
-	addClient := func(name string, endpoints []string, program ...string) {
+	addClient := func(name, role string, program ...string) {
 		// The index is beyond every genesis, and differs among runs with one seed.
-		c := &lightClient{r, len(clients), 1<<40 + rand.Uint64N(1<<40), filepath.Join(directory, name), program, endpoints, nil}
-		r.record.Clients = append(r.record.Clients, Client{Name: name, Address: deriveAddress(c.accountIndex)})
+		c := &lightClient{r, len(clients), 1<<40 + rand.Uint64N(1<<40), filepath.Join(directory, name), program, []string{r.joinURLs(role), hosts}, nil}
+		r.record.Clients = append(r.record.Clients, Client{Name: name, Address: deriveAddress(c.accountIndex), EndpointRole: role})
 		clients, err = append(clients, c), errors.Join(err, os.Mkdir(c.directory, 0o700))
 	}
 	for _, role := range []string{roleProducer, roleGateway} {
 		urls := r.joinURLs(role)
 		if urls != "" && o.walletProgram != "" {
-			addClient("go-"+role, []string{urls, hosts}, o.walletProgram, "wallet")
+			addClient("go-"+role, role, o.walletProgram, "wallet")
 		}
 		if urls != "" && o.typescriptPackage != "" {
-			addClient("typescript-"+role, []string{urls, hosts}, "node", scriptFile, o.typescriptPackage)
+			addClient("typescript-"+role, role, "node", scriptFile, o.typescriptPackage)
 		}
 	}
 	if models := clients; len(models) > 0 {
-		addClient("devices", models[0].endpoints, models[0].program...)
+		addClient("devices", r.record.Clients[0].EndpointRole, models[0].program...)
 		err = errors.Join(err, clients[len(models)].addDevices(models))
 	}
 	return clients, errors.Join(err, os.WriteFile(scriptFile, phoneScript, 0o600))

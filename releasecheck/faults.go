@@ -22,7 +22,14 @@ const (
 	actionWipe
 	// actionKillInTurn kills and restarts one process after the other, without waiting for any to recover.
 	actionKillInTurn
+	// actionDisconnect separates the processes from the other producers and hosts.
+	actionDisconnect
+	// actionForge makes the processes seal invalid buckets.
+	actionForge
 )
+
+// actionSuffixes end Fault.Kind, and are indexed by faultAction.
+var actionSuffixes = []string{"/kill", "/pause", "/wipe", "/kill_in_turn", "/disconnect", "/forge"}
 
 // These are the faults that quorum_keeps_finality needs. Polls that time out hide too much of a pause.
 const (
@@ -30,9 +37,10 @@ const (
 	kindMeshHosts    = "mesh_hosts"
 )
 
-var faultKinds = []string{"minority", kindLongMinority, "producers_dark", "no_producer_quorum", "halt", "no_pool_quorum", "all", kindMeshHosts, "leaves"}
+var faultKinds = []string{"minority", kindLongMinority, "producers_dark", "no_producer_quorum", "halt", "no_pool_quorum", "all", kindMeshHosts, "leaves",
+	kindPartition, kindInvalidBucket}
 
-// longOutageUnitCount exceeds computeStaleMS and the clients' halt timeouts.
+// longOutageUnitCount exceeds computeProgressMS and the clients' halt timeouts.
 const longOutageUnitCount = 12
 
 type faultPlan struct {
@@ -71,6 +79,10 @@ func (i *injector) countSpareHosts(workingCheckerCount int) int {
 	return (int(i.CheckerCount) - workingCheckerCount) / largestStake
 }
 
+func (i *injector) getWorkingCheckerCount() int {
+	return (workingStakePercent*int(i.CheckerCount) + 99) / 100
+}
+
 // planRound returns every kind of fault once, in a seeded order.
 func (i *injector) planRound() []faultPlan {
 	pickMinority := func() []*process {
@@ -95,8 +107,7 @@ func (i *injector) planRound() []faultPlan {
 	plans = append(plans, i.planLeafFaults()...)
 	i.random.Shuffle(len(plans), func(a, b int) { plans[a], plans[b] = plans[b], plans[a] })
 	// A minority may leave less than workingStakePercent, so that quorum_keeps_finality does not apply to its outage.
-	quorumCount, workingCount := computeQuorum(int(i.CheckerCount)), (workingStakePercent*int(i.CheckerCount)+99)/100
-	if excessCount := i.countSpareHosts(quorumCount) - i.countSpareHosts(workingCount); excessCount > 0 {
+	if excessCount := i.countSpareHosts(computeQuorum(int(i.CheckerCount))) - i.countSpareHosts(i.getWorkingCheckerCount()); excessCount > 0 {
 		smaller := plans[slices.IndexFunc(plans, func(plan faultPlan) bool { return plan.kind == kindLongMinority })]
 		smaller.processes = smaller.processes[:len(smaller.processes)-excessCount]
 		plans = append(plans, smaller)
@@ -124,7 +135,11 @@ func (i *injector) planLeafFaults() []faultPlan {
 // injectFaults runs one whole round, then continues until options.duration has elapsed. It stops at the first error.
 func (i *injector) injectFaults(ctx context.Context) {
 	for round := 0; round == 0 || len(i.record.Faults) > 0; round++ {
-		for _, plan := range i.planRound() {
+		plans := i.planRound()
+		if i.options.chaosProgram != "" {
+			plans = append(i.planChaosFaults(), plans...)
+		}
+		for _, plan := range plans {
 			if slices.Contains(strings.Split(i.options.skippedFaults, ","), plan.kind) {
 				continue
 			}
@@ -132,7 +147,7 @@ func (i *injector) injectFaults(ctx context.Context) {
 			if isOver || !sleepFor(ctx, i.convertUnits(1+2*i.random.Float64())) {
 				return
 			}
-			fault := Fault{Kind: plan.kind + []string{"/kill", "/pause", "/wipe", "/kill_in_turn"}[plan.action]}
+			fault := Fault{Kind: plan.kind + actionSuffixes[plan.action]}
 			fault.Nodes, fault.WipedNodes = joinNames(plan.processes), joinNames(plan.wiped)
 			if err := i.applyFault(ctx, plan, &fault); err != nil {
 				fault.Error = err.Error()
@@ -154,7 +169,8 @@ func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault)
 	// Less than a third may lack its disk at one time, so every node must have recovered before a wipe.
 	// A recovering node would also leave no quorum beside the minority.
 	sinceMS, timeout := i.getElapsedMS(), i.options.settleTimeout
-	needsReadyNodes := plan.action == actionWipe || plan.kind == kindLongMinority || plan.kind == kindMeshHosts && plan.action == actionKill
+	needsReadyNodes := plan.action == actionWipe || slices.Contains([]string{kindLongMinority, kindPartition, kindInvalidBucket}, plan.kind) ||
+		plan.kind == kindMeshHosts && plan.action == actionKill
 	if needsReadyNodes && !waitUntil(ctx, timeout, func() bool { return i.areNodesReady(sinceMS, false) }) {
 		return fmt.Errorf("not every node is ready after %s", timeout)
 	}
@@ -167,6 +183,10 @@ func (i *injector) applyFault(ctx context.Context, plan faultPlan, fault *Fault)
 		err = errors.Join(err, signalAll(plan.processes, syscall.SIGCONT))
 	case actionKillInTurn:
 		err = applyToAll(plan.processes, func(p *process) error { return restartProcesses(ctx, []*process{p}, nil, outage) })
+	case actionDisconnect:
+		err = i.applyPartition(ctx, plan)
+	case actionForge:
+		err = i.applyForgeries(ctx, plan)
 	default:
 		err = restartProcesses(ctx, plan.processes, plan.wiped, outage)
 	}

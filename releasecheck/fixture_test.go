@@ -14,7 +14,7 @@ import (
 const (
 	fixtureCheckerCount = 24
 	fixtureSealSecret   = 1000
-	fixtureSweepMS      = 30_000
+	fixtureSweepMS      = 26_000
 )
 
 type fixture struct {
@@ -143,7 +143,7 @@ func (f *fixture) addClients(listed *transfer) {
 		{ID: f.computeTransferID(f.overdraft), Result: "failed", Number: 2, Balance: genesisBalance + 250},
 		{ID: f.computeTransferID(listed), Result: "executed", Number: 5, Balance: genesisBalance + 257},
 	}
-	f.Clients = []Client{{"payer", deriveAddress(0), false}, {"merchant", deriveAddress(3), false}, {"devices", deriveAddress(2), true}}
+	f.Clients = []Client{{"payer", deriveAddress(0), false, roleProducer}, {"merchant", deriveAddress(3), false, roleGateway}, {"devices", deriveAddress(2), true, roleProducer}}
 	f.Orders = []Order{{0, "order", deriveAddress(3), 250}, {2, "order", deriveAddress(3), 7}}
 	f.ClientRuns = []ClientRun{
 		{Command: commandBatch, Transfers: []ReportedTransfer{{Key: "order", ID: entries[0].ID, State: "final", Number: 1}}},

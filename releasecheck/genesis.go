@@ -42,8 +42,17 @@ func (p *Parameters) computeListLimits() (listCount, transferCount int) {
 	return int(authorCount * window), int(authorCount * window * length)
 }
 
-// computeStaleMS returns the time after which a node must stop reporting that it is ready: twice the time of a stall in docs/operations.md.
-func (p *Parameters) computeStaleMS() int64 { return 2 * max(4*int64(p.BlockIntervalMS)+1000, 2000) }
+// computeStallMS returns the stall timeout of docs/operations.md: the time without a new block after which a node is not ready.
+func (p *Parameters) computeStallMS() int64 { return max(4*int64(p.BlockIntervalMS)+1000, 2000) }
+
+// computeMaxLagMS returns how late a block may reach a node that then counts it as current, also by docs/operations.md.
+func (p *Parameters) computeMaxLagMS() int64 { return int64(p.BlockIntervalMS) + 1000 }
+
+// computeStaleMS returns the time after a block is final from which no node is ready without a later one.
+func (p *Parameters) computeStaleMS() int64 { return p.computeMaxLagMS() + p.computeStallMS() }
+
+// computeProgressMS returns the time in which a working quorum must make a block and a list. No promise bounds that time.
+func (p *Parameters) computeProgressMS() int64 { return 2 * p.computeStallMS() }
 
 // computeTimeUnitMS returns the unit of outages, which polls must be able to see at any block interval.
 func (p *Parameters) computeTimeUnitMS() int64 { return max(int64(p.BlockIntervalMS), 1000) }

@@ -18,12 +18,12 @@ import (
 )
 
 type options struct {
-	directory, genesisFile, endpoints      string
-	recordFile, checkFile, allowUnchecked  string
-	walletProgram, typescriptPackage       string
-	censorProgram, skippedFaults           string
-	duration, settleTimeout                time.Duration
-	rate, seed, firstAccount, accountCount uint64
+	directory, genesisFile, endpoints          string
+	recordFile, checkFile, allowUnchecked      string
+	walletProgram, typescriptPackage           string
+	censorProgram, chaosProgram, skippedFaults string
+	duration, settleTimeout                    time.Duration
+	rate, seed, firstAccount, accountCount     uint64
 }
 
 func main() {
@@ -34,6 +34,7 @@ func main() {
 	flag.StringVar(&o.walletProgram, "wallet-program", "", "the bucketchain binary, whose wallet commands also pay, watch and read statements")
 	flag.StringVar(&o.typescriptPackage, "typescript-package", "", "the directory of the built TypeScript package, which does the same in Node.js")
 	flag.StringVar(&o.censorProgram, "censor-program", "", "with --dir: the bucketchain-chaos binary, which replaces every producer with a censor")
+	flag.StringVar(&o.chaosProgram, "chaos-program", "", "with --dir: the bucketchain-chaos binary, which replaces every producer and host, and adds partitions and invalid buckets")
 	flag.StringVar(&o.skippedFaults, "skip-faults", "", "with --dir: kinds of fault to omit, separated by commas")
 	flag.StringVar(&o.recordFile, "record", "", "save the record to this file")
 	flag.StringVar(&o.checkFile, "check", "", "check a saved record and contact no node")
@@ -79,8 +80,11 @@ func makeRecord(o *options) (*Record, error) {
 	if (o.directory == "") == (o.genesisFile == "") || (o.genesisFile == "") != (o.endpoints == "") {
 		return nil, errors.New("expected --dir, or --genesis with --endpoints, or --check")
 	}
-	if o.directory == "" && o.censorProgram+o.skippedFaults != "" {
-		return nil, errors.New("--censor-program and --skip-faults require --dir")
+	if o.directory == "" && o.censorProgram+o.chaosProgram+o.skippedFaults != "" {
+		return nil, errors.New("--censor-program, --chaos-program and --skip-faults require --dir")
+	}
+	if o.censorProgram != "" && o.chaosProgram != "" {
+		return nil, errors.New("expected at most one of --censor-program and --chaos-program")
 	}
 	for kind := range strings.SplitSeq(o.skippedFaults, ",") {
 		if kind != "" && !slices.Contains(faultKinds, kind) {

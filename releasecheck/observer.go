@@ -30,8 +30,7 @@ func (r *recorder) pollStatus(ctx context.Context, node int) {
 func (r *recorder) followChain(ctx context.Context, node int) {
 	nextNumber, nextHeight := r.finalNumber.Load(), uint64(0)
 	for sleepFor(ctx, 2*pollInterval) {
-		var status Status
-		r.updateRecord(func(*Record) { status = r.lastStatus[node].Body })
+		status := r.getLastStatus(node)
 		isSampled := func(index uint64) bool { return (index+uint64(node))%producerSampleStride == 0 }
 		for ; nextNumber <= status.FinalNumber && r.fetchCertificate(ctx, node, nextNumber).Status != 0; nextNumber++ {
 			if status.Role != roleChecker && nextNumber > 0 && isSampled(nextNumber) {
@@ -91,10 +90,12 @@ func (r *recorder) readEventStream(ctx context.Context, node int, lastID uint64)
 		_ = json.Unmarshal([]byte(fields["data"]), &body) // An empty certificate fails verification.
 		call.EndMS = r.getElapsedMS()
 		r.updateRecord(func(record *Record) {
-			record.Events = append(record.Events, EventRead{call, lastID, id})
+			event := EventRead{Call: call, PreviousID: lastID, ID: id}
 			if fields["event"] == "certificate" {
+				event.Number = body.Number
 				r.addCertificate(call, body.Number, body.Certificate)
 			}
+			record.Events = append(record.Events, event)
 		})
 		lastID = id
 		clear(fields)
@@ -116,7 +117,7 @@ func (r *recorder) sendInvalidRequests(ctx context.Context, random *rand.Rand) {
 			{node: host, route: routeTransactions, body: truncated, expectedCode: "wrong_role"},
 			{node: host, route: routeLists, body: truncated, expectedCode: "invalid_transfer"},
 			{node: host, route: routeFraudProofs, body: map[string]any{"proof": []byte{1}}, expectedCode: "invalid_fraud_proof"},
-			{node: host, route: "/v1/certificates/", suffix: "999999999999", expectedCode: "not_found"},
+			{node: host, route: routeCertificates, suffix: "999999999999", expectedCode: "not_found"},
 			{node: host, route: routeStatus, body: "text", expectedCode: "method_not_allowed"},
 		} {
 			r.sendRequest(ctx, spec, new([]byte))

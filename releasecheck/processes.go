@@ -24,6 +24,8 @@ type process struct {
 	APIURL        string `json:"api_url"`
 	LogFile       string `json:"log_file"`
 	isRestarted   bool
+	// controlAddress is set by startChaosNodes.
+	controlAddress string
 }
 
 type devnet struct {

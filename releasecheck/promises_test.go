@@ -71,11 +71,16 @@ var doctoredRecords = []struct {
 	}},
 	{"voided_height_has_fraud_proof", "skips height 7", func(f *fixture) { f.appendClaimedBlock(22_000, 2, nil, nil) }},
 	{"voided_height_has_fraud_proof", "against final number 2", func(f *fixture) { f.FraudProofs = []Accusation{{Encoded: f.headers[2]}} }},
+	{"voided_height_has_fraud_proof", "no height is voided", func(f *fixture) { f.Faults = []Fault{{Kind: "invalid_bucket/forge", EndMS: 5500}} }},
 	{"one_final_chain", "the chain has", func(f *fixture) { f.addCertificate(9000, f.createSibling(2), listIndexes(24)) }},
 	{"one_final_chain", "does not extend", func(f *fixture) { f.addCertificate(0, f.createSibling(2), listIndexes(24)) }},
 	{"one_final_chain", "no valid certificate has", func(f *fixture) { f.Statuses[0].Body.FinalNumber = 7 }},
 	{"one_final_chain", "differs from the certified", func(f *fixture) { f.Blocks[0].Blob = f.Blocks[1].Blob }},
 	{"final_never_reverts", "after it reported 6", func(f *fixture) { f.addStatus(1, 22_000, 5) }},
+	{"final_never_reverts", "although the host kept its disk", func(f *fixture) { f.addHostRestart("spare") }},
+	{"final_never_reverts", "proved number 3", func(f *fixture) {
+		f.Certificates = append(f.Certificates, CertificateRead{createCall(0, "POST "+routeTransactions, 1500), 3, f.certificates[3]})
+	}},
 	{"final_never_reverts", "no node proves more than 6", func(f *fixture) { f.appendBlock(22_000) }},
 	{"child_waits_for_final_parent", "number 7 names a certificate of number 4", func(f *fixture) {
 		f.PipelineDepth = 3
@@ -106,6 +111,7 @@ var doctoredRecords = []struct {
 		f.Transfers[f.Outcomes[0].ID], f.Outcomes[0].EndMS = SentTransfer{f.paid.encodeSigned(), kindDirect, 8000}, 9000
 	}},
 	{"halt_refuses_new_transfers", "is pending, although the producer is stalled", func(f *fixture) { f.Outcomes[len(f.Outcomes)-1].State = "pending" }},
+	{"halt_refuses_new_transfers", "gateway POST /v1/transactions at 12100", func(f *fixture) { f.addGatewayAdmission(12_100) }},
 	{"saved_only_once_final", "without a valid certificate", func(f *fixture) { f.Outcomes[0].Certificate = Hash{} }},
 	{"saved_only_once_final", "invalid Merkle path", func(f *fixture) { f.Outcomes[0].Certificate = f.certificates[2] }},
 	{"saved_only_once_final", "is failed, its proof shows", func(f *fixture) { f.Outcomes[0].State = "failed" }},
@@ -114,6 +120,7 @@ var doctoredRecords = []struct {
 	{"receipt_never_lost", "is pending, although", func(f *fixture) {
 		f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(0, "receipt", 2500), ID: f.Outcomes[0].ID, State: "pending"})
 	}},
+	{"receipt_never_lost", "is not_found, although", func(f *fixture) { f.addMissingReceipt() }},
 	{"receipt_never_lost", "is skipped at number 2, although", func(f *fixture) {
 		f.Outcomes = slices.Insert(f.Outcomes, 0, Outcome{Call: createCall(1, "receipt", 2500), ID: f.Outcomes[0].ID, State: "skipped", Number: 2})
 	}},
@@ -132,14 +139,22 @@ var doctoredRecords = []struct {
 	{"balances_match_replay", "the replay has", func(f *fixture) { mintMoney(f); f.addAccountRead(23_000) }},
 	{"no_stale_read_as_current", "ready at number 2", func(f *fixture) { f.addStatus(1, 25_000, 2) }},
 	{"no_stale_read_as_current", "balance of number 5", func(f *fixture) { f.Accounts[0].Number = 5 }},
-	{"no_stale_read_as_current", "has had number 5", func(f *fixture) {
-		f.addStatus(1, 19_000, 5)
+	{"no_stale_read_as_current", "GET /readyz at 12100..12101 ms: ready at number 5", func(f *fixture) {
+		f.addStatus(2, 12_000, 4)
+		f.Statuses[len(f.Statuses)-1].Body.Ready = false
+		f.addStatus(2, 12_100, 5)
 		f.Statuses[len(f.Statuses)-1].Route = "GET /readyz"
+	}},
+	{"no_stale_read_as_current", "has had number 6 for 5001 ms", func(f *fixture) { f.addStatus(1, 26_002, 6) }},
+	{"no_stale_read_as_current", "although number 5 was final", func(f *fixture) {
+		f.Accounts[0].Call, f.Accounts[0].Number = createCall(3, "account", 12_100), 4-uint64(max(f.PipelineDepth, 1))
 	}},
 	{"errors_are_explicit", "Retry-After: false", func(f *fixture) { f.Calls[0].HasRetryAfter = false }},
 	{"errors_are_explicit", "status 500", func(f *fixture) { f.Calls[0] = Call{Status: 500, Code: "internal"} }},
 	{"errors_are_explicit", "status 202", func(f *fixture) { f.Calls[0] = Call{Status: 202, ExpectedCode: "invalid_transfer"} }},
 	{"errors_are_explicit", "not JSON", func(f *fixture) { f.Calls[0].ParseError = "not JSON" }},
+	{"errors_are_explicit", "status 200 with a pending transfer", func(f *fixture) { f.addGatewayAdmission(1500).Status = 200 }},
+	{"events_resume_in_order", "serves number 3, which its stream up to number 5 skips", func(f *fixture) { f.addEventStream(1, 2, 4, 5) }},
 	{"events_resume_in_order", "event 2 follows event 2", func(f *fixture) { f.Events[0].PreviousID = 2 }},
 	{"subscription_misses_nothing", "1 transfers, the chain has 2", func(f *fixture) { f.Histories[0].Transfers = f.Histories[0].Transfers[:1] }},
 	{"subscription_misses_nothing", "2 transfers, the chain has 1", func(f *fixture) { f.Histories[0].After = 2 }},
@@ -180,10 +195,15 @@ var doctoredRecords = []struct {
 	{"statement_matches_chain", "transfer 1 is", func(f *fixture) { f.ClientRuns[3].Transfers[1].Balance++ }},
 	{"statement_matches_chain", "0 transfers, the chain has 1", func(f *fixture) { f.ClientRuns[4].FromNumber = 1 }},
 	{"statement_matches_chain", "before the load did", func(f *fixture) { f.ClientRuns[4].LastNumber = 4 }},
+	{"statement_matches_chain", "failed, although producer worked", func(f *fixture) { f.addFailedStatement(2500) }},
 	{"errors_are_explicit", "unexpected EOF", func(f *fixture) { f.ClientRuns[0].ParseError = "unexpected EOF" }},
 	{"quorum_keeps_finality", "no block became final at 21900..31900", func(f *fixture) {
 		f.addStatus(1, fixtureSweepMS, 6)
 		f.addOutage(2, 31_500, 32_000)
+	}},
+	{"quorum_keeps_finality", "no block became final at 21900..31900", func(f *fixture) {
+		f.addStatus(1, fixtureSweepMS, 6)
+		f.Faults = []Fault{{Kind: "partition/disconnect", Nodes: "gateway", StartMS: 21_900, EndMS: 32_000}}
 	}},
 	{"quorum_keeps_lists", "no new transfer got a list at 20900..30900", func(f *fixture) { f.Lists[1].EndMS = 31_000 }},
 	{"ready_host_votes", "host was ready from number 1 to 6", func(f *fixture) { f.Votes = f.Votes[:1] }},
@@ -191,6 +211,74 @@ var doctoredRecords = []struct {
 	{"network_recovers", "no block became final", func(f *fixture) { f.LoadEndMS = 25_000 }},
 	{"network_recovers", "not ready at the end", func(f *fixture) { f.Statuses[len(f.Statuses)-1].Body.Ready = false }},
 	{"network_recovers", "is unused", func(f *fixture) { f.createTransfer(kindDirect, 3, 1) }},
+}
+
+// Each of these edits differs from one of doctoredRecords only in what makes that a violation.
+func TestDocumentedBehaviorPasses(t *testing.T) {
+	for name, edit := range map[string]func(f *fixture){
+		"a gateway admits a transfer just before a block is seen": func(f *fixture) { f.addGatewayAdmission(19_100) },
+		"a wiped host reports a lower number":                     func(f *fixture) { f.addHostRestart("host") },
+		"a stream has every certificate":                          func(f *fixture) { f.addEventStream(1, 2, 3, 4, 5) },
+		"a statement fails while its endpoint is down":            func(f *fixture) { f.addFailedStatement(7000) },
+		"a statement fails while its endpoint is overloaded": func(f *fixture) {
+			f.addFailedStatement(2500)
+			f.Calls = append(f.Calls, Call{StartMS: 2400, EndMS: 2400, Status: 429, Code: "overloaded", HasRetryAfter: true})
+		},
+		"a node lacks a receipt before its first_number": func(f *fixture) {
+			f.addMissingReceipt()
+			f.Statuses[2].Body.FirstNumber = 2
+		},
+		"a restarted host fetches its last block again": func(f *fixture) {
+			f.addStatus(1, 26_002, 6)
+			f.Faults = []Fault{{Kind: "minority/kill", Nodes: "host", StartMS: 21_100, EndMS: 21_200}}
+		},
+		"a partition leaves no quorum": func(f *fixture) {
+			f.addStatus(1, fixtureSweepMS, 6)
+			f.Faults = []Fault{{Kind: "partition/disconnect", Nodes: "host", StartMS: 31_000, EndMS: 32_000}}
+			f.addOutage(2, 31_500, 32_000)
+		},
+	} {
+		f := newFixture(2)
+		edit(f)
+		for _, promise := range mustCheckRecord(t, f.Record).Promises {
+			// With injected faults, network_recovers reports the fixture's spare host, which stays down.
+			if promise.ViolationCount > 0 && promise.Name != "network_recovers" {
+				t.Errorf("%s: %+v", name, promise)
+			}
+		}
+	}
+}
+
+// addGatewayAdmission returns the gateway's answer "pending" to a transfer that is signed at timeMS.
+func (f *fixture) addGatewayAdmission(timeMS int64) *Outcome {
+	t := f.createTransfer(kindUsedNonce, 0, 254)
+	f.Transfers[f.computeTransferID(t)] = SentTransfer{t.encodeSigned(), kindUsedNonce, timeMS}
+	f.Outcomes = append(f.Outcomes, Outcome{Call: createCall(3, "POST "+routeTransactions, timeMS), ID: f.computeTransferID(t), State: "pending"})
+	f.Outcomes[len(f.Outcomes)-1].Status = 202
+	return &f.Outcomes[len(f.Outcomes)-1]
+}
+
+// addHostRestart makes the host report a lower number, while it is not ready, after a fault that wiped one node.
+func (f *fixture) addHostRestart(wipedName string) {
+	f.addStatus(1, 22_000, 5)
+	f.Statuses[len(f.Statuses)-1].Body.Ready = false
+	f.Faults = []Fault{{Kind: "all/wipe", Nodes: "host,spare", WipedNodes: wipedName, StartMS: 21_500, EndMS: 21_600}}
+}
+
+func (f *fixture) addMissingReceipt() {
+	f.Outcomes = append(f.Outcomes, Outcome{Call: Call{StartMS: 2500, EndMS: 2501, Status: 404, Code: "not_found"}, ID: f.Outcomes[0].ID})
+}
+
+// addEventStream adds the producer's events of numbers, and its answer with the certificate of number 3.
+func (f *fixture) addEventStream(numbers ...uint64) {
+	for index, number := range numbers {
+		f.Events = append(f.Events, EventRead{createCall(0, "events", 1000*int64(number)), uint64(index), uint64(index + 1), number})
+	}
+	f.Certificates = append(f.Certificates, CertificateRead{createCall(0, "GET "+routeCertificates, 3500), 3, f.certificates[3]})
+}
+
+func (f *fixture) addFailedStatement(timeMS int64) {
+	f.ClientRuns = slices.Insert(f.ClientRuns, 0, ClientRun{Command: commandStatement, ExitCode: 1, StartMS: timeMS, EndMS: timeMS + 100})
 }
 
 func mintMoney(f *fixture) {

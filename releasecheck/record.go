@@ -5,13 +5,15 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 )
 
 const (
-	recordVersion = 1
+	recordVersion = 2
 	roleProducer  = "producer"
 	roleChecker   = "checker"
 	roleGateway   = "gateway"
@@ -93,6 +95,10 @@ type StatusRead struct {
 	Body Status
 }
 
+func (r StatusRead) isReady() bool {
+	return r.Body.Ready || r.Route == "GET /readyz" && r.Status == http.StatusOK
+}
+
 // CertificateRead is a certificate from any route, with the number that the node claimed for it.
 type CertificateRead struct {
 	Call
@@ -156,6 +162,8 @@ type Client struct {
 	Address Hash
 	// HasDevices is set if several wallets with separate stores pay each order.
 	HasDevices bool
+	// EndpointRole is the role of the nodes from which it reads statements.
+	EndpointRole string
 }
 
 // Order is a payment that a client was asked to make. Key is its idempotency key and its memo.
@@ -213,6 +221,8 @@ type ListRead struct {
 type EventRead struct {
 	Call
 	PreviousID, ID uint64
+	// Number is 0 unless the event is a certificate.
+	Number uint64
 }
 
 // Accusation is a fraud proof or a piece of evidence.
@@ -230,6 +240,18 @@ type Fault struct {
 	EndMS      int64  `json:"end_ms"`
 	RecoveryMS int64  `json:"recovery_ms"`
 	Error      string `json:"error,omitempty"`
+}
+
+func (f Fault) hasAction(action faultAction) bool {
+	return strings.HasSuffix(f.Kind, actionSuffixes[action])
+}
+
+// hasFault reports whether one of actions was applied to node at some time of span.
+func (r *Record) hasFault(node int, span timeSpan, actions ...faultAction) bool {
+	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
+		return f.StartMS <= span.endMS && f.EndMS >= span.startMS && slices.ContainsFunc(actions, f.hasAction) &&
+			slices.Contains(strings.Split(f.Nodes, ","), r.Nodes[node].Name)
+	})
 }
 
 func (r *Record) addBlob(data []byte) Hash {

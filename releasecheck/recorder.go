@@ -172,6 +172,12 @@ func (r *recorder) pickLedgerNode(random *rand.Rand) int {
 	return r.pickNode(random, roleProducer)
 }
 
+func (r *recorder) getLastStatus(node int) Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.lastStatus[node].Body
+}
+
 // areNodesReady reports whether each node's last status was requested at or after sinceMS and is ready.
 func (r *recorder) areNodesReady(sinceMS int64, allowUnreachable bool) bool {
 	r.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 const (
 	routeStatus       = "/v1/status"
 	routeTransactions = "/v1/transactions"
+	routeCertificates = "/v1/certificates/"
 	routeLists        = "/v1/inclusion-lists"
 	routeFraudProofs  = "/v1/fraud-proofs"
 	routeEvidence     = "/v1/evidence"
@@ -49,7 +50,7 @@ func (r *recorder) fetchStatus(ctx context.Context, node int, route string) (Sta
 
 func (r *recorder) fetchCertificate(ctx context.Context, node int, number uint64) Call {
 	var body certificateBody
-	call, ok := r.sendRequest(ctx, request{node: node, route: "/v1/certificates/", suffix: fmt.Sprint(number)}, &body)
+	call, ok := r.sendRequest(ctx, request{node: node, route: routeCertificates, suffix: fmt.Sprint(number)}, &body)
 	if ok {
 		r.updateRecord(func(*Record) { r.addCertificate(call, number, body.Certificate) })
 	}

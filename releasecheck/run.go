@@ -18,6 +18,11 @@ func (r *recorder) recordRun(ctx context.Context, o *options, local *devnet) err
 			return err
 		}
 	}
+	if o.chaosProgram != "" {
+		if err := local.startChaosNodes(o.chaosProgram); err != nil {
+			return err
+		}
+	}
 	if err := r.identifyNodes(ctx, o, local); err != nil {
 		return err
 	}
