@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -75,13 +76,15 @@ func dialAddress(t testing.TB, address string) net.Conn {
 	return socket
 }
 
-// createConfigs returns the configurations of nodeCount hosts on loopback.
+// createConfigs returns the configurations of nodeCount hosts on loopback. Their chain ID is random, because a node
+// of another test has the same keys and may still dial one of these ports.
 func createConfigs(t testing.TB, nodeCount int) []Config {
+	chainID := sha256.Sum256([]byte(rand.Text()))
 	configs, directory, addresses := make([]Config, nodeCount), createDirectory(nodeCount, 0), map[protocol.PublicKey]string{}
 	for index := range configs {
 		key, listener := deriveKey(index), listen(t, "127.0.0.1:0")
 		addresses[key.PublicKey()] = listener.Addr().String()
-		configs[index] = Config{Key: key, Directory: directory, Addresses: addresses, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
+		configs[index] = Config{ChainID: chainID, Key: key, Directory: directory, Addresses: addresses, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
 	}
 	return configs
 }
