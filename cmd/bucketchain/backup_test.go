@@ -7,24 +7,54 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 )
 
+// startPaidDevnet starts one producer and one host, and pays 250 to test account 1. The directory holds the network.
+func startPaidDevnet(t *testing.T, flags ...string) (directory string, producer, host devnet.Node) {
+	directory = t.TempDir()
+	network := filepath.Join(directory, "network")
+	_, manifest := startDevnet(t, network, slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1"), flags)...)
+	runBinary(t, "wallet", "send", "--dir", network, "--test-account", "0", "--to-test-account", "1", "--amount", "250")
+	return directory, manifest.Nodes[0], manifest.Nodes[1]
+}
+
 func TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted(t *testing.T) {
-	t.Chdir(t.TempDir())
-	_, manifest := startDevnet(t, "network", slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1"))...)
-	producer, host := manifest.Nodes[0], manifest.Nodes[1]
-	buildCommand := func(name, directory string) []string {
-		return append([]string{"producer", name, "--dir", directory, "--data-dir", producer.DataDirectory}, producer.Command[2:]...)
+	directory, producer, host := startPaidDevnet(t, "--set", "checker.bucket_retention_minutes=1", "--set", "retention.certificate_count=4")
+	paidNumber := waitForNumber(t, producer.APIURL, 0)
+	t.Parallel()              // The shortest retention passes while the other tests run.
+	const retainedCount = 300 // the blocks of one minute
+	number := waitForNumber(t, host.APIURL, paidNumber+retainedCount/2)
+	endpoint := client.NewEndpoint(host.APIURL, nil)
+	if _, err := endpoint.GetCertificate(t.Context(), number-retainedCount/2); err != nil {
+		t.Errorf("the host lacks a certificate within bucket_retention_minutes: %v", err)
 	}
-	runBinary(t, strings.Fields("wallet send --dir network --test-account 0 --to-test-account 1 --amount 250")...)
+	waitUntil(t, "the host prunes the payment's certificate", func() bool {
+		_, err := endpoint.GetCertificate(t.Context(), paidNumber)
+		return client.GetErrorCode(err) == api.CodePruned
+	})
+	checkOnlyABackupRecovers(t, directory, producer)
+}
+
+func TestOnlyABackupRecoversBlocksThatTheHostsHaveLost(t *testing.T) {
+	directory, producer, host := startPaidDevnet(t)
 	waitForNumber(t, host.APIURL, waitForNumber(t, producer.APIURL, 0)+5)
 	killNode(t, host)
 	requireSuccess(t, os.RemoveAll(filepath.Join(host.DataDirectory, "database"))) // deletes the payment's bucket and certificate
 	startBinary(t, host.Command[1:]...)
 	waitForNumber(t, host.APIURL, waitForNumber(t, producer.APIURL, 0)+5)
+	checkOnlyABackupRecovers(t, directory, producer)
+}
+
+// checkOnlyABackupRecovers takes the results of startPaidDevnet, once the host lacks the payment's block.
+func checkOnlyABackupRecovers(t *testing.T, directory string, producer devnet.Node) {
+	buildCommand := func(name, backupName string) []string {
+		return append([]string{"producer", name, "--dir", filepath.Join(directory, backupName), "--data-dir", producer.DataDirectory}, producer.Command[2:]...)
+	}
 	runBinary(t, buildCommand("backup", "backup")...)
-	if inputs := readFile(t, filepath.Join("backup", "next-inputs.json")); !strings.Contains(inputs, "parent_certificate") {
+	if inputs := readFile(t, filepath.Join(directory, "backup", "next-inputs.json")); !strings.Contains(inputs, "parent_certificate") {
 		t.Errorf("the backup lacks the certificate that the next block names: %s", inputs)
 	}
 	requireRefusal(t, "never overwritten", buildCommand("backup", "backup")...)
@@ -46,7 +76,7 @@ func TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted(t *testing.T) {
 	startBinary(t, producer.Command[1:]...)
 	waitForNumber(t, producer.APIURL, 0)
 	var account struct{ Balance string }
-	if runJSON(t, &account, "wallet", "balance", "--dir", "network", "--test-account", "1"); account.Balance != "1000000250" {
+	if runJSON(t, &account, "wallet", "balance", "--dir", filepath.Join(directory, "network"), "--test-account", "1"); account.Balance != "1000000250" {
 		t.Errorf("the balance is %s, expected 1000000250", account.Balance)
 	}
 }

@@ -142,6 +142,16 @@ func TestFloodIsBoundedPerSenderAndExpires(t *testing.T) {
 	}
 }
 
+// No later manifest replaces the assigned producer's, so holding such a shard would only use up its sender's memory.
+func TestShardThatContradictsTheAssignedProducersManifestIsNotHeld(t *testing.T) {
+	cluster, receiver, shards := startSingleFetch(t, 20_000)
+	shards[0].Path = make([]protocol.Hash, len(shards[0].Path))
+	receiver.HandleMessage(10, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: shards[:1]})
+	if rejectedCount := receiver.statistics.RejectedShards; rejectedCount != 1 || len(receiver.early) > 0 {
+		t.Errorf("%d shards are rejected and %d blocks have held ones, expected 1 and 0", rejectedCount, len(receiver.early))
+	}
+}
+
 func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 	cluster, receiver, shards := startSingleFetch(t, 20_000)
 	routed, recipient := shards[0], cluster.machines[wire.GetHostPeer(cluster.chain, 8)]

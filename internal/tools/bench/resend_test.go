@@ -52,10 +52,11 @@ func (handle handlerTransport) RoundTrip(request *http.Request) (*http.Response,
 	return response.Result(), nil
 }
 
-// newOverloadedProducer refuses the first refusalCount requests, and answers later ones with receipts from block.
-func newOverloadedProducer(t *testing.T, network *testchain.Network, block *testchain.Block, refusalCount int64) handlerTransport {
+// newOverloadedProducer refuses the first refusalCount requests, and answers later ones with receipts from block,
+// which is final after finalityDelay.
+func newOverloadedProducer(t *testing.T, network *testchain.Network, block *testchain.Block, refusalCount int64, finalityDelay time.Duration) handlerTransport {
 	producer := servicetest.Producer{Node: servicetest.NewNode(network, api.RoleProducer, records.NewArchiveRetention())}
-	producer.Finalize(block)
+	time.AfterFunc(finalityDelay, func() { producer.Finalize(block) })
 	honest, err := httpserver.New(httpserver.Options{
 		Chain: network.Chain, Genesis: network.Genesis.Light(), Node: producer, Records: producer.Records, Settings: httpserver.NewDefaultSettings(),
 	})
@@ -89,10 +90,11 @@ func newStartedRunner(t *testing.T, options Options, transport http.RoundTripper
 	return r
 }
 
-// On a real clock, the count of requests also grows with the time for which accepted transfers await their receipts.
-func TestRefusedTransfersAreResentTogether(t *testing.T) {
-	t.Parallel()
-	const transferCount = 200
+const skewedTransferCount = 200
+
+// countRequests runs skewedTransferCount transfers against newOverloadedProducer, and returns the count of all requests.
+// On a real clock, that count also grows with the machine's load.
+func countRequests(t *testing.T, refusalCount int64, finalityDelay time.Duration) (requestCount int) {
 	network := testchain.New(testapi.NewOptions())
 	options := Options{Load: NewDefaultLoad(), Chain: network.Chain}
 	// The skew gives the first sender most transfers.
@@ -102,7 +104,7 @@ func TestRefusedTransfersAreResentTogether(t *testing.T) {
 		t.Fatal(err)
 	}
 	var signed []signedTransfer
-	for chunk := range startSigning(t.Context(), network.Chain, traffic, nonceTable{}, transferCount) {
+	for chunk := range startSigning(t.Context(), network.Chain, traffic, nonceTable{}, skewedTransferCount) {
 		signed = append(signed, chunk...)
 	}
 	transfers := make([]protocol.Transfer, len(signed))
@@ -113,16 +115,34 @@ func TestRefusedTransfersAreResentTogether(t *testing.T) {
 	}
 	block := network.BuildBlock(network.GenesisBlock, transfers...)
 	synctest.Test(t, func(t *testing.T) {
-		r := newStartedRunner(t, options, newOverloadedProducer(t, network, block, transferCount))
+		r := newStartedRunner(t, options, newOverloadedProducer(t, network, block, refusalCount, finalityDelay))
 		chunks := make(chan []signedTransfer, 1)
 		chunks <- signed
 		close(chunks)
 		r.dispatchTransfers(t.Context(), chunks)
 		r.background.Wait()
 		counts, _ := r.recorder.getCounts()
-		const maxRequestCount = transferCount + resendQueueCount
-		if requestCount := r.connections.requestCount.Load(); counts.Executed != transferCount || requestCount > maxRequestCount {
-			t.Errorf("%d transfers executed in %d requests, expected %d in at most %d", counts.Executed, requestCount, transferCount, maxRequestCount)
+		if requestCount = int(r.connections.requestCount.Load()); int(counts.Executed) != skewedTransferCount {
+			t.Errorf("%d transfers executed, expected %d", counts.Executed, skewedTransferCount)
 		}
 	})
+	return requestCount
+}
+
+func TestRefusedTransfersAreResentTogether(t *testing.T) {
+	t.Parallel()
+	const usedQueueCount = 8 // The load's senders share this many resend queues, and each needs one request.
+	if count := countRequests(t, skewedTransferCount, 0); count > skewedTransferCount+usedQueueCount {
+		t.Errorf("the load took %d requests, expected at most %d", count, skewedTransferCount+usedQueueCount)
+	}
+}
+
+func TestLateReceiptsCauseFewPolls(t *testing.T) {
+	t.Parallel()
+	const delaySeconds = 5
+	for refusalCount, maxCount := range map[int64]int{0: delaySeconds * skewedTransferCount, skewedTransferCount: 2*skewedTransferCount - 1} {
+		if count := countRequests(t, refusalCount, delaySeconds*time.Second); count > maxCount {
+			t.Errorf("the load took %d requests with %d refusals, expected at most %d", count, refusalCount, maxCount)
+		}
+	}
 }
