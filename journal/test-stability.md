@@ -44,9 +44,9 @@ chosen version took 57 to 61 s.
 `establish` closes its socket if the mesh stops during the handshake. It unregistered that only on return, after it had
 started `serve`. If its thread was descheduled in between, a stop closed the socket without the flush. It now unregisters first.
 
-**One failure is unexplained:** a disconnection in the test's first `expectConnection`, before any stop. The guess was that
+**One failure was at another assertion:** a disconnection in the test's first `expectConnection`, before any stop. The guess was that
 another test process, which has the same keys and chain ID, had dialed a reused port. 9,834 traced runs showed neither a
-foreign instance nor a failure, so nothing was changed.
+foreign instance nor a failure, but the tests now [exclude that cause](tests-share-a-chain-id.md).
 
 ## The count of bench's resends
 
