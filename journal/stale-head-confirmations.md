@@ -30,7 +30,8 @@ A later independent test of gateways showed three more cases, all because a conf
 ## Cost and limits
 
 A producer that is not ready gets one balance read from each gateway every 500 ms. Without such a source, each of its hosts gets two status requests a second. A gateway with only hosts may refuse reads for up to 500 ms at the start of a halt.
-A gateway of release 0.2.0 confirms nothing, and neither does an upstream that takes over a second to answer.
+A gateway of release 0.2.0 confirms nothing, and in a halt neither does a producer with a round trip over 750 ms.
+The first version paused 500 ms after each poll, which an independent retest showed to refuse reads from a round trip of 500 ms on. A gateway behind another now also serves reads in a halt.
 A gateway that is cut off together with most of its hosts takes that for a halt.
 
 ## Tests

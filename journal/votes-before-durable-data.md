@@ -41,8 +41,8 @@ and the signing record has the parent's certificate with each header at every pi
 A backup or export now has `next-inputs.json`, with the certificate of n - 1 and the lists that the last two certificates name. `producer restore` verifies and stores them,
 and accepts a directory without that file.
 
-Gateways first stored no lists, so their export halted a restored chain. They now ask a producer or gateway for the lists that their last certificates name, after each commit and every 500 ms,
-and verify and sync them (`TestGatewayStoresAndServesTheListsThatItsHeadNames`). That costs one signature check and one sync for each list. Pushing the lists with the certificate was rejected: a set of 216 would overflow a feed's queue.
+Gateways first stored no lists, so their export halted a restored chain. They now ask two upstreams for the lists that their last certificates name, after each commit and every 500 ms,
+and verify and sync them (`TestGatewayStoresAndServesTheListsThatItsHeadNames`). In the first version hosts did not answer, which an independent retest found. That costs one signature check and one sync for each list. Pushing the lists with the certificate was rejected: a set of 216 would overflow a feed's queue.
 A gateway thus lacks a list if its sources end within a round trip of the block. The restored producer then asks the hosts.
 
 ## Rejected

@@ -25,7 +25,7 @@ func (g *Gateway) openLists() (*liststore.Store, error) {
 	}, stored), err
 }
 
-// requestNamedLists asks one source for the missing lists of each certificate that the next blocks name.
+// requestNamedLists asks two upstreams for the missing lists of each certificate that the next blocks name.
 func (g *Gateway) requestNamedLists() {
 	if g.backlog.IsBehind() {
 		return
@@ -36,7 +36,7 @@ func (g *Gateway) requestNamedLists() {
 		return err
 	}, func() {
 		for _, certificate := range certificates {
-			g.lists.RequestUnknownLists(certificate.ListSet, wire.SamplePeers(g.node.Network.IsConnected, g.node.Random, g.syncer.Sources, 1)...)
+			g.lists.RequestUnknownLists(certificate.ListSet, wire.SamplePeers(g.node.Network.IsConnected, g.node.Random, g.syncer.Sources, 2)...)
 		}
 	})
 }

@@ -58,7 +58,7 @@ func (g *Gateway) GetStatus() api.Status {
 	status := g.health.GetStatus(&g.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.FirstNumber = g.options.Settings.Name, api.RoleGateway, g.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	status.GoingFeeHops = cmp.Or(int(g.goingFeeHops.Load()), maxGoingFeeHops+1)
-	if age, isConfirmed := g.options.Upstreams.GetConfirmationAge(status.FinalNumber); isConfirmed {
+	if age, isConfirmed := g.options.Upstreams.GetConfirmationAge(status.FinalNumber); isConfirmed && g.checkCurrent() == nil {
 		status.ConfirmationAgeMS = new(uint32(age.Milliseconds()))
 	}
 	return status

@@ -104,6 +104,20 @@ func (s *Store) LoadInputs() (inputs Inputs, err error) {
 	return inputs, nil
 }
 
+// FindLists returns the written lists whose proposals have one of hashes. It is safe for concurrent use.
+func (s *Store) FindLists(hashes protocol.ListSet) (found []protocol.CertifiedList, err error) {
+	scanErr := s.database.Scan(buildHeightKey(inputTag, 0), buildHeightKey(inputTag+1, 0), func(key, value []byte) bool {
+		if key[kindOffset] == listKind {
+			var list protocol.CertifiedList
+			if err = protocol.Decode(slices.Clone(value), &list); err == nil && slices.Contains(hashes, list.Proposal.Hash()) {
+				found = append(found, list)
+			}
+		}
+		return err == nil
+	})
+	return found, cmp.Or(err, scanErr)
+}
+
 // appendDecoded copies encoded, which the database reuses.
 func appendDecoded[T any, P interface {
 	*T

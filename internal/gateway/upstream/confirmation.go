@@ -43,7 +43,7 @@ func (n *Node) readConfirmation(ctx context.Context, status *api.Status) *confir
 	case status.ConfirmationAgeMS == nil:
 		return &confirmation{isCurrent: status.Ready}
 	}
-	return &confirmation{status.Ready, time.Now().Add(-time.Duration(*status.ConfirmationAgeMS) * time.Millisecond)}
+	return &confirmation{true, time.Now().Add(-time.Duration(*status.ConfirmationAgeMS) * time.Millisecond)}
 }
 
 // AreAllBehind reports whether some upstreams answer, and none takes its head for the latest. Their blocks may then be old.

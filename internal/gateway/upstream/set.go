@@ -108,7 +108,7 @@ func (s *Set) Run(ctx context.Context, handler wire.Handler) error {
 func (s *Set) pollStatus(ctx context.Context, node *Node) {
 	var lastMissingPoll time.Time
 	for isFailing := false; ctx.Err() == nil; {
-		sentNumber := node.sentNumber.Load()
+		startTime, sentNumber := time.Now(), node.sentNumber.Load()
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := node.GetStatus(requestContext)
 		cancel()
@@ -124,13 +124,14 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 			s.Send(&wire.Heartbeat{}, node.peer)
 		}
 		isFailing = err != nil
-		s.waitForNextPoll(ctx, !isFailing && status.Role == api.RoleChecker)
+		s.waitForNextPoll(ctx, startTime, !isFailing && status.Role == api.RoleChecker)
 	}
 }
 
-func (s *Set) waitForNextPoll(ctx context.Context, isHost bool) {
-	for startTime := time.Now(); ctx.Err() == nil; {
-		timing.Sleep(ctx, sourcePollInterval)
+// waitForNextPoll counts from the start of the last poll, so that a slow link adds no pause between two confirmations.
+func (s *Set) waitForNextPoll(ctx context.Context, startTime time.Time, isHost bool) {
+	for delay := sourcePollInterval - time.Since(startTime); ctx.Err() == nil; delay = sourcePollInterval {
+		timing.Sleep(ctx, delay)
 		if !isHost || time.Since(startTime) >= hostPollInterval || s.hostsNeededTime.Load().After(startTime) {
 			return
 		}

@@ -101,6 +101,7 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"upstreams that are behind":            {[]api.Status{{Role: producer, FinalNumber: head - 1}, {Role: host, Ready: true}}, true, false},
 		"a gateway that is not ready":          {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
 		"a ready gateway":                      {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(0))}}, false, true},
+		"a gateway in a halt":                  {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, ConfirmationAgeMS: new(uint32(0))}}, false, true},
 		"a gateway without a confirmation":     {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, false},
 		"a gateway with an old confirmation":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(1500))}}, false, false},
 		"the only host":                        {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
@@ -145,7 +146,8 @@ func TestHostsArePolledOftenOnlyWhileTheyAreNeeded(t *testing.T) {
 				time.AfterFunc(time.Millisecond, func() { set.ConfirmHead(1) })
 			}
 			startTime := time.Now()
-			if set.waitForNextPoll(t.Context(), true); time.Since(startTime) != expected {
+			time.Sleep(sourcePollInterval / 2) // The poll's duration.
+			if set.waitForNextPoll(t.Context(), startTime, true); time.Since(startTime) != expected {
 				t.Errorf("the next poll follows after %s, expected %s", time.Since(startTime), expected)
 			}
 		}
