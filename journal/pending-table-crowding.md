@@ -10,7 +10,7 @@ Found by independent tests of inclusion lists on real processes. All causes are 
 | A transfer became `not_found` after 2 minutes of a halt while its client polled it | Only a submission renewed its lifetime | The lifetime counts from the last submission or read, with the counter that finds abandoned transfers | `TestReadsRenewTheLifetimeOfAnUnlistedTransfer` |
 
 Each test fails without its fix. A submission at a sender's limit now costs one pass over the table, as one to a full table does.
-An evicted listed transfer keeps its list readable, and the host stops looking for its receipt until it is submitted again.
+An evicted listed transfer keeps its list readable, and the host stops looking for its receipt until it is submitted again. It is [`not_found`](evicted-transfer-stays-listed.md) from its deadline on.
 
 ## Open
 

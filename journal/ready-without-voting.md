@@ -17,7 +17,7 @@ Naming every host with an overdue vote was rejected: where producers withhold a 
 
 ## Cost
 
-A host becomes ready up to one block later, and one that is too slow to vote on any block is never ready. The producers of a new chain whose genesis
+A host becomes ready up to one block later, and one that is too slow to vote on any block is [not ready](outpaced-host-not-ready.md). The producers of a new chain whose genesis
 timestamp is older than the stall timeout refuse transfers with `not_ready` until the first block.
 
 ## Tests
@@ -28,6 +28,5 @@ timestamp is older than the stall timeout refuse transfers with `not_ready` unti
 
 | Bug | Why | Test |
 |---|---|---|
-| A host counts every leaf as reachable | It sees no votes, and has no link to a leaf | `TestKnownBugHostCountsAMissingLeafAsReachable` |
 | A producer or gateway that starts during a halt, with a clock that is behind by about the halt's length, is ready for one stall timeout | An old block and a wrong clock look the same | `TestKnownBugOldBlockCountsAsCurrentOnAClockThatIsBehind` |
 | A producer that was just cut off serves the previous block for one interval plus 500 ms | Excluding that takes a round trip to a quorum for each read | `TestKnownBugProducerThatWasJustCutOffServesThePreviousBlock` |

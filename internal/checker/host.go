@@ -114,11 +114,11 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	e, records, settings, finalNumber := h.environment, h.options.Records, &h.options.Settings, h.finality.GetHead().Header.Number
 	newBudget := budget.NewFactory(e.Loop, e.NewCounter("refused_requests", "Peer requests that exceeded a budget."))
 	h.replies = newBudget(repliesPerSecond, 2*repliesPerSecond)
+	h.observer = participation.NewObserver(e, nil)
 	h.health = health.NewMonitor(health.Options{
 		Chain: e.Chain, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
-		IsReachable: e.IsReachable, MaxClockLag: e.Chain.MaxClockDrift(),
+		IsReachable: h.observer.IsReachable, MaxClockLag: e.Chain.MaxClockDrift(),
 	}, finalNumber)
-	h.observer = participation.NewObserver(e, nil)
 	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,

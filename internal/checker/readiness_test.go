@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
 func (n *network) requireNotReady(status api.Status, expectedDetail string) {
@@ -62,4 +63,34 @@ func haltOnMissingLeaf(t *testing.T) (*fullNetwork, string) {
 func TestProducerNamesTheLeafThatHaltsFinality(t *testing.T) {
 	n, name := haltOnMissingLeaf(t)
 	n.requireNotReady(n.producers[0].GetStatus(), "(missing: "+name+",")
+}
+
+func TestHostNamesTheLeafThatHaltsFinality(t *testing.T) {
+	n, name := haltOnMissingLeaf(t)
+	// A host asks each producer for its report once in 10 s.
+	n.scheduler.RunFor(5 * time.Second)
+	for _, host := range []*hostMachine{n.hosts[0], n.hosts[3]} {
+		n.requireNotReady(host.GetStatus(), "checkers are reachable and 81 are needed (missing: "+name+",")
+	}
+}
+
+func TestOutpacedHostNamesTheCauseAndVotesOnceFinalityNeedsIt(t *testing.T) {
+	n := newFullNetwork(t, nil, func(options *testchain.Options) {
+		useSmallHosts(options)
+		options.PipelineDepth, options.BlockIntervalMS = 2, 100
+	})
+	distant, slow := n.hosts[0], n.hosts[1]
+	slow.loop.MinWorkDelay, slow.loop.MaxWorkDelay = 150*time.Millisecond, 160*time.Millisecond
+	n.links.ExtraDelay = func(sender, receiver wire.Peer, _ wire.Message) time.Duration {
+		if sender == distant.peer || receiver == distant.peer {
+			return 300 * time.Millisecond
+		}
+		return 0
+	}
+	n.scheduler.RunFor(4 * time.Second)
+	n.waitUntilReady(0, distant)
+	n.requireNotReady(slow.GetStatus(), "blocks become final before this host has received and verified its buckets")
+	n.crashHosts(n.hosts[7:]...)
+	n.waitForBlocks(3, 10*time.Second)
+	n.waitUntilReady(5*time.Second, slow)
 }

@@ -74,6 +74,8 @@ type pendingTable struct {
 	sealedExpiries map[protocol.Hash]time.Duration
 	changed        chan struct{}
 	isWakePosted   bool
+	// finalNumber is that of the latest pass over the table.
+	finalNumber uint64
 }
 
 func newPendingTable(limit int) *pendingTable {

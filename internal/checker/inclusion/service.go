@@ -48,6 +48,7 @@ func (s *Service) advanceTransfers() {
 	table := s.pending
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	table.finalNumber = s.finalNumber
 	table.remove(func(transfer *pendingTransfer) bool {
 		if transfer.list == nil {
 			table.assignList(transfer, s.listed[transfer.id])
@@ -109,6 +110,9 @@ func (s *Service) GetTransaction(id protocol.Hash) (service.Transaction, error) 
 			id, transfer.receipt.Certificate.Header.Number)
 	case transfer.hasConclusiveReceipt():
 		return transfer.receipt, nil
+	case s.pending.byID[id] == nil && transfer.list.Deadline() <= s.pending.finalNumber:
+		return service.Transaction{}, api.NewError(api.CodeNotFound,
+			"transaction %s was listed with the deadline %d, and this host has stopped looking for its receipt; submit it again", id, transfer.list.Deadline())
 	case transfer.list != nil:
 		return service.Transaction{Status: api.StatusListed}, nil
 	}

@@ -60,6 +60,8 @@ type Voter struct {
 	// earlyBackups holds each producer's latest request for a header that has no session.
 	earlyBackups []*wire.BackupRequest
 	finalNumber  uint64
+	// isOutpaced reports that the latest closed block was decided before its draw 0 buckets were verified.
+	isOutpaced bool
 }
 
 // shared is the state that all sessions use.
@@ -113,7 +115,9 @@ func (v *Voter) AdvanceBlock(block *blocks.Block) { v.findSession(block.Hash).ad
 
 // CloseBlock implements blocks.Worker.
 func (v *Voter) CloseBlock(block *blocks.Block) {
-	v.findSession(block.Hash).saveVotes()
+	closed := v.findSession(block.Hash)
+	closed.saveVotes()
+	v.isOutpaced = v.IsDecided(block.GetHeight()) && !closed.isVerified
 	v.sessions = slices.DeleteFunc(v.sessions, func(s *session) bool { return s.block == block })
 }
 
@@ -190,6 +194,9 @@ func (v *Voter) HandleFinal(finalNumber uint64) {
 	v.finalNumber = finalNumber
 	v.missedVotes.Add(float64(missedCount))
 }
+
+// IsOutpaced reports whether the latest closed block was decided before the host had verified its buckets.
+func (v *Voter) IsOutpaced() bool { return v.isOutpaced }
 
 // GetVotedNumber returns the highest number on which this process has sent a vote, or 0.
 func (v *Voter) GetVotedNumber() uint64 { return v.votedNumber }

@@ -44,8 +44,12 @@ func (s reportSet) isMajority(isMatch func(*report) bool) (isMajority, hasReport
 	return 2*len(slices.DeleteFunc(slices.Clone(reports), isMatch)) < len(reports), len(reports) > 0
 }
 
+func (s reportSet) isUnresponsive(host int) (isUnresponsive, hasReport bool) {
+	return s.isMajority(func(r *report) bool { return r.IsUnresponsive.Has(uint32(host)) })
+}
+
 func (s reportSet) getHostClaim(host int) *api.HostClaim {
-	isUnresponsive, hasReport := s.isMajority(func(r *report) bool { return r.IsUnresponsive.Has(uint32(host)) })
+	isUnresponsive, hasReport := s.isUnresponsive(host)
 	if !hasReport {
 		return nil
 	}

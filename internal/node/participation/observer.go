@@ -33,6 +33,9 @@ type Observer struct {
 	isAwaited [protocol.MaxProducerCount]bool
 	// uncounted holds the signers of the certificates since the last tick.
 	uncounted []protocol.Bitmap
+	// absentHosts marks the hosts that most reports call unresponsive, until absenceExpiry. Only hosts in a network with leaves set it.
+	absentHosts   protocol.Bitmap
+	absenceExpiry time.Duration
 
 	mutex sync.Mutex
 	// signatures has a counter for each host, and then the count of certificates.
@@ -117,19 +120,63 @@ func (o *Observer) countSigners(bitmaps []protocol.Bitmap) {
 func (o *Observer) HandleReport(sender wire.Peer, report *wire.ParticipationReport) {
 	if sender.IsProducer(o.node.Chain) && o.isAwaited[sender] {
 		o.isAwaited[sender] = false
-		o.runLocked(func() { o.reports[sender], o.reportTimes[sender] = report, o.node.Loop.Elapsed() })
+		o.node.Loop.Go(func() func() {
+			absentHosts := o.storeReport(sender, report)
+			return func() { o.absentHosts, o.absenceExpiry = absentHosts, o.node.Loop.Elapsed()+o.getReportLifetime() }
+		})
 	}
+}
+
+// storeReport runs outside the loop, and returns the next value of Observer.absentHosts.
+func (o *Observer) storeReport(sender wire.Peer, report *wire.ParticipationReport) protocol.Bitmap {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.reports[sender], o.reportTimes[sender] = report, o.node.Loop.Elapsed()
+	if o.node.Overlay == nil || !slices.Contains(o.node.Hosts, o.node.Self) {
+		return nil
+	}
+	absentHosts, reports := protocol.NewBitmap(len(o.node.Hosts)), o.listRecentReports()
+	for host := range o.node.Hosts {
+		if isUnresponsive, _ := reports.isUnresponsive(host); isUnresponsive {
+			absentHosts.Set(uint32(host))
+		}
+	}
+	return absentHosts
+}
+
+func (o *Observer) getReportLifetime() time.Duration {
+	return 2 * pollCycle * time.Duration(o.ticksPerPoll)
+}
+
+// listRecentReports returns a report or nil for each producer. The caller holds the mutex.
+func (o *Observer) listRecentReports() reportSet {
+	reports := make(reportSet, len(o.reports))
+	for producer, report := range o.reports {
+		if o.node.Loop.Elapsed()-o.reportTimes[producer] < o.getReportLifetime() {
+			reports[producer] = report
+		}
+	}
+	return reports
+}
+
+// IsReachable implements health.Options.IsReachable for a host. It has a route to a host without a link whether or not
+// that one is running, so there it relies on the producers, which see the votes.
+func (o *Observer) IsReachable(peer wire.Peer) bool {
+	if peer.IsProducer(o.node.Chain) || o.node.Network.IsConnected(peer) || o.node.Loop.Elapsed() >= o.absenceExpiry {
+		return o.node.IsReachable(peer)
+	}
+	return o.node.IsReachable(peer) && !o.absentHosts.Has(uint32(peer.HostIndex(o.node.Chain)))
 }
 
 // GetParticipation implements service.Node.
 func (o *Observer) GetParticipation() api.Participation {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	chain, counts, reports := o.node.Chain, o.signatures.getCounts(), make(reportSet, len(o.reports))
+	chain, counts, reports := o.node.Chain, o.signatures.getCounts(), o.listRecentReports()
 	view := api.Participation{CertificateCount: counts.Get(len(chain.Hosts)), Reporters: []string{}}
-	for producer, report := range o.reports {
-		if report != nil && o.node.Loop.Elapsed()-o.reportTimes[producer] < 2*pollCycle*time.Duration(o.ticksPerPoll) {
-			reports[producer], view.Reporters = report, append(view.Reporters, chain.Producers[producer].Name)
+	for producer, report := range reports {
+		if report != nil {
+			view.Reporters = append(view.Reporters, chain.Producers[producer].Name)
 		}
 	}
 	for index, host := range chain.Hosts {
