@@ -17,7 +17,7 @@ The last number was only in the signing record, and recovery creates a new recor
 | A direct recovery query carries the sender's signed number. The peer syncs it to its own record before it answers, and returns it in later answers. An answer also carries its sender's number, which replaces copies that a peer has lost | A host becomes ready only after a pool quorum, itself included, has answered. A later recovery needs a pool quorum of the others. They share over a third of the stake, so an honest holder answers, and its answer counts only after the copy is applied. Only the host can sign the number, so no peer can stop it |
 | A host without a record counts no answer whose sender has a lower last number than its own | Let a pool quorum of statements end at n or earlier, and let its honest hosts know that. One of them loses its record. Every quorum of answers holds another of them, so it recovers only if it knows a number of at most n. The condition therefore lasts, and no quorum votes above n. A dishonest host gains nothing: it could already withhold its answer |
 
-The first rule needs the keys' directory, and the second needs direct links, which a leaf has only to its uplinks. The third works through
+The first rule needs the keys' directory, and the second needs direct queries, which [leaves route](leaf-forgets-stop-statement.md) for it. The third works through
 surveys and needs no copy, but only once the statements exist.
 
 | Rejected | Reason |
@@ -50,7 +50,7 @@ early thereby reverted a payment. Own data can refute a successor but never conf
 - A chain that halts after a third of the stake voted on an unfinished block needs `--accept-revert-risk`.
 - A host forgets its number if its machine is lost before its next start, and it recovers while a pool quorum of others has no statement.
   No node can tell it from a host that never signed, so no rule for recovery can fix that. The runbook hands a statement over only after
-  the host is ready again. The same holds for a leaf whose uplinks are all dishonest or replaced, and if over 3% of the stake lost its copy while the host was down.
+  the host is ready again. The same holds if over 3% of the stake lost its copy while the host was down.
 
 ## Tests
 

@@ -20,6 +20,7 @@ If they are at least 2q - N checkers, for a pool of N with the quorum q, it sign
 5. These signatures are stored only in memory. If the host later recovers by the normal path, its new record has them. If it restarts first, it has no record, and both paths assume that it has forgotten signatures.
 
 An import of an older export or `record create` in that state gives a record without those confirmations, which is an [old record](old-disks-lose-a-list.md).
+A host that has lost every copy of a stop statement may confirm a list for its last number. That list promises nothing false, since its deadline never becomes final.
 
 `TestFreshHeadRule` in the model has four mutations that fail at both depths: a lower threshold, answers at the certificate's height, answers of recovering hosts, and any certificate of the block in place of the named one.
 The last was the first guess. A new certificate proves nothing about its block, because producers can replay an old block to hosts that lag.

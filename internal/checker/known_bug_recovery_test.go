@@ -33,3 +33,21 @@ func TestKnownBugWithheldRecoveryAnswersKeepAWipedHostFromVoting(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// A host cannot tell which proposals of the open slots an old record lacks (journal/restarts-close-open-slots.md).
+func TestKnownBugRestartsDuringAHaltStopLists(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	for _, host := range n.hosts[:4] {
+		n.crashHosts(host)
+		n.startHosts(host)
+		n.waitUntilRecovered(5*time.Second, host)
+	}
+	host := n.hosts[9]
+	id, err := host.SubmitForInclusion(new(n.NewTransfer(10, 11, 1, 0)), nil, "wallet")
+	n.check(err)
+	var violation error
+	if !n.scheduler.RunUntil(10*time.Second, func() bool { return host.GetInclusionList(id) != nil }) {
+		violation = errors.New("no list formed during the halt, although every host has recovered")
+	}
+	knownbug.ExpectFailure(t, violation)
+}

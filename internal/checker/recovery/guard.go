@@ -92,11 +92,15 @@ type Guard struct {
 
 	nextQueryTime, queryDelay time.Duration
 	queryRoundCount           int
+	limitCopies               limitCopies
 }
 
 // NewGuard returns the guard of a host that has just started.
 func NewGuard(options Options) *Guard {
-	return &Guard{Options: options, nonce: options.Random.Uint64(), answers: newAnswerTable(options.Chain), queryDelay: minQueryDelay}
+	return &Guard{
+		Options: options, nonce: options.Random.Uint64(), answers: newAnswerTable(options.Chain), queryDelay: minQueryDelay,
+		limitCopies: limitCopies{holders: map[wire.Peer]bool{}},
+	}
 }
 
 // IsRecovering reports whether the signer is still disabled.
@@ -151,7 +155,7 @@ func (g *Guard) isProven(answer *wire.RecoveryAnswer) bool {
 
 // isEligible reports whether answer counts toward the quorum of phaseQuerying.
 func (g *Guard) isEligible(answer *wire.RecoveryAnswer) bool {
-	return isSenderRecovered(answer) && !g.mayHideLastNumber(answer)
+	return isSenderRecovered(answer) && !g.mayHideLastNumber(answer) && !g.needsDirectAnswer(answer)
 }
 
 func isSenderRecovered(answer *wire.RecoveryAnswer) bool { return !answer.IsRecovering }

@@ -26,17 +26,22 @@ func (g *Guard) Tick() {
 		g.queryRoundCount++
 		g.QueryHosts(g.Hosts...)
 	}
+	g.sendLimit()
 }
 
-// QueryHosts queries those of peers whose answer is missing, or could still improve. No query is routed: hosts without
-// a direct link answer through a Surveyor.
+// QueryHosts queries those of peers whose answer is missing, or could still improve. Hosts without a direct link
+// answer through a Surveyor, and get a routed query only if that answer does not suffice.
 func (g *Guard) QueryHosts(peers ...wire.Peer) {
 	if g.phase == phaseRecovered {
 		return
 	}
-	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool {
-		return g.Overlay != nil && !g.Network.IsConnected(peer) || g.rankAnswer(g.answers.getAnswer(peer)) == rankComplete
-	})
+	g.sendQuery(slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool {
+		answer := g.answers.getAnswer(peer)
+		return g.Overlay != nil && !g.Network.IsConnected(peer) && !g.needsDirectAnswer(answer) || g.rankAnswer(answer) == rankComplete
+	}))
+}
+
+func (g *Guard) sendQuery(peers []wire.Peer) {
 	g.Network.Send(&wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight(), SenderLimit: g.Signer.GetLimit()}, peers...)
 }
 
@@ -120,12 +125,16 @@ func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
 		return
 	}
 	g.Verify(sender, verification.Key{}, func() error { return g.Signer.VerifyLimit(limit) }, func() {
+		if g.Signer.IsLowerLastNumber(limit.LastNumber) {
+			g.limitCopies = limitCopies{holders: map[wire.Peer]bool{}}
+		}
 		g.Signer.RestoreLastNumber(limit.LastNumber)
 		g.storeAnswer(sender, answer)
 	})
 }
 
 func (g *Guard) storeAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
+	g.countLimitCopy(sender, answer)
 	if g.phase == phaseRecovered || answer.Nonce != g.nonce || !survey.IsWithinLimits(answer) {
 		return
 	}

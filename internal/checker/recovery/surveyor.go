@@ -108,6 +108,7 @@ func (s *Surveyor) HandleMessage(sender wire.Peer, message wire.Message) bool {
 func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {
 	g := s.guard
 	signed := &wire.SurveyAnswer{RoundID: query.RoundID, Answer: *g.buildClaims()}
+	signed.Answer.HasLimits = g.Signer.HasLimits()
 	if g.GetTimeSinceHead() >= minCertificateAge {
 		signed.Answer.Final, signed.Answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
 	}

@@ -36,6 +36,8 @@ type record struct {
 	Confirmed        []requiredList    `json:"confirmed_lists,omitempty"`
 	// LastNumber, if not nil, is the highest number that the host's stop statement allows.
 	LastNumber *uint64 `json:"last_number,omitempty"`
+	// CopiedLastNumber, if not nil, is the lowest last number that a pool quorum has stored in PeerLimits.
+	CopiedLastNumber *uint64 `json:"copied_last_number,omitempty"`
 	// PeerLimits holds the lowest limit that each other host has sent, by host index.
 	PeerLimits map[int]wire.SigningLimit `json:"peer_limits,omitempty"`
 	// IsForced reports that ForceCreateRecord made this record and that it has no vote, so it does not bound earlier votes.
@@ -86,7 +88,7 @@ func (l *requiredList) getFirstAnchor() uint64 { return max(l.getSlot(), l.First
 
 // getVersion returns the lowest version of the JSON form that can hold r. The log and exports share that form.
 func (r *record) getVersion() int {
-	if len(r.PeerLimits) > 0 || r.IsForced {
+	if len(r.PeerLimits) > 0 || r.IsForced || r.CopiedLastNumber != nil {
 		return 2
 	}
 	return 1
@@ -169,6 +171,9 @@ func (r *record) merge(other *record) {
 	}
 	if other.LastNumber != nil && r.checkLastNumber(*other.LastNumber) == nil {
 		r.LastNumber = other.LastNumber
+	}
+	if other.CopiedLastNumber != nil && (r.CopiedLastNumber == nil || *other.CopiedLastNumber < *r.CopiedLastNumber) {
+		r.CopiedLastNumber = other.CopiedLastNumber
 	}
 	for host, limit := range other.PeerLimits {
 		if r.PeerLimits == nil {

@@ -81,6 +81,17 @@ func (s *Signer) buildLimitMessage(lastNumber uint64) []byte {
 	return protocol.BuildMessage("limit", s.options.Chain.ID, binary.BigEndian.AppendUint64(nil, lastNumber))
 }
 
+// HasLimits reports whether the record has the last number of this host or of any other.
+func (s *Signer) HasLimits() bool { return s.record.LastNumber != nil || len(s.record.PeerLimits) > 0 }
+
+// NeedsLimitCopies reports whether the host has a last number that no pool quorum is known to store.
+func (s *Signer) NeedsLimitCopies() bool {
+	return s.record.LastNumber != nil && (s.record.CopiedLastNumber == nil || *s.record.CopiedLastNumber != *s.record.LastNumber)
+}
+
+// RecordLimitCopies notes that a pool quorum stores the last number.
+func (s *Signer) RecordLimitCopies() { s.applyOrDefer(&record{CopiedLastNumber: s.record.LastNumber}) }
+
 // GetPeerLimit returns the stored limit of another host, or nil.
 func (s *Signer) GetPeerLimit(host int) *wire.SigningLimit {
 	if limit, isStored := s.record.PeerLimits[host]; isStored {

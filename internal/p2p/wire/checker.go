@@ -75,6 +75,8 @@ type RecoveryAnswer struct {
 	// SenderLimit is LastNumber with its signature, and ReceiverLimit is the sender's copy of the receiver's.
 	// Either may be nil. Surveys carry neither.
 	SenderLimit, ReceiverLimit *SigningLimit
+	// HasLimits is set only in a survey, and reports that the sender has its own or any other host's limit.
+	HasLimits bool
 }
 
 // ListReference names a certified list.

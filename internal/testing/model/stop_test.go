@@ -15,6 +15,7 @@ func TestStopStatementRules(t *testing.T) {
 		{"statement handed over before the next start", revertedBlock, false, stopModel{hasNoCopies: true}},
 
 		{"own copy not restored", revertedBlock, false, stopModel{ignoresOwnCopy: true}},
+		{"ready before a peer has a copy", revertedBlock, false, stopModel{skipsCopies: true}},
 		{"stopped responder counts", revertedBlock, false, stopModel{hasNoCopies: true, losesOnlyAfterQuorum: true, countsStoppedHosts: true}},
 		{"votes after the answers that allow lists", revertedBlock, false, stopModel{losesOnlyAfterQuorum: true, needsOneAnswer: true}},
 	})
@@ -24,7 +25,7 @@ func TestStopStatementRules(t *testing.T) {
 type stopModel struct {
 	hasNoCopies, losesOnlyAfterQuorum bool
 
-	ignoresOwnCopy, countsStoppedHosts, needsOneAnswer bool
+	ignoresOwnCopy, countsStoppedHosts, needsOneAnswer, skipsCopies bool
 }
 
 type stopHost struct {
@@ -77,7 +78,7 @@ func (m stopModel) expandState(state stopState, emit emitFunc[stopState]) {
 		for peer := range state {
 			if peer != index && !host.hasVotedAbove && !state[peer].isRecordLost {
 				emitEdit(fmt.Sprintf("stops, gets the answer of host %d and hands over its statement", peer), func(next *stopState) {
-					next[index].hasLimit, next[index].isHandedOver, next[peer].hasCopy[index] = true, true, !m.hasNoCopies
+					next[index].hasLimit, next[index].isHandedOver, next[peer].hasCopy[index] = true, true, !m.hasNoCopies && !m.skipsCopies
 				})
 			}
 		}

@@ -26,4 +26,10 @@ var recoveryBugs = []scriptedBug{
 	{"named_certificate_of_the_head_ignored", "checker", "TestWipedHostGetsTheNamedCertificateFromHosts", []patch{{
 		"internal/checker/blocks/table.go", "!isProducer && t.isMissingFromHead(", "false && t.isMissingFromHead(",
 	}}},
+	{"survey_answer_hides_last_number", "checker", "TestLeafRestoresItsLastNumberFromHostsWithoutALinkToIt", []patch{{
+		"internal/checker/recovery/surveyor.go", "g.Signer.HasLimits()", "false",
+	}}},
+	{"ready_without_copies_of_the_last_number", "checker", "TestLeafIsNotReadyUntilAPoolQuorumStoresItsLastNumber", []patch{{
+		"internal/checker/recovery/limit.go", "g.limitCopies.stake+len(g.Signer.ListCheckers()) >= g.Chain.PoolQuorum()", "true",
+	}}},
 }
