@@ -14,6 +14,8 @@ so a lost value is still `invalid_storage`. A receipt is stored only for a key t
 | Store nothing but the match | Every payment would read the whole history |
 
 **Cost.** A repeated order takes one more request, for at most 10 s a call, and is `final` without a receipt if its block has been pruned since the search.
-The size still grows with the history, at about 200 characters a payment: about 13,000 fit beside that genesis. A larger account needs `isNewKey` or a larger storage.
+
+**Still open.** The size grows with the history, at about 200 characters a payment, so about 13,000 fit beside that genesis. A longer search still fills the storage, and a
+`KeyValueStorage` does not tell its quota in advance. `known bug: a history that does not fit fills the storage, and then not even a new key is paid` shows it with a small quota.
 
 **Tests.** `history-search.test.ts`.

@@ -2,22 +2,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { getCheckpoint, MemoryStorage } from '../src/index.ts';
+import { LimitedStorage } from './support/limited-storage.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, TestChain, type TestBlock } from './support/test-chain.ts';
 import { openWallet, REQUEST } from './support/wallets.ts';
-
-class LimitedStorage extends MemoryStorage {
-  quota = Infinity;
-
-  get size(): number {
-    return [...this.items.values()].reduce((sum, value) => sum + value.length, 0);
-  }
-
-  override setItem(key: string, value: string): void {
-    if (this.size - (this.getItem(key)?.length ?? 0) + value.length > this.quota) throw new DOMException(`Setting the value of '${key}' exceeded the quota.`, 'QuotaExceededError');
-    super.setItem(key, value);
-  }
-}
 
 /** Its genesis takes 26,000 characters. */
 const createNetwork = (predecessor?: TestBlock) => new MockNetwork(new TestChain({ checkerCount: 200, predecessor }));

@@ -5,7 +5,8 @@ import { hasErrorCode } from '../src/errors.ts';
 import { Certificate } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
-import { HISTORY_PATH } from './support/manual-network.ts';
+import { LimitedStorage } from './support/limited-storage.ts';
+import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, encodeField, MockNetwork } from './support/mock-network.ts';
 import { getTestSigner } from './support/test-chain.ts';
 import { getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
@@ -50,4 +51,15 @@ test('known bug: an only device takes the pruned nonce of another device for its
   network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined));
   await wallet.send(REQUEST).catch((error: unknown) => assert.ok(hasErrorCode(error, 'incomplete_history')));
   expectFailure(() => assert.equal(network.getBalance(1), 1010n));
+});
+
+test('known bug: a history that does not fit fills the storage, and then not even a new key is paid', async () => {
+  const [network, storage] = [new MockNetwork(), new LimitedStorage()];
+  await (await openWallet(network)).sendBatch(createOrders(30));
+  const wallet = await openWallet(network, { storage });
+  await wallet.getAccount();
+  storage.quota = storage.size + 4000;
+  await wallet.send({ ...REQUEST, idempotencyKey: 'searched' }).catch(String);
+  const result = await wallet.send({ ...REQUEST, idempotencyKey: 'new', isNewKey: true }).then(({ state }) => state, String);
+  expectFailure(() => assert.equal(result, 'final'));
 });

@@ -40,13 +40,13 @@ export class ClosedPayments {
   }
 
   /** Returns the record of each key, in any of its forms. It throws `invalid_storage` if `paidIndex` names one that is lost. */
-  async findRecords({ paidIndex, earlierNonces }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
+  async findRecords({ paidIndex, earlierNonces, hasImports }: WalletState, idempotencyKeys: string[]): Promise<(PaymentRecord | undefined)[]> {
     const isIndexed = await this.index.loadNames(paidIndex);
     return Promise.all(idempotencyKeys.map(async (idempotencyKey) => {
       const canonicalKey = canonicalizeText(idempotencyKey);
       let dead: PaymentRecord | undefined;
       const forms = listKeyForms(idempotencyKey);
-      for (const form of new Set([...forms, ...listPaddedKeyForms(idempotencyKey)])) {
+      for (const form of new Set([...forms, ...(hasImports || earlierNonces.length > 0 ? listPaddedKeyForms(idempotencyKey) : [])])) {
         const reference = deriveReference(this.senderKey, form);
         let record: PaymentRecord | undefined;
         if (forms.includes(form)) record = (await this.readRecord(reference)) ?? (await this.getValue(deriveVersion1Name(form)).read());

@@ -210,7 +210,7 @@ export class PaymentStore {
       }
       const isUnpaid = ({ idempotencyKey }: PaymentTerms) => importedReferences.size === 0 || !listKeyReferences(this.senderKey, idempotencyKey).some((reference) => importedReferences.has(reference));
       const nextState = {
-        ...state, accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid),
+        ...state, accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid), hasImports: state.hasImports || importedReferences.size > 0,
         reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)),
         paidIndex: await this.closedPayments.index.appendNames(state.paidIndex, paidNames),
       };

@@ -109,12 +109,14 @@ export const WalletState = struct({
   cancellationCount: u64,
   /** The references of the last of them, oldest first. */
   cancelledReferences: list(reference, MAX_OPEN_PAYMENT_COUNT),
+  /** The index has names of transfers that another storage or release signed, possibly under a key that is not canonical. */
+  hasImports: bool,
   /** The last segment of the index. */
   paidIndex: IndexSegment,
 });
 export type WalletState = Decoded<typeof WalletState>;
 
-export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], earlierNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [], paidIndex: { previousHash: undefined, fingerprints: [] } };
+export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], earlierNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [], hasImports: false, paidIndex: { previousHash: undefined, fingerprints: [] } };
 
 const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
 const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });
