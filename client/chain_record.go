@@ -26,6 +26,12 @@ func (c *Client) saveProgress() error { return c.synchronizeChainRecord(context.
 // synchronizeChainRecord merges the stored record, which other processes may have advanced, with the verifier's state.
 // isOpening is set only by Open, which alone may move the store to a successor.
 func (c *Client) synchronizeChainRecord(ctx context.Context, isOpening bool) error {
+	var newConflict *ConflictError
+	defer func() { // after the mutex is released, since the callback may use the client
+		if newConflict != nil && c.config.OnConflict != nil {
+			c.config.OnConflict(newConflict)
+		}
+	}()
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
 	if c.isConflictSaved {
@@ -42,9 +48,8 @@ func (c *Client) synchronizeChainRecord(ctx context.Context, isOpening bool) err
 		return err
 	}
 	if c.alarm.Err() == nil {
-		if c.raiseAlarm(conflict); c.config.OnConflict != nil {
-			c.config.OnConflict(conflict)
-		}
+		newConflict = conflict
+		c.raiseAlarm(conflict)
 	}
 	return errors.Join(conflict, err)
 }

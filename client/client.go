@@ -112,3 +112,5 @@ func (c *Client) GetLatestCertificate() *protocol.Certificate {
 }
 
 func (c *Client) getLatestNumber() uint64 { return c.GetLatestCertificate().Header.Number }
+
+func (c *Client) hasPredecessor() bool { return c.chain.Predecessor.ChainID != protocol.Hash{} }

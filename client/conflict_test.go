@@ -145,3 +145,26 @@ func TestSenderReportsNoStoredPaymentAfterTheConflictOfAnotherProcess(t *testing
 		})
 	}
 }
+
+func TestOnConflictMayUseTheSender(t *testing.T) {
+	f := newFixture(t)
+	var sender *client.Sender
+	results := make(chan error, 1)
+	f.config.OnConflict = func(*client.ConflictError) {
+		_, err := sender.GetPayment("order")
+		results <- err
+	}
+	lightClient := f.openClient()
+	sender, err := lightClient.OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
+	f.requireSuccess(err)
+	defer sender.Close()
+	first, second := f.buildFork()
+	f.requireSuccess(verifyBlock(lightClient, first))
+	go func() { _ = verifyBlock(lightClient, second) }()
+	select {
+	case err := <-results:
+		f.requireConflict(err)
+	case <-f.ctx.Done():
+		t.Fatal("the call in OnConflict has not returned")
+	}
+}

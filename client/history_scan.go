@@ -16,7 +16,11 @@ const (
 	searchWriteInterval = time.Second
 )
 
-var errMissingNonce = errors.New("its history lacks nonce")
+var (
+	errMissingNonce = errors.New("its history lacks nonce")
+	// errTruncatedHistory accompanies errMissingNonce if the endpoint states that the nonce may precede its history.
+	errTruncatedHistory = errors.New("it has no older blocks")
+)
 
 // searchProgress is an unfinished search: the store has the transfers from Nonce to before EndNonce, and Cursor leads to the older ones.
 type searchProgress struct {
@@ -94,7 +98,7 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		}
 		scan.firstNonce = scan.lowestOpenNonce
 		extendScan(scan)
-		// Only a nonce that every endpoint states to lack is pruned. One that is down may be the archive.
+		// Only a nonce that every endpoint states to precede its history is pruned. One that is down may be the archive.
 		isPruned := !scan.writeTime.IsZero() && s.nonces.Recorded < s.nonces.Passed
 		s.mutex.Unlock()
 		defer s.closeReplacedPayments(scan.endNonce)
@@ -104,11 +108,17 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		scan.earlier = nil
 		for index := 0; err != nil && (hasUsedCursor || isPruned) && index < len(endpoints) && ctx.Err() == nil; index++ {
 			scan.position = &scanPosition{nonce: scan.position.nonce}
+			if isPruned { // an endpoint that lags may not have the nonce yet
+				readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+				account, err := s.client.readAccount(readContext, endpoints[index], s.address, 0)
+				cancel()
+				isPruned = err == nil && account.Nonce >= scan.position.nonce
+			}
 			_, retryError := s.walkHistory(ctx, scan, endpoints[index:index+1])
 			if retryError == nil {
 				return nil
 			}
-			isPruned = isPruned && errors.Is(retryError, errMissingNonce)
+			isPruned = isPruned && errors.Is(retryError, errTruncatedHistory)
 		}
 		if isPruned && errors.Is(err, errMissingNonce) && ctx.Err() == nil {
 			s.mutex.Lock()
@@ -190,6 +200,9 @@ func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *sca
 	isAdvancing := next.cursor != "" && next.last != nil && (position.last == nil || next.last.IsBefore(position.last))
 	if next.nonce > firstNonce && (hasGap || !isAdvancing) {
 		err = fmt.Errorf("%s: %w %d", endpoint.URL, errMissingNonce, next.nonce-1)
+		if page.HasPredecessor = s.client.hasPredecessor(); !hasGap && page.IsTruncated() {
+			err = fmt.Errorf("%w, and %w", err, errTruncatedHistory)
+		}
 	}
 	return next, err
 }

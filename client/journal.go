@@ -42,7 +42,7 @@ type journal struct {
 	checksums []shortChecksum
 	// receiptNonces are the nonces whose transfer a segment holds with its receipt.
 	receiptNonces nonceSet
-	// keyForms holds the keys that are not canonical, of version 2 segments and from memos, by their canonical form.
+	// keyForms holds the keys that are not canonical, of older versions and from memos, by their canonical form.
 	keyForms map[string][]string
 }
 
@@ -166,6 +166,12 @@ func (j *journal) addKeyForm(form string) {
 	if canonical := canonicalizeText(form); !slices.Contains(j.keyForms[canonical], form) {
 		j.keyForms[canonical] = append(j.keyForms[canonical], form)
 	}
+}
+
+func (j *journal) hasKeyForm(form string) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return len(j.keyForms) > 0 && slices.Contains(j.keyForms[canonicalizeText(form)], form)
 }
 
 // listKeyForms also has the forms of idempotencyKey in keyForms.

@@ -78,10 +78,11 @@ func (s *Sender) findTracker(idempotencyKey string) (found *tracker, _ error) {
 	return found, nil
 }
 
-// findByKeyForm looks for a record of version 1, which costs a read of the store, under no padding but that of idempotencyKey.
+// findByKeyForm looks for a record of version 1, which costs a read of the store, under no guessed padding.
 func (s *Sender) findByKeyForm(idempotencyKey, form string) (*tracker, error) {
 	reference := protocol.DeriveReference(s.key.PublicKey(), form)
-	if found, err := s.findByReference(reference); found != nil || err != nil || form != idempotencyKey && form != strings.TrimSpace(form) {
+	isGuess := form != idempotencyKey && form != strings.TrimSpace(form) && !s.journal.hasKeyForm(form)
+	if found, err := s.findByReference(reference); found != nil || err != nil || isGuess {
 		return found, err
 	}
 	payment, err := s.loadVersion1Payment(form)

@@ -56,7 +56,7 @@ func (s *Sender) migrateNonces(endNonce uint64) error {
 	return nil
 }
 
-// loadVersion1Transfers sets version1IDs, once, and tells the journal the nonces that have a receipt in those records.
+// loadVersion1Transfers sets version1IDs and version1KeyForms, once, and tells the journal the nonces that have a receipt in those records.
 // It leaves out a damaged record, so that its transfer counts as another device's. The caller holds the mutex.
 func (s *Sender) loadVersion1Transfers() error {
 	if s.version1IDs != nil {
@@ -65,6 +65,9 @@ func (s *Sender) loadVersion1Transfers() error {
 	store, ids := s.client.config.Store, map[protocol.Hash]bool{}
 	addTransfer := func(record *paymentRecord) {
 		if payment, err := decodePayment(record, nil); err == nil && payment.Transfer.Sender == s.key.PublicKey() {
+			if key := payment.IdempotencyKey; key != canonicalizeText(key) {
+				s.version1KeyForms = append(s.version1KeyForms, key)
+			}
 			if ids[payment.ID] = true; payment.Receipt != nil && payment.Receipt.ID == payment.ID {
 				s.journal.addReceiptNonce(payment.Transfer.Nonce)
 			}
@@ -93,6 +96,28 @@ func (s *Sender) loadVersion1Transfers() error {
 		addTransfer(record)
 	}
 	s.version1IDs = ids
+	return nil
+}
+
+// loadVersion1KeyForms tells the journal the keys of version 1 that are not canonical. A record saves later processes the listing.
+func (s *Sender) loadVersion1KeyForms() error {
+	store, key := s.client.config.Store, "key-forms-"+s.address.Hex()
+	if sender, err := store.Load(formatSenderKey(s.address)); sender == nil {
+		return err
+	}
+	forms, _ := loadRecord[[]string](store, key, recordVersion) // a damaged one is rebuilt
+	if forms == nil {
+		err := s.loadVersion1Transfers()
+		if _, canList := store.(KeyLister); err == nil && canList {
+			err = saveRecord(store, key, s.version1KeyForms)
+		}
+		if forms = &s.version1KeyForms; err != nil {
+			return err
+		}
+	}
+	for _, form := range *forms {
+		s.journal.addKeyForm(form)
+	}
 	return nil
 }
 

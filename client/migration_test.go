@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
@@ -97,4 +99,55 @@ func TestVersion1StoreThatMadeEveryPaymentNeedsNoHistory(t *testing.T) {
 		sender.Close()
 	}
 	f.requireReceived(20)
+}
+
+func TestPaddedKeyOfAVersion1StoreIsFoundInAnyForm(t *testing.T) {
+	f := newFixture(t)
+	ids := map[string]protocol.Hash{"closed": f.executeVersion1Payment("  closed  ", 5, client.StateFinal)}
+	ids["open"] = f.executeVersion1Payment("open   ", 5, client.StatePending)
+	for range 2 {
+		sender := f.openSender(client.SenderOptions{})
+		for key, id := range ids {
+			if payment := f.sendPayment(sender, key, 5); payment.ID != id {
+				t.Fatalf("%q is transfer %s, expected %s", key, payment.ID, id)
+			}
+		}
+		sender.Close()
+	}
+}
+
+func TestLaggingHistoryDoesNotCountAsPruned(t *testing.T) {
+	for _, isTruncated := range []bool{false, true} {
+		t.Run(fmt.Sprint("lagging node with a short history ", isTruncated), func(t *testing.T) {
+			f := newFixture(t)
+			outdatedAnswer := f.recordAccountAnswer()
+			f.executeTransfer(5, "")
+			f.executeVersion1Payment("own", 7, client.StateFinal)
+			behavior := testapi.RestrictToPaths(testapi.EditResponse(func(list *api.TransactionList) {
+				list.Results, list.Certificates, list.FirstNumber = nil, nil, 1
+			}), historyPath)
+			testapi.SetBehavior(behavior, f.Producers...)
+			if isTruncated {
+				testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+				testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					if request.URL.Path == accountPath {
+						outdatedAnswer(writer, request, honest)
+					} else {
+						pruneHistory(1<<30)(writer, request, honest)
+					}
+				}, f.Producers[0])
+			}
+			lightClient := f.openClient()
+			_, err := lightClient.RefreshLatestCertificate(f.ctx) // the sender then rejects the outdated account
+			f.requireSuccess(err)
+			sender := f.openSender(client.SenderOptions{})
+			if _, err := sender.Send(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
+				t.Fatalf("the order gave %v, expected ErrIncompleteHistory", err)
+			}
+			testapi.SetBehavior(nil, f.Producers...)
+			if _, err := sender.Send(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrSameTerms) {
+				t.Fatalf("the order gave %v after the lag, expected ErrSameTerms", err)
+			}
+		})
+	}
 }

@@ -43,7 +43,7 @@ func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cur
 		return page, err
 	})
 	if page != nil && ctx.Err() == nil {
-		page.HasPredecessor = c.chain.Predecessor.ChainID != protocol.Hash{}
+		page.HasPredecessor = c.hasPredecessor()
 		return page, nil
 	}
 	return nil, cmp.Or(err, ctx.Err())

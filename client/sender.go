@@ -74,6 +74,8 @@ type Sender struct {
 	byNonce     map[uint64]*tracker
 	// version1IDs are the transfers that this store signed under version 0.1. It is nil until they are needed.
 	version1IDs map[protocol.Hash]bool
+	// version1KeyForms are the keys of those transfers that are not canonical.
+	version1KeyForms []string
 	// reservationScanNonce is the end of the nonces that scanForReservations has tried.
 	reservationScanNonce uint64
 	// freeNonce is a lower bound of the nonces that no open payment holds.
@@ -129,6 +131,9 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 	var last *segment
 	if s.journal, last, err = openJournal(s.client.config.Store, s.address); err != nil {
+		return nil, err
+	}
+	if err := s.loadVersion1KeyForms(); err != nil {
 		return nil, err
 	}
 	if last == nil {

@@ -154,7 +154,7 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if err != nil {
 		return nil, err
 	}
-	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber(), false)
+	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber(), refuseGap)
 	if oldest := checkpoints[0]; errors.Is(err, ErrUnexplainedBalance) && oldest.Number > start.Number {
 		err = fmt.Errorf("%w\na range from number %d on can start at a stored checkpoint", err, oldest.Number+1)
 	}
@@ -183,7 +183,7 @@ func (c *Client) selectStart(address protocol.Address, checkpoints []Checkpoint,
 		}
 	}
 	// An empty account has never had a transfer.
-	if c.chain.Predecessor.ChainID != (protocol.Hash{}) && !start.hasStateOf(Checkpoint{}) && !options.isBeforeRange(start.Number, start.TimestampMS) {
+	if c.hasPredecessor() && !start.hasStateOf(Checkpoint{}) && !options.isBeforeRange(start.Number, start.TimestampMS) {
 		return start, fmt.Errorf("%w: this chain proves the transfers from its number 1, or after %s", ErrRangeOnPredecessor,
 			time.UnixMilli(int64(start.TimestampMS)).UTC().Format(time.RFC3339Nano))
 	}

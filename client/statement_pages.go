@@ -14,6 +14,16 @@ import (
 
 const statementPageSize = 100
 
+// gapPolicy selects the statements whose start may be derived from their entries.
+type gapPolicy int
+
+const (
+	refuseGap gapPolicy = iota
+	// allowGapBeforeRange needs an endpoint that covers every block after the start.
+	allowGapBeforeRange
+	allowAnyGap
+)
+
 // statementReader holds the pages that one endpoint has served of the transfers after a checkpoint.
 type statementReader struct {
 	*PaymentPage
@@ -64,7 +74,7 @@ func requestLaterPage(ctx context.Context, reader *statementReader, cursor strin
 
 // finishStatement reads the other pages and replays them. Each page but the last must be full, and positions must fall,
 // so the account's true history bounds the requests and the memory.
-func (c *Client) finishStatement(ctx context.Context, reader *statementReader, allowGap bool) (*Statement, error) {
+func (c *Client) finishStatement(ctx context.Context, reader *statementReader, gaps gapPolicy) (*Statement, error) {
 	endpoint, start, receipts := reader.endpoint, reader.start, reader.Receipts
 	for page := reader.PaymentPage; page.NextCursor != "" && len(page.Receipts) == statementPageSize; receipts = append(receipts, page.Receipts...) {
 		list, err := requestLaterPage(ctx, reader, page.NextCursor)
@@ -79,9 +89,9 @@ func (c *Client) finishStatement(ctx context.Context, reader *statementReader, a
 		}
 	}
 	statement, err := replayReceipts(start, reader.account.GetCheckpoint(), receipts)
-	if err != nil && reader.FirstNumber > start.Number+1 {
+	if err != nil && gaps != allowAnyGap && reader.FirstNumber > start.Number+1 {
 		err = fmt.Errorf("its history starts at number %d, and %w", reader.FirstNumber, err)
-	} else if allowGap && errors.Is(err, ErrUnexplainedBalance) {
+	} else if gaps != refuseGap && errors.Is(err, ErrUnexplainedBalance) {
 		statement, err = replayAfterGap(start, reader.account.GetCheckpoint(), receipts)
 	}
 	return statement, cmp.Or(c.saveProgress(), endpoint.wrapError(err))
@@ -89,7 +99,7 @@ func (c *Client) finishStatement(ctx context.Context, reader *statementReader, a
 
 // requestStatement returns the transfers from start to at least minimumNumber, and the endpoint that served them.
 // It prefers a recent end. If no endpoint's statement IsComplete, it returns the longest.
-func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, allowGap bool) (best *Statement, source *Endpoint, _ error) {
+func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, gaps gapPolicy) (best *Statement, source *Endpoint, _ error) {
 	var errs []error
 	getNumber := func(reader *statementReader) uint64 { return reader.account.GetCompleteNumber() }
 	for endpoints := c.endpoints.listEndpoints(api.RoleProducer); best == nil || !best.IsComplete; {
@@ -108,7 +118,7 @@ func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimum
 			errs = append(errs, err)
 			break
 		}
-		if statement, err := c.finishStatement(ctx, reader, allowGap); err != nil {
+		if statement, err := c.finishStatement(ctx, reader, gaps); err != nil {
 			c.endpoints.recordFailure(reader.endpoint)
 			errs = append(errs, err)
 		} else if best == nil || statement.IsComplete || len(statement.Entries) > len(best.Entries) {

@@ -58,8 +58,12 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 	for retries := newWatchBackoff(); ctx.Err() == nil && c.alarm.Err() == nil; {
 		var statement *Statement
 		if source == nil {
-			isOnPredecessor := position.Number == 0 && c.chain.Predecessor.ChainID != protocol.Hash{}
-			statement, source, err = c.requestStatement(ctx, position, 0, isOnPredecessor && options.AllowGap)
+			isOnPredecessor := position.Number == 0 && c.hasPredecessor()
+			gaps := refuseGap
+			if isOnPredecessor && options.AllowGap {
+				gaps = allowGapBeforeRange
+			}
+			statement, source, err = c.requestStatement(ctx, position, 0, gaps)
 			if isOnPredecessor && errors.Is(err, ErrUnexplainedBalance) {
 				err = fmt.Errorf("%w: %w", ErrSuccessorGap, err)
 			}
@@ -97,7 +101,7 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, err
 	}
-	statement, err := c.finishStatement(ctx, reader, false)
+	statement, err := c.finishStatement(ctx, reader, refuseGap)
 	if err == nil && (!statement.IsComplete || !c.isRecent(statement.End.TimestampMS) || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")
 	}

@@ -30,7 +30,7 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 	// Blocks follow each other at about their interval, and the factor allows for a chain that catches up.
 	blockCount := 2*uint64(delay/c.chain.BlockInterval()) + c.chain.GetDepth() + 2
 	start := Checkpoint{ChainID: c.chain.ID, Address: address, Number: latest.Number - min(latest.Number, blockCount), TimestampMS: startMS}
-	statement, _, err := c.requestStatement(ctx, start, latest.Number, true)
+	statement, _, err := c.requestStatement(ctx, start, latest.Number, allowAnyGap)
 	if errors.Is(err, ErrUnexplainedBalance) {
 		options.OnError(fmt.Errorf("the watch starts after number %d, without the payments of the last %s: %w", latest.Number, delay.Round(time.Second), err))
 		return empty, nil

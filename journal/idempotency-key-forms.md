@@ -27,6 +27,6 @@ whose key was not canonical. A lookup hashes up to 11 forms.
 is found by other stores only by those bytes: `TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore`. Equal terms cannot decide it, since recurring payments have them.
 It is no regression: version 0.2 took such a pair for two keys even in one store. TypeScript's test of it is
 `known bug: a key that release 0.2.0 paid with unusual padding is paid again by another storage in its trimmed form`.
-The store that paid it indexes its text, in TypeScript during the search after the upgrade. The first version of the fix lacked that, and an independent test paid `order-1 ` again through a batch, which trims its cells.
+The store that paid it indexes its text, in TypeScript during the search after the upgrade. Go also indexes its keys of version 0.1, which an independent test found missing. The first version of the fix lacked that, and an independent test paid `order-1 ` again through a batch, which trims its cells.
 
 **Tests.** `client/key_test.go`, `TestPaddedKeyOfAVersion2StoreIsFoundInAnyForm`, and `keys.test.ts` in TypeScript. The script that showed the prefix's double payment expects a submission, and so stops at the refusal.

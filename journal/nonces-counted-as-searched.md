@@ -14,7 +14,7 @@ referred to an earlier one, `forgetPayment` kept the nonce, and the search passe
 |---|---|
 | Lost or mixed segments | Each segment and index record of version 3 holds a digest of all earlier segments, those of version 2 included. An index record also holds the checksum of each of its segments. A mismatch is `ErrDamagedStore` |
 | A transfer without a reference | The search stores it under its recipient, amount and memo. A request with those terms is refused and names it, until the caller sets `AllowSameTerms` |
-| A store of version 0.2 | Its first search covers the nonces without a stored receipt, unless every endpoint answers that it lacks them. The first version accepted one such answer while an archive was down |
+| A store of version 0.2 | Its first search covers the nonces without a stored receipt, unless every endpoint answers that it lacks them. The first version accepted one such answer while an archive was down. The second also took a lagging history for a pruned one, as an independent test showed: an endpoint must now have passed the nonce, and state that its history is truncated |
 | A store that began under version 0.1 | The same. Its own payments of that time have no reference and are stored under a hash of their keys, so the sender lists those records and recognizes the transfers by ID |
 
 The first fix left stores of version 0.1 out, because `Store` cannot list its keys and a search would have refused every recurring payment. A directory can be listed,

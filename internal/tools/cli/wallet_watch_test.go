@@ -275,3 +275,27 @@ func TestWatchAfterTheLatestBlockOutlastsAnOutageAtItsStart(t *testing.T) {
 		t.Fatalf("the output is %q, expected a position and the payments of 2 and 3", lines)
 	}
 }
+
+func TestFirstWatchPrintsThePaymentsOfAnOutageFromAShortHistory(t *testing.T) {
+	f := newFixture(t)
+	var hasFailed atomic.Bool
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if !hasFailed.Swap(true) {
+			time.Sleep(300 * time.Millisecond)
+			f.AddBlock()
+			f.AddBlock(f.NewTransfer(0, 1, 2, 0))
+			testapi.Refuse(api.CodeOverloaded)(writer, request, next)
+		} else if !request.URL.Query().Has("after") {
+			next.ServeHTTP(writer, request)
+		} else {
+			testapi.EditResponse(func(list *api.TransactionList) {
+				if len(list.Results) > 0 {
+					list.FirstNumber = list.Results[0].Number
+				}
+			})(writer, request, next)
+		}
+	}, "/v1/accounts"), f.Producers...)
+	if output := f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")); !strings.Contains(output, `"credit":"2"`) {
+		t.Fatalf("the output is %q, expected the payment of 2", output)
+	}
+}
