@@ -9,6 +9,7 @@ import (
 
 // HandleMessage implements wire.Handler.
 func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
+	p.lastHeard[sender] = p.node.Uptime
 	if p.gossip.HandleMessage(sender, message) || p.node.Loop.IsClosed() || p.certifier.HandleMessage(sender, message) || p.lists.HandleMessage(sender, message) ||
 		p.surveys.HandleMessage(sender, message) {
 		return

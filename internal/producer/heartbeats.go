@@ -12,7 +12,7 @@ const repairDelay = 150 * time.Millisecond
 func (p *Producer) newHeartbeat() *wire.Heartbeat {
 	heartbeat := &wire.Heartbeat{
 		FinalNumber: p.Ledger.Store.GetHead().Header.Number, Height: p.getBase().Height, LateProducers: p.liveness.GetLateProducers(),
-		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()), Missing: p.server.ListMissingBlocks(),
+		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()), MayBeSealed: p.mayNextBlockBeSealed(), Missing: p.server.ListMissingBlocks(),
 	}
 	for _, session := range p.sessions {
 		if session.IsSealed() {

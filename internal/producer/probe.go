@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/node/health"
@@ -8,13 +9,13 @@ import (
 )
 
 const (
-	probeInterval = time.Second
-	// maxProbeAge is how long an answer shows that a host is running.
-	maxProbeAge = 3 * probeInterval
+	probeInterval = 500 * time.Millisecond
+	// maxProbeAge is how long a message shows that a host is running.
+	maxProbeAge = 3 * time.Second
 )
 
-// This file tells operators which hosts are missing. Votes show that, except in a stall without a seal, where a host that
-// has returned has nothing to vote on. There the producer sends a clock query to the hosts that missed their last vote.
+// This file tells which hosts are running. Votes show that, except in a stall, where a host may have nothing to vote on.
+// There the producer sends a clock query to each silent host whose state matters to operators or to reads.
 
 // isSealOverdue holds before finality counts as stalled, so that the first report of the stall has the answers.
 func (p *Producer) isSealOverdue() bool {
@@ -26,16 +27,36 @@ func (p *Producer) hasMissedVote(host wire.Peer) bool {
 	return !p.certifier.IsResponsive(host) || p.node.Overlay.IsLeaf(host) && p.certifier.IsAbsent(host)
 }
 
-func (p *Producer) probeHostsIfDue() {
-	if p.isSealOverdue() && p.node.IsTimerDue(&p.nextProbe, probeInterval) {
-		p.node.Network.Send(&wire.ClockQuery{}, p.node.FilterHosts(func(host int) bool {
-			return p.hasMissedVote(p.node.Hosts[host]) || p.certifier.IsAbsent(p.node.Hosts[host])
-		})...)
+// isHeardWithin reports whether host is reachable, and its last message is at most maxAge old.
+func (p *Producer) isHeardWithin(host wire.Peer, maxAge time.Duration) bool {
+	lastHeard, exists := p.lastHeard[host]
+	return exists && p.node.Uptime-lastHeard <= maxAge && p.node.IsReachable(host)
+}
+
+// isPoolQuorumHeard reports that this producer would get the votes on a sealed block, or its certificate.
+func (p *Producer) isPoolQuorumHeard() bool {
+	checkerCount := 0
+	for index, host := range p.node.Hosts {
+		if p.isHeardWithin(host, p.Chain.BlockInterval()+maxProbeAge) {
+			checkerCount += int(p.Chain.Hosts[index].CheckerCount)
+		}
 	}
+	return checkerCount >= p.Chain.PoolQuorum()
+}
+
+func (p *Producer) probeHostsIfDue() {
+	isSealOverdue, needsPoolQuorum := p.isSealOverdue(), !p.isHeadRecent() && p.needsPoolQuorum()
+	if !isSealOverdue && !needsPoolQuorum || !p.node.IsTimerDue(&p.nextProbe, probeInterval) {
+		return
+	}
+	p.node.Network.Send(&wire.ClockQuery{}, slices.DeleteFunc(slices.Clone(p.node.Hosts), func(host wire.Peer) bool {
+		isNeeded := needsPoolQuorum || isSealOverdue && (p.hasMissedVote(host) || p.certifier.IsAbsent(host))
+		return !isNeeded || p.isHeardWithin(host, probeInterval)
+	})...)
 }
 
 func (p *Producer) hasAnsweredProbe(peer wire.Peer) bool {
-	return !peer.IsProducer(p.Chain) && p.clock.HasAnsweredWithin(peer, maxProbeAge) && p.node.IsReachable(peer) && p.isSealOverdue()
+	return !peer.IsProducer(p.Chain) && p.isHeardWithin(peer, maxProbeAge) && p.isSealOverdue()
 }
 
 // isAbsent reports whether a producer is suspected, or a host is disconnected or overdue with a vote.

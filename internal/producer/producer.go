@@ -85,6 +85,8 @@ type Producer struct {
 	// nextHeartbeat and nextProbe are uptimes, like each producer's element of nextRepairs.
 	nextHeartbeat, nextProbe time.Duration
 	nextRepairs              []time.Duration
+	// lastHeard holds the uptime of each peer's latest message.
+	lastHeard map[wire.Peer]time.Duration
 	// reportedHeight is the Height of the last heartbeat.
 	reportedHeight uint64
 	hasFailed      bool
@@ -111,7 +113,7 @@ func New(options Options) (*Producer, error) {
 		Chain: chain, Self: wire.Peer(options.Index), Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
-	p.early = instance.NewEarlyMessages(chain)
+	p.early, p.lastHeard = instance.NewEarlyMessages(chain), map[wire.Peer]time.Duration{}
 	if err := p.createFollower(); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package producer
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -86,29 +85,61 @@ func (s *status) checkAdmission() error {
 	return nil
 }
 
+// countVoters counts the voting producers whose heartbeat matches, and this one if it votes and isSelfMatch is set.
+// A producer that abstains has lost its disk or is behind, so its number excludes no later block.
+func (p *Producer) countVoters(isSelfMatch bool, isMatch func(*wire.Heartbeat) bool) int {
+	count := p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting && isMatch(heartbeat) })
+	if isSelfMatch && p.guard.WillVote(p.getBase()) {
+		count++
+	}
+	return count
+}
+
+// countConfirmations counts the voting producers that know no outcome after the served head, and those of them that
+// exclude a seal there too.
+func (p *Producer) countConfirmations() (count, unsealedCount int) {
+	isNotAhead := func(heartbeat *wire.Heartbeat) bool {
+		return heartbeat.FinalNumber <= p.Ledger.Store.GetHead().Header.Number && heartbeat.Height <= p.getBase().Height
+	}
+	return p.countVoters(true, isNotAhead),
+		p.countVoters(!p.mayNextBlockBeSealed(), func(heartbeat *wire.Heartbeat) bool { return isNotAhead(heartbeat) && !heartbeat.MayBeSealed })
+}
+
+func (p *Producer) mayNextBlockBeSealed() bool {
+	return p.backlog.GetHighestNumber() > p.Ledger.Store.GetHead().Header.Number || p.getBase().MayBeSealed()
+}
+
+// needsPoolQuorum reports that enough producers confirm the head, but one that is not heard may have a seal of the next
+// block. Over a third of the producers can exclude that, because the remaining ones are too few for a seal.
+func (p *Producer) needsPoolQuorum() bool {
+	count, unsealedCount := p.countConfirmations()
+	return unsealedCount <= p.node.GetFaultLimit() && p.node.GetFaultLimit() < count && count < len(p.Chain.Producers)
+}
+
+// isHeadRecent is false for a head from the disk, whose age is unknown.
+func (p *Producer) isHeadRecent() bool {
+	return p.backlog.GetHighestNumber() > p.startCertificate.Header.Number && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack
+}
+
 func (p *Producer) findStaleReason() string {
 	head := &p.Ledger.Store.GetHead().Header
-	finalNumber := head.Number
-	// A producer that abstains has lost its disk or is behind, so its number excludes no later block.
-	countVoters := func(maxNumber uint64) int {
-		count := p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting && heartbeat.FinalNumber <= maxNumber })
-		if p.guard.WillVote(p.getBase()) {
-			count++
-		}
-		return count
-	}
 	switch {
 	case p.status.haltReason != "":
 		return p.status.haltReason
 	case p.backlog.IsStale(head) || !p.getBase().IsOpen():
-		return p.syncer.DescribeCatchUp(finalNumber)
-	case p.guard.IsSynchronized() && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack && countVoters(math.MaxUint64) > 0:
+		return p.syncer.DescribeCatchUp(head.Number)
+	case p.guard.IsSynchronized() && p.isHeadRecent() && p.countVoters(true, func(*wire.Heartbeat) bool { return true }) > 0:
 		return ""
-	case countVoters(finalNumber) <= p.node.GetFaultLimit():
-		// With more producers at this number, the remaining ones are too few to have sealed a later block.
-		return fmt.Sprintf("too few producers confirm that number %d is the latest", finalNumber)
+	case p.backlog.GetNextNumber() > head.Number+1 && !p.isHeadRecent():
+		return fmt.Sprintf("number %d is final, and this producer's disk has not finished writing it", head.Number+1)
+	}
+	switch count, _ := p.countConfirmations(); {
+	case count <= p.node.GetFaultLimit():
+		return fmt.Sprintf("too few producers confirm that number %d is the latest", head.Number)
 	case !p.guard.IsSynchronized():
 		return "waiting for a quorum of producers"
+	case p.needsPoolQuorum() && !p.isPoolQuorumHeard():
+		return fmt.Sprintf("number %d may be sealed, and the producers and hosts that this producer does not hear may have made it final", head.Number+1)
 	}
 	return ""
 }
@@ -120,6 +151,7 @@ func (p *Producer) publishStatus() {
 	}
 	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.staleReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
+		state.IsDecided = p.getBase().Height > state.Height
 		if state.IsSealed = p.getBase().IsSealed(); p.backlog.IsEmpty() && p.status.IsStalled() {
 			state.NotReadyReason = health.JoinReasons(state.NotReadyReason, p.findStallCause())
 		}

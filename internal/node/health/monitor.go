@@ -56,6 +56,8 @@ type RoleState struct {
 	// Height is the lowest undecided height, and IsSealed reports a sealed header at it.
 	Height   uint64
 	IsSealed bool
+	// IsDecided reports that the outcome of Height is known, but not synced.
+	IsDecided bool
 	// NotReadyReason tells why the role does not do its work, or is empty.
 	NotReadyReason string
 }
@@ -253,7 +255,9 @@ func (m *Monitor) describeStall(now time.Duration) string {
 		return ""
 	}
 	progress := "has no sealed header"
-	if m.role.IsSealed {
+	if m.role.IsDecided {
+		progress = "is decided, and waits for this node's disk"
+	} else if m.role.IsSealed {
 		progress = "is sealed and lacks votes"
 	}
 	return JoinReasons(

@@ -37,6 +37,8 @@ type Heartbeat struct {
 	Height uint64
 	// IsVoting is false while the sender catches up or abstains at Height, so that its rounds can be skipped.
 	IsVoting bool
+	// MayBeSealed reports that the sender knows a seal or an outcome above FinalNumber, or may have contributed to a seal there.
+	MayBeSealed bool
 	// SealCount is the count of open instances, from Height on, whose seal the sender has.
 	SealCount uint8
 	// LateProducers has a bit for each producer whose rounds the sender skips because it is late.

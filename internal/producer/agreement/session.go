@@ -172,6 +172,9 @@ func (s *Session) IsSealed() bool { return s.isSealed }
 // HasReleasedShare reports whether the instance is open, and a seal may contain this producer's share.
 func (s *Session) HasReleasedShare() bool { return s.IsOpen() && s.sealer.HasReleasedShare() }
 
+// MayBeSealed reports whether the seal is known, or may contain a share of this producer, also from before a restart.
+func (s *Session) MayBeSealed() bool { return s.isSealed || s.options.Log.hasPrecommit(s.ID) }
+
 // HandleMessage takes another producer's message for this instance.
 func (s *Session) HandleMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {

@@ -96,17 +96,8 @@ func (c *Clock) HandleAnswer(sender wire.Peer, answer *wire.ClockAnswer) {
 // HandleConnect makes the next query due, because a host that was absent may complete the quorum.
 func (c *Clock) HandleConnect() { c.nextQuery = 0 }
 
-// HasAnsweredWithin reports whether the host's latest answer is at most maxAge old.
-func (c *Clock) HasAnsweredWithin(host wire.Peer, maxAge time.Duration) bool {
-	return c.isAnswerWithin(c.answers[host.HostIndex(c.Chain)], maxAge)
-}
-
-func (c *Clock) isAnswerWithin(answer hostReading, maxAge time.Duration) bool {
-	return answer.checkerCount > 0 && c.Loop.Elapsed()-answer.elapsed <= maxAge
-}
-
 func (c *Clock) isCurrent(answer hostReading) bool {
-	return c.isAnswerWithin(answer, maxAnswerAge)
+	return answer.checkerCount > 0 && c.Loop.Elapsed()-answer.elapsed <= maxAnswerAge
 }
 
 // getQuorumTime returns the latest time that the clocks of a pool quorum have reached, if one has answered.

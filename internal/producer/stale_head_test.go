@@ -1,0 +1,100 @@
+package producer_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+)
+
+// sealWithoutVotes leaves a sealed block at every producer. Its votes arrive once the filter is removed.
+func (n *network) sealWithoutVotes() {
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.Vote) bool { return true })
+	n.runFor(1100 * time.Millisecond)
+}
+
+func (n *network) readBalance(index int) error {
+	_, err := n.nodes[index].producer.GetAccount(testchain.GetAddress(0))
+	return err
+}
+
+func TestCutOffProducersConfirmNoHeadBelowTheirSeal(t *testing.T) {
+	for name, c := range map[string]struct {
+		groups      []int
+		isRestarted bool
+	}{
+		"without hosts":          {[]int{0, 0, 1, 1, 1, 1, 1, 1}, false},
+		"with a host":            {[]int{0, 0, 1, 1, 0, 1, 1, 1}, false},
+		"a quorum of producers":  {[]int{0, 0, 0, 1, 1, 1, 1, 1}, false},
+		"a quorum that restarts": {[]int{0, 0, 0, 1, 1, 1, 1, 1}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startIdleNetwork(t)
+			n.sealWithoutVotes()
+			n.setPartition(c.groups...)
+			n.links.Filter = nil
+			n.waitForBlocks(1, 3*time.Second)
+			if c.isRestarted {
+				dropMessages(n, func(_, _ wire.Peer, _ *wire.SealShare) bool { return true })
+				for index := range 3 {
+					n.crash(index)
+					n.start(index)
+				}
+			} else {
+				n.runFor(4 * time.Second)
+			}
+			for range 50 {
+				n.runFor(100 * time.Millisecond)
+				n.checkErrorCode(n.readBalance(0), api.CodeNotReady)
+			}
+		})
+	}
+}
+
+func TestBalancesStayReadableInAHaltThatExcludesALaterBlock(t *testing.T) {
+	for name, injectFault := range map[string]func(*network){
+		"all hosts are down":                     func(n *network) { n.crash(4, 5, 6, 7) },
+		"half of the producers are down":         func(n *network) { n.crash(2, 3) },
+		"those and all hosts, before a seal":     func(n *network) { n.crash(2, 3, 4, 5, 6, 7) },
+		"a sealed block, and half the producers": func(n *network) { n.sealWithoutVotes(); n.crash(2, 3, 7) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startIdleNetwork(t)
+			injectFault(n)
+			for range 150 {
+				n.runFor(100 * time.Millisecond)
+				n.check(n.readBalance(0))
+			}
+		})
+	}
+}
+
+func TestProducersWithHungDisksServeNoHeadBelowTheirCertificate(t *testing.T) {
+	n := startIdleNetwork(t)
+	n.sealWithoutVotes()
+	n.links.Filter = func(_, receiver wire.Peer, message wire.Message) bool {
+		_, isVote := message.(*wire.Vote)
+		_, isFinal := message.(*wire.Final)
+		_, isAnnouncement := message.(*wire.Announcement)
+		return receiver > 1 || !isVote && !isFinal && !isAnnouncement
+	}
+	number := n.getFinalNumber() + 1
+	n.waitUntil(3*time.Second, "a certificate", func() bool { return n.nodes[3].records.GetLatestCertificate().Header.Number == number })
+	for _, machine := range n.getProducers()[:2] {
+		// The verification has started, so the commit is the first work that hangs.
+		machine.producer.HandleMessage(3, &wire.Final{Certificate: *n.nodes[3].records.GetLatestCertificate()})
+		machine.loop.MinWorkDelay = time.Hour
+	}
+	n.links.Filter = nil
+	n.runFor(1600 * time.Millisecond)
+	for range 80 {
+		n.runFor(100 * time.Millisecond)
+		n.checkErrorCode(n.readBalance(0), api.CodeNotReady)
+	}
+	if detail := n.nodes[0].producer.GetStatus().Detail; !strings.Contains(detail, "disk has not finished") || strings.Contains(detail, "seal") {
+		t.Errorf("detail is %q, expected the disk as the cause", detail)
+	}
+}
