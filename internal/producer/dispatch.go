@@ -23,6 +23,8 @@ func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
 		p.observer.HandleReport(sender, message)
 	case *wire.Void:
 		p.tracker.HandleVoid(sender, &message.Certificate)
+	case *wire.MissedDeadline:
+		p.tracker.HandleMissedDeadline(sender, message)
 	case *wire.SealedBlock:
 		p.handleSealedBlock(sender, message)
 	case *wire.ClockAnswer:
