@@ -2,10 +2,12 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
-import { MemoryStorage } from '../src/index.ts';
+import { convertAddressToHex, MemoryStorage, type KeyValueStorage } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
+import { decodeEarlierRecord, PaymentRecord } from '../src/wallet/records.ts';
 import { loadFixture } from './support/fixtures.ts';
 import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, MockNetwork, type Behavior } from './support/mock-network.ts';
@@ -20,6 +22,8 @@ const pruneHistory: Behavior = ({ path, transfer }) => {
 };
 const refuseHistory: Behavior = ({ path }) => (HISTORY_PATH.test(path) ? buildRefusal(429, 'overloaded') : undefined);
 const countHistoryRequests = ({ requestLog }: MockNetwork) => requestLog.filter((entry) => /accounts.*transactions/.test(entry)).length;
+
+const hideKeyList = (storage: MemoryStorage): KeyValueStorage => ({ getItem: (key) => storage.getItem(key), setItem: (key, value) => storage.setItem(key, value), removeItem: (key) => storage.removeItem(key) });
 
 /** Returns a storage that has paid one order after `orderCount` orders of another device. */
 async function restoreStorage(orderCount: number) {
@@ -99,10 +103,50 @@ test('the search after an upgrade ends although each pruned history takes severa
   assert.equal(state, 'final');
 });
 
-test('an upgraded storage of release 0.1 refuses the terms of a transfer that it may not have made, and returns its own key', async (context) => {
+test('an upgraded storage of release 0.1 that cannot list its keys refuses the terms of a transfer that it may not have made, and returns its own key', async (context) => {
   const { network, storage } = loadFixture(context, 1);
-  const [wallet, request] = [await openWallet(network, { storage }), { ...REQUEST, memo: 'invoice 1' }];
+  const [wallet, request] = [await openWallet(network, { storage: hideKeyList(storage) }), { ...REQUEST, memo: 'invoice 1' }];
   await assert.rejects(wallet.send(request), { code: 'same_terms' });
   assert.equal((await wallet.send({ ...request, idempotencyKey: 'closed' })).receipt?.transfer.nonce, 0n);
   assert.equal((await wallet.send({ ...request, allowSameTerms: true })).state, 'final');
+});
+
+test('an upgraded storage that lists a record for each nonce needs no history, also to repeat the terms of release 0.1', async (context) => {
+  const { network, storage } = loadFixture(context, 1);
+  network.setProducerBehavior(refuseHistory);
+  const wallet = await openWallet(network, { storage });
+  await wallet.resumePayments();
+  assert.deepEqual([(await wallet.send({ ...REQUEST, memo: 'invoice 1' })).state, countHistoryRequests(network)], ['final', 0]);
+});
+
+test('a listed record of an earlier release is found by any form of its key', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  const { publicKey } = getTestSigner(0);
+  const prefix = `bucketchain/wallet/${convertAddressToHex(getTestAddress(0))}/`;
+  const getValue = (idempotencyKey: string) => new StoredValue(storage, prefix + deriveReference(publicKey, idempotencyKey), PaymentRecord, decodeEarlierRecord);
+  await getValue('padded   ').write({ ...((await getValue('closed').read()) ?? assert.fail()), idempotencyKey: 'padded   ' });
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'padded' })).transfer?.nonce, 0n);
+});
+
+test('the search after an upgrade replaces a damaged record', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  storage.setItem(`bucketchain/wallet/${convertAddressToHex(getTestAddress(0))}/${deriveReference(getTestSigner(0).publicKey, 'closed')}`, 'damaged');
+  const wallet = await openWallet(network, { storage });
+  assert.deepEqual([(await wallet.send(REQUEST)).state, (await wallet.getPayment('closed'))?.receipt?.transfer.nonce], ['final', 0n]);
+});
+
+for (const firstNumber of [0, 2]) {
+  test(`a lagging history with first_number ${firstNumber} does not count as pruned`, async (context) => {
+    const { network, storage } = loadFixture(context, 2);
+    network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, firstNumber) : undefined));
+    const laggingBehavior: Behavior = ({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, firstNumber) : path.includes('/accounts/') ? network.buildAccountAnswer(getElement(network.blocks, 1), getTestAddress(0)) : undefined);
+    if (firstNumber > 0) network.behaviors.producer1 = laggingBehavior;
+    await assert.rejects((await openWallet(network, { storage })).send(FORGOTTEN_REQUEST), { code: 'incomplete_history' });
+  });
+}
+
+test('a history that omits a transfer after an older one does not count as pruned', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList(network.listReceipts(({ nonce }) => nonce === 0n), undefined, 2) : undefined));
+  await assert.rejects((await openWallet(network, { storage })).send(FORGOTTEN_REQUEST), { code: 'incomplete_history' });
 });

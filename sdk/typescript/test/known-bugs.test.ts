@@ -5,6 +5,7 @@ import { hasErrorCode } from '../src/errors.ts';
 import { Certificate } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
+import { loadFixture } from './support/fixtures.ts';
 import { LimitedStorage } from './support/limited-storage.ts';
 import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, encodeField, MockNetwork } from './support/mock-network.ts';
@@ -61,5 +62,12 @@ test('known bug: a history that does not fit fills the storage, and then not eve
   storage.quota = storage.size + 4000;
   await wallet.send({ ...REQUEST, idempotencyKey: 'searched' }).catch(String);
   const result = await wallet.send({ ...REQUEST, idempotencyKey: 'new', isNewKey: true }).then(({ state }) => state, String);
+  expectFailure(() => assert.equal(result, 'final'));
+});
+
+test('known bug: an upgraded storage that lacks a record pays only new keys while a producer withholds its history', async (context) => {
+  const { network, storage } = loadFixture(context, 2);
+  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildRefusal(429, 'overloaded') : undefined));
+  const result = await (await openWallet(network, { storage })).send(REQUEST).then(({ state }) => state, String);
   expectFailure(() => assert.equal(result, 'final'));
 });

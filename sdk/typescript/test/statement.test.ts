@@ -185,26 +185,29 @@ test('a watch compares all endpoints while its blocks look old', async (context)
   assert.deepEqual(requests, ['comparison', 'comparison', 'poll', 'comparison', 'comparison', 'poll']);
 });
 
-test('a first watch reports the payments between its call and its first answer, and no earlier one', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MerchantNetwork(), new AbortController()];
-  await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
-  const client = await network.openClient({ storage: network.storage });
-  nowMs += 100;
-  network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
-  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: (statement) => controller.abort(statement) });
-  nowMs += 500;
-  await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
-  nowMs += 500;
-  network.addBlock();
-  network.setProducerBehavior(undefined);
-  await watch;
-  const { incoming, openingBalance, isComplete, hasLateStart } = controller.signal.reason as Statement;
-  assert.deepEqual([incoming.map(({ credit }) => credit), openingBalance, isComplete, hasLateStart], [[2n], 1n, false, true]);
-  await network.addTransfers([0, MERCHANT_INDEX, 3n, 2n]);
-  assert.deepEqual(await network.watchOnce(), [3n]);
-});
+for (const offsetMs of [-15_000, 0, 15_000]) {
+  test(`a first watch reports the payments between its call and its first answer, and no earlier one, with its clock ${offsetMs} ms ahead`, async (context) => {
+    let nowMs = Date.now();
+    context.mock.method(Date, 'now', () => nowMs);
+    const [network, controller] = [new MerchantNetwork(), new AbortController()];
+    network.testChain.getTimeMs = () => nowMs - offsetMs;
+    await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
+    const client = await network.openClient({ storage: network.storage });
+    nowMs += 100;
+    network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
+    const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: (statement) => controller.abort(statement) });
+    nowMs += 500;
+    await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
+    nowMs += 500;
+    network.addBlock();
+    network.setProducerBehavior(undefined);
+    await watch;
+    const { incoming, openingBalance, isComplete, hasLateStart } = controller.signal.reason as Statement;
+    assert.deepEqual([incoming.map(({ credit }) => credit), openingBalance, isComplete, hasLateStart], [[2n], 1n, false, true]);
+    await network.addTransfers([0, MERCHANT_INDEX, 3n, 2n]);
+    assert.deepEqual(await network.watchOnce(), [3n]);
+  });
+}
 
 for (const [name, neededIndex] of [['the last one before the range', 100], ['its newer half', 255]] as const) {
   test(`a full list of checkpoints keeps ${name}`, async () => {

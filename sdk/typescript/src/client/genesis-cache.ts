@@ -4,7 +4,7 @@ import { hashSpec, verifyGenesis, type Chain } from '../protocol/chain.ts';
 import { encode, fixedBytes, Reader, struct, u32 } from '../protocol/codec.ts';
 import { ZERO_HASH } from '../protocol/hashes.ts';
 import { BLS_KEY_SIZE, Spec } from '../protocol/structures.ts';
-import { StoredValue, type KeyValueStorage } from './storage.ts';
+import { listStorageKeys, StoredValue, type KeyValueStorage } from './storage.ts';
 
 /** 512 KiB as base64. Android's AsyncStorage cannot read a value above 2 MB. */
 const CHUNK_SIZE = 384 << 10;
@@ -77,6 +77,7 @@ export class GenesisCache {
       getItem: (key) => storage.getItem(key),
       setItem: (key, value) => this.writeWithEviction(chain, () => storage.setItem(key, value)),
       removeItem: (key) => storage.removeItem(key),
+      getAllKeys: () => listStorageKeys(storage),
       runExclusive: storage.runExclusive?.bind(storage),
     };
   }

@@ -14,6 +14,13 @@ export interface KeyValueStorage {
   removeItem(key: string): Promise<void> | void;
   /** Runs `operation` under the lock `name`. Only a store that several processes share needs it: the default covers one process, or one origin's tabs. */
   runExclusive?<T>(name: string, operation: () => Promise<T>): Promise<T>;
+  /** Lists the keys, as AsyncStorage does. Without it, a wallet of an earlier release needs its whole history once. localStorage needs none. */
+  getAllKeys?(): Promise<readonly string[]> | readonly string[];
+}
+
+/** Returns the keys of `storage`, or none if it cannot list them. */
+export async function listStorageKeys(storage: KeyValueStorage): Promise<readonly string[]> {
+  return (await storage.getAllKeys?.()) ?? (typeof Storage !== 'undefined' && storage instanceof Storage ? Object.keys(storage) : []);
 }
 
 /** A storage that forgets everything at exit, idempotency keys included. It is for tests and read-only clients. */
@@ -30,6 +37,10 @@ export class MemoryStorage implements KeyValueStorage {
 
   removeItem(key: string): void {
     this.items.delete(key);
+  }
+
+  getAllKeys(): string[] {
+    return [...this.items.keys()];
   }
 }
 

@@ -13,9 +13,11 @@ const MAX_START_DELAY_MS = 250;
 export async function requestWatchStart(client: LightClient, address: Address, callTimeMs: number, { signal, onError }: WatchOptions): Promise<{ position: AccountCheckpoint; statement?: Statement }> {
   const latest = getCheckpoint(await client.readLatestAccount(address, signal));
   const delayMs = Date.now() - callTimeMs;
-  // The device's clock may be behind, and the latest block may be old. Neither must bring in payments from before the call.
-  const timestampMs = BigInt(Math.max(callTimeMs, Number(latest.timestampMs) - delayMs));
-  if (delayMs <= MAX_START_DELAY_MS || timestampMs >= latest.timestampMs) return { position: latest };
+  if (delayMs <= MAX_START_DELAY_MS) return { position: latest };
+  // Neither a clock that is behind nor the last block before a halt must bring in payments from before the call. A clock that is ahead must not hide later ones.
+  const isClockWrong = !client.liveness.agreesWithClock(latest) && (await client.getNetworkState(signal)) === 'live';
+  const timestampMs = BigInt(Math.max(isClockWrong ? 0 : callTimeMs, Number(latest.timestampMs) - delayMs));
+  if (timestampMs >= latest.timestampMs) return { position: latest };
   const { blockIntervalMs, pipelineDepth } = client.chain.parameters;
   // The factor allows for a chain that catches up.
   const blockCount = BigInt(2 * Math.floor(delayMs / blockIntervalMs) + pipelineDepth + 2);

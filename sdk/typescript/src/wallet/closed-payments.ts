@@ -1,8 +1,8 @@
 // The payments that have an outcome, each in its own value or among the imported transfers. The caller holds the lock of the wallet's state.
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, type Hex } from '../bytes.ts';
-import { StoredValue, type KeyValueStorage } from '../client/storage.ts';
-import { requireCondition } from '../errors.ts';
+import { listStorageKeys, StoredValue, type KeyValueStorage } from '../client/storage.ts';
+import { hasErrorCode, requireCondition } from '../errors.ts';
 import { canonicalizeMemo, canonicalizeText, deriveCanonicalReference, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences } from '../protocol/canonical-text.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference, splitMemo } from '../protocol/reference.ts';
@@ -13,6 +13,8 @@ import { decodeEarlierRecord, isDead, PaymentRecord, type IndexSegment, type Pay
 
 const isFinal = (record: PaymentRecord | undefined): boolean => record?.outcome?.kind === 'final';
 const removeReceipt = (record: PaymentRecord): PaymentRecord => ({ ...record, outcome: { kind: 'final', receipt: undefined } });
+
+const RECORD_NAME_PATTERN = /^([0-9a-f]{32}){1,2}$/;
 
 /** Storage version 1 names a record by the hash of its key. */
 const deriveVersion1Name = (keyForm: string): Hex => bytesToHex(sha256(encodeText(keyForm)));
@@ -92,14 +94,31 @@ export class ClosedPayments {
     if (receipt.reference === undefined && isFinal(record)) names.add(hashTerms(receipt.transfer));
     // The iteration includes the names that it adds.
     for (const name of names) {
-      const stored = await this.readRecord(name);
+      const stored = await this.readIntactRecord(name);
       // An earlier storage version has its own payment only under the key's original form.
       if (stored?.idempotencyKey) names.add(deriveCanonicalReference(this.senderKey, stored.idempotencyKey));
       if (isFinal(stored)) continue;
-      const hasOwnValue = stored !== undefined && stored.importedName === undefined;
+      const hasOwnValue = (await this.storage.getItem(this.keyPrefix + name)) !== null;
       await (isRequested || hasOwnValue ? this.getValue(name).write(record) : this.imported.writeRecord(name, record));
     }
     return isFinal(record) ? [...names] : [];
+  }
+
+  /** Returns the nonces that satisfy `isSelected` and whose transfer an earlier release recorded, with the names for the index. It makes those records findable by any form of their keys. */
+  async adoptEarlierRecords(isSelected: (nonce: bigint) => boolean): Promise<{ nonces: bigint[]; names: Hex[] }> {
+    const [nonces, names] = [new Set<bigint>(), new Set<Hex>()];
+    for (const key of await listStorageKeys(this.storage)) {
+      const name = key.slice(this.keyPrefix.length);
+      const record = key.startsWith(this.keyPrefix) && RECORD_NAME_PATTERN.test(name) ? await this.readIntactRecord(name) : undefined;
+      if (!record || !(isFinal(record) || record.outcome?.kind === 'failed') || !isSelected(record.transfer.nonce)) continue;
+      nonces.add(record.transfer.nonce);
+      if (!isFinal(record)) continue;
+      const { idempotencyKey, transfer } = record;
+      const aliases = idempotencyKey ? [idempotencyKey].filter((form) => form !== canonicalizeText(form)).map((form) => deriveCanonicalReference(this.senderKey, form)) : listTransferReferences(this.senderKey, splitMemo(transfer.memo));
+      for (const alias of aliases) await this.writeUnlessFinal(alias, record);
+      for (const indexed of [name, ...aliases]) names.add(indexed);
+    }
+    return { nonces: [...nonces].sort((left, right) => Number(left - right)), names: [...names] };
   }
 
   /** Stores `receipt` under `name`, if that still is the imported record of its transfer. */
@@ -120,6 +139,16 @@ export class ClosedPayments {
 
   private async writeUnlessFinal(name: Hex, record: PaymentRecord): Promise<void> {
     if (!isFinal(await this.readRecord(name))) await this.getValue(name).write(record);
+  }
+
+  /** Returns undefined for a damaged record, which the history can replace. */
+  private async readIntactRecord(name: Hex): Promise<PaymentRecord | undefined> {
+    try {
+      return await this.readRecord(name);
+    } catch (error) {
+      if (!hasErrorCode(error, 'invalid_storage')) throw error;
+      return undefined;
+    }
   }
 
   /** A record's own value is always the later one. */

@@ -1,7 +1,9 @@
+import { readAccount } from '../client/answers.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from '../client/endpoint.ts';
 import { penalizeEndpoint, requestWithFailover } from '../client/failover.ts';
 import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, retryLaterPage } from '../client/history.ts';
 import type { LightClient } from '../client/light-client.ts';
+import { isSuccessor } from '../client/statements.ts';
 import { BucketchainError, requireValid } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import { deriveAddress } from '../protocol/hashes.ts';
@@ -18,12 +20,14 @@ interface SearchProgress {
   cursors: Map<Endpoint, string | undefined>;
   /** The `first_number` of each endpoint whose history has been read from its newest page to its end. */
   firstNumbers: Map<Endpoint, bigint | undefined>;
+  /** Each endpoint can have pruned only nonces below this: below the account's as it proved that before its newest page, since it may lag, and below any that it served. */
+  pruningLimits: Map<Endpoint, bigint>;
 }
 
 /** Each wallet's last search, if it ran out of time. */
 const interruptedSearches = new WeakMap<PaymentStore, SearchProgress>();
 
-/** No endpoint served every transfer. `reason` is `missing` if each one served its whole history, `refused` if one answered at all, and otherwise `unreachable`. */
+/** No endpoint served every transfer. `reason` is `missing` if each one has pruned the missing ones, `refused` if one answered at all, and otherwise `unreachable`. */
 export class HistorySearchError extends BucketchainError {
   readonly reason: 'missing' | 'refused' | 'unreachable';
 
@@ -36,7 +40,7 @@ export class HistorySearchError extends BucketchainError {
 /**
  * Saves the receipt of each transfer from `address` with a nonce from `firstNonce` to before `endNonce` that `excludedNonces` lacks, or throws a
  * HistorySearchError. Nonces enumerate an account's transfers, so an endpoint cannot hide one. Verified positions must fall, so the true history bounds the work.
- * Only with `needsEveryEndpoint` does it try more endpoints than other reads.
+ * Only with `needsEveryEndpoint` does it try more endpoints than other reads, and can the reason be `missing`.
  */
 export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, firstNonce: bigint, endNonce: bigint, signal: AbortSignal, needsEveryEndpoint = false): Promise<void> {
   let coveredNonces = excludedNonces;
@@ -49,8 +53,8 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
     throw error;
   };
   const [range, interrupted] = [`${firstNonce}/${endNonce}`, interruptedSearches.get(store)];
-  const progress: SearchProgress = interrupted?.range === range ? interrupted : { range, lastCursor: undefined, cursors: new Map(), firstNumbers: new Map() };
-  const { lastCursor, cursors, firstNumbers } = progress;
+  const progress: SearchProgress = interrupted?.range === range ? interrupted : { range, lastCursor: undefined, cursors: new Map(), firstNumbers: new Map(), pruningLimits: new Map() };
+  const { lastCursor, cursors, firstNumbers, pruningLimits } = progress;
   interruptedSearches.delete(store);
   /** Reads from `cursor` until the search is complete or the history ends. `isFromNewest` says that `endpoint` has served all pages before `cursor`. */
   const readPages = async (endpoint: Endpoint, options: RequestOptions, cursor: string | undefined, isFromNewest: boolean) => {
@@ -59,9 +63,13 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
       requireValid(position < (previousPosition ?? Infinity), 'a page does not advance');
       previousPosition = position;
     };
+    const observeTransfer = (transfer: UnsignedTransfer) => {
+      if (transfer.nonce < (pruningLimits.get(endpoint) ?? 0n) && deriveAddress(transfer.senderKey) === address) pruningLimits.set(endpoint, transfer.nonce);
+      return isSelected(transfer);
+    };
     try {
       do {
-        const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, isSelected, onLastPosition }).catch(noteFailure);
+        const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, isSelected: observeTransfer, onLastPosition }).catch(noteFailure);
         const { receipts, nextCursor, firstNumber } = await (cursor === undefined ? requestPage() : retryLaterPage(requestPage, options.signal));
         await store.saveReceipts(receipts);
         coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
@@ -78,15 +86,28 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
       }
     }
   };
+  const readPruningLimit = async (endpoint: Endpoint, { signal: attemptSignal }: RequestOptions) => {
+    try {
+      pruningLimits.set(endpoint, (await readAccount(client.verifier, endpoint, address, 0n, { signal: attemptSignal })).nonce);
+    } catch (error) {
+      if (!isEndpointFault(error)) throw error;
+    }
+  };
+  const hasPrunedMissingNonces = (endpoint: Endpoint) => {
+    const isTruncated = firstNumbers.has(endpoint) && ((firstNumbers.get(endpoint) ?? Infinity) > 1n || isSuccessor(client));
+    const limit = pruningLimits.get(endpoint) ?? 0n;
+    return isTruncated && findMissingNonce(coveredNonces, limit > firstNonce ? limit : firstNonce) >= endNonce;
+  };
   await requestWithFailover([client.producers], async (endpoint, options) => {
     // The cursor is another endpoint's claim, so only a search from the newest page can show that a nonce is missing.
     if (lastCursor !== undefined && !cursors.has(endpoint)) await readPages(endpoint, options, lastCursor, false);
+    if (needsEveryEndpoint && !isComplete() && !cursors.has(endpoint)) await readPruningLimit(endpoint, options);
     if (!isComplete() && !firstNumbers.has(endpoint)) await readPages(endpoint, options, cursors.get(endpoint), true);
     if (isComplete()) return;
-    reason = firstNumbers.size === client.producers.length ? 'missing' : 'refused';
+    reason = 'refused';
     throw new BucketchainError('unavailable', `its history, with first_number ${firstNumbers.get(endpoint) ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
   }, { hedgeTimer: client.historyTimer, needsEveryEndpoint, signal }).catch((error: unknown) => {
     if (signal.aborted) interruptedSearches.set(store, progress);
-    throw isEndpointFault(error) ? new HistorySearchError(error, reason) : error;
+    throw isEndpointFault(error) ? new HistorySearchError(error, firstNumbers.size > 0 && client.producers.every(hasPrunedMissingNonces) ? 'missing' : reason) : error;
   });
 }

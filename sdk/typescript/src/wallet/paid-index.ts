@@ -1,4 +1,4 @@
-// A storage cannot list its keys, so a lost record would read as "never paid". The index names every final record.
+// A lost record would read as "never paid". The index names every final record.
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, type Hex } from '../bytes.ts';
 import { StoredValue, type KeyValueStorage } from '../client/storage.ts';

@@ -76,6 +76,7 @@ export class PaymentStore {
   private readonly closedPayments: ClosedPayments;
   private readonly onOutcome: OutcomeListener;
   private readonly waiting: WaitingPayments;
+  private hasListedRecords = false;
 
   constructor(client: LightClient, senderKey: Hex, waiting: WaitingPayments, onOutcome: OutcomeListener) {
     const key = `${client.storagePrefix}wallet/${convertAddressToHex(deriveAddress(senderKey))}`;
@@ -226,6 +227,17 @@ export class PaymentStore {
         const receipt = receipts[index];
         if (receipt && importedName !== undefined) await this.closedPayments.attachReceipt(importedName, receipt);
       }
+    });
+  }
+
+  /** Counts those of the `earlierNonces` as known whose records the storage lists. It lists them once in each process. */
+  adoptEarlierRecords(): Promise<void> {
+    return this.withState(async (state) => {
+      const { earlierNonces, knownNonces, paidIndex } = state;
+      if (this.hasListedRecords || earlierNonces.every(({ start, end }) => findMissingNonce(knownNonces, start) >= end)) return;
+      const { nonces, names } = await this.closedPayments.adoptEarlierRecords((nonce) => hasNonce(earlierNonces, nonce) && !hasNonce(knownNonces, nonce));
+      if (nonces.length > 0) await this.state.write({ ...state, knownNonces: nonces.reduce(addNonce, knownNonces), paidIndex: await this.closedPayments.index.appendNames(paidIndex, names) });
+      this.hasListedRecords = true;
     });
   }
 

@@ -243,6 +243,7 @@ export class PaymentSigner {
   /** Records the final transfers that may have paid `payments`, but for those that a delivery is resolving, or throws `incomplete_history`. */
   private async importOtherTransfers(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
     const { client, store, isActive, isOnlyDevice } = this.options;
+    await store.adoptEarlierRecords();
     const state = await store.readState();
     const { accountNonce = 0n, knownNonces, earlierNonces, openPayments } = state;
     const firstNonce = payments.reduce((min, terms) => ((terms.firstNonce ?? min) < min ? (terms.firstNonce ?? min) : min), accountNonce);
