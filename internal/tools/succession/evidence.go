@@ -1,8 +1,10 @@
 package succession
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -29,16 +31,14 @@ type Evidence struct {
 // CheckLastBlock returns nil if no block after the final block start has a certificate, or can ever get one.
 // That needs a pool quorum of statements that end at start or earlier, since any two quorums share an honest host.
 func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
-	if e.OwnInvalid != nil && e.OwnInvalid.ParentHash == start.HeaderHash {
-		return fmt.Errorf("%w: the successor reverts number %d, which has a certificate and a valid fraud proof, and every block after it", ErrUnproven, e.OwnInvalid.Number)
-	}
-	if err := checkNotReverted(start, e.OwnFinal, "this operator's node"); err != nil {
+	isInvalid := e.findInvalidBlocks(start)
+	if err := checkNotReverted(start, e.OwnFinal, isInvalid, "this operator's node"); err != nil {
 		return err
 	}
 	hasStopped := map[*protocol.Host]bool{}
 	stoppedCount, highestNumber := 0, start.Number
 	for _, statement := range e.Statements {
-		if err := checkNotReverted(start, statement.Final, statement.Host.Name); err != nil {
+		if err := checkNotReverted(start, statement.Final, isInvalid, statement.Host.Name); err != nil {
 			return err
 		}
 		highestNumber = max(highestNumber, statement.LastNumber)
@@ -46,6 +46,9 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 			hasStopped[statement.Host] = true
 			stoppedCount += int(statement.Host.CheckerCount)
 		}
+	}
+	if len(isInvalid) > 0 {
+		return fmt.Errorf("%w: the successor reverts number %d, which has a certificate and a valid fraud proof, and its descendants", ErrUnproven, e.OwnInvalid.Number)
 	}
 	if e.HasOwnAlarm {
 		return fmt.Errorf("%w: this operator's node has an alarm, so too much stake is dishonest for stop statements to exclude one", ErrUnproven)
@@ -60,8 +63,26 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 	return err
 }
 
-func checkNotReverted(start protocol.Predecessor, final *protocol.Header, source string) error {
-	if final == nil || final.Number < start.Number || final.Hash() == start.HeaderHash {
+// findInvalidBlocks returns the hashes of OwnInvalid and of the headers that are known to descend from it, if it is the child of start.
+func (e *Evidence) findInvalidBlocks(start protocol.Predecessor) map[protocol.Hash]bool {
+	if e.OwnInvalid == nil || e.OwnInvalid.ParentHash != start.HeaderHash {
+		return nil
+	}
+	isInvalid, headers := map[protocol.Hash]bool{e.OwnInvalid.Hash(): true}, []*protocol.Header{cmp.Or(e.OwnFinal, e.OwnInvalid)}
+	for _, statement := range e.Statements {
+		headers = append(headers, statement.Final)
+	}
+	slices.SortFunc(headers, func(a, b *protocol.Header) int { return cmp.Compare(a.Number, b.Number) })
+	for _, header := range headers {
+		if isInvalid[header.ParentHash] {
+			isInvalid[header.Hash()] = true
+		}
+	}
+	return isInvalid
+}
+
+func checkNotReverted(start protocol.Predecessor, final *protocol.Header, isInvalid map[protocol.Hash]bool, source string) error {
+	if final == nil || final.Number < start.Number || final.Hash() == start.HeaderHash || isInvalid[final.Hash()] {
 		return nil
 	}
 	return fmt.Errorf("%w: it starts from number %d, but %s has the certificate of number %d, block %s", ErrReverts, start.Number, source, final.Number, final.Hash())

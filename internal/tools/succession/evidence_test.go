@@ -45,7 +45,8 @@ func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
 	chain, start := &protocol.Chain{Hosts: []protocol.Host{{CheckerCount: 1}}}, &protocol.Header{Number: 5}
 	child := &protocol.Header{Number: 6, ParentHash: start.Hash()}
 	grandchild := &protocol.Header{Number: 7, ParentHash: child.Hash()}
-	for invalid, expected := range map[*protocol.Header]error{child: ErrUnproven, grandchild: ErrReverts, nil: ErrReverts} {
+	sibling := &protocol.Header{Number: 6, Height: 1, ParentHash: start.Hash()}
+	for invalid, expected := range map[*protocol.Header]error{child: ErrUnproven, sibling: ErrReverts, grandchild: ErrReverts, nil: ErrReverts} {
 		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{&chain.Hosts[0], 7, grandchild}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, expected) {
 			t.Errorf("with the invalid header %v the error is %v, expected %v", invalid, err, expected)
