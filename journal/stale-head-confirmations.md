@@ -25,7 +25,7 @@ A later independent test of gateways showed three more cases, all because a conf
 |---|---|---|
 | A gateway was cut off, and kept the statuses of its hosts | 5 s | A confirmation lasts 1.5 s. Hosts are polled every 500 ms while no source supplies one |
 | Two gateways listed each other, and lost their producer | The stall timeout | A gateway's status has the age of its own confirmation, and passes on no younger one. A hop count was rejected: it ends a cycle only after 16 polls |
-| The only upstream was a gateway that was catching up | As long as that took | A new head counts by itself only if some upstream is current. The head's timestamp was rejected, because a steady lag looks like a wrong clock |
+| The only upstream was a gateway that was catching up | As long as that took | A new head counts only with a current upstream's answer of the last 1.5 s. The first version took an older answer, or none, which a retest broke with a congested link. The head's timestamp was rejected, because a steady lag looks like a wrong clock |
 
 ## Cost and limits
 

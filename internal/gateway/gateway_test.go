@@ -107,6 +107,7 @@ func TestSealedBlocksAreExecutedEarlyAndServedOnlyOnceFinal(t *testing.T) {
 	f.deliver(f.second, newFinal(child), newFinal(parent))
 	f.requireHead(child)
 	<-changed.Done()
+	f.receiveStatus(api.Status{ChainID: network.Chain.ID, Role: api.RoleProducer, FinalNumber: child.Header.Number, Ready: true})
 	account, err := f.GetAccount(testchain.GetAddress(1))
 	f.check(err)
 	if slot, err := network.Chain.VerifyAccountProof(&child.Header, &account.Proof); err != nil || slot.Balance != protocol.TestAccountBalance+10 {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// headSlack is how long after the next block is due a head counts as the latest without an upstream's confirmation.
+	// headSlack is how long after the next block is due a head counts as the latest without a confirmation of its number.
 	headSlack = 500 * time.Millisecond
 	// maxGoingFeeHops ends a going fee that only circulates among gateways.
 	maxGoingFeeHops = 16
@@ -35,11 +35,10 @@ func (g *Gateway) findStaleReason(head *protocol.Header) string {
 		return fmt.Sprintf("catching up from number %d to %d", head.Number, g.backlog.GetHighestNumber())
 	case g.executor.scope == nil:
 		return "waiting for a snapshot of the state"
-	case head.Number > g.startNumber && g.health.GetTimeSinceHead() < g.Chain.BlockInterval()+headSlack && !g.options.Upstreams.AreAllBehind():
-		return ""
 	}
 	// Balances stay provable during a halt, as long as the gateway can tell a halt from its own isolation.
-	if g.options.Upstreams.ConfirmHead(head.Number) {
+	hasJustArrived := head.Number > g.startNumber && g.health.GetTimeSinceHead() < g.Chain.BlockInterval()+headSlack
+	if g.options.Upstreams.ConfirmHead(head.Number, hasJustArrived) {
 		return ""
 	}
 	return fmt.Sprintf("no upstream confirms that number %d is the latest", head.Number)

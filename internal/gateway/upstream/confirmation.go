@@ -15,9 +15,10 @@ const maxConfirmationAge = 3 * sourcePollInterval
 // confirmation is the result of one successful poll. It is immutable.
 type confirmation struct {
 	// isCurrent is set if the node took its head for the latest.
-	isCurrent bool
-	// time is that of the answer, or on a gateway that of the answer which confirms its head. It is zero without one.
-	time time.Time
+	isCurrent  bool
+	answerTime time.Time
+	// relayAge is the age of a gateway's own confirmation at answerTime, or maxConfirmationAge without one.
+	relayAge time.Duration
 }
 
 // storeStatus stores the result of a poll, which is nil after a failure. sentNumber is that field at the poll's start.
@@ -37,54 +38,51 @@ func (n *Node) readConfirmation(ctx context.Context, status *api.Status) *confir
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
 		_, err := n.GetAccount(ctx, protocol.Address{})
-		return &confirmation{err == nil, time.Now()}
+		return &confirmation{err == nil, time.Now(), 0}
 	case status.Role != api.RoleGateway:
-		return &confirmation{status.Ready, time.Now()}
+		return &confirmation{status.Ready, time.Now(), 0}
 	case status.ConfirmationAgeMS == nil:
-		return &confirmation{isCurrent: status.Ready}
+		return &confirmation{status.Ready, time.Now(), maxConfirmationAge}
 	}
-	return &confirmation{true, time.Now().Add(-time.Duration(*status.ConfirmationAgeMS) * time.Millisecond)}
+	return &confirmation{true, time.Now(), time.Duration(*status.ConfirmationAgeMS) * time.Millisecond}
 }
 
-// AreAllBehind reports whether some upstreams answer, and none takes its head for the latest. Their blocks may then be old.
-func (s *Set) AreAllBehind() (isAnswered bool) {
-	for peer := range s.ListStatuses {
-		if s.getNode(peer).confirmation.Load().isCurrent {
-			return false
+// ConfirmHead reports whether number has a confirmation. If it has just arrived, a recent answer of any current upstream suffices,
+// which shows that the link and the upstream do not lag. Unless a source supplies that, hosts are polled as often as sources.
+func (s *Set) ConfirmHead(number uint64, hasJustArrived bool) (isConfirmed bool) {
+	for peer, status := range s.ListStatuses {
+		node := s.getNode(peer)
+		answer := node.confirmation.Load()
+		if node.getConfirmationAge(status, number) < maxConfirmationAge || hasJustArrived && answer.isCurrent && time.Since(answer.answerTime) < maxConfirmationAge {
+			if isConfirmed = true; node.isSource.Load() {
+				return true
+			}
 		}
-		isAnswered = true
 	}
-	return isAnswered
-}
-
-// ConfirmHead reports whether number has a confirmation. Unless a source supplies it, hosts are polled as often as sources.
-func (s *Set) ConfirmHead(number uint64) bool {
-	if _, isConfirmed := s.findCurrentUpstream(number, true); isConfirmed {
-		return true
+	if s.hostsNeededTime.Store(new(time.Now())); !isConfirmed {
+		_, isConfirmed = s.findHostMajority(number)
 	}
-	s.hostsNeededTime.Store(new(time.Now()))
-	_, isConfirmed := s.GetConfirmationAge(number)
 	return isConfirmed
 }
 
 // GetConfirmationAge returns the time since upstreams claimed that number is the latest final one, if that is below maxConfirmationAge.
 func (s *Set) GetConfirmationAge(number uint64) (_ time.Duration, isConfirmed bool) {
-	if age, exists := s.findCurrentUpstream(number, false); exists {
+	age := maxConfirmationAge
+	for peer, status := range s.ListStatuses {
+		age = min(age, s.getNode(peer).getConfirmationAge(status, number))
+	}
+	if age < maxConfirmationAge {
 		return age, true
 	}
 	return s.findHostMajority(number)
 }
 
-// findCurrentUpstream returns the age of the newest answer of an upstream that is current at number.
-func (s *Set) findCurrentUpstream(number uint64, isSourceRequired bool) (age time.Duration, exists bool) {
-	age = maxConfirmationAge
-	for peer, status := range s.ListStatuses {
-		node := s.getNode(peer)
-		if answer := node.confirmation.Load(); answer.isCurrent && node.getClaimedNumber(status) == number && (node.isSource.Load() || !isSourceRequired) {
-			age = min(age, time.Since(answer.time))
-		}
+// getConfirmationAge returns maxConfirmationAge unless the node is current at number.
+func (n *Node) getConfirmationAge(status *api.Status, number uint64) time.Duration {
+	if answer := n.confirmation.Load(); answer.isCurrent && n.getClaimedNumber(status) == number {
+		return time.Since(answer.answerTime) + answer.relayAge
 	}
-	return age, age < maxConfirmationAge
+	return maxConfirmationAge
 }
 
 // findHostMajority returns the age of the oldest answer of the hosts at number. No host can tell a halt from its own isolation,
@@ -93,7 +91,7 @@ func (s *Set) findHostMajority(number uint64) (oldestAge time.Duration, exists b
 	confirmingNames := map[string]bool{}
 	for peer, status := range s.ListStatuses {
 		node := s.getNode(peer)
-		claimed, age := node.getClaimedNumber(status), time.Since(node.confirmation.Load().time)
+		claimed, age := node.getClaimedNumber(status), time.Since(node.confirmation.Load().answerTime)
 		// The producers may have stopped after they sent the last certificates to this gateway alone.
 		if status.Role == api.RoleChecker && age < maxConfirmationAge && claimed <= number && claimed+s.Chain.GetDepth() >= number {
 			confirmingNames[status.Name], oldestAge = true, max(oldestAge, age)

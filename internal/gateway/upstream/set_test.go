@@ -124,15 +124,15 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 				node.storeStatus(t.Context(), status, 0)
 			}
 		}
-		if set.ConfirmHead(head) != test.expected {
+		if set.ConfirmHead(head, false) != test.expected {
 			t.Errorf("%s: ConfirmHead is %t", name, !test.expected)
 		}
 		for _, node := range set.nodes {
 			if answer := node.confirmation.Load(); answer != nil {
-				node.confirmation.Store(&confirmation{answer.isCurrent, answer.time.Add(-maxConfirmationAge)})
+				node.confirmation.Store(&confirmation{answer.isCurrent, answer.answerTime.Add(-maxConfirmationAge), answer.relayAge})
 			}
 		}
-		if set.ConfirmHead(head) {
+		if set.ConfirmHead(head, false) || set.ConfirmHead(head, true) {
 			t.Errorf("%s: old answers confirm the head", name)
 		}
 	}
@@ -143,7 +143,7 @@ func TestHostsArePolledOftenOnlyWhileTheyAreNeeded(t *testing.T) {
 		set := NewSet(Options{Chain: network.Chain})
 		for _, expected := range []time.Duration{hostPollInterval, sourcePollInterval, hostPollInterval} {
 			if expected == sourcePollInterval {
-				time.AfterFunc(time.Millisecond, func() { set.ConfirmHead(1) })
+				time.AfterFunc(time.Millisecond, func() { set.ConfirmHead(1, false) })
 			}
 			startTime := time.Now()
 			time.Sleep(sourcePollInterval / 2) // The poll's duration.
