@@ -92,6 +92,10 @@ func TestListsOfASignedSetSurviveAPowerLoss(t *testing.T) {
 			if !slices.ContainsFunc(listSent[wire.CertifiedList](n.network, host, 0), func(served *wire.CertifiedList) bool { return served.List.Proposal.Hash() == proposal.Hash() }) {
 				t.Errorf("peer %d does not serve the list", host.peer)
 			}
+			answer, err := host.AnswerGateway(&wire.ListRequest{Hashes: block.Certificate.ListSet})
+			if stored, _ := answer.(*wire.StoredLists); err != nil || stored == nil || len(stored.Lists) != 1 {
+				t.Errorf("peer %d answers a gateway with %v and the error %v, expected the list", host.peer, answer, err)
+			}
 		}
 	})
 }

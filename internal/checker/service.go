@@ -103,6 +103,9 @@ func (h *Host) AnswerGateway(message wire.Message) (wire.Message, error) {
 	switch request := message.(type) {
 	case *wire.FinalRequest:
 		return h.readFinal(cmp.Or(request.Number, h.options.Records.GetLatestCertificate().Header.Number), nil)
+	case *wire.ListRequest:
+		lists, err := h.buckets.Store.FindLists(request.Hashes)
+		return &wire.StoredLists{Lists: lists}, err
 	case *wire.StoredBucketsRequest:
 		answer, size, err := h.buckets.Store.ReadBuckets(request)
 		if size == 0 {
