@@ -25,15 +25,15 @@ A later independent test of gateways showed three more cases, all because a conf
 |---|---|---|
 | A gateway was cut off, and kept the statuses of its hosts | 5 s | A confirmation lasts 1.5 s. Hosts are polled every 500 ms while no source supplies one |
 | Two gateways listed each other, and lost their producer | The stall timeout | A gateway's status has the age of its own confirmation, and passes on no younger one. A hop count was rejected: it ends a cycle only after 16 polls |
-| The only upstream was a gateway that was catching up | As long as that took | A new head counts only with a current upstream's answer of the last 1.5 s. The first version took an older answer, or none, which a retest broke with a congested link. The head's timestamp was rejected, because a steady lag looks like a wrong clock |
+| The only upstream was a gateway that was catching up | As long as that took | A new head counts only with a current upstream's answer of the last 1.5 s that is at most 500 ms of blocks ahead. The first version took an answer of any age and number, or none, which a retest broke with a congested link. The head's timestamp was rejected, because a steady lag looks like a wrong clock |
 
 ## Cost and limits
 
 A producer that is not ready gets one balance read from each gateway every 500 ms. Without such a source, each of its hosts gets two status requests a second. A gateway with only hosts may refuse reads for up to 500 ms at the start of a halt.
 A gateway of release 0.2.0 confirms nothing, and in a halt neither does a producer with a round trip over 750 ms.
 The first version paused 500 ms after each poll, which an independent retest showed to refuse reads from a round trip of 500 ms on. A gateway behind another now also serves reads in a halt.
-A gateway that is cut off together with most of its hosts takes that for a halt.
+A gateway that is cut off together with most of its hosts takes that for a halt. An answer can itself be 2 s in transit, so a congested link still gave balances up to 2.9 s old.
 
 ## Tests
 
-`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt`, `TestNewHeadIsOldWhileEveryUpstreamIsBehind`, `TestHostsArePolledOftenOnlyWhileTheyAreNeeded` and `TestProducersWithEmptyDisksConfirmNoHead`.
+`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt`, `TestNewHeadNeedsACurrentUpstreamNearIt`, `TestHostsArePolledOftenOnlyWhileTheyAreNeeded` and `TestProducersWithEmptyDisksConfirmNoHead`.

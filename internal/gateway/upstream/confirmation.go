@@ -47,13 +47,14 @@ func (n *Node) readConfirmation(ctx context.Context, status *api.Status) *confir
 	return &confirmation{true, time.Now(), time.Duration(*status.ConfirmationAgeMS) * time.Millisecond}
 }
 
-// ConfirmHead reports whether number has a confirmation. If it has just arrived, a recent answer of any current upstream suffices,
-// which shows that the link and the upstream do not lag. Unless a source supplies that, hosts are polled as often as sources.
+// ConfirmHead reports whether number has a confirmation. If it has just arrived, a recent answer of a current upstream that is at
+// most one poll's blocks ahead suffices. Unless a source supplies that, hosts are polled as often as sources.
 func (s *Set) ConfirmHead(number uint64, hasJustArrived bool) (isConfirmed bool) {
 	for peer, status := range s.ListStatuses {
 		node := s.getNode(peer)
 		answer := node.confirmation.Load()
-		if node.getConfirmationAge(status, number) < maxConfirmationAge || hasJustArrived && answer.isCurrent && time.Since(answer.answerTime) < maxConfirmationAge {
+		isNear := answer.isCurrent && time.Since(answer.answerTime) < maxConfirmationAge && status.FinalNumber <= number+s.Chain.CountBlocks(sourcePollInterval)
+		if hasJustArrived && isNear || node.getConfirmationAge(status, number) < maxConfirmationAge {
 			if isConfirmed = true; node.isSource.Load() {
 				return true
 			}
