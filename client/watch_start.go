@@ -22,8 +22,11 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 	}
 	latest, delay := account.GetCheckpoint(), time.Since(options.StartTime)
 	empty := &Statement{Start: latest, End: latest}
-	// The local clock may be behind, and the latest block may be old. Neither must bring in payments from before the call.
-	startMS := uint64(max(options.StartTime.UnixMilli(), int64(latest.TimestampMS)-delay.Milliseconds()))
+	startMS := latest.TimestampMS - min(latest.TimestampMS, uint64(delay.Milliseconds()))
+	// That is too early by the latest block's age, which only a correct clock can tell.
+	if isHalted := err != nil; isHalted || c.agreesWithClock(latest.TimestampMS) {
+		startMS = max(startMS, uint64(options.StartTime.UnixMilli()))
+	}
 	if delay <= maxStartDelay || startMS >= latest.TimestampMS {
 		return empty, nil
 	}

@@ -299,3 +299,25 @@ func TestFirstWatchPrintsThePaymentsOfAnOutageFromAShortHistory(t *testing.T) {
 		t.Fatalf("the output is %q, expected the payment of 2", output)
 	}
 }
+
+func TestFirstWatchWithAWrongClockPrintsThePaymentsOfAnOutage(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			f := newFixture(t)
+			f.SetClockOffset(offset)
+			var hasFailed atomic.Bool
+			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				if hasFailed.Swap(true) {
+					next.ServeHTTP(writer, request)
+					return
+				}
+				time.Sleep(300 * time.Millisecond)
+				f.AddBlock(f.NewTransfer(0, 1, 2, 0))
+				testapi.Refuse(api.CodeOverloaded)(writer, request, next)
+			}, "/v1/accounts"), f.Producers...)
+			if output := f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")); !strings.Contains(output, `"credit":"2"`) {
+				t.Fatalf("the output is %q, expected the payment of 2", output)
+			}
+		})
+	}
+}
