@@ -183,7 +183,7 @@ Each of these changes was applied on its own, to see whether the tests of `inter
   and a round reaches only the leaves for which one of its four paths is honest. Answers add up across rounds.
 - Shared lists come from a coordinator's own earlier rounds, so one of many unpinned hosts rarely has any.
 - A survey loses an answer whose round trip exceeds 5 s.
-- One dishonest host can keep the network at 3 rounds a second, and one dishonest mesh host can make every host sign 3 more answers a second.
+- One dishonest host can start [one round in 64 s at each coordinator](imposed-work.md), or 3 a second during a halt. One dishonest mesh host can make every host sign 3 more answers a second.
   If all coordinators are dishonest, they can save the epochs of 131 s for one burst of about 400 signatures.
 - An old disk, together with two seals at one height of which one is hidden from the answering quorum, counts toward the 30%.
 - For a list that it confirmed and forgot, an old disk counts toward the 30% even without a second seal: the hosts that answer before its vote

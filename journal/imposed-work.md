@@ -16,3 +16,21 @@ With k flooding origins, an honest one keeps 1 / (k + 1) of the link and of the 
 Taking an envelope costs one pass over the waiting origins.
 
 Serving one envelope of each origin in turn was built first. It admits the honest envelope, but behind a whole buffer of large ones, which takes 7 s at 10 Mbit/s.
+
+## One host kept every host signing survey answers
+
+Any request started the coordinator's next round, so one host's requests cost every host up to 3 signatures a second.
+
+A coordinator now delays a host once a round has given it a pool quorum of hosts that are not recovering: for 8 s, doubling to 64 s. A delayed host still joins the rounds of others.
+No delay applies while the coordinator's latest block is older than an interval plus 1 s, since finality may then need that host. Nor does one for the next 6 blocks,
+in which a restarted host [collects late answers](old-disks-lose-a-list.md). A first version lacked that exemption.
+
+| Case | Result |
+|---|---|
+| One host keeps requesting | One round in 64 s at each coordinator |
+| A leaf restarts within its delay, or loses that result | It waits 1 s more for each scheduled coordinator that served it before. In a long crash loop that is at most 64 s |
+| Dozens of dishonest requesters, a dishonest coordinator, or a halt | The [schedule's bound](host-recovery.md#limits) applies, as before |
+
+The last case cannot be lowered without slowing honest recovery. A request with a new nonce is what every restart sends, and a query does not show who asked.
+
+`TestOneHostCannotKeepEveryHostSigningSurveyAnswers` and `TestServedRequesterIsDelayedUnlessItIsNeeded` fail without the fix.

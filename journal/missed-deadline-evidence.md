@@ -39,5 +39,5 @@ A certificate for each resolving number, which costs up to 216 pairing checks wh
 
 ## Tests
 
-`TestMissedDeadlineAlarmReachesEveryHost`, `TestRestartedHostChecksTheDeadlineOfAStoredList`, `TestMissedDeadlineInAnUpstreamsAlarmStopsTheGateway`,
+`TestMissedDeadlineAlarmReachesEveryHost`, `TestRestartedHostChecksTheDeadlineOfAStoredList`, `TestMissedDeadlineInAnUpstreamsAlarmStopsTheGateway`, `TestEvidenceOfAMissedDeadlineHaltsProducer`,
 `TestEvidenceOfAMissedDeadlineRaisesADurableAlarmAndIsPassedOn`, `TestFalseEvidenceOfAMissedDeadlineHasNoEffect` and `TestBothAuditsVerifyTheEvidenceOfAnAlarm`.

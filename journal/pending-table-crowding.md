@@ -16,4 +16,4 @@ An evicted listed transfer keeps its list readable, and the host stops looking f
 
 A host has no account state. It cannot tell a wallet without a proof of funds from junk, or an old proof from a current one before the transfer's result.
 So junk from as many client addresses as the table has entries still competes with a wallet of its class.
-`TestKnownBugWalletWithoutAProofOfFundsCompetesWithJunk` shows it.
+`TestKnownBugWalletWithoutAProofOfFundsCompetesWithJunk` shows it, and [no admission rule fixes it](unproven-funds-compete-with-junk.md).

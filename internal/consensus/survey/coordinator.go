@@ -9,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/node/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -43,7 +44,10 @@ type Coordinator struct {
 	schedule *Schedule
 	verifier *aggregator.Verifier
 	// pending holds each host's latest request since the last round started.
-	pending map[wire.Peer]*wire.SurveyRequest
+	pending  map[wire.Peer]*wire.SurveyRequest
+	backoffs backoffTable
+	// No delay applies below exemptionEndNumber.
+	exemptionEndNumber uint64
 	// rounds holds the rounds that accept answers, by ID.
 	rounds map[uint64]*round
 	// lastEpoch is the epoch of the last round.
@@ -65,6 +69,8 @@ type round struct {
 	answeredHosts protocol.Bitmap
 	// sample holds the answers since the last result.
 	sample groupSample
+	// recoveredStake is that of the hosts in the results that are not recovering.
+	recoveredStake int
 }
 
 // NewCoordinator returns an idle coordinator. On a leaf, or in a network without leaves, it returns nil, which handles no message.
@@ -74,7 +80,7 @@ func NewCoordinator(options Options) *Coordinator {
 	}
 	return &Coordinator{
 		Options: options, schedule: NewSchedule(options.Environment), verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
-		pending: map[wire.Peer]*wire.SurveyRequest{}, rounds: map[uint64]*round{},
+		pending: map[wire.Peer]*wire.SurveyRequest{}, backoffs: backoffTable{}, rounds: map[uint64]*round{},
 		startedRounds: options.NewCounter("survey_rounds", "Recovery survey rounds that this node started."),
 	}
 }
@@ -103,7 +109,12 @@ func (c *Coordinator) startRoundIfDue() {
 	}
 	now := c.Loop.Now()
 	if epoch := GetEpoch(now); epoch != c.lastEpoch && c.aggregationCount == 0 && c.schedule.IsCoordinator(c.Self, epoch) {
-		c.startRound(epoch)
+		if c.isRoundNeeded() {
+			c.startRound(epoch)
+		} else {
+			// A host that still needs answers requests them again.
+			clear(c.pending)
+		}
 	} else if !c.isTimerSet {
 		c.isTimerSet = true
 		c.Loop.After(now.Truncate(EpochDuration).Add(EpochDuration).Sub(now), func() {
@@ -111,6 +122,25 @@ func (c *Coordinator) startRoundIfDue() {
 			c.startRoundIfDue()
 		})
 	}
+}
+
+// isRoundNeeded reports whether a pending requester has no delay.
+func (c *Coordinator) isRoundNeeded() bool {
+	for requester := range c.pending {
+		if !c.backoffs.isDelayed(requester, c.Loop.Elapsed()) {
+			return true
+		}
+	}
+	return c.isStallRecent()
+}
+
+// isStallRecent reports whether a block is overdue, or was at an earlier call within stallExemptionCount numbers.
+func (c *Coordinator) isStallRecent() bool {
+	head := &c.Finality.GetHead().Header
+	if c.Loop.Now().Sub(time.UnixMilli(int64(head.TimestampMS))) > health.GetMaxLag(c.Chain) {
+		c.exemptionEndNumber = head.Number + stallExemptionCount
+	}
+	return head.Number < c.exemptionEndNumber
 }
 
 func (c *Coordinator) startRound(epoch uint64) {
@@ -176,6 +206,9 @@ func (c *Coordinator) aggregateAnswers(r *round) {
 				signers := protocol.NewBitmap(len(c.Hosts))
 				for _, host := range hosts {
 					signers.Set(uint32(host))
+					if !group.claims.IsRecovering {
+						r.recoveredStake += int(c.Chain.Hosts[host].CheckerCount)
+					}
 				}
 				groups = append(groups, wire.SurveyGroup{Claims: *group.claims, Hosts: signers, Signature: sum})
 				c.recordNamedLists(group.claims.Confirmed, c.Hosts[hosts[c.Random.IntN(len(hosts))]])
@@ -202,5 +235,8 @@ func (c *Coordinator) sendResults(r *round, groups []wire.SurveyGroup) {
 		}
 		result.Final, result.Void = GetCertificatesAbove(c.Finality, r.requests[requester].DecidedHeight)
 		c.Send(result, requester)
+		if !c.isStallRecent() && r.recoveredStake >= protocol.Quorum(int(c.Chain.CheckerCount)) {
+			c.backoffs.recordRound(requester, c.Loop.Elapsed())
+		}
 	}
 }

@@ -34,6 +34,9 @@ type fixture struct {
 	// A list of hostLists is known once the coordinator has requested it.
 	hostLists      map[protocol.Hash]*protocol.CertifiedList
 	requestedLists protocol.ListSet
+	// isFinalityLive gives the head finalNumber and the current time.
+	isFinalityLive bool
+	finalNumber    uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -53,7 +56,13 @@ func buildFixture(t testing.TB) *fixture {
 	return f
 }
 
-func (*fixture) GetHead() *protocol.Certificate     { return &protocol.Certificate{} }
+func (f *fixture) GetHead() *protocol.Certificate {
+	if !f.isFinalityLive {
+		return &protocol.Certificate{}
+	}
+	return &protocol.Certificate{Header: protocol.Header{Number: f.finalNumber, TimestampMS: uint64(f.coordinator.Loop.Now().UnixMilli())}}
+}
+
 func (*fixture) GetVoid() *protocol.VoidCertificate { return nil }
 func (*fixture) GetDecidedHeight() uint64           { return 0 }
 
