@@ -47,3 +47,4 @@ Records have version 2, so `--check` refuses older ones. In five runs on four sa
 ## Tests
 
 `TestEveryPromiseFailsOnDoctoredRecord` has a record that breaks each rule, and `TestDocumentedBehaviorPasses` the nearest ones that do not.
+A build whose stall timeout is 7 s in place of 5 s, which is within the old limit of 10 s, had 162 violations of `no_stale_read_as_current`.
