@@ -1,0 +1,24 @@
+package producer_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+func TestEvidenceOfAMissedDeadlineHaltsProducer(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.start(0)
+	list, last := n.ConfirmList(n.ProposeList(0, 0, n.NewTransfer(0, 1, 5, 0))), n.GenesisBlock
+	for last.Header.Number < list.Deadline() {
+		last = n.BuildBlock(last)
+	}
+	producer := n.nodes[0].producer
+	producer.HandleMessage(wire.GetHostPeer(n.Chain, 0), &wire.MissedDeadline{List: *list, Certificate: *last.Certificate, ListSets: []wire.ResolvedSet{{}}})
+	n.runFor(time.Second)
+	if status := producer.GetStatus(); status.Ready || !strings.Contains(status.Detail, list.Proposal.Hash().String()) {
+		t.Errorf("status is %+v, expected an alarm", status)
+	}
+}
