@@ -106,21 +106,19 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		hasUsedCursor, err := s.walkHistory(ctx, scan, endpoints)
 		// Nothing proves a cursor. One endpoint's may have led all of them past a transfer that it omitted.
 		scan.earlier = nil
+		hasAnswer := false
 		for index := 0; err != nil && (hasUsedCursor || isPruned) && index < len(endpoints) && ctx.Err() == nil; index++ {
 			scan.position = &scanPosition{nonce: scan.position.nonce}
-			if isPruned { // an endpoint that lags may not have the nonce yet
-				readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-				account, err := s.client.readAccount(readContext, endpoints[index], s.address, 0)
-				cancel()
-				isPruned = err == nil && account.Nonce >= scan.position.nonce
-			}
+			hasNonce := isPruned && s.hasReachedNonce(ctx, endpoints[index], scan.position.nonce)
 			_, retryError := s.walkHistory(ctx, scan, endpoints[index:index+1])
 			if retryError == nil {
 				return nil
 			}
-			isPruned = isPruned && errors.Is(retryError, errTruncatedHistory)
+			if GetErrorCode(retryError) != api.CodeWrongRole { // a host that had not stated its role has no history
+				isPruned, hasAnswer = hasNonce && errors.Is(retryError, errTruncatedHistory), true
+			}
 		}
-		if isPruned && errors.Is(err, errMissingNonce) && ctx.Err() == nil {
+		if isPruned && hasAnswer && ctx.Err() == nil {
 			s.mutex.Lock()
 			s.nonces.Recorded = max(s.nonces.Recorded, s.nonces.Passed)
 			s.mutex.Unlock()
@@ -128,6 +126,14 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		}
 		return err
 	})
+}
+
+// hasReachedNonce reports whether endpoint proves a nonce of at least nonce. One that lags may not have a transfer yet.
+func (s *Sender) hasReachedNonce(ctx context.Context, endpoint *Endpoint, nonce uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	account, err := s.client.readAccount(ctx, endpoint, s.address, 0)
+	return err == nil && account.Nonce >= nonce
 }
 
 // walkHistory advances scan to its end, and takes each page from any of endpoints.

@@ -151,3 +151,14 @@ func TestLaggingHistoryDoesNotCountAsPruned(t *testing.T) {
 		})
 	}
 }
+
+func TestHostOfAnUnknownRoleDoesNotBlockTheSearchOfAPrunedNonce(t *testing.T) {
+	f, transport := newFixture(t), &offlineTransport{}
+	f.executeTransfer(5, "")
+	f.executeVersion1Payment("own", 7, client.StateFinal)
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	f.config.HTTPClient = &http.Client{Transport: transport}
+	sender := f.openSender(client.SenderOptions{})
+	transport.isOnline.Store(true)
+	f.sendPayment(sender, "order", 100)
+}

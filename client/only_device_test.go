@@ -66,6 +66,18 @@ func (f *fixture) recordAccountAnswer() testapi.Behavior {
 	}
 }
 
+// countConfirmations returns how many of the senders' own transfers without a memo text have executed. A reservation has one.
+func (f *fixture) countConfirmations() (count uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, payment := range f.updates {
+		if memo, _ := protocol.SplitMemo(payment.Transfer.Memo); payment.State == client.StateFinal && strings.HasPrefix(payment.IdempotencyKey, client.GapKeyPrefix) && memo == "" {
+			count++
+		}
+	}
+	return count
+}
+
 func TestOnlyDevicesThatTakeTurnsPayEachOrderOnce(t *testing.T) {
 	for _, read := range []string{"honest", "refused", "slow", "outdated"} {
 		for _, call := range []string{"Send", "SendBatch"} {
@@ -99,8 +111,9 @@ func TestOnlyDevicesThatTakeTurnsPayEachOrderOnce(t *testing.T) {
 				testapi.SetBehavior(nil, f.Producers...)
 				f.sendConcurrently(active, replay)
 				f.requireReceived(10)
-				if nonce := f.getNonce(); nonce > 12 || f.hasUpdate(func(payment client.Payment) bool { return strings.HasPrefix(payment.Transfer.Memo, "reserve") }) {
-					t.Fatalf("the account's nonce is %d, expected 10 payments, at most one confirmation for each of two bursts, and no reservation", nonce)
+				// The timing of concurrent calls decides whether each of the two bursts of 4 new payments needs a confirmation.
+				if nonce, count := f.getNonce(), f.countConfirmations(); nonce != 10+count || count > 2 {
+					t.Fatalf("the account's nonce is %d, expected 10 payments and the %d confirmations, at most 2", nonce, count)
 				}
 			})
 		}
