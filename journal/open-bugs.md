@@ -12,7 +12,6 @@ None of these has a test yet. Most come from reading, or are documented limits t
 - A survey loses answers whose round trip exceeds 5 s. A seed that stalls within its response delays a first start by 40 s.
 - During a halt the first wallets use up the 16 open authors. On a slow chain a wallet postpones its list by up to 20 s.
 - A few dishonest peers can impose work or delay through the list hold, receipt queries, invalid votes, ignored block requests and withheld parts.
-- `detail` does not name a clock step, or a kept `ordering.log`, as the cause of a halt.
 - `wallet history` on a successor does not say that older transfers are on the predecessor.
 
 ## Untried leads
@@ -33,8 +32,6 @@ None of these has a test yet. Most come from reading, or are documented limits t
 
 ### Could halt, hang or refuse
 
-- Two runs with unevenly equivocating producers halted, and were not diagnosed.
-- A node does not reload its stored highest certificate. A lone producer that crashed between that sync and the block's write refuses `producer export` until a peer returns it.
 - One host's stop statement can keep another, wiped host from recovering. After an invalid final block, a statement that carries its certificate failed the documented successor steps once.
 - `record import` on a leaf's new disk finds no genesis. `record stop` refuses a freshly imported directory.
 - Consistently slow hosts may never be ready with 100 ms blocks.
