@@ -16,18 +16,26 @@ const maxStartDelay = 250 * time.Millisecond
 // requestFirstStatement returns the account's transfers since options.StartTime. Unless it HasLateStart, it has only
 // the latest state as its Start and End.
 func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Address, options *WatchOptions) (*Statement, error) {
+	// The first proved state counts even if it is old. The blocks that a halt delays have timestamps from before the call.
+	first, err := c.requestAccount(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	latest, delay := first.GetCheckpoint(), time.Since(options.StartTime)
+	empty := &Statement{Start: latest, End: latest}
+	if delay <= maxStartDelay {
+		return empty, nil
+	}
 	account, err := c.readAdvancingAccount(ctx, address)
 	if account == nil {
 		return nil, err
 	}
-	latest, delay := account.GetCheckpoint(), time.Since(options.StartTime)
-	empty := &Statement{Start: latest, End: latest}
 	startMS := latest.TimestampMS - min(latest.TimestampMS, uint64(delay.Milliseconds()))
 	// That is too early by the latest block's age, which only a correct clock can tell.
-	if isHalted := err != nil; isHalted || c.agreesWithClock(latest.TimestampMS) {
+	if isHalted := err != nil; isHalted || c.agreesWithClock(account.Certificate.Header.TimestampMS) {
 		startMS = max(startMS, uint64(options.StartTime.UnixMilli()))
 	}
-	if delay <= maxStartDelay || startMS >= latest.TimestampMS {
+	if startMS >= latest.TimestampMS {
 		return empty, nil
 	}
 	// Blocks follow each other at about their interval, and the factor allows for a chain that catches up.

@@ -37,3 +37,7 @@ bound on it the same endpoints would only have to delay the watch first. A fix n
 **Tests.** `TestWatchRepeatsThePaymentsThatItsReaderLeftInThePipe`, `TestWatchContinuesExactlyAfterThePositionOfALine`, `TestWatchPositionIsNotDroppedAtASkippedSuccessor`,
 `TestWatchReportsAnAllowedGapAndContinues`, `TestFirstWatchRetriesTheGenesisDownload`, `TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart`,
 `TestWatchAfterTheLatestBlockOutlastsAnOutageAtItsStart`, `TestWatchNeverCountsOutputOverTCPAsDelivered`, `TestWatchAppendsToAFileOnANewLine`, `TestInterruptedWriteToAStalledReaderEndsAfterAWholeLine` and `statement.test.ts`.
+
+A later independent test started a first watch during a halt. It waited for a new block and selected payments by timestamp, so it dropped the one in the delayed block.
+It now starts from the first proved state, however old (`TestFirstWatchInAHaltReportsTheDelayedPayment`). Behind lagging endpoints it may therefore also report payments from before its call.
+If no endpoint answers until the halt is over, a block that was sealed before the call still counts as earlier: the chain does not record when a block became final.
