@@ -30,10 +30,11 @@ A later independent test of gateways showed three more cases, all because a conf
 ## Cost and limits
 
 A producer that is not ready gets one balance read from each gateway every 500 ms. Without such a source, each of its hosts gets two status requests a second. A gateway with only hosts may refuse reads for up to 500 ms at the start of a halt.
-A gateway of release 0.2.0 confirms nothing, and in a halt neither does a producer with a round trip over 750 ms.
+A gateway of release 0.2.0 states no age, so its answer counts as new. In a halt, a producer with a round trip over 750 ms confirms nothing.
+While heads arrive, a confirmation may have spent 4 s in other gateways, which allows a chain of 8. The second version ignored that age there, and a retest kept two gateways ready 9 s behind.
 The first version paused 500 ms after each poll, which an independent retest showed to refuse reads from a round trip of 500 ms on. A gateway behind another now also serves reads in a halt.
 A gateway that is cut off together with most of its hosts takes that for a halt. An answer can itself be 2 s in transit, so a congested link still gave balances up to 2.9 s old.
 
 ## Tests
 
-`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt`, `TestNewHeadNeedsACurrentUpstreamNearIt`, `TestHostsArePolledOftenOnlyWhileTheyAreNeeded` and `TestProducersWithEmptyDisksConfirmNoHead`.
+`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt`, `TestNewHeadNeedsACurrentUpstreamNearIt`, `TestGatewaysThatListEachOtherCannotRenewAConfirmation`, `TestHostsArePolledOftenOnlyWhileTheyAreNeeded` and `TestProducersWithEmptyDisksConfirmNoHead`.

@@ -84,6 +84,8 @@ type Gateway struct {
 	goingFeeHops atomic.Int32
 	// staleReason tells why the head may not be the latest final block, or is empty.
 	staleReason atomic.Pointer[string]
+	// confirmationTime is the value of Loop.Elapsed at which a producer or hosts last confirmed a head.
+	confirmationTime atomic.Int64
 	// nextPoll and releaseDeadline are uptimes.
 	nextPoll, releaseDeadline time.Duration
 }

@@ -38,7 +38,8 @@ func (g *Gateway) findStaleReason(head *protocol.Header) string {
 	}
 	// Balances stay provable during a halt, as long as the gateway can tell a halt from its own isolation.
 	hasJustArrived := head.Number > g.startNumber && g.health.GetTimeSinceHead() < g.Chain.BlockInterval()+headSlack
-	if g.options.Upstreams.ConfirmHead(head.Number, hasJustArrived) {
+	if age, isConfirmed := g.options.Upstreams.ConfirmHead(head.Number, hasJustArrived); isConfirmed {
+		g.confirmationTime.Store(int64(g.options.Loop.Elapsed() - age))
 		return ""
 	}
 	return fmt.Sprintf("no upstream confirms that number %d is the latest", head.Number)
@@ -57,7 +58,9 @@ func (g *Gateway) GetStatus() api.Status {
 	status := g.health.GetStatus(&g.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.FirstNumber = g.options.Settings.Name, api.RoleGateway, g.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	status.GoingFeeHops = cmp.Or(int(g.goingFeeHops.Load()), maxGoingFeeHops+1)
-	if age, isConfirmed := g.options.Upstreams.GetConfirmationAge(status.FinalNumber); isConfirmed && g.checkCurrent() == nil {
+	if status.Ready || g.checkCurrent() == nil {
+		confirmationTime := time.Duration(g.confirmationTime.Load())
+		age := g.options.Loop.Elapsed() - confirmationTime
 		status.ConfirmationAgeMS = new(uint32(age.Milliseconds()))
 	}
 	return status

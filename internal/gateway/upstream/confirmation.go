@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -9,15 +10,19 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maxConfirmationAge is how long a producer's or host's answer confirms a head, on this gateway and on those that follow it.
-const maxConfirmationAge = 3 * sourcePollInterval
+const (
+	// maxConfirmationAge is how long a producer's or host's answer confirms a head, on this gateway and on those that follow it.
+	maxConfirmationAge = 3 * sourcePollInterval
+	// maxRelayAge bounds a gateway's own confirmation instead while heads keep arriving. Each gateway of a chain adds up to one poll.
+	maxRelayAge = 8 * sourcePollInterval
+)
 
 // confirmation is the result of one successful poll. It is immutable.
 type confirmation struct {
 	// isCurrent is set if the node took its head for the latest.
 	isCurrent  bool
 	answerTime time.Time
-	// relayAge is the age of a gateway's own confirmation at answerTime, or maxConfirmationAge without one.
+	// relayAge is the age of a gateway's own confirmation at answerTime.
 	relayAge time.Duration
 }
 
@@ -39,51 +44,34 @@ func (n *Node) readConfirmation(ctx context.Context, status *api.Status) *confir
 		defer cancel()
 		_, err := n.GetAccount(ctx, protocol.Address{})
 		return &confirmation{err == nil, time.Now(), 0}
-	case status.Role != api.RoleGateway:
+	case status.Role != api.RoleGateway || status.ConfirmationAgeMS == nil:
 		return &confirmation{status.Ready, time.Now(), 0}
-	case status.ConfirmationAgeMS == nil:
-		return &confirmation{status.Ready, time.Now(), maxConfirmationAge}
 	}
 	return &confirmation{true, time.Now(), time.Duration(*status.ConfirmationAgeMS) * time.Millisecond}
 }
 
-// ConfirmHead reports whether number has a confirmation. If it has just arrived, a recent answer of a current upstream that is at
-// most one poll's blocks ahead suffices. Unless a source supplies that, hosts are polled as often as sources.
-func (s *Set) ConfirmHead(number uint64, hasJustArrived bool) (isConfirmed bool) {
+// ConfirmHead returns the time since a producer or hosts confirmed that number is the latest final one, if that is recent.
+// Unless a source supplies the confirmation, hosts are polled as often as sources.
+func (s *Set) ConfirmHead(number uint64, hasJustArrived bool) (age time.Duration, isConfirmed bool) {
+	age, hasSource := math.MaxInt64, false
 	for peer, status := range s.ListStatuses {
 		node := s.getNode(peer)
 		answer := node.confirmation.Load()
-		isNear := answer.isCurrent && time.Since(answer.answerTime) < maxConfirmationAge && status.FinalNumber <= number+s.Chain.CountBlocks(sourcePollInterval)
-		if hasJustArrived && isNear || node.getConfirmationAge(status, number) < maxConfirmationAge {
-			if isConfirmed = true; node.isSource.Load() {
-				return true
-			}
+		answerAge := time.Since(answer.answerTime)
+		isExact := node.getClaimedNumber(status) == number && answerAge+answer.relayAge < maxConfirmationAge
+		// A head that has just arrived may be newer than the answer, or one poll's blocks older.
+		isNear := hasJustArrived && status.FinalNumber <= number+s.Chain.CountBlocks(sourcePollInterval) && answerAge < maxConfirmationAge && answer.relayAge < maxRelayAge
+		if answer.isCurrent && (isExact || isNear) {
+			age, isConfirmed, hasSource = min(age, answerAge+answer.relayAge), true, hasSource || node.isSource.Load()
 		}
 	}
-	if s.hostsNeededTime.Store(new(time.Now())); !isConfirmed {
-		_, isConfirmed = s.findHostMajority(number)
+	if !hasSource {
+		s.hostsNeededTime.Store(new(time.Now()))
 	}
-	return isConfirmed
-}
-
-// GetConfirmationAge returns the time since upstreams claimed that number is the latest final one, if that is below maxConfirmationAge.
-func (s *Set) GetConfirmationAge(number uint64) (_ time.Duration, isConfirmed bool) {
-	age := maxConfirmationAge
-	for peer, status := range s.ListStatuses {
-		age = min(age, s.getNode(peer).getConfirmationAge(status, number))
-	}
-	if age < maxConfirmationAge {
+	if isConfirmed {
 		return age, true
 	}
 	return s.findHostMajority(number)
-}
-
-// getConfirmationAge returns maxConfirmationAge unless the node is current at number.
-func (n *Node) getConfirmationAge(status *api.Status, number uint64) time.Duration {
-	if answer := n.confirmation.Load(); answer.isCurrent && n.getClaimedNumber(status) == number {
-		return time.Since(answer.answerTime) + answer.relayAge
-	}
-	return maxConfirmationAge
 }
 
 // findHostMajority returns the age of the oldest answer of the hosts at number. No host can tell a halt from its own isolation,

@@ -102,7 +102,6 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"a gateway that is not ready":          {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
 		"a ready gateway":                      {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(0))}}, false, true},
 		"a gateway in a halt":                  {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, ConfirmationAgeMS: new(uint32(0))}}, false, true},
-		"a gateway without a confirmation":     {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, false},
 		"a gateway with an old confirmation":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(1500))}}, false, false},
 		"the only host":                        {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
 		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
@@ -124,7 +123,7 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 				node.storeStatus(t.Context(), status, 0)
 			}
 		}
-		if set.ConfirmHead(head, false) != test.expected {
+		if _, isConfirmed := set.ConfirmHead(head, false); isConfirmed != test.expected {
 			t.Errorf("%s: ConfirmHead is %t", name, !test.expected)
 		}
 		for _, node := range set.nodes {
@@ -132,7 +131,7 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 				node.confirmation.Store(&confirmation{answer.isCurrent, answer.answerTime.Add(-maxConfirmationAge), answer.relayAge})
 			}
 		}
-		if set.ConfirmHead(head, false) || set.ConfirmHead(head, true) {
+		if _, isConfirmed := set.ConfirmHead(head, true); isConfirmed {
 			t.Errorf("%s: old answers confirm the head", name)
 		}
 	}
@@ -152,4 +151,19 @@ func TestHostsArePolledOftenOnlyWhileTheyAreNeeded(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestGatewaysThatListEachOtherCannotRenewAConfirmation(t *testing.T) {
+	set, relayCount := NewSet(Options{Chain: network.Chain, URLs: []string{"http://other.invalid"}}), 0
+	for age, isConfirmed := time.Duration(0), true; isConfirmed; relayCount++ {
+		if relayCount > 20 {
+			t.Fatal("the confirmation never ends")
+		}
+		status := &api.Status{Role: api.RoleGateway, Ready: true, ConfirmationAgeMS: new(uint32((age + sourcePollInterval).Milliseconds()))}
+		set.nodes[0].storeStatus(t.Context(), status, 0)
+		age, isConfirmed = set.ConfirmHead(1, true)
+	}
+	if relayCount < 4 {
+		t.Errorf("a new head is refused behind %d gateways", relayCount)
+	}
 }
