@@ -22,7 +22,8 @@ Network namespaces would partition real sockets, but need privileges that CI may
 
 ## Cost
 
-CI's run at pipeline depth 2 takes 70 s longer, and its producers and hosts are not the release binary. The runs with version 1 and with 100 ms blocks still are.
+CI has one more run, which takes 70 s longer than the others and runs beside them. A first version added the faults to the run at pipeline depth 2,
+which left no run of the release binary with the default parameters.
 
 ## Tests
 
