@@ -121,3 +121,12 @@ test('the last history page of a successor says that the predecessor has older t
   const { isTruncated, hasPredecessor } = await (await new MockNetwork(new TestChain({ predecessor: new MockNetwork().addBlock() })).openClient()).listPayments(SENDER);
   assert.deepEqual([isTruncated, hasPredecessor], [true, true]);
 });
+
+test('the old block 0 of a new chain is no current balance, and a payment is signed from it', async () => {
+  const network = new MockNetwork();
+  const wallet = await openWallet(network);
+  network.isHalted = true;
+  await assert.rejects(wallet.getAccount(), (error) => error instanceof OldTimestampError && error.account.number === 0n);
+  network.isHalted = false;
+  assert.equal((await wallet.send(REQUEST)).state, 'final');
+});

@@ -71,3 +71,20 @@ test('known bug: an upgraded storage that lacks a record pays only new keys whil
   const result = await (await openWallet(network, { storage })).send(REQUEST).then(({ state }) => state, String);
   expectFailure(() => assert.equal(result, 'final'));
 });
+
+test('known bug: a first watch with a late answer omits a payment whose block has a timestamp before its call and became final after it', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  const [network, controller] = [new MockNetwork(), new AbortController()];
+  const transfer = await signTransfer(network.testChain.chain.id, getTestSigner(0), { recipient: REQUEST.recipient, amount: 1n, fee: 0n, nonce: 0n, expiry: 1000n, memo: new Uint8Array() });
+  const [client, sealedBlock] = [await network.openClient(), network.testChain.buildBlock(network.latestBlock, [transfer])];
+  nowMs += 1000;
+  network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
+  const watch = client.watchPayments(REQUEST.recipient, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.length) });
+  nowMs += 1000;
+  network.blocks.push(sealedBlock);
+  network.addBlock();
+  network.setProducerBehavior(undefined);
+  await watch;
+  expectFailure(() => assert.equal(controller.signal.reason, 1));
+});

@@ -185,12 +185,13 @@ test('a watch compares all endpoints while its blocks look old', async (context)
   assert.deepEqual(requests, ['comparison', 'comparison', 'poll', 'comparison', 'comparison', 'poll']);
 });
 
-for (const offsetMs of [-15_000, 0, 15_000]) {
-  test(`a first watch reports the payments between its call and its first answer, and no earlier one, with its clock ${offsetMs} ms ahead`, async (context) => {
-    let nowMs = Date.now();
-    context.mock.method(Date, 'now', () => nowMs);
+for (const [initialOffsetMs, finalOffsetMs] of [[-15_000, -15_000], [0, 0], [15_000, 15_000], [15_000, 0]] as const) {
+  test(`a first watch reports the payments between its call and its first answer, and no earlier one, with its clock ${initialOffsetMs} and then ${finalOffsetMs} ms ahead`, async (context) => {
+    let [nowMs, offsetMs]: [number, number] = [Date.now(), initialOffsetMs];
+    context.mock.method(Date, 'now', () => nowMs + offsetMs);
+    context.mock.method(performance, 'now', () => nowMs);
     const [network, controller] = [new MerchantNetwork(), new AbortController()];
-    network.testChain.getTimeMs = () => nowMs - offsetMs;
+    network.testChain.getTimeMs = () => nowMs;
     await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
     const client = await network.openClient({ storage: network.storage });
     nowMs += 100;
@@ -200,6 +201,7 @@ for (const offsetMs of [-15_000, 0, 15_000]) {
     await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
     nowMs += 500;
     network.addBlock();
+    offsetMs = finalOffsetMs;
     network.setProducerBehavior(undefined);
     await watch;
     const { incoming, openingBalance, isComplete, hasLateStart } = controller.signal.reason as Statement;

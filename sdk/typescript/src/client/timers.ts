@@ -93,3 +93,9 @@ export class HedgeTimer {
     this.delayMs = Math.max(estimate.meanMs + Math.max(3 * estimate.deviationMs, estimate.meanMs / 4), this.minDelayMs);
   }
 }
+
+/** Returns a function for the time since this call. Monotonic time may stop while a phone sleeps, and its clock may be set back, so the longer one counts. */
+export function startStopwatch(): () => number {
+  const [monotonicMs, wallClockMs] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - monotonicMs, Date.now() - wallClockMs);
+}

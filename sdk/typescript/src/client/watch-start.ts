@@ -9,10 +9,11 @@ import type { WatchOptions } from './watch.ts';
 /** How long after its call a first watch may still start at the latest block. A block's timestamp precedes its finality by about as much. */
 const MAX_START_DELAY_MS = 250;
 
-/** Returns the position of a watch that was called at `callTimeMs`, and the statement of the transfers since then if there are any. */
-export async function requestWatchStart(client: LightClient, address: Address, callTimeMs: number, { signal, onError }: WatchOptions): Promise<{ position: AccountCheckpoint; statement?: Statement }> {
+/** Returns the position of a watch whose call was `getElapsedMs()` ago, and the statement of the transfers since then if there are any. */
+export async function requestWatchStart(client: LightClient, address: Address, getElapsedMs: () => number, { signal, onError }: WatchOptions): Promise<{ position: AccountCheckpoint; statement?: Statement }> {
   const latest = getCheckpoint(await client.readLatestAccount(address, signal));
-  const delayMs = Date.now() - callTimeMs;
+  const delayMs = Math.ceil(getElapsedMs());
+  const callTimeMs = Date.now() - delayMs;
   if (delayMs <= MAX_START_DELAY_MS) return { position: latest };
   // Neither a clock that is behind nor the last block before a halt must bring in payments from before the call. A clock that is ahead must not hide later ones.
   const isClockWrong = !client.liveness.agreesWithClock(latest) && (await client.getNetworkState(signal)) === 'live';

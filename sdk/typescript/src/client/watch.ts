@@ -6,7 +6,7 @@ import { penalizeEndpoint } from './failover.ts';
 import type { LightClient } from './light-client.ts';
 import { isSuccessor, readStatement, rebaseCheckpoint, requestStatement } from './statements.ts';
 import { MemoryStorage, StoredValue } from './storage.ts';
-import { Backoff } from './timers.ts';
+import { Backoff, startStopwatch } from './timers.ts';
 import { requestWatchStart } from './watch-start.ts';
 
 /** The options of `LightClient.watchPayments`. */
@@ -48,7 +48,7 @@ function explainGap(error: unknown): unknown {
 
 /** Implements `LightClient.watchPayments`. Watches that share a stored position, as in several tabs, each get a part of the updates. */
 export async function watchPayments(client: LightClient, address: Address, options: WatchOptions): Promise<void> {
-  const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }, callTimeMs] = [options, Date.now()];
+  const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }, getElapsedMs] = [options, startStopwatch()];
   requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
   const storage = start ? Object.assign(new MemoryStorage(), { runExclusive: <T>(_: string, operation: () => Promise<T>) => operation() }) : client.storage;
   const stored = new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
@@ -63,7 +63,7 @@ export async function watchPayments(client: LightClient, address: Address, optio
   let source: Endpoint | undefined;
   for (let backoff = new Backoff(); !signal?.aborted; ) {
     const saved = await stored.read();
-    const first = saved ? undefined : await requestWatchStart(client, address, callTimeMs, options).catch(reportFault);
+    const first = saved ? undefined : await requestWatchStart(client, address, getElapsedMs, options).catch(reportFault);
     const position = saved ? await rebaseCheckpoint(client, address, saved) : first?.position;
     let statement = first?.statement;
     if (position && source) {

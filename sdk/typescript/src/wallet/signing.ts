@@ -1,6 +1,6 @@
 import { FailoverError } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { Backoff, sleep } from '../client/timers.ts';
+import { Backoff, sleep, startStopwatch } from '../client/timers.ts';
 import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import { deriveCanonicalReference } from '../protocol/canonical-text.ts';
@@ -64,7 +64,7 @@ export class PaymentSigner {
   /** The last check of payments had no new account. */
   private hasCachedNonce = false;
   /** The latest number at the last read. */
-  private head: { number: bigint; monotonicMs: number; wallClockMs: number } | undefined;
+  private head: { number: bigint; getAgeMs: () => number } | undefined;
   private accountRequest: Promise<VerifiedAccount | undefined> | undefined;
 
   constructor(options: SigningOptions) {
@@ -332,11 +332,10 @@ export class PaymentSigner {
   }
 
   private setHead(number: bigint): void {
-    this.head = { number, monotonicMs: performance.now(), wallClockMs: Date.now() };
+    this.head = { number, getAgeMs: startStopwatch() };
   }
 
-  /** Monotonic time may stop while a phone sleeps. */
   private getHeadAgeMs(): number {
-    return this.head ? Math.max(performance.now() - this.head.monotonicMs, Date.now() - this.head.wallClockMs) : Infinity;
+    return this.head?.getAgeMs() ?? Infinity;
   }
 }
