@@ -16,13 +16,24 @@ Finality continues during the step, with right timestamps.
 | A halt during which producers run | The monotonic time advances the reference |
 | A halt during which they are stopped | They query the hosts, which confirm the new time |
 | A suspended machine, or a clock that is corrected forward | Blocks continue at the old reference for 30 s. Then the hosts confirm the new time |
-| All clocks step, for less than 30 s | The step is never adopted |
+| The producers' clocks step with the hosts', for less than 30 s | No host's answer counts meanwhile |
+| A restarted producer reaches no pool quorum | It takes the reference time of over a third of the producers. Failing that, a late round takes the parent's timestamp plus 1 |
 
 **Safety.** The rules choose a timestamp and withhold prevotes. Both were already a producer's free choice, in the ordering model too. No host signs anything new.
 
 **Dishonest stake.** While blocks become final and clocks agree, nobody is asked. Otherwise the answer that counts is the lowest of a pool quorum, so it is at most an honest clock.
 The honest hosts alone are such a quorum, and a low answer never blocks a proposal, since the leader then proposes the reference time. Dishonest stake can so give one block an
 early timestamp after a restart, before the last honest answers arrive, or more blocks while honest hosts are absent and it could halt finality anyway. Any dishonest leader could already propose such a timestamp.
+
+## Faults of the first version
+
+An independent test of the rules found three, on real processes. Each has a test in `clock_test.go`.
+
+| Trigger | Effect | Change |
+|---|---|---|
+| A producer that is needed for the quorum restarts after over 60 s, and one cut link keeps it from a pool quorum | It withheld every prevote, so finality halted without any wrong clock | Heartbeats carry the reference time, and a late round needs no answers |
+| A third of the stake has clocks 50 s behind, and the producers restart after 55 s | Every timestamp was 50 s early, and wallets refused balances | A leader keeps its own time whenever a pool quorum would vote for it |
+| One producer is an hour ahead, and all other clocks step for 6 s | The hosts confirmed that leader's time, which halted finality | The 30 s apply to prevotes too |
 
 ## Rejected
 
@@ -40,10 +51,13 @@ round trip to a pool quorum. A producer whose clock is ahead queries the hosts t
 - **The clocks of the producers and of a pool quorum are ahead together**, for over 30 s or at a producer's start, and are then corrected. No node can tell that from a suspension.
   Blocks with that time become final, so finality halts until the time is reached. `TestKnownBugLongForwardStepOfAllClocksHaltsFinality` shows it, and `detail` names the timestamp.
   Hosts could accept the parent's timestamp plus 1, but every block would then pass as recent for the size of the step, and a header that is sealed during the correction would still halt.
+- For the same reason, a short step of the hosts' clocks confirms the time of producers that have all been ahead for over 30 s. `TestKnownBugShortStepOfHostsConfirmsProducersThatAreAhead` shows it.
+  Ignoring a jump between one host's answers is untried; a delayed answer looks the same.
+- If most producers restart after a long halt and at most a third of them reaches a pool quorum, each block takes several rounds and has an early timestamp, until the links are repaired.
 - Clocks that advance in several steps of under 30 s each move the reference with them, until hosts refuse. That delays a block by at most 30 s, or 60 s under a dishonest leader.
 
 ## Tests
 
-`clock_test.go` in `internal/producer`, and `TestTimestampRule` in the model, with four mutations. The simulation moves producers' clocks an hour ahead, with and without a restart,
+`clock_test.go` in `internal/producer`, and `TestTimestampRule` in the model, with five mutations. The simulation moves producers' clocks an hour ahead, with and without a restart,
 while dishonest hosts answer with extreme times. Three planted bugs remove the leader's rule, the prevote's rule and the 30 s.
 [lost-decided-body.md](lost-decided-body.md#tests) has the seeds. The independent test passes, also with every node's clock stepped.

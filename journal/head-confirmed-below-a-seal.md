@@ -12,10 +12,13 @@ A heartbeat says whether its sender may have contributed to a seal above its hea
 | Evidence | Keeps balances readable while |
 |---|---|
 | Over a third of the producers exclude a seal | Producers are down, with or without hosts |
-| Every producer confirms the head, so none has a certificate | Hosts are down |
+| Every producer confirms the head, so none has a certificate. None may have restarted since its precommit | Hosts are down |
 | The producer has heard a pool quorum within a block interval plus 3 s, so it would get the votes or the certificate | A producer is absent, and a block is slow or the others have stopped |
 
 It queries silent hosts only while it needs the last. A head from the disk also counted as recent for an interval plus 500 ms after a start, and no longer does.
+
+The first version lacked the condition on restarts. An independent test cut every node's power after the producers had sent a certificate and before they had synced it, and they then confirmed
+the previous head (`TestRestartedProducersWithASealConfirmNoHeadWithoutHosts`). A producer that only followed the instance, and alone built and lost a certificate, is still not covered.
 
 ## Cost and limits
 

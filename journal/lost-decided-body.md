@@ -46,3 +46,5 @@ With this change and the [timestamp rules](future-timestamp-halt.md), no fresh s
 | Version 1 | 2,010,000 to 2,013,499 |
 | Depth 1 | 2,020,000 to 2,022,699 |
 | Depth 2 with leaves | 2,030,000 to 2,030,299 |
+
+After the later changes to the timestamp rules, the same ranges plus 100,000, and then plus 200,000, had no failure either.

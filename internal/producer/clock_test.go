@@ -2,7 +2,7 @@ package producer_test
 
 import (
 	"math"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,15 +118,64 @@ func TestOrdinaryBlocksNeedNoClockAnswer(t *testing.T) {
 	n.checkTimestamps(0)
 }
 
-func TestProducersWaitForClockAnswersAfterALongHalt(t *testing.T) {
+func TestFinalityResumesWhenHostsReturnAfterTheProducers(t *testing.T) {
 	n := startIdleNetwork(t)
 	n.crash(0, 1, 2, 3, 6, 7)
 	n.runFor(2 * n.Chain.MaxClockDrift())
 	n.restartProducers()
 	n.runFor(10 * time.Second)
-	if detail := n.nodes[0].producer.GetStatus().Detail; !strings.Contains(detail, "the next timestamp needs the clocks of") {
-		t.Errorf("detail is %q, expected the missing clocks", detail)
-	}
 	n.start(6)
+	n.waitForBlocks(2, 10*time.Second)
 	n.checkTimestamps(0)
+}
+
+// cutLinks blocks both directions between each of producers and each of hosts.
+func (n *network) cutLinks(producers, hosts []wire.Peer) {
+	for _, producer := range producers {
+		for _, host := range hosts {
+			n.links.SetBlocked(producer, host, true)
+			n.links.SetBlocked(host, producer, true)
+		}
+	}
+}
+
+func TestRestartedProducerWithoutAPoolQuorumTakesTheOthersTime(t *testing.T) {
+	n := startIdleNetwork(t)
+	n.cutLinks([]wire.Peer{0}, []wire.Peer{4})
+	n.crash(0, 3, 7)
+	n.runFor(2 * n.Chain.MaxClockDrift())
+	n.start(0)
+	n.waitForBlocks(6, 40*time.Second)
+	if age := n.scheduler.Now().Sub(time.UnixMilli(int64(n.nodes[1].records.GetLatestCertificate().Header.TimestampMS))); age > 5*time.Second {
+		t.Errorf("the latest timestamp is %s old, expected at most 5s", age)
+	}
+}
+
+func TestFinalityResumesWhileOneProducerReachesAPoolQuorum(t *testing.T) {
+	n := startIdleNetwork(t)
+	n.crash(0, 1, 2, 3)
+	n.cutLinks([]wire.Peer{0, 1, 2}, []wire.Peer{4, 5})
+	n.runFor(2 * n.Chain.MaxClockDrift())
+	n.restartProducers()
+	n.waitForBlocks(3, 40*time.Second)
+}
+
+func TestSlowHostClocksWithinTheDriftLeaveTimestampsRight(t *testing.T) {
+	n := startIdleNetwork(t)
+	setClockOffset(n.nodes[6:], -50*time.Second)
+	n.crash(0, 1, 2, 3)
+	n.runFor(55 * time.Second)
+	n.restartProducers()
+	n.checkTimestamps(0)
+}
+
+func TestShortStepConfirmsNoTimestampOfAFastLeader(t *testing.T) {
+	n := startIdleNetwork(t)
+	setClockOffset(n.nodes[3:4], time.Hour)
+	n.runFor(35 * time.Second)
+	others := slices.Concat(n.nodes[:3], n.nodes[4:])
+	setClockOffset(others, 24*time.Hour)
+	n.runFor(8 * time.Second)
+	setClockOffset(n.nodes, 0)
+	n.waitForBlocks(4, 10*time.Second)
 }

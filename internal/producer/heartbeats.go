@@ -13,6 +13,7 @@ func (p *Producer) newHeartbeat() *wire.Heartbeat {
 	heartbeat := &wire.Heartbeat{
 		FinalNumber: p.Ledger.Store.GetHead().Header.Number, Height: p.getBase().Height, LateProducers: p.liveness.GetLateProducers(),
 		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()), MayBeSealed: p.mayNextBlockBeSealed(), Missing: p.server.ListMissingBlocks(),
+		MayLackCertificate: p.getBase().IsResumedAfterPrecommit, ReferenceMS: p.clock.GetLocalReference(),
 	}
 	for _, session := range p.sessions {
 		if session.IsSealed() {

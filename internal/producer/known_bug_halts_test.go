@@ -69,6 +69,16 @@ func TestKnownBugLongForwardStepOfAllClocksHaltsFinality(t *testing.T) {
 	n.expectHalt("the sealed header has the timestamp")
 }
 
+func TestKnownBugShortStepOfHostsConfirmsProducersThatAreAhead(t *testing.T) {
+	n := startIdleNetwork(t)
+	setClockOffset(n.getProducers(), time.Hour)
+	n.runFor(35 * time.Second)
+	setClockOffset(n.nodes, time.Hour)
+	n.runFor(2 * time.Second)
+	setClockOffset(n.nodes, 0)
+	n.expectHalt("the sealed header has the timestamp")
+}
+
 func TestKnownBugLostOrderingLogsGiveADoubleSeal(t *testing.T) {
 	n := startIdleNetwork(t)
 	n.setPartition(0, 0, 0, 1, 1, 1, 1, 1)

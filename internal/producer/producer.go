@@ -149,7 +149,7 @@ func (p *Producer) createFollower() (err error) {
 	} else if previous != nil {
 		p.backlog.Add(previous)
 	}
-	p.announcer, p.clock = announcer{Environment: node, liveness: p.liveness}, chaintime.New(node, &head.Header)
+	p.announcer, p.clock = announcer{Environment: node, liveness: p.liveness}, chaintime.New(node, p.liveness, &head.Header)
 	p.maintainer, p.server = ledger.NewMaintainer(node, p.Ledger), blocksync.NewServer(node, p.Ledger)
 	p.syncer = blocksync.NewSyncer(blocksync.Options{
 		Environment: node, Ledger: p.Ledger, Backlog: p.backlog,

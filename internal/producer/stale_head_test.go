@@ -98,3 +98,15 @@ func TestProducersWithHungDisksServeNoHeadBelowTheirCertificate(t *testing.T) {
 		t.Errorf("detail is %q, expected the disk as the cause", detail)
 	}
 }
+
+func TestRestartedProducersWithASealConfirmNoHeadWithoutHosts(t *testing.T) {
+	n := startIdleNetwork(t)
+	// The disks are those of a power loss between the sending of a certificate and its sync.
+	n.sealWithoutVotes()
+	n.crash(4, 5, 6, 7)
+	n.restartProducers()
+	for range 50 {
+		n.runFor(100 * time.Millisecond)
+		n.checkErrorCode(n.readBalance(0), api.CodeNotReady)
+	}
+}

@@ -109,11 +109,12 @@ func (p *Producer) mayNextBlockBeSealed() bool {
 	return p.backlog.GetHighestNumber() > p.Ledger.Store.GetHead().Header.Number || p.getBase().MayBeSealed()
 }
 
-// needsPoolQuorum reports that enough producers confirm the head, but one that is not heard may have a seal of the next
-// block. Over a third of the producers can exclude that, because the remaining ones are too few for a seal.
+// needsPoolQuorum reports that enough producers confirm the head, but one that is not heard, or has restarted, may have
+// certified the next block. Over a third of the producers can exclude that, because the remaining ones are too few for a seal.
 func (p *Producer) needsPoolQuorum() bool {
 	count, unsealedCount := p.countConfirmations()
-	return unsealedCount <= p.node.GetFaultLimit() && p.node.GetFaultLimit() < count && count < len(p.Chain.Producers)
+	mayLackCertificate := p.getBase().IsResumedAfterPrecommit || p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.MayLackCertificate }) > 0
+	return unsealedCount <= p.node.GetFaultLimit() && p.node.GetFaultLimit() < count && (count < len(p.Chain.Producers) || mayLackCertificate)
 }
 
 // isHeadRecent is false for a head from the disk, whose age is unknown.

@@ -44,7 +44,8 @@ func (s *Session) BuildIfReady() {
 		return
 	}
 	timestampMS, isKnown := s.Blocks.Clock.ChooseTimestamp()
-	if s.isAwaitingClocks = !isKnown; !isKnown {
+	// Once every producer has had a turn, a leader without answers takes the earliest timestamp, which needs none.
+	if s.isAwaitingClocks = !isKnown && int(round) < len(s.Chain.Producers); s.isAwaitingClocks {
 		return
 	}
 	s.buildRound = ordering.NoRound

@@ -54,6 +54,8 @@ type Session struct {
 	Blocks *proposal.Candidates
 	// DueUptime is when the instance's block is due.
 	DueUptime time.Duration
+	// IsResumedAfterPrecommit reports that this producer precommitted a header of the instance before its start.
+	IsResumedAfterPrecommit bool
 
 	options *Options
 	machine *ordering.Machine
@@ -97,7 +99,7 @@ func NewSession(instance *instance.Instance, options *Options, dueDelay time.Dur
 	s.Loop.After(dueDelay, s.BuildIfReady)
 	config := ordering.Config{Height: s.Height, ProducerCount: len(s.Chain.Producers), Self: int(s.Self), Passive: true}
 	machine, actions := ordering.Start(config, options.Log.listMessages(s.ID))
-	s.machine = machine
+	s.machine, s.IsResumedAfterPrecommit = machine, options.Log.hasPrecommit(s.ID)
 	s.executeActions(actions)
 	s.Blocks.LoadStored()
 	return s

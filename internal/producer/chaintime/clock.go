@@ -1,6 +1,7 @@
 // Package chaintime keeps a producer from sealing a timestamp that hosts will refuse, even if its own clock is ahead.
 //
-// The reference time advances with the monotonic clock, from the final timestamps or from the clocks of a pool quorum.
+// The reference time advances with the monotonic clock, from the final timestamps, the clocks of a pool quorum, or the
+// reference times of over a third of the producers.
 // Hosts are queried only while a timestamp is too far ahead of it, so an ordinary block causes no message.
 package chaintime
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/liveness"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -44,6 +46,7 @@ type hostReading struct {
 // Clock is a producer's reference time. Its methods run on the loop.
 type Clock struct {
 	*environment.Environment
+	liveness    *liveness.Table
 	toleranceMS int64
 	final       reading
 	// own is the latest reading of the own clock. stepEnd is the value of Loop.Elapsed at which its last step is stepDelay old.
@@ -55,9 +58,9 @@ type Clock struct {
 }
 
 // New returns the clock of a producer whose latest final header is head.
-func New(environment *environment.Environment, head *protocol.Header) *Clock {
+func New(environment *environment.Environment, liveness *liveness.Table, head *protocol.Header) *Clock {
 	c := &Clock{
-		Environment: environment, toleranceMS: max(environment.Chain.MaxClockDrift()/2, minTolerance).Milliseconds(),
+		Environment: environment, liveness: liveness, toleranceMS: max(environment.Chain.MaxClockDrift()/2, minTolerance).Milliseconds(),
 		own: reading{unixMS: maxUnixMS}, answers: make([]hostReading, len(environment.Hosts)),
 	}
 	c.ObserveFinal(head)
@@ -101,7 +104,11 @@ func (c *Clock) isCurrent(answer hostReading) bool {
 }
 
 // getQuorumTime returns the latest time that the clocks of a pool quorum have reached, if one has answered.
+// No answer counts within stepDelay of a step of the own clock.
 func (c *Clock) getQuorumTime() (unixMS int64, exists bool) {
+	if c.isStepRecent() {
+		return 0, false
+	}
 	answers := slices.DeleteFunc(slices.Clone(c.answers), func(answer hostReading) bool { return !c.isCurrent(answer) })
 	slices.SortFunc(answers, func(a, b hostReading) int {
 		return cmp.Compare(b.unixMS-b.elapsed.Milliseconds(), a.unixMS-a.elapsed.Milliseconds())
@@ -115,15 +122,46 @@ func (c *Clock) getQuorumTime() (unixMS int64, exists bool) {
 	return 0, false
 }
 
-// confirmTime reports whether the reference time has reached unixMS. If not, it queries the hosts that have not reported so.
+func (c *Clock) isStepRecent() bool {
+	c.readOwnTime()
+	return c.Loop.Elapsed() < c.stepEnd
+}
+
+// GetLocalReference returns wire.Heartbeat.ReferenceMS. It omits other producers' values, so that none returns to its origin.
+func (c *Clock) GetLocalReference() int64 {
+	finalTime := c.extrapolateTime(c.final)
+	if c.readOwnTime()-c.toleranceMS <= finalTime {
+		return finalTime
+	}
+	quorumTime, _ := c.getQuorumTime()
+	return max(finalTime, quorumTime)
+}
+
+// getProducersTime returns the latest reference time that more other producers than can be faulty have reached, or 0.
+func (c *Clock) getProducersTime() int64 {
+	var times []int64
+	for _, producer := range c.Producers {
+		if heartbeat := c.liveness.GetHeartbeat(producer); heartbeat != nil {
+			times = append(times, heartbeat.ReferenceMS)
+		}
+	}
+	if slices.Sort(times); len(times) <= c.GetFaultLimit() {
+		return 0
+	}
+	return times[len(times)-1-c.GetFaultLimit()]
+}
+
+// confirmTime reports whether the reference time has reached unixMS. The hosts' clocks get one more tolerance, because
+// they vote within two.
+// If not, it queries the hosts that have not reported so.
 func (c *Clock) confirmTime(unixMS int64) bool {
 	if unixMS <= c.extrapolateTime(c.final) {
 		return true
 	}
-	if quorumTime, exists := c.getQuorumTime(); exists && unixMS <= quorumTime {
+	if quorumTime, exists := c.getQuorumTime(); exists && unixMS <= quorumTime+c.toleranceMS || unixMS <= c.getProducersTime() {
 		return true
 	}
-	if c.IsTimerDue(&c.nextQuery, queryInterval) {
+	if !c.isStepRecent() && c.IsTimerDue(&c.nextQuery, queryInterval) {
 		c.Network.Send(&wire.ClockQuery{}, c.FilterHosts(func(host int) bool {
 			return !c.isCurrent(c.answers[host]) || c.extrapolateTime(c.answers[host].reading) < unixMS
 		})...)
@@ -135,21 +173,21 @@ func (c *Clock) confirmTime(unixMS int64) bool {
 func (c *Clock) Tick() { c.confirmTime(c.readOwnTime() - c.toleranceMS) }
 
 // ChooseTimestamp returns the time for this producer's proposal: its own if that is at most one tolerance ahead of the
-// reference time, and otherwise the reference time. isKnown is false while that needs more answers.
+// reference time, and otherwise the reference time. While that needs more answers, it returns 0 and false.
 func (c *Clock) ChooseTimestamp() (timestampMS uint64, isKnown bool) {
 	ownTime, finalTime := c.readOwnTime(), c.extrapolateTime(c.final)
-	if ownTime-c.toleranceMS > finalTime && c.Loop.Elapsed() < c.stepEnd {
-		return uint64(finalTime), true
-	}
 	if c.confirmTime(ownTime - c.toleranceMS) {
 		return uint64(ownTime), true
 	}
 	quorumTime, exists := c.getQuorumTime()
-	referenceTime := max(quorumTime, finalTime)
+	if !exists && !c.isStepRecent() {
+		return 0, false
+	}
+	referenceTime := max(quorumTime, finalTime, c.getProducersTime())
 	if exists && c.IsTimerDue(&c.nextLog, logInterval) {
 		c.Logger.Warn("the clock is ahead of the hosts' clocks, so proposals take their time", "lead_ms", ownTime-referenceTime)
 	}
-	return uint64(referenceTime), exists
+	return uint64(referenceTime), true
 }
 
 // ConfirmTimestamp reports whether a proposal's timestampMS, which is near the own clock, is at most two tolerances ahead

@@ -10,6 +10,8 @@ const refusedTimestamp = "seal of a timestamp that hosts refuse"
 func TestTimestampRule(t *testing.T) {
 	checkHealingCases(t, []testCase[timestampModel]{
 		{"clocks of a pool quorum", "", false, timestampModel{answerCount: 3}},
+		{"a cut link", "", false, timestampModel{answerCount: 3, cutLinkCount: 1, hasFallback: true}},
+		{"a cut link without the earliest timestamp", deadlock, false, timestampModel{answerCount: 3, cutLinkCount: 1}},
 		{"own clock only", refusedTimestamp, false, timestampModel{answerCount: 0}},
 		{"one answer", refusedTimestamp, false, timestampModel{answerCount: 1}},
 		{"every answer", deadlock, false, timestampModel{answerCount: 4}},
@@ -31,6 +33,9 @@ type timestampModel struct {
 	// answerCount of the 4 hosts must have reached a time.
 	answerCount                   int
 	omitsQueries, mayHostsBeAhead bool
+	// cutLinkCount honest hosts cannot answer. hasFallback allows the earliest timestamp without answers.
+	cutLinkCount int
+	hasFallback  bool
 }
 
 type timestampState struct {
@@ -61,7 +66,7 @@ func (m timestampModel) emitSteps(state timestampState, emit stepFunc[timestampS
 		change(&next)
 		emit(next, action, actor, "")
 	}
-	for host := range 3 {
+	for host := range 3 - m.cutLinkCount {
 		if !m.omitsQueries {
 			emitChange("h# answers", host, func(s *timestampState) { s.answers[host] = hostTime })
 		}
@@ -75,6 +80,9 @@ func (m timestampModel) emitSteps(state timestampState, emit stepFunc[timestampS
 		emitChange("time passes while producers run", 0, func(s *timestampState) { s.finalTime, s.trueTime = s.finalTime+timeAfterHalt-s.trueTime, timeAfterHalt })
 		emitChange("time passes while producers are suspended", 0, func(s *timestampState) { s.trueTime = timeAfterHalt })
 	}
+	if m.hasFallback {
+		emitChange("producers seal the earliest timestamp", 0, func(s *timestampState) { s.sealedTime = parentTime })
+	}
 	quorumTime := futureTime
 	if m.answerCount > 0 {
 		quorumTime = slices.Sorted(slices.Values(state.answers[:]))[len(state.answers)-m.answerCount]
@@ -84,8 +92,8 @@ func (m timestampModel) emitSteps(state timestampState, emit stepFunc[timestampS
 	}
 }
 
-func (timestampModel) canonicalizeState(state timestampState) timestampState {
-	slices.Sort(state.answers[:3])
+func (m timestampModel) canonicalizeState(state timestampState) timestampState {
+	slices.Sort(state.answers[:3-m.cutLinkCount])
 	return state
 }
 
