@@ -4,48 +4,54 @@ The README's [known issues](../README.md#known-issues) list each open cause with
 
 ## Open finds
 
-None of these has a test yet. Most come from reading, or are documented limits that nobody has reproduced in isolation.
+None of these has a test yet. The first three were shown on real processes. The others come from reading, or are documented limits that nobody has reproduced in isolation.
 
-- A key that release 0.2.0 paid with surrounding white space is found by its trimmed form only in the Go store that paid it. Other stores, and the TypeScript client, need the original bytes.
+- After an invalid final block, `genesis verify` refuses the stop statements if the operator's node missed the alarm. The runbook says to omit them.
+- A restore from a backup that is older than the hosts' buckets cannot finish. `detail` names the missing blocks.
+- A new Go client process takes a block as recent for half of `HaltTimeout`, which can hide a halt for 5 s.
+- A first watch whose endpoints do not answer until a halt is over drops a payment that was sealed before its call and became final after it.
 - A gateway that is cut off together with most of its hosts takes that for a halt. An upstream that lies about its hop count decides a gateway's going fee.
 - `paid_fee` of an export can be empty for a failed transfer before the gateway's first snapshot.
 - A survey loses answers whose round trip exceeds 5 s. A seed that stalls within its response delays a first start by 40 s.
 - During a halt the first wallets use up the 16 open authors. On a slow chain a wallet postpones its list by up to 20 s.
 - A few dishonest peers can impose work or delay through the list hold, receipt queries, invalid votes, ignored block requests and withheld parts.
-- `wallet history` on a successor does not say that older transfers are on the predecessor.
+  Many requesters, a dishonest coordinator, or any requester within 7 blocks of an overdue one can still keep surveys running.
+- Each block that needs a leaf whose unpinned uplinks drop envelopes takes about 7 s. With at most four unpinned mesh hosts, a leaf's pinned host fills two of its 8 uplink positions.
 
 ## Untried leads
 
 ### Could lose data or give a wrong answer
 
-- With 256 stored checkpoints, `saveCheckpoint` can evict the one that the same call needs.
-- An endpoint can omit a failed incoming transfer from a complete statement. It moves no money.
-- A crash within a line of `wallet watch` merges it with the next run's first line.
-- An alarm that a fraud proof raises may not reach gateways. A listed transfer that a host evicts from its pending table may stay `listed` there.
-- Pinning a successor clears a stored conflict after checking only the latest certificate.
-- A stale gateway still serves `/v1/certificates/latest`. A gateway may answer 202 to a resubmission during an index rebuild.
-- An archive gateway replaces the configured `[retention]` sizes with the defaults, and one that stays an archive still prunes certificates (`internal/node/process.go`).
+- A manifest that is truncated at a record boundary may open as an older version and delete newer tables.
+- A host that signs only lists keeps those signatures in memory, so `record import` or `record create` in that state gives it an old record.
+- Replacing mesh hosts' disks one by one may erase the copies of a leaf's last number.
+- A node whose fraud proof budget is full of newer proofs does not pull a large one against an older final block, and may miss that alarm.
+- A host that never gets a header of the numbers that may resolve a list does not fetch it. A missed deadline then goes unnoticed if every honest host that knows the list was down.
+- A host may answer `listed` for good after 50 failed receipt lookups.
+- A late first watch takes a short history if the endpoint with the longer one fails at that moment. In Go it does not count the time of a suspension.
+- Seen once, on a starved core: the 740th periodic statement of a store seemed to lack its checkpoints.
+- Seen once: a gateway answered 202 during a halt. One may do so for a resubmission during an index rebuild. A stale gateway still serves `/v1/certificates/latest`.
 - A producer that restores its history reports ready when its only source pauses.
 - `--predecessor-data` converts a database of 0.1.1 before it checks its chain. `genesis verify` checks neither `peers.toml` nor `pinned`.
-- A rolled-back signing record together with two seals, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
-- Seen once: `wallet send --to` pays a public test key's address on a real network, and the TypeScript client spends from such a key.
+- A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
 
 ### Could halt, hang or refuse
 
-- One host's stop statement can keep another, wiped host from recovering. After an invalid final block, a statement that carries its certificate failed the documented successor steps once.
-- `record import` on a leaf's new disk finds no genesis. `record stop` refuses a freshly imported directory.
-- Consistently slow hosts may never be ready with 100 ms blocks.
-- `gateway_mib_per_second` has no upper bound, and is shifted by 20 bits.
+- An upgrade during a stall writes no body file for a block on which the producer is already locked.
+- One host's stop statement can keep another, wiped host from recovering. A successor is refused if the statements skip a descendant of an invalid final block.
+- `record stop` refuses a freshly imported directory. A damaged `state-NUMBER.snapshot` fails `gateway export --number`.
+- Seen once: on a link with twice the chain's rate, a gateway was still 70 blocks behind after 170 s.
+- Mesh hosts whose indexes are equal modulo 4 yield only one default pinned host.
 - The flush at a stop may hang on EDQUOT. Lost metadata may turn a producer with a small retention into an archive.
-- Gateways that list each other may block `POST /v1/fraud-proofs`. Evicted fraud proofs may be fetched again without end. One unconfirmed refusal may fail a downstream gateway's whole batch.
-- The Go client discovers roles only at `Open`, so an offline start with over 64 endpoints may miss every producer.
-- Seen once: a TypeScript wallet that was upgraded in mid-batch waited for its own reservation. Two stored geneses nearly fill a phone's 5 MiB.
+- One unconfirmed refusal may fail a downstream gateway's whole batch.
+- An endpoint that has never stated its role and is down blocks the decision that a nonce is pruned, until it is removed. Go's `GetReceipt` asks at most 64 hosts in one call.
 
 ## Gaps in the checks
 
-- `releasecheck` keeps its tolerances for gateways in a halt, for the stale time at 100 ms and for a node that has just fetched a block. It does not require a failed statement to overlap an outage.
-  CI runs it without a partition or an invalid bucket.
-- The loosened checks and the unexplained observations in [release-check.md](release-check.md) and [test-stability.md](test-stability.md) are unchanged.
-- The independent records of requests under faults did not cover two seals, alarms, dishonest hosts, censorship, overload, clock faults or large networks.
-- No Go test covers that a host's configuration extends its certificate retention to that of its buckets, and `TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted` no longer prunes by retention.
+- Three relay tests and two sizing assertions still follow a slower product ([release-check.md](release-check.md#fault-tests-that-changed-since-ec6c716)). `list-flood` only reports whether memory levels off.
+  A broken pipe in `overload`, a restart of 5.3 s, rejected shards on 990 hosts and a silent API on 1,000 machines each occurred once, and have no known cause.
+  `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` needs over 0.3 cores with `-race`.
+- The client tests of expiries and nonce gaps begin with a new key, so they do not cover a gap behind an only device's confirming transfer.
+- The independent records of requests under faults had at most 16 hosts, verified no signature themselves, and covered few promises of gateways and none of clients.
+- No independent test has run the late-answer and lists-only rules, the evidence of a missed deadline, or the fair queues on real processes, or cut the power under the write-ahead log's check.
 - `fallback-storm` and the scenarios with leaves fail when a hypervisor takes CPU time from their 32 cores; see [leaf-scenarios-share-cores.md](leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).

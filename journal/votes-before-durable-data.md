@@ -77,4 +77,4 @@ So the cost is about 10 ms with 15 ms blocks, and within the spread otherwise.
 - The simulation's `durability` promise checks the synced database at every vote, and a script rebuilds the chain after a total outage.
 - The fault scenario `restore-from-backup`.
 
-`TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted` made its host forget blocks with a low `certificate_count`. It now deletes the host's database.
+`TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted` made its host forget blocks with a low `certificate_count`, and now does so with the bucket retention.
