@@ -9,7 +9,6 @@ None of these has a test yet. The first three were shown on real processes. The 
 - After an invalid final block, `genesis verify` refuses the stop statements if the operator's node missed the alarm. The runbook says to omit them.
 - A restore from a backup that is older than the hosts' buckets cannot finish. `detail` names the missing blocks.
 - A new Go client process takes a block as recent for half of `HaltTimeout`, which can hide a halt for 5 s.
-- A first watch whose endpoints do not answer until a halt is over drops a payment that was sealed before its call and became final after it.
 - A gateway that is cut off together with most of its hosts takes that for a halt. An upstream that lies about its hop count decides a gateway's going fee.
 - `paid_fee` of an export can be empty for a failed transfer before the gateway's first snapshot.
 - A survey loses answers whose round trip exceeds 5 s. A seed that stalls within its response delays a first start by 40 s.
@@ -27,6 +26,7 @@ None of these has a test yet. The first three were shown on real processes. The 
 - Replacing mesh hosts' disks one by one may erase the copies of a leaf's last number.
 - A node whose fraud proof budget is full of newer proofs does not pull a large one against an older final block, and may miss that alarm.
 - A host that never gets a header of the numbers that may resolve a list does not fetch it. A missed deadline then goes unnoticed if every honest host that knows the list was down.
+- A producer that only followed an instance, and alone built and lost its certificate, can still confirm the old head.
 - A host may answer `listed` for good after 50 failed receipt lookups.
 - A late first watch takes a short history if the endpoint with the longer one fails at that moment. In Go it does not count the time of a suspension.
 - Seen once, on a starved core: the 740th periodic statement of a store seemed to lack its checkpoints.
@@ -37,6 +37,7 @@ None of these has a test yet. The first three were shown on real processes. The 
 
 ### Could halt, hang or refuse
 
+- If most producers restart after a long halt and at most a third reaches a pool quorum, blocks are slow and their timestamps early.
 - An upgrade during a stall writes no body file for a block on which the producer is already locked.
 - One host's stop statement can keep another, wiped host from recovering. A successor is refused if the statements skip a descendant of an invalid final block.
 - `record stop` refuses a freshly imported directory. A damaged `state-NUMBER.snapshot` fails `gateway export --number`.
