@@ -19,3 +19,7 @@ so a lost value is still `invalid_storage`. A receipt is stored only for a key t
 `KeyValueStorage` does not tell its quota in advance. `known bug: a history that does not fit fills the storage, and then not even a new key is paid` shows it with a small quota.
 
 **Tests.** `history-search.test.ts`.
+
+CI's release check then found a repeated order that was `final` without a receipt while producers were paused. Its receipt had been requested once, and a failure counted as pruned.
+The call now repeats the request until its timeout, unless every producer that it asks states that it has none. So a pruned order waits that long while a listed producer is down.
+The test is "a repeated order waits for its receipt while the producer that retains it fails".

@@ -57,6 +57,15 @@ test('an order that an earlier search recorded gets its receipt when it is repea
   assert.equal(network.getBalance(1), 1030n);
 });
 
+test('a repeated order waits for its receipt while the producer that retains it fails', async () => {
+  const { network, storage, orders, payments } = await restoreStorage(1);
+  let refusalCount = 0;
+  network.setProducerBehavior(pruneHistory);
+  network.behaviors.producer1 = ({ path }) => (path.startsWith('/v1/transactions/') && refusalCount++ < 3 ? buildRefusal(503, 'not_ready') : undefined);
+  const payment = await (await openWallet(network, { storage, checkerUrls: [] })).send(getElement(orders, 0));
+  assert.deepEqual(payment.receipt?.bytes, getElement(payments, 0).receipt?.bytes);
+});
+
 test('a storage that lost its imported transfers signs nothing for their keys', async () => {
   const { network, storage, orders } = await restoreStorage(2);
   for (const key of storage.items.keys()) if (key.includes('/imported/')) storage.removeItem(key);

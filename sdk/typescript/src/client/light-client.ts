@@ -8,14 +8,15 @@ import { Reader } from '../protocol/codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import type { Statement } from '../protocol/statement.ts';
 import { Receipt, type Header } from '../protocol/structures.ts';
-import { readAccount, readLatestBlock, verifyCertificateAnswer, verifyReceipt, verifyTransactionAnswer } from './answers.ts';
+import { readAccount, readLatestBlock, verifyCertificateAnswer, verifyReceipt } from './answers.ts';
 import { bootstrapVerifier } from './bootstrap.ts';
-import { Endpoint, EndpointError } from './endpoint.ts';
+import { Endpoint } from './endpoint.ts';
 import { requestWithFailover, shuffleEndpoints, type EndpointPool, type EndpointRequest, type FailoverOptions } from './failover.ts';
 import { GenesisCache } from './genesis-cache.ts';
 import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type EndpointPage, type HistoryPage } from './history.ts';
 import { Lineage, type GenesisSource } from './lineage.ts';
 import { Liveness } from './liveness.ts';
+import { searchReceipt } from './receipt-search.ts';
 import { compareWithEarlierReceipts } from './receipt-window.ts';
 import { getStatement, isSuccessor, type StatementOptions } from './statements.ts';
 import type { KeyValueStorage } from './storage.ts';
@@ -204,16 +205,7 @@ export class LightClient {
    * With `needsEveryEndpoint` it tries more endpoints than other reads.
    */
   async getReceipt(id: Hex, signal?: AbortSignal, needsEveryEndpoint = false): Promise<VerifiedReceipt | undefined> {
-    const canonicalId = parseHash(id, 'id');
-    let receipt: VerifiedReceipt | undefined;
-    return this.requestAny([this.producers, this.checkers], async (endpoint, options) => {
-      try {
-        receipt = (await verifyTransactionAnswer(this.verifier, await endpoint.requestJson(`/v1/transactions/${canonicalId}`, options), canonicalId)) ?? receipt;
-      } catch (error) {
-        if (!(error instanceof EndpointError && error.serverCode === 'not_found')) throw error;
-      }
-      return receipt;
-    }, { isSufficient: (found) => found !== undefined && found.result !== 'skipped', needsEveryEndpoint, signal });
+    return searchReceipt(this, parseHash(id, 'id'), { signal, needsEveryEndpoint });
   }
 
   /**
@@ -279,7 +271,7 @@ export class LightClient {
     return receipt;
   }
 
-  private async requestAny<T>(pools: EndpointPool[], request: EndpointRequest<T>, options: FailoverOptions<T>): Promise<T> {
+  async requestAny<T>(pools: EndpointPool[], request: EndpointRequest<T>, options: FailoverOptions<T>): Promise<T> {
     this.verifier.checkConflict();
     return requestWithFailover(pools, request, { hedgeTimer: this.answerTimer, ...options });
   }

@@ -21,6 +21,10 @@ import { WaitingPayments } from './waiting-payments.ts';
 
 /** A batch is sent in groups, two at a time, so that one is signed while the other waits for its block. */
 const BATCH_GROUP_LENGTH = 500;
+/** A call's new payments wait this long for the receipts of its paid ones, which then get the rest of its timeout. */
+const RECEIPT_FETCH_TIMEOUT_MS = 10_000;
+
+const lacksReceipt = (payment: Payment | undefined): boolean => (payment?.state === 'final' || payment?.state === 'failed') && !payment.receipt;
 
 /** The options of a Wallet. */
 export interface WalletOptions {
@@ -215,9 +219,12 @@ export class Wallet {
     const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal, 'recent');
     this.signer.confirmation.observeRequests(newPayments);
     await this.store.addPayments(newPayments, start, isOnline ? this.scheduler : undefined);
-    await fetchImportedReceipts(this.client, this.store, [...termsByKey.keys()], signal);
+    await runWithDeadline({ timeoutMs: RECEIPT_FETCH_TIMEOUT_MS, signal }, (fetchSignal) => fetchImportedReceipts(this.client, this.store, [...termsByKey.keys()], fetchSignal));
     const results = new Map((await this.deliverPayments(tracker, signal)).map((payment) => [payment.idempotencyKey, payment]));
     for (const idempotencyKey of termsByKey.keys()) this.waiting.removePayment(idempotencyKey);
+    const unproven = payments.filter(({ idempotencyKey }) => lacksReceipt(results.get(idempotencyKey)));
+    await fetchImportedReceipts(this.client, this.store, unproven.map(({ idempotencyKey }) => idempotencyKey), signal);
+    for (const payment of await this.describeStoredPayments(unproven, '')) if (payment.receipt) results.set(payment.idempotencyKey, payment);
     return payments.map((terms) => results.get(terms.idempotencyKey) ?? describeUnsigned(terms, 'unsent', 'the payment was cancelled'));
   }
 
