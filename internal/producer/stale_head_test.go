@@ -110,3 +110,22 @@ func TestRestartedProducersWithASealConfirmNoHeadWithoutHosts(t *testing.T) {
 		n.checkErrorCode(n.readBalance(0), api.CodeNotReady)
 	}
 }
+
+// The first message after a partition may be an old certificate, as the one that a sealed header names.
+func TestOldCertificateAfterAPartitionDoesNotMakeTheServedHeadCurrent(t *testing.T) {
+	n := startIdleNetwork(t)
+	n.waitForBlocks(1, 3*time.Second)
+	n.runFor(50 * time.Millisecond)
+	producer, servedNumber := n.nodes[0].producer, n.getFinalNumber()
+	n.links.Filter = func(_, receiver wire.Peer, _ wire.Message) bool { return receiver != 0 }
+	n.waitForBlocks(2, 10*time.Second)
+	certificate, err := n.nodes[1].producer.Ledger.Records.GetCertificate(servedNumber + 1)
+	n.check(err)
+	n.nodes[0].loop.Post(func() { producer.HandleMessage(1, &wire.Final{Certificate: *certificate}) })
+	for range 20 {
+		n.runFor(10 * time.Millisecond)
+		if account, err := producer.GetAccount(testchain.GetAddress(0)); err == nil && account.Certificate.Header.Number == servedNumber {
+			t.Fatalf("the producer serves number %d, and number %d is final", servedNumber, n.getFinalNumber())
+		}
+	}
+}

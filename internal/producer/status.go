@@ -35,8 +35,10 @@ type status struct {
 	*health.Monitor
 	loop     eventloop.Loop
 	snapshot atomic.Pointer[statusSnapshot]
-	// haltReason belongs to the loop.
+	// haltReason and firstCurrentNumber belong to the loop.
 	haltReason string
+	// firstCurrentNumber follows the last head that lacked confirmations. The certificate of a later block does not make that head current.
+	firstCurrentNumber uint64
 }
 
 // statusSnapshot is immutable.
@@ -124,18 +126,20 @@ func (p *Producer) isHeadRecent() bool {
 
 func (p *Producer) findStaleReason() string {
 	head := &p.Ledger.Store.GetHead().Header
+	isOutdated := head.Number < min(p.status.firstCurrentNumber, p.backlog.GetHighestNumber())
 	switch {
 	case p.status.haltReason != "":
 		return p.status.haltReason
 	case p.backlog.IsStale(head) || !p.getBase().IsOpen():
 		return p.syncer.DescribeCatchUp(head.Number)
-	case p.guard.IsSynchronized() && p.isHeadRecent() && p.countVoters(true, func(*wire.Heartbeat) bool { return true }) > 0:
+	case p.guard.IsSynchronized() && p.isHeadRecent() && !isOutdated && p.countVoters(true, func(*wire.Heartbeat) bool { return true }) > 0:
 		return ""
 	case p.backlog.GetNextNumber() > head.Number+1 && !p.isHeadRecent():
 		return fmt.Sprintf("number %d is final, and this producer's disk has not finished writing it", head.Number+1)
 	}
 	switch count, _ := p.countConfirmations(); {
 	case count <= p.node.GetFaultLimit():
+		p.status.firstCurrentNumber = head.Number + 1
 		return fmt.Sprintf("too few producers confirm that number %d is the latest", head.Number)
 	case !p.guard.IsSynchronized():
 		return "waiting for a quorum of producers"
