@@ -31,6 +31,13 @@ The ordering stage did not change beyond the noise, with 4 producers and 4 hosts
 | 100 ms blocks, 500 transfers/s | 4.4, 15.6, 15.5 | 5.1, 15.3, 16.5 |
 | 1 s blocks, 5,000 transfers/s | 43.5, 29.0, 54.5 | 40.7, 43.2, 50.2 |
 
+With the other fixes since fe50cce, on an idle 32-core machine at 5,000 transfers/s, the receipt p99 in ms of three alternating 30 s runs was:
+
+| Load | fe50cce | 37666aa |
+|---|---|---|
+| 15 ms blocks, batches | 67, 69, 67 | 76, 69, 76 |
+| 100 ms blocks, phones | 158, 158, 157 | 162, 156, 155 |
+
 Full blocks were not measured. One of 100,000 transfers adds about 16 MB of writes.
 
 ## Tests
