@@ -181,46 +181,57 @@ func TestHaltIsReportedAndEndsNoPayment(t *testing.T) {
 	f.requireSuccess(err)
 }
 
-// startExpiringAndLaterPayments opens two payments behind one to another account, whose receipt confirms the nonce.
-// It returns the transfer with nonce 1, which expires first.
-func (m *manualChain) startExpiringAndLaterPayments(calls *sync.WaitGroup, sender *client.Sender) protocol.Transfer {
-	first, expiring := newRequest("first", 1), newRequest("expiring", 5)
-	first.Recipient, first.IsNewKey, expiring.ExpiryBlocks = testchain.GetAddress(2), true, 2
-	calls.Go(func() {
-		_, _ = sender.SendBatch(m.ctx, []client.PaymentRequest{first, expiring, newRequest("later", 70)}, nil)
-	})
-	m.AddBlock(m.waitForTransfers(0, 1)[0])
+// startExpiringAndLaterPayments opens two payments behind a transfer whose receipt confirms the nonce: with isNewKey a payment
+// to another account, and otherwise the sender's confirmation. It returns the transfer with nonce 1, which expires first.
+func (m *manualChain) startExpiringAndLaterPayments(calls *sync.WaitGroup, sender *client.Sender, isNewKey bool) protocol.Transfer {
+	first, last, expiring, later := newRequest("first", 1), newRequest("last", 1), newRequest("expiring", 5), newRequest("later", 70)
+	first.Recipient, first.IsNewKey, last.Recipient, expiring.ExpiryBlocks = testchain.GetAddress(2), isNewKey, testchain.GetAddress(2), 2
+	// A confirmation needs 4 waiting payments.
+	requests, expectedRecipient := []client.PaymentRequest{expiring, later, first, last}, testchain.GetAddress(0)
+	if isNewKey {
+		requests, expectedRecipient = []client.PaymentRequest{first, expiring, later}, first.Recipient
+	}
+	calls.Go(func() { _, _ = sender.SendBatch(m.ctx, requests, nil) })
+	confirming := m.waitForTransfers(0, 1)[0]
+	if confirming.Recipient != expectedRecipient {
+		m.t.Fatalf("nonce 0 pays %s, expected %s", confirming.Recipient, expectedRecipient)
+	}
+	m.AddBlock(confirming)
 	m.waitForTransfers(2, 1)
 	return m.waitForTransfers(1, 1)[0]
 }
 
 func TestNonceGapAfterAnExpiredTransferIsFilled(t *testing.T) {
-	m := newManualChain(t)
-	sender := m.openSender(client.SenderOptions{IsOnlyDevice: true})
-	var calls sync.WaitGroup
-	for transfer := m.startExpiringAndLaterPayments(&calls, sender); m.canExecute(transfer); {
-		m.AddBlock()
+	for _, isNewKey := range []bool{false, true} {
+		t.Run(fmt.Sprint("IsNewKey ", isNewKey), func(t *testing.T) {
+			m := newManualChain(t)
+			sender := m.openSender(client.SenderOptions{IsOnlyDevice: true})
+			var calls sync.WaitGroup
+			for transfer := m.startExpiringAndLaterPayments(&calls, sender, isNewKey); m.canExecute(transfer); {
+				m.AddBlock()
+			}
+			expired, err := sender.Wait(m.ctx, "expiring")
+			if !errors.Is(err, client.ErrNotExecuted) || expired.State != client.StateExpired || expired.ExpiryProof.GetCompleteNumber() < expired.Transfer.Expiry {
+				t.Fatalf("state is %s: %v", expired.State, err)
+			}
+			m.executeDuring(&calls)
+			_, err = sender.Wait(m.ctx, "later")
+			m.requireSuccess(err)
+			m.requireReceived(70)
+		})
 	}
-	expired, err := sender.Wait(m.ctx, "expiring")
-	if !errors.Is(err, client.ErrNotExecuted) || expired.State != client.StateExpired || expired.ExpiryProof.GetCompleteNumber() < expired.Transfer.Expiry {
-		t.Fatalf("state is %s: %v", expired.State, err)
-	}
-	m.executeDuring(&calls)
-	_, err = sender.Wait(m.ctx, "later")
-	m.requireSuccess(err)
-	m.requireReceived(70)
 }
 
 // An expiry and its filler are one write, which follows those that store the payments.
 func TestNonceGapIsFilledAfterACrashAtAnyWrite(t *testing.T) {
-	for _, isApplied := range []bool{false, true} {
-		t.Run(fmt.Sprint(isApplied), func(t *testing.T) {
+	for _, test := range []struct{ isApplied, isNewKey bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			m := newManualChain(t)
 			durable := m.config.Store
-			m.config.Store = &matchingCrashStore{crashingStore{Store: durable, isLastApplied: isApplied}, matchPaymentWrite("expiring", client.StateExpired)}
+			m.config.Store = &matchingCrashStore{crashingStore{Store: durable, isLastApplied: test.isApplied}, matchPaymentWrite("expiring", client.StateExpired)}
 			sender := m.openSender(client.SenderOptions{IsOnlyDevice: true})
 			var calls sync.WaitGroup
-			for transfer := m.startExpiringAndLaterPayments(&calls, sender); m.canExecute(transfer); {
+			for transfer := m.startExpiringAndLaterPayments(&calls, sender, test.isNewKey); m.canExecute(transfer); {
 				m.AddBlock()
 			}
 			if _, err := sender.Wait(m.ctx, "later"); !errors.Is(err, errCrash) {

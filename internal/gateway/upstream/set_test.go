@@ -102,6 +102,7 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"a gateway that is not ready":          {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
 		"a ready gateway":                      {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(0))}}, false, true},
 		"a gateway in a halt":                  {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, ConfirmationAgeMS: new(uint32(0))}}, false, true},
+		"a ready gateway that states no age":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
 		"a gateway with an old confirmation":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(1500))}}, false, false},
 		"the only host":                        {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
 		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
@@ -131,8 +132,10 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 				node.confirmation.Store(&confirmation{answer.isCurrent, answer.answerTime.Add(-maxConfirmationAge), answer.relayAge})
 			}
 		}
-		if _, isConfirmed := set.ConfirmHead(head, true); isConfirmed {
-			t.Errorf("%s: old answers confirm the head", name)
+		for _, hasJustArrived := range []bool{false, true} {
+			if _, isConfirmed := set.ConfirmHead(head, hasJustArrived); isConfirmed {
+				t.Errorf("%s: old answers confirm the head, with hasJustArrived %t", name, hasJustArrived)
+			}
 		}
 	}
 }

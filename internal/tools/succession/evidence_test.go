@@ -54,6 +54,35 @@ func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
 	}
 }
 
+func TestOnlyDescendantsOfTheInvalidBlockMayBeReverted(t *testing.T) {
+	chain, start := &protocol.Chain{Hosts: []protocol.Host{{CheckerCount: 1}}}, &protocol.Header{Number: 5}
+	newChild := func(parent *protocol.Header, height uint64) *protocol.Header {
+		return &protocol.Header{Number: parent.Number + 1, Height: height, ParentHash: parent.Hash()}
+	}
+	invalid, valid := newChild(start, 6), newChild(start, 7)
+	child := newChild(invalid, 7)
+	grandchild := newChild(child, 8)
+	for name, test := range map[string]struct {
+		ownFinal *protocol.Header
+		finals   []*protocol.Header
+		expected error
+	}{
+		"descendants in any order":             {start, []*protocol.Header{grandchild, invalid, child}, ErrUnproven},
+		"own certificate between descendants":  {child, []*protocol.Header{grandchild}, ErrUnproven},
+		"valid sibling in own data":            {valid, []*protocol.Header{invalid}, ErrReverts},
+		"valid sibling in a statement":         {invalid, []*protocol.Header{child, valid}, ErrReverts},
+		"valid sibling's child in a statement": {invalid, []*protocol.Header{child, newChild(valid, 8)}, ErrReverts},
+	} {
+		evidence := Evidence{Chain: chain, OwnFinal: test.ownFinal, HasOwnAlarm: true, OwnInvalid: invalid}
+		for _, final := range test.finals {
+			evidence.Statements = append(evidence.Statements, &VerifiedStatement{&chain.Hosts[0], final.Number, final})
+		}
+		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, test.expected) {
+			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
 func TestEditedStatementIsRefused(t *testing.T) {
 	network := testchain.New(testchain.NewOptions())
 	chain, latest := network.Chain, network.BuildBlock(network.GenesisBlock).Certificate

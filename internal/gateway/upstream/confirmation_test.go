@@ -1,0 +1,92 @@
+package upstream
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+)
+
+// statusTransport answers every request with status after roundTrip, without a socket.
+type statusTransport struct {
+	status       api.Status
+	roundTrip    time.Duration
+	requestCount atomic.Int32
+}
+
+func (s *statusTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	s.requestCount.Add(1)
+	time.Sleep(s.roundTrip)
+	recorder := httptest.NewRecorder()
+	recorder.Header().Set("Content-Type", "application/json")
+	err := json.NewEncoder(recorder).Encode(s.status)
+	return recorder.Result(), err
+}
+
+func TestPollRateFollowsTheRoleAndTheNeedForHosts(t *testing.T) {
+	const head, duration, tickInterval = 7, 20 * time.Second, 20 * time.Millisecond
+	for name, test := range map[string]struct {
+		producerNumber   uint64
+		expectedInterval time.Duration
+	}{"the producer confirms the head": {head, hostPollInterval}, "only the host confirms it": {head - 1, sourcePollInterval}} {
+		synctest.Test(t, func(t *testing.T) {
+			set := NewSet(Options{Chain: network.Chain, URLs: []string{"http://producer.invalid", "http://host.invalid"}, Logger: slog.New(slog.DiscardHandler)})
+			producer := &statusTransport{status: api.Status{Role: api.RoleProducer, FinalNumber: test.producerNumber}}
+			host := &statusTransport{status: api.Status{Role: api.RoleChecker, FinalNumber: head}}
+			for index, transport := range []*statusTransport{producer, host} {
+				transport.status.ChainID, transport.status.Ready, transport.roundTrip = network.Chain.ID, true, 410*time.Millisecond
+				set.nodes[index].Endpoint = client.NewEndpoint(set.URLs[index], &http.Client{Transport: transport})
+				go set.pollStatus(t.Context(), set.nodes[index])
+			}
+			// The end lies between two polls.
+			for startTime := time.Now(); time.Since(startTime) < duration-2*tickInterval; time.Sleep(tickInterval) {
+				if time.Since(startTime) <= host.roundTrip {
+					continue
+				}
+				if _, isConfirmed := set.ConfirmHead(head, false); !isConfirmed {
+					t.Fatalf("%s: the head has no confirmation after %s", name, time.Since(startTime))
+				}
+			}
+			producerCount, hostCount := producer.requestCount.Load(), host.requestCount.Load()
+			if producerCount != int32(duration/sourcePollInterval) || hostCount != int32(duration/test.expectedInterval) {
+				t.Errorf("%s: the producer had %d polls and the host %d in %s, expected one every %s and %s", name, producerCount, hostCount, duration, sourcePollInterval, test.expectedInterval)
+			}
+		})
+	}
+}
+
+func TestConfirmationAgeIncludesTheAnswersAndTheUpstreams(t *testing.T) {
+	const head, answerAge = 7, 300 * time.Millisecond
+	host := api.Status{Role: api.RoleChecker, FinalNumber: head}
+	for name, test := range map[string]struct {
+		statuses []api.Status
+		relayAge time.Duration
+	}{
+		"a producer":      {[]api.Status{{Role: api.RoleProducer, FinalNumber: head, Ready: true}}, 0},
+		"a gateway":       {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, ConfirmationAgeMS: new(uint32(700))}}, 700 * time.Millisecond},
+		"hosts in a halt": {[]api.Status{host, host}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			set := NewSet(Options{Chain: network.Chain, URLs: []string{"http://first.invalid", "http://second.invalid"}})
+			for index, status := range test.statuses {
+				status.Name = set.URLs[index]
+				set.nodes[index].storeStatus(t.Context(), &status, 0)
+			}
+			time.Sleep(answerAge)
+			if age, isConfirmed := set.ConfirmHead(head, false); !isConfirmed || age != answerAge+test.relayAge {
+				t.Errorf("%s: ConfirmHead gives %s and %t, expected %s and true", name, age, isConfirmed, answerAge+test.relayAge)
+			}
+			time.Sleep(1500*time.Millisecond - answerAge - test.relayAge)
+			if _, isConfirmed := set.ConfirmHead(head, false); isConfirmed {
+				t.Errorf("%s: a confirmation lasts over 1.5 s", name)
+			}
+		})
+	}
+}

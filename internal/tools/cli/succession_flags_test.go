@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/succession"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// storeFraudProof writes the database of a node that has the certificate of final, and then receives proof.
+func (f *fixture) storeFraudProof(chain *protocol.Chain, final *protocol.Certificate, proof *protocol.FraudProof) {
+	logger, scheduler := slog.New(slog.DiscardHandler), looptest.NewScheduler(1)
+	database, err := storage.OpenDatabase(f.getPath("database"), storage.HostProfile, logger)
+	f.requireSuccess(err)
+	defer func() { f.requireSuccess(database.Close()) }()
+	store, err := records.Open(database, chain, records.NewArchiveRetention())
+	f.requireSuccess(err)
+	f.requireSuccess(store.PutCertificate(final))
+	tracker, err := finality.Open(finality.Options{
+		Chain: chain, Loop: scheduler.NewLoop(), Network: wiretest.NewNetwork(scheduler, len(chain.Producers)+len(chain.Hosts)).NewEndpoint(0),
+		Database: database, Records: store, Logger: logger, OnAlarm: func(string) {}, OnFatal: f.requireSuccess,
+	})
+	f.requireSuccess(err)
+	fraud, err := chain.VerifyFraudProof(proof)
+	f.requireSuccess(err)
+	_, err = store.PutFraudProof(proof, fraud)
+	f.requireSuccess(err)
+	tracker.HandleFraud(proof.Header)
+	scheduler.RunFor(time.Second)
+}
+
+func TestPredecessorDataExcusesOnlyAFinalBlockWithAFraudProof(t *testing.T) {
+	t.Parallel()
+	network := testchain.New(testchain.NewOptions())
+	forged, start := network.NewTransfer(0, 1, 5, 0), network.BuildBlock(network.GenesisBlock)
+	forged.Signature[0]++
+	invalid, valid := network.BuildBlock(start, forged), network.BuildBlock(start)
+	for final, expected := range map[*testchain.Block]error{invalid: succession.ErrUnproven, valid: succession.ErrReverts} {
+		f := &fixture{t: t, directory: t.TempDir()}
+		f.requireSuccess(genesis.Create(f.getPath(genesis.FileName), network.Genesis))
+		f.storeFraudProof(network.Chain, final.Certificate, invalid.BuildFraudProof(blockstore.FindBucket(invalid.Descriptors, 0)))
+		evidence, err := (&successionFlags{predecessorPath: f.getPath(genesis.FileName), dataDirectory: f.directory}).loadEvidence()
+		f.requireSuccess(err)
+		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: start.Header.Number, HeaderHash: start.Header.Hash()}); !errors.Is(err, expected) {
+			t.Errorf("after a final block with %d transfers the error is %v, expected %v", len(final.Transfers), err, expected)
+		}
+	}
+}
