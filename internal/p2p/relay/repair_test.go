@@ -52,6 +52,38 @@ func TestBlockInWhichRelaysFailIsRepairedAfterOneTimeout(t *testing.T) {
 	}
 }
 
+// Without a sample, the timeout is 2.5 times maxBaseLatency and the block's time at minRate, about 440 ms here.
+func TestFirstBlockInWhichRelaysFailIsRepairedAfterOneTimeout(t *testing.T) {
+	for _, fault := range faultKinds[1:4] {
+		t.Run(fault.name, func(t *testing.T) {
+			const maxDuration = 450 * time.Millisecond
+			options := newClusterOptions()
+			options.isProcessorFree = true
+			cluster := newCluster(t, options)
+			fault.inject(cluster)
+			if duration := cluster.runBlock(); duration > maxDuration {
+				t.Errorf("the block took %s of simulated time, expected at most %s", duration, maxDuration)
+			}
+			cluster.requireProducerRatio(2)
+		})
+	}
+}
+
+func TestShardsOfTwoFaultyProducersAreRepairedAfterOneTimeout(t *testing.T) {
+	const maxDuration = 30 * time.Millisecond
+	options := newClusterOptions()
+	options.isProcessorFree = true
+	cluster := newCluster(t, options)
+	cluster.runBlock()
+	cluster.resetTraffic()
+	cluster.isFaulty[2], cluster.isFaulty[7] = true, true
+	cluster.alterFaultyShards(shardEdits["another index"])
+	if duration, hosts := cluster.runBlock(), cluster.sumStatistics(); duration > maxDuration || hosts.RejectedShards == 0 {
+		t.Errorf("the block took %s of simulated time with the statistics %+v, expected at most %s and rejected shards", duration, hosts, maxDuration)
+	}
+	cluster.requireProducerRatio(2)
+}
+
 func TestSlowLinksAndLargeBucketsCauseNoPullStorm(t *testing.T) {
 	options := newClusterOptions()
 	options.hostCount, options.checkersPerHost, options.bucketCount, options.roundTrip = 60, 10, 10, 80*time.Millisecond

@@ -100,6 +100,19 @@ func TestFloodAfterAPauseStartsWithHalfABlock(t *testing.T) {
 	}
 }
 
+func TestFloodAfterAPauseStartsWithASmallBacklog(t *testing.T) {
+	m := newBlockModel(100*time.Millisecond, 20*time.Microsecond)
+	m.runBlocks(3, 10_000)
+	m.runBlocks(10, 0)
+	capacity := m.getCapacity()
+	for range 5 {
+		m.observeArrivals(10_000, 50*time.Millisecond)
+	}
+	if limit := m.getBacklogLimit(0); limit > capacity/2 {
+		t.Errorf("backlog limit after a pause is %d, expected at most half of the capacity %d", limit, capacity)
+	}
+}
+
 func TestFloodThatSlowsAdmissionStillStartsWithASmallBlockAndBacklog(t *testing.T) {
 	m := newBlockModel(100*time.Millisecond, 30*time.Microsecond)
 	m.runBlocks(10, 25_000)

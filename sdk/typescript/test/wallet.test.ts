@@ -163,26 +163,30 @@ test('a payment whose receipt stays hidden is unresolved, and its key finds the 
   assert.deepEqual([(await wallet.send(REQUEST)).state, network.getBalance(0), countDistinctTransfers(network)], ['final', 990n, 1]);
 });
 
-test('the nonces of expired payments are filled once, so that a later payment executes', async (context) => {
-  const network = new MockNetwork();
-  const wallet = await openWallet(network, { checkerUrls: [] }, { expiryBlocks: 2, isOnlyDevice: true });
-  // The clock stands still, and then jumps by 1,000 blocks, so only the last payment has a late expiry.
-  const [monotonicMs, wallClockMs] = [performance.now(), Date.now()];
-  const clocks = [context.mock.method(performance, 'now', () => monotonicMs), context.mock.method(Date, 'now', () => wallClockMs)] as const;
-  await runAfterReceipt(wallet, async () => {
-    for (const idempotencyKey of ['expiring-0', 'expiring-1']) await wallet.send({ ...REQUEST, idempotencyKey }, stopAtState('pending'));
-    clocks[1].mock.mockImplementation(() => wallClockMs + 100_000);
-    await wallet.send(REQUEST, stopAtState('pending'));
+for (const [isNewKey, isRestarted] of [[false, false], [false, true], [true, false], [true, true]] as const) {
+  test(`the nonces of expired payments are filled once, so that a later payment executes, with isNewKey ${isNewKey} and isRestarted ${isRestarted}`, async (context) => {
+    const [network, storage, firstNonce] = [new MockNetwork(), new MemoryStorage(), isNewKey ? 1n : 5n];
+    // The mock may give each of the first nonces a block of its own, and none of those may expire.
+    let wallet = await openWallet(network, { storage, checkerUrls: [] }, { expiryBlocks: Number(firstNonce) + 1, isOnlyDevice: true });
+    // The clock stands still, and then jumps by 1,000 blocks, so only the last payment has a late expiry.
+    const [monotonicMs, wallClockMs] = [performance.now(), Date.now()];
+    const clocks = [context.mock.method(performance, 'now', () => monotonicMs), context.mock.method(Date, 'now', () => wallClockMs)] as const;
+    await runAfterReceipt(wallet, isNewKey, async () => {
+      for (const idempotencyKey of ['expiring-0', 'expiring-1']) await wallet.send({ ...REQUEST, idempotencyKey }, stopAtState('pending'));
+      clocks[1].mock.mockImplementation(() => wallClockMs + 100_000);
+      await wallet.send(REQUEST, stopAtState('pending'));
+    });
+    for (const clock of clocks) clock.mock.restore();
+    if (isRestarted) wallet = await openWallet(network, { storage, checkerUrls: [] }, { isOnlyDevice: true });
+    network.setProducerBehavior((request) => (request.transfer && request.transfer.expiry < 1000n ? censorTransfers(request) : undefined));
+    const [payment, resumed] = await Promise.all([wallet.send(REQUEST), wallet.resumePayments()]);
+    assert.deepEqual([payment.state, payment.transfer?.nonce, ...resumed.map(({ state }) => state)], ['final', firstNonce + 2n, 'expired', 'expired', 'final']);
+    const fillers = network.receivedTransfers.filter(({ recipient, nonce }) => recipient === wallet.address && nonce >= firstNonce);
+    assert.deepEqual([new Set(fillers.map(({ signature }) => signature.join())).size, network.getBalance(0), network.getBalance(1)], [2, 990n, 1010n]);
+    assert.ok((await wallet.resumePayments()).every(({ state }) => state === 'final'));
+    assert.deepEqual(await wallet.resumePayments(), []);
   });
-  for (const clock of clocks) clock.mock.restore();
-  network.setProducerBehavior((request) => (request.transfer && request.transfer.expiry < 1000n ? censorTransfers(request) : undefined));
-  const [payment, resumed] = await Promise.all([wallet.send(REQUEST), wallet.resumePayments()]);
-  assert.deepEqual([payment.state, payment.transfer?.nonce, ...resumed.map(({ state }) => state)], ['final', 3n, 'expired', 'expired', 'final']);
-  const fillers = network.receivedTransfers.filter(({ recipient, nonce }) => recipient === wallet.address && nonce > 0n);
-  assert.deepEqual([new Set(fillers.map(({ signature }) => signature.join())).size, network.getBalance(0), network.getBalance(1)], [2, 990n, 1010n]);
-  assert.ok((await wallet.resumePayments()).every(({ state }) => state === 'final'));
-  assert.deepEqual(await wallet.resumePayments(), []);
-});
+}
 
 test('a halted network is reported, and the payment completes after a restart of both', async () => {
   const network = new MockNetwork();
@@ -205,22 +209,24 @@ test('a new payment delivers the unsent one before it, so no nonce gap remains',
   assert.equal(network.getBalance(0), 980n);
 });
 
-test('on a successor chain, old keys do not pay again, and only an unused nonce counts as expired', async () => {
-  const network = new MockNetwork();
-  const storage = new MemoryStorage();
-  const wallet = await openWallet(network, { storage }, { isOnlyDevice: true });
-  await wallet.send(REQUEST);
-  const unseen = await runAfterReceipt(wallet, () => wallet.send({ ...REQUEST, idempotencyKey: 'executed-unseen' }, stopAtState('pending')));
-  await wallet.send({ ...REQUEST, idempotencyKey: 'never-sent' }, stopAtState('pending'));
-  const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock(getTransfer(unseen)) }));
-  const moved = await openWallet(successor, { storage });
-  assert.deepEqual((await moved.resumePayments()).map(({ state }) => state), ['unresolved', 'expired']);
-  assert.equal((await moved.send(REQUEST)).state, 'final');
-  const request = { ...REQUEST, idempotencyKey: 'new' };
-  await assert.rejects(moved.send(request), { code: 'incomplete_history' });
-  assert.equal((await (await openWallet(successor, { storage }, { isOnlyDevice: true })).send(request)).state, 'final');
-  assert.equal(successor.getBalance(0), 970n);
-});
+for (const isNewKey of [false, true]) {
+  test(`on a successor chain, old keys do not pay again, and only an unused nonce counts as expired, with isNewKey ${isNewKey}`, async () => {
+    const network = new MockNetwork();
+    const storage = new MemoryStorage();
+    const wallet = await openWallet(network, { storage }, { isOnlyDevice: true });
+    await wallet.send(REQUEST);
+    const unseen = await runAfterReceipt(wallet, isNewKey, () => wallet.send({ ...REQUEST, idempotencyKey: 'executed-unseen' }, stopAtState('pending')));
+    await wallet.send({ ...REQUEST, idempotencyKey: 'never-sent' }, stopAtState('pending'));
+    const successor = new MockNetwork(new TestChain({ predecessor: network.addBlock(getTransfer(unseen)) }));
+    const moved = await openWallet(successor, { storage });
+    assert.deepEqual((await moved.resumePayments()).map(({ state }) => state), ['unresolved', 'expired']);
+    assert.equal((await moved.send(REQUEST)).state, 'final');
+    const request = { ...REQUEST, idempotencyKey: 'new' };
+    await assert.rejects(moved.send(request), { code: 'incomplete_history' });
+    assert.equal((await (await openWallet(successor, { storage }, { isOnlyDevice: true })).send(request)).state, 'final');
+    assert.equal(successor.getBalance(0), 970n);
+  });
+}
 
 test('a wallet of the halted predecessor cannot expire a payment of the successor', async () => {
   const network = new MockNetwork();

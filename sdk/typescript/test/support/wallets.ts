@@ -25,10 +25,16 @@ export function createConnection(network: MockNetwork) {
   return connection;
 }
 
-/** Pays the wallet's own account, and starts `operation` at that receipt, when a wallet with `isOnlyDevice` has confirmed its nonce. */
-export async function runAfterReceipt<T>(wallet: Wallet, operation: () => Promise<T>): Promise<T> {
+/**
+ * Pays the wallet's own account, and starts `operation` at the last receipt, when a wallet with `isOnlyDevice` has confirmed its nonce.
+ * With `isNewKey` that takes one nonce. Otherwise it takes 5: a confirmation, and the 4 payments that cause it.
+ */
+export async function runAfterReceipt<T>(wallet: Wallet, isNewKey: boolean, operation: () => Promise<T>): Promise<T> {
   let result: Promise<T> | undefined;
-  await wallet.send({ idempotencyKey: 'confirming', recipient: wallet.address, amount: 1n, isNewKey: true }, { onUpdate: ({ state }) => void (state === 'final' && (result = operation())) });
+  const requests = Array.from({ length: isNewKey ? 1 : 4 }, (_, index) => ({ idempotencyKey: `confirming-${index}`, recipient: wallet.address, amount: 1n, isNewKey }));
+  const openKeys = new Set(requests.map(({ idempotencyKey }) => idempotencyKey));
+  const onUpdate = ({ state, idempotencyKey }: Payment) => void (state === 'final' && openKeys.delete(idempotencyKey) && openKeys.size === 0 && (result = operation()));
+  await Promise.all(requests.map((request) => wallet.send(request, { onUpdate })));
   return result ?? assert.fail('the confirming payment is not final');
 }
 
