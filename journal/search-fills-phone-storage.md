@@ -15,10 +15,19 @@ so a lost value is still `invalid_storage`. A receipt is stored only for a key t
 
 **Cost.** A repeated order takes one more request, for at most 10 s a call, and is `final` without a receipt if its block has been pruned since the search.
 
-**Still open.** The size grows with the history, at about 200 characters a payment, so about 13,000 fit beside that genesis. A longer search still fills the storage, and a
-`KeyValueStorage` does not tell its quota in advance. `known bug: a history that does not fit fills the storage, and then not even a new key is paid` shows it with a small quota.
+**A longer history.** At about 200 characters a payment, 13,000 still filled the storage, as an expected-failure test showed. A `KeyValueStorage` does not state its quota,
+so the wallet writes and removes a temporary value before it stores a page: 1,024 characters for each used nonce, at most 512 Ki. Once that fails, the process keeps further transfers in memory.
+The stored state does not count their nonces as searched, so another tab or the next process reads them again. Each process removes a temporary value that a crash has left.
 
-**Tests.** `history-search.test.ts`.
+| Rejected | Reason |
+|---|---|
+| Evict the imported transfers when a write fails | They may be pruned by then, and a storage that own receipts had filled would refuse orders for good |
+| A fixed limit of imported transfers | A server with room for all would lose pruned ones at each restart |
+| A fixed free size | A nearly full storage would not keep even a few payments of a second device |
+
+That costs one more write for each page with another device's transfers. About 10,000 instead of 13,000 are stored beside that genesis, and beyond them each start repeats the search of the rest.
+
+**Tests.** `history-search.test.ts` and `long-history.test.ts`.
 
 CI's release check then found a repeated order that was `final` without a receipt while producers were paused. Its receipt had been requested once, and a failure counted as pruned.
 The call now repeats the request until its timeout, unless every producer that it asks states that it has none. So a pruned order waits that long while a listed producer is down.

@@ -128,6 +128,31 @@ test('an upgraded storage that lists a record for each nonce needs no history, a
   assert.deepEqual([(await wallet.send({ ...REQUEST, memo: 'invoice 1' })).state, countHistoryRequests(network)], ['final', 0]);
 });
 
+test('an upgraded localStorage needs no history, although it has no getAllKeys', async (context) => {
+  // As in a browser, the items are the own enumerable properties, and the methods are inherited.
+  class WebStorage implements KeyValueStorage {
+    getItem(key: string): string | null {
+      return Object.hasOwn(this, key) ? (Reflect.get(this, key) as string) : null;
+    }
+
+    setItem(key: string, value: string): void {
+      Reflect.set(this, key, value);
+    }
+
+    removeItem(key: string): void {
+      Reflect.deleteProperty(this, key);
+    }
+  }
+  const original = Object.getOwnPropertyDescriptor(globalThis, 'Storage');
+  Object.defineProperty(globalThis, 'Storage', { value: WebStorage, configurable: true });
+  context.after(() => (original ? Object.defineProperty(globalThis, 'Storage', original) : Reflect.deleteProperty(globalThis, 'Storage')));
+  const { network, storage } = loadFixture(context, 1);
+  network.setProducerBehavior(refuseHistory);
+  const wallet = await openWallet(network, { storage: Object.assign(new WebStorage(), Object.fromEntries(storage.items)) });
+  await wallet.resumePayments();
+  assert.deepEqual([(await wallet.send({ ...REQUEST, memo: 'invoice 1' })).state, countHistoryRequests(network)], ['final', 0]);
+});
+
 test('a listed record of an earlier release is found by any form of its key', async (context) => {
   const { network, storage } = loadFixture(context, 2);
   const { publicKey } = getTestSigner(0);

@@ -6,8 +6,7 @@ import { Certificate } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { loadFixture } from './support/fixtures.ts';
-import { LimitedStorage } from './support/limited-storage.ts';
-import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
+import { HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, encodeField, MockNetwork } from './support/mock-network.ts';
 import { getTestSigner } from './support/test-chain.ts';
 import { getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
@@ -54,37 +53,9 @@ test('known bug: an only device takes the pruned nonce of another device for its
   expectFailure(() => assert.equal(network.getBalance(1), 1010n));
 });
 
-test('known bug: a history that does not fit fills the storage, and then not even a new key is paid', async () => {
-  const [network, storage] = [new MockNetwork(), new LimitedStorage()];
-  await (await openWallet(network)).sendBatch(createOrders(30));
-  const wallet = await openWallet(network, { storage });
-  await wallet.getAccount();
-  storage.quota = storage.size + 4000;
-  await wallet.send({ ...REQUEST, idempotencyKey: 'searched' }).catch(String);
-  const result = await wallet.send({ ...REQUEST, idempotencyKey: 'new', isNewKey: true }).then(({ state }) => state, String);
-  expectFailure(() => assert.equal(result, 'final'));
-});
-
 test('known bug: an upgraded storage that lacks a record pays only new keys while a producer withholds its history', async (context) => {
   const { network, storage } = loadFixture(context, 2);
   network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildRefusal(429, 'overloaded') : undefined));
   const result = await (await openWallet(network, { storage })).send(REQUEST).then(({ state }) => state, String);
   expectFailure(() => assert.equal(result, 'final'));
-});
-
-test('known bug: a first watch with a late answer omits a payment whose block has a timestamp before its call and became final after it', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MockNetwork(), new AbortController()];
-  const transfer = await signTransfer(network.testChain.chain.id, getTestSigner(0), { recipient: REQUEST.recipient, amount: 1n, fee: 0n, nonce: 0n, expiry: 1000n, memo: new Uint8Array() });
-  const [client, sealedBlock] = [await network.openClient(), network.testChain.buildBlock(network.latestBlock, [transfer])];
-  nowMs += 1000;
-  network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
-  const watch = client.watchPayments(REQUEST.recipient, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.length) });
-  nowMs += 1000;
-  network.blocks.push(sealedBlock);
-  network.addBlock();
-  network.setProducerBehavior(undefined);
-  await watch;
-  expectFailure(() => assert.equal(controller.signal.reason, 1));
 });

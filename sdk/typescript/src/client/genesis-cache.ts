@@ -4,15 +4,12 @@ import { hashSpec, verifyGenesis, type Chain } from '../protocol/chain.ts';
 import { encode, fixedBytes, Reader, struct, u32 } from '../protocol/codec.ts';
 import { ZERO_HASH } from '../protocol/hashes.ts';
 import { BLS_KEY_SIZE, Spec } from '../protocol/structures.ts';
-import { listStorageKeys, StoredValue, type KeyValueStorage } from './storage.ts';
+import { isStorageFull, listStorageKeys, StoredValue, type KeyValueStorage } from './storage.ts';
 
 /** 512 KiB as base64. Android's AsyncStorage cannot read a value above 2 MB. */
 const CHUNK_SIZE = 384 << 10;
 
 const Manifest = struct({ chunkCount: u32, keyTotal: fixedBytes(BLS_KEY_SIZE) });
-
-/** Matches the errors of localStorage and IndexedDB, of SQLite and of a file system. */
-const isStorageFull = (error: unknown): boolean => /quota|\bfull\b|SQLITE_FULL|ENOSPC/i.test(String(error));
 
 function rethrowUnlessDamage(error: unknown): undefined {
   if (!hasErrorCode(error, 'invalid_storage', 'invalid_encoding', 'invalid_proof', 'wrong_chain')) throw error;

@@ -23,6 +23,9 @@ export async function listStorageKeys(storage: KeyValueStorage): Promise<readonl
   return (await storage.getAllKeys?.()) ?? (typeof Storage !== 'undefined' && storage instanceof Storage ? Object.keys(storage) : []);
 }
 
+/** Matches the errors of localStorage and IndexedDB, of SQLite and of a file system. */
+export const isStorageFull = (error: unknown): boolean => /quota|\bfull\b|SQLITE_FULL|ENOSPC/i.test(String(error));
+
 /** A storage that forgets everything at exit, idempotency keys included. It is for tests and read-only clients. */
 export class MemoryStorage implements KeyValueStorage {
   readonly items = new Map<string, string>();

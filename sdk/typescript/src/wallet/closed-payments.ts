@@ -10,6 +10,7 @@ import { ImportedTransfers } from './imported-transfers.ts';
 import { convertReceipt } from './outcome.ts';
 import { PaidIndex } from './paid-index.ts';
 import { decodeEarlierRecord, isDead, PaymentRecord, type IndexSegment, type PaymentTerms, type WalletState } from './records.ts';
+import { UnstoredTransfers } from './unstored-transfers.ts';
 
 const isFinal = (record: PaymentRecord | undefined): boolean => record?.outcome?.kind === 'final';
 const removeReceipt = (record: PaymentRecord): PaymentRecord => ({ ...record, outcome: { kind: 'final', receipt: undefined } });
@@ -25,9 +26,12 @@ function hashTerms({ recipient, amount, memo }: Pick<PaymentTerms, 'recipient' |
   return bytesToHex(sha256(concatBytes(encodeText(`terms/${recipient}/${amount}/`), text === undefined ? memo : encodeText(text))).subarray(0, 16));
 }
 
+export type ImportTarget = 'value' | 'partition' | 'memory';
+
 /** A record is named by its reference. The methods that store one return the names that the index must get. */
 export class ClosedPayments {
   readonly index: PaidIndex;
+  readonly unstored: UnstoredTransfers;
   private readonly imported: ImportedTransfers;
   private readonly storage: KeyValueStorage;
   private readonly keyPrefix: string;
@@ -35,6 +39,7 @@ export class ClosedPayments {
 
   constructor(storage: KeyValueStorage, keyPrefix: string, senderKey: Hex) {
     this.index = new PaidIndex(storage, `${keyPrefix}index/`);
+    this.unstored = new UnstoredTransfers(storage, `${keyPrefix}probe`);
     this.imported = new ImportedTransfers(storage, `${keyPrefix}imported/`, senderKey);
     this.storage = storage;
     this.keyPrefix = keyPrefix;
@@ -51,8 +56,8 @@ export class ClosedPayments {
       for (const form of new Set([...forms, ...(hasImports || earlierNonces.length > 0 ? listPaddedKeyForms(idempotencyKey) : [])])) {
         const reference = deriveReference(this.senderKey, form);
         let record: PaymentRecord | undefined;
-        if (forms.includes(form)) record = (await this.readRecord(reference)) ?? (await this.getValue(deriveVersion1Name(form)).read());
-        else if (isIndexed(reference)) record = await this.readRecord(reference);
+        if (forms.includes(form)) record = (await this.findRecord(reference)) ?? (await this.getValue(deriveVersion1Name(form)).read());
+        else if (isIndexed(reference) || this.unstored.records.has(reference)) record = await this.findRecord(reference);
         // The index lacks the records of an earlier storage version.
         else if (earlierNonces.length > 0) record = await this.getValue(reference).read();
         requireCondition(!record?.idempotencyKey || canonicalizeText(record.idempotencyKey) === canonicalKey, 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
@@ -69,7 +74,8 @@ export class ClosedPayments {
     const isIndexed = await this.index.loadNames(paidIndex);
     return Promise.all(payments.map(async (terms) => {
       const name = hashTerms(terms);
-      if (terms.allowSameTerms || !isIndexed(name)) return undefined;
+      if (terms.allowSameTerms) return undefined;
+      if (!isIndexed(name)) return this.unstored.records.get(name);
       const record = await this.imported.readRecord(name);
       requireCondition(record, 'invalid_storage', `a transfer has the terms of payment ${JSON.stringify(terms.idempotencyKey)}, and the storage has lost its record ${name}`);
       return record;
@@ -87,8 +93,8 @@ export class ClosedPayments {
     return isFinal(record) ? names : [];
   }
 
-  /** Stores a transfer that no open payment accounts for: by its reference, or else by its terms if it executed. Its receipt is stored only if `isRequested`. */
-  async importReceipt(receipt: VerifiedReceipt, isRequested: boolean): Promise<Hex[]> {
+  /** Stores a transfer that no open payment accounts for: by its reference, or else by its terms if it executed. `target` selects a value with its receipt, a partition without, or memory. */
+  async importReceipt(receipt: VerifiedReceipt, target: ImportTarget): Promise<Hex[]> {
     const record = convertReceipt(receipt);
     const names = new Set(listTransferReferences(this.senderKey, receipt));
     if (receipt.reference === undefined && isFinal(record)) names.add(hashTerms(receipt.transfer));
@@ -99,7 +105,9 @@ export class ClosedPayments {
       if (stored?.idempotencyKey) names.add(deriveCanonicalReference(this.senderKey, stored.idempotencyKey));
       if (isFinal(stored)) continue;
       const hasOwnValue = (await this.storage.getItem(this.keyPrefix + name)) !== null;
-      await (isRequested || hasOwnValue ? this.getValue(name).write(record) : this.imported.writeRecord(name, record));
+      if (target === 'value' || hasOwnValue) await this.getValue(name).write(record);
+      else if (target === 'partition') await this.imported.writeRecord(name, record);
+      else this.unstored.addRecord(name, record);
     }
     return isFinal(record) ? [...names] : [];
   }
@@ -123,13 +131,14 @@ export class ClosedPayments {
 
   /** Stores `receipt` under `name`, if that still is the imported record of its transfer. */
   async attachReceipt(name: Hex, receipt: VerifiedReceipt): Promise<void> {
-    const stored = await this.readRecord(name);
+    const stored = await this.findRecord(name);
     if (stored?.importedName !== undefined && stored.transfer.nonce === receipt.transfer.nonce && receipt.result !== 'skipped') await this.getValue(name).write(convertReceipt(receipt));
   }
 
   /** Removes the dead records of a key, and only the receipt of a final one, so that the key stays paid. */
   async forgetRecords(idempotencyKey: string): Promise<void> {
     for (const name of new Set([...listKeyReferences(this.senderKey, idempotencyKey), ...listKeyForms(idempotencyKey).map(deriveVersion1Name)])) {
+      if (isDead(this.unstored.records.get(name))) this.unstored.records.delete(name);
       const record = await this.readRecord(name);
       if (!record) continue;
       await (isFinal(record) ? this.getValue(name).write(removeReceipt(record)) : this.getValue(name).remove());
@@ -149,6 +158,12 @@ export class ClosedPayments {
       if (!hasErrorCode(error, 'invalid_storage')) throw error;
       return undefined;
     }
+  }
+
+  /** As `readRecord`, with the unstored transfers. A final record precedes a dead one. */
+  private async findRecord(name: Hex): Promise<PaymentRecord | undefined> {
+    const records = [await this.readRecord(name), this.unstored.records.get(name)];
+    return records.find(isFinal) ?? records.find(Boolean);
   }
 
   /** A record's own value is always the later one. */

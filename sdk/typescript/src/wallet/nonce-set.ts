@@ -8,13 +8,16 @@ export type NonceSet = Decoded<typeof NonceSet>;
 
 export const hasNonce = (set: NonceSet, nonce: bigint): boolean => set.some(({ start, end }) => start <= nonce && nonce < end);
 
-/** Returns `set` with the nonces from `start` to before `end`. A full set loses its lowest range. */
-export function addRange(set: NonceSet, { start, end }: NonceSet[number]): NonceSet {
+/** Returns `set` with the nonces from `start` to before `end`, which may exceed the stored size. */
+export function mergeRange(set: NonceSet, { start, end }: NonceSet[number]): NonceSet {
   if (start >= end) return set;
   const findRange = (nonce: bigint) => set.find((range) => range.start <= nonce && nonce <= range.end);
   const merged = { start: findRange(start)?.start ?? start, end: findRange(end)?.end ?? end };
-  return [...set.filter((range) => range.end < start), merged, ...set.filter((range) => range.start > end)].slice(-MAX_RANGE_COUNT);
+  return [...set.filter((range) => range.end < start), merged, ...set.filter((range) => range.start > end)];
 }
+
+/** As `mergeRange`, but a full set loses its lowest range. */
+export const addRange = (set: NonceSet, range: NonceSet[number]): NonceSet => mergeRange(set, range).slice(-MAX_RANGE_COUNT);
 
 export const addNonce = (set: NonceSet, nonce: bigint): NonceSet => addRange(set, { start: nonce, end: nonce + 1n });
 

@@ -6,10 +6,11 @@ import { StoredValue } from '../client/storage.ts';
 import { requireCondition } from '../errors.ts';
 import { convertAddressToHex } from '../protocol/address.ts';
 import { canonicalizeText, deriveCanonicalReference, listKeyReferences, listTransferReferences } from '../protocol/canonical-text.ts';
+import { MAX_U64 } from '../protocol/codec.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
-import { ClosedPayments } from './closed-payments.ts';
-import { addNonce, addRange, findMissingNonce, hasNonce } from './nonce-set.ts';
+import { ClosedPayments, type ImportTarget } from './closed-payments.ts';
+import { addNonce, addRange, findMissingNonce, hasNonce, mergeRange, type NonceSet } from './nonce-set.ts';
 import { getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
 import { Bindings, decodeEarlierState, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, WalletState, type Binding, type PaymentRecord, type PaymentTerms, type QueuedPayment } from './records.ts';
 import { adjustQueuedFee } from './request.ts';
@@ -25,6 +26,8 @@ type SignPayment = (terms: PaymentTerms, nonce: bigint, state: WalletState) => P
 /** What a SigningPolicy may read. */
 export interface SigningView {
   state: WalletState;
+  /** The result of `PaymentStore.listKnownNonces`. */
+  knownNonces: NonceSet;
   reservations: Reservations;
   /** The queued payments, with the candidates. */
   queue: QueuedPayment[];
@@ -91,6 +94,11 @@ export class PaymentStore {
 
   readState(): Promise<WalletState> {
     return this.withState((state) => Promise.resolve(state));
+  }
+
+  /** Returns the `knownNonces` of `state`, and those of the transfers that only this process knows. */
+  listKnownNonces({ knownNonces }: WalletState): NonceSet {
+    return this.closedPayments.unstored.nonces.reduce(mergeRange, knownNonces);
   }
 
   readReservations(): Promise<Reservations> {
@@ -182,11 +190,19 @@ export class PaymentStore {
       const reservations = [...state.reservations];
       const importedReferences = new Set<Hex>();
       const paidNames: Hex[] = [];
+      const { unstored } = this.closedPayments;
+      const unstoredNonces = new Set<bigint>();
+      let hasFreeSpace: boolean | undefined;
+      const selectTarget = async (isRequested: boolean): Promise<ImportTarget> => {
+        if (isRequested) return 'value';
+        hasFreeSpace ??= await unstored.probeFreeSpace(accountNonce ?? 0n);
+        return hasFreeSpace ? 'partition' : 'memory';
+      };
       const paymentsByNonce = new Map(state.openPayments.map((record) => [record.transfer.nonce, record]));
       const [findOpen, findQueued] = [createReferenceLookup(this.senderKey, state.openPayments), createReferenceLookup(this.senderKey, state.queuedPayments)];
       for (const receipt of receipts) {
         const { result, transfer: { senderKey, nonce } } = receipt;
-        if (senderKey !== this.senderKey || result === 'skipped' || (hasNonce(knownNonces, nonce) && !paymentsByNonce.has(nonce))) continue;
+        if (senderKey !== this.senderKey || result === 'skipped' || ((hasNonce(knownNonces, nonce) || hasNonce(unstored.nonces, nonce)) && !paymentsByNonce.has(nonce))) continue;
         const holder = paymentsByNonce.get(nonce);
         const isOwn = holder !== undefined && computeTransferId(holder.chainId, holder.transfer) === receipt.id;
         const reservation = parseReservation(receipt);
@@ -197,16 +213,17 @@ export class PaymentStore {
         // The app has had the outcome of this failure, and may have queued a retry or forgotten it.
         const isReportedFailure = result === 'failed' && hasNonce(state.earlierNonces, nonce);
         if (!isOwn && !isReportedFailure && !(sameIntent && openPayments.has(sameIntent))) {
-          const isRequested = findQueued(references) !== undefined || references.some((reference) => this.waiting.byReference.has(reference));
-          const names = await this.closedPayments.importReceipt(receipt, isRequested);
+          const target = await selectTarget(findQueued(references) !== undefined || references.some((reference) => this.waiting.byReference.has(reference)));
+          const names = await this.closedPayments.importReceipt(receipt, target);
           for (const name of [...references, ...names]) importedReferences.add(name);
-          paidNames.push(...names);
+          if (target === 'memory') unstoredNonces.add(nonce);
+          else paidNames.push(...names);
         }
         for (const record of [sameIntent, holder]) {
           const closed = record && openPayments.has(record) && resolvePayment(record, receipt);
           if (closed && openPayments.delete(record)) paidNames.push(...(await this.closePayment(record, closed, queuedPayments, isNonceReserved)));
         }
-        knownNonces = addNonce(knownNonces, nonce);
+        if (!unstoredNonces.has(nonce)) knownNonces = addNonce(knownNonces, nonce);
         if (nonce >= (accountNonce ?? 0n)) accountNonce = nonce + 1n;
       }
       const isUnpaid = ({ idempotencyKey }: PaymentTerms) => importedReferences.size === 0 || !listKeyReferences(this.senderKey, idempotencyKey).some((reference) => importedReferences.has(reference));
@@ -216,6 +233,7 @@ export class PaymentStore {
         paidIndex: await this.closedPayments.index.appendNames(state.paidIndex, paidNames),
       };
       await this.state.write(nextState);
+      for (const nonce of unstoredNonces) unstored.addNonce(nonce);
       if (nextState.reservations.length < reservations.length && (await this.loadReservations(nextState)).own.length === 0) await this.bindings.remove();
     });
   }
@@ -241,10 +259,11 @@ export class PaymentStore {
     });
   }
 
-  /** Counts the `earlierNonces` from `firstNonce` on as known again, after a search that no endpoint could complete. */
+  /** Counts the `earlierNonces` from `firstNonce` on as known again, after a search that no endpoint could complete. The next process must search those from an unstored one on. */
   acceptEarlierNonces(firstNonce: bigint): Promise<void> {
     return this.withState(async (state) => {
-      const ranges = state.earlierNonces.map(({ start, end }) => ({ start: start > firstNonce ? start : firstNonce, end }));
+      const endNonce = this.closedPayments.unstored.nonces[0]?.start ?? MAX_U64;
+      const ranges = state.earlierNonces.map(({ start, end }) => ({ start: start > firstNonce ? start : firstNonce, end: end < endNonce ? end : endNonce }));
       if (ranges.some(({ start, end }) => findMissingNonce(state.knownNonces, start) < end)) await this.state.write({ ...state, knownNonces: ranges.reduce(addRange, state.knownNonces) });
     });
   }
@@ -293,7 +312,7 @@ export class PaymentStore {
       return excludeSameTerms(payments.filter((terms, index) => needsTransfer(terms, records[index])));
     };
     const reservations = await this.loadReservations(state);
-    const selected = await policy.selectPayments({ state, reservations, queue, selectSignable }, await excludeSameTerms(candidates));
+    const selected = await policy.selectPayments({ state, knownNonces: this.listKnownNonces(state), reservations, queue, selectSignable }, await excludeSameTerms(candidates));
     const { idempotencyKey = '', nonce = 0n, boundReferences } = selected[0] ?? {};
     if (boundReferences) await this.bindings.write([...reservations.own.map(({ binding }) => binding), { reference: deriveCanonicalReference(this.senderKey, idempotencyKey), nonce, boundReferences }]);
     return this.signPayments(state, selected, policy.signPayment);
@@ -345,6 +364,9 @@ export class PaymentStore {
   }
 
   private withState<T>(operation: (state: WalletState) => Promise<T>): Promise<T> {
-    return this.state.runExclusive(async () => operation((await this.state.read()) ?? EMPTY_STATE));
+    return this.state.runExclusive(async () => {
+      await this.closedPayments.unstored.removeProbe();
+      return operation((await this.state.read()) ?? EMPTY_STATE);
+    });
   }
 }

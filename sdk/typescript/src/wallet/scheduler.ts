@@ -46,8 +46,8 @@ export class Scheduler implements SigningPolicy {
   readonly selectPayments: SigningPolicy['selectPayments'] = async (view, candidates) => {
     const bound = await this.selectBoundPayments(view, candidates);
     if (bound.length > 0 || view.reservations.foreign) return bound;
-    const { state, reservations } = view;
-    const { accountNonce = 0n, knownNonces, openPayments } = state;
+    const { state, knownNonces, reservations } = view;
+    const { accountNonce = 0n, openPayments } = state;
     const coveredNonces = this.signer.listOwnNonces(state).reduce(addNonce, knownNonces);
     const isProvablyUnpaid = ({ firstNonce = accountNonce }: PaymentTerms) => findMissingNonce(coveredNonces, firstNonce) >= accountNonce;
     const getBoundNonce = ({ idempotencyKey }: PaymentTerms) => reservations.findBinding(this.waiting.getReference(idempotencyKey))?.nonce;

@@ -245,11 +245,11 @@ export class PaymentSigner {
     const { client, store, isActive, isOnlyDevice } = this.options;
     await store.adoptEarlierRecords();
     const state = await store.readState();
-    const { accountNonce = 0n, knownNonces, earlierNonces, openPayments } = state;
+    const { accountNonce = 0n, earlierNonces, openPayments } = state;
     const firstNonce = payments.reduce((min, terms) => ((terms.firstNonce ?? min) < min ? (terms.firstNonce ?? min) : min), accountNonce);
     const addNonces = (set: NonceSet, records: PaymentRecord[]) => records.map(({ transfer }) => transfer.nonce).reduce(addNonce, set);
     const activePayments = openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey));
-    const excludedNonces = addNonces(knownNonces, activePayments);
+    const excludedNonces = addNonces(store.listKnownNonces(state), activePayments);
     try {
       await searchHistory(client, store, this.address, excludedNonces, firstNonce, accountNonce, signal, isOnlyDevice || earlierNonces.length > 0);
     } catch (error) {
@@ -262,7 +262,7 @@ export class PaymentSigner {
       const ownNonces = this.listOwnNonces(state);
       await Promise.all(usedPayments.filter(({ transfer }) => !ownNonces.includes(transfer.nonce)).slice(0, MAX_RECEIPT_LOOKUP_COUNT).map((record) => this.importReceipt(record, signal)));
       requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the history was read, and nothing was signed');
-      const coveredNonces = addNonces(ownNonces.reduce(addNonce, (await store.readState()).knownNonces), activePayments);
+      const coveredNonces = addNonces(ownNonces.reduce(addNonce, store.listKnownNonces(await store.readState())), activePayments);
       if (findMissingNonce(coveredNonces, firstNonce) >= accountNonce || (await this.selectUnsigned(payments)).length === 0) return;
       requireCondition(error.reason !== 'unreachable', 'unavailable', `the history was not read, and nothing was signed: ${error.message}`);
       const advice = payments.some(({ allowRetry }) => allowRetry) ? '' : ' Only a key that no other device or earlier installation has known may set isNewKey, which skips the search.';

@@ -1,0 +1,88 @@
+// A history whose transfers exceed the storage's quota.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { encodeText } from '../src/bytes.ts';
+import { getElement } from '../src/errors.ts';
+import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
+import { signTransfer } from '../src/protocol/transfer.ts';
+import { loadFixture } from './support/fixtures.ts';
+import { LimitedStorage } from './support/limited-storage.ts';
+import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
+import { buildTransactionList, MockNetwork } from './support/mock-network.ts';
+import { getTestSigner } from './support/test-chain.ts';
+import { openWallet, REQUEST } from './support/wallets.ts';
+
+/** Executes a transfer of 1 for each of `idempotencyKeys`. That of undefined has no reference. */
+async function addHistory(network: MockNetwork, idempotencyKeys: (string | undefined)[], memo: Uint8Array = new Uint8Array()): Promise<void> {
+  const signer = getTestSigner(0);
+  network.addBlock(...await Promise.all(idempotencyKeys.map((key, nonce) => {
+    const fields = { recipient: REQUEST.recipient, amount: 1n, fee: 0n, nonce: BigInt(nonce), expiry: 1000n, memo: key === undefined ? memo : joinMemo(memo, deriveReference(signer.publicKey, key)) };
+    return signTransfer(network.testChain.chain.id, signer, fields);
+  })));
+}
+
+async function limitStorage(network: MockNetwork, freeSize: number, storage = new LimitedStorage()): Promise<LimitedStorage> {
+  await (await openWallet(network, { storage })).getAccount();
+  storage.quota = storage.size + freeSize;
+  return storage;
+}
+
+const countHistoryRequests = ({ requestLog }: MockNetwork) => requestLog.filter((entry) => /accounts.*transactions/.test(entry)).length;
+
+test('a history that does not fit is searched once in each process, and no order is paid twice', async () => {
+  const [network, orders] = [new MockNetwork(), createOrders(30)];
+  await (await openWallet(network)).sendBatch(orders);
+  const storage = await limitStorage(network, 6000);
+  for (const index of [0, 1]) {
+    const wallet = await openWallet(network, { storage });
+    assert.equal((await wallet.send({ ...REQUEST, idempotencyKey: `searched-${index}` })).state, 'final');
+    const { state, receipt } = await wallet.send(getElement(orders, index));
+    assert.deepEqual([state, receipt?.transfer.nonce, countHistoryRequests(network)], ['final', BigInt(index + 1), index + 1]);
+    await assert.rejects(wallet.send({ ...getElement(orders, 9), amount: 2n }), { code: 'idempotency_conflict' });
+    for (const key of [`searched-${index}`, `order-${index}`]) await wallet.forgetPayment(key);
+  }
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'new', isNewKey: true })).state, 'final');
+  assert.equal(network.getBalance(1), 1060n);
+});
+
+test('a history that fits in part is stored in part, and its rest does not count as searched by the next process', async () => {
+  const [network, orders] = [new MockNetwork(), createOrders(150)];
+  await addHistory(network, orders.map(({ idempotencyKey }) => idempotencyKey));
+  const storage = await limitStorage(network, 160_000);
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'searched' })).state, 'final');
+  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined));
+  const wallet = await openWallet(network, { storage });
+  assert.equal((await wallet.send(getElement(orders, 149))).transfer?.nonce, 149n);
+  await assert.rejects(wallet.send(getElement(orders, 0)), { code: 'incomplete_history' });
+});
+
+test('unstored transfers are found by a padded key and by their terms', async () => {
+  const network = new MockNetwork();
+  await addHistory(network, ['padded\n', undefined, ...createOrders(20).map(({ idempotencyKey }) => idempotencyKey)], encodeText('memo'));
+  const [wallet, request] = [await openWallet(network, { storage: await limitStorage(network, 10_000) }), { ...REQUEST, amount: 1n, memo: 'memo' }];
+  await assert.rejects(wallet.send({ ...request, idempotencyKey: 'other' }), { code: 'same_terms' });
+  assert.equal((await wallet.send({ ...request, idempotencyKey: 'padded' })).transfer?.nonce, 0n);
+});
+
+test('the temporary value of a process that crashed is removed', async (context) => {
+  const network = new MockNetwork();
+  await (await openWallet(network)).sendBatch(createOrders(30));
+  const storage = await limitStorage(network, 31 * 1024 + 100);
+  const crashed = await openWallet(network, { storage });
+  await crashed.getAccount();
+  context.mock.method(storage, 'removeItem', () => assert.fail('crash'), { times: 1 });
+  await assert.rejects(crashed.send({ ...REQUEST, idempotencyKey: 'searched' }), /crash/);
+  assert.ok(storage.quota - storage.size < 200);
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'new', isNewKey: true })).state, 'final');
+});
+
+test('an upgraded storage does not count an unstored transfer as searched when older ones are pruned', async (context) => {
+  const { network, storage: fixture } = loadFixture(context, 2);
+  const storage = new LimitedStorage();
+  for (const [key, value] of fixture.items) storage.setItem(key, value);
+  context.mock.method(storage, 'getAllKeys', () => []);
+  context.mock.method(storage, 'setItem', (key: string, value: string) => (key.endsWith('/probe') ? assert.fail('quota') : void storage.items.set(key, value)));
+  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList(network.listReceipts(({ nonce }) => nonce > 0n).reverse(), undefined, 2) : undefined));
+  assert.equal((await (await openWallet(network, { storage })).send(REQUEST)).state, 'final');
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'forgotten' })).transfer?.nonce, 1n);
+});
