@@ -106,6 +106,9 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		hasUsedCursor, err := s.walkHistory(ctx, scan, endpoints)
 		// Nothing proves a cursor. One endpoint's may have led all of them past a transfer that it omitted.
 		scan.earlier = nil
+		if err != nil && isPruned {
+			endpoints = s.client.endpoints.listAllEndpoints(api.RoleProducer)
+		}
 		hasAnswer := false
 		for index := 0; err != nil && (hasUsedCursor || isPruned) && index < len(endpoints) && ctx.Err() == nil; index++ {
 			scan.position = &scanPosition{nonce: scan.position.nonce}

@@ -43,3 +43,17 @@ func TestKnownBugOnlyDeviceTakesAPrunedNonceOfAnotherDeviceForItsOwn(t *testing.
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// The sender cannot tell that host from an archive that is down, whose history may hold the order.
+func TestKnownBugHostThatIsDownWithoutARoleBlocksAnUpgradedStore(t *testing.T) {
+	f := newFixture(t)
+	f.executeTransfer(5, "")
+	f.executeVersion1Payment("own", 7, client.StateFinal)
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	testapi.SetBehavior(refuseEverything, f.Hosts[0])
+	_, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 100))
+	if !errors.Is(err, client.ErrIncompleteHistory) {
+		f.requireSuccess(err)
+	}
+	knownbug.ExpectFailure(t, err)
+}

@@ -64,3 +64,15 @@ func TestWatchComparesAllEndpointsWhileItsBlocksLookOld(t *testing.T) {
 		}
 	}
 }
+
+// A block that is recent for a new client is younger than any halt, which lasts at least HaltTimeout.
+func TestNewClientReportsAHaltThatHasLastedHaltTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	f.config.HaltTimeout = 200 * time.Millisecond
+	f.SetClockOffset(-f.config.HaltTimeout)
+	f.AddBlock()
+	if account, err := f.openClient().GetAccount(f.ctx, testchain.GetAddress(0)); account == nil || !errors.Is(err, client.ErrHalted) {
+		t.Fatalf("the read during the halt gave %v, %v", account, err)
+	}
+}

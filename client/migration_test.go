@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -161,4 +162,16 @@ func TestHostOfAnUnknownRoleDoesNotBlockTheSearchOfAPrunedNonce(t *testing.T) {
 	sender := f.openSender(client.SenderOptions{})
 	transport.isOnline.Store(true)
 	f.sendPayment(sender, "order", 100)
+}
+
+func TestNonceIsNotPrunedWhileTheLastOfManyEndpointsHasIt(t *testing.T) {
+	f := newFixture(t)
+	f.executeTransfer(5, "")
+	f.executeVersion1Payment("own", 7, client.StateFinal)
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers[0])
+	testapi.SetBehavior(testapi.RestrictToPaths(refuseEverything, "/v1/status"), f.Producers[1]) // without a role it is the last
+	f.config.Endpoints = append(slices.Repeat(f.ListURLs()[:1], 64), f.ListURLs()[1])
+	if _, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrSameTerms) {
+		t.Fatalf("the order gave %v, expected ErrSameTerms", err)
+	}
 }

@@ -21,7 +21,7 @@ const (
 	anyRole api.Role = ""
 	// penaltyPeriod is how long a failure or an overdue answer keeps an endpoint behind the others.
 	penaltyPeriod = 10 * time.Second
-	// maxAttemptCount bounds the endpoints that one call tries.
+	// maxAttemptCount bounds the endpoints that one call tries, unless its result depends on every endpoint.
 	maxAttemptCount      = 64
 	discoveryConcurrency = 64
 	// minDiscoveryInterval separates the end of a discovery of the roles from the next.
@@ -116,25 +116,32 @@ func (s *endpointSet) bindEndpoint(index int) *Endpoint {
 
 // listEndpoints returns the endpoints that may have role: first those that have stated it, each group in the
 // client's order, with recent failures last and the most recent at the very end.
-func (s *endpointSet) listEndpoints(role api.Role) []*Endpoint { return s.sortEndpoints(role, s.seed) }
+func (s *endpointSet) listEndpoints(role api.Role) []*Endpoint {
+	return s.sortEndpoints(role, s.seed, maxAttemptCount)
+}
+
+// listAllEndpoints is listEndpoints without the limit of maxAttemptCount, for data that only one endpoint may have.
+func (s *endpointSet) listAllEndpoints(role api.Role) []*Endpoint {
+	return s.sortEndpoints(role, s.seed, len(s.endpoints))
+}
 
 // sampleEndpoints is listEndpoints in a new random order, for requests whose repetition must reach other nodes.
 func (s *endpointSet) sampleEndpoints(role api.Role) []*Endpoint {
-	return s.sortEndpoints(role, maphash.MakeSeed())
+	return s.sortEndpoints(role, maphash.MakeSeed(), maxAttemptCount)
 }
 
 // sortEndpoints first repeats the discovery if one call cannot try every candidate, and none is known to serve role.
 // That follows a start without a network.
-func (s *endpointSet) sortEndpoints(role api.Role, seed maphash.Seed) []*Endpoint {
-	endpoints, needsDiscovery := s.selectEndpoints(role, seed)
+func (s *endpointSet) sortEndpoints(role api.Role, seed maphash.Seed, maxCount int) []*Endpoint {
+	endpoints, needsDiscovery := s.selectEndpoints(role, seed, maxCount)
 	if needsDiscovery {
 		s.discoverRoles(context.Background(), 0, rediscoveryTimeout)
-		endpoints, _ = s.selectEndpoints(role, seed)
+		endpoints, _ = s.selectEndpoints(role, seed, maxCount)
 	}
 	return endpoints
 }
 
-func (s *endpointSet) selectEndpoints(role api.Role, seed maphash.Seed) (_ []*Endpoint, needsDiscovery bool) {
+func (s *endpointSet) selectEndpoints(role api.Role, seed maphash.Seed, maxCount int) (_ []*Endpoint, needsDiscovery bool) {
 	type candidate struct {
 		index, group int
 		failureTime  time.Time
@@ -158,7 +165,7 @@ func (s *endpointSet) selectEndpoints(role api.Role, seed maphash.Seed) (_ []*En
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(a.group-b.group, a.failureTime.Compare(b.failureTime), cmp.Compare(a.rank, b.rank))
 	})
-	endpoints := make([]*Endpoint, min(len(candidates), maxAttemptCount))
+	endpoints := make([]*Endpoint, min(len(candidates), maxCount))
 	for index := range endpoints {
 		endpoints[index] = s.bindEndpoint(candidates[index].index)
 	}

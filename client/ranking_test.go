@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -38,5 +42,22 @@ func TestClientThatOpenedOfflineFindsTheProducerAmongManyHosts(t *testing.T) {
 		} else {
 			successCount = 0
 		}
+	}
+}
+
+func TestGetReceiptAsksEveryHost(t *testing.T) {
+	f := newFixture(t)
+	id, urls := f.sendPayment(f.openDevice(), "order", 5).ID, f.ListURLs()[len(f.Producers):]
+	receipt, err := f.openClient().GetReceipt(f.ctx, id)
+	f.requireSuccess(err)
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeNotFound), "/v1/transactions"), f.Hosts[0])
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_ = json.NewEncoder(writer).Encode(&api.Transaction{Receipt: receipt.Encode()})
+	}, "/v1/transactions"), f.Hosts[1])
+	f.config.Endpoints = append(slices.Repeat(urls[:1], 300), urls[1])
+	lightClient := f.openClient()
+	for range 5 { // each fork has a new order
+		_, err := lightClient.Fork(nil).GetReceipt(f.ctx, id)
+		f.requireSuccess(err)
 	}
 }

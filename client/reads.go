@@ -112,9 +112,14 @@ func (c *Client) readAccount(ctx context.Context, endpoint *Endpoint, address pr
 var errNotFinal = errors.New("the transfer has no final result")
 
 // GetReceipt returns the receipt of a transfer, preferring an executed or failed result to a skipped one.
-// An error does not prove that the transfer is not final.
+// It asks every endpoint before it fails, since few hosts hold a bucket. An error does not prove that the transfer is not final.
 func (c *Client) GetReceipt(ctx context.Context, id protocol.Hash) (*Receipt, error) {
-	endpoints := slices.Concat(c.endpoints.listEndpoints(api.RoleProducer), c.endpoints.listEndpoints(api.RoleChecker))
+	return c.requestReceipt(ctx, id, c.endpoints.listAllEndpoints)
+}
+
+// requestReceipt is GetReceipt for the producers and hosts that listEndpoints returns.
+func (c *Client) requestReceipt(ctx context.Context, id protocol.Hash, listEndpoints func(api.Role) []*Endpoint) (*Receipt, error) {
+	endpoints := slices.Concat(listEndpoints(api.RoleProducer), listEndpoints(api.RoleChecker))
 	getNumber := func(receipt *Receipt) uint64 { return receipt.Certificate.Header.Number }
 	receipt, err := requestVerified(ctx, c, endpoints, c.answerTimer, getNumber, func(ctx context.Context, endpoint *Endpoint) (*Receipt, error) {
 		receipt, err := c.readReceipt(ctx, endpoint, id, 0)

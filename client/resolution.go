@@ -102,7 +102,8 @@ func (s *Sender) searchUsedNonces() bool {
 	}
 	lookupCount := 0
 	for id, t := range s.listUsedPayments() {
-		receipt, err := s.client.GetReceipt(s.lifetime, id)
+		// Each round asks other hosts, because those that lack the receipt move to the end of the order.
+		receipt, err := s.client.requestReceipt(s.lifetime, id, s.client.endpoints.listEndpoints)
 		s.mutex.Lock()
 		switch next := t.payment; {
 		case next.ID != id || t.scope.Err() != nil:
