@@ -16,11 +16,9 @@ func (s *Sender) needsConfirmation(request *PaymentRequest) bool {
 }
 
 // signConfirmation signs a transfer to the own account that its random reference makes unique. No payment is open.
-func (s *Sender) signConfirmation(prepared preparation) {
+func (s *Sender) signConfirmation() {
 	request := &PaymentRequest{IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1, Fee: s.computeDefaultFee(1)}
-	payment := s.signRequest(request, noExpiryLimit)
-	payment.hasAssumedNonce = prepared.isNonceAssumed
-	s.trackPayment(s.deriveReference(request.IdempotencyKey), payment).isUnique = true
+	s.trackPayment(s.deriveReference(request.IdempotencyKey), s.signRequest(request, noExpiryLimit)).isUnique = true
 }
 
 // updateConfirmation follows the removal of t from the open payments. next is its new state.

@@ -31,19 +31,6 @@ func TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore(t *testing.T
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The sender sees the same as when its own transfer executed and was pruned, where a refusal would block it for good.
-func TestKnownBugOnlyDeviceTakesAPrunedNonceOfAnotherDeviceForItsOwn(t *testing.T) {
-	f := newFixture(t)
-	sender := f.loseNonceToAnOutdatedRead()
-	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
-	var violation error
-	if payment, err := sender.Start(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
-		f.requireSuccess(err)
-		violation = fmt.Errorf("the order executed at nonce 0, and was signed again with nonce %d", payment.Transfer.Nonce)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
 // The sender cannot tell that host from an archive that is down, whose history may hold the order.
 func TestKnownBugHostThatIsDownWithoutARoleBlocksAnUpgradedStore(t *testing.T) {
 	f := newFixture(t)

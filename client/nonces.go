@@ -35,7 +35,7 @@ type nonceState struct {
 	// If Next is higher, another device or a lost store has made payments.
 	Recorded uint64 `json:"recorded,string"`
 	// Passed is an earlier Recorded that covered transfers which the store did not keep: that of version 0.1 or 0.2, or
-	// the one before an only device's payment became unresolved. Those are searched again, and count as recorded if the
+	// the one before a payment with a confirmed nonce became unresolved. Those are searched again, and count as recorded if the
 	// endpoints no longer have them.
 	Passed uint64 `json:"passed,string,omitempty"`
 	// Search is the progress of an unfinished search of the nonces from Recorded on.
@@ -61,7 +61,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 	err = s.preparations.run(ctx, -1, func(ctx context.Context) error {
 		s.mutex.Lock()
 		isNonceKnown := s.nonces.IsKnown
-		// IsOnlyDevice takes the pruned nonce of an unresolved payment for its own, so an idle sender must not assume it.
+		// With IsOnlyDevice, another device may have taken its turn while the sender was idle.
 		isIdleOnlyDevice := s.options.IsOnlyDevice && !s.isNonceConfirmed && len(s.byNonce) == 0 && s.proofTime.Before(startTime)
 		prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && time.Since(s.proofTime).Abs() < maxProofAge
 		s.mutex.Unlock()

@@ -140,34 +140,47 @@ func TestOnlyDeviceSignsBehindAnOpenPaymentOnlyAfterItsOwnReceipt(t *testing.T) 
 	m.requireReceived(105)
 }
 
-func TestUnresolvedPaymentOfAnOnlyDeviceBlocksOthersOnlyIfItsNonceWasAssumed(t *testing.T) {
-	for _, isReadRefused := range []bool{false, true} {
-		t.Run(fmt.Sprint("read refused ", isReadRefused), func(t *testing.T) {
+func TestUnresolvedPaymentOfAnOnlyDeviceBlocksOthersUnlessThisProcessConfirmedItsNonce(t *testing.T) {
+	for _, variant := range []string{"assumed", "read", "confirmed", "confirmed before a restart"} {
+		t.Run(variant, func(t *testing.T) {
 			m := newManualChain(t)
 			m.config.HaltTimeout = 200 * time.Millisecond
-			sender := m.openSender(onlyDevice)
+			sender, initial, lost := m.openSender(onlyDevice), newRequest("initial", 1), newRequest("lost", 10)
 			var calls sync.WaitGroup
-			m.startBatch(&calls, sender, newRequest("initial", 1))
-			m.executeDuring(&calls)
-			if isReadRefused {
-				m.withholdPath(accountPath, m.Producers...)
+			if initial.IsNewKey = true; strings.HasPrefix(variant, "confirmed") {
+				calls.Go(func() { _, _ = sender.SendBatch(m.ctx, []client.PaymentRequest{initial, lost}, nil) })
+				m.AddBlock(m.waitForTransfers(0, 1)[0])
+				m.waitForTransfers(1, 1)
+			} else {
+				m.startBatch(&calls, sender, initial)
+				if m.executeDuring(&calls); variant == "assumed" {
+					m.withholdPath(accountPath, m.Producers...)
+				}
+				_, err := sender.Start(m.ctx, lost)
+				m.requireSuccess(err)
 			}
-			_, err := sender.Start(m.ctx, newRequest("lost", 10))
-			m.requireSuccess(err)
-			sender.Close()
+			if variant != "confirmed" {
+				sender.Close()
+			}
 			m.withholdPath(historyPath, m.Producers...)
-			m.AddBlock(m.NewTransfer(0, 2, 9, 1))
-			sender = m.openSender(onlyDevice)
-			if _, err := sender.Wait(m.ctx, "lost"); !errors.Is(err, client.ErrUnresolved) {
+			if m.AddBlock(m.NewTransfer(0, 2, 9, 1)); variant != "confirmed" {
+				sender = m.openSender(onlyDevice)
+			}
+			calls.Wait()
+			if _, err := sender.Send(m.ctx, lost); !errors.Is(err, client.ErrUnresolved) {
 				t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
 			}
-			if _, err := sender.Start(m.ctx, newRequest("next", 100)); !errors.Is(err, client.ErrIncompleteHistory) {
+			next := newRequest("next", 100)
+			if _, err := sender.Start(m.ctx, next); !errors.Is(err, client.ErrIncompleteHistory) {
 				t.Fatalf("the next payment gave %v while the history was unavailable, expected ErrIncompleteHistory", err)
 			}
 			testapi.SetBehavior(pruneHistory(1<<30), m.Producers...)
-			if _, err := sender.Start(m.ctx, newRequest("next", 100)); errors.Is(err, client.ErrIncompleteHistory) != isReadRefused {
+			if _, err := sender.Start(m.ctx, next); errors.Is(err, client.ErrIncompleteHistory) == (variant == "confirmed") {
 				t.Fatalf("the next payment gave %v", err)
 			}
+			next.IsNewKey = true
+			_, err := sender.Start(m.ctx, next)
+			m.requireSuccess(err)
 		})
 	}
 }
@@ -283,4 +296,13 @@ func TestOnlyDeviceSearchesTheNonceOfAnUnresolvedPayment(t *testing.T) {
 	testapi.SetBehavior(nil, f.Producers...)
 	f.sendPayment(sender, "order", 5)
 	f.requireReceived(5)
+}
+
+func TestOnlyDeviceDoesNotTakeAPrunedNonceForItsOwnAfterAnOutdatedRead(t *testing.T) {
+	f := newFixture(t)
+	sender := f.loseNonceToAnOutdatedRead()
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	if payment, err := sender.Start(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
+		t.Fatalf("the order that executed at nonce 0 gave nonce %d and %v, expected ErrIncompleteHistory", payment.Transfer.Nonce, err)
+	}
 }

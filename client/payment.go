@@ -114,8 +114,9 @@ type Payment struct {
 	Replacement    *Receipt
 	// LastError is the latest reason for which producers did not accept the transfer. It proves nothing.
 	LastError error
-	// hasAssumedNonce is set if neither a read nor a receipt showed the nonce to be current when the transfer was signed.
-	hasAssumedNonce bool
+	// hasConfirmedNonce is set if this process signed the transfer while its nonce was confirmed. It is not stored:
+	// after a backup, the transfer may have expired and left its nonce to another order.
+	hasConfirmedNonce bool
 	// boundReferences are, for an own reservation, the concatenated references of its keys in the order of their nonces.
 	boundReferences string
 }

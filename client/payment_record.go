@@ -44,7 +44,6 @@ type paymentRecord struct {
 	Replacement     []byte         `json:"replacement,omitempty"`
 	ExpiryProof     *accountRecord `json:"expiry_proof,omitempty"`
 	BoundReferences []byte         `json:"bound_references,omitempty"`
-	HasAssumedNonce bool           `json:"assumed_nonce,omitempty"`
 }
 
 type accountRecord struct {
@@ -84,7 +83,7 @@ func decodeReceipt(encoded []byte, chainID protocol.Hash) (*Receipt, error) {
 func encodePayment(payment *Payment, certificates map[uint64][]byte) *paymentRecord {
 	record := &paymentRecord{
 		IdempotencyKey: []byte(payment.IdempotencyKey), ChainID: payment.ChainID, Transfer: protocol.Encode(&payment.Transfer),
-		State: payment.State, ExpiryProof: encodeAccount(payment.ExpiryProof), BoundReferences: []byte(payment.boundReferences), HasAssumedNonce: payment.hasAssumedNonce,
+		State: payment.State, ExpiryProof: encodeAccount(payment.ExpiryProof), BoundReferences: []byte(payment.boundReferences),
 	}
 	if payment.List != nil {
 		record.List = protocol.Encode(payment.List)
@@ -106,7 +105,6 @@ func decodePayment(record *paymentRecord, certificates map[uint64][]byte) (*Paym
 		return nil, errors.New("a payment is missing")
 	}
 	payment := &Payment{IdempotencyKey: string(record.IdempotencyKey), ChainID: record.ChainID, State: record.State, boundReferences: string(record.BoundReferences)}
-	payment.hasAssumedNonce = record.HasAssumedNonce
 	var errs [5]error
 	errs[0] = protocol.Decode(record.Transfer, &payment.Transfer)
 	payment.ID = payment.Transfer.ComputeID(record.ChainID)

@@ -103,7 +103,7 @@ func (s *Sender) schedulePayments(call *signingCall, unsigned []*PaymentRequest)
 		if !s.needsConfirmation(unsigned[0]) {
 			return 1, nil
 		}
-		s.signConfirmation(call.prepared)
+		s.signConfirmation()
 		return 0, errSenderBusy
 	}
 	references := s.listWaitingReferences()

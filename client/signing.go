@@ -126,7 +126,7 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 			found, unsigned, err = nil, append(unsigned, request), cmp.Or(s.checkRequest(request), s.checkSameTerms(request))
 		case found.payment.State == StateUnresolved:
 			payment := found.payment
-			payment.State = StatePending
+			payment.State, payment.hasConfirmedNonce = StatePending, s.confirmedUnresolvedIDs[payment.ID]
 			found = s.trackPayment(found.reference, &payment)
 		}
 		if err != nil {
@@ -220,7 +220,6 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 			request.Fee, request.AllowHighFee = defaultFee, true
 		}
 		payment := s.signRequest(&request, maxExpiry)
-		payment.hasAssumedNonce = call.prepared.isNonceAssumed && !s.canPipeline()
 		trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), payment)
 		trackers[index].request, trackers[index].preparation, trackers[index].isUnique = request, call.prepared, !request.needsHistory()
 		s.busyPaymentCount++
@@ -241,7 +240,7 @@ func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment
 	}
 	s.unspentBalance -= min(s.unspentBalance, s.computeCost(&transfer))
 	id := transfer.Sign(s.client.chain.ID, s.key)
-	return &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending}
+	return &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending, hasConfirmedNonce: s.canPipeline()}
 }
 
 // computeExpiry allows for the blocks since the sender last saw the chain. The caller holds the mutex.

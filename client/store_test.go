@@ -161,7 +161,7 @@ func (f *fixture) sendFromStore(store client.Store, request client.PaymentReques
 	}
 }
 
-var version3Fields = regexp.MustCompile(`,"bound_references":"[^"]*"|,"assumed_nonce":true`)
+var version3Fields = regexp.MustCompile(`,"bound_references":"[^"]*"`)
 
 // convertToVersion2 rewrites the sender's segments as version 0.2 wrote them.
 func (f *fixture) convertToVersion2(store *recordingStore) {

@@ -12,7 +12,7 @@ Independent tests of both clients found several ways in which every new order en
 
 ## Still open
 
-If a payment's receipt is lost and every node then prunes its block, the only device is blocked for keys that are not new, unless it has `IsOnlyDevice`.
+If a payment's receipt is lost and every node then prunes its block, the device is blocked for keys that are not new, [also with `IsOnlyDevice`](only-device-pruned-nonce.md).
 No client can decide that case: the account's state shows that the nonce is used, and another device may have paid the next order with it. The balance does not
 decide it either, since another order can have the same amount, and a credit can make up any difference. A fix needs nodes that keep
 each account's last receipts beyond the retention. `TestKnownBugPrunedUnresolvedPaymentBlocksLaterOrders` shows it.

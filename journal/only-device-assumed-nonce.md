@@ -15,8 +15,8 @@ idle again. That is a payment with `IsNewKey`, or a confirmation: a transfer to 
 No other store can have signed it, so it executed after its signature. It was open until its receipt, so by the caller's statement no other device paid in between,
 and its nonce was the account's next.
 
-The nonce of an `unresolved` payment is searched like any other, because its read may have been outdated. It counts as the sender's own only if it was read
-or confirmed, and every endpoint states that it lacks the transfer.
+The nonce of an `unresolved` payment is searched like any other. When no endpoint has it, it counts as the sender's own only if this process had confirmed it:
+see [only-device-pruned-nonce.md](only-device-pruned-nonce.md).
 
 | Rejected | Reason |
 |---|---|
@@ -28,12 +28,7 @@ or confirmed, and every endpoint states that it lacks the transfer.
 | Prove freshness by a skipped transfer through checkers | It takes about 5 blocks and a list for each burst |
 | Count an `unresolved` nonce as searched after any read | The first fix did. An outdated read and an outage of the history then hid another device's order at that nonce |
 
-**Still open.** After an outdated read, an `unresolved` nonce may hold another device's order. If every endpoint prunes it before the search, that order can be paid again:
-`TestKnownBugOnlyDeviceTakesAPrunedNonceOfAnotherDeviceForItsOwn`. The sender sees exactly what it sees when its own transfer executed and was pruned, as for a phone that
-was offline for a day. Refusing there would block such a phone for good, and a confirmation before every payment would double its fee and its latency.
-
-**TypeScript** holds the same state in `NonceConfirmation`. It had counted an unresolved nonce as its own once one producer's history lacked it, and now needs that of every producer.
-Its tests are `only-device.test.ts` and the turns in `wallet-faults.test.ts`.
+**TypeScript** holds the same state in `NonceConfirmation`. Its tests are `only-device.test.ts` and the turns in `wallet-faults.test.ts`.
 
 **Cost.** A burst of 4 or more from idle costs one fee and waits for one more receipt, or up to 4 if its calls come one by one. A program that starts payments
 one by one must fund that fee. A batch without funds for it is paid one at a time. An idle payment makes one read.

@@ -12,6 +12,6 @@ recognizes its own transfers of release 0.1. The same test showed in Go that a l
 refuses keys that are not new. That includes every nonce of a storage that cannot list its keys, such as that test's.
 `known bug: an upgraded storage that lacks a record pays only new keys while a producer withholds its history` shows it.
 
-**Cost.** The first payment after the upgrade reads every record. A search of an upgraded or only device makes one more request to each producer that it tries.
+**Cost.** The first payment after the upgrade reads every record. A search of an upgraded storage makes one more request to each producer that it tries.
 
 **Tests.** `history-search.test.ts`.

@@ -1,13 +1,11 @@
 // Each test asserts the right behavior, and passes only while that assertion fails. The README describes the bugs.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { hasErrorCode } from '../src/errors.ts';
-import { Certificate } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { loadFixture } from './support/fixtures.ts';
 import { HISTORY_PATH } from './support/manual-network.ts';
-import { buildRefusal, buildTransactionList, encodeField, MockNetwork } from './support/mock-network.ts';
+import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
 import { getTestSigner } from './support/test-chain.ts';
 import { getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
@@ -33,23 +31,6 @@ test('known bug: a key that release 0.2.0 paid with unusual padding is paid agai
   const memo = joinMemo(new Uint8Array(), deriveReference(signer.publicKey, `${REQUEST.idempotencyKey}   `));
   network.addBlock(await signTransfer(network.testChain.chain.id, signer, { recipient: REQUEST.recipient, amount: REQUEST.amount, fee: 0n, nonce: 0n, expiry: 1000n, memo }));
   await (await openWallet(network)).send(REQUEST);
-  expectFailure(() => assert.equal(network.getBalance(1), 1010n));
-});
-
-test('known bug: an only device takes the pruned nonce of another device for its own after an outdated read', async () => {
-  const network = new MockNetwork();
-  const oldBlock = network.addBlock();
-  await (await openWallet(network)).send(REQUEST);
-  const wallet = await openWallet(network, { checkerUrls: [] }, { isOnlyDevice: true });
-  network.isHalted = true;
-  network.setProducerBehavior(({ path }) => {
-    if (path.endsWith('/latest')) return Response.json({ certificate: encodeField(Certificate, oldBlock.certificate) });
-    return path.includes('/accounts/') ? network.buildAccountAnswer(oldBlock, wallet.address) : undefined;
-  });
-  assert.equal(getTransfer(await wallet.send({ ...REQUEST, idempotencyKey: 'order-2' }, stopAtState('pending'))).nonce, 0n);
-  network.isHalted = false;
-  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined));
-  await wallet.send(REQUEST).catch((error: unknown) => assert.ok(hasErrorCode(error, 'incomplete_history')));
   expectFailure(() => assert.equal(network.getBalance(1), 1010n));
 });
 

@@ -2,14 +2,15 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { MemoryStorage, type ClientOptions, type Payment, type Wallet } from '../src/index.ts';
+import { Certificate, MemoryStorage, type ClientOptions, type Payment, type Wallet } from '../src/index.ts';
 import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
-import { buildRefusal, buildTransactionList, MockNetwork, type Behavior } from './support/mock-network.ts';
+import { buildRefusal, buildTransactionList, encodeField, MockNetwork, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, TestChain } from './support/test-chain.ts';
-import { copyStorage, getTransfer, openWallet, refuseAccountReads, stopAtState } from './support/wallets.ts';
+import { copyStorage, getTransfer, openWallet, refuseAccountReads, REQUEST, runAfterReceipt, stopAtState } from './support/wallets.ts';
 
 const ORDERS = createOrders(10);
 const openDevice = (network: MockNetwork, options: Partial<ClientOptions> = {}) => openWallet(network, { checkerUrls: [], ...options }, { isOnlyDevice: true, censorshipTimeoutMs: 20 });
+const pruneHistory: Behavior = ({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined);
 const sendConcurrently = async (wallet: Wallet, orders = ORDERS) => (await Promise.all(orders.map((order) => wallet.send(order)))).map(({ state }) => state);
 
 /** Each returns the answer to the reads of the account that precede the next submission. */
@@ -102,8 +103,40 @@ test('the assumed nonce of a payment is not counted as own after a restart', asy
   await (await openDevice(network, { storage })).send(first);
   await (await openDevice(network)).send(second);
   await (await openDevice(network, { storage, fetch: refuseAccountReads(network.fetch) })).send(third, stopAtState('pending'));
-  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined));
+  network.setProducerBehavior(pruneHistory);
   await assert.rejects((await openDevice(network, { storage })).send(second), { code: 'incomplete_history' });
+});
+
+test('the pruned nonce of another device is not counted as own after an outdated read', async () => {
+  const network = new MockNetwork();
+  const oldBlock = network.addBlock();
+  await (await openWallet(network)).send(REQUEST);
+  const wallet = await openDevice(network);
+  network.isHalted = true;
+  network.setProducerBehavior(({ path }) => {
+    if (path.endsWith('/latest')) return Response.json({ certificate: encodeField(Certificate, oldBlock.certificate) });
+    return path.includes('/accounts/') ? network.buildAccountAnswer(oldBlock, wallet.address) : undefined;
+  });
+  assert.equal(getTransfer(await wallet.send({ ...REQUEST, idempotencyKey: 'order-2' }, stopAtState('pending'))).nonce, 0n);
+  network.isHalted = false;
+  network.setProducerBehavior(pruneHistory);
+  await assert.rejects(wallet.send(REQUEST), { code: 'incomplete_history' });
+  assert.equal(network.getBalance(1), 1010n);
+});
+
+test('a confirmed nonce counts as own only in the process that confirmed it', async () => {
+  const [network, storage] = [new MockNetwork(), new MemoryStorage()];
+  const [first = assert.fail(), second = assert.fail(), third = assert.fail()] = ORDERS;
+  const wallet = await openDevice(network, { storage });
+  const transfer = getTransfer(await runAfterReceipt(wallet, true, () => wallet.send(first, stopAtState('pending'))));
+  const backup = copyStorage(storage);
+  network.addBlock(transfer);
+  network.setProducerBehavior((request) => (request.path.startsWith('/v1/transactions/') && !request.transfer ? buildRefusal(404, 'not_found') : pruneHistory(request)));
+  const restored = await openDevice(network, { storage: backup });
+  await assert.rejects(restored.send(second), { code: 'incomplete_history' });
+  await wallet.getAccount();
+  assert.equal((await wallet.send(second)).state, 'final');
+  assert.equal((await restored.send({ ...third, isNewKey: true })).state, 'final');
 });
 
 test('a burst from idle takes two blocks, and a confirmation unless its first key is new', async () => {

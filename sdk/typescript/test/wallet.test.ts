@@ -223,7 +223,9 @@ for (const isNewKey of [false, true]) {
     assert.equal((await moved.send(REQUEST)).state, 'final');
     const request = { ...REQUEST, idempotencyKey: 'new' };
     await assert.rejects(moved.send(request), { code: 'incomplete_history' });
-    assert.equal((await (await openWallet(successor, { storage }, { isOnlyDevice: true })).send(request)).state, 'final');
+    const onlyDevice = await openWallet(successor, { storage }, { isOnlyDevice: true });
+    await assert.rejects(onlyDevice.send(request), { code: 'incomplete_history' });
+    assert.equal((await onlyDevice.send({ ...request, isNewKey: true })).state, 'final');
     assert.equal(successor.getBalance(0), 970n);
   });
 }

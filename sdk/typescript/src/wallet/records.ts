@@ -43,12 +43,7 @@ const version2Fields = {
 };
 
 /** One signed payment. It is open until it has an outcome. A `final` one has no receipt once the app has forgotten it. */
-export const PaymentRecord = struct({
-  ...version2Fields,
-  allowSameTerms: bool,
-  /** The nonce was neither read nor confirmed for this transfer, so another device may have used it before. */
-  isNonceAssumed: bool,
-});
+export const PaymentRecord = struct({ ...version2Fields, allowSameTerms: bool });
 /** A record that was read from an ImportedPartition has its `importedName`, and no receipt. */
 export type PaymentRecord = Decoded<typeof PaymentRecord> & { importedName?: Hex };
 
@@ -56,7 +51,7 @@ export type PaymentRecord = Decoded<typeof PaymentRecord> & { importedName?: Hex
 export const isDead = (record: PaymentRecord | undefined): boolean => record?.outcome !== undefined && record.outcome.kind !== 'final';
 
 /** The flags of a record that is never queued again. */
-export const NO_REQUEUE_FLAGS = { firstNonce: 0n, isReceived: true, hasCachedNonce: false, allowSameTerms: false, isNonceAssumed: false };
+export const NO_REQUEUE_FLAGS = { firstNonce: 0n, isReceived: true, hasCachedNonce: false, allowSameTerms: false };
 
 const version2QueuedFields = { idempotencyKey, recipient: address, amount: u64, fee: u64, memo: boundedBytes(MAX_MEMO_SIZE), allowHighFee: bool, firstNonce: u64 };
 
@@ -121,7 +116,7 @@ export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: 
 const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
 const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });
 
-const Version2Record = mapCodec(struct(version2Fields), (record): PaymentRecord => ({ ...record, allowSameTerms: false, isNonceAssumed: record.hasCachedNonce }), (record) => record);
+const Version2Record = mapCodec(struct(version2Fields), (record): PaymentRecord => ({ ...record, allowSameTerms: false }), (record) => record);
 const Version2State = struct({
   accountNonce: optional(u64),
   knownNonces: NonceSet,

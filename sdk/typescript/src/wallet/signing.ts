@@ -59,8 +59,6 @@ export class PaymentSigner {
   private isBalanceCurrent = false;
   /** What each transfer that this wallet signed takes from the balance, by nonce, until a read covers it. */
   private readonly signedCosts = new Map<bigint, bigint>();
-  /** The nonces of open payments that no history has. With `isOnlyDevice` they count as used by those payments. */
-  private readonly unresolvedNonces = new Set<bigint>();
   /** The last check of payments had no new account. */
   private hasCachedNonce = false;
   /** The latest number at the last read. */
@@ -104,7 +102,7 @@ export class PaymentSigner {
 
   /** Returns the nonces of open payments that, by `isOnlyDevice`, no other device has used. */
   listOwnNonces({ openPayments }: WalletState): bigint[] {
-    return openPayments.filter((record) => this.confirmation.hasConfirmedNonce(record) || this.unresolvedNonces.has(record.transfer.nonce)).map(({ transfer }) => transfer.nonce);
+    return openPayments.filter((record) => this.confirmation.hasConfirmedNonce(record)).map(({ transfer }) => transfer.nonce);
   }
 
   /** Throws unless each of `payments` has a transfer with the same terms, here or on the chain, or all the others can be signed. */
@@ -155,9 +153,8 @@ export class PaymentSigner {
     const transfer = await signTransfer(chain.id, signer, fields);
     // An invalid signature from an external signer would reserve the nonce for good.
     if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
-    const [hasCachedNonce, isConfirmed] = [this.hasCachedNonce, this.isNonceConfirmed(state)];
-    const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce, allowSameTerms, isNonceAssumed: hasCachedNonce && !isConfirmed };
-    this.confirmation.observeSignature(record, isConfirmed, isKeyRandom);
+    const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
+    this.confirmation.observeSignature(record, this.isNonceConfirmed(state), isKeyRandom);
     this.signedCosts.set(nonce, this.computeDebit(record));
     this.availableBalance -= this.computeDebit(record);
     waiting.removePayment(idempotencyKey);
@@ -184,7 +181,7 @@ export class PaymentSigner {
     }
   }
 
-  /** A transfer with an outdated nonce cannot execute, and none is signed behind it. `isOnlyDevice` also relies on the nonce if the receipt is lost. */
+  /** A transfer with an outdated nonce cannot execute, and none is signed behind it. With `isOnlyDevice`, another device may have taken its turn while the wallet was idle. */
   private async canReuseAccount(payments: PaymentTerms[]): Promise<boolean> {
     const { store, isOnlyDevice } = this.options;
     if (payments.some(({ allowRetry }) => allowRetry) || (isOnlyDevice && !this.isNonceConfirmed(await store.readState()))) return false;
@@ -242,7 +239,7 @@ export class PaymentSigner {
 
   /** Records the final transfers that may have paid `payments`, but for those that a delivery is resolving, or throws `incomplete_history`. */
   private async importOtherTransfers(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
-    const { client, store, isActive, isOnlyDevice } = this.options;
+    const { client, store, isActive } = this.options;
     await store.adoptEarlierRecords();
     const state = await store.readState();
     const { accountNonce = 0n, earlierNonces, openPayments } = state;
@@ -251,14 +248,12 @@ export class PaymentSigner {
     const activePayments = openPayments.filter(({ idempotencyKey }) => isActive(idempotencyKey));
     const excludedNonces = addNonces(store.listKnownNonces(state), activePayments);
     try {
-      await searchHistory(client, store, this.address, excludedNonces, firstNonce, accountNonce, signal, isOnlyDevice || earlierNonces.length > 0);
+      await searchHistory(client, store, this.address, excludedNonces, firstNonce, accountNonce, signal, earlierNonces.length > 0);
     } catch (error) {
       if (!(error instanceof HistorySearchError)) throw error;
       if (error.reason === 'missing') await store.acceptEarlierNonces(firstNonce);
       // Under censorship, only a checker has the receipt of a payment that an earlier call left open.
       const usedPayments = openPayments.filter(({ transfer: { nonce } }) => nonce >= firstNonce && nonce < accountNonce && !hasNonce(excludedNonces, nonce));
-      const unresolved = isOnlyDevice && error.reason === 'missing' ? usedPayments.filter(({ isNonceAssumed }) => !isNonceAssumed) : [];
-      for (const { transfer } of unresolved) this.unresolvedNonces.add(transfer.nonce);
       const ownNonces = this.listOwnNonces(state);
       await Promise.all(usedPayments.filter(({ transfer }) => !ownNonces.includes(transfer.nonce)).slice(0, MAX_RECEIPT_LOOKUP_COUNT).map((record) => this.importReceipt(record, signal)));
       requireCondition(!signal.aborted, 'unavailable', 'the wait ended before the history was read, and nothing was signed');
