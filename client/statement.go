@@ -24,14 +24,18 @@ type Statement struct {
 	OpeningBalance, ClosingBalance uint64
 	Entries                        []StatementEntry
 	// IsComplete is false with IsRangeOpen, HasGap or HasLateStart, and if a failed transfer, in or after the range, burned a balance below its fee.
-	// That can hide earlier credits which total less than that fee.
+	// That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer.
 	IsComplete bool
 	// IsRangeOpen reports that a block after End may still fall within ToTime or ToNumber.
 	IsRangeOpen bool
-	// HasGap reports that WatchOptions.AllowGap has passed transfers of a predecessor. Start is then derived from the entries, and is not proved.
+	// HasGap reports that WatchOptions.AllowGap has passed transfers of a predecessor or, with HasLateStart, that no endpoint has
+	// the blocks between the call and Start. Start is then derived from the entries, and is not proved.
 	HasGap bool
-	// HasLateStart marks the transfers between the call of a first watch and its first answer. Start is then derived as with HasGap.
+	// HasLateStart marks the transfers that may have become final between the call of a first watch and its first answer.
+	// Start is then derived as with HasGap.
 	HasLateStart bool
+	// HasMore reports that the watch knows of final transfers after End, which its next updates hold.
+	HasMore bool
 }
 
 // StatementEntry is a transfer with its effect on the account.
@@ -53,7 +57,17 @@ func (s *Statement) ListIncoming() []StatementEntry {
 // replayReceipts applies an account's distinct receipts, newest first, to start. The nonces enumerate the outgoing
 // transfers and every amount is at least 1, so an omitted transfer leaves a difference from end.
 func replayReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
-	statement := &Statement{Start: start, End: end, OpeningBalance: start.Balance, ClosingBalance: end.Balance, IsComplete: true}
+	statement, err := applyReceipts(start, end, receipts)
+	if err == nil && !statement.End.hasStateOf(end) {
+		return nil, fmt.Errorf("%w: those after number %d give balance %d and nonce %d, expected %d and %d",
+			ErrUnexplainedBalance, start.Number, statement.End.Balance, statement.End.Nonce, end.Balance, end.Nonce)
+	}
+	return statement, err
+}
+
+// applyReceipts returns the statement of receipts, newest first, whose End is end with the resulting balance and nonce.
+func applyReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
+	statement := &Statement{Start: start, End: end, OpeningBalance: start.Balance, IsComplete: true}
 	balance, nonce := start.Balance, start.Nonce
 	for _, receipt := range slices.Backward(receipts) {
 		entry, transfer, amount := StatementEntry{Receipt: receipt}, &receipt.Proof.Transfer, uint64(0)
@@ -78,9 +92,7 @@ func replayReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, err
 		entry.Balance = balance
 		statement.Entries, statement.IsComplete = append(statement.Entries, entry), statement.IsComplete && !entry.isFeeUnderpaid
 	}
-	if balance != end.Balance || nonce != end.Nonce {
-		return nil, fmt.Errorf("%w: those after number %d give balance %d and nonce %d, expected %d and %d", ErrUnexplainedBalance, start.Number, balance, nonce, end.Balance, end.Nonce)
-	}
+	statement.End.Balance, statement.End.Nonce, statement.ClosingBalance = balance, nonce, balance
 	return statement, nil
 }
 
@@ -154,7 +166,7 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if err != nil {
 		return nil, err
 	}
-	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber(), refuseGap)
+	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber(), false)
 	if oldest := checkpoints[0]; errors.Is(err, ErrUnexplainedBalance) && oldest.Number > start.Number {
 		err = fmt.Errorf("%w\na range from number %d on can start at a stored checkpoint", err, oldest.Number+1)
 	}

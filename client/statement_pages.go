@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -13,16 +14,6 @@ import (
 )
 
 const statementPageSize = 100
-
-// gapPolicy selects the statements whose start may be derived from their entries.
-type gapPolicy int
-
-const (
-	refuseGap gapPolicy = iota
-	// allowGapBeforeRange needs an endpoint that covers every block after the start.
-	allowGapBeforeRange
-	allowAnyGap
-)
 
 // statementReader holds the pages that one endpoint has served of the transfers after a checkpoint.
 type statementReader struct {
@@ -72,60 +63,84 @@ func requestLaterPage(ctx context.Context, reader *statementReader, cursor strin
 	}
 }
 
-// finishStatement reads the other pages and replays them. Each page but the last must be full, and positions must fall,
+// readLaterPages appends the other pages to reader. Each page but the last must be full, and positions must fall,
 // so the account's true history bounds the requests and the memory.
-func (c *Client) finishStatement(ctx context.Context, reader *statementReader, gaps gapPolicy) (*Statement, error) {
-	endpoint, start, receipts := reader.endpoint, reader.start, reader.Receipts
-	for page := reader.PaymentPage; page.NextCursor != "" && len(page.Receipts) == statementPageSize; receipts = append(receipts, page.Receipts...) {
+func (c *Client) readLaterPages(ctx context.Context, reader *statementReader) error {
+	for page := *reader.PaymentPage; page.NextCursor != "" && len(page.Receipts) == statementPageSize; {
 		list, err := requestLaterPage(ctx, reader, page.NextCursor)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if page, err = c.verifyPaymentPage(list, start.Address, statementPageSize); err == nil {
-			err = checkPaymentPage(start.Address, slices.Concat(receipts[len(receipts)-1:], page.Receipts))
+		next, err := c.verifyPaymentPage(list, reader.start.Address, statementPageSize)
+		if err == nil {
+			err = checkPaymentPage(reader.start.Address, slices.Concat(page.Receipts[statementPageSize-1:], next.Receipts))
 		}
 		if err != nil {
-			return nil, endpoint.wrapError(err)
+			return reader.endpoint.wrapError(err)
+		}
+		page, reader.Receipts, reader.FirstNumber = *next, append(reader.Receipts, next.Receipts...), next.FirstNumber
+	}
+	return nil
+}
+
+// replayHistory returns the statement of a reader with all pages. allowGap applies only if it covers every block after the start.
+func (c *Client) replayHistory(reader *statementReader, allowGap bool) (*Statement, error) {
+	start, end := reader.start, reader.account.GetCheckpoint()
+	statement, err := replayReceipts(start, end, reader.Receipts)
+	if err != nil && reader.FirstNumber > start.Number+1 {
+		err = fmt.Errorf("its history starts at number %d, and %w", reader.FirstNumber, err)
+	} else if allowGap && errors.Is(err, ErrUnexplainedBalance) {
+		statement, err = replayAfterGap(start, end, reader.Receipts)
+	}
+	return statement, cmp.Or(c.saveProgress(), reader.endpoint.wrapError(err))
+}
+
+// readHistories yields each endpoint's pages from start to at least minimumNumber, those with a recent end first.
+// The endpoints that serve no first page share the last error.
+func (c *Client) readHistories(ctx context.Context, start Checkpoint, minimumNumber uint64) iter.Seq2[*statementReader, error] {
+	getNumber := func(reader *statementReader) uint64 { return reader.account.GetCompleteNumber() }
+	openRecent := func(ctx context.Context, endpoint *Endpoint) (*statementReader, error) {
+		reader, err := c.openStatement(ctx, endpoint, start, 0)
+		if err == nil && getNumber(reader) < minimumNumber {
+			return nil, endpoint.wrapError(ErrOlderBlock)
+		} else if err == nil && !c.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
+			err = ErrHalted
+		}
+		return reader, err
+	}
+	return func(yield func(*statementReader, error) bool) {
+		for endpoints := c.endpoints.listEndpoints(api.RoleProducer); ; {
+			reader, err := retryWhileBehind(ctx, func() (*statementReader, error) {
+				return requestVerified(ctx, c, endpoints, c.pageTimer, getNumber, openRecent)
+			})
+			if reader == nil {
+				yield(nil, err)
+				return
+			}
+			if err = c.readLaterPages(ctx, reader); err != nil {
+				c.endpoints.recordFailure(reader.endpoint)
+			}
+			if endpoints = slices.DeleteFunc(endpoints, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint }); !yield(reader, err) || len(endpoints) == 0 {
+				return
+			}
 		}
 	}
-	statement, err := replayReceipts(start, reader.account.GetCheckpoint(), receipts)
-	if err != nil && gaps != allowAnyGap && reader.FirstNumber > start.Number+1 {
-		err = fmt.Errorf("its history starts at number %d, and %w", reader.FirstNumber, err)
-	} else if gaps != refuseGap && errors.Is(err, ErrUnexplainedBalance) {
-		statement, err = replayAfterGap(start, reader.account.GetCheckpoint(), receipts)
-	}
-	return statement, cmp.Or(c.saveProgress(), endpoint.wrapError(err))
 }
 
 // requestStatement returns the transfers from start to at least minimumNumber, and the endpoint that served them.
 // It prefers a recent end. If no endpoint's statement IsComplete, it returns the longest.
-func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, gaps gapPolicy) (best *Statement, source *Endpoint, _ error) {
+func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, allowGap bool) (best *Statement, source *Endpoint, _ error) {
 	var errs []error
-	getNumber := func(reader *statementReader) uint64 { return reader.account.GetCompleteNumber() }
-	for endpoints := c.endpoints.listEndpoints(api.RoleProducer); best == nil || !best.IsComplete; {
-		reader, err := retryWhileBehind(ctx, func() (*statementReader, error) {
-			return requestVerified(ctx, c, endpoints, c.pageTimer, getNumber, func(ctx context.Context, endpoint *Endpoint) (*statementReader, error) {
-				reader, err := c.openStatement(ctx, endpoint, start, 0)
-				if err == nil && getNumber(reader) < minimumNumber {
-					return nil, endpoint.wrapError(ErrOlderBlock)
-				} else if err == nil && !c.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
-					err = ErrHalted
-				}
-				return reader, err
-			})
-		})
-		if reader == nil {
+	for reader, err := range c.readHistories(ctx, start, minimumNumber) {
+		if err != nil {
 			errs = append(errs, err)
-			break
-		}
-		if statement, err := c.finishStatement(ctx, reader, gaps); err != nil {
+		} else if statement, err := c.replayHistory(reader, allowGap); err != nil {
 			c.endpoints.recordFailure(reader.endpoint)
 			errs = append(errs, err)
 		} else if best == nil || statement.IsComplete || len(statement.Entries) > len(best.Entries) {
-			best, source = statement, reader.endpoint
-		}
-		if endpoints = slices.DeleteFunc(endpoints, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint }); len(endpoints) == 0 {
-			break
+			if best, source = statement, reader.endpoint; best.IsComplete {
+				break
+			}
 		}
 	}
 	if err := cmp.Or(context.Cause(c.alarm), ctx.Err()); err != nil || best == nil {

@@ -181,6 +181,7 @@ func (f *fixture) startWatch() (amounts chan uint64, errs chan error, stop func(
 		defer close(amounts)
 		errs <- lightClient.WatchPayments(ctx, merchant, client.WatchOptions{
 			PollTimeout: 100 * time.Millisecond,
+			StartTime:   time.Now().Add(time.Hour), // no first answer is late, however slow the machine
 			OnError:     func(err error) { errs <- err; markStarted() },
 			OnUpdate: func(statement *client.Statement) error {
 				for _, entry := range statement.ListIncoming() {

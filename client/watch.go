@@ -59,11 +59,20 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 		var statement *Statement
 		if source == nil {
 			isOnPredecessor := position.Number == 0 && c.hasPredecessor()
-			gaps := refuseGap
-			if isOnPredecessor && options.AllowGap {
-				gaps = allowGapBeforeRange
+			statement, source, err = c.requestStatement(ctx, position, 0, isOnPredecessor && options.AllowGap)
+			switch {
+			case err != nil || statement.IsComplete:
+			case !isOnPredecessor:
+				if position, err = c.scanBlocks(ctx, statement, &options); err != nil {
+					return err
+				}
+				source = nil
+				continue
+			case options.AllowGap:
+				statement.HasGap = true
+			default:
+				err = fmt.Errorf("%w: a failed transfer burned a balance below its fee, which can hide earlier credits", ErrUnexplainedBalance)
 			}
-			statement, source, err = c.requestStatement(ctx, position, 0, gaps)
 			if isOnPredecessor && errors.Is(err, ErrUnexplainedBalance) {
 				err = fmt.Errorf("%w: %w", ErrSuccessorGap, err)
 			}
@@ -101,7 +110,10 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, err
 	}
-	statement, err := c.finishStatement(ctx, reader, refuseGap)
+	if err := c.readLaterPages(ctx, reader); err != nil {
+		return nil, err
+	}
+	statement, err := c.replayHistory(reader, false)
 	if err == nil && (!statement.IsComplete || !c.isRecent(statement.End.TimestampMS) || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")
 	}

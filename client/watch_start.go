@@ -1,67 +1,112 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maxStartDelay is how long after its call a first watch may still start at the latest block. A block's timestamp
-// precedes its finality, so this is about the uncertainty of the start in any case.
-const maxStartDelay = 250 * time.Millisecond
+const (
+	// maxStartDelay is how long after its call a first watch may still start at the latest block: about one round trip.
+	maxStartDelay = 250 * time.Millisecond
+	// backfillDelay is the time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting.
+	backfillDelay = 2 * time.Second
+)
 
-// requestFirstStatement returns the account's transfers since options.StartTime. Unless it HasLateStart, it has only
-// the latest state as its Start and End.
+// getElapsedTime returns the longer of the monotonic time, which may stop in a suspension, and the wall-clock time, which may be set back.
+func getElapsedTime(startTime time.Time) time.Duration {
+	return max(time.Since(startTime), time.Since(startTime.Round(0)))
+}
+
+// requestFirstStatement returns the account's transfers that may have become final since options.StartTime.
+// Unless it HasLateStart, it has only the latest state as its Start and End.
 func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Address, options *WatchOptions) (*Statement, error) {
-	// The first proved state counts even if it is old. The blocks that a halt delays have timestamps from before the call.
-	first, err := c.requestAccount(ctx, address)
+	account, err := c.requestAccount(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	latest, delay := first.GetCheckpoint(), time.Since(options.StartTime)
+	latest, delay := account.GetCheckpoint(), getElapsedTime(options.StartTime)
 	empty := &Statement{Start: latest, End: latest}
 	if delay <= maxStartDelay {
 		return empty, nil
 	}
-	account, err := c.readAdvancingAccount(ctx, address)
-	if account == nil {
-		return nil, err
+	// On the chain's clock the call was not before start.TimestampMS. The factor allows for blocks at half of their interval.
+	start, blockCount := latest, 2*uint64(delay/c.chain.BlockInterval())+c.chain.GetDepth()+2
+	start.Number, start.TimestampMS = start.Number-min(start.Number, blockCount), start.TimestampMS-min(start.TimestampMS, uint64(delay.Milliseconds()))
+	// A block's timestamp does not bound its finality. That of the block that names its certificate does.
+	wasFinalAtCall := func(number uint64) bool {
+		if number <= start.Number || number+c.chain.GetDepth() > latest.Number {
+			return number <= start.Number
+		}
+		naming, err := c.requestCertificate(ctx, number+c.chain.GetDepth())
+		return err == nil && naming.Header.TimestampMS < start.TimestampMS
 	}
-	startMS := latest.TimestampMS - min(latest.TimestampMS, uint64(delay.Milliseconds()))
-	// That is too early by the latest block's age, which only a correct clock can tell.
-	if isHalted := err != nil; isHalted || c.agreesWithClock(account.Certificate.Header.TimestampMS) {
-		startMS = max(startMS, uint64(options.StartTime.UnixMilli()))
-	}
-	if startMS >= latest.TimestampMS {
-		return empty, nil
-	}
-	// Blocks follow each other at about their interval, and the factor allows for a chain that catches up.
-	blockCount := 2*uint64(delay/c.chain.BlockInterval()) + c.chain.GetDepth() + 2
-	start := Checkpoint{ChainID: c.chain.ID, Address: address, Number: latest.Number - min(latest.Number, blockCount), TimestampMS: startMS}
-	statement, _, err := c.requestStatement(ctx, start, latest.Number, allowAnyGap)
-	if errors.Is(err, ErrUnexplainedBalance) {
-		options.OnError(fmt.Errorf("the watch starts after number %d, without the payments of the last %s: %w", latest.Number, delay.Round(time.Second), err))
-		return empty, nil
-	} else if err != nil {
-		return nil, err
-	}
-	var receipts []*Receipt
-	for index := len(statement.Entries) - 1; index >= 0; index-- {
-		receipt := statement.Entries[index].Receipt
-		if header := &receipt.Certificate.Header; header.TimestampMS < startMS {
-			start.Number = header.Number
+	receipts, lastOmitted, isTruncated := []*Receipt(nil), uint64(0), false
+	for previous := uint64(math.MaxUint64); ; previous = lastOmitted {
+		history, failure := c.requestLongestHistory(ctx, start, latest.Number)
+		if history == nil {
+			return nil, failure
+		}
+		receipts, lastOmitted = history.Receipts, max(start.Number+1, history.FirstNumber)-1
+		if isTruncated = !wasFinalAtCall(lastOmitted); isTruncated && failure != nil {
+			return nil, fmt.Errorf("the endpoints that answer have no block before number %d, and another may have payments since the watch's call: %w", lastOmitted+1, failure)
+		}
+		if !isTruncated || lastOmitted >= previous {
 			break
 		}
-		receipts = append(receipts, receipt)
+		timing.Sleep(ctx, backfillDelay)
 	}
-	if len(receipts) == 0 {
+	for index, receipt := range receipts {
+		header := &receipt.Certificate.Header
+		isNextBlock := index == 0 || header.Number != receipts[index-1].Certificate.Header.Number
+		if isNextBlock && header.TimestampMS < start.TimestampMS && wasFinalAtCall(header.Number) {
+			receipts, lastOmitted = receipts[:index], header.Number
+			break
+		}
+	}
+	if isTruncated {
+		options.OnError(fmt.Errorf("no endpoint has a block before number %d, so the watch may omit payments since its call", lastOmitted+1))
+	} else if len(receipts) == 0 {
 		return empty, nil
 	}
-	if statement, err = replayAfterGap(start, statement.End, receipts); err == nil {
-		statement.HasGap, statement.HasLateStart = false, true
+	start.Number = lastOmitted
+	statement, err := replayAfterGap(start, latest, receipts)
+	if err == nil {
+		statement.HasGap, statement.HasLateStart = isTruncated, true
 	}
 	return statement, err
+}
+
+// requestLongestHistory asks every endpoint for the receipts after start and up to lastNumber, since no state at start proves one
+// answer complete. It returns the page with the most, together with the failures that a retry may end.
+func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, lastNumber uint64) (longest *PaymentPage, _ error) {
+	var errs []error
+	for reader, err := range c.readHistories(ctx, start, lastNumber) {
+		if err == nil {
+			_, err = replayAfterGap(start, reader.account.GetCheckpoint(), reader.Receipts)
+		}
+		if err != nil {
+			errs = append(errs, err)
+			continue
+		}
+		reader.Receipts = slices.DeleteFunc(reader.Receipts, func(receipt *Receipt) bool { return receipt.Certificate.Header.Number > lastNumber })
+		// The endpoint's claim cannot exclude a block that it has served.
+		if reader.FirstNumber = min(reader.FirstNumber, lastNumber+1); len(reader.Receipts) > 0 {
+			reader.FirstNumber = min(reader.FirstNumber, reader.Receipts[len(reader.Receipts)-1].Certificate.Header.Number)
+		}
+		if longest == nil || cmp.Or(cmp.Compare(len(reader.Receipts), len(longest.Receipts)), cmp.Compare(longest.FirstNumber, reader.FirstNumber)) > 0 {
+			longest = reader.PaymentPage
+		}
+	}
+	if longest != nil {
+		errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, errDenied) })
+	}
+	return longest, errors.Join(errs[:min(len(errs), maxReportedErrors)]...)
 }

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // The block that a halt has delayed becomes final after the watch has read the account, and has a timestamp from before the call.
@@ -43,4 +47,96 @@ func TestFirstWatchInAHaltReportsTheDelayedPayment(t *testing.T) {
 	if !errors.Is(err, errReported) {
 		t.Fatalf("the watch ended with %v, expected the payment", err)
 	}
+}
+
+// addBlockAt adds a block whose timestamp is age old.
+func (f *fixture) addBlockAt(age time.Duration, transfers ...protocol.Transfer) uint64 {
+	f.SetClockOffset(-age)
+	defer f.SetClockOffset(0)
+	return f.AddBlock(transfers...).Header.Number
+}
+
+// requireFirstUpdate runs a first watch of the merchant up to its first update, which must be late and have the expected credits, or else a gap.
+func (f *fixture) requireFirstUpdate(options client.WatchOptions, expected ...uint64) {
+	f.t.Helper()
+	errReported := errors.New("the update was reported")
+	options.OnUpdate = func(statement *client.Statement) error {
+		var credits []uint64
+		for _, entry := range statement.ListIncoming() {
+			credits = append(credits, entry.Credit)
+		}
+		if !slices.Equal(credits, expected) || !statement.HasLateStart || statement.HasGap != (len(expected) == 0) {
+			f.t.Errorf("the credits are %v, expected %v; HasLateStart is %t, and HasGap %t", credits, expected, statement.HasLateStart, statement.HasGap)
+		}
+		return errReported
+	}
+	if err := f.openClient().WatchPayments(f.ctx, merchant, options); !errors.Is(err, errReported) {
+		f.t.Fatalf("the watch ended with %v, expected an update", err)
+	}
+}
+
+func TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall(t *testing.T) {
+	t.Parallel()
+	for depth, expected := range map[uint32][]uint64{1: {3, 4}, 2: {2, 3, 4}} {
+		options := testapi.NewOptions()
+		options.PipelineDepth = depth
+		f := startFixture(t, testchain.New(options), &client.MemoryStore{})
+		f.SetHalted(true)
+		for index, age := range []time.Duration{4 * time.Hour, 3 * time.Hour, 2 * time.Hour, 0} {
+			f.addBlockAt(age, f.NewTransfer(0, merchantIndex, uint64(index+1), uint64(index)))
+		}
+		f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, expected...)
+	}
+}
+
+func TestLateFirstWatchCountsTheTimeOfASuspension(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	f.addBlockAt(30*time.Minute, f.NewTransfer(0, merchantIndex, 7, 0))
+	f.addBlockAt(20 * time.Minute)
+	f.AddBlock()
+	// The second word of a time.Time is its monotonic reading, which no exported method changes alone.
+	startTime := time.Now().Add(-time.Hour)
+	(*[2]int64)(unsafe.Pointer(&startTime))[1] += int64(time.Hour)
+	f.requireFirstUpdate(client.WatchOptions{StartTime: startTime}, 7)
+}
+
+func TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails(t *testing.T) {
+	for name, isLongerHistoryDown := range map[string]bool{"failure": true, "no failure": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			number := f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0)).Header.Number
+			f.AddBlock()
+			testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
+				if list.FirstNumber = number + 1; len(list.Results) > 0 {
+					omitResult(list, 0)
+				}
+			}), f.Producers...)
+			var expected []uint64
+			if isLongerHistoryDown {
+				expected = []uint64{7}
+				testapi.SetBehavior(testapi.Refuse(api.CodeOverloaded), f.Producers[0])
+			}
+			errorCount := 0
+			f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour), OnError: func(error) {
+				errorCount++
+				testapi.SetBehavior(nil, f.Producers[0])
+			}}, expected...)
+			if errorCount == 0 {
+				t.Error("OnError was not called")
+			}
+		})
+	}
+}
+
+func TestLateFirstWatchWaitsForAHistoryThatGrows(t *testing.T) {
+	f := newFixture(t)
+	number := f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0)).Header.Number
+	f.config.Endpoints = f.ListURLs()[:1]
+	testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
+		omitResult(list, 0)
+		list.FirstNumber = number + 1
+		testapi.SetBehavior(nil, f.Producers[0])
+	}), f.Producers[0])
+	f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7)
 }

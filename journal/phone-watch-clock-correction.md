@@ -8,6 +8,4 @@
 
 **Cost.** A step forward looks like a sleep, so that watch also reports payments from up to the step's size before its call.
 
-**Still open.** A late start selects blocks by timestamp, so it omits one that was sealed before the call and became final during the outage. A `known bug:` test shows it.
-
 **Tests.** The first watches in `statement.test.ts`.

@@ -7,7 +7,7 @@
 | `wallet watch \| program` restarts with lines in the pipe | A write into the buffer counted as delivery, and a file was not synced | The position is saved after the pipe is empty or the file is synced. Each JSON line has a `position` for `--after` |
 | The state directory only watches, and skips a successor | Only payments made the wallet ask for the missing genesis | A watch position does too |
 | The account had a transfer on the predecessor after the position | The replay failed for good, and the error blamed the endpoints | The error names the gap, and `AllowGap` continues at the successor's first block |
-| The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started, and then reports the transfers whose blocks are later than its call. No proof shows those to be complete, so it takes the longest answer and marks the update. The first version of that dropped them if the endpoint's history was short, as a new gateway's is, or if the local clock was ahead. A clock that disagrees with an advancing chain is now ignored; a smaller error still moves the start by that much |
+| The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started, and then [reports the transfers since its call](late-first-watch.md) |
 | `--after latest` starts during an outage | It read the account once, and exited | It starts as a first watch does |
 | The output is a TCP socket, and its reader exits early | An acknowledgement counted as delivery, and no system call shows what the peer has read | Such an output needs `--after`, with which the reader owns the position |
 | SIGTERM or a crash while a stalled reader's pipe is full | The write blocked, ignored the signal, and could end within a line | Whole lines are written only when they fit, and that wait has the timeout |
@@ -26,18 +26,10 @@ Its scripts use the earlier procedure.
 **Why the gap needs consent.** No route proves an account at number 0, so a missed transfer of the predecessor looks exactly like one that every endpoint omits.
 The independent script for that case expects the watch to continue unasked, and so still fails. Its description also accepts an error that says what to do.
 
-**Still open.** A failed transfer that burns a balance below its fee can hide a smaller credit. The update is marked incomplete, but the position moves on.
-Holding the position would stop such an account's watch for good, also with honest endpoints. No route proves the balance before the burn, since producers keep no old state.
-The only proof is every block since the position. Reading those would stop an honest watch for as long as a download of the whole chain's traffic takes, and with a
-bound on it the same endpoints would only have to delay the watch first. A fix needs a new proof in the API.
-`TestKnownBugWatchPassesACreditThatABurnedFeeHides` shows it.
-
 **Cost.** The command waits for its reader, also with `--count`, and syncs a redirected file once for each update with a payment. A watch that writes to a TCP socket needs `--after`.
 
 **Tests.** `TestWatchRepeatsThePaymentsThatItsReaderLeftInThePipe`, `TestWatchContinuesExactlyAfterThePositionOfALine`, `TestWatchPositionIsNotDroppedAtASkippedSuccessor`,
 `TestWatchReportsAnAllowedGapAndContinues`, `TestFirstWatchRetriesTheGenesisDownload`, `TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart`,
 `TestWatchAfterTheLatestBlockOutlastsAnOutageAtItsStart`, `TestWatchNeverCountsOutputOverTCPAsDelivered`, `TestWatchAppendsToAFileOnANewLine`, `TestInterruptedWriteToAStalledReaderEndsAfterAWholeLine` and `statement.test.ts`.
 
-A later independent test started a first watch during a halt. It waited for a new block and selected payments by timestamp, so it dropped the one in the delayed block.
-It now starts from the first proved state, however old (`TestFirstWatchInAHaltReportsTheDelayedPayment`). Behind lagging endpoints it may therefore also report payments from before its call.
-If no endpoint answers until the halt is over, a block that was sealed before the call still counts as earlier: the chain does not record when a block became final.
+Later causes: [the start of a late first watch](late-first-watch.md), and [a credit that a fee burned](burned-fee-hides-credit.md).

@@ -91,12 +91,12 @@ func newWalletWatchCommand() *cobra.Command {
 					return err
 				}
 			}
-			if isWatching = true; statement.HasGap {
+			if isWatching = true; statement.HasGap && statement.HasLateStart {
+				output.PrintProgress("Warning: no endpoint has the blocks from the watch's start up to block %d, so their payments are not printed. An archive's 'wallet statement' has them.", statement.Start.Number)
+			} else if statement.HasGap {
 				output.PrintProgress("Warning: %v. This chain's first balance is %d.", client.ErrSuccessorGap, statement.Start.Balance)
 			} else if statement.HasLateStart {
 				output.PrintProgress("Warning: the watch got its first position at block %d, so the endpoints' list of its earlier payments has no proof of completeness.", statement.End.Number)
-			} else if !statement.IsComplete {
-				output.PrintProgress("Warning: up to block %d, %v.", statement.End.Number, errUnprovedStatement)
 			}
 			incoming := statement.ListIncoming()
 			skippedCount := min(skipCount, uint64(len(incoming)))
@@ -117,7 +117,7 @@ func newWalletWatchCommand() *cobra.Command {
 					return err
 				}
 			}
-			if skipCount -= skippedCount; count.isSet && printedCount >= count.value {
+			if skipCount -= skippedCount; count.isSet && printedCount >= count.value && !statement.HasMore {
 				cancel()
 			}
 			if err := wallet.WriteLines(ctx, command.OutOrStdout(), writer.Next(writer.Len())); err != nil || len(incoming) == 0 {

@@ -230,10 +230,12 @@ func TestWatchAppendsToAFileOnANewLine(t *testing.T) {
 	}
 }
 
-// failFirstRequest refuses one request for path after an outage in which test account 1 receives 2 and 3. It has received 1 before.
+// failFirstRequest refuses one request for path after an outage in which test account 1 receives 2 and 3. It has received 1 a minute before.
 func (f *fixture) failFirstRequest(path string) {
-	earlier := f.AddBlock(f.NewTransfer(0, 1, 1, 0))
-	time.Sleep(time.Until(time.UnixMilli(int64(earlier.Header.TimestampMS + 2))))
+	f.SetClockOffset(-time.Minute)
+	f.AddBlock(f.NewTransfer(0, 1, 1, 0))
+	f.AddBlock()
+	f.SetClockOffset(0)
 	var requestCount atomic.Int32
 	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if requestCount.Add(1) > 1 {
@@ -319,5 +321,19 @@ func TestFirstWatchWithAWrongClockPrintsThePaymentsOfAnOutage(t *testing.T) {
 				t.Fatalf("the output is %q, expected the payment of 2", output)
 			}
 		})
+	}
+}
+
+func TestWatchCatchesUpBeyondAnUnderpaidFee(t *testing.T) {
+	f := newFixture(t)
+	arguments := buildArguments("wallet watch --test-account 1 --count 0 --json", f.walletFlags)
+	f.requireOutput(arguments)
+	failing := f.NewTransfer(1, 0, 1, 0)
+	failing.Fee = 2 * protocol.TestAccountBalance
+	failing.Sign(f.Chain.ID, protocol.DeriveTestAccountKey(1))
+	f.AddBlock(failing)
+	f.AddBlock(f.NewTransfer(0, 1, 7, 0))
+	if output := f.requireOutput(arguments); !strings.Contains(output, `"credit":"7"`) {
+		t.Errorf("the output is %q, expected the payment of 7", output)
 	}
 }

@@ -1,12 +1,13 @@
 import assert from 'node:assert/strict';
-import { test } from 'node:test';
+import { mock, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
 import { AccountCheckpoint, convertAddressToHex, getCheckpoint, MemoryStorage, type Receipt, type Statement, type StatementOptions, type WatchOptions } from '../src/index.ts';
-import { list } from '../src/protocol/codec.ts';
+import { encode, list } from '../src/protocol/codec.ts';
+import { Block } from '../src/protocol/structures.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
-import { buildRefusal, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
+import { buildRefusal, buildTransactionList, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain, type TestBlock } from './support/test-chain.ts';
 
 /** A test account that the genesis does not fund. */
@@ -41,6 +42,23 @@ class MerchantNetwork extends MockNetwork {
       onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)), onError: ({ code }) => controller.abort(code), signal: controller.signal, ...options,
     });
     return controller.signal.reason as unknown;
+  }
+
+  /** Runs a first watch on stopped clocks, so that its answer is not late however slow the machine. */
+  async watchWithoutDelay() {
+    const [nowMs, monotonicMs] = [Date.now(), performance.now()];
+    const clocks = [mock.method(Date, 'now', () => nowMs), mock.method(performance, 'now', () => monotonicMs)];
+    return this.watchOnce().finally(() => clocks.forEach((clock) => clock.mock.restore()));
+  }
+
+  /** Serves each block after `editBlock`, and omits the credits of `hiddenAmount` from the history. */
+  hideCredit(hiddenAmount: bigint, editBlock = (block: Block) => block): Behavior {
+    return (request) => {
+      const block = this.blocks[Number(/^\/v1\/blocks\/(\d+)$/.exec(request.path)?.[1])];
+      if (!block) return this.editHistory((receipts) => receipts.filter(({ proof }) => proof.transfer.amount !== hiddenAmount))(request);
+      const body = { header: block.certificate.header, descriptors: block.buckets.map(({ descriptor }) => descriptor), transactions: block.buckets.flatMap(({ transactions }) => transactions) };
+      return new Response(Uint8Array.from(encode(Block, editBlock(body))));
+    };
   }
 }
 
@@ -90,7 +108,7 @@ test('an underpaid fee leaves only the earlier transfers unproved, and a stored 
 test('a watch passes no omitted payment, leaves a lagging endpoint, and repeats only an update that failed', async () => {
   const network = new MerchantNetwork();
   await network.addTransfers([0, MERCHANT_INDEX, 50n, 0n]);
-  assert.deepEqual(await network.watchOnce(), []);
+  assert.deepEqual(await network.watchWithoutDelay(), []);
   network.testChain.getTimeMs = () => Date.now() - 3_600_000;
   const oldBlock = network.addBlock();
   network.testChain.getTimeMs = () => Date.now();
@@ -103,8 +121,11 @@ test('a watch passes no omitted payment, leaves a lagging endpoint, and repeats 
   assert.deepEqual(await network.watchOnce(), []);
 });
 
-test('a watch reports each endpoint failure and continues, with and without a stored position', async () => {
+test('a watch reports each endpoint failure and continues, with and without a stored position', async (context) => {
   const failures: Behavior[] = [() => Promise.reject(new TypeError('fetch failed')), () => buildRefusal(503, 'not_ready'), () => new Response('{"results": ['), () => Response.json({})];
+  const [nowMs, monotonicMs] = [Date.now(), performance.now()]; // no first answer is late
+  context.mock.method(Date, 'now', () => nowMs);
+  context.mock.method(performance, 'now', () => monotonicMs);
   await Promise.all(failures.map(async (failure) => {
     const network = new MerchantNetwork();
     for (const expectedAmounts of [[], [7n]]) {
@@ -173,6 +194,7 @@ test('a watch compares all endpoints while its blocks look old', async (context)
   const network = new MerchantNetwork();
   await network.addTransfers();
   const [controller, client] = [new AbortController(), await network.openClient()];
+  const start = getCheckpoint(await client.readLatestAccount(MERCHANT));
   context.mock.method(client.liveness, 'hasRecentTimestamp', () => true); // as after a calibration
   const laterMs = Date.now() + 60_000;
   context.mock.method(Date, 'now', () => laterMs);
@@ -181,7 +203,7 @@ test('a watch compares all endpoints while its blocks look old', async (context)
     if (query.has('after') && requests.push(query.has('wait') ? 'poll' : 'comparison') === 6) controller.abort();
     return query.has('wait') ? sleep(60).then(() => network.buildHistoryAnswer(MERCHANT, query)) : undefined;
   });
-  await client.watchPayments(MERCHANT, { onUpdate: () => undefined, pollTimeoutMs: 100, signal: controller.signal });
+  await client.watchPayments(MERCHANT, { start, onUpdate: () => undefined, pollTimeoutMs: 100, signal: controller.signal });
   assert.deepEqual(requests, ['comparison', 'comparison', 'poll', 'comparison', 'comparison', 'poll']);
 });
 
@@ -193,6 +215,7 @@ for (const [initialOffsetMs, finalOffsetMs] of [[-15_000, -15_000], [0, 0], [15_
     const [network, controller] = [new MerchantNetwork(), new AbortController()];
     network.testChain.getTimeMs = () => nowMs;
     await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
+    network.addBlock(); // it shows that the payment was final
     const client = await network.openClient({ storage: network.storage });
     nowMs += 100;
     network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
@@ -210,6 +233,77 @@ for (const [initialOffsetMs, finalOffsetMs] of [[-15_000, -15_000], [0, 0], [15_
     assert.deepEqual(await network.watchOnce(), [3n]);
   });
 }
+
+test('a late first watch reports the block that was in flight at its call', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  const [network, controller] = [new MerchantNetwork(), new AbortController()];
+  await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
+  await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
+  const [client, sealedBlocks] = [await network.openClient(), network.blocks.splice(-1)];
+  nowMs += 60_000;
+  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
+  nowMs += 1000;
+  network.blocks.push(...sealedBlocks);
+  network.addBlock();
+  await watch;
+  assert.deepEqual(controller.signal.reason, [2n]);
+});
+
+test('a late first watch takes a truncated history only if it stays so and no endpoint fails', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  for (const [fault, expected] of [['refusal', ['unavailable', [false, 7n]]], ['backfill', [[false, 7n]]], ['pruning', ['incomplete_history', [true]]]] as const) {
+    const [network, controller, events] = [new MerchantNetwork(), new AbortController(), [] as unknown[]];
+    const { number } = await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+    let requestCount = 0;
+    network.setProducerBehavior(({ query }) => {
+      const { latestBlock } = network;
+      if (fault === 'backfill' && query.has('after')) network.behaviors[++requestCount === 1 ? 'producer0' : 'producer1'] = undefined;
+      return query.has('after') ? buildTransactionList([], undefined, Number(number) + 1, { certificate: latestBlock.certificate, proof: network.testChain.proveAccount(latestBlock, MERCHANT) }) : undefined;
+    });
+    if (fault === 'refusal') network.behaviors.producer0 = () => buildRefusal(429, 'overloaded');
+    const watch = (await network.openClient()).watchPayments(MERCHANT, {
+      signal: controller.signal,
+      onUpdate: ({ hasGap, incoming }) => controller.abort(events.push([hasGap, ...incoming.map(({ credit }) => credit)])),
+      onError: ({ code }) => {
+        events.push(code);
+        network.behaviors.producer0 = undefined;
+      },
+    });
+    nowMs += 1000;
+    network.addBlock();
+    await watch;
+    assert.deepEqual(events, expected);
+  }
+});
+
+test('a watch finds an omitted credit that a fee has burned, and takes no false block', async () => {
+  const network = new MerchantNetwork();
+  await network.addTransfers();
+  await network.watchOnce();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  await network.addTransfers([MERCHANT_INDEX, 1, 100n, 0n, 10n]);
+  await network.addTransfers([0, MERCHANT_INDEX, 40n, 1n]);
+  const empty = network.testChain.buildBlock(getElement(network.blocks, 1));
+  const emptyBody = { header: empty.certificate.header, descriptors: empty.buckets.map(({ descriptor }) => descriptor), transactions: [] };
+  for (const falseBody of [emptyBody, { transactions: [] }]) {
+    network.setProducerBehavior(network.hideCredit(7n, (block) => (block.header.number === 2n ? { ...block, ...falseBody } : block)));
+    assert.equal(await network.watchOnce(), 'unavailable');
+  }
+  network.setProducerBehavior(network.hideCredit(7n));
+  assert.deepEqual([await network.watchOnce(), await network.watchOnce()], [[7n], [40n]]);
+});
+
+test('a watch takes an underpaid fee after a position on a predecessor for a gap', async () => {
+  const network = new MerchantNetwork();
+  await network.addTransfers();
+  await network.watchOnce();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  const successor = Object.assign(new MerchantNetwork(new TestChain({ predecessor: network.latestBlock })), { storage: network.storage });
+  await successor.addTransfers([MERCHANT_INDEX, 1, 100n, 0n, 10n], [0, MERCHANT_INDEX, 40n, 1n]);
+  assert.deepEqual([await successor.watchOnce(), await successor.watchOnce({ allowGap: true })], ['unexplained_balance', [40n]]);
+});
 
 for (const [name, neededIndex] of [['the last one before the range', 100], ['its newer half', 255]] as const) {
   test(`a full list of checkpoints keeps ${name}`, async () => {

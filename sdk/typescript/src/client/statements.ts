@@ -24,17 +24,21 @@ interface StatementRequest extends RequestOptions, StatementRange {
   minNumber?: bigint;
   waitMs?: number;
   allowGap?: boolean;
-  /** The state of `start` is unknown, and follows from the transfers. */
-  isStartDerived?: boolean;
+}
+
+/** One endpoint's transfers up to `end`, oldest first. It claims to cover every block from `firstNumber` on. */
+export interface History {
+  receipts: VerifiedReceipt[];
+  end: AccountCheckpoint;
+  firstNumber: bigint;
 }
 
 /** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
-export async function readStatement({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, allowGap, isStartDerived = false, ...options }: StatementRequest): Promise<Statement> {
+export async function readHistory({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, ...options }: StatementRequest): Promise<History> {
   const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
   let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
   const end = getCheckpoint(await verifyAccountAnswer(verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
-  const isGapAllowed = isStartDerived || (allowGap && Number(getField(json, 'first_number') ?? 1) <= 1);
   const receipts: VerifiedReceipt[] = [];
   for (let lastPosition = 1n << 128n; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
@@ -47,9 +51,16 @@ export async function readStatement({ verifier }: LightClient, endpoint: Endpoin
       receipts.push(receipt);
     }
     const cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json);
-    if (cursor === undefined) return (isGapAllowed ? replayAfterGap : replayReceipts)(start, end, receipts.reverse(), options);
+    const firstNumber = getField(json, 'first_number');
+    if (cursor === undefined) return { receipts: receipts.reverse(), end, firstNumber: BigInt(Number.isSafeInteger(firstNumber) ? (firstNumber as number) : 1) };
     json = await retryLaterPage(() => endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS }), options.signal);
   }
+}
+
+/** Replays the history of one endpoint. `allowGap` applies only if it covers the whole chain. */
+export async function readStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, request: StatementRequest): Promise<Statement> {
+  const { receipts, end, firstNumber } = await readHistory(client, endpoint, start, request);
+  return (request.allowGap && firstNumber <= 1n ? replayAfterGap : replayReceipts)(start, end, receipts, request);
 }
 
 /** Returns the first complete statement whose end satisfies `isSufficient`, or else the best one, with the endpoint that served it. */

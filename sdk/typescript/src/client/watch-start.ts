@@ -1,37 +1,80 @@
 // Where a watch without a position starts, if its first answer comes late.
-import { BucketchainError, hasErrorCode } from '../errors.ts';
+import { BucketchainError, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import { getCheckpoint, replayAfterGap, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
+import { EndpointError, isEndpointFault, type Endpoint } from './endpoint.ts';
 import type { LightClient } from './light-client.ts';
-import { requestStatement } from './statements.ts';
+import { readHistory, type History } from './statements.ts';
+import { sleep } from './timers.ts';
 import type { WatchOptions } from './watch.ts';
 
-/** How long after its call a first watch may still start at the latest block. A block's timestamp precedes its finality by about as much. */
+/** How long after its call a first watch may still start at the latest block: about one round trip. */
 const MAX_START_DELAY_MS = 250;
+/** The time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting. */
+const BACKFILL_DELAY_MS = 2000;
 
-/** Returns the position of a watch whose call was `getElapsedMs()` ago, and the statement of the transfers since then if there are any. */
+/**
+ * Asks every endpoint for the receipts after `start` and up to `lastNumber`, since no state at `start` proves one answer complete.
+ * It returns the history with the most, together with the failures that a retry may end.
+ */
+async function requestLongestHistory(client: LightClient, start: AccountCheckpoint, lastNumber: bigint, signal?: AbortSignal): Promise<History & { failures: string[] }> {
+  const failures = new Map<Endpoint, string>();
+  let longest: History | undefined;
+  const history = await client.requestUntilFresh([client.producers], async (endpoint, options) => {
+    try {
+      const answer = await readHistory(client, endpoint, start, { ...options, minNumber: lastNumber });
+      replayAfterGap(start, answer.end, answer.receipts);
+      answer.receipts = answer.receipts.filter(({ block }) => block.header.number <= lastNumber);
+      // The endpoint's claim cannot exclude a block that it has served.
+      const oldestNumber = answer.receipts[0]?.block.header.number ?? lastNumber + 1n;
+      if (oldestNumber < answer.firstNumber) answer.firstNumber = oldestNumber;
+      failures.delete(endpoint);
+      return (longest = longest && (longest.receipts.length - answer.receipts.length || answer.firstNumber - longest.firstNumber) >= 0 ? longest : answer);
+    } catch (error) {
+      if (isEndpointFault(error) && !(error instanceof EndpointError && error.isDenial)) failures.set(endpoint, error.message);
+      throw error;
+    }
+  }, { isSufficient: () => false, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal });
+  return { ...history, failures: [...failures.values()] };
+}
+
+/** Returns the position of a watch whose call was `getElapsedMs()` ago, and the statement of the transfers that may have become final since, if there are any. */
 export async function requestWatchStart(client: LightClient, address: Address, getElapsedMs: () => number, { signal, onError }: WatchOptions): Promise<{ position: AccountCheckpoint; statement?: Statement }> {
   const latest = getCheckpoint(await client.readLatestAccount(address, signal));
   const delayMs = Math.ceil(getElapsedMs());
-  const callTimeMs = Date.now() - delayMs;
   if (delayMs <= MAX_START_DELAY_MS) return { position: latest };
-  // Neither a clock that is behind nor the last block before a halt must bring in payments from before the call. A clock that is ahead must not hide later ones.
-  const isClockWrong = !client.liveness.agreesWithClock(latest) && (await client.getNetworkState(signal)) === 'live';
-  const timestampMs = BigInt(Math.max(isClockWrong ? 0 : callTimeMs, Number(latest.timestampMs) - delayMs));
-  if (timestampMs >= latest.timestampMs) return { position: latest };
   const { blockIntervalMs, pipelineDepth } = client.chain.parameters;
-  // The factor allows for a chain that catches up.
-  const blockCount = BigInt(2 * Math.floor(delayMs / blockIntervalMs) + pipelineDepth + 2);
-  const start = { ...latest, number: latest.number > blockCount ? latest.number - blockCount : 0n, timestampMs, balance: 0n, nonce: 0n };
-  try {
-    const { entries, end } = (await requestStatement(client, start, { signal, minNumber: latest.number, isStartDerived: true }, () => true)).statement;
-    const earlier = entries.filter(({ block }) => block.header.timestampMs < timestampMs);
-    if (earlier.length === entries.length) return { position: latest };
-    const statement = replayAfterGap({ ...start, number: earlier[earlier.length - 1]?.block.header.number ?? start.number }, end, entries.slice(earlier.length));
-    return { position: statement.start, statement: { ...statement, isComplete: false, hasGap: false, hasLateStart: true } };
-  } catch (error) {
-    if (!hasErrorCode(error, 'unexplained_balance')) throw error;
-    onError?.(new BucketchainError(error.code, `the watch starts after number ${latest.number}, without the payments of the last ${delayMs} ms: ${error.message}`));
-    return { position: latest };
+  const depth = BigInt(Math.max(pipelineDepth, 1));
+  // On the chain's clock the call was not before `start.timestampMs`. The factor allows for blocks at half of their interval.
+  const blockCount = BigInt(2 * Math.floor(delayMs / blockIntervalMs) + 2) + depth;
+  const start = { ...latest, number: latest.number > blockCount ? latest.number - blockCount : 0n, timestampMs: BigInt(Math.max(Number(latest.timestampMs) - delayMs, 0)) };
+  // A block's timestamp does not bound its finality. That of the block that names its certificate does.
+  const wasFinalAtCall = async (number: bigint) => {
+    if (number <= start.number || number + depth > latest.number) return number <= start.number;
+    return client.getBlock(number + depth, signal).then(({ header }) => header.timestampMs < start.timestampMs, (error: unknown) => {
+      if (isEndpointFault(error)) return false;
+      throw error;
+    });
+  };
+  const requestReceipts = async (previousFirstNumber?: bigint): Promise<History & { isTruncated: boolean }> => {
+    const { failures, ...history } = await requestLongestHistory(client, start, latest.number, signal);
+    const isTruncated = !(await wasFinalAtCall(history.firstNumber - 1n));
+    requireCondition(!isTruncated || failures.length === 0, 'unavailable', `the endpoints that answer have no block before number ${history.firstNumber}, and another may have payments since the watch's call: ${failures.join('; ')}`);
+    if (!isTruncated || history.firstNumber >= (previousFirstNumber ?? Infinity)) return { ...history, isTruncated };
+    await sleep(BACKFILL_DELAY_MS, signal);
+    return requestReceipts(history.firstNumber);
+  };
+  const { receipts, firstNumber, isTruncated } = await requestReceipts();
+  let lastOmitted = firstNumber > start.number ? firstNumber - 1n : start.number;
+  for (const number of new Set(receipts.filter(({ block }) => block.header.timestampMs < start.timestampMs).map(({ block }) => block.header.number).reverse())) {
+    if (!(await wasFinalAtCall(number))) continue;
+    lastOmitted = number;
+    break;
   }
+  requireCondition(!signal?.aborted, 'unavailable', 'the read was aborted');
+  const later = receipts.filter(({ block }) => block.header.number > lastOmitted);
+  if (isTruncated) onError?.(new BucketchainError('incomplete_history', `no endpoint has a block before number ${firstNumber}, so the watch may omit payments since its call`));
+  else if (later.length === 0) return { position: latest };
+  const statement = replayAfterGap({ ...start, number: lastOmitted }, latest, later);
+  return { position: statement.start, statement: { ...statement, isComplete: false, hasGap: isTruncated, hasLateStart: true } };
 }

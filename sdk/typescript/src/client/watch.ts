@@ -7,6 +7,7 @@ import type { LightClient } from './light-client.ts';
 import { isSuccessor, readStatement, rebaseCheckpoint, requestStatement } from './statements.ts';
 import { MemoryStorage, StoredValue } from './storage.ts';
 import { Backoff, startStopwatch } from './timers.ts';
+import { planBlockScan, readBlockStatement, type BlockScan } from './watch-blocks.ts';
 import { requestWatchStart } from './watch-start.ts';
 
 /** The options of `LightClient.watchPayments`. */
@@ -41,6 +42,12 @@ async function pollStatement(client: LightClient, endpoint: Endpoint, start: Acc
   return undefined;
 }
 
+/** No block of this chain shows a credit of the predecessor that a fee has burned. */
+function markGap(statement: Statement, allowGap = false): Statement {
+  requireCondition(allowGap, 'unexplained_balance', 'a failed transfer burned a balance below its fee, which can hide earlier credits');
+  return { ...statement, hasGap: true };
+}
+
 function explainGap(error: unknown): unknown {
   if (!hasErrorCode(error, 'unexplained_balance')) return error;
   return new BucketchainError(error.code, `the account may have transfers on a predecessor chain that the watch has not reported; allowGap continues without them: ${error.message}`);
@@ -61,18 +68,27 @@ export async function watchPayments(client: LightClient, address: Address, optio
   };
   /** The endpoint whose last answer was the best. Only it gets a long poll. */
   let source: Endpoint | undefined;
+  let scan: BlockScan | undefined;
   for (let backoff = new Backoff(); !signal?.aborted; ) {
     const saved = await stored.read();
     const first = saved ? undefined : await requestWatchStart(client, address, getElapsedMs, options).catch(reportFault);
     const position = saved ? await rebaseCheckpoint(client, address, saved) : first?.position;
     let statement = first?.statement;
-    if (position && source) {
+    if (position && scan && position.number >= scan.lastNumber) scan = undefined;
+    if (position && scan) {
+      if ((statement = await readBlockStatement(client, position, scan, signal).catch(reportFault))) backoff = new Backoff();
+    } else if (position && source) {
       if ((statement = await pollStatement(client, source, position, pollTimeoutMs, signal))) backoff = new Backoff();
       if (statement && !client.liveness.agreesWithClock(statement.end)) source = undefined; // it may lag, so all endpoints are compared again
     } else if (position && !statement) {
       const isOnPredecessor = position.number === 0n && isSuccessor(client);
-      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (end) => client.liveness.agreesWithClock(end));
+      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (end) => client.liveness.agreesWithClock(end))
+        .then((answer) => (isOnPredecessor && !answer.statement.isComplete ? { ...answer, statement: markGap(answer.statement, allowGap) } : answer));
       ({ statement, endpoint: source } = (await request.catch((error: unknown) => reportFault(isOnPredecessor ? explainGap(error) : error))) ?? {});
+      if (statement && !statement.isComplete && !isOnPredecessor) {
+        [scan, source] = [planBlockScan(statement), undefined];
+        continue;
+      }
     }
     await stored.runExclusive(async () => {
       if ((await stored.read())?.number !== saved?.number) return;
@@ -84,7 +100,7 @@ export async function watchPayments(client: LightClient, address: Address, optio
     if (!statement) {
       source = undefined;
       await backoff.waitForRetry(signal);
-    } else if (statement.entries.length === 0 && !isRecent(statement.end) && ((await client.getNetworkState(signal)) !== 'live' || !isRecent(statement.end))) {
+    } else if (!scan && statement.entries.length === 0 && !isRecent(statement.end) && ((await client.getNetworkState(signal)) !== 'live' || !isRecent(statement.end))) {
       reportFault(new BucketchainError('stale', `no endpoint serves the transfers after number ${statement.end.number}`));
     }
   }

@@ -33,13 +33,13 @@ export interface Statement {
   readonly entries: StatementEntry[];
   /** The executed entries from other accounts. */
   readonly incoming: StatementEntry[];
-  /** False with `isRangeOpen`, `hasGap` or `hasLateStart`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee. */
+  /** False with `isRangeOpen`, `hasGap` or `hasLateStart`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer. */
   readonly isComplete: boolean;
   /** A block after `end` may still fall within `toTimeMs` or `toNumber`. */
   readonly isRangeOpen: boolean;
-  /** A watch's `allowGap` has passed transfers of a predecessor. `start` is then derived from the entries, and is not proved. */
+  /** A watch's `allowGap` has passed transfers of a predecessor or, with `hasLateStart`, no endpoint has the blocks between the call and `start`. `start` is then derived from the entries, and is not proved. */
   readonly hasGap: boolean;
-  /** The entries are those between the call of a first watch and its first answer. `start` is then derived as with `hasGap`. */
+  /** The entries may have become final between the call of a first watch and its first answer. `start` is then derived as with `hasGap`. */
   readonly hasLateStart: boolean;
 }
 
@@ -67,6 +67,14 @@ export const haveEqualState = (a: AccountState, b: AccountState): boolean => a.b
  * least 1, so an omitted transfer leaves a difference from `end`, which throws `unexplained_balance`.
  */
 export function replayReceipts(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[], range: StatementRange): Statement {
+  const statement = applyReceipts(start, end, receipts, range);
+  const { balance, nonce } = statement.end;
+  requireCondition(haveEqualState(statement.end, end), 'unexplained_balance', `the transfers after number ${start.number} give balance ${balance} and nonce ${nonce}, expected ${end.balance} and ${end.nonce}`);
+  return statement;
+}
+
+/** Returns the statement of `receipts`, oldest first, whose `end` has the resulting balance and nonce. */
+export function applyReceipts(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[], range: StatementRange): Statement {
   let { balance, nonce, balance: openingBalance } = start;
   const isRangeOpen = isOpenAfter(end, range);
   let isComplete = !isRangeOpen;
@@ -88,8 +96,7 @@ export function replayReceipts(start: AccountCheckpoint, end: AccountCheckpoint,
     isComplete &&= paidFee === fee;
     if (!isAfterRange(header, range)) entries.push({ ...receipt, credit, debit, paidFee, balance });
   }
-  requireCondition(balance === end.balance && nonce === end.nonce, 'unexplained_balance', `the transfers after number ${start.number} give balance ${balance} and nonce ${nonce}, expected ${end.balance} and ${end.nonce}`);
-  return { start, end, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false, hasLateStart: false };
+  return { start, end: { ...end, balance, nonce }, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false, hasLateStart: false };
 }
 
 /** Like `replayReceipts`, from the state that `receipts` lead back to. The statement `hasGap` unless that is the state of `start`. */

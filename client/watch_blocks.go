@@ -1,0 +1,94 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	// scanBlockCount is the most blocks of one update, and so the most that a failure or a restart repeats.
+	scanBlockCount = 64
+	// blockHedgeDelay and blockTimeout allow for a full block on a slow link.
+	blockHedgeDelay = 5 * time.Second
+	blockTimeout    = 10 * time.Minute
+)
+
+// scanBlocks passes the transfers up to the last underpaid fee of unproved to options.OnUpdate, and returns the position after them.
+// No account proof shows a credit that such a fee burned, so it reads every block. Its only error is that of OnUpdate.
+func (c *Client) scanBlocks(ctx context.Context, unproved *Statement, options *WatchOptions) (position Checkpoint, _ error) {
+	known, lastNumber := map[protocol.Hash]*Receipt{}, uint64(0)
+	for _, entry := range unproved.Entries {
+		if known[entry.ID] = entry.Receipt; entry.isFeeUnderpaid {
+			lastNumber = entry.Certificate.Header.Number
+		}
+	}
+	position = unproved.Start
+	for retries := newWatchBackoff(); position.Number < lastNumber && cmp.Or(ctx.Err(), c.alarm.Err()) == nil; {
+		statement, err := c.readBlockStatement(ctx, position, min(position.Number+scanBlockCount, lastNumber), known)
+		if err != nil {
+			if ctx.Err() == nil {
+				options.OnError(fmt.Errorf("a failed transfer of number %d burned a balance below its fee, so only the blocks after number %d prove the credits: %w", lastNumber, position.Number, err))
+			}
+			retries.sleep(ctx, err)
+			continue
+		}
+		statement.IsComplete, statement.HasMore = true, unproved.Entries[len(unproved.Entries)-1].Certificate.Header.Number > statement.End.Number
+		if err := options.OnUpdate(statement); err != nil {
+			return position, err
+		}
+		position, retries = statement.End, newWatchBackoff()
+	}
+	return position, nil
+}
+
+// readBlockStatement returns the account's transfers in the blocks after start and up to lastNumber, whose certificate
+// authenticates the others through their parent hashes. It requests the receipts that known lacks.
+func (c *Client) readBlockStatement(ctx context.Context, start Checkpoint, lastNumber uint64, known map[protocol.Hash]*Receipt) (*Statement, error) {
+	last, err := c.requestCertificate(ctx, lastNumber)
+	if err != nil {
+		return nil, err
+	}
+	var receipts []*Receipt
+	for number, hash := lastNumber, last.Header.Hash(); number > start.Number; number-- {
+		block, err := c.requestBlock(ctx, number, hash)
+		if err != nil {
+			return nil, err
+		}
+		for index, transfer := range slices.Backward(block.Transfers) {
+			if block.Results[index] == protocol.ResultSkipped || transfer.Recipient != start.Address && transfer.Sender.Address() != start.Address {
+				continue
+			}
+			id := transfer.ComputeID(c.chain.ID)
+			receipt := known[id]
+			if receipt == nil {
+				if receipt, err = c.GetReceipt(ctx, id); err != nil || receipt.Proof.Result == protocol.ResultSkipped {
+					return nil, fmt.Errorf("%w: no endpoint proves transfer %s of number %d: %w", ErrUnexplainedBalance, id, number, cmp.Or(err, errNotFinal))
+				}
+			}
+			receipts = append(receipts, receipt)
+		}
+		hash = block.Header.ParentHash
+	}
+	return applyReceipts(start, Checkpoint{ChainID: start.ChainID, Address: start.Address, Number: lastNumber, TimestampMS: last.Header.TimestampMS}, receipts)
+}
+
+// requestBlock returns the block whose header has hash, with verified transfers and results.
+func (c *Client) requestBlock(ctx context.Context, number uint64, hash protocol.Hash) (*protocol.Block, error) {
+	return hedgeRequests(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), blockHedgeDelay, blockTimeout, func(ctx context.Context, endpoint *Endpoint) (*protocol.Block, error) {
+		block, err := endpoint.GetBlock(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		if block.Header.Hash() != hash {
+			return nil, endpoint.wrapError(fmt.Errorf("%w: number %d has hash %s, expected %s", protocol.ErrInvalid, number, block.Header.Hash(), hash))
+		}
+		_, err = c.chain.CheckBlockCommitment(block)
+		return block, endpoint.wrapError(err)
+	})
+}

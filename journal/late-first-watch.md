@@ -1,0 +1,34 @@
+# A late first watch omitted payments
+
+**Found by** independent tests of payments and two independent reviews, on real processes. The last two rows came from reading.
+An independent test of the clients showed the second row.
+
+A watch without a position starts at the block that was the latest at its call. If its first answer comes late, it must find that block afterwards.
+
+| Trigger | Cause |
+|---|---|
+| The endpoint was a new gateway | A history that began within the searched range was discarded |
+| The payment preceded that gateway's history | The watch ignored `first_number`, and said nothing |
+| The local clock was ahead, or [corrected meanwhile](phone-watch-clock-correction.md) | The call's time came from that clock |
+| The watch started in a halt | It waited for a new block, and skipped the delayed ones |
+| A block was sealed before the call, and became final before the first answer | Blocks were selected by their own timestamp, which precedes their finality by any time |
+| The endpoint with the longer history failed at that moment | The longest answer won, however short |
+| A Go process was suspended | Monotonic time may stop then |
+
+**Failed attempts.** The first, third and fourth each got a correction of its own: use the local clock if it agrees with the chain or the chain has halted, and wait for a block to decide which. They are gone.
+An earlier note held the fifth to be unfixable, since the chain does not record when a block became final. It does record a bound.
+
+**Fix,** in both clients. The rule uses no absolute local time, and errs only toward the past:
+
+- On the chain's clock, the call was not before the first answer's timestamp minus the elapsed time. That is the longer of the monotonic and the wall-clock time.
+- Block n + pipeline depth names the certificate of n, so n was final at that block's timestamp. A transfer is omitted only if that timestamp precedes the call.
+- A history counts as whole if the same test passes for the last block that it lacks. Otherwise the watch waits while another endpoint fails, or while the history grows within 2 s, as a new archive's does.
+  After that no endpoint can show those payments, so it reports the gap and starts. Waiting longer would stop for good a watch that starts together with its `--from-snapshot` gateway.
+
+**Cost.** A late first watch can report payments from before its call: those of the pipeline depth in blocks, plus the latest block's age, which is long in a halt, plus any forward step of the clock.
+Release 0.2.0 promised only a start at the latest block. It verifies about one more certificate. A first watch on a new gateway waits for a listed endpoint that is down, until it is restarted.
+An answer within 250 ms still starts at its own block.
+
+**Tests.** `TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall`, `TestLateFirstWatchCountsTheTimeOfASuspension`, `TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails`,
+`TestLateFirstWatchWaitsForAHistoryThatGrows`, `TestFirstWatchInAHaltReportsTheDelayedPayment`, and the first watches in `statement.test.ts`. Two older tests expected no report of a payment in the last block before the call, which looks exactly like one in flight.
+One more block now follows that payment.
