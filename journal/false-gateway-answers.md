@@ -10,6 +10,7 @@ Independent tests of gateways and of a merchant's flow, and a code review, found
 | A first history page failed with `pruned`, once in 10,000 | Pruning ran during the lookup | That ends the page |
 | A gateway that was loading a snapshot answered `expired` for a transfer that had executed | It read nonce 0 from the released state, and the new head | It reads both under one lock, and answers `not_ready` without a state |
 | A gateway relayed one upstream's false `nonce_used`, and the transfer then executed | It trusted any refusal after 250 ms | A refusal that its own state rules out becomes `not_ready` |
+| By reading: a gateway behind another answered `not_ready` for a whole batch whose other transfers the upstream had accepted | One such `not_ready` result counted as a failure of the upstream | Only that transfer stays open, and goes to the next upstream |
 | The fees in an export did not add up to its total | A failed transfer burns at most its sender's balance | A last column, `paid_fee` |
 
 Refusing a forwarded duplicate with `not_ready` was rejected: a wallet that sends one transfer to a gateway and to that gateway's only upstream would fail a whole batch of other clients.
@@ -20,8 +21,10 @@ The test of the export had expected the column `fee` to add up. That column keep
 ## Cost and limits
 
 In a cycle of gateways, a refusal takes 250 ms. An upstream that falsely claims to be nearer to a producer than all others decides the going fee, which a wallet's fee limit bounds.
+Nothing proves a role or a distance, and the median of all upstreams is the rule that froze in a cycle (`TestKnownBugFalseHopCountDecidesTheGoingFee`).
 An export with a failed transfer reads its blocks three times, and loads a second state. A gateway has no state before its first snapshot, so there it computes balances backward,
-and leaves `paid_fee` empty from a failed transfer that left a balance of 0 backward: no block has the balance before it.
+and leaves `paid_fee` empty from a failed transfer that left a balance of 0 backward: no block has the balance before it (`TestKnownBugFeeThatEmptiedAnAccountBeforeTheFirstSnapshotIsUnknown`).
+A replay from the genesis would need `accounts.bin`, which no route serves, and hosts keep the bucket with that balance for two hours.
 
 ## Tests
 

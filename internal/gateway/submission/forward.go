@@ -50,7 +50,7 @@ func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash
 		}
 		select {
 		case refusals := <-answers:
-			if refusals != nil {
+			if refusals != nil && !slices.Contains(refusals, error(errNoUpstream)) {
 				answerCount, timeout = answerCount+1, time.After(refusalTimeout)
 			}
 			for index, refusal := range refusals {
@@ -58,7 +58,7 @@ func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash
 				reason, _ := errors.AsType[*api.Error](refusal)
 				hasReason := !errors.Is(errs[index], errNoUpstream) && !errors.Is(errs[index], errUnconfirmed)
 				switch {
-				case errs[index] == nil:
+				case errs[index] == nil || errors.Is(refusal, errNoUpstream):
 				case reason != nil && slices.Contains(verifiedCodes, reason.Code):
 					if !hasReason {
 						errs[index] = errUnconfirmed
@@ -75,6 +75,7 @@ func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash
 }
 
 // submitBatch returns the refusal of each transfer, or no slice if the node failed or is not ready.
+// A transfer for which only the node failed gets errNoUpstream, so that the others keep their results.
 func submitBatch(node *upstream.Node, encoded [][]byte) []error {
 	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
 	defer cancel()
@@ -95,7 +96,7 @@ func submitBatch(node *upstream.Node, encoded [][]byte) []error {
 	for index, result := range list.Results {
 		if result.Error != nil {
 			if refusals[index] = result.Error; !isRefusal(result.Error) {
-				return nil
+				refusals[index] = errNoUpstream
 			}
 		}
 	}

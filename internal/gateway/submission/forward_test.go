@@ -62,6 +62,8 @@ func TestForwardedBatchGetsTheBestAnswerForEachTransfer(t *testing.T) {
 		"a false and a true refusal":            {[]codes{{"", api.CodeExpired}, {"", conflict}}, codes{"", conflict}},
 		"an unknown code":                       {[]codes{{"", "unknown"}, {"", conflict}}, codes{"", conflict}},
 		"one ready upstream of four":            {[]codes{{notReady, notReady}, {notReady, notReady}, {notReady, notReady}, {"", ""}}, codes{"", ""}},
+		"an unconfirmed refusal":                {[]codes{{"", notReady}}, codes{"", notReady}},
+		"three unconfirmed refusals":            {[]codes{{"", notReady}, {"", notReady}, {"", notReady}, {notReady, notReady}, {"", ""}}, codes{"", ""}},
 		"no ready upstream":                     {[]codes{{notReady, notReady}}, codes{notReady, notReady}},
 		"a retryable and a terminal refusal":    {[]codes{{"", conflict}, {"", overloaded}}, codes{"", overloaded}},
 		"only the first transfer has a refusal": {[]codes{{conflict, api.CodeSenderLimit}}, codes{conflict, overloaded}},
