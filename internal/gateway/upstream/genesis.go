@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	maxGenesisSize       = 256 << 20
 	genesisRetryInterval = 250 * time.Millisecond
 	genesisLogInterval   = 10 * time.Second
+	agreementTimeout     = 5 * time.Second
 )
 
 // FetchGenesis returns the genesis with a pinned hash from any upstream. It waits for one that answers, and fails if
@@ -27,25 +29,13 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 	httpClient := client.NewHTTPClient()
 	defer httpClient.CloseIdleConnections()
 	for warnings := (&rate.Sometimes{Interval: genesisLogInterval}); ctx.Err() == nil; timing.Sleep(ctx, genesisRetryInterval) {
-		var errs []error
-		var incomplete *protocol.Genesis
-		for download := range downloadGeneses(ctx, urls, httpClient) {
-			genesis, err := verifyGenesis(ctx, download, hash, logger)
-			switch {
-			case ctx.Err() != nil:
-				return nil, context.Cause(ctx)
-			case err != nil:
-				errs = append(errs, fmt.Errorf("%s: %w", download.url, err))
-			case len(genesis.PossessionProofs) == 0:
-				incomplete = genesis
-			default:
-				return genesis, nil
-			}
-		}
-		if incomplete != nil {
-			return incomplete, nil
-		}
-		if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, protocol.ErrInvalid) }) {
+		genesis, errs := compareGeneses(ctx, urls, httpClient, hash, logger)
+		switch {
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case genesis != nil:
+			return genesis, nil
+		case !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, protocol.ErrInvalid) }):
 			return nil, errs[0]
 		}
 		warnings.Do(func() {
@@ -55,7 +45,50 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 	return nil, context.Cause(ctx)
 }
 
-func verifyGenesis(ctx context.Context, download genesisDownload, hash protocol.Hash, logger *slog.Logger) (*protocol.Genesis, error) {
+// compareGeneses asks each upstream at most once. Only the predecessor's genesis could verify the signatures of a
+// predecessor certificate, so it waits up to agreementTimeout for two upstreams to agree on one.
+func compareGeneses(ctx context.Context, urls []string, httpClient *http.Client, hash protocol.Hash, logger *slog.Logger) (merged *protocol.Genesis, errs []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	certificateCounts, hasProofs := map[string]int{}, false
+	for download := range downloadGeneses(ctx, urls, httpClient) {
+		genesis, err := verifyGenesis(ctx, download, hash, !hasProofs, logger)
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", download.url, err))
+			continue
+		}
+		certificateCounts[string(genesis.PredecessorCertificate)]++
+		merged = mergeGeneses(merged, genesis, certificateCounts)
+		if hasProofs = len(merged.PossessionProofs) > 0; !hasProofs {
+			continue
+		}
+		if len(merged.PredecessorCertificate) == 0 || certificateCounts[string(merged.PredecessorCertificate)] > 1 {
+			break
+		}
+		time.AfterFunc(agreementTimeout, cancel)
+	}
+	if len(certificateCounts) > 1 {
+		logger.Warn("upstreams serve different predecessor certificates; check the stored genesis with 'genesis verify'")
+	}
+	return merged, errs
+}
+
+// mergeGeneses returns next with the proofs of possession of either, and with the more frequent predecessor certificate. merged may be nil.
+func mergeGeneses(merged, next *protocol.Genesis, certificateCounts map[string]int) *protocol.Genesis {
+	if merged == nil {
+		return next
+	}
+	if len(next.PossessionProofs) == 0 {
+		next.PossessionProofs = merged.PossessionProofs
+	}
+	if certificateCounts[string(merged.PredecessorCertificate)] >= certificateCounts[string(next.PredecessorCertificate)] {
+		next.PredecessorCertificate = merged.PredecessorCertificate
+	}
+	return next
+}
+
+// verifyGenesis drops the proofs of possession unless needsProofs is set, because verifying them takes seconds.
+func verifyGenesis(ctx context.Context, download genesisDownload, hash protocol.Hash, needsProofs bool, logger *slog.Logger) (*protocol.Genesis, error) {
 	if download.err != nil {
 		return nil, download.err
 	}
@@ -69,6 +102,9 @@ func verifyGenesis(ctx context.Context, download genesisDownload, hash protocol.
 	// The hash covers neither the predecessor's certificate nor the proofs.
 	if err := genesis.Light().CheckPredecessorCertificate(); err != nil {
 		return nil, fmt.Errorf("predecessor_certificate: %w", err)
+	}
+	if !needsProofs {
+		genesis.PossessionProofs = nil
 	}
 	if len(genesis.PossessionProofs) > 0 {
 		logger.Info("verifying the proofs of possession of the fetched genesis", "checker_count", genesis.Spec.CheckerCount)

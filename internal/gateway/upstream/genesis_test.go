@@ -76,3 +76,24 @@ func TestGenesisWithoutProofsIsOnlyAFallback(t *testing.T) {
 		t.Errorf("the fetched genesis is not the complete one: %v", err)
 	}
 }
+
+// serveFalseSignature returns the URL of an upstream whose predecessor certificate has the right header and a false signature.
+func serveFalseSignature(t *testing.T, successor *testchain.Network) string {
+	var certificate protocol.Certificate
+	if err := protocol.Decode(successor.Genesis.PredecessorCertificate, &certificate); err != nil {
+		t.Fatal(err)
+	}
+	certificate.Signature = certificate.Seal
+	return serveGenesis(t, *successor.Genesis, func(g *protocol.Genesis) { g.PredecessorCertificate = protocol.Encode(&certificate) }, func() {})
+}
+
+func TestTwoUpstreamsOutvoteAFalsePredecessorCertificate(t *testing.T) {
+	_, successor := newSuccessor()
+	urls := []string{serveFalseSignature(t, successor), serveGenesis(t, *successor.Genesis, func(*protocol.Genesis) {}, func() {}),
+		serveGenesis(t, *successor.Genesis, func(g *protocol.Genesis) { g.PossessionProofs = nil }, func() {})}
+	for range 10 { // The order of the upstreams is random.
+		if fetched, err := fetchFrom(t.Context(), successor, urls...); err != nil || !reflect.DeepEqual(fetched, successor.Genesis) {
+			t.Fatalf("the fetched genesis is not the true one: %v", err)
+		}
+	}
+}
