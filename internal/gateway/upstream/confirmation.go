@@ -3,7 +3,6 @@ package upstream
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -71,12 +70,12 @@ func (s *Set) ConfirmHead(number uint64, hasJustArrived bool) (age time.Duration
 	if isConfirmed {
 		return age, true
 	}
-	return s.findHostMajority(number)
+	return s.findConfirmingHosts(number)
 }
 
-// findHostMajority returns the age of the oldest answer of the hosts at number. No host can tell a halt from its own isolation,
-// so hosts count only together: with so much stake that the others are no quorum, or as the majority of the upstreams that may be hosts.
-func (s *Set) findHostMajority(number uint64) (oldestAge time.Duration, exists bool) {
+// findConfirmingHosts returns the age of the oldest answer of the hosts at number. No host can tell a halt from its own isolation,
+// so hosts count only together, with so much stake that the others are no quorum.
+func (s *Set) findConfirmingHosts(number uint64) (oldestAge time.Duration, exists bool) {
 	confirmingNames := map[string]bool{}
 	for peer, status := range s.ListStatuses {
 		node := s.getNode(peer)
@@ -92,8 +91,7 @@ func (s *Set) findHostMajority(number uint64) (oldestAge time.Duration, exists b
 			otherStake -= int(host.CheckerCount)
 		}
 	}
-	possibleHosts := slices.DeleteFunc(slices.Clone(s.nodes), func(node *Node) bool { return node.isSource.Load() })
-	return oldestAge, otherStake < s.Chain.PoolQuorum() || len(confirmingNames) > max(1, len(possibleHosts)/2)
+	return oldestAge, otherStake < s.Chain.PoolQuorum()
 }
 
 func (n *Node) getClaimedNumber(status *api.Status) uint64 {

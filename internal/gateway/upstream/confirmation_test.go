@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
 // statusTransport answers every request with status after roundTrip, without a socket.
@@ -71,12 +73,12 @@ func TestConfirmationAgeIncludesTheAnswersAndTheUpstreams(t *testing.T) {
 	}{
 		"a producer":      {[]api.Status{{Role: api.RoleProducer, FinalNumber: head, Ready: true}}, 0},
 		"a gateway":       {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, ConfirmationAgeMS: new(uint32(700))}}, 700 * time.Millisecond},
-		"hosts in a halt": {[]api.Status{host, host}, 0},
+		"hosts in a halt": {slices.Repeat([]api.Status{host}, len(network.Chain.Hosts)), 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			set := NewSet(Options{Chain: network.Chain, URLs: []string{"http://first.invalid", "http://second.invalid"}})
+			set := NewSet(Options{Chain: network.Chain, URLs: slices.Repeat([]string{"http://upstream.invalid"}, len(test.statuses))})
 			for index, status := range test.statuses {
-				status.Name = set.URLs[index]
+				status.Name = network.Chain.Hosts[index].Name
 				set.nodes[index].storeStatus(t.Context(), &status, 0)
 			}
 			time.Sleep(answerAge)
@@ -88,5 +90,20 @@ func TestConfirmationAgeIncludesTheAnswersAndTheUpstreams(t *testing.T) {
 				t.Errorf("%s: a confirmation lasts over 1.5 s", name)
 			}
 		})
+	}
+}
+
+func TestHostsWithLessThanAThirdOfTheStakeConfirmNoHead(t *testing.T) {
+	options := testchain.NewOptions()
+	options.HostCount, options.CheckerCount = 10, 120
+	chain := testchain.New(options).Chain
+	for hostCount, expected := range map[int]bool{3: false, 4: true} {
+		set := NewSet(Options{Chain: chain, URLs: slices.Repeat([]string{"http://host.invalid"}, hostCount)})
+		for index, node := range set.nodes {
+			node.storeStatus(t.Context(), &api.Status{Name: chain.Hosts[index].Name, Role: api.RoleChecker, FinalNumber: 7}, 0)
+		}
+		if _, isConfirmed := set.ConfirmHead(7, false); isConfirmed != expected {
+			t.Errorf("with %d of 10 hosts, ConfirmHead is %t", hostCount, isConfirmed)
+		}
 	}
 }

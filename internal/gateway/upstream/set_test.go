@@ -87,10 +87,13 @@ func TestNewDownloadCancelsTheLastOnesChunkRequests(t *testing.T) {
 func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 	const head = 7
 	producer, host := api.RoleProducer, api.RoleChecker
-	var everyHost []api.Status
-	for _, member := range network.Chain.Hosts {
-		everyHost = append(everyHost, api.Status{Name: member.Name, Role: host, FinalNumber: head})
+	listHosts := func(number uint64) (statuses []api.Status) {
+		for _, member := range network.Chain.Hosts {
+			statuses = append(statuses, api.Status{Name: member.Name, Role: host, FinalNumber: number})
+		}
+		return statuses
 	}
+	everyHost := listHosts(head)
 	for name, test := range map[string]struct {
 		statuses []api.Status
 		// isServing makes every upstream serve balances.
@@ -107,10 +110,9 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"the only host":                        {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
 		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
 		"every host, and no producer answers":  {append(everyHost, make([]api.Status, len(everyHost))...), false, true},
-		"hosts that lack the last certificate": {[]api.Status{{Role: host, FinalNumber: head - 1}, {Role: host, FinalNumber: head - 1}}, false, true},
-		"hosts that are further behind":        {[]api.Status{{Role: host, FinalNumber: head - 3}, {Role: host, FinalNumber: head - 3}}, false, false},
+		"hosts that lack the last certificate": {listHosts(head - 1), false, true},
+		"hosts that are further behind":        {listHosts(head - 3), false, false},
 		"half of the hosts":                    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host}}, false, false},
-		"most hosts in a halt":                 {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {Role: host}}, false, true},
 	} {
 		set := newTestSet(t, len(test.statuses), "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
 			if !test.isServing {
