@@ -19,9 +19,22 @@ type chainRecord struct {
 	Conflict [][]byte `json:"conflict,omitempty"`
 }
 
+// synchronizedRecord is an encoded chain record that the verifier has adopted, and the verifier's latest number at that time.
+type synchronizedRecord struct {
+	encoded []byte
+	number  uint64
+}
+
 // saveProgress makes the latest block or a conflict durable, and adopts those of other processes. It returns the conflict, if there is one.
 // Every result that depends on a certificate passes through it before the caller sees it.
-func (c *Client) saveProgress() error { return c.synchronizeChainRecord(context.Background(), false) }
+func (c *Client) saveProgress() error {
+	if known := c.synchronized.Load(); known != nil && known.number == c.getLatestNumber() {
+		if encoded, err := c.config.Store.Load(chainRecordKey); err == nil && bytes.Equal(encoded, known.encoded) && c.verifier.CheckConflict() == nil {
+			return nil
+		}
+	}
+	return c.synchronizeChainRecord(context.Background(), false)
+}
 
 // synchronizeChainRecord merges the stored record, which other processes may have advanced, with the verifier's state.
 // isOpening is set only by Open, which alone may move the store to a successor.
@@ -39,6 +52,9 @@ func (c *Client) synchronizeChainRecord(ctx context.Context, isOpening bool) err
 	}
 	if !isOpening {
 		if err := c.adoptStoredRecord(); c.verifier.CheckConflict() == nil && (err != nil || c.getLatestNumber() == c.savedNumber) {
+			if err == nil {
+				c.synchronized.Store(&synchronizedRecord{c.adoptedRecord, c.savedNumber})
+			}
 			return err
 		}
 	}

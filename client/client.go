@@ -60,6 +60,9 @@ type chainView struct {
 	alarm      context.Context
 	raiseAlarm context.CancelCauseFunc
 
+	// synchronized lets the callers that have nothing to save or adopt pass without saveMutex.
+	synchronized atomic.Pointer[synchronizedRecord]
+
 	// saveMutex guards the fields below, and serializes the writes of the chain record.
 	saveMutex       sync.Mutex
 	savedNumber     uint64
