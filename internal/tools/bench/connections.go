@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -33,7 +32,8 @@ type connectionBudget struct {
 	limit int64
 	// retries limits every request but the first of each transfer.
 	retries *rate.Limiter
-	slots   *semaphore.Weighted
+	// slots has one element for each connection. A semaphore.Weighted would queue thousands of phones at its mutex.
+	slots chan struct{}
 	// running is a ring, in order of start, of the functions that suspend the running phones. It has no lock, because the
 	// garbage collector takes quadratic time for the thousands of goroutines that would wait for one.
 	running                              [1 << 20]atomic.Pointer[context.CancelFunc]
@@ -42,7 +42,7 @@ type connectionBudget struct {
 }
 
 func newConnectionBudget(limit int, retryRate uint) *connectionBudget {
-	return &connectionBudget{limit: int64(limit), slots: semaphore.NewWeighted(int64(limit)), retries: rate.NewLimiter(rate.Limit(retryRate), int(retryRate))}
+	return &connectionBudget{limit: int64(limit), slots: make(chan struct{}, limit), retries: rate.NewLimiter(rate.Limit(retryRate), int(retryRate))}
 }
 
 // admitResumption reports whether a suspended phone may run again. It leaves half of each limit to new phones.
@@ -78,27 +78,40 @@ func (b *connectionBudget) suspendOldestPhone() {
 	}
 }
 
+// acquireSlot suspends the oldest phone if no connection is free.
+func (b *connectionBudget) acquireSlot(ctx context.Context) error {
+	select {
+	case b.slots <- struct{}{}:
+		return nil
+	default:
+		b.suspendOldestPhone()
+	}
+	select {
+	case b.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // sendRequest sends request over a new HTTP/1.1 connection, on the caller's goroutine. An http.Transport for each phone
 // needs three more goroutines for each connection (journal/phone-load.md).
 func (b *connectionBudget) sendRequest(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	b.requestCount.Add(1)
-	if !b.slots.TryAcquire(1) {
-		b.suspendOldestPhone()
-		if err := b.slots.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
+	if err := b.acquireSlot(ctx); err != nil {
+		return nil, err
 	}
 	connection, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
 	if err != nil {
-		b.slots.Release(1)
+		<-b.slots
 		return nil, err
 	}
 	closeConnection := sync.OnceFunc(func() {
 		// A reset in place of a FIN leaves no port in TIME_WAIT.
 		_ = connection.(*net.TCPConn).SetLinger(0)
 		connection.Close()
-		b.slots.Release(1)
+		<-b.slots
 	})
 	stop := context.AfterFunc(ctx, closeConnection)
 	body := &responseBody{onClose: func() { stop(); closeConnection() }}
