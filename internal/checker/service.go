@@ -93,6 +93,11 @@ func (h *Host) SubmitForInclusion(transfer *protocol.Transfer, funds *service.Ac
 	return h.lists.SubmitForInclusion(transfer, funds, client)
 }
 
+// WithdrawSubmission implements service.Checker.
+func (h *Host) WithdrawSubmission(id protocol.Hash, client string) {
+	h.lists.WithdrawSubmission(id, client)
+}
+
 // GetInclusionList implements service.Checker.
 func (h *Host) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
 	return h.lists.GetInclusionList(id)

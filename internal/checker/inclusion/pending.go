@@ -20,12 +20,17 @@ const (
 // pendingTransfer is a submitted transfer. The table's mutex guards it.
 type pendingTransfer struct {
 	candidate
-	firstSubmitTime time.Duration
-	list            *protocol.InclusionList
+	// forwardTime is the earliest time at which the transfer goes to authors.
+	forwardTime time.Duration
+	list        *protocol.InclusionList
 	// skippedNumber is that of an earlier submission's result. A list that could be resolved there does not count.
 	skippedNumber uint64
 	// idleSweepCount counts the sweeps since a client submitted or read the transfer.
 	idleSweepCount int
+	// isResubmitted reports a second submission, whose client may still wait after that of the first has disconnected.
+	isResubmitted bool
+	// isWithdrawn makes the next pass over the table drop the transfer.
+	isWithdrawn bool
 	// forwardCount counts the authors to which the transfer has gone.
 	forwardCount int
 
@@ -70,10 +75,8 @@ type pendingTable struct {
 	senderCounts map[protocol.PublicKey]int
 	finished     resultCache[protocol.Hash, *pendingTransfer]
 	accounts     resultCache[protocol.Address, service.Account]
-	// sealedExpiries is keyed by the IDs in recently verified buckets.
-	sealedExpiries map[protocol.Hash]time.Duration
-	changed        chan struct{}
-	isWakePosted   bool
+	changed      chan struct{}
+	isWakePosted bool
 	// finalNumber is that of the latest pass over the table.
 	finalNumber uint64
 }
@@ -83,7 +86,7 @@ func newPendingTable(limit int) *pendingTable {
 		limit: limit, byID: map[protocol.Hash]*pendingTransfer{}, clientCounts: map[string]int{}, senderCounts: map[protocol.PublicKey]int{},
 		finished: newResultCache[protocol.Hash, *pendingTransfer](limit),
 		accounts: newResultCache[protocol.Address, service.Account](limit),
-		changed:  make(chan struct{}), sealedExpiries: map[protocol.Hash]time.Duration{},
+		changed:  make(chan struct{}),
 	}
 }
 
@@ -121,17 +124,17 @@ func (t *pendingTable) findForClient(id protocol.Hash) *pendingTransfer {
 }
 
 // admit adds a verified candidate, or refreshes the transfer that has its ID. A skipped one starts again.
-func (t *pendingTable) admit(entry candidate, now time.Duration) error {
+func (t *pendingTable) admit(entry candidate, forwardTime time.Duration) error {
 	if existing := t.byID[entry.id]; existing != nil && existing.hasConclusiveReceipt() && existing.receipt.Status == api.StatusSkipped {
 		t.remove(func(transfer *pendingTransfer) bool { return transfer == existing })
 	} else if existing != nil {
-		existing.idleSweepCount = 0
+		existing.idleSweepCount, existing.isResubmitted, existing.isWithdrawn = 0, true, false
 		if getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate) {
 			existing.ListCandidate = entry.ListCandidate
 		}
 		return nil
 	}
-	added := &pendingTransfer{candidate: entry, firstSubmitTime: now}
+	added := &pendingTransfer{candidate: entry, forwardTime: forwardTime}
 	if earlier, exists := t.finished.get(entry.id); exists {
 		if earlier.receipt.Proof != nil && earlier.receipt.Status != api.StatusSkipped {
 			return nil

@@ -24,6 +24,8 @@ type Service struct {
 	forwarder     *forwarder
 	receipts      *receiptFinder
 	nextSweepTime time.Duration
+	// withdrawals is guarded by the mutex of pending.
+	withdrawals [classCount]withdrawalSeries
 }
 
 func newService(s *shared, hasProposal func(proposalKey) bool) *Service {
@@ -53,7 +55,7 @@ func (s *Service) advanceTransfers() {
 		if transfer.list == nil {
 			table.assignList(transfer, s.listed[transfer.id])
 		}
-		return transfer.list == nil && transfer.idleSweepCount > int(unlistedLifetime/sweepInterval)
+		return transfer.isWithdrawn || transfer.list == nil && transfer.idleSweepCount > int(unlistedLifetime/sweepInterval)
 	})
 	s.forwarder.forwardTransfers(table)
 	s.receipts.lookUpReceipts()
@@ -77,7 +79,7 @@ func (s *Service) SubmitForInclusion(transfer *protocol.Transfer, funds *service
 	table := s.pending
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if err := table.admit(entry, s.Loop.Elapsed()); err != nil {
+	if err := table.admit(entry, s.getForwardTime(&entry)); err != nil {
 		return entry.id, err
 	}
 	if !table.isWakePosted {

@@ -30,6 +30,7 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 	startTime := time.Now()
 	var body api.InclusionRequest
 	var id protocol.Hash
+	client := identifyClient(request.RemoteAddr).String()
 	err = withJSONBody(request, maxInclusionBodySize, s.requestMemory, &body, func() error {
 		var transfer protocol.Transfer
 		if err := protocol.Decode(body.Transaction, &transfer); err != nil {
@@ -41,7 +42,7 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 		}
 		return s.verifications.run(request.Context(), func() (err error) {
 			runtime.Gosched() // See yieldingListener.
-			id, err = s.checker.SubmitForInclusion(&transfer, funds, identifyClient(request.RemoteAddr).String())
+			id, err = s.checker.SubmitForInclusion(&transfer, funds, client)
 			return err
 		})
 	})
@@ -54,6 +55,9 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 		return response{}, err
 	}
 	if list == nil {
+		if request.Context().Err() != nil {
+			s.checker.WithdrawSubmission(id, client)
+		}
 		s.traceResults(startTime, api.TransactionResult{ID: id, Status: api.StatusPending})
 		return response{}, api.NewError(api.CodeNotReady, "transfer %s has no inclusion list yet; the host keeps trying", id)
 	}

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -155,6 +156,35 @@ func TestInclusionRequestReturnsTheList(t *testing.T) {
 	f.node.AddInclusionList(network.ConfirmList(network.ProposeList(3, 0, payment)))
 	if list := <-result; list.Deadline != 7 || list.TransactionIDs[0] != paymentID {
 		t.Errorf("list is %+v", list)
+	}
+}
+
+// observedChecker signals each read of a list.
+type observedChecker struct {
+	service.Checker
+	reads chan struct{}
+}
+
+func (c observedChecker) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
+	c.reads <- struct{}{}
+	return c.Checker.GetInclusionList(id)
+}
+
+func TestOnlyADisconnectWithdrawsAnInclusionRequest(t *testing.T) {
+	reads := make(chan struct{}, 2)
+	f := newFixture(t, api.RoleChecker, func(options *Options) { options.Node = observedChecker{options.Node.(service.Checker), reads} })
+	request := &api.InclusionRequest{Transaction: protocol.Encode(&payment)}
+	if _, err := f.SubmitForInclusion(t.Context(), request, time.Millisecond); client.GetErrorCode(err) != api.CodeNotReady || f.node.WithdrawalCount.Load() != 0 {
+		t.Fatalf("a timeout gave %d withdrawals and the error %v", f.node.WithdrawalCount.Load(), err)
+	}
+	<-reads
+	ctx, disconnect := context.WithCancel(t.Context())
+	go func() { <-reads; disconnect() }()
+	_, _ = f.SubmitForInclusion(ctx, request, time.Minute)
+	for deadline := time.Now().Add(20 * time.Second); f.node.WithdrawalCount.Load() != 1; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("a disconnect gave %d withdrawals, expected 1", f.node.WithdrawalCount.Load())
+		}
 	}
 }
 

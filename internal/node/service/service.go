@@ -91,6 +91,8 @@ type Checker interface {
 	// SubmitForInclusion makes the host obtain an inclusion list for transfer, and then its receipt.
 	// It is idempotent. funds is optional and unverified. client identifies the caller for fair sharing.
 	SubmitForInclusion(transfer *protocol.Transfer, funds *Account, client string) (protocol.Hash, error)
+	// WithdrawSubmission reports that client disconnected before the answer to its SubmitForInclusion call.
+	WithdrawSubmission(id protocol.Hash, client string)
 	// GetInclusionList returns the newest inclusion list of a submitted transfer, or nil.
 	GetInclusionList(id protocol.Hash) *protocol.InclusionList
 	// WatchChanges returns a channel that is closed the next time that GetTransaction or GetInclusionList

@@ -92,6 +92,9 @@ func (s checkerService) SubmitForInclusion(transfer *protocol.Transfer, _ *servi
 	return id, nil
 }
 
+// WithdrawSubmission has no effect, because every submitted transfer is listed.
+func (checkerService) WithdrawSubmission(protocol.Hash, string) {}
+
 func (s checkerService) GetInclusionList(id protocol.Hash) *protocol.InclusionList {
 	s.network.mutex.Lock()
 	defer s.network.mutex.Unlock()

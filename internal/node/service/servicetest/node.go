@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
@@ -19,8 +20,9 @@ import (
 type Node struct {
 	service.Waiters
 	service.Subscribers
-	Records *records.Store
-	network *testchain.Network
+	Records         *records.Store
+	WithdrawalCount atomic.Int64
+	network         *testchain.Network
 
 	mutex        sync.RWMutex
 	status       api.Status
@@ -224,6 +226,9 @@ func (c Checker) SubmitForInclusion(transfer *protocol.Transfer, _ *service.Acco
 	ids, errs := Producer(c).SubmitTransfers([]protocol.Transfer{*transfer})
 	return ids[0], errs[0]
 }
+
+// WithdrawSubmission implements service.Checker. It only counts the call.
+func (c Checker) WithdrawSubmission(protocol.Hash, string) { c.WithdrawalCount.Add(1) }
 
 // GetInclusionList implements service.Checker.
 func (c Checker) GetInclusionList(id protocol.Hash) *protocol.InclusionList {

@@ -1,0 +1,38 @@
+# Receipts stayed slow for 12 s after a stall
+
+Found by CI: `fallback-storm` failed in about every second run on a shared virtual machine, with a p99 of up to 7,643 ms against a limit of 1,528.
+The hypervisor took up to 30% of the CPU time there, in bursts of about 7 s. A passing run had only 30 to 100 ms to spare, so any burst decided the result.
+
+## Causes
+
+Per-second latencies from the run's history, CPU profiles of a host and a mutex profile of the generator showed two.
+
+**Hosts listed and proved transfers whose clients had left.** A wallet asks three hosts for a list after 1.5 s, and disconnects when a producer gives it the receipt, mostly within a second.
+A host ignored the disconnect. It dropped such a transfer after 2 to 3 s without a request, and kept up to 34 of them for two minutes. That sufficed for 8 lists a second, and each listed
+transfer made hosts replay a bucket for its proof. From 8 to 11 s after a repair, the ten one-core hosts used 5 to 6 cores where the blocks needed under 3. The slower votes kept receipts above 1.5 s, so more wallets asked.
+
+**Every result of the Go client waited for one mutex.** `saveProgress` held it while it read the store, which the fix for conflicts that another process has stored had added. The generator's phones share
+one client, and this was 80% of their time at mutexes. Receipts that had arrived were recorded up to 5 s late. A server that shares a client among requests had the same queue, with a file read in it.
+
+## Fix
+
+- A waiting request that disconnects withdraws its transfer. Once more clients of a class have done so than the host keeps abandoned transfers, less than 3 s apart, the host drops a withdrawn transfer at once,
+  and forwards a new one after 1 s. A censoring producer has seen the transfer and can submit it too, so only a transfer with a single submission can be withdrawn, and only from its address.
+- This replaces the postponement of transfers that the host had verified in a block. A host with 20 checkers sees 18% of the buckets, and no run had shown a gain from that rule alone.
+- `saveProgress` takes the mutex only if the latest block or the stored record has changed.
+- The generator's connection slots are a channel. The mutex of the semaphore was its second longest queue.
+
+No limit, timing, workload or seed of the scenario changed.
+
+**Cost.** Anyone with funds can keep the funded class crowded, which delays each list by 1 s. Requests without a proof of funds affect only their own class.
+
+## Wrong guesses
+
+- That stolen CPU time was the whole cause. It was the trigger, and the two queues multiplied it.
+- That alternating blocks of 9,000 and 3,000 transfers came from the block limit. That is at least 10,000. A late block's receipts delayed the submissions for the next one.
+- Marking a transfer as paused at every disconnect was not built: a producer could have paused a censored transfer without end.
+
+## Tests
+
+`TestCrowdedHostListsATransferOnlyIfItsClientStays` replaces `TestBusyHostListsASealedTransferOnlyIfItsClientStays`. It and the other tests of `inclusion_withdrawal_test.go` in `internal/checker` fail if
+any one condition of the rule is removed. `TestOnlyADisconnectWithdrawsAnInclusionRequest` in `httpserver` and `TestSlowReadOfTheStoreDelaysNoOtherCallOnTheSameBlock` in `client` fail without their fixes.
