@@ -538,11 +538,11 @@ about producers, so the check skips gateways. The saved record then passed.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `relay`: `TestSilentRelaysAreReplacedBeforeAnyPull` | Removed with the acknowledgements. A mean of 70 ms replaced its 30 ms | Weaker. A new test restores 30 ms for hosts that have measured one block, where the block takes 23 ms. Without any sample it takes 445 ms, which only the product can change |
+| `relay`: `TestSilentRelaysAreReplacedBeforeAnyPull` | Removed with the acknowledgements. A mean of 70 ms replaced its 30 ms | Weaker. A new test restores 30 ms for hosts that have measured one block, where the block takes 23 ms. Without any sample it takes 445 ms, which a test bounds at 450 ms and only the product can change |
 | `relay`: `TestWithheldBucketIsPulledAtBoundedRateUntilItAppears` | 3 pulls a second from producers, was 2 from anyone | Weaker. Restored for a block with a manifest. Without one a host does pull 3 times a second |
-| `relay`: `TestTwoFaultyProducersAreCoveredByRedundancy` | Removed with the parity shards | Weaker, as the product is: two faulty producers now cause pulls, within the mean of 70 ms |
+| `relay`: `TestTwoFaultyProducersAreCoveredByRedundancy` | Removed with the parity shards | Weaker, as the product is: two faulty producers now cause pulls. With a sample, a test bounds the block with their altered shards at 30 ms |
 | Scenario `censor` | Read the deadline's block in place of the wallet's receipt | Weaker, and hid a fault that was fixed later. Restored |
-| `sizing_test.go` | Removed with the old sizer, and later restored in `admission` | As strict but for two assertions, which follow the product: an idle network's first block has 60,000 transfers (was 100,000), and a flood after a pause halves the first block, not the backlog |
+| `sizing_test.go` | Removed with the old sizer, and later restored in `admission` | As strict but for two assertions, which follow the product: an idle network's first block has 60,000 transfers (was 100,000), and a flood after a pause starts with a backlog of at most half of the earlier capacity (was exactly half of the block limit) |
 | `scripts/fault-scenarios` | Ran no scenario on version 1 | Weaker. The small scenarios run on it again. They and six Byzantine ones passed on it at a6e9400 |
 | `producer`: `TestStoreBehindTheLogCatchesUpAndVotes` | 12 cases, with 5 s for readiness (was 4) | Restored: every case passes with 4 s |
 | The shell blocks of the docs | The timeout is for each block, not for the page | Accepted: it guards against a hang and is no promise, and each block's status is now checked |
