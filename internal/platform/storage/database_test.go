@@ -90,12 +90,16 @@ func TestDatabasesMatchModelAcrossCrash(t *testing.T) {
 }
 
 func TestFullDiskExitsProcessWithCause(t *testing.T) {
-	const variable = "STORAGE_TEST_FULL_SUFFIX"
-	if suffix := os.Getenv(variable); suffix != "" {
+	const variable = "STORAGE_TEST_FAULT"
+	faults := map[string]struct {
+		suffix string
+		err    error
+	}{"full log": {".log", syscall.ENOSPC}, "full table": {".sst", syscall.ENOSPC}, "quota of a table": {".sst", syscall.EDQUOT}}
+	if fault, isChild := faults[os.Getenv(variable)]; isChild {
 		var isFull atomic.Bool
 		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, suffix) {
-				return syscall.ENOSPC
+			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, fault.suffix) {
+				return fault.err
 			}
 			return nil
 		}))
@@ -108,12 +112,12 @@ func TestFullDiskExitsProcessWithCause(t *testing.T) {
 		}
 		return
 	}
-	for _, suffix := range []string{".log", ".sst"} {
+	for name := range faults {
 		command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
-		command.Env = append(os.Environ(), variable+"="+suffix)
+		command.Env = append(os.Environ(), variable+"="+name)
 		output, _ := command.CombinedOutput()
 		if command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "exiting after a database failure") {
-			t.Fatalf("full disk on %s files: exit code %d, output %s", suffix, command.ProcessState.ExitCode(), output)
+			t.Fatalf("%s: exit code %d, output %s", name, command.ProcessState.ExitCode(), output)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 )
 
@@ -20,6 +22,26 @@ func TestKnownBugDamageToTheLastSyncedWriteDropsIt(t *testing.T) {
 		defer database.Close()
 		if value, err := database.Get(lastKey); value == nil && err == nil {
 			violation = errors.New("the database opened without its last synced write")
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// Release 0.2.0 wrote no size file, and a copy may skip empty files.
+func TestKnownBugTruncatedManifestWithoutASizeFileLosesTables(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	database := openTestDatabase(t, fileSystem)
+	name := listDatabaseFiles(t, fileSystem, "MANIFEST-")[0]
+	size := len(getFileBuffer(t, fileSystem, name))
+	writeFlushedTables(t, database, func() {})
+	requireNoError(t, database.Close())
+	replaceDatabaseFile(t, fileSystem, name, getFileBuffer(t, fileSystem, name)[:size])
+	requireNoError(t, fileSystem.Remove("database/"+listDatabaseFiles(t, fileSystem, sizeFilePrefix)[0]))
+	var violation error
+	if database, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil {
+		defer database.Close()
+		if len(listLostKeys(t, database)) > 0 {
+			violation = errors.New("the database opened without its newest tables")
 		}
 	}
 	knownbug.ExpectFailure(t, violation)

@@ -24,8 +24,8 @@ const (
 	sectorSize        = 512
 )
 
-// checkManifest fails if the manifest of the database at path is damaged. Pebble takes any invalid chunk for a torn
-// write, and would delete every table that the later chunks add.
+// checkManifest fails if the manifest of the database at path is damaged or truncated. Pebble takes any invalid chunk
+// for a torn write, and would delete every table that the later chunks add.
 func checkManifest(fileSystem vfs.FS, path string) error {
 	description, err := pebble.Peek(path, fileSystem)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -39,10 +39,15 @@ func checkManifest(fileSystem vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	if offset, isDamaged := findManifestDamage(manifest); isDamaged {
+	offset, isDamaged := findManifestDamage(manifest)
+	if isDamaged {
 		return fmt.Errorf("%s is damaged at offset %d", description.ManifestFilename, offset)
 	}
-	return nil
+	syncedSize, err := readSyncedManifestSize(fileSystem, description.ManifestFilename)
+	if offset < syncedSize {
+		return fmt.Errorf("%s is truncated at offset %d, and was synced up to offset %d", description.ManifestFilename, offset, syncedSize)
+	}
+	return err
 }
 
 // checkUnused fails if the directory at path, which has no manifest marker, holds data. Pebble would delete its tables.
@@ -63,8 +68,8 @@ func readDatabaseFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-// findManifestDamage returns the offset of the first invalid chunk, unless a crash can have torn it. A crash leaves
-// a chunk that ends early, at the end of the file or in zeros that begin with the chunk or with a sector.
+// findManifestDamage returns the end of the valid chunks, and whether an invalid one follows that no crash can have torn.
+// A crash leaves a chunk that ends early, at the end of the file or in zeros that begin with the chunk or with a sector.
 func findManifestDamage(manifest []byte) (offset int, isDamaged bool) {
 	nonzeroSize := len(bytes.TrimRight(manifest, "\x00"))
 	writtenSize := min(len(manifest), (nonzeroSize+sectorSize-1)/sectorSize*sectorSize)
@@ -83,5 +88,5 @@ func findManifestDamage(manifest []byte) (offset int, isDamaged bool) {
 		hasWrongSize := findChecksummedSize(manifest[start:], func(int) uint32 { return checksum }) > 0
 		return offset, start+size <= writtenSize || start+size > blockEnd || hasWrongSize
 	}
-	return 0, false
+	return offset, false
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,8 +53,8 @@ type PebbleDatabase struct {
 
 // OpenDatabase opens or creates the database in the directory at path.
 //
-// Pebble cannot return an error from a failed log write, and it stalls writers while it retries a flush on a full
-// disk. In both cases the database logs the cause to logger and exits the process with status 1.
+// Pebble cannot return an error from a failed log write, and it stalls writers while it retries a flush that the
+// disk refuses. In both cases the database logs the cause to logger and exits the process with status 1.
 func OpenDatabase(path string, profile Profile, logger *slog.Logger) (*PebbleDatabase, error) {
 	return openDatabase(vfs.Default, path, profile, logger)
 }
@@ -61,7 +62,7 @@ func OpenDatabase(path string, profile Profile, logger *slog.Logger) (*PebbleDat
 func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.Logger) (*PebbleDatabase, error) {
 	adapter := pebbleLogger{logger.With("database", path)}
 	options := &pebble.Options{
-		FS:                          vfs.OnDiskFull(fileSystem, func() { adapter.Fatalf("no space left on device") }),
+		FS:                          vfs.OnDiskFull(sizeRecordingFileSystem{fileSystem}, func() { adapter.Fatalf("no space left on device") }),
 		Logger:                      adapter,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   profile.CacheSize,
@@ -87,6 +88,11 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: p.scheduleRepair,
 		DiskSlow:       func(info pebble.DiskSlowInfo) { p.logger.Warn("the disk is stalled", "detail", info.String()) },
+		FlushEnd: func(info pebble.FlushInfo) {
+			if errno := syscall.Errno(0); errors.As(info.Err, &errno) && !errno.Temporary() {
+				adapter.Fatalf("flush: %v", info.Err)
+			}
+		},
 	}
 	options.WithFSDefaults()
 	options.EnsureDefaults()
