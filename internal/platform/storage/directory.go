@@ -17,7 +17,8 @@ import (
 const (
 	lockFileName   = "lock"
 	formatFileName = "format"
-	formatVersion  = 1
+	// formatVersion 1 has the same files. Release 0.2.0 opens only that version, and must not write to data of a later release.
+	formatVersion = 2
 )
 
 var (
@@ -34,7 +35,7 @@ type Directory struct {
 }
 
 // OpenDirectory creates the directory at path if needed, locks it until Close or process exit, and checks that
-// its format file has the current version and role, such as "producer" or "checker".
+// its format file has the role, such as "producer" or "checker". It raises an earlier version to the current one.
 func OpenDirectory(path, role string) (*Directory, error) {
 	if err := durablefile.CreateDirectory(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
@@ -47,15 +48,20 @@ func OpenDirectory(path, role string) (*Directory, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("%w: %s", ErrLocked, path)
 	}
-	if err := directory.checkFormat(fmt.Sprintf("bucketchain %s data, version %d", role, formatVersion)); err != nil {
+	if err := directory.checkFormat(role); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return directory, nil
 }
 
-func (d *Directory) checkFormat(expected string) error {
+func describeFormat(role string, version int) string {
+	return fmt.Sprintf("bucketchain %s data, version %d", role, version)
+}
+
+func (d *Directory) checkFormat(role string) error {
 	content, err := d.ReadFile(formatFileName)
-	if errors.Is(err, fs.ErrNotExist) {
+	found, expected := strings.TrimSpace(string(content)), describeFormat(role, formatVersion)
+	if errors.Is(err, fs.ErrNotExist) || found == describeFormat(role, 1) {
 		file, err := replaceFile(d, formatFileName, []byte(expected+"\n"))
 		if err != nil {
 			return err
@@ -65,7 +71,7 @@ func (d *Directory) checkFormat(expected string) error {
 	if err != nil {
 		return err
 	}
-	if found := strings.TrimSpace(string(content)); found != expected {
+	if found != expected {
 		return fmt.Errorf("%w: %s has %.80q, expected %q", ErrFormat, d.GetPath(formatFileName), found, expected)
 	}
 	return nil

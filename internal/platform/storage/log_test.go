@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -191,6 +193,26 @@ func TestDirectoryRefusesSecondOpenAndOtherRole(t *testing.T) {
 	directory, err = OpenDirectory(path, "checker")
 	requireNoError(t, err)
 	requireNoError(t, directory.Close())
+}
+
+// Release 0.2.0 opens a directory only if its format file has exactly the text of version 1.
+func TestDirectoryOfVersion1IsRaisedToAVersionThatItsReleaseRefuses(t *testing.T) {
+	path := t.TempDir()
+	formatPath := filepath.Join(path, "format")
+	requireNoError(t, os.WriteFile(formatPath, []byte("bucketchain gateway data, version 1\n"), 0o600))
+	if _, err := OpenDirectory(path, "producer"); !errors.Is(err, ErrFormat) {
+		t.Fatalf("open with another role: error = %v, expected ErrFormat", err)
+	}
+	directory, err := OpenDirectory(path, "gateway")
+	requireNoError(t, err)
+	requireNoError(t, directory.Close())
+	if content, err := os.ReadFile(formatPath); string(content) != "bucketchain gateway data, version 2\n" {
+		t.Errorf("the format file has %q and the error is %v, expected version 2", content, err)
+	}
+	requireNoError(t, os.WriteFile(formatPath, []byte("bucketchain gateway data, version 3\n"), 0o600))
+	if _, err := OpenDirectory(path, "gateway"); !errors.Is(err, ErrFormat) {
+		t.Errorf("open with version 3: error = %v, expected ErrFormat", err)
+	}
 }
 
 func FuzzDecodeLog(f *testing.F) {
