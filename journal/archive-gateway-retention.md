@@ -6,4 +6,4 @@ A review of the node's start found this by reading. The retention of certificate
 - With `archive`, the defaults replaced the whole `[retention]` table, so a raised `sealed_fraud_size` had no effect and fraud proofs were deleted at 256 MiB.
 
 The gateway now lifts only the two counts, and does so if the opened block store is an archive. It costs nothing.
-`TestDirectoryThatStaysAnArchiveKeepsItsCertificates` shows the first case. The second was the same assignment, which is gone.
+`TestDirectoryThatStaysAnArchiveKeepsItsCertificates` shows the first case. `TestArchiveGatewayKeepsItsConfiguredRetentionSizes` shows the second.

@@ -11,8 +11,11 @@ import (
 
 // This file finds the stored blocks that the metadata does not name, after damage to it or to an earlier block.
 
-// archiveFileName is an empty file that repeats metadata.IsArchive outside the database.
-const archiveFileName = "archive"
+// One of these empty files repeats metadata.IsArchive outside the database. Release 0.2.0 wrote neither.
+const (
+	archiveFileName = "archive"
+	pruningFileName = "pruning"
+)
 
 // scanFinalRecords visits the readable final records of numbers in ascending order. visit must not use the database.
 func (t tables) scanFinalRecords(numbers Range, visit func(number uint64, record *finalRecord)) (err error) {
@@ -42,11 +45,13 @@ func (s *Store) rebuildMetadata() error {
 		}
 		rebuilt.Head, rebuilt.HeadHeight, rebuilt.StoredBytes = number, record.Certificate.Header.Height, rebuilt.StoredBytes+record.Size
 	})
-	if err != nil || rebuilt.Head == 0 {
+	if err != nil {
 		return err
 	}
-	rebuilt.Gaps = rebuilt.complement(rebuilt.listStored())
-	s.Logger.Error("the block store's metadata was lost, and is rebuilt from its blocks", "last_number", rebuilt.Head, "gap_count", len(rebuilt.Gaps))
+	if rebuilt.Head > 0 {
+		rebuilt.Gaps = rebuilt.complement(rebuilt.listStored())
+		s.Logger.Error("the block store's metadata was lost, and is rebuilt from its blocks", "last_number", rebuilt.Head, "gap_count", len(rebuilt.Gaps))
+	}
 	if s.FileSystem == nil {
 		return nil
 	}
@@ -55,19 +60,20 @@ func (s *Store) rebuildMetadata() error {
 	if len(stored.Gaps) > 0 && stored.Gaps[0].First == 1 {
 		stored.First = stored.Gaps[0].Last + 1
 	}
-	rebuilt.IsArchive = slices.Contains(names, archiveFileName) || s.isOverRetention(&stored)
+	rebuilt.IsArchive = slices.Contains(names, archiveFileName) || !slices.Contains(names, pruningFileName) && s.isOverRetention(&stored)
 	return err
 }
 
-// updateArchiveFile creates or removes archiveFileName.
+// updateArchiveFile creates one of archiveFileName and pruningFileName, and removes the other.
 func (s *Store) updateArchiveFile() error {
-	if !s.Archive {
-		if err := s.FileSystem.Remove(archiveFileName); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
+	name, otherName := pruningFileName, archiveFileName
+	if s.Archive {
+		name, otherName = otherName, name
 	}
-	file, err := s.FileSystem.OpenFile(archiveFileName, 0)
+	if err := s.FileSystem.Remove(otherName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := s.FileSystem.OpenFile(name, 0)
 	if err != nil {
 		return err
 	}

@@ -74,3 +74,28 @@ func TestBackfillWithoutMaintenanceBoundsTheOpenFiles(t *testing.T) {
 	}
 	f.compareWithModel()
 }
+
+func TestLostMetadataMakesNoArchiveOfAStoreAboveItsRetention(t *testing.T) {
+	for _, isFromRelease := range []bool{false, true} {
+		f := newFixture(t, 1, func(config *Config) { config.RetentionBlocks = 100 })
+		f.commitBlocks(20)
+		f.loseKeys([]byte(storage.MetadataKey))
+		if isFromRelease { // Only the size can show an archive of release 0.2.0.
+			f.check(f.store.FileSystem.Remove("pruning"))
+		}
+		f.config.RetentionBlocks = 5
+		if f.open(); f.store.Archive != isFromRelease {
+			t.Errorf("Archive is %t, expected %t", f.store.Archive, isFromRelease)
+		}
+	}
+}
+
+func TestArchiveWithoutItsDatabaseStaysAnArchive(t *testing.T) {
+	f := newFixture(t, 1, func(config *Config) { config.Archive, config.RetentionBlocks = true, 5 })
+	f.commitBlocks(3)
+	f.check(f.database.Write(storage.Entry{Key: []byte{0}, End: []byte{0xff}}))
+	f.config.Archive = false
+	if f.open(); !f.store.Archive {
+		t.Error("the store is no archive")
+	}
+}
