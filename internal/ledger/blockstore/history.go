@@ -61,28 +61,47 @@ func FindOldSnapshot(directory fs.FS, number uint64) (found uint64, exists bool,
 	return 0, false, err
 }
 
-// ReadSnapshotBefore loads the newest snapshot up to number from a data directory, which may be in use.
-// The caller must verify the certificate, and that the state is the one after it.
-func ReadSnapshotBefore(directory fs.FS, number uint64) (*protocol.Certificate, *state.State, error) {
+// ReadSnapshotBefore loads and verifies the newest intact snapshot up to number from a data directory, which may be in use.
+func ReadSnapshotBefore(chain *protocol.Chain, directory fs.FS, number uint64) (*protocol.Certificate, *state.State, error) {
 	oldNames, err := fs.Glob(directory, "*")
 	if err != nil {
 		return nil, nil, err
 	}
 	names, oldest := []string{snapshotFileName}, uint64(0)
+	var readErrs []error
 	for _, old := range slices.Backward(listOldSnapshots(oldNames)) {
 		names = append(names, fmt.Sprintf(oldSnapshotFormat, old))
 	}
 	for _, name := range names {
-		file, err := directory.Open(name)
-		if err != nil {
-			return nil, nil, err
-		}
-		certificate, accounts, err := decodeSnapshotFile(file, number)
-		if err = errors.Join(err, file.Close()); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", name, err)
+		if certificate, accounts, err := readVerifiedSnapshot(chain, directory, name, number); err != nil {
+			readErrs = append(readErrs, fmt.Errorf("%s: %w", name, err))
 		} else if oldest = certificate.Header.Number; accounts != nil {
 			return certificate, accounts, nil
 		}
 	}
+	if len(readErrs) > 0 {
+		return nil, nil, fmt.Errorf("no intact state up to number %d is stored: %w", number, errors.Join(readErrs...))
+	}
 	return nil, nil, fmt.Errorf("the oldest stored state has number %d, which is above %d", oldest, number)
+}
+
+// readVerifiedSnapshot returns no state if the snapshot's number is above maxNumber.
+func readVerifiedSnapshot(chain *protocol.Chain, directory fs.FS, name string, maxNumber uint64) (*protocol.Certificate, *state.State, error) {
+	file, err := directory.Open(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	certificate, accounts, err := decodeSnapshotFile(file, maxNumber)
+	if err == nil {
+		err = chain.VerifyCertificate(certificate)
+	}
+	if err == nil && accounts != nil {
+		err = snapshotFiles{chainID: chain.ID}.checkState(accounts, &certificate.Header)
+	}
+	if err != nil && accounts != nil {
+		accounts.Release()
+		accounts = nil
+	}
+	return certificate, accounts, err
 }

@@ -60,7 +60,7 @@ func Run(ctx context.Context, options Options) (_ *Result, err error) {
 	if options.FirstNumber < 1 || options.FirstNumber > options.Number {
 		return nil, fmt.Errorf("the first number of the transfers is %d, expected 1 to %d", options.FirstNumber, options.Number)
 	}
-	certificate, accounts, err := blockstore.ReadSnapshotBefore(options.DataDirectory, options.Number)
+	certificate, accounts, err := blockstore.ReadSnapshotBefore(options.Chain, options.DataDirectory, options.Number)
 	if err != nil {
 		return nil, err
 	}

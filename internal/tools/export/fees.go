@@ -53,15 +53,12 @@ func (t *transferTable) computePaidFees() (map[blockstore.Position]uint64, error
 // computeFeesFromSnapshot uses the balances in the newest snapshot up to number. It overwrites the values of changes,
 // whose keys are the senders of the failed transfers.
 func (t *transferTable) computeFeesFromSnapshot(number uint64, changes map[protocol.Address][]balanceChange) (map[blockstore.Position]uint64, error) {
-	certificate, accounts, err := blockstore.ReadSnapshotBefore(t.DataDirectory, number)
+	certificate, accounts, err := blockstore.ReadSnapshotBefore(t.Chain, t.DataDirectory, number)
 	if err != nil {
 		return nil, err
 	}
 	defer accounts.Release()
 	header := &certificate.Header
-	if err := t.Chain.VerifyCertificate(certificate); err != nil || !accounts.IsAfter(header) {
-		return nil, errors.Join(fmt.Errorf("the snapshot of number %d does not match a valid certificate", header.Number), err)
-	}
 	for address := range changes {
 		changes[address] = nil
 	}
