@@ -14,7 +14,7 @@ import (
 )
 
 // maxFailedTime is the sourceState.failedTime from which a source's claim to store old blocks no longer
-// keeps this node from being ready. It is still asked.
+// keeps this node from being ready. It is still asked. The last claim of a silent source counts for as long.
 const maxFailedTime = 15 * time.Second
 
 // listGaps returns the old blocks that this node should store and lacks, in ascending order.
@@ -57,12 +57,23 @@ func (s *Syncer) findRestorable(claim *wire.Heartbeat) (blockstore.Range, bool) 
 	return blockstore.Range{}, false
 }
 
+// lastClaim is a source's latest claim, and the uptime at which that source was last running.
+type lastClaim struct {
+	*wire.Heartbeat
+	uptime time.Duration
+}
+
 // DescribeMissingHistory names old blocks that the retention asks for and a source still stores, or returns "".
 // A node is not ready while there are any, so that replacing disks one after another loses no block.
 func (s *Syncer) DescribeMissingHistory() string {
 	for _, source := range s.Sources {
-		if claim := s.GetClaim(source); claim != nil && s.sources.states[source].failedTime < maxFailedTime {
-			if missing, exists := s.findRestorable(claim); exists {
+		if heartbeat := s.GetClaim(source); heartbeat != nil {
+			s.lastClaims[source] = lastClaim{heartbeat, s.Uptime}
+		}
+	}
+	for _, source := range s.Sources {
+		if claim, isKnown := s.lastClaims[source]; isKnown && max(s.sources.states[source].failedTime, s.Uptime-claim.uptime) < maxFailedTime {
+			if missing, exists := s.findRestorable(claim.Heartbeat); exists {
 				return fmt.Sprintf("restoring blocks %d to %d, which %s stores", missing.First, missing.Last, s.GetName(source))
 			}
 		}

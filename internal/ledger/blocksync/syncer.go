@@ -91,6 +91,8 @@ type Syncer struct {
 	isVerifying, isExecuting, isBackfilling bool
 	nextBackfill                            time.Duration
 	gapRebuilder                            gapRebuilder
+	// lastClaims belongs to DescribeMissingHistory.
+	lastClaims map[wire.Peer]lastClaim
 
 	// recordedNumber is that of the last certificate that recordHighestCertificate wrote.
 	recordedNumber uint64
@@ -122,7 +124,7 @@ type verifiedBlock struct {
 // NewSyncer returns an idle Syncer.
 func NewSyncer(options Options) *Syncer {
 	s := &Syncer{
-		Options: options, requestSize: minBlocksPerRequest, hasState: options.Ledger.HasState(),
+		Options: options, requestSize: minBlocksPerRequest, hasState: options.Ledger.HasState(), lastClaims: map[wire.Peer]lastClaim{},
 		fetchedBlocks:      options.NewCounter("fetched_blocks", "Final blocks that were fetched or rebuilt to catch up."),
 		rebuiltBlocks:      options.NewCounter("rebuilt_blocks", "Final blocks that were rebuilt from the hosts' buckets."),
 		requestedChunks:    options.NewCounter("requested_snapshot_chunks", "Requests for a chunk of a snapshot, repeated ones included."),

@@ -1,0 +1,37 @@
+package producer_test
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+)
+
+func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.runWithLoad(0, 7)
+	n.runFor(50 * time.Millisecond)
+	for _, node := range n.getProducers()[1:] {
+		stored := node.producer.Ledger
+		n.check(stored.Store.WriteSnapshot(stored.Store.GetHead(), stored.GetState().OpenSnapshot()))
+		n.check(node.database.Write(storage.Entry{Key: []byte("pf"), End: binary.BigEndian.AppendUint64([]byte("pf"), 6)}))
+		n.check(node.database.Sync())
+	}
+	dropMessages(n, func(_, _ wire.Peer, request *wire.BlocksRequest) bool { return request.FirstNumber < 6 })
+	dropMessages(n, func(_, _ wire.Peer, request *wire.FinalRequest) bool { return request.Number < 6 })
+	n.restart(1, 2, 3)
+	isRestoring := func() bool { return strings.HasPrefix(n.nodes[3].producer.GetStatus().Detail, "restoring blocks") }
+	n.waitUntil(5*time.Second, "producer 3 to lack only old blocks", isRestoring)
+	n.nodes[0].loop.Pause()
+	for range 140 {
+		if n.runFor(100 * time.Millisecond); n.nodes[3].producer.GetStatus().Ready {
+			t.Fatalf("producer 3 is ready at %s, and lacks %v", n.scheduler.Elapsed(), n.nodes[3].producer.Ledger.Store.GetGaps())
+		}
+	}
+	// A source that never returns must not keep the producer from being ready.
+	n.waitUntilReady(3, 5*time.Second)
+}
