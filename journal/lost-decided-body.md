@@ -21,6 +21,14 @@ if a producer has kept its body files. A stall whose body no peer supplies now s
 - **Writing the file only in a stall.** The model's mutation `body file written later` halts.
 - **A `storage.FileLog`, or `ordering.log` itself.** It fills new space with zeros before it appends, so a large body would take two writes and three syncs.
 
+## Logs without body files
+
+A review suspected that an upgrade during a stall writes no body file for a block on which the producer is already locked. It does: each start validates the stored bodies of the open height again, and so stores them in both places.
+`TestStartWritesTheMissingBodyFileOfADecidedBlock` shows that.
+
+The halt remains if every producer with the block keeps `ordering.log` and loses both `database/` and its body files, or loses `database/` before that first start. The first rejected option above is the only way out, and it is unsafe.
+`TestKnownBugOrderingLogsWithoutAnyCopyOfTheirBlockHaltFinality` shows it.
+
 ## Cost
 
 Each producer writes and syncs each body once more, concurrently with the database's sync and the execution. The files take the space of at most about six blocks.

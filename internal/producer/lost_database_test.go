@@ -50,6 +50,38 @@ func TestKeptOrderingLogsFinishADecidedBlockAfterTheDatabasesAreLost(t *testing.
 	n.waitForReceipts(3, ids, time.Second)
 }
 
+// removeBodyFiles leaves the disks of stopped producers as release 0.2.0 did.
+func (n *network) removeBodyFiles(indexes ...int) {
+	for _, index := range indexes {
+		for _, name := range n.listFiles(index, proposal.BodyFilePrefix) {
+			n.check(n.nodes[index].fileSystem.Remove(name))
+		}
+		n.check(n.nodes[index].fileSystem.SyncDirectory())
+	}
+}
+
+// decideBlockWithoutHosts returns a stopped network, in which only the producers 0 to 2 have a decided block.
+func decideBlockWithoutHosts(t *testing.T) *network {
+	n := startIdleNetwork(t)
+	n.submit(0, 3)
+	n.crash(3, 4, 5, 6, 7)
+	n.runFor(4 * time.Second)
+	n.crash(0, 1, 2)
+	return n
+}
+
+func TestStartWritesTheMissingBodyFileOfADecidedBlock(t *testing.T) {
+	n := decideBlockWithoutHosts(t)
+	n.removeBodyFiles(0, 1, 2)
+	n.start(0) // It needs no peer for that.
+	n.runFor(time.Second)
+	n.removeDatabases(0, 1, 2)
+	for index := range n.nodes {
+		n.start(index)
+	}
+	n.check(n.checkFinalityResumes())
+}
+
 func TestBodyFilesFinishASealedBlockWhoseBucketsNoHostHas(t *testing.T) {
 	n := startIdleNetwork(t)
 	dropMessages(n, func(_, _ wire.Peer, _ *wire.Shards) bool { return true })
