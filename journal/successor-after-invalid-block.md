@@ -8,6 +8,14 @@ its certificate and those of its known descendants no longer refuse the successo
 and its void must not excuse the revert of the valid block that followed.
 
 The first version excused every later certificate. An independent retest then reverted the valid branch of a fork with it.
-That retest also noted that a node without the alarm still refuses such statements. It has no proof, so it cannot know better; its operator omits the statements, which prove nothing after an alarm.
+`TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted` shows the rule.
 
-It costs nothing. `TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted` shows the rule.
+## Operators without the alarm
+
+That retest also showed that a node which was down during the alarm, or a new member, still refused those statements, because it had no proof. And a statement two blocks after the invalid one was refused everywhere, unless another had the block between them.
+
+- `genesis successor` writes the certificate and the proof to `invalid-block.json`. `genesis verify` and `audit` verify that file if it is beside the genesis, so the assembler still needs no trust.
+- A statement (format 2), that file and the operator's own data each supply the final headers of their last 64 numbers. Only their hashes count, so a false header links nothing.
+
+A certificate that no headers link to the invalid block may be on a valid branch, so it still refuses the successor. A statement grows by about 25 KB.
+`TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock` shows both.

@@ -31,6 +31,14 @@ func TestSuccessorFromAnEarlierExportIsRefused(t *testing.T) {
 	const verify = "genesis verify --genesis reverting/genesis.json --predecessor old/genesis.json"
 	requireRefusal(t, "a later block may be final", strings.Fields(assemble+"--state last --dir unused --predecessor-data old/producer-0/data")...)
 	run(assemble + "--state last --dir correct --predecessor-data old/producer-0/data --accept-revert-risk")
+	const verifyPeers = "genesis verify --genesis correct/genesis.json --predecessor old/genesis.json --accept-revert-risk --test-network --public public --peers "
+	run(verifyPeers + "correct/peers.toml")
+	requireRefusal(t, "--pinned has", strings.Fields(verifyPeers+"correct/peers.toml --pinned h")...)
+	requireSuccess(t, os.WriteFile("moved.toml", []byte(strings.Replace(readFile(t, "correct/peers.toml"), ":7400", ":7401", 1)), 0o600))
+	requireRefusal(t, "its identity file has", strings.Fields(verifyPeers+"moved.toml")...)
+	requireSuccess(t, os.WriteFile("pinned.toml", []byte("pinned = ['h']\n"+readFile(t, "correct/peers.toml")), 0o600))
+	requireRefusal(t, "pins the hosts", strings.Fields(verifyPeers+"pinned.toml")...)
+	run(verifyPeers + "pinned.toml --pinned h")
 	run(assemble + "--state earlier --dir reverting --accept-revert-risk")
 	for _, command := range []string{assemble + "--state earlier --dir unused", verify} {
 		requireRefusal(t, "a later block may be final", strings.Fields(command)...)

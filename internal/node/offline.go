@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/succession"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -35,30 +37,42 @@ type StoredFinality struct {
 	// Latest is verified.
 	Latest   *protocol.Certificate
 	HasAlarm bool
-	// Invalid is the final header of the alarm if the node stores a valid fraud proof against it, and otherwise nil.
-	Invalid *protocol.Header
+	// Invalid is the final block of the alarm if the node stores a valid fraud proof against it, and otherwise nil.
+	Invalid *succession.InvalidBlock
+	// RecentHeaders holds the stored final headers among the last recentHeaderCount numbers.
+	RecentHeaders []*protocol.Header
 }
 
-// ReadStoredFinality reads the data directory of a stopped node of any role.
+// recentHeaderCount bounds the distance over which one node links its latest certificate to an invalid final block.
+const recentHeaderCount = 64
+
+// ReadStoredFinality reads the data directory of a stopped node of any role. It converts nothing, because the directory
+// may belong to another chain that still runs an earlier release.
 func ReadStoredFinality(path string, chain *protocol.Chain) (StoredFinality, error) {
-	if isMissing(filepath.Join(path, signer.FileName)) {
-		return readDatabaseFinality(path, chain)
+	// Opening a signing record converts it, so a copy in memory is opened.
+	recordCopy := storage.NewMemoryFileSystem()
+	content, err := os.ReadFile(filepath.Join(path, signer.FileName))
+	if err == nil {
+		file, _ := recordCopy.OpenFile(signer.FileName, 0) // Only an injected fault fails this file system.
+		_, err = file.Write(content)
 	}
-	directory, err := storage.OpenDirectory(path, string(api.RoleChecker))
-	if err != nil {
-		return StoredFinality{}, fmt.Errorf("%w; the node must be stopped", err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return StoredFinality{}, err
 	}
-	defer directory.Close()
-	return ReadHostFinality(directory, chain)
+	return readFinality(path, recordCopy, chain)
 }
 
 // ReadHostFinality is ReadStoredFinality for a host, whose signing record may know more than its database.
 func ReadHostFinality(directory *storage.Directory, chain *protocol.Chain) (StoredFinality, error) {
-	stored, err := readDatabaseFinality(directory.GetPath(""), chain)
+	return readFinality(directory.GetPath(""), directory, chain)
+}
+
+func readFinality(path string, recordFileSystem storage.FileSystem, chain *protocol.Chain) (StoredFinality, error) {
+	stored, err := readDatabaseFinality(path, chain)
 	if err != nil {
 		return stored, err
 	}
-	parent, hasAlarm, err := signer.ReadFinality(directory)
+	parent, hasAlarm, err := signer.ReadFinality(recordFileSystem)
 	if parent != nil && parent.Header.Number > stored.Latest.Header.Number {
 		stored.Latest, err = parent, cmp.Or(err, chain.VerifyCertificate(parent))
 	}
@@ -75,21 +89,29 @@ func readDatabaseFinality(path string, chain *protocol.Chain) (stored StoredFina
 		return stored, fmt.Errorf("%w; the node must be stopped", err)
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	store, err := records.Open(database, chain, records.NewArchiveRetention())
+	store, err := records.OpenForReading(database, chain)
 	if err != nil {
 		return stored, fmt.Errorf("%s: %w", path, err)
 	}
 	if stored.Latest, err = store.GetHighestCertificate(); err != nil {
 		return stored, err
 	}
+	latestNumber := store.GetLatestCertificate().Header.Number
+	for age := range min(recentHeaderCount, latestNumber) {
+		if certificate, err := store.GetCertificate(latestNumber - age); err != nil {
+			return stored, err
+		} else if certificate != nil {
+			stored.RecentHeaders = append(stored.RecentHeaders, &certificate.Header)
+		}
+	}
 	alarm, err := finality.ReadAlarm(database)
 	if stored.HasAlarm = alarm != nil; stored.HasAlarm {
-		stored.Invalid, err = findInvalidFinalHeader(alarm, store, chain)
+		stored.Invalid, err = findInvalidFinalBlock(alarm, store, chain)
 	}
 	return stored, cmp.Or(err, chain.VerifyCertificate(stored.Latest))
 }
 
-func findInvalidFinalHeader(alarm *api.Alarm, store *records.Store, chain *protocol.Chain) (*protocol.Header, error) {
+func findInvalidFinalBlock(alarm *api.Alarm, store *records.Store, chain *protocol.Chain) (*succession.InvalidBlock, error) {
 	evidence, err := finality.DecodeEvidence(alarm)
 	if err != nil {
 		return nil, err
@@ -98,8 +120,8 @@ func findInvalidFinalHeader(alarm *api.Alarm, store *records.Store, chain *proto
 		if proof, err := store.GetSealedFraudProof(certificate.Header.Hash()); err != nil {
 			return nil, err
 		} else if proof != nil {
-			_, err := chain.VerifyFraudProof(proof)
-			return &certificate.Header, cmp.Or(err, chain.VerifyCertificate(certificate))
+			block := &succession.InvalidBlock{Certificate: certificate, Proof: proof}
+			return block, block.Verify(chain)
 		}
 	}
 	return nil, nil

@@ -23,14 +23,20 @@ func (s session) encode() storage.Entry {
 	return storage.Entry{Key: makeKey(tableSession, s.start), Value: binary.BigEndian.AppendUint64(nil, s.last)}
 }
 
+// readFormat returns the format record, which is nil in a new database. It fails for an unknown version.
+func (s *Store) readFormat() ([]byte, error) {
+	format, err := s.database.Get(makeKey(tableFormat))
+	if isKnown := len(format) == 1 && format[0] == formatVersion || len(format) == 9 && format[0] == 1; format != nil && !isKnown {
+		return nil, fmt.Errorf("%w: format record is %x, expected version %d", storage.ErrFormat, format, formatVersion)
+	}
+	return format, err
+}
+
 // upgradeFormat checks the format, and adds the sessions of version 1, which started at the multiples of 2^32.
 func (s *Store) upgradeFormat() error {
-	format, err := s.database.Get(makeKey(tableFormat))
-	if err != nil || len(format) == 1 && format[0] == formatVersion {
+	format, err := s.readFormat()
+	if err != nil || len(format) == 1 {
 		return err
-	}
-	if format != nil && (len(format) != 9 || format[0] != 1) {
-		return fmt.Errorf("%w: format record is %x, expected version %d", storage.ErrFormat, format, formatVersion)
 	}
 	entries := []storage.Entry{{Key: makeKey(tableFormat), Value: []byte{formatVersion}}}
 	for index := uint64(0); format != nil && index < binary.BigEndian.Uint64(format[1:]); index++ {

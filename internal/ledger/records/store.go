@@ -63,10 +63,23 @@ func Open(database storage.Database, chain *protocol.Chain, retention Retention)
 	if err := retention.Validate(); err != nil {
 		return nil, err
 	}
+	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, (*Store).startSession)
+}
+
+// OpenForReading returns a store that supports only lookups of certificates and records. It converts nothing.
+func OpenForReading(database storage.Database, chain *protocol.Chain) (*Store, error) {
+	checkFormat := func(store *Store) error {
+		_, err := store.readFormat()
+		return err
+	}
+	return loadStore(database, chain, NewArchiveRetention(), checkFormat, (*Store).loadLatestCertificate, (*Store).loadIndex)
+}
+
+func loadStore(database storage.Database, chain *protocol.Chain, retention Retention, steps ...func(*Store) error) (*Store, error) {
 	store := &Store{database: database, chain: chain, retention: retention, changed: make(chan struct{}), index: newIndex()}
 	store.latest.Store(chain.GenesisCertificate())
-	for _, load := range []func() error{store.upgradeFormat, store.loadLatestCertificate, store.loadIndex, store.startSession} {
-		if err := load(); err != nil {
+	for _, load := range steps {
+		if err := load(store); err != nil {
 			return nil, fmt.Errorf("opening records: %w", err)
 		}
 	}

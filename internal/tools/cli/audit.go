@@ -41,7 +41,7 @@ func newAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Chain, options.SuccessionError = chain, succession.verifySuccession(file)
+		options.Chain, options.SuccessionError = chain, succession.verifySuccession(file, filepath.Dir(genesisPath))
 		if options.DishonestHosts, err = findHostIndexes(options.Chain, dishonestNames); err != nil {
 			return err
 		}

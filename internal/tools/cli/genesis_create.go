@@ -24,6 +24,8 @@ type genesisBuilder struct {
 	pinnedHosts                      []string
 	// verify checks the assembled genesis.
 	verify func(*protocol.Genesis) error
+	// saveEvidence, if not nil, writes further files to the output directory.
+	saveEvidence func(file *protocol.Genesis, directory string) error
 }
 
 func newGenesisBuilder(command *cobra.Command) *genesisBuilder {
@@ -77,6 +79,11 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 	}
 	if err := book.Save(filepath.Join(b.outputDirectory, config.PeersFileName)); err != nil {
 		return err
+	}
+	if b.saveEvidence != nil {
+		if err := b.saveEvidence(file, b.outputDirectory); err != nil {
+			return err
+		}
 	}
 	if err := genesis.Create(filepath.Join(b.outputDirectory, genesis.FileName), file); err != nil {
 		return err

@@ -23,8 +23,9 @@ Only a min_fee of 0 becomes the default.`,
 	builder := newGenesisBuilder(command)
 	flags := addSuccessionFlags(command, builder.output)
 	builder.verify = func(file *protocol.Genesis) error {
-		return errors.Join(genesis.Verify(file), flags.verifySuccession(file))
+		return errors.Join(genesis.Verify(file), flags.verifySuccession(file, builder.outputDirectory))
 	}
+	builder.saveEvidence = flags.saveInvalidBlock
 	stateDirectory := command.Flags().String("state", "", "`directory` that 'producer export' or 'gateway export' wrote")
 	requireFlags(command, "predecessor", "state")
 	command.RunE = func(command *cobra.Command, _ []string) error {

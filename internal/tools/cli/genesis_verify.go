@@ -2,10 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -13,9 +17,10 @@ import (
 
 // genesisVerification holds the flags of "genesis verify". Each path but the first is optional and adds a check.
 type genesisVerification struct {
-	genesisPath, accountsPath, csvPath, publicDirectory, keysPath string
-	succession                                                    *successionFlags
-	acceptsTestNetwork                                            bool
+	genesisPath, accountsPath, csvPath, publicDirectory, keysPath, peersPath string
+	pinnedHosts                                                              []string
+	succession                                                               *successionFlags
+	acceptsTestNetwork                                                       bool
 }
 
 func newGenesisVerifyCommand() *cobra.Command {
@@ -34,6 +39,8 @@ the timestamp and the capture time. Each further flag adds a check.`,
 	flags.StringVar(&verification.csvPath, "accounts", "", "check that the genesis funds exactly the accounts of this CSV `file`")
 	flags.StringVar(&verification.publicDirectory, "public", "", "check that the nodes and the seal key are those of the public files in this `directory`")
 	flags.StringVar(&verification.keysPath, "keys", "", "check that the genesis lists the keys of this private key `file`")
+	flags.StringVar(&verification.peersPath, "peers", "", "check that this peers.toml `file` has the addresses of --public, and pins exactly --pinned")
+	flags.StringSliceVar(&verification.pinnedHosts, "pinned", nil, "`names` of the hosts that --peers must pin, separated by commas")
 	flags.BoolVar(&verification.acceptsTestNetwork, "test-network", false, "with --public or --keys, accept a test network")
 	verification.succession = addSuccessionFlags(command, output)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -47,6 +54,9 @@ the timestamp and the capture time. Each further flag adds a check.`,
 }
 
 func (v *genesisVerification) verifyGenesis(ctx context.Context, output *Output) (*protocol.Genesis, error) {
+	if v.peersPath != "" && v.publicDirectory == "" || v.peersPath == "" && len(v.pinnedHosts) > 0 {
+		return nil, errors.New("--peers needs --public, and --pinned needs --peers")
+	}
 	file, chain, err := genesis.Load(v.genesisPath)
 	if err != nil {
 		return nil, err
@@ -57,12 +67,16 @@ func (v *genesisVerification) verifyGenesis(ctx context.Context, output *Output)
 	if chain.IsTestNetwork && !v.acceptsTestNetwork && v.publicDirectory+v.keysPath != "" {
 		return nil, fmt.Errorf("%s is a test network, which may have tiny committees and public account keys; pass --test-network if you expect one", v.genesisPath)
 	}
-	if err := v.succession.verifySuccession(file); err != nil {
+	if err := v.succession.verifySuccession(file, filepath.Dir(v.genesisPath)); err != nil {
 		return nil, err
 	}
 	if v.accountsPath+v.csvPath == "" {
 		output.PrintProgress("warning: the accounts are not checked without --accounts-file or --accounts")
 	}
+	if v.peersPath == "" && v.publicDirectory != "" {
+		output.PrintProgress("warning: the addresses and the pinned hosts are not checked without --peers")
+	}
+	var members *genesis.Members
 	for _, check := range []struct {
 		subject, path string
 		verify        func(path string) error
@@ -70,13 +84,13 @@ func (v *genesisVerification) verifyGenesis(ctx context.Context, output *Output)
 		{"keys, proofs of possession and capture time", v.genesisPath, func(string) error { return genesis.Verify(file) }},
 		{"accounts file", v.accountsPath, func(path string) error { return verifyAccountsFile(ctx, chain, path) }},
 		{"account table", v.csvPath, func(path string) error { return verifyAccountsCSV(chain, path) }},
-		{"members", v.publicDirectory, func(path string) error {
-			members, err := genesis.LoadMembers(path)
-			if err != nil {
+		{"members", v.publicDirectory, func(path string) (err error) {
+			if members, err = genesis.LoadMembers(path); err != nil {
 				return err
 			}
 			return genesis.VerifyMembers(&file.Spec, members)
 		}},
+		{"address book", v.peersPath, func(path string) error { return verifyAddressBook(chain, path, members.MeshAddresses, v.pinnedHosts) }},
 		{"private keys", v.keysPath, func(path string) error {
 			private, err := keys.LoadPrivate(path)
 			if err == nil {
@@ -93,6 +107,23 @@ func (v *genesisVerification) verifyGenesis(ctx context.Context, output *Output)
 		}
 	}
 	return file, nil
+}
+
+func verifyAddressBook(chain *protocol.Chain, path string, addresses map[string]string, pinnedHosts []string) error {
+	book, err := config.LoadAddressBook(path, chain)
+	if err != nil {
+		return err
+	}
+	for _, name := range config.ListNodeNames(chain) {
+		if book.Peers[name] != addresses[name] {
+			return fmt.Errorf("%s has the address %q for %q, but its identity file has %q", path, book.Peers[name], name, addresses[name])
+		}
+	}
+	sortNames := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+	if !slices.Equal(sortNames(book.Pinned), sortNames(pinnedHosts)) {
+		return fmt.Errorf("%s pins the hosts %q, but --pinned has %q", path, book.Pinned, pinnedHosts)
+	}
+	return nil
 }
 
 func verifyAccountsFile(ctx context.Context, chain *protocol.Chain, path string) error {

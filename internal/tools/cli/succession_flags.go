@@ -17,6 +17,8 @@ type successionFlags struct {
 	output                                             *Output
 	predecessorPath, statementDirectory, dataDirectory string
 	acceptsRisk                                        bool
+	// stored is the content of dataDirectory, once verifySuccession has read it.
+	stored node.StoredFinality
 }
 
 func addSuccessionFlags(command *cobra.Command, output *Output) *successionFlags {
@@ -28,8 +30,9 @@ func addSuccessionFlags(command *cobra.Command, output *Output) *successionFlags
 	return f
 }
 
-// verifySuccession checks that a successor starts from the last final block of its predecessor.
-func (f *successionFlags) verifySuccession(file *protocol.Genesis) error {
+// verifySuccession checks that a successor starts from the last final block of its predecessor. genesisDirectory
+// may hold the proof against an invalid block that it reverts.
+func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirectory string) error {
 	start := file.Spec.Predecessor
 	if f.predecessorPath == "" {
 		if start == (protocol.Predecessor{}) {
@@ -37,7 +40,7 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis) error {
 		}
 		return fmt.Errorf("the genesis succeeds chain %s; pass that chain's genesis file as --predecessor", start.ChainID)
 	}
-	evidence, err := f.loadEvidence()
+	evidence, err := f.loadEvidence(genesisDirectory)
 	if err != nil {
 		return err
 	}
@@ -58,19 +61,34 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis) error {
 	}
 }
 
-func (f *successionFlags) loadEvidence() (evidence succession.Evidence, err error) {
+func (f *successionFlags) loadEvidence(genesisDirectory string) (evidence succession.Evidence, err error) {
 	if _, evidence.Chain, err = genesis.Load(f.predecessorPath); err != nil {
 		return evidence, err
 	}
 	if f.dataDirectory != "" {
-		stored, err := node.ReadStoredFinality(f.dataDirectory, evidence.Chain)
-		if err != nil {
+		if f.stored, err = node.ReadStoredFinality(f.dataDirectory, evidence.Chain); err != nil {
 			return evidence, err
 		}
-		evidence.OwnFinal, evidence.HasOwnAlarm, evidence.OwnInvalid = &stored.Latest.Header, stored.HasAlarm, stored.Invalid
+		evidence.OwnFinal, evidence.HasOwnAlarm, evidence.Headers = &f.stored.Latest.Header, f.stored.HasAlarm, f.stored.RecentHeaders
+		if f.stored.Invalid != nil {
+			evidence.OwnInvalid = &f.stored.Invalid.Certificate.Header
+		}
+	}
+	if err := evidence.LoadInvalidBlock(genesisDirectory); err != nil {
+		return evidence, err
 	}
 	if f.statementDirectory != "" {
 		evidence.Statements, err = succession.LoadStatements(f.statementDirectory, evidence.Chain)
 	}
 	return evidence, err
+}
+
+// saveInvalidBlock passes the proof against the block that file reverts on to the operators whose nodes lack it.
+func (f *successionFlags) saveInvalidBlock(file *protocol.Genesis, genesisDirectory string) error {
+	invalid := f.stored.Invalid
+	if invalid == nil || invalid.Certificate.Header.ParentHash != file.Spec.Predecessor.HeaderHash {
+		return nil
+	}
+	f.output.PrintProgress("writing %s; hand it to every operator with the genesis", succession.InvalidBlockFileName)
+	return invalid.Save(genesisDirectory, f.stored.RecentHeaders)
 }

@@ -26,6 +26,10 @@ type Evidence struct {
 	HasOwnAlarm bool
 	// OwnInvalid is a final header against which this node has a valid fraud proof, or nil.
 	OwnInvalid *protocol.Header
+	// SuppliedInvalid is such a header from the successor's assembler, or nil.
+	SuppliedInvalid *protocol.Header
+	// Headers may link a later certificate to an invalid block. They need not be verified: only their hashes count.
+	Headers []*protocol.Header
 }
 
 // CheckLastBlock returns nil if no block after the final block start has a certificate, or can ever get one.
@@ -48,7 +52,7 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 		}
 	}
 	if len(isInvalid) > 0 {
-		return fmt.Errorf("%w: the successor reverts number %d, which has a certificate and a valid fraud proof, and its descendants", ErrUnproven, e.OwnInvalid.Number)
+		return fmt.Errorf("%w: the successor reverts number %d, which has a certificate and a valid fraud proof, and its descendants", ErrUnproven, start.Number+1)
 	}
 	if e.HasOwnAlarm {
 		return fmt.Errorf("%w: this operator's node has an alarm, so too much stake is dishonest for stop statements to exclude one", ErrUnproven)
@@ -63,15 +67,19 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 	return err
 }
 
-// findInvalidBlocks returns the hashes of OwnInvalid and of the headers that are known to descend from it, if it is the child of start.
+// findInvalidBlocks returns the hashes of the invalid final children of start, and of the headers that are known to descend from them.
 func (e *Evidence) findInvalidBlocks(start protocol.Predecessor) map[protocol.Hash]bool {
-	if e.OwnInvalid == nil || e.OwnInvalid.ParentHash != start.HeaderHash {
-		return nil
+	isInvalid := map[protocol.Hash]bool{}
+	for _, invalid := range []*protocol.Header{e.OwnInvalid, e.SuppliedInvalid} {
+		if invalid != nil && invalid.ParentHash == start.HeaderHash {
+			isInvalid[invalid.Hash()] = true
+		}
 	}
-	isInvalid, headers := map[protocol.Hash]bool{e.OwnInvalid.Hash(): true}, []*protocol.Header{cmp.Or(e.OwnFinal, e.OwnInvalid)}
+	headers := append(slices.Clone(e.Headers), e.OwnFinal)
 	for _, statement := range e.Statements {
-		headers = append(headers, statement.Final)
+		headers = append(append(headers, statement.Final), statement.RecentHeaders...)
 	}
+	headers = slices.DeleteFunc(headers, func(header *protocol.Header) bool { return header == nil })
 	slices.SortFunc(headers, func(a, b *protocol.Header) int { return cmp.Compare(a.Number, b.Number) })
 	for _, header := range headers {
 		if isInvalid[header.ParentHash] {

@@ -15,22 +15,22 @@ func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
 	earlier, start, fork, later := &protocol.Header{Number: 4}, &protocol.Header{Number: 5}, &protocol.Header{Number: 5, Height: 6}, &protocol.Header{Number: 6}
 	type statements = []*VerifiedStatement
 	a, b, c, d := &chain.Hosts[0], &chain.Hosts[1], &chain.Hosts[2], &chain.Hosts[3]
-	quorum := statements{{a, 5, start}, {b, 5, earlier}, {c, 4, earlier}}
+	quorum := statements{{a, 5, start, nil}, {b, 5, earlier, nil}, {c, 4, earlier, nil}}
 	for name, test := range map[string]struct {
 		statements statements
 		ownFinal   *protocol.Header
 		expected   error
 	}{
 		"exact quorum":                     {quorum, earlier, nil},
-		"minority voted two numbers ahead": {append(statements{{d, 7, start}}, quorum...), nil, nil},
+		"minority voted two numbers ahead": {append(statements{{d, 7, start, nil}}, quorum...), nil, nil},
 		"one checker short":                {quorum[:2], start, ErrUnproven},
 		"repeated host":                    {statements{quorum[0], quorum[0]}, nil, ErrUnproven},
-		"vote with an unseen certificate":  {statements{{a, 6, start}, {b, 5, start}, {c, 5, start}, {d, 5, start}}, nil, ErrUnproven},
-		"later certificate on one host":    {append(statements{{d, 6, later}}, quorum...), nil, ErrReverts},
+		"vote with an unseen certificate":  {statements{{a, 6, start, nil}, {b, 5, start, nil}, {c, 5, start, nil}, {d, 5, start, nil}}, nil, ErrUnproven},
+		"later certificate on one host":    {append(statements{{d, 6, later, nil}}, quorum...), nil, ErrReverts},
 		"later certificate in own data":    {nil, later, ErrReverts},
 		"fork":                             {quorum, fork, ErrReverts},
 	} {
-		evidence, predecessor := Evidence{chain, test.statements, test.ownFinal, false, nil}, protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}
+		evidence, predecessor := Evidence{Chain: chain, Statements: test.statements, OwnFinal: test.ownFinal}, protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}
 		if err := evidence.CheckLastBlock(predecessor); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
 		}
@@ -47,7 +47,7 @@ func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
 	grandchild := &protocol.Header{Number: 7, ParentHash: child.Hash()}
 	sibling := &protocol.Header{Number: 6, Height: 1, ParentHash: start.Hash()}
 	for invalid, expected := range map[*protocol.Header]error{child: ErrUnproven, sibling: ErrReverts, grandchild: ErrReverts, nil: ErrReverts} {
-		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{&chain.Hosts[0], 7, grandchild}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
+		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{&chain.Hosts[0], 7, grandchild, nil}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, expected) {
 			t.Errorf("with the invalid header %v the error is %v, expected %v", invalid, err, expected)
 		}
@@ -75,7 +75,7 @@ func TestOnlyDescendantsOfTheInvalidBlockMayBeReverted(t *testing.T) {
 	} {
 		evidence := Evidence{Chain: chain, OwnFinal: test.ownFinal, HasOwnAlarm: true, OwnInvalid: invalid}
 		for _, final := range test.finals {
-			evidence.Statements = append(evidence.Statements, &VerifiedStatement{&chain.Hosts[0], final.Number, final})
+			evidence.Statements = append(evidence.Statements, &VerifiedStatement{&chain.Hosts[0], final.Number, final, nil})
 		}
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, err, test.expected)

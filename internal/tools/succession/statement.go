@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	statementFormat = "bucketchain/stop-statement/v1"
-	statementSuffix = ".stop.json"
+	statementFormat = "bucketchain/stop-statement/v2"
+	// statementFormat1 has no Statement.RecentHeaders.
+	statementFormat1 = "bucketchain/stop-statement/v1"
+	statementSuffix  = ".stop.json"
 )
 
 // Statement is a host's signed promise that it has voted on no number above LastNumber, and never will.
@@ -29,6 +31,8 @@ type Statement struct {
 	// Certificate is the host's latest, encoded. The signature covers it, so that nobody can substitute an older one.
 	Certificate []byte             `json:"certificate"`
 	Signature   protocol.Signature `json:"signature"`
+	// RecentHeaders holds encoded headers that precede Certificate. Their hashes link them, so they need no signature.
+	RecentHeaders [][]byte `json:"recent_headers,omitempty"`
 }
 
 // VerifiedStatement is the content of a valid Statement.
@@ -36,12 +40,14 @@ type VerifiedStatement struct {
 	Host       *protocol.Host
 	LastNumber uint64
 	Final      *protocol.Header
+	// RecentHeaders is not verified.
+	RecentHeaders []*protocol.Header
 }
 
 // SignStatement signs with all checkers of host. The caller has made lastNumber durable in the signing record.
-func SignStatement(chain *protocol.Chain, host int, keys protocol.CheckerKeys, lastNumber uint64, latest *protocol.Certificate) *Statement {
+func SignStatement(chain *protocol.Chain, host int, keys protocol.CheckerKeys, lastNumber uint64, latest *protocol.Certificate, recentHeaders ...*protocol.Header) *Statement {
 	group := buildSignerGroup(chain, host, lastNumber, &latest.Header)
-	return &Statement{statementFormat, chain.ID, chain.Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers)}
+	return &Statement{statementFormat, chain.ID, chain.Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers), encodeHeaders(recentHeaders)}
 }
 
 func buildSignerGroup(chain *protocol.Chain, host int, lastNumber uint64, final *protocol.Header) protocol.SignerGroup {
@@ -79,7 +85,7 @@ func LoadStatements(directory string, chain *protocol.Chain) ([]*VerifiedStateme
 
 func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, error) {
 	var statement Statement
-	if err := durablefile.ReadJSON(path, statementFormat, &statement); err != nil {
+	if err := durablefile.ReadJSON(path, statementFormat, &statement, statementFormat1); err != nil {
 		return nil, err
 	}
 	host := slices.IndexFunc(chain.Hosts, func(host protocol.Host) bool { return host.Name == statement.HostName })
@@ -87,12 +93,12 @@ func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, erro
 		return nil, fmt.Errorf("%s is from host %.64q of chain %s, expected a host of chain %s", path, statement.HostName, statement.ChainID, chain.ID)
 	}
 	var latest protocol.Certificate
-	err := protocol.Decode(statement.Certificate, &latest)
-	if err == nil {
+	headers, err := decodeHeaders(statement.RecentHeaders)
+	if err = cmp.Or(err, protocol.Decode(statement.Certificate, &latest)); err == nil {
 		err = cmp.Or(chain.VerifyCertificate(&latest), chain.VerifyCheckerSignature(statement.Signature, buildSignerGroup(chain, host, statement.LastNumber, &latest.Header)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &VerifiedStatement{&chain.Hosts[host], statement.LastNumber, &latest.Header}, nil
+	return &VerifiedStatement{&chain.Hosts[host], statement.LastNumber, &latest.Header, headers}, nil
 }
