@@ -23,8 +23,9 @@ if a producer has kept its body files. A stall whose body no peer supplies now s
 
 ## Logs without body files
 
-A review suspected that an upgrade during a stall writes no body file for a block on which the producer is already locked. It does: each start validates the stored bodies of the open height again, and so stores them in both places.
-`TestStartWritesTheMissingBodyFileOfADecidedBlock` shows that.
+A review suspected that an upgrade during a stall writes no body file for a block on which the producer is already locked. The first test seemed to disprove that, because a start validates and stores the bodies of the open height again.
+But at pipeline depth 2 the next height stays closed without peers, and its decided block had no file. A start now writes the file of each undecided body that only the database has, which also replaces a damaged file.
+`TestStartWritesTheMissingBodyFileOfADecidedBlock` shows it with `-pipeline-depth 2`.
 
 The halt remains if every producer with the block keeps `ordering.log` and loses both `database/` and its body files, or loses `database/` before that first start. The first rejected option above is the only way out, and it is unsafe.
 `TestKnownBugOrderingLogsWithoutAnyCopyOfTheirBlockHaltFinality` shows it.

@@ -59,7 +59,8 @@ type BodyLog struct {
 	firstHeight, nextIndex, nextSequence uint64
 }
 
-// OpenBodyLog puts the bodies from firstHeight on into store, if it lacks them. It ignores a torn or damaged file.
+// OpenBodyLog puts the bodies from firstHeight on into store, if it lacks them, and writes the files of those that
+// only store has. It ignores a torn or damaged file.
 func OpenBodyLog(environment *environment.Environment, fileSystem storage.FileSystem, store *blockstore.Store, firstHeight uint64) (*BodyLog, error) {
 	l := &BodyLog{environment: environment, fileSystem: fileSystem, firstHeight: firstHeight}
 	names, err := fileSystem.ListFiles()
@@ -96,7 +97,30 @@ func OpenBodyLog(environment *environment.Environment, fileSystem storage.FileSy
 			}
 		}
 	}
-	return l, nil
+	return l, l.writeMissingFiles(store, records)
+}
+
+// writeMissingFiles covers the data of release 0.2.0, and damaged files. An instance stores its bodies again when it
+// opens, but a pipelined one stays closed during a stall.
+func (l *BodyLog) writeMissingFiles(store *blockstore.Store, records []*bodyRecord) error {
+	for height := l.firstHeight; height <= l.firstHeight+protocol.MaxPipelineDepth; height++ {
+		for _, hash := range store.ListBodies(height) {
+			if slices.ContainsFunc(records, func(record *bodyRecord) bool { return record.Body.Header.Hash() == hash }) {
+				continue
+			}
+			body, err := store.GetBody(height, hash)
+			if errors.Is(err, blockstore.ErrCorrupt) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			file, record := l.assignFile(body)
+			if file.size, err = l.writeRecord(file.name, file.size, record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // decodeBodyFile returns nil if the checksum does not match.
@@ -125,31 +149,42 @@ func (r *bodyRecord) encode() []byte {
 
 func (l *BodyLog) isSpare(file *bodyFile) bool { return !file.isWriting && file.height < l.firstHeight }
 
-// putBody runs onDurable once body is synced.
-func (l *BodyLog) putBody(body *blockstore.Body, onDurable func()) {
+// assignFile returns a spare or new file for body, and the record to write there.
+func (l *BodyLog) assignFile(body *blockstore.Body) (*bodyFile, *bodyRecord) {
 	index := slices.IndexFunc(l.files, l.isSpare)
 	if index < 0 {
 		index, l.files = len(l.files), append(l.files, &bodyFile{name: BodyFilePrefix + strconv.FormatUint(l.nextIndex, 10)})
 		l.nextIndex++
 	}
 	file, record := l.files[index], &bodyRecord{Sequence: l.nextSequence, Body: body, Transfers: body.Transfers}
-	file.height, file.isWriting = body.Header.Height, true
+	file.height = body.Header.Height
 	l.nextSequence++
+	return file, record
+}
+
+// putBody runs onDurable once body is synced.
+func (l *BodyLog) putBody(body *blockstore.Body, onDurable func()) {
+	file, record := l.assignFile(body)
+	file.isWriting = true
 	name, size := file.name, file.size
-	l.environment.Write(func() error {
-		content := record.encode()
-		if err := l.overwriteFile(name, size, content); err != nil {
-			return fmt.Errorf("writing %s: %w", name, err)
-		}
-		size = max(size, len(content))
-		return nil
+	l.environment.Write(func() (err error) {
+		size, err = l.writeRecord(name, size, record)
+		return err
 	}, func() {
 		file.size, file.isWriting = size, false
 		onDurable()
 	})
 }
 
-// overwriteFile runs outside the loop. size is bodyFile.size.
+// writeRecord runs outside the loop. It takes and returns bodyFile.size.
+func (l *BodyLog) writeRecord(name string, size int, record *bodyRecord) (int, error) {
+	content := record.encode()
+	if err := l.overwriteFile(name, size, content); err != nil {
+		return size, fmt.Errorf("writing %s: %w", name, err)
+	}
+	return max(size, len(content)), nil
+}
+
 func (l *BodyLog) overwriteFile(name string, size int, content []byte) error {
 	file, err := l.fileSystem.OpenFile(name, int64(size))
 	if err != nil {
