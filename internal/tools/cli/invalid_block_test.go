@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
@@ -17,21 +16,14 @@ import (
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
-// writeDataDirectory stores the certificates of blocks. With a proof, it also stores the alarm about the first block.
-func (f *fixture) writeDataDirectory(name string, chain *protocol.Chain, proof *protocol.FraudProof, blocks ...*testchain.Block) string {
+// writeDataDirectory stores the certificates of blocks.
+func (f *fixture) writeDataDirectory(name string, chain *protocol.Chain, blocks ...*testchain.Block) string {
 	database, err := storage.OpenDatabase(f.getPath(name+"/database"), storage.HostProfile, slog.New(slog.DiscardHandler))
 	f.requireSuccess(err)
 	store, err := records.Open(database, chain, records.NewArchiveRetention())
 	f.requireSuccess(err)
 	for _, block := range blocks {
 		f.requireSuccess(store.PutCertificate(block.Certificate))
-	}
-	if proof != nil {
-		_, err := store.PutFraudProof(proof, &protocol.FraudError{})
-		f.requireSuccess(err)
-		alarm, err := cbor.Marshal(map[string]any{"Version": 2, "Reason": "fraud", "Evidence": map[string]any{"Certificates": []*protocol.Certificate{blocks[0].Certificate}}})
-		f.requireSuccess(err)
-		f.requireSuccess(database.Write(storage.Entry{Key: []byte("alarm"), Value: alarm}))
 	}
 	f.requireSuccess(database.Close())
 	return f.getPath(name)
@@ -66,10 +58,8 @@ func TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock(t *testing.
 
 	command := &cobra.Command{}
 	command.SetErr(io.Discard)
-	assembler := &successionFlags{
-		output: NewOutput(command), predecessorPath: f.getPath("first.json"), acceptsRisk: true,
-		dataDirectory: f.writeDataDirectory("gateway", first.Chain, invalid.BuildFraudProof(0), invalid),
-	}
+	f.storeFraudProof(first.Chain, invalid.Certificate, invalid.BuildFraudProof(0))
+	assembler := &successionFlags{output: NewOutput(command), predecessorPath: f.getPath("first.json"), dataDirectory: f.directory, acceptsRisk: true}
 	f.requireSuccess(assembler.verifySuccession(successor.Genesis, f.directory))
 	f.requireSuccess(assembler.saveInvalidBlock(successor.Genesis, f.directory))
 	f.requireOutput(verifyStatement(invalid))
@@ -79,7 +69,7 @@ func TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock(t *testing.
 	// A later certificate is excused only if headers link it to the invalid block.
 	f.requireFailure(revertMessage, verifyStatement(grandchild))
 	f.requireOutput(verifyStatement(grandchild, &child.Header))
-	f.requireOutput(verify("--accept-revert-risk", "--predecessor-data", f.writeDataDirectory("host", first.Chain, nil, child, grandchild)))
+	f.requireOutput(verify("--accept-revert-risk", "--predecessor-data", f.writeDataDirectory("host", first.Chain, child, grandchild)))
 	f.requireFailure(revertMessage, verifyStatement(first.BuildBlock(valid), &child.Header, &valid.Header))
 
 	// The assembler is not trusted.

@@ -50,7 +50,7 @@ func TestPredecessorDataExcusesOnlyAFinalBlockWithAFraudProof(t *testing.T) {
 		f := &fixture{t: t, directory: t.TempDir()}
 		f.requireSuccess(genesis.Create(f.getPath(genesis.FileName), network.Genesis))
 		f.storeFraudProof(network.Chain, final.Certificate, invalid.BuildFraudProof(blockstore.FindBucket(invalid.Descriptors, 0)))
-		evidence, err := (&successionFlags{predecessorPath: f.getPath(genesis.FileName), dataDirectory: f.directory}).loadEvidence()
+		evidence, err := (&successionFlags{predecessorPath: f.getPath(genesis.FileName), dataDirectory: f.directory}).loadEvidence(f.directory)
 		f.requireSuccess(err)
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: start.Header.Number, HeaderHash: start.Header.Hash()}); !errors.Is(err, expected) {
 			t.Errorf("after a final block with %d transfers the error is %v, expected %v", len(final.Transfers), err, expected)
