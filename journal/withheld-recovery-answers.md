@@ -8,7 +8,7 @@ Only 60% answer its query, so it never signed again, and no list got a quorum wh
 The host needs one fact: a final block whose header did not exist at its start. Every header already commits to something that can be shown to be new, the certificate that it names.
 
 A host without a record or a quorum of answers looks at each new head. It counts the signers of the head's named certificate whose hosts answered, while not recovering, with a signed height below that certificate's.
-If they are at least 2q - N checkers, for a pool of N with the quorum q, it signs lists of slots above that head. It does not vote, creates no record, and keeps asking. `detail` says so, and names the hosts that have not answered.
+If they are at least 2q - N checkers, for a pool of N with the quorum q, it signs lists of slots above that head. It does not vote, and keeps asking. `detail` says so, and names the hosts that have not answered.
 
 ## Safety
 
@@ -17,9 +17,8 @@ If they are at least 2q - N checkers, for a pool of N with the quorum q, it sign
 3. Let n be its number. One block is final at n, so n was not final at the start. The host signs a list only for a final slot and anchor, and votes only on the child of a final block.
    So every forgotten list has a slot and an anchor below n, and every forgotten vote a number of at most n.
 4. A list of a slot above n therefore conflicts with no forgotten acknowledgement, and no forgotten vote is in its window.
-5. These signatures are stored only in memory. If the host later recovers by the normal path, its new record has them. If it restarts first, it has no record, and both paths assume that it has forgotten signatures.
+5. These signatures go to a [partial record](list-signatures-without-a-record.md), and any later record has them. After a restart it counts as lost, so both paths assume that the host has forgotten signatures.
 
-An import of an older export or `record create` in that state gives a record without those confirmations, which is an [old record](old-disks-lose-a-list.md).
 A host that has lost every copy of a stop statement may confirm a list for its last number. That list promises nothing false, since its deadline never becomes final.
 
 `TestFreshHeadRule` in the model has four mutations that fail at both depths: a lower threshold, answers at the certificate's height, answers of recovering hosts, and any certificate of the block in place of the named one.

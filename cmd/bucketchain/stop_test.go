@@ -21,9 +21,11 @@ func TestLastNumberAppliesToEveryDataDirectory(t *testing.T) {
 	runBinary(t, split(stop)...)
 
 	runBinary(t, split("checker record import record.json --data-dir new-disk")...)
+	requireRefusal(t, "first run the host there", split(stop+" --data-dir new-disk")...)
 	host := startBinary(t, split("checker --data-dir new-disk")...)
 	waitUntil(t, "the last number in the moved record", func() bool {
 		return strings.Contains(readFile(t, "new-disk/signing-record.log"), `"last_number":1000`)
 	})
 	host.terminate(t)
+	runBinary(t, split(stop+" --data-dir new-disk")...)
 }

@@ -1,13 +1,10 @@
 package checker_test
 
 import (
-	"errors"
-	"io/fs"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
@@ -31,9 +28,14 @@ func TestWipedHostConfirmsListsWhileAnswersAreWithheld(t *testing.T) {
 		n.obtainList(n.hosts[1], transfer, nil)
 		n.requireNotReady(wiped.GetStatus(), "signing only inclusion lists")
 		n.requireNotReady(wiped.GetStatus(), "(no answer from: checker-7, checker-8, checker-9)")
-		// With a record, the next start would trust it and vote.
-		if _, err := wiped.fileSystem.ReadFile(signer.FileName); !errors.Is(err, fs.ErrNotExist) {
-			t.Fatalf("reading the signing record has the error %v, expected that it does not exist", err)
+		// The next start must not trust the partial record and vote.
+		n.crashHosts(wiped)
+		n.sent = nil
+		n.startHosts(wiped)
+		n.waitForBlocks(7, 12*time.Second)
+		n.requireNotReady(wiped.GetStatus(), "recovering without a signing record, and signing only inclusion lists")
+		if votes := listSent[wire.Vote](n.network, wiped, 0); len(votes) > 0 {
+			t.Fatalf("the host sent %d votes with a partial record", len(votes))
 		}
 		n.isDropped = nil
 		n.waitUntilReady(10*time.Second, wiped)

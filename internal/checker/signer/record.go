@@ -42,6 +42,8 @@ type record struct {
 	PeerLimits map[int]wire.SigningLimit `json:"peer_limits,omitempty"`
 	// IsForced reports that ForceCreateRecord made this record and that it has no vote, so it does not bound earlier votes.
 	IsForced bool `json:"is_forced,omitzero"`
+	// IsPartial reports that the host has lost its record, and that this one has only what it has signed since. It counts as lost.
+	IsPartial bool `json:"is_partial,omitzero"`
 	// Alarm, if not empty, is the reason for which the host never signs again on this chain.
 	Alarm string `json:"alarm,omitempty"`
 }
@@ -88,7 +90,7 @@ func (l *requiredList) getFirstAnchor() uint64 { return max(l.getSlot(), l.First
 
 // getVersion returns the lowest version of the JSON form that can hold r. The log and exports share that form.
 func (r *record) getVersion() int {
-	if len(r.PeerLimits) > 0 || r.IsForced || r.CopiedLastNumber != nil {
+	if len(r.PeerLimits) > 0 || r.IsForced || r.IsPartial || r.CopiedLastNumber != nil {
 		return 2
 	}
 	return 1
@@ -185,6 +187,7 @@ func (r *record) merge(other *record) {
 	}
 	r.VotedNumber = max(r.VotedNumber, other.VotedNumber)
 	r.IsForced = (r.IsForced || other.IsForced) && r.VotedNumber == 0
+	r.IsPartial = r.IsPartial || other.IsPartial
 	r.Floors = Floors{max(r.MinHeight, other.MinHeight), max(r.MinNumber, other.MinNumber), max(r.MinSlot, other.MinSlot)}
 	switch height := other.getHeight(); {
 	case height > r.getHeight():

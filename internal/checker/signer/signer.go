@@ -46,10 +46,13 @@ type Signer struct {
 	options  Options
 	checkers []uint32
 	// record includes the changes that are not durable yet.
-	record    *record
-	hasRecord bool
-	isEnabled bool
-	// isSigningOnlyLists is set from EnableLists until Enable. The record is then lost, and changes only in memory.
+	record *record
+	// hasLog reports that the log exists, or that a write will create it.
+	hasLog bool
+	// needsRewrite makes the next write replace the log.
+	needsRewrite bool
+	isEnabled    bool
+	// isSigningOnlyLists is set from EnableLists until Enable. The record is then partial.
 	isSigningOnlyLists bool
 	// enforcedListCount is the count of calls of EnforceList.
 	enforcedListCount int
@@ -89,7 +92,7 @@ func Open(options Options) (*Signer, error) {
 	if stored.LastNumber != nil {
 		options.Logger.Warn("a stop statement ends signing on this chain", "last_number", *stored.LastNumber)
 	}
-	s := &Signer{options: options, record: stored, log: log, hasRecord: log != nil}
+	s := &Signer{options: options, record: stored, log: log, hasLog: log != nil, needsRewrite: log == nil}
 	for checker, end := options.Chain.CheckerRange(options.Host); checker < end; checker++ {
 		s.checkers = append(s.checkers, checker)
 	}
@@ -107,8 +110,8 @@ func (s *Signer) Close() error {
 	return s.log.Close()
 }
 
-// HasRecord reports whether a record existed at Open or has been created since.
-func (s *Signer) HasRecord() bool { return s.hasRecord }
+// HasRecord reports whether a record that is not partial existed at Open or has been created since.
+func (s *Signer) HasRecord() bool { return !s.record.IsPartial }
 
 // ListCheckers returns the host's pool indexes in ascending order. The caller must not modify them.
 func (s *Signer) ListCheckers() []uint32 { return s.checkers }
@@ -116,14 +119,17 @@ func (s *Signer) ListCheckers() []uint32 { return s.checkers }
 // Enable ends recovery. It raises the floors, and creates the record if it was lost.
 func (s *Signer) Enable(floors Floors) {
 	s.isEnabled, s.isSigningOnlyLists = true, false
+	if s.record.IsPartial {
+		s.record.IsPartial, s.needsRewrite = false, true
+	}
 	s.apply(&record{Floors: floors})
 }
 
-// EnableLists allows signatures on lists of minSlot and above, but no vote, while the record is lost. It creates no
-// record, so the next start again assumes that the host has forgotten signatures.
+// EnableLists allows signatures on lists of minSlot and above, but no vote, while the record is lost. They go to a partial
+// record, so an import keeps them, and the next start again assumes that the host has forgotten signatures.
 func (s *Signer) EnableLists(minSlot uint64) {
 	s.isSigningOnlyLists = true
-	s.merge(&record{Floors: Floors{MinSlot: minSlot}})
+	s.apply(&record{Floors: Floors{MinSlot: minSlot}})
 }
 
 // IsSigningOnlyLists reports whether EnableLists was called, and Enable was not.
@@ -132,9 +138,9 @@ func (s *Signer) IsSigningOnlyLists() bool { return s.isSigningOnlyLists }
 // RaiseAlarm stops signing on this chain for good. The first reason is kept in the record, if there is one.
 func (s *Signer) RaiseAlarm(reason string) { s.applyOrDefer(&record{Alarm: reason}) }
 
-// applyOrDefer is apply, but leaves the write to Enable if the record is lost, since only Enable may create one.
+// applyOrDefer is apply, but without a log it leaves the write to Enable or EnableLists, since only they may create one.
 func (s *Signer) applyOrDefer(change *record) {
-	if s.hasRecord {
+	if s.hasLog {
 		s.apply(change)
 	} else {
 		s.merge(change)
@@ -174,7 +180,7 @@ func (s *Signer) apply(change *record) {
 		change.ChainID = s.options.Chain.ID
 	}
 	s.merge(change)
-	s.queued.entries = append(s.queued.entries, change.encode())
+	s.queued.entries, s.hasLog = append(s.queued.entries, change.encode()), true
 	s.startWrite()
 }
 
@@ -200,12 +206,12 @@ func (s *Signer) startWrite() {
 	}
 	written := s.queued
 	s.queued, s.inFlight = batch{}, &written
-	entries, isWhole := written.entries, needsCompaction || !s.hasRecord
+	entries, isWhole := written.entries, needsCompaction || s.needsRewrite
 	for _, entry := range entries {
 		s.appendedSize += len(entry)
 	}
 	if isWhole {
-		entries, s.appendedSize, s.hasRecord = [][]byte{s.record.encode()}, 0, true
+		entries, s.appendedSize, s.needsRewrite = [][]byte{s.record.encode()}, 0, false
 	}
 	s.options.Loop.Go(func() func() {
 		err := s.writeLog(entries, isWhole)

@@ -24,10 +24,12 @@ func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host
 	if err != nil {
 		return 0, err
 	}
-	if log == nil {
+	if log != nil {
+		defer func() { err = errors.Join(err, log.Close()) }()
+	}
+	if stored.IsPartial {
 		return 0, newRefusal("the signing record is lost, so the host does not know its votes")
 	}
-	defer func() { err = errors.Join(err, log.Close()) }()
 	if stored.IsForced {
 		return 0, newRefusal("the signing record is from 'record create' and has no vote, so the host does not know its votes")
 	}

@@ -43,17 +43,26 @@ func createRecordLog(fileSystem storage.FileSystem, content *record) error {
 
 // ForceCreateRecord gives a host that lost its record an empty one. It is the operator's exit from the halt that
 // follows the loss of a third of stake's records. The host then trusts the empty record as it would an old one,
-// so it may count toward the dishonest stake at the undecided height. The error wraps fs.ErrExist if a record exists.
+// so it may count toward the dishonest stake at the undecided height. It keeps the contents of a partial record.
+// The error wraps fs.ErrExist if any other record exists.
 func ForceCreateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) error {
-	log, empty, err := openRecord(fileSystem, chain, host, slog.Default())
+	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
 	if err != nil {
 		return err
 	}
-	if log != nil {
+	if !stored.IsPartial {
 		return errors.Join(fmt.Errorf("signing record %s: %w", FileName, fs.ErrExist), log.Close())
 	}
-	empty.IsForced = true
-	return createRecordLog(fileSystem, empty)
+	stored.IsPartial, stored.IsForced = false, true
+	return replaceRecord(fileSystem, log, stored)
+}
+
+// replaceRecord makes content the whole record, and closes log. It creates the log if that is nil.
+func replaceRecord(fileSystem storage.FileSystem, log *storage.FileLog, content *record) error {
+	if log == nil {
+		return createRecordLog(fileSystem, content)
+	}
+	return errors.Join(log.Replace(content.encode()), log.Close())
 }
 
 // ExportRecord returns the record as JSON. The host must be stopped. The error wraps fs.ErrNotExist if there is none.
@@ -81,15 +90,11 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int
 	if err != nil {
 		return err
 	}
+	isPartial := stored.IsPartial && imported.IsPartial
 	stored.merge(imported)
-	stored.ChainID = chain.ID
+	stored.ChainID, stored.IsPartial = chain.ID, isPartial
 	stored.prune(chain)
-	if log != nil {
-		err = errors.Join(log.Replace(stored.encode()), log.Close())
-	} else {
-		err = createRecordLog(fileSystem, stored)
-	}
-	if err != nil {
+	if err := replaceRecord(fileSystem, log, stored); err != nil {
 		return err
 	}
 	return removeExportMarker(fileSystem)
@@ -162,9 +167,9 @@ func readRecord(fileSystem storage.FileSystem, logger *slog.Logger) (*storage.Fi
 }
 
 // openRecord returns the host's record, compacted. If the record is lost, it returns a nil log
-// and an empty record. A record that its two copies cannot restore counts as lost and is renamed.
+// and an empty partial record. A record that its two copies cannot restore counts as lost and is renamed.
 func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, logger *slog.Logger) (*storage.FileLog, *record, error) {
-	owner := &record{ChainID: chain.ID, NodeKey: chain.Hosts[host].NodeKey}
+	owner := &record{ChainID: chain.ID, NodeKey: chain.Hosts[host].NodeKey, IsPartial: true}
 	log, stored, err := readRecord(fileSystem, logger)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -55,8 +55,8 @@ func (o *observer) isForgottenBeyondAssumption(l *list) bool {
 
 // recordForgottenLists notes the lists that the host n has confirmed and that the signing record on restored lacks.
 func (o *observer) recordForgottenLists(n *node, restored disk) {
-	exported, err := signer.ExportRecord(restored.files.Clone())
-	if err != nil {
+	exported := exportCompleteRecord(restored)
+	if exported == nil {
 		return // A host without a record recovers without trusting one, so no omission is excused.
 	}
 	for _, l := range o.certifiedLists {
@@ -64,6 +64,15 @@ func (o *observer) recordForgottenLists(n *node, restored disk) {
 			n.forgottenLists = append(n.forgottenLists, l.hash)
 		}
 	}
+}
+
+// exportCompleteRecord returns the signing record on source as JSON, or nil if it is lost or partial.
+func exportCompleteRecord(source disk) []byte {
+	exported, err := signer.ExportRecord(source.files.Clone())
+	if err != nil || bytes.Contains(exported, []byte(`"is_partial"`)) {
+		return nil
+	}
+	return exported
 }
 
 // listResults returns the results of id in the valid block b. A listed transfer can be skipped and then execute.

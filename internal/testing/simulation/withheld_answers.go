@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
@@ -48,7 +47,7 @@ func (s *simulation) injectWithheldAnswers() {
 // checkConfirmationWithoutRecord: a host without a signing record confirms no list of a slot that was final at its start,
 // unless a final block has resolved it.
 func (o *observer) checkConfirmationWithoutRecord(host *node, l *list) {
-	if names, _ := host.disk.files.ListFiles(); slices.Contains(names, signer.FileName) { // It never fails.
+	if exportCompleteRecord(host.disk) != nil {
 		return
 	}
 	o.count(counterListWithoutRecord)

@@ -38,6 +38,9 @@ then hold the number too, and return it if this machine is lost.`,
 		if !flags.Changed("number") {
 			number = nil
 		}
+		if err := node.CheckDataDirectory(directory.GetPath("")); err != nil {
+			return fmt.Errorf("%w; an imported record may lack later votes, so first run the host there until it has the latest final block", err)
+		}
 		stored, err := node.ReadHostFinality(directory, member.Chain)
 		if err != nil {
 			return err
