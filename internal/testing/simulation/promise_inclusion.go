@@ -55,8 +55,8 @@ func (o *observer) isForgottenBeyondAssumption(l *list) bool {
 
 // recordForgottenLists notes the lists that the host n has confirmed and that the signing record on restored lacks.
 func (o *observer) recordForgottenLists(n *node, restored disk) {
-	exported := exportCompleteRecord(restored)
-	if exported == nil {
+	exported, err := signer.ExportRecord(restored.files.Clone())
+	if err != nil || !hasCompleteRecord(restored) {
 		return // A host without a record recovers without trusting one, so no omission is excused.
 	}
 	for _, l := range o.certifiedLists {
@@ -66,13 +66,10 @@ func (o *observer) recordForgottenLists(n *node, restored disk) {
 	}
 }
 
-// exportCompleteRecord returns the signing record on source as JSON, or nil if it is lost or partial.
-func exportCompleteRecord(source disk) []byte {
-	exported, err := signer.ExportRecord(source.files.Clone())
-	if err != nil || bytes.Contains(exported, []byte(`"is_partial"`)) {
-		return nil
-	}
-	return exported
+// hasCompleteRecord reports whether source has a signing record that is not partial. It reads a clone, which has no injected faults.
+func hasCompleteRecord(source disk) bool {
+	content, err := source.files.Clone().ReadFile(signer.FileName)
+	return err == nil && !bytes.Contains(content, []byte(`"is_partial"`))
 }
 
 // listResults returns the results of id in the valid block b. A listed transfer can be skipped and then execute.

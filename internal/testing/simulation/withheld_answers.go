@@ -47,7 +47,7 @@ func (s *simulation) injectWithheldAnswers() {
 // checkConfirmationWithoutRecord: a host without a signing record confirms no list of a slot that was final at its start,
 // unless a final block has resolved it.
 func (o *observer) checkConfirmationWithoutRecord(host *node, l *list) {
-	if exportCompleteRecord(host.disk) != nil {
+	if hasCompleteRecord(host.disk) {
 		return
 	}
 	o.count(counterListWithoutRecord)
