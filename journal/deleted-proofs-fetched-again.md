@@ -4,7 +4,7 @@ An independent test of the operator's tools lowered a host's `sealed_fraud_size`
 old proofs for as long as it ran, and each displaced a newer one. Only listings checked the retention, and notices did not.
 
 A node now pulls an offered proof only if it fits beside the stored ones that are at least as new, or concerns the latest final height or a later one. The second condition keeps proofs
-with invented future heights from displacing the one that a void needs. A proof that is pushed, submitted or found locally is always stored.
+with invented future heights from displacing the one that a void needs. A proof that is pushed, submitted or found locally is always stored, and [one against a final header](full-budget-hides-an-alarm.md) is always pulled.
 
 | Rejected | Reason |
 |---|---|

@@ -47,6 +47,7 @@ func (g *Gossip) startListingIfDue(peer wire.Peer, notice *wire.GossipNotice) {
 func (g *Gossip) handleProofList(peer wire.Peer, page *wire.ProofList) {
 	if state := &g.peers[peer]; state.listing != nil && state.listing.page == nil && page.After == state.listedSequence && len(page.Offers) <= listingPageSize {
 		state.listing.page, state.listing.missingCount = page, 0
+		g.pullProofsAgainstFinalHeaders(peer, page.Offers)
 		g.advanceListing(peer)
 	}
 }

@@ -1,12 +1,14 @@
 package gossip
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func TestReplacingEveryDiskInTurnLosesNoFraudProof(t *testing.T) {
@@ -67,5 +69,38 @@ func TestDeletedProofsAreNotFetchedAgain(t *testing.T) {
 	newestKey := records.GetFraudProofKey(buildInvalidBlock(proofCount, 50_000).BuildFraudProof(0))
 	if storedCount := countRecords(node, wire.KindSealedFraud); node.fraudCount != settledCount || storedCount == proofCount || node.options.Records.FindRecord(newestKey) == nil {
 		t.Errorf("the node stores %d proofs and has fetched %d in a minute, expected the newest ones and no fetch", storedCount, node.fraudCount-settledCount)
+	}
+}
+
+func TestOldProofAgainstAFinalHeaderIsFetchedIntoAFullBudget(t *testing.T) {
+	// With the higher count, only a listing offers the proof.
+	for _, newerCount := range []uint64{2, recentCount} {
+		c, retention := newCluster(t, 1, 10), records.NewDefaultRetention()
+		retention.SealedFraudSize = 2 * maxPushSize
+		c.cutPower(1)
+		invalid := buildInvalidBlock(1, maxPushSize)
+		c.nodes[0].PublishFraudProof(invalid.BuildFraudProof(0))
+		for index := range newerCount {
+			c.scheduler.RunFor(time.Second)
+			c.nodes[0].PublishFraudProof(buildInvalidBlock(index+2, 2*maxPushSize/3/int(newerCount/2)).BuildFraudProof(0))
+		}
+		c.scheduler.RunFor(time.Second)
+		database, head := storage.NewMemoryDatabase(), *invalid.Certificate
+		head.Header.Number, head.Header.Height = 2, newerCount+2
+		store, err := records.Open(database, c.chain, retention)
+		err = errors.Join(err, store.PutCertificate(invalid.Certificate), store.PutCertificate(&head))
+		for index := range newerCount {
+			proof := c.nodes[0].GetSealedFraudProof(c.nodes[0].options.Records.ListRecords(0, 100, wire.KindSealedFraud)[index+1].Key.Hash)
+			_, putErr := store.PutFraudProof(proof, &protocol.FraudError{})
+			err = errors.Join(err, putErr)
+		}
+		key := records.GetFraudProofKey(invalid.BuildFraudProof(0))
+		if err != nil || store.IsFraudProofRetained(key, maxPushSize) {
+			t.Fatalf("the budget is not full, or the error is %v", err)
+		}
+		node := c.startNodeWithRetention(1, database, retention)
+		if !c.scheduler.RunUntil(5*time.Second, func() bool { return node.options.Records.FindRecord(key) != nil }) {
+			t.Errorf("with %d newer proofs, the node has not fetched the one against its final header", newerCount)
+		}
 	}
 }

@@ -50,6 +50,7 @@ func (g *Gossip) handleNotice(peer wire.Peer, notice *wire.GossipNotice) {
 		return
 	}
 	g.addOffers(peer, notice.Offers)
+	g.pullProofsAgainstFinalHeaders(peer, notice.Offers)
 	g.startListingIfDue(peer, notice)
 }
 
@@ -66,6 +67,36 @@ func (g *Gossip) addOffers(peer wire.Peer, offers []wire.GossipOffer) {
 			g.addSource(offer.Key, source{peer, offer.Size})
 		}
 	}
+}
+
+// pullProofsAgainstFinalHeaders pulls those offered proofs that addOffers omits as too old, and that would raise the alarm.
+func (g *Gossip) pullProofsAgainstFinalHeaders(peer wire.Peer, offers []wire.GossipOffer) {
+	store := g.options.Records
+	offers = slices.DeleteFunc(slices.Clone(offers), func(offer wire.GossipOffer) bool {
+		return offer.Key.Kind != wire.KindSealedFraud || !g.isAcceptable(offer.Key, int(offer.Size)) || store.IsFraudProofRetained(offer.Key, int(offer.Size))
+	})
+	if len(offers) == 0 || g.readCount >= maxReadCount || !g.takeUploadBudget(peer, minJobSize) {
+		return
+	}
+	g.readCount++
+	g.options.Loop.Go(func() func() {
+		offers = slices.DeleteFunc(offers, func(offer wire.GossipOffer) bool {
+			isFinal, err := store.HasFinalHeader(offer.Key.Height, offer.Key.Hash)
+			if err != nil {
+				// A peer chooses the height, so a damaged old certificate must not stop the node.
+				g.options.Logger.Error("comparing an offered fraud proof with the stored certificates failed", "peer", peer, "error", err)
+			}
+			return !isFinal
+		})
+		return func() {
+			g.readCount--
+			for _, offer := range offers {
+				if g.peers[peer].offerCount < maxOffersPerPeer && store.IsStorable(offer.Key) {
+					g.addSource(offer.Key, source{peer, offer.Size})
+				}
+			}
+		}
+	})
 }
 
 func (g *Gossip) addSource(key wire.RecordKey, added source) {
