@@ -6,4 +6,4 @@ That happens on an eviction, when its client has left, and after 50 failed looku
 From the list's deadline on, the host now answers `not_found` and says to submit the transfer again, which finds its receipt. Before the deadline `listed` is true, and stays.
 An earlier `not_found` was rejected: clients would poll without a server wait while the host is overloaded. Continuing the lookups was rejected, because the table's size is what bounds them.
 
-It costs nothing. `TestEvictedTransferIsNotListedAfterItsDeadline` shows it.
+It costs nothing. `TestEvictedTransferIsNotListedAfterItsDeadline` and `TestTransferIsNotListedAfterItsReceiptLookupsHaveFailed` show it.

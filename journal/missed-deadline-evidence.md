@@ -13,7 +13,15 @@ The evidence is the inclusion list, the certificate of the last number that may 
 headers resolve. It is stored with the alarm, sent to each peer as `MissedDeadline`, and served as `alarm.missed_deadline` in `/v1/status`. Every role and both audits verify it.
 At a start, a host loads its stored inclusion lists whose window is open, and the certificates since their slots.
 
-A host that never gets a header of those numbers still cannot build the evidence, and depends on one that does. A network without an alarm sends nothing more.
+## A host that was down at the deadline
+
+A lead from reading, reproduced in a test: a host that missed those numbers never asked for them, and dropped the list a window later. If every host that knew the list was down, nobody raised the alarm.
+
+A host now keeps a list that is past its deadline and not known to be resolved. Twice a second, at most 32 times, it asks a host and a producer for the missing certificates of the resolving numbers, and for those that hold their list sets.
+A host that has seen every certificate sends nothing more. `TestHostThatWasDownAtTheDeadlineFetchesTheEvidence` and `TestHostThatWasDownAtTheDeadlineStopsFetchingOnceTheListIsResolved` show it.
+
+What remains: a host stores the first certificate of each number. Producers can give hosts one with another list set than that of the certificate that they later name, and no request returns the named set of an old block.
+`TestKnownBugDeadlineIsUncheckedIfPeersStoreAnotherListSet` shows it. Sending the list to peers was rejected, since they keep list sets for only 32 numbers and a window. A fix needs hosts to store every named list set.
 
 ## Why under a third of the stake and all producers cannot construct it
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -31,4 +32,23 @@ func TestEvictedTransferIsNotListedAfterItsDeadline(t *testing.T) {
 	n.waitForBlocks(2, 4*time.Second) // The other transfers leave the table.
 	n.obtainList(host, evicted, nil)
 	n.obtainReceipt(host, evicted, protocol.ResultExecuted)
+}
+
+func TestTransferIsNotListedAfterItsReceiptLookupsHaveFailed(t *testing.T) {
+	n := newFullNetwork(t, &censorPolicy{}, useSmallHosts)
+	host, transfer := n.hosts[0], n.NewTransfer(0, 1, 1, 0)
+	n.obtainList(host, transfer, nil)
+	// The host learns only certificates, so it has no bucket of its own either.
+	n.isDropped = func(entry envelope) bool {
+		_, isFinal := entry.message.(*wire.Final)
+		return entry.receiver == host.peer && !isFinal
+	}
+	n.waitUntil(30*time.Second, "not_found", func() bool {
+		_, err := host.GetTransaction(transfer.ComputeID(n.Chain.ID))
+		apiErr, isAPIError := errors.AsType[*api.Error](err)
+		return isAPIError && apiErr.Code == api.CodeNotFound
+	})
+	n.isDropped = nil
+	n.obtainList(host, transfer, nil)
+	n.obtainReceipt(host, transfer, protocol.ResultExecuted)
 }

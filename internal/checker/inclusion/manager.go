@@ -132,6 +132,7 @@ func (m *Manager) HandleCertificate(certificate *protocol.Certificate) {
 // Tick retries lost steps. The host calls it about ten times a second.
 func (m *Manager) Tick() {
 	m.sweepAbandonedTransfers()
+	m.Store.FetchMissingCertificates()
 	// A host that learns no certificate must still expire requests, because only an accepted one starts a fetch.
 	m.member.deferred.replay()
 	m.author.advanceDrafts()

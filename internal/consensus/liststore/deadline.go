@@ -3,6 +3,7 @@ package liststore
 import (
 	"math"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -11,21 +12,34 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+const (
+	// Missing certificates are requested once a fetchInterval, at most maxFetchCount times for each list.
+	fetchInterval = 500 * time.Millisecond
+	maxFetchCount = 32
+	// maxFetchSize certificates are requested at once, which is within a host's reply budget.
+	maxFetchSize = 16
+)
+
 // deadlineMonitor reports a confirmed list that the final blocks provably ignored. It does nothing without Options.OnMissed.
 type deadlineMonitor struct {
 	*Store
 	// openLists holds the confirmed lists that no final block is known to have resolved in time.
 	openLists []openList
 	// certificates is keyed by number.
-	certificates *lru.Cache[uint64, *protocol.Certificate]
+	certificates  *lru.Cache[uint64, *protocol.Certificate]
+	nextFetchTime time.Duration
 }
 
 type openList struct {
 	*protocol.InclusionList
 	hash protocol.Hash
+	// fetchCount is the count of rounds that have requested certificates for the list.
+	fetchCount int
 }
 
 func newDeadlineMonitor(store *Store, cacheSize int) *deadlineMonitor {
+	// Fetched certificates span up to two windows, and may be older than all recent ones.
+	cacheSize += 2 * int(store.options.Chain.GetListWindow())
 	m := &deadlineMonitor{Store: store, certificates: verification.NewCache[uint64, *protocol.Certificate](cacheSize)}
 	if store.options.OnMissed != nil {
 		if err := m.restoreLists(); err != nil {
@@ -58,7 +72,7 @@ func (m *deadlineMonitor) restoreLists() error {
 		if err := protocol.Decode(data, list); err != nil {
 			return err
 		}
-		m.openLists, firstNumber = append(m.openLists, openList{list, list.Proposal.Hash()}), min(firstNumber, chain.GetListVoteNumber(slot))
+		m.openLists, firstNumber = append(m.openLists, openList{InclusionList: list, hash: list.Proposal.Hash()}), min(firstNumber, chain.GetListVoteNumber(slot))
 	}
 	for number := firstNumber; number <= finalNumber; number++ {
 		certificate, err := records.GetCertificate(number)
@@ -74,7 +88,7 @@ func (m *deadlineMonitor) restoreLists() error {
 
 func (m *deadlineMonitor) addOpenList(list *protocol.InclusionList, hash protocol.Hash) {
 	if m.options.OnMissed != nil {
-		m.openLists = append(m.openLists, openList{list, hash})
+		m.openLists = append(m.openLists, openList{InclusionList: list, hash: hash})
 		m.checkDeadlines(m.finalNumber)
 	}
 }
@@ -86,7 +100,8 @@ func (m *deadlineMonitor) addCertificate(certificate *protocol.Certificate) {
 	}
 }
 
-// checkDeadlines keeps a list for one window after its deadline, because certificates arrive in any order.
+// checkDeadlines keeps a list for one window after its deadline, because certificates arrive in any order,
+// and longer while it lacks some that peers may still supply.
 func (m *deadlineMonitor) checkDeadlines(finalNumber uint64) {
 	chain := m.options.Chain
 	m.openLists = slices.DeleteFunc(m.openLists, func(list openList) bool {
@@ -101,8 +116,66 @@ func (m *deadlineMonitor) checkDeadlines(finalNumber uint64) {
 			m.options.OnMissed(missed)
 			return true
 		}
-		return lastNumber+chain.GetListWindow() < finalNumber
+		return lastNumber+chain.GetListWindow() < finalNumber && len(m.listMissingNumbers(list, finalNumber)) == 0
 	})
+}
+
+// FetchMissingCertificates asks peers for the certificates that decide whether a confirmed list met its deadline.
+// A role with Options.OnMissed calls it on each tick.
+func (s *Store) FetchMissingCertificates() {
+	m, o := s.deadlines, &s.options
+	if len(m.openLists) == 0 || o.Loop.Elapsed() < m.nextFetchTime {
+		return
+	}
+	m.nextFetchTime = o.Loop.Elapsed() + fetchInterval
+	var numbers []uint64
+	var peers []wire.Peer
+	for index := range m.openLists {
+		list := &m.openLists[index]
+		missing := m.listMissingNumbers(*list, m.finalNumber)
+		if len(missing) > 0 && len(peers) == 0 {
+			// Producers that ignored the list have a reason to withhold the certificates.
+			peers = append(o.SampleHosts(1), wire.SamplePeers(o.Network.IsConnected, o.Random, o.Producers, 1)...)
+		}
+		if len(missing) > 0 && len(peers) > 0 {
+			numbers = append(numbers, missing...)
+			list.fetchCount++
+		}
+	}
+	slices.Sort(numbers)
+	numbers = slices.Compact(numbers)
+	for _, number := range numbers[:min(len(numbers), maxFetchSize)] {
+		o.Network.Send(&wire.FinalRequest{Number: number}, peers...)
+	}
+}
+
+// listMissingNumbers returns the numbers of the certificates that buildEvidence lacks. It returns none before the
+// deadline, for a list that is resolved in time, and after maxFetchCount rounds.
+func (m *deadlineMonitor) listMissingNumbers(list openList, finalNumber uint64) (numbers []uint64) {
+	chain := m.options.Chain
+	lastNumber := chain.GetLastResolvingNumber(list.InclusionList)
+	if lastNumber > finalNumber || list.fetchCount >= maxFetchCount {
+		return nil
+	}
+	for number := list.Proposal.GetFirstNumber(); number <= lastNumber; number++ {
+		certificate, exists := m.certificates.Get(number)
+		if !exists {
+			numbers = append(numbers, number)
+		} else if set, isKnown := m.findResolvedSet(&certificate.Header); isKnown && slices.Contains(set, list.hash) {
+			return nil
+		} else if namedNumber := number - chain.GetDepth(); !isKnown && !m.certificates.Contains(namedNumber) {
+			numbers = append(numbers, namedNumber)
+		}
+	}
+	return numbers
+}
+
+func (m *deadlineMonitor) findResolvedSet(header *protocol.Header) (set protocol.ListSet, isKnown bool) {
+	if named, exists := m.certificates.Get(header.Number - m.options.Chain.GetDepth()); exists && named.ListSet.Hash() == header.ResolvedListsHash {
+		return named.ListSet, true
+	}
+	set = m.FindListSet(header.ResolvedListsHash)
+	return set, set.Hash() == header.ResolvedListsHash
 }
 
 // buildEvidence returns nil unless the known headers and list sets prove that list missed its deadline.
@@ -122,15 +195,11 @@ func (m *deadlineMonitor) buildEvidence(list *protocol.InclusionList) *wire.Miss
 		if number < last.Header.Number {
 			missed.Ancestors = append(missed.Ancestors, certificate.Header)
 		}
-		hash := certificate.Header.ResolvedListsHash
-		set := m.FindListSet(hash)
-		if named, exists := m.certificates.Get(number - chain.GetDepth()); exists && named.ListSet.Hash() == hash {
-			set = named.ListSet
-		}
+		set, isKnown := m.findResolvedSet(&certificate.Header)
 		if !slices.ContainsFunc(missed.ListSets, func(other wire.ResolvedSet) bool { return slices.Equal(other.Hashes, set) }) {
 			missed.ListSets = append(missed.ListSets, wire.ResolvedSet{Hashes: set})
 		}
-		return set, set.Hash() == hash
+		return set, isKnown
 	})
 	if !isMissed {
 		return nil
