@@ -1,10 +1,14 @@
 package recovery
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // limitDelayPerHost raises the longest delay between two rounds of limitCopies in a large network.
@@ -55,7 +59,66 @@ func (g *Guard) DescribeMissingLimitCopies() string {
 	return fmt.Sprintf("waiting for the hosts of %d checkers to store the last number of this host's stop statement", g.Chain.PoolQuorum())
 }
 
-// needsDirectAnswer reports whether answer came through a survey from hosts that may hold the last number that this host has lost.
+// needsDirectAnswer reports whether answer omits limits that this host may have lost: its own, or its copies of others'.
 func (g *Guard) needsDirectAnswer(answer *wire.RecoveryAnswer) bool {
 	return answer != nil && answer.HasLimits && !g.Signer.HasRecord()
+}
+
+// appendLimit appends the limit of owner, unless it is nil.
+func (g *Guard) appendLimit(limits []wire.HostLimit, owner wire.Peer, limit *wire.SigningLimit) []wire.HostLimit {
+	if limit == nil {
+		return limits
+	}
+	return append(limits, wire.HostLimit{Host: uint32(owner.HostIndex(g.Chain)), Limit: *limit})
+}
+
+// storeLimits verifies and stores those of limits that are new, and then calls done. It never does after an invalid one.
+func (g *Guard) storeLimits(sender wire.Peer, limits []wire.HostLimit, done func()) {
+	finishStep := eventloop.NewJoin(len(limits)+1, done)
+	for _, entry := range limits {
+		host, limit := int(entry.Host), &entry.Limit
+		if host >= len(g.Hosts) {
+			return
+		}
+		if !g.Signer.IsLowerLimit(host, limit) {
+			finishStep()
+			continue
+		}
+		key := sha256.Sum256(fmt.Appendf(nil, "limit %d %d %x", host, limit.LastNumber, limit.Signature[:]))
+		g.Verify(sender, key, func() error { return g.Signer.VerifyLimit(host, limit) }, func() {
+			switch {
+			case !g.Signer.IsLowerLimit(host, limit):
+			case g.Hosts[host] == g.Self:
+				g.limitCopies = limitCopies{holders: map[wire.Peer]bool{}}
+				g.Signer.RestoreLastNumber(limit.LastNumber)
+			default:
+				g.Signer.StorePeerLimit(host, limit)
+			}
+			finishStep()
+		})
+	}
+	finishStep()
+}
+
+// selectPeerLimits returns the copies that one answer to receiver holds, and whether it omits any that are not in known.
+// Those come first. The others fill the answer, because the receiver may have a higher number. A random rotation makes
+// the answers of different hosts complement each other.
+func (g *Guard) selectPeerLimits(receiver wire.Peer, known protocol.Bitmap) (limits []wire.HostLimit, hasMore bool) {
+	var missing, others []uint32
+	hosts := g.Signer.ListLimitHosts().Indexes()
+	start := g.Random.IntN(len(hosts) + 1)
+	for _, host := range slices.Concat(hosts[start:], hosts[:start]) {
+		switch {
+		case g.Hosts[host] == receiver:
+		case known.Has(host):
+			others = append(others, host)
+		default:
+			missing = append(missing, host)
+		}
+	}
+	hosts = slices.Concat(missing, others)
+	for _, host := range hosts[:min(len(hosts), wire.MaxAnswerLimitCount)] {
+		limits = g.appendLimit(limits, g.Hosts[host], g.Signer.GetPeerLimit(int(host)))
+	}
+	return limits, len(missing) > wire.MaxAnswerLimitCount
 }

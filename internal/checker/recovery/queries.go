@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -42,7 +41,11 @@ func (g *Guard) QueryHosts(peers ...wire.Peer) {
 }
 
 func (g *Guard) sendQuery(peers []wire.Peer) {
-	g.Network.Send(&wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight(), SenderLimit: g.Signer.GetLimit()}, peers...)
+	query := &wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight(), SenderLimit: g.Signer.GetLimit()}
+	if !g.Signer.HasRecord() {
+		query.KnownLimits = g.Signer.ListLimitHosts()
+	}
+	g.Network.Send(query, peers...)
 }
 
 // rankAnswer returns the sum of the rank flags of answer, which may be nil. An unproven answer has none.
@@ -75,12 +78,22 @@ func (g *Guard) needsSurvey() bool {
 
 // HandleQuery answers a direct query.
 func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
+	var limits []wire.HostLimit
+	if !sender.IsProducer(g.Chain) {
+		limits = g.appendLimit(nil, sender, query.SenderLimit)
+	}
+	g.storeLimits(sender, limits, func() { g.answerQuery(sender, query) })
+}
+
+func (g *Guard) answerQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 	answer := g.buildClaims()
 	answer.Nonce = query.Nonce
 	answer.Final, answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
 	if !sender.IsProducer(g.Chain) {
-		g.Signer.StorePeerLimit(sender.HostIndex(g.Chain), query.SenderLimit)
 		answer.SenderLimit, answer.ReceiverLimit = g.Signer.GetLimit(), g.Signer.GetPeerLimit(sender.HostIndex(g.Chain))
+		if len(query.KnownLimits) > 0 && g.Signer.HasLimits() {
+			answer.PeerLimits, answer.HasLimits = g.selectPeerLimits(sender, query.KnownLimits)
+		}
 	}
 	if query.SenderLimit == nil {
 		g.Network.Send(answer, sender)
@@ -115,27 +128,19 @@ func (g *Guard) buildClaims() *wire.RecoveryAnswer {
 
 // HandleAnswer takes a peer's unverified answer. Advance then counts it.
 func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
-	if sender.IsProducer(g.Chain) {
+	if sender.IsProducer(g.Chain) || !survey.IsWithinLimits(answer) {
 		return
 	}
-	g.Signer.StorePeerLimit(sender.HostIndex(g.Chain), answer.SenderLimit)
-	limit := answer.ReceiverLimit
-	if limit == nil || !g.Signer.IsLowerLastNumber(limit.LastNumber) {
-		g.storeAnswer(sender, answer)
-		return
+	limits := g.appendLimit(g.appendLimit(nil, g.Self, answer.ReceiverLimit), sender, answer.SenderLimit)
+	if answer.Nonce == g.nonce && !g.Signer.HasRecord() {
+		limits = append(limits, answer.PeerLimits...)
 	}
-	g.Verify(sender, verification.Key{}, func() error { return g.Signer.VerifyLimit(limit) }, func() {
-		if g.Signer.IsLowerLastNumber(limit.LastNumber) {
-			g.limitCopies = limitCopies{holders: map[wire.Peer]bool{}}
-		}
-		g.Signer.RestoreLastNumber(limit.LastNumber)
-		g.storeAnswer(sender, answer)
-	})
+	g.storeLimits(sender, limits, func() { g.storeAnswer(sender, answer) })
 }
 
 func (g *Guard) storeAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
 	g.countLimitCopy(sender, answer)
-	if g.phase == phaseRecovered || answer.Nonce != g.nonce || !survey.IsWithinLimits(answer) {
+	if g.phase == phaseRecovered || answer.Nonce != g.nonce {
 		return
 	}
 	g.answers.setAnswer(sender, survey.ExtractClaims(answer), sender)

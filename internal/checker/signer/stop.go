@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -74,9 +75,10 @@ func (s *Signer) GetLimit() *wire.SigningLimit {
 	return s.limit
 }
 
-// VerifyLimit checks that this host has signed limit. It is safe for concurrent use.
-func (s *Signer) VerifyLimit(limit *wire.SigningLimit) error {
-	return s.options.Chain.VerifyCheckerSignature(limit.Signature, protocol.SignerGroup{Message: s.buildLimitMessage(limit.LastNumber), Checkers: s.checkers})
+// VerifyLimit checks that host has signed limit. It is safe for concurrent use.
+func (s *Signer) VerifyLimit(host int, limit *wire.SigningLimit) error {
+	checkers := aggregator.AppendCheckers(nil, s.options.Chain, host)
+	return s.options.Chain.VerifyCheckerSignature(limit.Signature, protocol.SignerGroup{Message: s.buildLimitMessage(limit.LastNumber), Checkers: checkers})
 }
 
 func (s *Signer) buildLimitMessage(lastNumber uint64) []byte {
@@ -102,11 +104,28 @@ func (s *Signer) GetPeerLimit(host int) *wire.SigningLimit {
 	return nil
 }
 
-// StorePeerLimit stores the limit that host has sent, unless it is nil or not below the stored one.
-func (s *Signer) StorePeerLimit(host int, limit *wire.SigningLimit) {
-	if limit != nil && s.record.isLowerPeerLimit(host, limit) {
-		s.applyOrDefer(&record{PeerLimits: map[int]wire.SigningLimit{host: *limit}})
+// IsLowerLimit reports whether limit is below the stored one of host, which may be this host.
+func (s *Signer) IsLowerLimit(host int, limit *wire.SigningLimit) bool {
+	if host == s.options.Host {
+		return s.IsLowerLastNumber(limit.LastNumber)
 	}
+	return s.record.isLowerPeerLimit(host, limit)
+}
+
+// StorePeerLimit stores the verified limit of another host.
+func (s *Signer) StorePeerLimit(host int, limit *wire.SigningLimit) {
+	s.applyOrDefer(&record{PeerLimits: map[int]wire.SigningLimit{host: *limit}})
+}
+
+// ListLimitHosts returns the other hosts whose limit is stored.
+func (s *Signer) ListLimitHosts() protocol.Bitmap {
+	hosts := protocol.NewBitmap(len(s.options.Chain.Hosts))
+	for host := range s.record.PeerLimits {
+		if host >= 0 && host < len(s.options.Chain.Hosts) { // An import can have any index.
+			hosts.Set(uint32(host))
+		}
+	}
+	return hosts
 }
 
 func (r *record) isLowerPeerLimit(host int, limit *wire.SigningLimit) bool {

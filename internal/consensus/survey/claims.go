@@ -18,13 +18,13 @@ import (
 func ExtractClaims(answer *wire.RecoveryAnswer) *wire.RecoveryAnswer {
 	claims := *answer
 	claims.Nonce, claims.Final, claims.Void = 0, nil, nil
-	claims.SenderLimit, claims.ReceiverLimit = nil, nil
+	claims.SenderLimit, claims.ReceiverLimit, claims.PeerLimits = nil, nil, nil
 	return &claims
 }
 
 // IsWithinLimits reports whether answer respects the element limits of its type.
 func IsWithinLimits(answer *wire.RecoveryAnswer) bool {
-	return len(answer.Headers) <= wire.MaxAnswerHeaderCount && len(answer.Confirmed) <= wire.MaxAnswerListCount
+	return len(answer.Headers) <= wire.MaxAnswerHeaderCount && len(answer.Confirmed) <= wire.MaxAnswerListCount && len(answer.PeerLimits) <= wire.MaxAnswerLimitCount
 }
 
 // NormalizeAnswer sorts the elements of answer and removes sharedLists, so that hosts in one state have equal claims.

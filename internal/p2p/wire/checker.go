@@ -41,10 +41,22 @@ type RecoveryQuery struct {
 	DecidedHeight uint64
 	// SenderLimit is nil unless the sender has signed a stop statement. The receiver stores it before it answers.
 	SenderLimit *SigningLimit
+	// KnownLimits is empty unless the sender lacks a signing record. It then holds the hosts whose limit the sender has.
+	KnownLimits protocol.Bitmap
 }
 
-// SigningLimit is the last number of a host's stop statement, signed by all of its checkers. Other hosts store it
-// unverified, and return it only to that host.
+// MaxAnswerLimitCount bounds RecoveryAnswer.PeerLimits.
+const MaxAnswerLimitCount = 16
+
+// HostLimit is the limit of the host with index Host.
+type HostLimit struct {
+	_     struct{} `cbor:",toarray"`
+	Host  uint32
+	Limit SigningLimit
+}
+
+// SigningLimit is the last number of a host's stop statement, signed by all of its checkers. Other hosts verify and
+// store it. They return it to that host, and pass it to any host that has lost its record.
 type SigningLimit struct {
 	_          struct{}           `cbor:",toarray"`
 	LastNumber uint64             `json:"last_number"`
@@ -75,7 +87,9 @@ type RecoveryAnswer struct {
 	// SenderLimit is LastNumber with its signature, and ReceiverLimit is the sender's copy of the receiver's.
 	// Either may be nil. Surveys carry neither.
 	SenderLimit, ReceiverLimit *SigningLimit
-	// HasLimits is set only in a survey, and reports that the sender has its own or any other host's limit.
+	// PeerLimits holds copies of other hosts' limits, if the query has KnownLimits. Surveys carry none.
+	PeerLimits []HostLimit
+	// HasLimits reports that the sender has a limit that the answer omits, and that the receiver may lack.
 	HasLimits bool
 }
 

@@ -29,6 +29,12 @@ var recoveryBugs = []scriptedBug{
 	{"survey_answer_hides_last_number", "checker", "TestLeafRestoresItsLastNumberFromHostsWithoutALinkToIt", []patch{{
 		"internal/checker/recovery/surveyor.go", "g.Signer.HasLimits()", "false",
 	}}},
+	{"copies_of_last_numbers_not_restored", "checker", "TestLastNumberSurvivesTheReplacementOfEveryDiskInTurn", []patch{{
+		"internal/checker/recovery/queries.go", "len(query.KnownLimits) > 0", "false",
+	}}},
+	{"incomplete_copies_count_as_complete", "checker/recovery", "TestWipedHostRestoresMoreLimitsThanOneAnswerHolds", []patch{{
+		"internal/checker/recovery/limit.go", "len(missing) > wire.MaxAnswerLimitCount", "false",
+	}}},
 	{"ready_without_copies_of_the_last_number", "checker", "TestLeafIsNotReadyUntilAPoolQuorumStoresItsLastNumber", []patch{{
 		"internal/checker/recovery/limit.go", "g.limitCopies.stake+len(g.Signer.ListCheckers()) >= g.Chain.PoolQuorum()", "true",
 	}}},
