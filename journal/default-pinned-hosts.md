@@ -15,7 +15,8 @@ of its predecessor, which lose only that one. Any other leaf loses at most the s
 ## Cost
 
 An address book without `pinned` gets other pinned hosts at the upgrade, and its leaves other uplinks. All nodes upgrade together for mesh protocol 3, and each computes the same result.
-A book with `pinned` is not affected. A network whose mesh hosts miss a class has fewer than four default pinned hosts.
+A book with `pinned` is not affected. A network whose mesh hosts miss a class has fewer than four default pinned hosts,
+as `TestKnownBugMeshHostsOfOneClassYieldOneDefaultPinnedHost` shows. A substitute from another class would bring the first bug back: its promotion removes an ordinary uplink of leaves that also lose their pinned one.
 
 With at most four unpinned mesh hosts, the pinned host fills two positions of a leaf. Adding it can then replace two producers, with or without `pinned`.
 

@@ -45,12 +45,14 @@ early thereby reverted a payment. Own data can refute a successor but never conf
 ## Cost and limits
 
 - Recovery messages have new fields, and a record with peers' numbers or from `record create` has version 2.
-- A host without a record and without a statement stays out if it cannot form a quorum of answers from hosts without one.
+- A host without a record and without a statement stays out if it cannot form a quorum of answers from hosts without one. With four equal hosts, one statement suffices.
+  It gets the same answers if it has signed a statement too, and a dishonest host denies its own. Voting would then be unsafe, as the mutation `stopped responder counts` shows.
+  `TestKnownBugStopStatementOfAnotherHostKeepsAWipedHostFromVoting` shows the limit. An operator who knows that the host signed no statement can run `checker record create`.
 - `record stop` needs write access to the keys' directory.
 - A chain that halts after a third of the stake voted on an unfinished block needs `--accept-revert-risk`.
 - A host forgets its number if its machine is lost before its next start, and it recovers while a pool quorum of others has no statement.
   No node can tell it from a host that never signed, so no rule for recovery can fix that. The runbook hands a statement over only after
-  the host is ready again. The same holds if over 3% of the stake lost its copy while the host was down.
+  the host is ready again. Peers that lose their disks [restore their copies](lost-copies-of-a-last-number.md).
 
 ## Tests
 

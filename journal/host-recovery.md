@@ -182,7 +182,7 @@ Each of these changes was applied on its own, to see whether the tests of `inter
 - With leaves, recovery needs an honest producer or mesh host, and routes to it. If it is the only honest one of n unpinned hosts, it coordinates once in n seconds on average,
   and a round reaches only the leaves for which one of its four paths is honest. Answers add up across rounds.
 - Shared lists come from a coordinator's own earlier rounds, so one of many unpinned hosts rarely has any.
-- A survey loses an answer whose round trip exceeds 5 s.
+- A survey loses an answer whose round trip exceeds 5 s (`TestKnownBugSurveyLosesAnswersSlowerThanItsRound`).
 - One dishonest host can start [one round in 64 s at each coordinator](imposed-work.md), or 3 a second during a halt. One dishonest mesh host can make every host sign 3 more answers a second.
   If all coordinators are dishonest, they can save the epochs of 131 s for one burst of about 400 signatures.
 - An old disk, together with two seals at one height of which one is hidden from the answering quorum, counts toward the 30%.

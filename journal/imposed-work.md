@@ -34,3 +34,4 @@ in which a restarted host [collects late answers](old-disks-lose-a-list.md). A f
 The last case cannot be lowered without slowing honest recovery. A request with a new nonce is what every restart sends, and a query does not show who asked.
 
 `TestOneHostCannotKeepEveryHostSigningSurveyAnswers` and `TestServedRequesterIsDelayedUnlessItIsNeeded` fail without the fix.
+`TestKnownBugRequestersThatTakeTurnsKeepSurveysRunning` and `TestKnownBugOneRequesterKeepsSurveysRunningJustAfterAStall` show what remains.

@@ -17,7 +17,7 @@ func getRoutedEnvelope(entry envelope) *wire.Envelope {
 	return urgent
 }
 
-func TestLeafVotesWhileItsUnpinnedUplinksDropEveryMessage(t *testing.T) {
+func startLeafWithOnlyItsPinnedUplink(t *testing.T) *fullNetwork {
 	hosts, _ := newLeafNetwork(t, 1, 2, 3, 4, 5)
 	n := startNodes(hosts, nil)
 	n.waitForBlocks(4, 10*time.Second)
@@ -26,6 +26,11 @@ func TestLeafVotesWhileItsUnpinnedUplinksDropEveryMessage(t *testing.T) {
 	n.isDropped = func(entry envelope) bool {
 		return entry.sender == leaf && entry.receiver != pinned || entry.receiver == leaf && entry.sender != pinned
 	}
+	return n
+}
+
+func TestLeafVotesWhileItsUnpinnedUplinksDropEveryMessage(t *testing.T) {
+	n := startLeafWithOnlyItsPinnedUplink(t)
 	start := n.scheduler.Elapsed()
 	n.waitForBlocks(5, 60*time.Second)
 	t.Log(n.scheduler.Elapsed() - start)
