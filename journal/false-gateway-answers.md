@@ -11,12 +11,15 @@ Independent tests of gateways and of a merchant's flow, and a code review, found
 | A gateway that was loading a snapshot answered `expired` for a transfer that had executed | It read nonce 0 from the released state, and the new head | It reads both under one lock, and answers `not_ready` without a state |
 | A gateway relayed one upstream's false `nonce_used`, and the transfer then executed | It trusted any refusal after 250 ms | A refusal that its own state rules out becomes `not_ready` |
 | By reading: a gateway behind another answered `not_ready` for a whole batch whose other transfers the upstream had accepted | One such `not_ready` result counted as a failure of the upstream | Only that transfer stays open, and goes to the next upstream |
+| A repeat of a final transfer got 202 `pending` during an index rebuild | Admission found it in a recent block, and the lookup of its receipt used only the index | A failed lookup searches the recent blocks (`TestRecentTransactionIsFoundDuringAnIndexRebuild`) |
 | The fees in an export did not add up to its total | A failed transfer burns at most its sender's balance | A last column, `paid_fee` |
 
 Refusing a forwarded duplicate with `not_ready` was rejected: a wallet that sends one transfer to a gateway and to that gateway's only upstream would fail a whole batch of other clients.
 Preferring producers' fees by role alone was rejected, because gateways behind another gateway form the same cycle.
 
 The test of the export had expected the column `fee` to add up. That column keeps its documented meaning, the signed fee, which is part of the transfer's ID.
+
+A 202 from a gateway during a halt was no bug. With the hosts of a devnet paused, a gateway and its producer answered alike: 202 until the stall timeout and for a repeat of a pending transfer, and 503 for a new one afterwards.
 
 ## Cost and limits
 

@@ -29,6 +29,8 @@ An earlier note held the fifth to be unfixable, since the chain does not record 
 Release 0.2.0 promised only a start at the latest block. It verifies about one more certificate. A first watch on a new gateway waits for a listed endpoint that is down, until it is restarted.
 An answer within 250 ms still starts at its own block.
 
+**Still open.** Payments in blocks that no endpoint has are omitted, with that report (`TestKnownBugFirstWatchPassesBlocksThatNoEndpointHas`). No state of the account at the call exists that could show whether there were any.
+
 **Tests.** `TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall`, `TestLateFirstWatchCountsTheTimeOfASuspension`, `TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails`,
 `TestLateFirstWatchWaitsForAHistoryThatGrows`, `TestFirstWatchInAHaltReportsTheDelayedPayment`, and the first watches in `statement.test.ts`. Two older tests expected no report of a payment in the last block before the call, which looks exactly like one in flight.
 One more block now follows that payment.

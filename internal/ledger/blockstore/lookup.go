@@ -69,6 +69,11 @@ func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error
 		}
 		return isSkipped
 	})
+	if err != nil { // A block in memory needs no index.
+		if recent := s.FindRecentTransaction(id); recent != nil {
+			return recent, nil
+		}
+	}
 	return found, err
 }
 
