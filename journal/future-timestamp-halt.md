@@ -35,6 +35,10 @@ An independent test of the rules found three, on real processes. Each has a test
 | A third of the stake has clocks 50 s behind, and the producers restart after 55 s | Every timestamp was 50 s early, and wallets refused balances | A leader keeps its own time whenever a pool quorum would vote for it |
 | One producer is an hour ahead, and all other clocks step for 6 s | The hosts confirmed that leader's time, which halted finality | The 30 s apply to prevotes too |
 
+A later independent test found a fourth, in the first of these changes. Two of four producers restarted during a step of 10 s. They had not seen it, took the hosts' time, and passed it to the others in their heartbeats.
+The 30 s now apply to heartbeats too. A timestamp then needs the prevotes of a quorum that has not seen the step. The change only withholds more prevotes, for at most 30 s, and a producer that has seen the step still proposes
+its reference time, which every other accepts. It costs early timestamps for those 30 s if a producer's slow clock is corrected just after a long halt and it is needed for the quorum.
+
 ## Rejected
 
 - **A leader that waits** until hosts confirm its time. Producers that are constantly 61 s ahead would then halt a chain that ran slowly before.
@@ -58,6 +62,6 @@ round trip to a pool quorum. A producer whose clock is ahead queries the hosts t
 
 ## Tests
 
-`clock_test.go` in `internal/producer`, and `TestTimestampRule` in the model, with five mutations. The simulation moves producers' clocks an hour ahead, with and without a restart,
+`clock_test.go` in `internal/producer`, and `TestTimestampRule` and `TestTimestampRuleDuringAShortStep` in the model, with six mutations. The simulation moves producers' clocks an hour ahead, with and without a restart,
 while dishonest hosts answer with extreme times. Three planted bugs remove the leader's rule, the prevote's rule and the 30 s.
-[lost-decided-body.md](lost-decided-body.md#tests) has the seeds. The independent test passes, also with every node's clock stepped.
+[lost-decided-body.md](lost-decided-body.md#tests) has the seeds. The rule for heartbeats passed 10,000 more from 5,000,000, over the three depths. The independent test passes, also with every node's clock stepped.

@@ -179,3 +179,16 @@ func TestShortStepConfirmsNoTimestampOfAFastLeader(t *testing.T) {
 	setClockOffset(n.nodes, 0)
 	n.waitForBlocks(4, 10*time.Second)
 }
+
+func TestShortStepIsNotAdoptedFromProducersThatRestartDuringIt(t *testing.T) {
+	n := startIdleNetwork(t)
+	setClockOffset(n.nodes, time.Hour)
+	n.runFor(time.Second)
+	n.crash(0, 1)
+	n.start(0)
+	n.start(1)
+	n.runFor(15 * time.Second)
+	setClockOffset(n.nodes, 0)
+	n.waitForBlocks(4, 10*time.Second)
+	n.checkTimestamps(0)
+}

@@ -138,7 +138,11 @@ func (c *Clock) GetLocalReference() int64 {
 }
 
 // getProducersTime returns the latest reference time that more other producers than can be faulty have reached, or 0.
+// None counts within stepDelay of a step of the own clock, because a producer that has not seen the step takes the hosts' time.
 func (c *Clock) getProducersTime() int64 {
+	if c.isStepRecent() {
+		return 0
+	}
 	var times []int64
 	for _, producer := range c.Producers {
 		if heartbeat := c.liveness.GetHeartbeat(producer); heartbeat != nil {
