@@ -22,3 +22,19 @@ func TestEvidenceOfAMissedDeadlineHaltsProducer(t *testing.T) {
 		t.Errorf("status is %+v, expected an alarm", status)
 	}
 }
+
+func TestProducerWithAStoredAlarmKeepsRunningWhileHostsSendMessages(t *testing.T) {
+	n := startIdleNetwork(t)
+	n.nodes[4].endpoint.Send(&wire.Final{Certificate: *n.BuildBlock(n.GenesisBlock, n.NewTransfer(7, 8, 9, 0)).Certificate}, 0)
+	n.runFor(time.Second)
+	n.crash(0, 1, 2, 3, 4, 5, 6, 7)
+	n.start(0)
+	n.start(4)
+	for range 20 {
+		n.nodes[0].producer.HandleMessage(wire.GetHostPeer(n.Chain, 0), &wire.FinalRequest{})
+		n.runFor(500 * time.Millisecond)
+	}
+	if status := n.nodes[0].producer.GetStatus(); !strings.HasPrefix(status.Detail, "alarm") {
+		t.Errorf("status is %+v, expected an alarm", status)
+	}
+}

@@ -18,8 +18,9 @@ const (
 // There the producer sends a clock query to each silent host whose state matters to operators or to reads.
 
 // isSealOverdue holds before finality counts as stalled, so that the first report of the stall has the answers.
+// A producer that starts with a stored alarm has a closed loop and no session.
 func (p *Producer) isSealOverdue() bool {
-	return !p.getBase().IsSealed() && p.status.GetTimeSinceHead() > health.GetMaxLag(p.Chain)
+	return !p.node.Loop.IsClosed() && !p.getBase().IsSealed() && p.status.GetTimeSinceHead() > health.GetMaxLag(p.Chain)
 }
 
 // hasMissedVote also holds for a disconnected mesh host. Only its votes show that a leaf is running.
