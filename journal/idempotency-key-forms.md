@@ -24,9 +24,21 @@ Go also refuses to sign a key with over 30 consecutive combining marks, into whi
 whose key was not canonical. A lookup hashes up to 11 forms.
 
 **Still open.** A reference is a hash, and the forms of a key are unbounded. So a key that version 0.2 paid with another padding or in a mixed form, and with another memo,
-is found by other stores only by those bytes: `TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore`. Equal terms cannot decide it, since recurring payments have them.
+is found by other stores only by those bytes: `TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore`.
 It is no regression: version 0.2 took such a pair for two keys even in one store. TypeScript's test of it is
 `known bug: a key that release 0.2.0 paid with unusual padding is paid again by another storage in its trimmed form`.
 The store that paid it indexes its text, in TypeScript during the search after the upgrade. Go also indexes its keys of version 0.1, which an independent test found missing. The first version of the fix lacked that, and an independent test paid `order-1 ` again through a batch, which trims its cells.
+
+**No complete fix exists.** Take two histories, each with one executed transfer that has the request's terms. In one, its reference is that of the request's key in some form.
+In the other it is that of another order, such as last month's. The new store must return the first transfer and pay despite the second, and they differ only in 16 bytes of SHA-256.
+The key never left the store that paid it, so no node can help. Telling them apart means finding the form: there are 25 white space characters, and so over 10^11 paddings of up to 8.
+
+| Attempt | Result |
+|---|---|
+| Refuse a request with the terms of any transfer whose key the store does not know, as for version 0.1 | Built in Go. It stops the double payment, and also every later order of an equal amount on a second or restored device. The tests of several devices fail |
+| Refuse only for transfers of version 0.2 | They have the same format as new ones. A new marker would fail the checks of released merchants, and a restored device's recurring orders would still be refused |
+| Guess more forms | Each costs a hash in every lookup, and any list leaves the next padding open |
+
+An application avoids it by repeating such a key in the bytes that it gave version 0.2, which that version required too.
 
 **Tests.** `client/key_test.go`, `TestPaddedKeyOfAVersion2StoreIsFoundInAnyForm`, and `keys.test.ts` in TypeScript. The script that showed the prefix's double payment expects a submission, and so stops at the refusal.
