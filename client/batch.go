@@ -26,16 +26,14 @@ var errBalanceChanged = errors.New("the balance may no longer cover the batch")
 // sender, and end before SendBatch returns.
 func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onProgress func(closedCount int)) (payments []Payment, _ error) {
 	call := &signingCall{requests: requests, isBatch: true}
-	// The callback may wait for a payment that comes after the batch's own.
-	closedCounts := make(chan int, len(requests))
+	// The callback may wait for a payment that comes after the batch's own, and payments close while later ones wait to start.
+	unreported := make(chan *tracker, len(requests))
 	var callbacks sync.WaitGroup
-	callbacks.Go(func() {
-		for closedCount := range closedCounts {
-			onProgress(closedCount)
-		}
-	})
+	if onProgress != nil {
+		callbacks.Go(func() { reportProgress(ctx, unreported, onProgress) })
+	}
 	defer callbacks.Wait()
-	defer close(closedCounts)
+	defer close(unreported)
 	defer s.endCall(call)
 	if err := checkDistinctKeys(requests); err != nil {
 		return nil, fmt.Errorf("nothing was signed: %w", err)
@@ -45,13 +43,16 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 	}
 	var trackers []*tracker
 	var startError, paymentError error
-	for closedCount := 0; ; {
+	for {
 		for startError == nil && len(trackers) < len(requests) && len(trackers)-len(payments)+maxCallChunk <= batchWindow {
 			var started []*tracker
 			if started, startError = s.startPayments(ctx, call); errors.Is(startError, errBalanceChanged) {
 				startError = s.beginBatch(ctx, call)
 			}
 			trackers = append(trackers, started...)
+			for _, t := range started {
+				unreported <- t
+			}
 		}
 		if len(payments) == len(trackers) {
 			break
@@ -60,10 +61,6 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 		if payments = append(payments, payment); err != nil && paymentError == nil {
 			// Wrapping ErrNotExecuted would claim that no transfer of the batch executed.
 			paymentError = fmt.Errorf("payment %q: %s", trackers[len(payments)-1].getKey(), err.Error())
-		}
-		if onProgress != nil && payment.State != "" && !payment.State.IsOpen() {
-			closedCount++
-			closedCounts <- closedCount
 		}
 	}
 	payments, firstUnstarted := alignPayments(requests, trackers, payments)
@@ -74,6 +71,17 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 		startError = cmp.Or(startError, context.Cause(s.lifetime), ctx.Err())
 	}
 	return payments, errors.Join(paymentError, startError)
+}
+
+// reportProgress passes the count of closed payments to onProgress whenever the next of trackers closes.
+func reportProgress(ctx context.Context, trackers <-chan *tracker, onProgress func(closedCount int)) {
+	closedCount := 0
+	for t := range trackers {
+		if payment, _ := t.waitUntilClosed(ctx); payment.State != "" && !payment.State.IsOpen() {
+			closedCount++
+			onProgress(closedCount)
+		}
+	}
 }
 
 // alignPayments gives each of payments, which belong to trackers, the index of its request. It returns the lowest index without one.

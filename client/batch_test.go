@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -141,4 +142,21 @@ func TestProgressCallbackMayPay(t *testing.T) {
 	})
 	f.requireSuccess(err)
 	f.requireReceived(44)
+}
+
+// Three payments need no reservation, so each is signed after the receipt of the one before it.
+func TestBatchReportsProgressWhileLaterPaymentsWaitToStart(t *testing.T) {
+	m, closedCounts := newManualChain(t), make(chan int, 3)
+	sender := m.openDevice()
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		_, _ = sender.SendBatch(m.ctx, newBatch(3), func(closedCount int) { closedCounts <- closedCount })
+	})
+	for nonce := range 3 {
+		m.AddBlock(m.waitForTransfers(uint64(nonce), 1)[0])
+		if closedCount := <-closedCounts; closedCount != nonce+1 || m.ctx.Err() != nil {
+			t.Fatalf("the count is %d after %d receipts: %v", closedCount, nonce+1, m.ctx.Err())
+		}
+	}
+	calls.Wait()
 }

@@ -263,7 +263,9 @@ func TestOnlyDeviceConfirmsItsNonceInALoopOfStartButNotOfSend(t *testing.T) {
 		}
 		m.AddBlock(transfer)
 	}
-	m.waitForTransfers(12, 1)
+	for nonce := uint64(9); nonce <= 12; nonce++ { // submissions may arrive in any order
+		m.waitForTransfers(nonce, 1)
+	}
 	m.executeDuring(&calls)
 	m.requireReceived(12)
 }
