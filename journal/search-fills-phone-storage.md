@@ -13,7 +13,7 @@ so a lost value is still `invalid_storage`. A receipt is stored only for a key t
 | Only a fingerprint of each reference | A repeated order could not be compared with its terms or returned as `final` once its block is pruned |
 | Store nothing but the match | Every payment would read the whole history |
 
-**Cost.** A repeated order takes one more request, for at most 10 s a call, and is `final` without a receipt if its block has been pruned since the search.
+**Cost.** A repeated order takes one more request, and is `final` without a receipt if its block has been pruned since the search.
 
 **A longer history.** At about 200 characters a payment, 13,000 still filled the storage, as an expected-failure test showed. A `KeyValueStorage` does not state its quota,
 so the wallet writes and removes a temporary value before it stores a page: 1,024 characters for each used nonce, at most 512 Ki. Once that fails, the process keeps further transfers in memory.

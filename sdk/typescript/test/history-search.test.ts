@@ -4,7 +4,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
-import { convertAddressToHex, MemoryStorage, type KeyValueStorage } from '../src/index.ts';
+import { convertAddressToHex, MemoryStorage, type KeyValueStorage, type Payment } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { decodeEarlierRecord, PaymentRecord } from '../src/wallet/records.ts';
@@ -39,7 +39,7 @@ test('a search stores under 300 characters for each past payment', async () => {
     const memo = joinMemo(new Uint8Array(), deriveReference(signer.publicKey, idempotencyKey));
     return signTransfer(network.testChain.chain.id, signer, { recipient, amount, fee: 0n, nonce: BigInt(nonce), expiry: 1000n, memo });
   })));
-  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'new' })).receipt?.transfer.nonce, 400n);
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'new' }, { timeoutMs: 300_000 })).receipt?.transfer.nonce, 400n);
   const walletSize = [...storage.items].reduce((sum, [key, value]) => sum + (key.includes('/wallet/') ? key.length + value.length : 0), 0);
   assert.ok(walletSize < 300 * paymentCount, `the wallet has ${walletSize} characters`);
 });
@@ -64,6 +64,29 @@ test('a repeated order waits for its receipt while the producer that retains it 
   network.behaviors.producer1 = ({ path }) => (path.startsWith('/v1/transactions/') && refusalCount++ < 3 ? buildRefusal(503, 'not_ready') : undefined);
   const payment = await (await openWallet(network, { storage, checkerUrls: [] })).send(getElement(orders, 0));
   assert.deepEqual(payment.receipt?.bytes, getElement(payments, 0).receipt?.bytes);
+});
+
+test('a batch delivers its new rows while it waits for the receipt of a paid one', async () => {
+  const { network, storage, orders } = await restoreStorage(1);
+  const [controller, updates] = [new AbortController(), [] as string[]];
+  network.setProducerBehavior(pruneHistory);
+  network.behaviors.producer1 = ({ path }) => (path.startsWith('/v1/transactions/') ? buildRefusal(503, 'not_ready') : undefined);
+  const onUpdate = ({ idempotencyKey, state }: Payment) => {
+    if (state === 'final' && updates.push(idempotencyKey) === 1) controller.abort();
+  };
+  const payments = await (await openWallet(network, { storage, checkerUrls: [] })).sendBatch([...orders, { ...REQUEST, idempotencyKey: 'row-2' }], { signal: controller.signal, onUpdate });
+  assert.deepEqual([payments.map(({ state }) => state), updates], [['final', 'final'], ['row-2', 'order-0']]);
+});
+
+test('histories and receipts come from an archive that follows 8 pruning producers', async (context) => {
+  const { network, storage, orders } = await restoreStorage(1);
+  const producerUrls = Array.from({ length: 9 }, (_, index) => `http://producer${index}.invalid`);
+  for (let index = 0; index < 8; index++) network.behaviors[`producer${index}`] = pruneHistory;
+  // Equal ranks keep the order of the URLs.
+  context.mock.method(Math, 'random', () => 0);
+  const options = { producerUrls, checkerUrls: [] };
+  assert.equal((await (await network.openClient(options)).listPayments(getTestAddress(0))).isTruncated, false);
+  for (const restored of [new MemoryStorage(), storage]) assert.equal((await (await openWallet(network, { ...options, storage: restored })).send(getElement(orders, 0))).receipt?.transfer.nonce, 0n);
 });
 
 test('a storage that lost its imported transfers signs nothing for their keys', async () => {

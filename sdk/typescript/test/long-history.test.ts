@@ -49,7 +49,7 @@ test('a history that fits in part is stored in part, and its rest does not count
   const [network, orders] = [new MockNetwork(), createOrders(150)];
   await addHistory(network, orders.map(({ idempotencyKey }) => idempotencyKey));
   const storage = await limitStorage(network, 160_000);
-  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'searched' })).state, 'final');
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'searched' }, { timeoutMs: 300_000 })).state, 'final');
   network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined));
   const wallet = await openWallet(network, { storage });
   assert.equal((await wallet.send(getElement(orders, 149))).transfer?.nonce, 149n);

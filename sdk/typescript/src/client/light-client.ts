@@ -202,7 +202,7 @@ export class LightClient {
 
   /**
    * Returns a transaction's receipt, preferring one that is not `skipped`. Undefined means that no endpoint showed one, which proves nothing.
-   * With `needsEveryEndpoint` it tries more endpoints than other reads.
+   * It asks every producer, and with `needsEveryEndpoint` every checker.
    */
   async getReceipt(id: Hex, signal?: AbortSignal, needsEveryEndpoint = false): Promise<VerifiedReceipt | undefined> {
     return searchReceipt(this, parseHash(id, 'id'), { signal, needsEveryEndpoint });
@@ -220,7 +220,7 @@ export class LightClient {
       const page = await readHistoryPage(this.verifier, endpoint, canonicalAddress, { ...options, cursor, limit });
       const isBetter = !best || !page.isTruncated || page.receipts.length > best.receipts.length || (page.receipts.length === best.receipts.length && (page.firstNumber ?? Infinity) < (best.firstNumber ?? Infinity));
       return (best = isBetter ? page : (best ?? page));
-    }, { isSufficient: ({ isTruncated }) => !isTruncated, hedgeTimer: this.historyTimer, signal });
+    }, { isSufficient: ({ isTruncated }) => !isTruncated, hedgeTimer: this.historyTimer, needsEveryEndpoint: true, signal });
     const hasPredecessor = result.nextCursor === undefined && isSuccessor(this);
     return { ...result, isTruncated: result.isTruncated || hasPredecessor, hasPredecessor };
   }

@@ -14,7 +14,8 @@ interface SearchOptions {
 /** Implements `LightClient.getReceipt`. */
 export function searchReceipt(client: LightClient, id: Hex, { undecidedProducers, ...options }: SearchOptions): Promise<VerifiedReceipt | undefined> {
   let receipt: VerifiedReceipt | undefined;
-  return client.requestAny([client.producers, client.checkers], async (endpoint, requestOptions) => {
+  // Any producer may be the only archive, so each is its own pool.
+  return client.requestAny([...client.producers.map((producer) => [producer]), client.checkers], async (endpoint, requestOptions) => {
     if (client.producers.includes(endpoint)) undecidedProducers?.add(endpoint);
     try {
       receipt = (await verifyTransactionAnswer(client.verifier, await endpoint.requestJson(`/v1/transactions/${id}`, requestOptions), id)) ?? receipt;

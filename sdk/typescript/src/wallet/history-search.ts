@@ -40,9 +40,9 @@ export class HistorySearchError extends BucketchainError {
 /**
  * Saves the receipt of each transfer from `address` with a nonce from `firstNonce` to before `endNonce` that `excludedNonces` lacks, or throws a
  * HistorySearchError. Nonces enumerate an account's transfers, so an endpoint cannot hide one. Verified positions must fall, so the true history bounds the work.
- * Only with `needsEveryEndpoint` does it try more endpoints than other reads, and can the reason be `missing`.
+ * It tries every producer, since any may be the only archive. Only with `needsPruningLimits` can the reason be `missing`.
  */
-export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, firstNonce: bigint, endNonce: bigint, signal: AbortSignal, needsEveryEndpoint = false): Promise<void> {
+export async function searchHistory(client: LightClient, store: PaymentStore, address: Address, excludedNonces: NonceSet, firstNonce: bigint, endNonce: bigint, signal: AbortSignal, needsPruningLimits = false): Promise<void> {
   let coveredNonces = excludedNonces;
   const isComplete = () => findMissingNonce(coveredNonces, firstNonce) >= endNonce;
   const isSelected = ({ senderKey, nonce }: UnsignedTransfer) => nonce >= firstNonce && !hasNonce(coveredNonces, nonce) && deriveAddress(senderKey) === address;
@@ -101,12 +101,12 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
   await requestWithFailover([client.producers], async (endpoint, options) => {
     // The cursor is another endpoint's claim, so only a search from the newest page can show that a nonce is missing.
     if (lastCursor !== undefined && !cursors.has(endpoint)) await readPages(endpoint, options, lastCursor, false);
-    if (needsEveryEndpoint && !isComplete() && !cursors.has(endpoint)) await readPruningLimit(endpoint, options);
+    if (needsPruningLimits && !isComplete() && !cursors.has(endpoint)) await readPruningLimit(endpoint, options);
     if (!isComplete() && !firstNumbers.has(endpoint)) await readPages(endpoint, options, cursors.get(endpoint), true);
     if (isComplete()) return;
     reason = 'refused';
     throw new BucketchainError('unavailable', `its history, with first_number ${firstNumbers.get(endpoint) ?? 'unknown'}, lacks nonce ${findMissingNonce(coveredNonces, firstNonce)}`);
-  }, { hedgeTimer: client.historyTimer, needsEveryEndpoint, signal }).catch((error: unknown) => {
+  }, { hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal }).catch((error: unknown) => {
     if (signal.aborted) interruptedSearches.set(store, progress);
     throw isEndpointFault(error) ? new HistorySearchError(error, firstNumbers.size > 0 && client.producers.every(hasPrunedMissingNonces) ? 'missing' : reason) : error;
   });

@@ -27,9 +27,14 @@ async function waitForReceipt(client: LightClient, record: PaymentRecord, signal
   }
 }
 
-/** Stores the receipts of those of `idempotencyKeys` that an earlier search recorded without one. It goes from the newest to the first that no endpoint retains. */
+/** Returns the payments of those of `idempotencyKeys` that an earlier search of this chain recorded without a receipt. */
+export async function listImportedPayments(client: LightClient, store: PaymentStore, idempotencyKeys: string[]): Promise<PaymentRecord[]> {
+  return (await store.findPayments(idempotencyKeys)).filter(isSigned).filter(({ importedName, chainId }) => importedName !== undefined && chainId === client.chain.id);
+}
+
+/** Stores the receipts of the imported payments among `idempotencyKeys`. It goes from the newest to the first that no endpoint retains. */
 export async function fetchImportedReceipts(client: LightClient, store: PaymentStore, idempotencyKeys: string[], signal: AbortSignal): Promise<void> {
-  const records = (await store.findPayments(idempotencyKeys)).filter(isSigned).filter(({ importedName, chainId }) => importedName !== undefined && chainId === client.chain.id);
+  const records = await listImportedPayments(client, store, idempotencyKeys);
   records.sort((left, right) => Number(right.transfer.nonce - left.transfer.nonce));
   for (let isRetained = !signal.aborted; isRetained && records.length > 0; ) {
     const group = records.splice(0, CONCURRENT_REQUEST_COUNT);

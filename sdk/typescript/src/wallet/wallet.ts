@@ -7,7 +7,7 @@ import { MAX_U64 } from '../protocol/codec.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Signer } from '../protocol/transfer.ts';
 import { Delivery, type WalletContext } from './delivery.ts';
-import { fetchImportedReceipts } from './imported-receipts.ts';
+import { fetchImportedReceipts, listImportedPayments } from './imported-receipts.ts';
 import { watchChain } from './monitor.ts';
 import { PaymentStore, type CallStart } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
@@ -21,8 +21,6 @@ import { WaitingPayments } from './waiting-payments.ts';
 
 /** A batch is sent in groups, two at a time, so that one is signed while the other waits for its block. */
 const BATCH_GROUP_LENGTH = 500;
-/** A call's new payments wait this long for the receipts of its paid ones, which then get the rest of its timeout. */
-const RECEIPT_FETCH_TIMEOUT_MS = 10_000;
 
 const lacksReceipt = (payment: Payment | undefined): boolean => (payment?.state === 'final' || payment?.state === 'failed') && !payment.receipt;
 
@@ -58,6 +56,11 @@ export interface BatchOptions extends WaitOptions {
 function runWithDeadline<T>({ timeoutMs = 30_000, signal }: WaitOptions, operation: (signal: AbortSignal) => Promise<T>): Promise<T> {
   const deadline = createDeadline(timeoutMs, signal);
   return operation(deadline.signal).finally(deadline.cancel);
+}
+
+/** As `Promise.all`, but after a failure it calls `cancel` and waits for the other tasks, which must not outlive the call. */
+function waitForTasks<T>(tasks: Promise<T>[], cancel: () => void): Promise<T[]> {
+  return Promise.all(tasks).finally(cancel).finally(() => Promise.all(tasks.map((task) => task.catch(() => undefined))));
 }
 
 /** Sends payments from one account. It keeps them in the client's storage, and never stores the key. */
@@ -186,9 +189,7 @@ export class Wallet {
         if (results.some(isWaiting)) scope.cancel();
       }
     };
-    const workers = [runWorker(), runWorker()];
-    // A failure stops the other worker, which must not outlive the call.
-    await Promise.all(workers).finally(scope.cancel).finally(() => Promise.all(workers.map((worker) => worker.catch(() => undefined))));
+    await waitForTasks([runWorker(), runWorker()], scope.cancel);
     return [...groupResults.flat(), ...(await this.describeStoredPayments(allTerms.slice(nextIndex), 'the wait ended before its turn'))];
   }
 
@@ -207,11 +208,12 @@ export class Wallet {
   private async sendPayments(payments: PaymentTerms[], start: CallStart, signal: AbortSignal, onUpdate: WaitOptions['onUpdate']): Promise<Payment[]> {
     const termsByKey = new Map(payments.map((terms) => [terms.idempotencyKey, terms]));
     // Another device's transfer may close a payment at any time, so each update is compared with the request.
-    const tracker = new PaymentTracker(this.client, this.store, [...termsByKey.keys()], (payment) => {
+    const createTracker = (idempotencyKeys: string[]) => new PaymentTracker(this.client, this.store, idempotencyKeys, (payment) => {
       const terms = termsByKey.get(payment.idempotencyKey);
       if (terms) requireSameTerms(payment, terms);
       onUpdate?.(payment);
     });
+    const tracker = createTracker([...termsByKey.keys()]);
     // A queued payment keeps its stored terms, and is checked when its turn comes.
     const queuedPayments = await this.store.findQueuedPayments([...termsByKey.keys()]);
     for (const [index, terms] of payments.entries()) requireSameTerms(queuedPayments[index] ?? terms, terms);
@@ -219,10 +221,15 @@ export class Wallet {
     const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal, 'recent');
     this.signer.confirmation.observeRequests(newPayments);
     await this.store.addPayments(newPayments, start, isOnline ? this.scheduler : undefined);
-    await runWithDeadline({ timeoutMs: RECEIPT_FETCH_TIMEOUT_MS, signal }, (fetchSignal) => fetchImportedReceipts(this.client, this.store, [...termsByKey.keys()], fetchSignal));
-    const results = new Map((await this.deliverPayments(tracker, signal)).map((payment) => [payment.idempotencyKey, payment]));
+    // An imported payment is reported after the wait for its receipt, which must not delay the others.
+    const importedKeys = (await listImportedPayments(this.client, this.store, [...termsByKey.keys()])).map(({ idempotencyKey }) => idempotencyKey);
+    for (const idempotencyKey of importedKeys) tracker.pendingKeys.delete(idempotencyKey);
+    const scope = createDeadline(Infinity, signal);
+    const tasks = [this.deliverPayments(tracker, scope.signal)];
+    if (importedKeys.length > 0) tasks.push(fetchImportedReceipts(this.client, this.store, importedKeys, scope.signal).then(() => this.deliverPayments(createTracker(importedKeys), scope.signal)));
+    const results = new Map((await waitForTasks(tasks, scope.cancel)).flat().map((payment) => [payment.idempotencyKey, payment]));
     for (const idempotencyKey of termsByKey.keys()) this.waiting.removePayment(idempotencyKey);
-    const unproven = payments.filter(({ idempotencyKey }) => lacksReceipt(results.get(idempotencyKey)));
+    const unproven = payments.filter(({ idempotencyKey }) => lacksReceipt(results.get(idempotencyKey)) && !importedKeys.includes(idempotencyKey));
     await fetchImportedReceipts(this.client, this.store, unproven.map(({ idempotencyKey }) => idempotencyKey), signal);
     for (const payment of await this.describeStoredPayments(unproven, '')) if (payment.receipt) results.set(payment.idempotencyKey, payment);
     return payments.map((terms) => results.get(terms.idempotencyKey) ?? describeUnsigned(terms, 'unsent', 'the payment was cancelled'));
