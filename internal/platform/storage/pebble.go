@@ -100,7 +100,7 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 	defer p.repairMutex.Unlock()
 	err := errors.Join(checkManifest(fileSystem, path), checkWriteAheadLog(fileSystem, path))
 	if err == nil {
-		p.database, err = pebble.Open(path, options)
+		p.database, err = p.openWithPaddedTables()
 	}
 	if err != nil {
 		p.isClosed = true
