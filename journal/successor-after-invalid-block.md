@@ -19,3 +19,8 @@ That retest also showed that a node which was down during the alarm, or a new me
 
 A certificate that no headers link to the invalid block may be on a valid branch, so it still refuses the successor. A statement grows by about 25 KB.
 `TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock` shows both.
+
+## An alarm that was never stored
+
+A review of the tests found that a crash between the syncs of a fraud proof and its alarm left no stored alarm: each start derived it again, but only in memory. So `--predecessor-data`, `gateway export`
+and `/v1/status` did not see it. The start now stores it. `TestAlarmThatAStartDerivesIsStored` shows that.

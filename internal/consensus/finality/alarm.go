@@ -52,12 +52,8 @@ func (t *Tracker) checkConflict(conflict *alarm) bool {
 	conflict.Version = alarmVersion
 	t.alarm = *conflict
 	t.options.Loop.Go(func() func() {
-		value, err := cbor.Marshal(conflict)
-		if err == nil {
-			err = errors.Join(t.options.Database.Write(storage.Entry{Key: []byte(alarmKey), Value: value}), t.options.Database.Sync())
-		}
-		if err != nil {
-			return func() { t.options.OnFatal(fmt.Errorf("storing the alarm: %w", err)) }
+		if err := t.storeAlarm(conflict); err != nil {
+			return func() { t.options.OnFatal(err) }
 		}
 		return nil
 	})
@@ -65,6 +61,18 @@ func (t *Tracker) checkConflict(conflict *alarm) bool {
 	t.SendEvidence(slices.Concat(wire.ListProducers(t.options.Chain), wire.ListHosts(t.options.Chain))...)
 	t.options.OnAlarm(conflict.Reason)
 	return false
+}
+
+// storeAlarm syncs conflict. It does not use the loop.
+func (t *Tracker) storeAlarm(conflict *alarm) error {
+	value, err := cbor.Marshal(conflict)
+	if err == nil {
+		err = errors.Join(t.options.Database.Write(storage.Entry{Key: []byte(alarmKey), Value: value}), t.options.Database.Sync())
+	}
+	if err != nil {
+		return fmt.Errorf("storing the alarm: %w", err)
+	}
+	return nil
 }
 
 func (t *Tracker) logAlarm() {
@@ -110,9 +118,10 @@ func (t *Tracker) loadAlarm() error {
 			return err
 		}
 		if conflict != nil {
+			conflict.Version = alarmVersion
 			t.alarm = *conflict
 			t.logAlarm()
-			break
+			return t.storeAlarm(conflict)
 		}
 	}
 	return nil

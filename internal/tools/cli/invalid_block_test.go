@@ -7,7 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/node"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
@@ -80,4 +83,29 @@ func TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock(t *testing.
 	// The file of an earlier succession is ignored.
 	f.requireSuccess((&succession.InvalidBlock{Certificate: successor.BuildBlock(successor.GenesisBlock).Certificate, Proof: invalid.BuildFraudProof(0)}).Save(f.directory, nil))
 	f.requireOutput(verifyStatement(start))
+}
+
+// The node crashes between the sync of a fraud proof and that of its alarm.
+func TestAlarmThatAStartDerivesIsStored(t *testing.T) {
+	t.Parallel()
+	f, network, logger := &fixture{t: t, directory: t.TempDir()}, testchain.New(testchain.NewOptions()), slog.New(slog.DiscardHandler)
+	forged := network.NewTransfer(0, 1, 5, 0)
+	forged.Signature[0]++
+	invalid := network.BuildBlock(network.GenesisBlock, forged)
+	path := f.writeDataDirectory("data", network.Chain, invalid)
+	database, err := storage.OpenDatabase(f.getPath("data/database"), storage.HostProfile, logger)
+	f.requireSuccess(err)
+	store, err := records.Open(database, network.Chain, records.NewArchiveRetention())
+	f.requireSuccess(err)
+	_, err = store.PutFraudProof(invalid.BuildFraudProof(blockstore.FindBucket(invalid.Descriptors, 0)), &protocol.FraudError{})
+	f.requireSuccess(err)
+	for range 2 { // The second start reads the stored alarm.
+		_, err = finality.Open(finality.Options{Chain: network.Chain, Database: database, Records: store, Logger: logger})
+		f.requireSuccess(err)
+	}
+	f.requireSuccess(database.Close())
+	stored, err := node.ReadStoredFinality(path, network.Chain)
+	if f.requireSuccess(err); !stored.HasAlarm || stored.Invalid == nil {
+		t.Errorf("HasAlarm is %t and Invalid is %v, expected the alarm and its block", stored.HasAlarm, stored.Invalid)
+	}
 }
