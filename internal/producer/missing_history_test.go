@@ -27,11 +27,16 @@ func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) 
 	isRestoring := func() bool { return strings.HasPrefix(n.nodes[3].producer.GetStatus().Detail, "restoring blocks") }
 	n.waitUntil(5*time.Second, "producer 3 to lack only old blocks", isRestoring)
 	n.nodes[0].loop.Pause()
-	for range 140 {
+	for range 200 {
 		if n.runFor(100 * time.Millisecond); n.nodes[3].producer.GetStatus().Ready {
 			t.Fatalf("producer 3 is ready at %s, and lacks %v", n.scheduler.Elapsed(), n.nodes[3].producer.Ledger.Store.GetGaps())
 		}
 	}
 	// A source that never returns must not keep the producer from being ready.
-	n.waitUntilReady(3, 5*time.Second)
+	n.crash(0, 4, 5, 6, 7) // Without blocks, the simulated wait is fast.
+	n.runFor(10 * time.Minute)
+	for index := 4; index < 8; index++ {
+		n.start(index)
+	}
+	n.waitUntilReady(3, 20*time.Second)
 }

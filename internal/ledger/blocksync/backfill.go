@@ -13,9 +13,13 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 )
 
-// maxFailedTime is the sourceState.failedTime from which a source's claim to store old blocks no longer
-// keeps this node from being ready. It is still asked. The last claim of a silent source counts for as long.
-const maxFailedTime = 15 * time.Second
+const (
+	// maxFailedTime is the sourceState.failedTime from which a source's claim to store old blocks no longer
+	// keeps this node from being ready. It is still asked.
+	maxFailedTime = 15 * time.Second
+	// maxSilentTime is how long the last claim of a silent source counts. It covers a reboot of that machine.
+	maxSilentTime = 10 * time.Minute
+)
 
 // listGaps returns the old blocks that this node should store and lacks, in ascending order.
 func (s *Syncer) listGaps() []blockstore.Range {
@@ -72,7 +76,7 @@ func (s *Syncer) DescribeMissingHistory() string {
 		}
 	}
 	for _, source := range s.Sources {
-		if claim, isKnown := s.lastClaims[source]; isKnown && max(s.sources.states[source].failedTime, s.Uptime-claim.uptime) < maxFailedTime {
+		if claim, isKnown := s.lastClaims[source]; isKnown && s.sources.states[source].failedTime < maxFailedTime && s.Uptime < claim.uptime+maxSilentTime {
 			if missing, exists := s.findRestorable(claim.Heartbeat); exists {
 				return fmt.Sprintf("restoring blocks %d to %d, which %s stores", missing.First, missing.Last, s.GetName(source))
 			}
