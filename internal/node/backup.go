@@ -59,7 +59,8 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger, checkCurrent func
 		}
 		defer snapshot.Close()
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(backupTimeout))
-		_, _ = snapshot.WriteTo(writer) // The client verifies what it receives.
+		_ = http.NewResponseController(writer).Flush() // The client needs the number to request its inputs before they expire.
+		_, _ = snapshot.WriteTo(writer)                // The client verifies what it receives.
 	})
 	routes.HandleFunc(path+"/{number}", func(writer http.ResponseWriter, request *http.Request) {
 		number, _ := strconv.ParseUint(request.PathValue("number"), 10, 64)
@@ -106,10 +107,9 @@ func BackUpState(ctx context.Context, configuration *config.Config, outputDirect
 	if err := cmp.Or(err, protocol.Decode(encoded, &certificate)); err != nil {
 		return summary, fmt.Errorf("the answer with status %d has no certificate: %w", response.StatusCode, err)
 	}
+	inputs, inputsErr := requestNextInputs(ctx, configuration.DataDirectory, certificate.Header.Number)
 	if summary, err = genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate); err == nil {
-		err = writeNextInputs(outputDirectory, func() (*nextInputs, error) {
-			return requestNextInputs(ctx, configuration.DataDirectory, summary.Number)
-		})
+		err = writeNextInputs(outputDirectory, func() (*nextInputs, error) { return inputs, inputsErr })
 	}
 	if reason := response.Header.Get(staleHeader); err == nil && reason != "" {
 		err = fmt.Errorf("%s has the state after number %d of %s, which may be out of date (%s); back up another producer",

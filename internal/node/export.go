@@ -77,11 +77,14 @@ func ExportGatewayState(ctx context.Context, configuration *config.Config, optio
 	return runExport(ctx, options, func(number uint64) (*nextInputs, error) { return readNextInputs(store, p.records, number) })
 }
 
-// runExport is export.Run, followed by the inputs of the next blocks.
+// runExport is export.Run with the inputs of the next blocks. It reads those first, because a running gateway soon deletes them.
 func runExport(ctx context.Context, options export.Options, readInputs func(number uint64) (*nextInputs, error)) (*export.Result, error) {
+	var inputs *nextInputs
+	var inputsErr error
+	options.OnNumber = func(number uint64) { inputs, inputsErr = readInputs(number) }
 	result, err := export.Run(ctx, options)
 	if err != nil {
 		return result, err
 	}
-	return result, writeNextInputs(options.OutputDirectory, func() (*nextInputs, error) { return readInputs(result.Number) })
+	return result, writeNextInputs(options.OutputDirectory, func() (*nextInputs, error) { return inputs, inputsErr })
 }

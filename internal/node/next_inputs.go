@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
@@ -31,6 +33,8 @@ type nextInputs struct {
 	ParentCertificate []byte `json:"parent_certificate,omitempty"`
 	// Lists holds the certified lists of both certificates.
 	Lists [][]byte `json:"lists,omitempty"`
+	// MissingListCount is the count of those lists that the node lacked. It deletes a list a few blocks later.
+	MissingListCount int `json:"missing_list_count,omitempty"`
 }
 
 // readNextInputs returns those inputs of the blocks after number that the node stores.
@@ -52,7 +56,9 @@ func readNextInputs(store *blockstore.Store, certificates *records.Store, number
 	}
 	for _, list := range lists {
 		inputs.Lists = append(inputs.Lists, protocol.Encode(&list))
+		hashes = slices.DeleteFunc(hashes, func(hash protocol.Hash) bool { return hash == list.Proposal.Hash() })
 	}
+	inputs.MissingListCount = len(hashes)
 	return inputs, nil
 }
 
@@ -81,6 +87,10 @@ func writeNextInputs(directory string, readInputs func() (*nextInputs, error)) e
 	}
 	if err != nil {
 		return fmt.Errorf("%s has the state and its certificate, but no %s: %w", directory, nextInputsFileName, err)
+	}
+	if inputs.MissingListCount > 0 {
+		slog.Warn("the node lacks inclusion lists that the next blocks need, so a restore needs them from the hosts; a later state may have them",
+			"directory", directory, "missing_list_count", inputs.MissingListCount)
 	}
 	return nil
 }

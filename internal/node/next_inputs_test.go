@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func TestRestoreGetsTheParentCertificateAndTheNamedLists(t *testing.T) {
@@ -43,6 +44,11 @@ func TestRestoreGetsTheParentCertificateAndTheNamedLists(t *testing.T) {
 	lists, err := restored.Store.GetLists()
 	if requireSuccess(certificateErr, err); certificate == nil || len(lists) != 1 || lists[0].Proposal.Hash() != named.Hash() {
 		t.Fatalf("the restored store has the certificate %v and %d lists, expected that of number 1 and the named list", certificate, len(lists))
+	}
+
+	requireSuccess(source.Store.DeleteLists([]*protocol.CertifiedList{network.CertifyList(named)}))
+	if late, err := readNextInputs(source.Store, source.Records, 2); err != nil || late.MissingListCount != 1 || inputs.MissingListCount != 0 {
+		t.Errorf("the inputs after the list's deletion are %+v with the error %v, expected only them to lack one list", late, err)
 	}
 
 	for _, encoded := range [][]byte{inputs.ParentCertificate, inputs.Lists[0]} {

@@ -34,6 +34,8 @@ type Options struct {
 	// TransfersFile, if not empty, receives the transfers from block FirstNumber to Number as CSV.
 	TransfersFile string
 	FirstNumber   uint64
+	// OnNumber, if not nil, gets the selected number before any state or block is read.
+	OnNumber func(number uint64)
 }
 
 // Result describes an export.
@@ -59,6 +61,9 @@ func Run(ctx context.Context, options Options) (_ *Result, err error) {
 	}
 	if options.FirstNumber < 1 || options.FirstNumber > options.Number {
 		return nil, fmt.Errorf("the first number of the transfers is %d, expected 1 to %d", options.FirstNumber, options.Number)
+	}
+	if options.OnNumber != nil {
+		options.OnNumber(options.Number)
 	}
 	certificate, accounts, err := blockstore.ReadSnapshotBefore(options.Chain, options.DataDirectory, options.Number)
 	if err != nil {
