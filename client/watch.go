@@ -110,11 +110,12 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, err
 	}
+	isRecent := c.isRecent(reader.account.Certificate.Header.TimestampMS) // The later pages may take any time.
 	if err := c.readLaterPages(ctx, reader); err != nil {
 		return nil, err
 	}
 	statement, err := c.replayHistory(reader, false)
-	if err == nil && (!statement.IsComplete || !c.isRecent(statement.End.TimestampMS) || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
+	if err == nil && (!statement.IsComplete || !isRecent || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")
 	}
 	return statement, err

@@ -57,10 +57,11 @@ func (f *fixture) addBlockAt(age time.Duration, transfers ...protocol.Transfer) 
 }
 
 // requireFirstUpdate runs a first watch of the merchant up to its first update, which must be late and have the expected credits, or else a gap.
-func (f *fixture) requireFirstUpdate(options client.WatchOptions, expected ...uint64) {
+func (f *fixture) requireFirstUpdate(options client.WatchOptions, expected ...uint64) (start client.Checkpoint) {
 	f.t.Helper()
 	errReported := errors.New("the update was reported")
 	options.OnUpdate = func(statement *client.Statement) error {
+		start = statement.Start
 		var credits []uint64
 		for _, entry := range statement.ListIncoming() {
 			credits = append(credits, entry.Credit)
@@ -73,6 +74,7 @@ func (f *fixture) requireFirstUpdate(options client.WatchOptions, expected ...ui
 	if err := f.openClient().WatchPayments(f.ctx, merchant, options); !errors.Is(err, errReported) {
 		f.t.Fatalf("the watch ended with %v, expected an update", err)
 	}
+	return start
 }
 
 func TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall(t *testing.T) {
@@ -118,12 +120,15 @@ func TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails(t *testing.T)
 				testapi.SetBehavior(testapi.Refuse(api.CodeOverloaded), f.Producers[0])
 			}
 			errorCount := 0
-			f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour), OnError: func(error) {
+			start := f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour), OnError: func(error) {
 				errorCount++
 				testapi.SetBehavior(nil, f.Producers[0])
 			}}, expected...)
 			if errorCount == 0 {
 				t.Error("OnError was not called")
+			}
+			if (start.Balance == 7) != (start.Number >= number) {
+				t.Errorf("the position has balance %d after number %d, and the payment of 7 is of number %d", start.Balance, start.Number, number)
 			}
 		})
 	}

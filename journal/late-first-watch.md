@@ -8,7 +8,7 @@ A watch without a position starts at the block that was the latest at its call. 
 | Trigger | Cause |
 |---|---|
 | The endpoint was a new gateway | A history that began within the searched range was discarded |
-| The payment preceded that gateway's history | The watch ignored `first_number`, and said nothing |
+| The payment preceded that gateway's history | The watch ignored `first_number`, and said nothing. Its first position had the balance at that number under an earlier one, so no full history continued it |
 | The local clock was ahead, or [corrected meanwhile](phone-watch-clock-correction.md) | The call's time came from that clock |
 | The watch started in a halt | It waited for a new block, and skipped the delayed ones |
 | A block was sealed before the call, and became final before the first answer | Blocks were selected by their own timestamp, which precedes their finality by any time |

@@ -20,12 +20,13 @@ The first version also required hosts at exactly the same number, so a gateway t
 A producer counts only producers that vote, itself included. One that has lost its disk abstains until the hosts have answered or the chain has advanced.
 A retest kept the ordering logs and removed only the databases, so a producer whose log begins above its store no longer counts as voting either (`TestProducersBehindTheirLogsConfirmNoHead`).
 
-A later independent test of gateways showed three more cases, all because a confirmation had no age:
+A later independent test of gateways showed more cases, all because a confirmation had no age:
 
 | Case | Old balances for | Now |
 |---|---|---|
 | A gateway was cut off, and kept the statuses of its hosts | 5 s | A confirmation lasts 1.5 s. Hosts are polled every 500 ms while no source supplies one |
 | Two gateways listed each other, and lost their producer | The stall timeout | A gateway's status has the age of its own confirmation, and passes on no younger one. A hop count was rejected: it ends a cycle only after 16 polls |
+| Gateways in several regions listed each other, and lost their producers. An independent record of requests found it | 5 to 12 s | A gateway's age omitted its time in transit, and now includes the poll's round trip (`TestGatewaysConfirmationAgesInTransit`). In a halt, a gateway 500 ms from its only upstream gateway can refuse reads |
 | The only upstream was a gateway that was catching up | As long as that took | A new head counts only with a current upstream's answer of the last 1.5 s that is at most 500 ms of blocks ahead. The first version took an answer of any age and number, or none, which a retest broke with a congested link. The head's timestamp was rejected, because a steady lag looks like a wrong clock |
 
 ## Cost and limits
@@ -37,6 +38,12 @@ The first version paused 500 ms after each poll, which an independent retest sho
 In a halt without any producer, a gateway that lists less than a third of the stake refuses balances.
 It still serves `/v1/certificates/latest` while it is not current, as every node does. That answer claims no recency, and wallets need it to tell a halt from an outage, as a successor's tools do to find the last block.
 An answer can itself be 2 s in transit, so a congested link still gave balances up to 2.9 s old.
+
+## Still open: hosts that have voted
+
+The same record showed a gateway that was cut off with a third of the stake, whose votes for the next block had already left. The other side completed that certificate, and the gateway served the block before it
+until the partition ended. It lags by at most the pipeline depth, since the chain halts there. Counting only hosts that have not voted would fix it, and was rejected: producers that stop for good usually leave
+such a block, and the gateway sees exactly the same then. It would never again serve a balance in the case for which it lists hosts. `TestKnownBugHostsThatHaveVotedConfirmThePreviousBlock` shows it.
 
 ## Tests
 

@@ -107,3 +107,16 @@ func TestHostsWithLessThanAThirdOfTheStakeConfirmNoHead(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysConfirmationAgesInTransit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := NewSet(Options{Chain: network.Chain, URLs: []string{"http://gateway.invalid"}, Logger: slog.New(slog.DiscardHandler)})
+		status := api.Status{ChainID: network.Chain.ID, Role: api.RoleGateway, FinalNumber: 7, ConfirmationAgeMS: new(uint32(700))}
+		set.nodes[0].Endpoint = client.NewEndpoint(set.URLs[0], &http.Client{Transport: &statusTransport{status: status, roundTrip: 300 * time.Millisecond}})
+		go set.pollStatus(t.Context(), set.nodes[0])
+		time.Sleep(400 * time.Millisecond)
+		if age, isConfirmed := set.ConfirmHead(7, false); !isConfirmed || age != 1100*time.Millisecond {
+			t.Errorf("ConfirmHead gives %s and %t, expected 1.1s and true", age, isConfirmed)
+		}
+	})
+}

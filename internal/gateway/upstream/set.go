@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -114,6 +115,10 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 		cancel()
 		if err == nil && status.ChainID != s.Chain.ID {
 			status, err = nil, fmt.Errorf("it serves chain %s, expected %s", status.ChainID, s.Chain.ID)
+		}
+		if status != nil && status.ConfirmationAgeMS != nil {
+			// Without the time in transit, which the round trip bounds, a confirmation would hardly age in a cycle of gateways.
+			*status.ConfirmationAgeMS = uint32(min(int64(*status.ConfirmationAgeMS)+time.Since(startTime).Milliseconds(), math.MaxUint32))
 		}
 		node.storeStatus(ctx, status, sentNumber)
 		if err != nil && !isFailing && ctx.Err() == nil {

@@ -234,6 +234,28 @@ for (const [initialOffsetMs, finalOffsetMs] of [[-15_000, -15_000], [0, 0], [15_
   });
 }
 
+test('a watch reads a backlog once, however long its verification takes', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  for (const isInPoll of [false, true]) {
+    const [network, controller] = [new MerchantNetwork(), new AbortController()];
+    const addBacklog = () => network.addTransfers(...Array.from({ length: 101 }, (_, nonce): [number, number, bigint, bigint] => [0, MERCHANT_INDEX, 1n, BigInt(nonce)]));
+    await network.addTransfers();
+    const client = await network.openClient();
+    client.historyTimer.observeDuration = () => undefined;
+    client.historyTimer.delayMs = Infinity; // no hedged request on a slow machine
+    const start = getCheckpoint(await client.readLatestAccount(MERCHANT));
+    if (!isInPoll) await addBacklog();
+    let secondPageCount = 0;
+    network.setProducerBehavior(({ query }) => {
+      if (query.has('cursor')) [nowMs, secondPageCount] = [nowMs + 60_000, secondPageCount + 1];
+      return undefined;
+    });
+    await client.watchPayments(MERCHANT, { start, signal: controller.signal, onUpdate: ({ incoming }) => (incoming.length === 0 ? addBacklog() : controller.abort(incoming.length)) });
+    assert.deepEqual([controller.signal.reason, secondPageCount], [101, 1]);
+  }
+});
+
 test('a late first watch reports the block that was in flight at its call', async (context) => {
   let nowMs = Date.now();
   context.mock.method(Date, 'now', () => nowMs);

@@ -8,7 +8,7 @@ import { getArrayField, getField, type Endpoint, type RequestOptions } from './e
 import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readNextCursor, retryLaterPage } from './history.ts';
 import type { LightClient } from './light-client.ts';
 import { StoredValue } from './storage.ts';
-import { sleep } from './timers.ts';
+import { sleep, startStopwatch } from './timers.ts';
 
 /** Bounds the stored checkpoints of one account. */
 const MAX_CHECKPOINT_COUNT = 256;
@@ -31,12 +31,23 @@ export interface History {
   receipts: VerifiedReceipt[];
   end: AccountCheckpoint;
   firstNumber: bigint;
+  /** The timestamp of `end` plus the time since the first page arrived, so that a long verification does not look like a lag. */
+  head: BlockTime;
+}
+
+type BlockTime = Pick<AccountCheckpoint, 'timestampMs'>;
+
+/** A statement with the endpoint that served it. */
+export interface ServedStatement extends Pick<History, 'head'> {
+  statement: Statement;
+  endpoint: Endpoint;
 }
 
 /** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
 export async function readHistory({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, ...options }: StatementRequest): Promise<History> {
   const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
   let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
+  const getElapsedMs = startStopwatch();
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
   const end = getCheckpoint(await verifyAccountAnswer(verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
   const receipts: VerifiedReceipt[] = [];
@@ -51,26 +62,26 @@ export async function readHistory({ verifier }: LightClient, endpoint: Endpoint,
       receipts.push(receipt);
     }
     const cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json);
-    const firstNumber = getField(json, 'first_number');
-    if (cursor === undefined) return { receipts: receipts.reverse(), end, firstNumber: BigInt(Number.isSafeInteger(firstNumber) ? (firstNumber as number) : 1) };
+    const [firstNumber, head] = [getField(json, 'first_number'), { timestampMs: end.timestampMs + BigInt(Math.round(getElapsedMs())) }];
+    if (cursor === undefined) return { receipts: receipts.reverse(), end, head, firstNumber: BigInt(Number.isSafeInteger(firstNumber) ? (firstNumber as number) : 1) };
     json = await retryLaterPage(() => endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS }), options.signal);
   }
 }
 
 /** Replays the history of one endpoint. `allowGap` applies only if it covers the whole chain. */
-export async function readStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, request: StatementRequest): Promise<Statement> {
-  const { receipts, end, firstNumber } = await readHistory(client, endpoint, start, request);
-  return (request.allowGap && firstNumber <= 1n ? replayAfterGap : replayReceipts)(start, end, receipts, request);
+export async function readStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, request: StatementRequest): Promise<ServedStatement> {
+  const { receipts, end, firstNumber, head } = await readHistory(client, endpoint, start, request);
+  return { statement: (request.allowGap && firstNumber <= 1n ? replayAfterGap : replayReceipts)(start, end, receipts, request), endpoint, head };
 }
 
-/** Returns the first complete statement whose end satisfies `isSufficient`, or else the best one, with the endpoint that served it. */
-export function requestStatement(client: LightClient, start: AccountCheckpoint, request: StatementRequest, isSufficient: (end: AccountCheckpoint) => boolean): Promise<{ statement: Statement; endpoint: Endpoint }> {
-  let best: { statement: Statement; endpoint: Endpoint } | undefined;
+/** Returns the first complete statement whose head satisfies `isSufficient`, or else the best one. */
+export function requestStatement(client: LightClient, start: AccountCheckpoint, request: StatementRequest, isSufficient: (head: BlockTime) => boolean): Promise<ServedStatement> {
+  let best: ServedStatement | undefined;
   const getScore = ({ isComplete, entries, end }: Statement) => (BigInt(entries.length) << 65n) | (BigInt(isComplete) << 64n) | end.number;
   return client.requestUntilFresh([client.producers], async (endpoint, options) => {
-    const statement = await readStatement(client, endpoint, start, { ...request, ...options });
-    return (best = best && getScore(best.statement) >= getScore(statement) ? best : { statement, endpoint });
-  }, { isSufficient: ({ statement }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(statement.end), hedgeTimer: client.historyTimer, signal: request.signal });
+    const served = await readStatement(client, endpoint, start, { ...request, ...options });
+    return (best = best && getScore(best.statement) >= getScore(served.statement) ? best : served);
+  }, { isSufficient: ({ statement, head }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(head), hedgeTimer: client.historyTimer, signal: request.signal });
 }
 
 export const isSuccessor = ({ chain }: LightClient): boolean => /[^0]/.test(chain.spec.predecessorChainId);

@@ -32,9 +32,9 @@ export interface WatchOptions {
 async function pollStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, waitMs: number, signal?: AbortSignal): Promise<Statement | undefined> {
   const startMs = performance.now();
   try {
-    const statement = await readStatement(client, endpoint, start, { waitMs, signal });
+    const { statement, head } = await readStatement(client, endpoint, start, { waitMs, signal });
     const isEarly = statement.entries.length === 0 && performance.now() - startMs < waitMs / 2;
-    if (statement.isComplete && client.liveness.hasRecentTimestamp(statement.end) && !isEarly) return statement;
+    if (statement.isComplete && client.liveness.hasRecentTimestamp(head) && !isEarly) return statement;
   } catch (error) {
     if (!isEndpointFault(error)) throw error;
   }
@@ -82,7 +82,7 @@ export async function watchPayments(client: LightClient, address: Address, optio
       if (statement && !client.liveness.agreesWithClock(statement.end)) source = undefined; // it may lag, so all endpoints are compared again
     } else if (position && !statement) {
       const isOnPredecessor = position.number === 0n && isSuccessor(client);
-      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (end) => client.liveness.agreesWithClock(end))
+      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (head) => client.liveness.agreesWithClock(head))
         .then((answer) => (isOnPredecessor && !answer.statement.isComplete ? { ...answer, statement: markGap(answer.statement, allowGap) } : answer));
       ({ statement, endpoint: source } = (await request.catch((error: unknown) => reportFault(isOnPredecessor ? explainGap(error) : error))) ?? {});
       if (statement && !statement.isComplete && !isOnPredecessor) {
