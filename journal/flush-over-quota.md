@@ -4,4 +4,4 @@ Found by reading the flush at a stop. The database exited only on `ENOSPC`. Pebb
 Writers then stalled once four memory tables were full, and a stop waited for those writers.
 
 The process now exits with status 1 when a flush fails with a system error that is not temporary, as running out of file descriptors is. The data stays in the write-ahead log. It costs nothing.
-`TestFullDiskExitsProcessWithCause` has the new case. If the quota first fails the switch to the next write-ahead log, Pebble panics with the cause, and the status is 2.
+`TestFullDiskExitsProcessWithCause` has the new case.

@@ -93,12 +93,20 @@ func TestFullDiskExitsProcessWithCause(t *testing.T) {
 	const variable = "STORAGE_TEST_FAULT"
 	faults := map[string]struct {
 		suffix string
+		kind   errorfs.OpKind
 		err    error
-	}{"full log": {".log", syscall.ENOSPC}, "full table": {".sst", syscall.ENOSPC}, "quota of a table": {".sst", syscall.EDQUOT}}
+	}{
+		"full log":         {".log", errorfs.OpFileWrite, syscall.ENOSPC},
+		"full table":       {".sst", errorfs.OpFileWrite, syscall.ENOSPC},
+		"quota of a table": {".sst", errorfs.OpFileWrite, syscall.EDQUOT},
+		"quota of a log":   {".log", errorfs.OpFileWrite, syscall.EDQUOT},
+		"next log":         {".log", errorfs.OpReuseForWrite, syscall.EIO},
+		"directory":        {"database", errorfs.OpFileSync, syscall.EIO},
+	}
 	if fault, isChild := faults[os.Getenv(variable)]; isChild {
 		var isFull atomic.Bool
 		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, fault.suffix) {
+			if isFull.Load() && operation.Kind == fault.kind && strings.HasSuffix(operation.Path, fault.suffix) {
 				return fault.err
 			}
 			return nil

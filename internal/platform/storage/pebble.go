@@ -49,6 +49,8 @@ type PebbleDatabase struct {
 	repairMutex     sync.RWMutex
 	isClosed        bool
 	isRepairPending atomic.Bool
+	// isRunning is set between Pebble's Open and Close.
+	isRunning atomic.Bool
 }
 
 // OpenDatabase opens or creates the database in the directory at path.
@@ -61,8 +63,9 @@ func OpenDatabase(path string, profile Profile, logger *slog.Logger) (*PebbleDat
 
 func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.Logger) (*PebbleDatabase, error) {
 	adapter := pebbleLogger{logger.With("database", path)}
+	p := &PebbleDatabase{path: path, logger: adapter.logger}
 	options := &pebble.Options{
-		FS:                          vfs.OnDiskFull(sizeRecordingFileSystem{fileSystem}, func() { adapter.Fatalf("no space left on device") }),
+		FS:                          vfs.OnDiskFull(logFailureFileSystem{sizeRecordingFileSystem{fileSystem}, p.exitAfterLogFailure}, func() { adapter.Fatalf("no space left on device") }),
 		Logger:                      adapter,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   profile.CacheSize,
@@ -84,7 +87,7 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 		// The data is mostly hashes, keys and signatures.
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
-	p := &PebbleDatabase{options: options, path: path, logger: adapter.logger}
+	p.options = options
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: p.scheduleRepair,
 		DiskSlow:       func(info pebble.DiskSlowInfo) { p.logger.Warn("the disk is stalled", "detail", info.String()) },
@@ -106,6 +109,7 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 		p.isClosed = true
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
+	p.isRunning.Store(true)
 	// Pebble writes a database's first log in an older format, without the synced offsets. A flush starts the next log.
 	if err := p.database.Flush(); err != nil {
 		p.isClosed = true
@@ -206,7 +210,9 @@ func (p *PebbleDatabase) Close() error {
 	p.repairMutex.Lock()
 	defer p.repairMutex.Unlock()
 	p.isClosed = true
-	return errors.Join(p.flushBeforeClose(), p.database.Close())
+	flushErr := p.flushBeforeClose()
+	p.isRunning.Store(false)
+	return errors.Join(flushErr, p.database.Close())
 }
 
 // checkWritable creates, syncs and removes a file in the database's directory.

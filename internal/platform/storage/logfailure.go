@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// logFailureFileSystem passes the result of each write to a write-ahead log, and of each directory sync, through check.
+// Pebble panics after most such failures, in some cases beyond recovery.
+type logFailureFileSystem struct {
+	vfs.FS
+	check func(error) error
+}
+
+func (f logFailureFileSystem) Unwrap() vfs.FS { return f.FS }
+
+func (f logFailureFileSystem) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, f.check(err)
+	}
+	return checkedFile{file, f.check}, nil
+}
+
+func (f logFailureFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasSuffix(path, ".log") {
+		return f.FS.Create(path, category)
+	}
+	return f.wrapFile(f.FS.Create(path, category))
+}
+
+// ReuseForWrite is called only for a write-ahead log.
+func (f logFailureFileSystem) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.wrapFile(f.FS.ReuseForWrite(oldPath, newPath, category))
+}
+
+func (f logFailureFileSystem) OpenDir(path string) (vfs.File, error) {
+	return f.wrapFile(f.FS.OpenDir(path))
+}
+
+type checkedFile struct {
+	vfs.File
+	check func(error) error
+}
+
+func (f checkedFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	return count, f.check(err)
+}
+
+func (f checkedFile) SyncTo(length int64) (bool, error) {
+	isFullSync, err := f.File.SyncTo(length)
+	return isFullSync, f.check(err)
+}
+
+func (f checkedFile) Sync() error     { return f.check(f.File.Sync()) }
+func (f checkedFile) SyncData() error { return f.check(f.File.SyncData()) }
+func (f checkedFile) Close() error    { return f.check(f.File.Close()) }
+
+// exitAfterLogFailure returns err only while Pebble opens or closes the database, which reports it to the caller.
+func (p *PebbleDatabase) exitAfterLogFailure(err error) error {
+	if err != nil && p.isRunning.Load() {
+		p.options.Logger.Fatalf("write-ahead log: %v", err)
+	}
+	return err
+}

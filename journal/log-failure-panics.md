@@ -1,0 +1,7 @@
+# A failing disk made a node panic
+
+An independent test of the operator's tools shut a producer's file system down under load. Twice in about 50 runs the producer panicked with status 2, where the runbook promises status 1. No data was lost.
+
+Pebble reports a failed log write as fatal only to a commit that waits for its sync. A later commit panics, and so does the switch to the next log. Recovering is no fix, because that second panic unlocks an unlocked mutex.
+The database's file system now exits with status 1 at the first failed write, sync or creation of a write-ahead log, and at a failed directory sync. It costs nothing.
+`TestFullDiskExitsProcessWithCause` shows it.
