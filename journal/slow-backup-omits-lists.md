@@ -6,4 +6,4 @@ After the producers and the hosts lost their disks, the restored chain never res
 Both now read the inputs as soon as they know the number. It costs nothing. `TestBackupRequestsItsInputsBeforeItReadsTheState` and `TestExportReadsItsInputsBeforeTheState` show it.
 
 No node has the certified lists of an older `gateway export --number`. That export warns, and its file states `missing_list_count`. It does not fail, because a successor or an accountant needs no list,
-and a restore after such a loss should use the last final state.
+and a restore after such a loss should use the last final state. `TestKnownBugExportOfAnOlderNumberLacksItsLists` shows it.

@@ -20,6 +20,9 @@ func TestSuccessorFromAnEarlierExportIsRefused(t *testing.T) {
 	}
 	requireRefusal(t, "--permanently", strings.Fields("checker record stop --config old/host-0/config.toml --dir public")...)
 	run("checker record stop --config old/host-0/config.toml --dir public --permanently")
+	if !strings.Contains(readFile(t, "public/host-0.stop.json"), "recent_headers") {
+		t.Error("the stop statement has no recent headers")
+	}
 	for name, flags := range map[string]string{"p": "--role producer", "h": "--role checker --checkers 40"} {
 		run(fmt.Sprintf("keys new --name %s --dir %[1]s --address 127.0.0.1:7400 %s", name, flags))
 		requireSuccess(t, os.Link(name+"/"+name+".identity.json", "public/"+name+".identity.json"))

@@ -53,7 +53,7 @@ then hold the number too, and return it if this machine is lost.`,
 		if err := member.SaveLastNumber(lastNumber); err != nil {
 			return err
 		}
-		path, err := succession.SignStatement(member.Chain, member.Index, member.GetCheckerKeys(), lastNumber, latest).Save(*outputDirectory)
+		path, err := succession.SignStatement(member.Chain, member.Index, member.GetCheckerKeys(), lastNumber, latest, stored.RecentHeaders...).Save(*outputDirectory)
 		if err != nil {
 			return err
 		}
