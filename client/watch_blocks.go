@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// scanBlockCount is the most blocks of one update, and so the most that a failure or a restart repeats.
+	// scanBlockCount is the most blocks of one update, and so the most that a restart repeats.
 	scanBlockCount = 64
 	// blockHedgeDelay and blockTimeout allow for a full block on a slow link.
 	blockHedgeDelay = 5 * time.Second
@@ -29,8 +29,9 @@ func (c *Client) scanBlocks(ctx context.Context, unproved *Statement, options *W
 		}
 	}
 	position = unproved.Start
+	var run blockRun
 	for retries := newWatchBackoff(); position.Number < lastNumber && cmp.Or(ctx.Err(), c.alarm.Err()) == nil; {
-		statement, err := c.readBlockStatement(ctx, position, min(position.Number+scanBlockCount, lastNumber), known)
+		statement, err := c.readBlockRun(ctx, &run, position, min(position.Number+scanBlockCount, lastNumber), known)
 		if err != nil {
 			if ctx.Err() == nil {
 				options.OnError(fmt.Errorf("a failed transfer of number %d burned a balance below its fee, so only the blocks after number %d prove the credits: %w", lastNumber, position.Number, err))
@@ -42,24 +43,36 @@ func (c *Client) scanBlocks(ctx context.Context, unproved *Statement, options *W
 		if err := options.OnUpdate(statement); err != nil {
 			return position, err
 		}
-		position, retries = statement.End, newWatchBackoff()
+		position, retries, run = statement.End, newWatchBackoff(), blockRun{}
 	}
 	return position, nil
 }
 
-// readBlockStatement returns the account's transfers in the blocks after start and up to lastNumber, whose certificate
-// authenticates the others through their parent hashes. It requests the receipts that known lacks.
-func (c *Client) readBlockStatement(ctx context.Context, start Checkpoint, lastNumber uint64, known map[protocol.Hash]*Receipt) (*Statement, error) {
-	last, err := c.requestCertificate(ctx, lastNumber)
-	if err != nil {
-		return nil, err
-	}
-	var receipts []*Receipt
-	for number, hash := lastNumber, last.Header.Hash(); number > start.Number; number-- {
-		block, err := c.requestBlock(ctx, number, hash)
+// blockRun is the progress of one update, which a retry continues.
+type blockRun struct {
+	// last authenticates the earlier blocks through their parent hashes.
+	last *protocol.Certificate
+	// number and hash are those of the next block, and receipts those of the later ones, newest first.
+	number   uint64
+	hash     protocol.Hash
+	receipts []*Receipt
+}
+
+// readBlockRun returns the account's transfers in the blocks after start and up to lastNumber. It requests the receipts that known lacks.
+func (c *Client) readBlockRun(ctx context.Context, run *blockRun, start Checkpoint, lastNumber uint64, known map[protocol.Hash]*Receipt) (*Statement, error) {
+	if run.last == nil {
+		last, err := c.requestCertificate(ctx, lastNumber)
 		if err != nil {
 			return nil, err
 		}
+		*run = blockRun{last: last, number: lastNumber, hash: last.Header.Hash()}
+	}
+	for ; run.number > start.Number; run.number-- {
+		block, err := c.requestBlock(ctx, run.number, run.hash)
+		if err != nil {
+			return nil, err
+		}
+		receipts := run.receipts
 		for index, transfer := range slices.Backward(block.Transfers) {
 			if block.Results[index] == protocol.ResultSkipped || transfer.Recipient != start.Address && transfer.Sender.Address() != start.Address {
 				continue
@@ -68,14 +81,14 @@ func (c *Client) readBlockStatement(ctx context.Context, start Checkpoint, lastN
 			receipt := known[id]
 			if receipt == nil {
 				if receipt, err = c.GetReceipt(ctx, id); err != nil || receipt.Proof.Result == protocol.ResultSkipped {
-					return nil, fmt.Errorf("%w: no endpoint proves transfer %s of number %d: %w", ErrUnexplainedBalance, id, number, cmp.Or(err, errNotFinal))
+					return nil, fmt.Errorf("%w: no endpoint proves transfer %s of number %d: %w", ErrUnexplainedBalance, id, run.number, cmp.Or(err, errNotFinal))
 				}
 			}
 			receipts = append(receipts, receipt)
 		}
-		hash = block.Header.ParentHash
+		run.hash, run.receipts = block.Header.ParentHash, receipts
 	}
-	return applyReceipts(start, Checkpoint{ChainID: start.ChainID, Address: start.Address, Number: lastNumber, TimestampMS: last.Header.TimestampMS}, receipts)
+	return applyReceipts(start, Checkpoint{ChainID: start.ChainID, Address: start.Address, Number: lastNumber, TimestampMS: run.last.Header.TimestampMS}, run.receipts)
 }
 
 // requestBlock returns the block whose header has hash, with verified transfers and results.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -34,7 +35,11 @@ func TestWatchFindsAnOmittedCreditThatAFeeHasBurned(t *testing.T) {
 	})
 	empty := f.BuildBlock(parent)
 	for _, falseBlock := range []*protocol.Block{{Header: empty.Header, Descriptors: empty.Descriptors}, {Header: hidden.Header, Descriptors: hidden.Descriptors}} {
+		var laterBlockCount atomic.Int32
 		testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if request.URL.Path == fmt.Sprint("/v1/blocks/", hidden.Header.Number+1) {
+				laterBlockCount.Add(1)
+			}
 			if request.URL.Path == fmt.Sprint("/v1/blocks/", hidden.Header.Number) {
 				_, _ = writer.Write(protocol.Encode(falseBlock))
 			} else {
@@ -42,10 +47,14 @@ func TestWatchFindsAnOmittedCreditThatAFeeHasBurned(t *testing.T) {
 			}
 		}, f.Producers...)
 		amounts, errs, stop := f.startWatch()
-		if err := <-errs; !client.IsWrongAnswer(err) || len(amounts) > 0 {
-			t.Fatalf("%d payments passed, and the error is %v", len(amounts), err)
+		for range 4 {
+			if err := <-errs; !client.IsWrongAnswer(err) || len(amounts) > 0 {
+				t.Fatalf("%d payments passed, and the error is %v", len(amounts), err)
+			}
 		}
-		stop()
+		if stop(); int(laterBlockCount.Load()) > len(f.Producers) {
+			t.Errorf("4 attempts requested a verified block %d times", laterBlockCount.Load())
+		}
 	}
 	testapi.SetBehavior(omitCredit, f.Producers...)
 	amounts, _, _ := f.startWatch()

@@ -18,6 +18,8 @@ const (
 	maxStartDelay = 250 * time.Millisecond
 	// backfillDelay is the time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting.
 	backfillDelay = 2 * time.Second
+	// comparisonTimeout is how much longer than one with a whole history the other endpoints may take.
+	comparisonTimeout = 2 * time.Second
 )
 
 // getElapsedTime returns the longer of the monotonic time, which may stop in a suspension, and the wall-clock time, which may be set back.
@@ -38,11 +40,13 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 		return empty, nil
 	}
 	// On the chain's clock the call was not before start.TimestampMS. The factor allows for blocks at half of their interval.
-	start, blockCount := latest, 2*uint64(delay/c.chain.BlockInterval())+c.chain.GetDepth()+2
+	intervalCount := uint64(delay/c.chain.BlockInterval()) + 1
+	start, blockCount := latest, 2*intervalCount+c.chain.GetDepth()
 	start.Number, start.TimestampMS = start.Number-min(start.Number, blockCount), start.TimestampMS-min(start.TimestampMS, uint64(delay.Milliseconds()))
-	// A block's timestamp does not bound its finality. That of the block that names its certificate does.
+	// A block's timestamp does not bound its finality. That of the block that names its certificate does. One producer's
+	// clock can make timestamps jump, so the blocks after that one must also span the delay.
 	wasFinalAtCall := func(number uint64) bool {
-		if number <= start.Number || number+c.chain.GetDepth() > latest.Number {
+		if number <= start.Number || number+c.chain.GetDepth()+intervalCount > latest.Number {
 			return number <= start.Number
 		}
 		naming, err := c.requestCertificate(ctx, number+c.chain.GetDepth())
@@ -88,6 +92,9 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 // answer complete. It returns the page with the most, together with the failures that a retry may end.
 func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, lastNumber uint64) (longest *PaymentPage, _ error) {
 	var errs []error
+	startTime := time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for reader, err := range c.readHistories(ctx, start, lastNumber) {
 		if err == nil {
 			_, err = replayAfterGap(start, reader.account.GetCheckpoint(), reader.Receipts)
@@ -103,6 +110,9 @@ func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, la
 		}
 		if longest == nil || cmp.Or(cmp.Compare(len(reader.Receipts), len(longest.Receipts)), cmp.Compare(longest.FirstNumber, reader.FirstNumber)) > 0 {
 			longest = reader.PaymentPage
+		}
+		if reader.FirstNumber <= start.Number+1 {
+			time.AfterFunc(time.Since(startTime)+comparisonTimeout, cancel)
 		}
 	}
 	if longest != nil {

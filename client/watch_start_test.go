@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -81,13 +82,38 @@ func TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall(t *testing.T) {
 	t.Parallel()
 	for depth, expected := range map[uint32][]uint64{1: {3, 4}, 2: {2, 3, 4}} {
 		options := testapi.NewOptions()
-		options.PipelineDepth = depth
+		options.PipelineDepth, options.BlockIntervalMS = depth, 60_000
 		f := startFixture(t, testchain.New(options), &client.MemoryStore{})
 		f.SetHalted(true)
 		for index, age := range []time.Duration{4 * time.Hour, 3 * time.Hour, 2 * time.Hour, 0} {
 			f.addBlockAt(age, f.NewTransfer(0, merchantIndex, uint64(index+1), uint64(index)))
 		}
-		f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, expected...)
+		f.AddBlock()
+		f.AddBlock()
+		f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-61 * time.Second)}, expected...)
+	}
+}
+
+func TestLateFirstWatchOmitsNoPaymentAfterAJumpOfTheTimestamps(t *testing.T) {
+	f := newFixtureWithInterval(t, time.Minute)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	f.AddBlock()
+	f.addBlockAt(-time.Hour)
+	f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-3 * time.Minute)}, 7)
+}
+
+func TestLateFirstWatchLeavesASilentEndpointOnceItHasAWholeHistory(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	var silentCount atomic.Int32
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		silentCount.Add(1)
+		testapi.Hang(writer, request, next)
+	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers[0])
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeNotReady), "/v1/accounts/"), f.Producers[1])
+	// One request may precede the whole history. Each further one is a retry after a timeout.
+	if f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7); silentCount.Load() > 3 {
+		t.Errorf("the silent endpoint got %d requests", silentCount.Load())
 	}
 }
 

@@ -6,7 +6,7 @@ failed through an inclusion list, and the only endpoint omitted the credit. The 
 **Cause.** A failed transfer burns the lesser of its fee and the balance, so the states around it are the same with and without the credit.
 
 **Fix,** in both clients. A watch passes such a transfer only after it has read every block from its position on. One certificate authenticates 64 blocks through their parent hashes.
-Each such run is one update, so a restart keeps the progress. Receipts that the history lacks are requested by ID. No block shows a credit on a predecessor, so after a position there it is a gap, which needs `AllowGap`.
+Each such run is one update, so a restart keeps the progress. A retry continues within a run: the first version repeated it without end while one block was missing, as an independent retest showed. Receipts that the history lacks are requested by ID. No block shows a credit on a predecessor, so after a position there it is a gap, which needs `AllowGap`.
 
 **Rejected.**
 

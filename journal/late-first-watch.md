@@ -21,16 +21,19 @@ An earlier note held the fifth to be unfixable, since the chain does not record 
 **Fix,** in both clients. The rule uses no absolute local time, and errs only toward the past:
 
 - On the chain's clock, the call was not before the first answer's timestamp minus the elapsed time. That is the longer of the monotonic and the wall-clock time.
-- Block n + pipeline depth names the certificate of n, so n was final at that block's timestamp. A transfer is omitted only if that timestamp precedes the call.
+- Block n + pipeline depth names the certificate of n, so n was final at that block's timestamp. A transfer is omitted only if that timestamp precedes the call,
+  and the blocks after it, at one an interval, span the elapsed time. The first version lacked the count. An independent retest made timestamps jump with one producer's clock, and lost a payment.
 - A history counts as whole if the same test passes for the last block that it lacks. Otherwise the watch waits while another endpoint fails, or while the history grows within 2 s, as a new archive's does.
   After that no endpoint can show those payments, so it reports the gap and starts. Waiting longer would stop for good a watch that starts together with its `--from-snapshot` gateway.
 
-**Cost.** A late first watch can report payments from before its call: those of the pipeline depth in blocks, plus the latest block's age, which is long in a halt, plus any forward step of the clock.
+**Cost.** A late first watch can report payments from before its call: those of the pipeline depth in blocks, plus any time during its wait in which the chain made no blocks, plus any forward step of the clock.
 Release 0.2.0 promised only a start at the latest block. It verifies about one more certificate. A first watch on a new gateway waits for a listed endpoint that is down, until it is restarted.
+Once one endpoint has served a whole history, the others get 2 s more than it took. The first version waited 54 s for two faulty ones in that retest.
 An answer within 250 ms still starts at its own block.
 
 **Still open.** Payments in blocks that no endpoint has are omitted, with that report (`TestKnownBugFirstWatchPassesBlocksThatNoEndpointHas`). No state of the account at the call exists that could show whether there were any.
 
 **Tests.** `TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall`, `TestLateFirstWatchCountsTheTimeOfASuspension`, `TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails`,
+`TestLateFirstWatchOmitsNoPaymentAfterAJumpOfTheTimestamps`, `TestLateFirstWatchLeavesASilentEndpointOnceItHasAWholeHistory`,
 `TestLateFirstWatchWaitsForAHistoryThatGrows`, `TestFirstWatchInAHaltReportsTheDelayedPayment`, and the first watches in `statement.test.ts`. Two older tests expected no report of a payment in the last block before the call, which looks exactly like one in flight.
 One more block now follows that payment.

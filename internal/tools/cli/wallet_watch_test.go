@@ -230,8 +230,12 @@ func TestWatchAppendsToAFileOnANewLine(t *testing.T) {
 	}
 }
 
-// failFirstRequest refuses one request for path after an outage in which test account 1 receives 2 and 3. It has received 1 a minute before.
-func (f *fixture) failFirstRequest(path string) {
+// newOutageFixture refuses one request for path after an outage in which test account 1 receives 2 and 3. It has received 1 before.
+func newOutageFixture(t *testing.T, path string) *fixture {
+	t.Parallel()
+	options := testapi.NewOptions()
+	options.BlockIntervalMS = 60_000 // The outage lasts less than a block on any machine.
+	f := startFixture(t, testchain.New(options))
 	f.SetClockOffset(-time.Minute)
 	f.AddBlock(f.NewTransfer(0, 1, 1, 0))
 	f.AddBlock()
@@ -246,13 +250,13 @@ func (f *fixture) failFirstRequest(path string) {
 		f.AddBlock(f.NewTransfer(0, 1, 2, 1), f.NewTransfer(1, 0, 5, 0), f.NewTransfer(0, 1, 3, 2))
 		testapi.Refuse(api.CodeOverloaded)(writer, request, next)
 	}, path), f.Producers...)
+	return f
 }
 
 func TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart(t *testing.T) {
 	for _, path := range []string{"/v1/genesis", "/v1/accounts"} {
 		t.Run(path, func(t *testing.T) {
-			f := newFixture(t)
-			f.failFirstRequest(path)
+			f := newOutageFixture(t, path)
 			lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")), "\n")
 			if len(lines) != 3 || !strings.Contains(lines[0], `"credit":"2"`) || !strings.Contains(lines[1], `"credit":"3"`) {
 				t.Fatalf("the output is %q, expected the payments of 2 and 3", lines)
@@ -270,8 +274,7 @@ func TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart(t *testing.T) {
 }
 
 func TestWatchAfterTheLatestBlockOutlastsAnOutageAtItsStart(t *testing.T) {
-	f := newFixture(t)
-	f.failFirstRequest("/v1/accounts")
+	f := newOutageFixture(t, "/v1/accounts")
 	lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json", "--after", "latest")), "\n")
 	if len(lines) != 4 || !strings.HasPrefix(lines[0], `{"position":`) || !strings.Contains(lines[1], `"credit":"2"`) {
 		t.Fatalf("the output is %q, expected a position and the payments of 2 and 3", lines)

@@ -223,7 +223,7 @@ for (const [initialOffsetMs, finalOffsetMs] of [[-15_000, -15_000], [0, 0], [15_
     nowMs += 500;
     await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
     nowMs += 500;
-    network.addBlock();
+    for (let count = 0; count < 10; count++) network.addBlock(); // one for each interval since the call
     offsetMs = finalOffsetMs;
     network.setProducerBehavior(undefined);
     await watch;
@@ -259,7 +259,7 @@ test('a watch reads a backlog once, however long its verification takes', async 
 test('a late first watch reports the block that was in flight at its call', async (context) => {
   let nowMs = Date.now();
   context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MerchantNetwork(), new AbortController()];
+  const [network, controller] = [new MerchantNetwork(new TestChain({ blockIntervalMs: 60_000 })), new AbortController()];
   await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
   await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
   const [client, sealedBlocks] = [await network.openClient(), network.blocks.splice(-1)];
@@ -268,8 +268,24 @@ test('a late first watch reports the block that was in flight at its call', asyn
   nowMs += 1000;
   network.blocks.push(...sealedBlocks);
   network.addBlock();
+  network.addBlock();
   await watch;
   assert.deepEqual(controller.signal.reason, [2n]);
+});
+
+test('a late first watch omits no payment after a jump of the timestamps', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  const [network, controller] = [new MerchantNetwork(), new AbortController()];
+  const client = await network.openClient();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  network.addBlock();
+  network.testChain.getTimeMs = () => nowMs + 60_000;
+  network.addBlock();
+  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
+  nowMs += 5000;
+  await watch;
+  assert.deepEqual(controller.signal.reason, [7n]);
 });
 
 test('a late first watch takes a truncated history only if it stays so and no endpoint fails', async (context) => {
@@ -311,7 +327,11 @@ test('a watch finds an omitted credit that a fee has burned, and takes no false 
   const emptyBody = { header: empty.certificate.header, descriptors: empty.buckets.map(({ descriptor }) => descriptor), transactions: [] };
   for (const falseBody of [emptyBody, { transactions: [] }]) {
     network.setProducerBehavior(network.hideCredit(7n, (block) => (block.header.number === 2n ? { ...block, ...falseBody } : block)));
-    assert.equal(await network.watchOnce(), 'unavailable');
+    const [controller, codes] = [new AbortController(), [] as string[]];
+    network.requestLog.length = 0;
+    await network.watchOnce({ signal: controller.signal, onError: ({ code }) => codes.push(code) === 3 && controller.abort(), onUpdate: () => assert.fail('expected no update') });
+    assert.deepEqual(codes, ['unavailable', 'unavailable', 'unavailable']);
+    assert.ok(network.requestLog.filter((request) => request.endsWith('/v1/blocks/3')).length <= 2, 'a retry repeats a verified block');
   }
   network.setProducerBehavior(network.hideCredit(7n));
   assert.deepEqual([await network.watchOnce(), await network.watchOnce()], [[7n], [40n]]);

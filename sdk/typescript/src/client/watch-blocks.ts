@@ -10,7 +10,7 @@ import { applyReceipts, type AccountCheckpoint, type Statement } from '../protoc
 import { Block } from '../protocol/structures.ts';
 import type { LightClient } from './light-client.ts';
 
-/** The most blocks of one update, and so the most that a failure or a restart repeats. */
+/** The most blocks of one update, and so the most that a restart repeats. */
 const SCAN_BLOCK_COUNT = 64n;
 const BLOCK_REQUEST_OPTIONS = { maxSize: 256 << 20, maxDownloadMs: 600_000 };
 
@@ -18,6 +18,8 @@ const BLOCK_REQUEST_OPTIONS = { maxSize: 256 << 20, maxDownloadMs: 600_000 };
 export interface BlockScan {
   lastNumber: bigint;
   known: Map<Hex, VerifiedReceipt>;
+  /** The progress of one update, which a retry continues: the next block, and the receipts of the later ones. */
+  run?: { startNumber: bigint; last: FinalBlock; number: bigint; hash: Hex; receipts: VerifiedReceipt[] };
 }
 
 /** Returns the scan up to the last underpaid fee of an incomplete statement. */
@@ -37,18 +39,23 @@ function requestBlockBody(client: LightClient, number: bigint, hash: Hex, descen
 
 /** Returns the account's transfers in the next blocks of `scan`. The certificate of the last authenticates the others through their parent hashes. */
 export async function readBlockStatement(client: LightClient, start: AccountCheckpoint, scan: BlockScan, signal?: AbortSignal): Promise<Statement> {
-  const last = await client.getBlock(start.number + SCAN_BLOCK_COUNT < scan.lastNumber ? start.number + SCAN_BLOCK_COUNT : scan.lastNumber, signal);
-  const receipts: VerifiedReceipt[] = [];
-  for (let { number } = last.header, { hash } = last; number > start.number; number--) {
-    const { header, transactions } = await requestBlockBody(client, number, hash, last, signal);
-    for (const { transfer, result } of transactions.reverse()) {
+  const lastNumber = start.number + SCAN_BLOCK_COUNT < scan.lastNumber ? start.number + SCAN_BLOCK_COUNT : scan.lastNumber;
+  if (scan.run?.startNumber !== start.number) {
+    const last = await client.getBlock(lastNumber, signal);
+    scan.run = { startNumber: start.number, last, number: lastNumber, hash: last.hash, receipts: [] };
+  }
+  const { run } = scan;
+  for (; run.number > start.number; run.number--) {
+    const { header, transactions } = await requestBlockBody(client, run.number, run.hash, run.last, signal);
+    const receipts: VerifiedReceipt[] = [];
+    for (const { transfer, result } of transactions) {
       if (result === 'skipped' || (transfer.recipient !== start.address && deriveAddress(transfer.senderKey) !== start.address)) continue;
       const id = computeTransferId(client.chain.id, transfer);
       const receipt = scan.known.get(id) ?? (await client.getReceipt(id, signal, true));
-      requireCondition(receipt && receipt.result !== 'skipped', 'unexplained_balance', `no endpoint proves transfer ${id} of number ${number}`);
+      requireCondition(receipt && receipt.result !== 'skipped', 'unexplained_balance', `no endpoint proves transfer ${id} of number ${run.number}`);
       receipts.push(receipt);
     }
-    hash = header.parentHash;
+    [run.hash, run.receipts] = [header.parentHash, receipts.concat(run.receipts)];
   }
-  return { ...applyReceipts(start, { ...start, number: last.header.number, timestampMs: last.header.timestampMs }, receipts.reverse(), {}), isComplete: true };
+  return { ...applyReceipts(start, { ...start, number: lastNumber, timestampMs: run.last.header.timestampMs }, run.receipts, {}), isComplete: true };
 }

@@ -5,13 +5,15 @@ import { getCheckpoint, replayAfterGap, type AccountCheckpoint, type Statement }
 import { EndpointError, isEndpointFault, type Endpoint } from './endpoint.ts';
 import type { LightClient } from './light-client.ts';
 import { readHistory, type History } from './statements.ts';
-import { sleep } from './timers.ts';
+import { createDeadline, sleep, startStopwatch } from './timers.ts';
 import type { WatchOptions } from './watch.ts';
 
 /** How long after its call a first watch may still start at the latest block: about one round trip. */
 const MAX_START_DELAY_MS = 250;
 /** The time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting. */
 const BACKFILL_DELAY_MS = 2000;
+/** How much longer than one with a whole history the other endpoints may take. */
+const COMPARISON_TIMEOUT_MS = 2000;
 
 /**
  * Asks every endpoint for the receipts after `start` and up to `lastNumber`, since no state at `start` proves one answer complete.
@@ -19,6 +21,7 @@ const BACKFILL_DELAY_MS = 2000;
  */
 async function requestLongestHistory(client: LightClient, start: AccountCheckpoint, lastNumber: bigint, signal?: AbortSignal): Promise<History & { failures: string[] }> {
   const failures = new Map<Endpoint, string>();
+  const [scope, getElapsedMs] = [createDeadline(Infinity, signal), startStopwatch()];
   let longest: History | undefined;
   const history = await client.requestUntilFresh([client.producers], async (endpoint, options) => {
     try {
@@ -29,12 +32,13 @@ async function requestLongestHistory(client: LightClient, start: AccountCheckpoi
       const oldestNumber = answer.receipts[0]?.block.header.number ?? lastNumber + 1n;
       if (oldestNumber < answer.firstNumber) answer.firstNumber = oldestNumber;
       failures.delete(endpoint);
+      if (answer.firstNumber <= start.number + 1n) void sleep(getElapsedMs() + COMPARISON_TIMEOUT_MS, scope.signal).then(scope.cancel);
       return (longest = longest && (longest.receipts.length - answer.receipts.length || answer.firstNumber - longest.firstNumber) >= 0 ? longest : answer);
     } catch (error) {
       if (isEndpointFault(error) && !(error instanceof EndpointError && error.isDenial)) failures.set(endpoint, error.message);
       throw error;
     }
-  }, { isSufficient: () => false, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal });
+  }, { isSufficient: () => false, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal: scope.signal }).finally(scope.cancel);
   return { ...history, failures: [...failures.values()] };
 }
 
@@ -46,11 +50,13 @@ export async function requestWatchStart(client: LightClient, address: Address, g
   const { blockIntervalMs, pipelineDepth } = client.chain.parameters;
   const depth = BigInt(Math.max(pipelineDepth, 1));
   // On the chain's clock the call was not before `start.timestampMs`. The factor allows for blocks at half of their interval.
-  const blockCount = BigInt(2 * Math.floor(delayMs / blockIntervalMs) + 2) + depth;
+  const intervalCount = BigInt(Math.floor(delayMs / blockIntervalMs) + 1);
+  const blockCount = 2n * intervalCount + depth;
   const start = { ...latest, number: latest.number > blockCount ? latest.number - blockCount : 0n, timestampMs: BigInt(Math.max(Number(latest.timestampMs) - delayMs, 0)) };
-  // A block's timestamp does not bound its finality. That of the block that names its certificate does.
+  // A block's timestamp does not bound its finality. That of the block that names its certificate does. One producer's
+  // clock can make timestamps jump, so the blocks after that one must also span the delay.
   const wasFinalAtCall = async (number: bigint) => {
-    if (number <= start.number || number + depth > latest.number) return number <= start.number;
+    if (number <= start.number || number + depth + intervalCount > latest.number) return number <= start.number;
     return client.getBlock(number + depth, signal).then(({ header }) => header.timestampMs < start.timestampMs, (error: unknown) => {
       if (isEndpointFault(error)) return false;
       throw error;
