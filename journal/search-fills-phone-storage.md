@@ -25,6 +25,8 @@ The stored state does not count their nonces as searched, so another tab or the 
 | A fixed limit of imported transfers | A server with room for all would lose pruned ones at each restart |
 | A fixed free size | A nearly full storage would not keep even a few payments of a second device |
 
+The first version skipped a transfer whose record was stored but not indexed, so the next process paid a padded key of release 0.2.0 again. A review found that.
+
 That costs one more write for each page with another device's transfers. About 10,000 instead of 13,000 are stored beside that genesis, and beyond them each start repeats the search of the rest.
 
 **Tests.** `history-search.test.ts` and `long-history.test.ts`.

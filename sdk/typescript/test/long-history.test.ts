@@ -59,9 +59,12 @@ test('a history that fits in part is stored in part, and its rest does not count
 test('unstored transfers are found by a padded key and by their terms', async () => {
   const network = new MockNetwork();
   await addHistory(network, ['padded\n', undefined, ...createOrders(20).map(({ idempotencyKey }) => idempotencyKey)], encodeText('memo'));
-  const [wallet, request] = [await openWallet(network, { storage: await limitStorage(network, 10_000) }), { ...REQUEST, amount: 1n, memo: 'memo' }];
-  await assert.rejects(wallet.send({ ...request, idempotencyKey: 'other' }), { code: 'same_terms' });
-  assert.equal((await wallet.send({ ...request, idempotencyKey: 'padded' })).transfer?.nonce, 0n);
+  const [storage, request] = [await limitStorage(network, 10_000), { ...REQUEST, amount: 1n, memo: 'memo' }];
+  // The second process finds the padded key's record in the storage, where the index does not name it.
+  for (const wallet of [await openWallet(network, { storage }), await openWallet(network, { storage })]) {
+    await assert.rejects(wallet.send({ ...request, idempotencyKey: 'other' }), { code: 'same_terms' });
+    assert.equal((await wallet.send({ ...request, idempotencyKey: 'padded' })).transfer?.nonce, 0n);
+  }
 });
 
 test('the temporary value of a process that crashed is removed', async (context) => {

@@ -103,11 +103,12 @@ export class ClosedPayments {
       const stored = await this.readIntactRecord(name);
       // An earlier storage version has its own payment only under the key's original form.
       if (stored?.idempotencyKey) names.add(deriveCanonicalReference(this.senderKey, stored.idempotencyKey));
+      // The index may lack the name of a stored record too, and does not get it.
+      if (target === 'memory') this.unstored.addRecord(name, record);
       if (isFinal(stored)) continue;
       const hasOwnValue = (await this.storage.getItem(this.keyPrefix + name)) !== null;
       if (target === 'value' || hasOwnValue) await this.getValue(name).write(record);
       else if (target === 'partition') await this.imported.writeRecord(name, record);
-      else this.unstored.addRecord(name, record);
     }
     return isFinal(record) ? [...names] : [];
   }
