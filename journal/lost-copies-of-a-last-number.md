@@ -31,3 +31,6 @@ a host can therefore keep the higher number. It misses the lower one only if no 
 ## Tests
 
 `TestLimitCopyRules` in the model, with two mutations. `TestLastNumberSurvivesTheReplacementOfEveryDiskInTurn`, `TestWipedHostRestoresMoreLimitsThanOneAnswerHolds` and `TestForgedLimitIsNeitherStoredNorPassedOn`.
+
+No simulated seed has a stop statement, so seeds show only that recovery is otherwise unchanged. On 2fd91f6 with this change, the [partial record](list-signatures-without-a-record.md) and the fetch of
+[missed certificates](missed-deadline-evidence.md), none failed: 3,500 from 4,000,000 at depth 2, 3,000 from 4,010,000 at depth 1, 3,000 from 4,020,000 in version 1, and 500 from 4,030,000 with leaves at depth 2.

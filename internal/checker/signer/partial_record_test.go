@@ -35,8 +35,8 @@ func TestListSignaturesWithoutARecordBindEveryLaterRecord(t *testing.T) {
 		"move": func(h *harness, exported []byte) {
 			partial := h.export()
 			h.fileSystem = storage.NewMemoryFileSystem()
-			h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, exported))
 			h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, partial))
+			h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, exported))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,4 +61,19 @@ func TestPartialRecordCountsAsLostAfterARestartAndAMove(t *testing.T) {
 		h.fileSystem = storage.NewMemoryFileSystem()
 		h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, partial))
 	}
+}
+
+func TestImportOfAPartialRecordDoesNotReviveAnOlderOne(t *testing.T) {
+	h := newHarness(t)
+	h.check(h.vote(2, 0))
+	older := h.fileSystem
+	h.check(signer.MarkExported(older))
+	h.signListWithoutRecord()
+	partial := h.export()
+	h.fileSystem = older
+	h.check(signer.ImportRecord(older, h.Chain, 0, partial))
+	h.checkRefused(h.recordLastNumber(5))
+	h.checkHasRecord(false)
+	h.restart()
+	h.checkRefused(h.vote(2, 1))
 }

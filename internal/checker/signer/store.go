@@ -77,7 +77,8 @@ func ExportRecord(fileSystem storage.FileSystem) ([]byte, error) {
 }
 
 // ImportRecord merges an exported record into the host's, and creates that if needed. The result refuses
-// everything that either refuses. The host must be stopped.
+// everything that either refuses. It is partial if the export is, since the host may have voted after the stored record
+// and then lost that vote. The host must be stopped.
 func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, exported []byte) error {
 	imported, err := decodeRecord(exported)
 	if err != nil {
@@ -90,9 +91,8 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int
 	if err != nil {
 		return err
 	}
-	isPartial := stored.IsPartial && imported.IsPartial
 	stored.merge(imported)
-	stored.ChainID, stored.IsPartial = chain.ID, isPartial
+	stored.ChainID, stored.IsPartial = chain.ID, imported.IsPartial
 	stored.prune(chain)
 	if err := replaceRecord(fileSystem, log, stored); err != nil {
 		return err
