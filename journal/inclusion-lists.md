@@ -147,7 +147,7 @@ which the healthy p99 reflects, so neighboring rows differ by more than their ch
 | A busy host postpones the transfers that it has verified in a block | 1,401 | 6,791 | Every second block was late. Receipt proofs took 0.8 s beside 1.1 s of buckets |
 | Each receipt query starts only after verification | 1,317 | 1,276 | Below 1,500 ms from 5 s after the repair |
 
-No run shows a gain from the fifth change alone, and [withdrawals](recovery-after-a-stall.md) have replaced it. At 3,000 phones a second the first row gave 8,438 ms and the last 1,186 ms.
+The fifth change has a simulated test, but no run shows a gain from it alone. At 3,000 phones a second the first row gave 8,438 ms and the last 1,186 ms.
 Two complete runs at 5,000 then passed, with 125 and 64 ms to spare after current phones' 30 s halt. The phones that a halt refused enlarge the blocks
 for about 12 s, because the generator resumes them only as connections become free. That margin is too small for CI, which runs 3,000 a second.
 

@@ -18,7 +18,6 @@ one client, and this was 80% of their time at mutexes. Receipts that had arrived
 
 - A waiting request that disconnects withdraws its transfer. Once more clients of a class have done so than the host keeps abandoned transfers, less than 3 s apart, the host drops a withdrawn transfer at once,
   and forwards a new one after 1 s. A censoring producer has seen the transfer and can submit it too, so only a transfer with a single submission can be withdrawn, and only from its address.
-- This replaces the postponement of transfers that the host had verified in a block. A host with 20 checkers sees 18% of the buckets, and no run had shown a gain from that rule alone.
 - `saveProgress` takes the mutex only if the latest block or the stored record has changed.
 - The generator's connection slots are a channel. The mutex of the semaphore was its second longest queue.
 
@@ -30,9 +29,11 @@ No limit, timing, workload or seed of the scenario changed.
 
 - That stolen CPU time was the whole cause. It was the trigger, and the two queues multiplied it.
 - That alternating blocks of 9,000 and 3,000 transfers came from the block limit. That is at least 10,000. A late block's receipts delayed the submissions for the next one.
+- That withdrawals could replace the postponement of transfers that the host has verified in a block. An independent check of the replaced test showed that only the postponement covers a client that leaves
+  without a disconnect or has submitted twice. The rule and its test are back.
 - Marking a transfer as paused at every disconnect was not built: a producer could have paused a censored transfer without end.
 
 ## Tests
 
-`TestCrowdedHostListsATransferOnlyIfItsClientStays` replaces `TestBusyHostListsASealedTransferOnlyIfItsClientStays`. It and the other tests of `inclusion_withdrawal_test.go` in `internal/checker` fail if
+One of the tests of `inclusion_withdrawal_test.go` in `internal/checker` fails if
 any one condition of the rule is removed. `TestOnlyADisconnectWithdrawsAnInclusionRequest` in `httpserver` and `TestSlowReadOfTheStoreDelaysNoOtherCallOnTheSameBlock` in `client` fail without their fixes.

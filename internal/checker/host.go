@@ -149,6 +149,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
 				if len(result.IDs) > 0 {
 					store.Add(block, data, result)
+					h.lists.RecordSealedTransfers(result.IDs)
 				}
 				verifiedBuckets.Inc()
 			},

@@ -2,6 +2,7 @@ package checker_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,6 +89,40 @@ func TestHoldDelaysNoBlockSoonAfterAStall(t *testing.T) {
 		n.waitForBlocks(6, 8*time.Second)
 		if heldSeconds = n.getMetric(n.hosts[0], "hold_seconds_total") - heldSeconds; heldSeconds > 0 && n.Chain.GetVersion() > 1 {
 			t.Fatalf("votes after the fourth block since the stall were held for %.3f s", heldSeconds)
+		}
+	})
+}
+
+func TestBusyHostListsASealedTransferOnlyIfItsClientStays(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newFullNetwork(t, nil, func(options *testchain.Options) {
+			options.HostCount, options.ListAuthorCount, options.MaxListTransactions = 4, 4, 8
+		})
+		host := n.hosts[0]
+		submitAll := func(transfers []protocol.Transfer) (lastID protocol.Hash) {
+			for index := range transfers {
+				id, err := host.SubmitForInclusion(&transfers[index], nil, "wallet")
+				n.check(err)
+				lastID = id
+			}
+			return lastID
+		}
+		var sealed, gapped []protocol.Transfer
+		for index := range uint64(64) {
+			sealed, gapped = append(sealed, n.NewTransfer(index%8, 100, 1, index/8)), append(gapped, n.NewTransfer(index%8, 100, 1, 1000+index))
+		}
+		submitAll(gapped)
+		_, errs := n.producers[0].SubmitTransfers(sealed)
+		n.check(errors.Join(errs...))
+		n.scheduler.RunFor(1500 * time.Millisecond)
+		awaitedID := submitAll(sealed)
+		n.waitUntil(6*time.Second, "the list of the awaited transfer", func() bool { return host.GetInclusionList(awaitedID) != nil })
+		for _, entry := range n.sent {
+			if message, isProposal := entry.message.(*wire.ListProposal); isProposal {
+				if slices.ContainsFunc(message.Proposal.Transfers, func(listed protocol.Transfer) bool { return slices.Contains(sealed[:63], listed) }) {
+					t.Fatalf("peer %d proposed a final transfer whose client had left", entry.sender)
+				}
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package inclusion
 
 import (
+	"maps"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -13,50 +14,30 @@ const (
 	// A host keeps the abandoned transfers of each class that fill this fraction of its share, and at least minAbandonedLimit.
 	abandonedShareDivisor = 3
 	minAbandonedLimit     = 8
-	// withdrawalSeriesGap is the time without a withdrawal after which a class is no longer crowded.
-	withdrawalSeriesGap = abandonedSweepCount * sweepInterval
-	// crowdedForwardDelay lets a client of a crowded class get a producer's receipt and disconnect before its transfer is listed.
-	crowdedForwardDelay = time.Second
+	// sealedDelay lets the sweeps drop a sealed transfer whose client has left, before it is forwarded.
+	sealedDelay = abandonedSweepCount*sweepInterval + sweepInterval/2
 )
 
 func (s *Service) getAbandonedLimit() int {
 	return max(int(s.Chain.ListAuthorCount)*s.Chain.GetListLengthLimit()/(abandonedShareDivisor*len(s.Hosts)), minAbandonedLimit)
 }
 
-// withdrawalSeries counts the withdrawals of one class that are less than withdrawalSeriesGap apart.
-type withdrawalSeries struct {
-	count   int
-	endTime time.Duration
+// RecordSealedTransfers takes the IDs of each bucket that this host has verified. It keeps them only while more transfers are
+// pending than may be abandoned, so that an idle host stores no IDs and a single wallet is never delayed.
+func (s *Service) RecordSealedTransfers(ids []protocol.Hash) {
+	table, expiry := s.pending, s.Loop.Elapsed()+sealedDelay+sweepInterval
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if len(table.transfers) > s.getAbandonedLimit() {
+		for _, id := range ids {
+			table.sealedExpiries[id] = expiry
+		}
+	}
 }
 
-// isCrowded reports whether more clients of the candidate's class have disconnected than the host keeps abandoned transfers.
-func (s *Service) isCrowded(entry *candidate) bool {
-	series := s.withdrawals[getClass(&entry.ListCandidate)]
-	return s.Loop.Elapsed() < series.endTime && series.count > s.getAbandonedLimit()
-}
-
-func (s *Service) getForwardTime(entry *candidate) time.Duration {
-	if s.isCrowded(entry) {
-		return s.Loop.Elapsed() + crowdedForwardDelay
-	}
-	return 0
-}
-
-// WithdrawSubmission implements service.Checker. It drops the transfer if its class is crowded. Anyone who has seen a
-// transfer can submit it, so a client can withdraw only one that nobody else has submitted.
-func (s *Service) WithdrawSubmission(id protocol.Hash, client string) {
-	s.pending.mutex.Lock()
-	defer s.pending.mutex.Unlock()
-	transfer, now := s.pending.byID[id], s.Loop.Elapsed()
-	if transfer == nil || transfer.isResubmitted || transfer.source != client {
-		return
-	}
-	series := &s.withdrawals[getClass(&transfer.ListCandidate)]
-	if now >= series.endTime {
-		series.count = 0
-	}
-	series.count, series.endTime = series.count+1, now+withdrawalSeriesGap
-	transfer.isWithdrawn = s.isCrowded(&transfer.candidate)
+// isPostponed reports whether a transfer is about to get a producer's receipt, and so probably to be abandoned.
+func (t *pendingTable) isPostponed(transfer *pendingTransfer, now time.Duration) bool {
+	return now < transfer.forwardTime || now-transfer.firstSubmitTime < sealedDelay && t.sealedExpiries[transfer.id] > 0
 }
 
 // sweepAbandonedTransfers drops the abandoned transfers of each class that has more of them than this host's share of
@@ -70,6 +51,10 @@ func (s *Service) sweepAbandonedTransfers() {
 	s.nextSweepTime = now + sweepInterval
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	maps.DeleteFunc(table.sealedExpiries, func(_ protocol.Hash, expiry time.Duration) bool { return expiry <= now })
+	if len(table.sealedExpiries) == 0 {
+		table.sealedExpiries = map[protocol.Hash]time.Duration{} // An emptied map keeps its memory.
+	}
 	var counts [classCount]int
 	for _, transfer := range table.transfers {
 		if transfer.idleSweepCount++; transfer.idleSweepCount >= abandonedSweepCount {

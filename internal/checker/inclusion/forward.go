@@ -34,7 +34,7 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 	var queues [classCount][]*pendingTransfer
 	now := f.Loop.Elapsed()
 	for _, transfer := range table.transfers {
-		if class := getClass(&transfer.ListCandidate); transfer.list == nil && now >= transfer.forwardTime {
+		if class := getClass(&transfer.ListCandidate); transfer.list == nil && !table.isPostponed(transfer, now) {
 			queues[class] = append(queues[class], transfer)
 		}
 	}

@@ -20,6 +20,7 @@ const (
 // pendingTransfer is a submitted transfer. The table's mutex guards it.
 type pendingTransfer struct {
 	candidate
+	firstSubmitTime time.Duration
 	// forwardTime is the earliest time at which the transfer goes to authors.
 	forwardTime time.Duration
 	list        *protocol.InclusionList
@@ -75,8 +76,10 @@ type pendingTable struct {
 	senderCounts map[protocol.PublicKey]int
 	finished     resultCache[protocol.Hash, *pendingTransfer]
 	accounts     resultCache[protocol.Address, service.Account]
-	changed      chan struct{}
-	isWakePosted bool
+	// sealedExpiries is keyed by the IDs in recently verified buckets.
+	sealedExpiries map[protocol.Hash]time.Duration
+	changed        chan struct{}
+	isWakePosted   bool
 	// finalNumber is that of the latest pass over the table.
 	finalNumber uint64
 }
@@ -86,7 +89,7 @@ func newPendingTable(limit int) *pendingTable {
 		limit: limit, byID: map[protocol.Hash]*pendingTransfer{}, clientCounts: map[string]int{}, senderCounts: map[protocol.PublicKey]int{},
 		finished: newResultCache[protocol.Hash, *pendingTransfer](limit),
 		accounts: newResultCache[protocol.Address, service.Account](limit),
-		changed:  make(chan struct{}),
+		changed:  make(chan struct{}), sealedExpiries: map[protocol.Hash]time.Duration{},
 	}
 }
 
@@ -124,7 +127,7 @@ func (t *pendingTable) findForClient(id protocol.Hash) *pendingTransfer {
 }
 
 // admit adds a verified candidate, or refreshes the transfer that has its ID. A skipped one starts again.
-func (t *pendingTable) admit(entry candidate, forwardTime time.Duration) error {
+func (t *pendingTable) admit(entry candidate, now time.Duration) error {
 	if existing := t.byID[entry.id]; existing != nil && existing.hasConclusiveReceipt() && existing.receipt.Status == api.StatusSkipped {
 		t.remove(func(transfer *pendingTransfer) bool { return transfer == existing })
 	} else if existing != nil {
@@ -134,7 +137,7 @@ func (t *pendingTable) admit(entry candidate, forwardTime time.Duration) error {
 		}
 		return nil
 	}
-	added := &pendingTransfer{candidate: entry, forwardTime: forwardTime}
+	added := &pendingTransfer{candidate: entry, firstSubmitTime: now}
 	if earlier, exists := t.finished.get(entry.id); exists {
 		if earlier.receipt.Proof != nil && earlier.receipt.Status != api.StatusSkipped {
 			return nil

@@ -79,9 +79,10 @@ func (s *Service) SubmitForInclusion(transfer *protocol.Transfer, funds *service
 	table := s.pending
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if err := table.admit(entry, s.getForwardTime(&entry)); err != nil {
+	if err := table.admit(entry, s.Loop.Elapsed()); err != nil {
 		return entry.id, err
 	}
+	s.postponeIfCrowded(entry.id)
 	if !table.isWakePosted {
 		table.isWakePosted = true
 		transferCount := len(table.transfers)
