@@ -52,7 +52,6 @@ None of these has a test yet. The first three were shown on real processes. The 
 - Three relay tests and two sizing assertions still follow a slower product ([release-check.md](release-check.md#fault-tests-that-changed-since-ec6c716)). `list-flood` only reports whether memory levels off.
   A broken pipe in `overload`, a restart of 5.3 s, rejected shards on 990 hosts and a silent API on 1,000 machines each occurred once, and have no known cause.
   `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` needs over 0.3 cores with `-race`.
-- The client tests of expiries and nonce gaps begin with a new key, so they do not cover a gap behind an only device's confirming transfer.
 - The independent records of requests under faults had at most 16 hosts, verified no signature themselves, and covered few promises of gateways and none of clients.
 - No independent test has run the late-answer and lists-only rules, the evidence of a missed deadline, or the fair queues on real processes, or cut the power under the write-ahead log's check.
 - `fallback-storm` and the scenarios with leaves fail when a hypervisor takes CPU time from their 32 cores; see [leaf-scenarios-share-cores.md](leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).
