@@ -4,7 +4,7 @@
 
 **Cause.** A read tried 8 producers, in a random order. That limit suits only a value that any producer has.
 
-**Fix.** Histories, the wallet's search and receipts ask every producer.
+**Fix.** Histories, statements, the wallet's search and receipts ask every producer.
 
 **Cost.** Such a read that fails takes longer with more than 8 producers.
 

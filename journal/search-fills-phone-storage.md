@@ -16,18 +16,19 @@ so a lost value is still `invalid_storage`. A receipt is stored only for a key t
 **Cost.** A repeated order takes one more request, and is `final` without a receipt if its block has been pruned since the search.
 
 **A longer history.** At about 200 characters a payment, 13,000 still filled the storage, as an expected-failure test showed. A `KeyValueStorage` does not state its quota,
-so the wallet writes and removes a temporary value before it stores a page: 1,024 characters for each used nonce, at most 512 Ki. Once that fails, the process keeps further transfers in memory.
+so the wallet writes and removes a temporary value before it stores a page: 1,024 characters for each transfer of the page, and 256 for each nonce that it lacks, at most 512 Ki. Once that fails, the process keeps further transfers in memory.
 The stored state does not count their nonces as searched, so another tab or the next process reads them again. Each process removes a temporary value that a crash has left.
 
 | Rejected | Reason |
 |---|---|
 | Evict the imported transfers when a write fails | They may be pruned by then, and a storage that own receipts had filled would refuse orders for good |
 | A fixed limit of imported transfers | A server with room for all would lose pruned ones at each restart |
-| A fixed free size | A nearly full storage would not keep even a few payments of a second device |
+| A fixed free size, or one that follows the account's nonce | The first version had the latter. An independent test showed that a nearly full storage then did not keep one payment of a second device, and refused orders once that was pruned |
+| Keep only in memory which nonces were not stored | The same test paid an order that release 0.2.0 had forgotten again: the next process took its nonce for one that was pruned before the upgrade. The state now has the lowest such nonce |
 
 The first version skipped a transfer whose record was stored but not indexed, so the next process paid a padded key of release 0.2.0 again. A review found that.
 
-That costs one more write for each page with another device's transfers. About 10,000 instead of 13,000 are stored beside that genesis, and beyond them each start repeats the search of the rest.
+That costs one more write for each page with another device's transfers. A history of about 12,000 is stored whole beside that genesis. Of a longer one, each start searches the rest again, which needs an archive once it is pruned.
 
 **Tests.** `history-search.test.ts` and `long-history.test.ts`.
 

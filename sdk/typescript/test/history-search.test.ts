@@ -4,7 +4,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
-import { convertAddressToHex, MemoryStorage, type KeyValueStorage, type Payment } from '../src/index.ts';
+import { convertAddressToHex, getCheckpoint, MemoryStorage, type KeyValueStorage, type Payment } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { decodeEarlierRecord, PaymentRecord } from '../src/wallet/records.ts';
@@ -86,6 +86,8 @@ test('histories and receipts come from an archive that follows 8 pruning produce
   context.mock.method(Math, 'random', () => 0);
   const options = { producerUrls, checkerUrls: [] };
   assert.equal((await (await network.openClient(options)).listPayments(getTestAddress(0))).isTruncated, false);
+  const start = getCheckpoint(await (await new MockNetwork(network.testChain).openClient()).getAccount(getTestAddress(0)));
+  assert.equal((await (await network.openClient(options)).getStatement(getTestAddress(0), { start: { ...start, number: 0n }, fromNumber: 1n })).entries.length, 2);
   for (const restored of [new MemoryStorage(), storage]) assert.equal((await (await openWallet(network, { ...options, storage: restored })).send(getElement(orders, 0))).receipt?.transfer.nonce, 0n);
 });
 

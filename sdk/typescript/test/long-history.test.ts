@@ -1,16 +1,17 @@
 // A history whose transfers exceed the storage's quota.
 import assert from 'node:assert/strict';
-import { test } from 'node:test';
+import { test, type TestContext } from 'node:test';
 import { encodeText } from '../src/bytes.ts';
 import { getElement } from '../src/errors.ts';
+import { MemoryStorage } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { loadFixture } from './support/fixtures.ts';
 import { LimitedStorage } from './support/limited-storage.ts';
 import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
-import { buildTransactionList, MockNetwork } from './support/mock-network.ts';
+import { buildTransactionList, MockNetwork, type Behavior } from './support/mock-network.ts';
 import { getTestSigner } from './support/test-chain.ts';
-import { openWallet, REQUEST } from './support/wallets.ts';
+import { copyStorage, openWallet, REQUEST } from './support/wallets.ts';
 
 /** Executes a transfer of 1 for each of `idempotencyKeys`. That of undefined has no reference. */
 async function addHistory(network: MockNetwork, idempotencyKeys: (string | undefined)[], memo: Uint8Array = new Uint8Array()): Promise<void> {
@@ -25,6 +26,13 @@ async function limitStorage(network: MockNetwork, freeSize: number, storage = ne
   await (await openWallet(network, { storage })).getAccount();
   storage.quota = storage.size + freeSize;
   return storage;
+}
+
+const pruneHistory: Behavior = ({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined);
+
+/** Lets `storage` accept only the first `probeCount` temporary values. */
+function limitProbes(context: TestContext, storage: MemoryStorage, probeCount: number): void {
+  context.mock.method(storage, 'setItem', (key: string, value: string) => (key.endsWith('/probe') && probeCount-- <= 0 ? assert.fail('quota') : void storage.items.set(key, value)));
 }
 
 const countHistoryRequests = ({ requestLog }: MockNetwork) => requestLog.filter((entry) => /accounts.*transactions/.test(entry)).length;
@@ -45,12 +53,13 @@ test('a history that does not fit is searched once in each process, and no order
   assert.equal(network.getBalance(1), 1060n);
 });
 
-test('a history that fits in part is stored in part, and its rest does not count as searched by the next process', async () => {
+test('a history that fits in part is stored in part, and its rest does not count as searched by the next process', async (context) => {
   const [network, orders] = [new MockNetwork(), createOrders(150)];
   await addHistory(network, orders.map(({ idempotencyKey }) => idempotencyKey));
-  const storage = await limitStorage(network, 160_000);
+  const storage = new MemoryStorage();
+  limitProbes(context, storage, 1);
   assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'searched' }, { timeoutMs: 300_000 })).state, 'final');
-  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 100) : undefined));
+  network.setProducerBehavior(pruneHistory);
   const wallet = await openWallet(network, { storage });
   assert.equal((await wallet.send(getElement(orders, 149))).transfer?.nonce, 149n);
   await assert.rejects(wallet.send(getElement(orders, 0)), { code: 'incomplete_history' });
@@ -70,7 +79,7 @@ test('unstored transfers are found by a padded key and by their terms', async ()
 test('the temporary value of a process that crashed is removed', async (context) => {
   const network = new MockNetwork();
   await (await openWallet(network)).sendBatch(createOrders(30));
-  const storage = await limitStorage(network, 31 * 1024 + 100);
+  const storage = await limitStorage(network, 31 * (1024 + 256) + 100);
   const crashed = await openWallet(network, { storage });
   await crashed.getAccount();
   context.mock.method(storage, 'removeItem', () => assert.fail('crash'), { times: 1 });
@@ -80,12 +89,23 @@ test('the temporary value of a process that crashed is removed', async (context)
 });
 
 test('an upgraded storage does not count an unstored transfer as searched when older ones are pruned', async (context) => {
-  const { network, storage: fixture } = loadFixture(context, 2);
-  const storage = new LimitedStorage();
-  for (const [key, value] of fixture.items) storage.setItem(key, value);
+  const { network, storage } = loadFixture(context, 2);
   context.mock.method(storage, 'getAllKeys', () => []);
-  context.mock.method(storage, 'setItem', (key: string, value: string) => (key.endsWith('/probe') ? assert.fail('quota') : void storage.items.set(key, value)));
+  limitProbes(context, storage, 0);
   network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList(network.listReceipts(({ nonce }) => nonce > 0n).reverse(), undefined, 2) : undefined));
   assert.equal((await (await openWallet(network, { storage })).send(REQUEST)).state, 'final');
-  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'forgotten' })).transfer?.nonce, 1n);
+  const [request, backup] = [{ ...REQUEST, idempotencyKey: 'forgotten' }, copyStorage(storage)];
+  assert.equal((await (await openWallet(network, { storage })).send(request)).transfer?.nonce, 1n);
+  network.setProducerBehavior(pruneHistory);
+  await assert.rejects((await openWallet(network, { storage: backup })).send(request), { code: 'incomplete_history' });
+});
+
+test('a nearly full storage with a long history stores one payment of another device', async () => {
+  const [network, storage] = [new MockNetwork(), new LimitedStorage()];
+  await (await openWallet(network, { storage })).sendBatch(createOrders(30));
+  await (await openWallet(network)).send({ ...REQUEST, idempotencyKey: 'other' });
+  await limitStorage(network, 10_000, storage);
+  await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'searched' });
+  network.setProducerBehavior(pruneHistory);
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'later' })).state, 'final');
 });

@@ -81,7 +81,7 @@ export function requestStatement(client: LightClient, start: AccountCheckpoint, 
   return client.requestUntilFresh([client.producers], async (endpoint, options) => {
     const served = await readStatement(client, endpoint, start, { ...request, ...options });
     return (best = best && getScore(best.statement) >= getScore(served.statement) ? best : served);
-  }, { isSufficient: ({ statement, head }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(head), hedgeTimer: client.historyTimer, signal: request.signal });
+  }, { isSufficient: ({ statement, head }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(head), hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal: request.signal });
 }
 
 export const isSuccessor = ({ chain }: LightClient): boolean => /[^0]/.test(chain.spec.predecessorChainId);

@@ -23,3 +23,6 @@ export const addNonce = (set: NonceSet, nonce: bigint): NonceSet => addRange(set
 
 /** Returns the lowest nonce from `firstNonce` on that `set` lacks. */
 export const findMissingNonce = (set: NonceSet, firstNonce: bigint): bigint => set.find(({ start, end }) => start <= firstNonce && firstNonce < end)?.end ?? firstNonce;
+
+/** Returns how many nonces below `endNonce` `set` lacks. */
+export const countMissingNonces = (set: NonceSet, endNonce: bigint): bigint => set.reduce((count, { start, end }) => (start < endNonce ? count - ((end < endNonce ? end : endNonce) - start) : count), endNonce);

@@ -10,7 +10,7 @@ import { MAX_U64 } from '../protocol/codec.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { ClosedPayments, type ImportTarget } from './closed-payments.ts';
-import { addNonce, addRange, findMissingNonce, hasNonce, mergeRange, type NonceSet } from './nonce-set.ts';
+import { addNonce, addRange, countMissingNonces, findMissingNonce, hasNonce, mergeRange, type NonceSet } from './nonce-set.ts';
 import { getRetryTerms, isExpired, resolvePayment } from './outcome.ts';
 import { Bindings, decodeEarlierState, EMPTY_STATE, GAP_KEY_PREFIX, isDead, MAX_OPEN_PAYMENT_COUNT, needsTransfer, WalletState, type Binding, type PaymentRecord, type PaymentTerms, type QueuedPayment } from './records.ts';
 import { adjustQueuedFee } from './request.ts';
@@ -184,7 +184,7 @@ export class PaymentStore {
   async saveReceipts(receipts: VerifiedReceipt[]): Promise<void> {
     if (receipts.length === 0) return;
     return this.withState(async (state) => {
-      let { accountNonce, knownNonces } = state;
+      let { accountNonce, knownNonces, firstUnstoredNonce } = state;
       const openPayments = new Set(state.openPayments);
       const queuedPayments = [...state.queuedPayments];
       const reservations = [...state.reservations];
@@ -195,7 +195,7 @@ export class PaymentStore {
       let hasFreeSpace: boolean | undefined;
       const selectTarget = async (isRequested: boolean): Promise<ImportTarget> => {
         if (isRequested) return 'value';
-        hasFreeSpace ??= await unstored.probeFreeSpace(accountNonce ?? 0n);
+        hasFreeSpace ??= await unstored.probeFreeSpace(receipts.length, countMissingNonces(knownNonces, accountNonce ?? 0n));
         return hasFreeSpace ? 'partition' : 'memory';
       };
       const paymentsByNonce = new Map(state.openPayments.map((record) => [record.transfer.nonce, record]));
@@ -224,11 +224,12 @@ export class PaymentStore {
           if (closed && openPayments.delete(record)) paidNames.push(...(await this.closePayment(record, closed, queuedPayments, isNonceReserved)));
         }
         if (!unstoredNonces.has(nonce)) knownNonces = addNonce(knownNonces, nonce);
+        else if (nonce < (firstUnstoredNonce ?? MAX_U64)) firstUnstoredNonce = nonce;
         if (nonce >= (accountNonce ?? 0n)) accountNonce = nonce + 1n;
       }
       const isUnpaid = ({ idempotencyKey }: PaymentTerms) => importedReferences.size === 0 || !listKeyReferences(this.senderKey, idempotencyKey).some((reference) => importedReferences.has(reference));
       const nextState = {
-        ...state, accountNonce, knownNonces, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid), hasImports: state.hasImports || importedReferences.size > 0,
+        ...state, accountNonce, knownNonces, firstUnstoredNonce, openPayments: [...openPayments], queuedPayments: queuedPayments.filter(isUnpaid), hasImports: state.hasImports || importedReferences.size > 0,
         reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)),
         paidIndex: await this.closedPayments.index.appendNames(state.paidIndex, paidNames),
       };
@@ -259,10 +260,10 @@ export class PaymentStore {
     });
   }
 
-  /** Counts the `earlierNonces` from `firstNonce` on as known again, after a search that no endpoint could complete. The next process must search those from an unstored one on. */
+  /** Counts the `earlierNonces` from `firstNonce` to before `firstUnstoredNonce` as known again, after a search that no endpoint could complete. */
   acceptEarlierNonces(firstNonce: bigint): Promise<void> {
     return this.withState(async (state) => {
-      const endNonce = this.closedPayments.unstored.nonces[0]?.start ?? MAX_U64;
+      const endNonce = state.firstUnstoredNonce ?? MAX_U64;
       const ranges = state.earlierNonces.map(({ start, end }) => ({ start: start > firstNonce ? start : firstNonce, end: end < endNonce ? end : endNonce }));
       if (ranges.some(({ start, end }) => findMissingNonce(state.knownNonces, start) < end)) await this.state.write({ ...state, knownNonces: ranges.reduce(addRange, state.knownNonces) });
     });

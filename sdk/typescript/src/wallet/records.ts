@@ -96,6 +96,8 @@ export const WalletState = struct({
   knownNonces: NonceSet,
   /** The nonces that an earlier storage version counted as known. It may lack their records, so they are searched once, unless every endpoint lacks them. */
   earlierNonces: NonceSet,
+  /** The lowest nonce whose transfer a search found and could not store. No earlier nonce from there on counts as known because it is pruned. */
+  firstUnstoredNonce: optional(u64),
   openPayments: list(PaymentRecord, MAX_OPEN_PAYMENT_COUNT),
   queuedPayments: list(QueuedPayment, MAX_OPEN_PAYMENT_COUNT),
   /** Those among `knownNonces` that were active at the last receipt. */
@@ -111,7 +113,7 @@ export const WalletState = struct({
 });
 export type WalletState = Decoded<typeof WalletState>;
 
-export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], earlierNonces: [], openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [], hasImports: false, paidIndex: { previousHash: undefined, fingerprints: [] } };
+export const EMPTY_STATE: WalletState = { accountNonce: undefined, knownNonces: [], earlierNonces: [], firstUnstoredNonce: undefined, openPayments: [], queuedPayments: [], reservations: [], cancellationCount: 0n, cancelledReferences: [], hasImports: false, paidIndex: { previousHash: undefined, fingerprints: [] } };
 
 const Version1Record = mapCodec(struct(version1Fields), (record): PaymentRecord => ({ ...record, ...NO_REQUEUE_FLAGS }), (record) => record);
 const Version1State = struct({ accountNonce: optional(u64), openPayments: list(Version1Record, 256) });

@@ -4,9 +4,11 @@ import { isStorageFull, type KeyValueStorage } from '../client/storage.ts';
 import { mergeRange, type NonceSet } from './nonce-set.ts';
 import type { PaymentRecord } from './records.ts';
 
-/** Transfers are imported only while the storage has this many free characters for each used nonce, up to MAX_REQUIRED_FREE_SIZE. */
-const REQUIRED_FREE_SIZE_PER_NONCE = 1024;
-const MAX_REQUIRED_FREE_SIZE = 512 << 10;
+/** The most characters that one imported transfer adds to the storage. */
+const MAX_IMPORT_SIZE = 1024;
+/** Beside a page of imports, this many characters must be free for each nonce that the storage lacks, up to MAX_RESERVED_SIZE. A transfer without a memo takes 200. */
+const RESERVED_SIZE_PER_NONCE = 256;
+const MAX_RESERVED_SIZE = 512 << 10;
 
 /** The imported transfers that only this process knows. The caller holds the lock of the wallet's state. */
 export class UnstoredTransfers {
@@ -23,12 +25,12 @@ export class UnstoredTransfers {
     this.probeKey = probeKey;
   }
 
-  /** Reports whether one more page of imports leaves space for the wallet's own payments. A storage does not state its quota, so this writes a temporary value. */
-  async probeFreeSpace(nonceCount: bigint): Promise<boolean> {
+  /** Reports whether `importCount` more imports leave space for the wallet's own payments. A storage does not state its quota, so this writes a temporary value. */
+  async probeFreeSpace(importCount: number, unknownNonceCount: bigint): Promise<boolean> {
     if (this.isStorageFull) return false;
     this.isProbeRemoved = false;
     try {
-      await this.storage.setItem(this.probeKey, '0'.repeat(Math.min(Number(nonceCount) * REQUIRED_FREE_SIZE_PER_NONCE, MAX_REQUIRED_FREE_SIZE)));
+      await this.storage.setItem(this.probeKey, '0'.repeat(importCount * MAX_IMPORT_SIZE + Math.min(Number(unknownNonceCount) * RESERVED_SIZE_PER_NONCE, MAX_RESERVED_SIZE)));
     } catch (error) {
       if (!isStorageFull(error)) throw error;
       this.isStorageFull = true;
