@@ -139,6 +139,19 @@ test('a confirmed nonce counts as own only in the process that confirmed it', as
   assert.equal((await restored.send({ ...third, isNewKey: true })).state, 'final');
 });
 
+test('a confirmed nonce still counts as own after a later payment has expired', async () => {
+  const network = new MockNetwork();
+  const [first = assert.fail(), second = assert.fail(), third = assert.fail()] = ORDERS;
+  const wallet = await openWallet(network, { checkerUrls: [] }, { isOnlyDevice: true, expiryBlocks: 20 });
+  network.addBlock(getTransfer(await runAfterReceipt(wallet, true, () => wallet.send(first, stopAtState('pending')))));
+  network.setProducerBehavior((request) => (request.path.startsWith('/v1/transactions/') && !request.transfer ? buildRefusal(404, 'not_found') : pruneHistory(request)));
+  const { expiry, nonce } = getTransfer(await wallet.send(second, stopAtState('pending')));
+  while (network.latestBlock.certificate.header.number < expiry) network.addBlock();
+  await wallet.getAccount();
+  const { state, transfer } = await wallet.send(third);
+  assert.deepEqual([state, transfer?.nonce], ['final', nonce]);
+});
+
 test('a burst from idle takes two blocks, and a confirmation unless its first key is new', async () => {
   for (const isNewKey of [false, true]) {
     const network = new MockNetwork();

@@ -12,8 +12,8 @@ export class NonceConfirmation {
   private callCount = 0;
   /** A unique transfer that this wallet signed is in a final block, and a call has been running ever since. */
   private hasReceipt = false;
-  /** The signatures of the open transfers that this wallet signed while its nonce was confirmed. */
-  private readonly confirmedSignatures = new Set<Hex>();
+  /** The signatures of the open transfers that this wallet signed while its nonce was confirmed, with their nonces. */
+  private readonly confirmedSignatures = new Map<Hex, bigint>();
   /** Those of its open unique transfers. */
   private readonly uniqueSignatures = new Set<Hex>();
   /** The keys with `isNewKey` that running calls have stored and not yet signed. */
@@ -56,7 +56,7 @@ export class NonceConfirmation {
   observeSignature(record: PaymentRecord, isConfirmed: boolean, isKeyRandom: boolean): void {
     this.signedCount++;
     if (this.newKeys.delete(record.idempotencyKey) || isKeyRandom) this.uniqueSignatures.add(getSignature(record));
-    if (isConfirmed) this.confirmedSignatures.add(getSignature(record));
+    if (isConfirmed) this.confirmedSignatures.set(getSignature(record), record.transfer.nonce);
   }
 
   /** `closed` is `record` with its outcome, which may be that of another device's transfer. */
@@ -67,7 +67,9 @@ export class NonceConfirmation {
       this.hasReceipt ||= (isUnique || isConfirmed) && this.callCount > 0;
     } else {
       this.hasReceipt = false;
-      this.confirmedSignatures.clear();
+      // An expiry casts no doubt on the lower nonces.
+      const firstNonce = closed.outcome?.kind === 'expired' ? record.transfer.nonce : 0n;
+      for (const [signature, nonce] of this.confirmedSignatures) if (nonce >= firstNonce) this.confirmedSignatures.delete(signature);
     }
   }
 }
