@@ -38,3 +38,45 @@ func TestKnownBugFirstWatchPassesBlocksThatNoEndpointHas(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// The watch has no state of the account at its call, against which it could check the history.
+func TestKnownBugLateFirstWatchPassesAPaymentThatEveryEndpointOmits(t *testing.T) {
+	f := newFixture(t)
+	number := f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0)).Header.Number
+	f.config.Endpoints = f.ListURLs()[:1]
+	testapi.SetBehavior(editHistory(func(list *api.TransactionList) {
+		omitAllResults(list)
+		testapi.SetBehavior(nil, f.Producers[0])
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 8, 1))
+	}), f.Producers[0])
+	errReported := errors.New("a payment was reported")
+	var violation error
+	err := f.openClient().WatchPayments(f.ctx, merchant, client.WatchOptions{
+		StartTime: time.Now().Add(-time.Hour),
+		OnUpdate: func(statement *client.Statement) error {
+			if len(statement.Entries) == 0 {
+				return nil
+			}
+			if credit := statement.Entries[0].Credit; credit != 7 {
+				violation = fmt.Errorf("the first reported credit is %d, expected the 7 of number %d", credit, number)
+			}
+			return errReported
+		},
+	})
+	if !errors.Is(err, errReported) {
+		t.Fatalf("the watch ended with %v, expected an update", err)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The start is derived from the end, as if the failed transfer had paid its whole fee.
+func TestKnownBugLateFirstWatchOverstatesTheBalanceBeforeAnUnderpaidFee(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	f.AddBlock(f.signMerchantTransfer(1, 100, 1000, 0))
+	var violation error
+	if start := f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7); start.Balance != 0 {
+		violation = fmt.Errorf("the opening balance is %d, expected 0", start.Balance)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

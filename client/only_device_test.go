@@ -167,6 +167,9 @@ func TestUnresolvedPaymentOfAnOnlyDeviceBlocksOthersUnlessThisProcessConfirmedIt
 				sender = m.openSender(onlyDevice)
 			}
 			calls.Wait()
+			if _, err := sender.Wait(m.ctx, "lost"); !errors.Is(err, client.ErrUnresolved) {
+				t.Fatalf("Wait gave %v, expected ErrUnresolved", err)
+			}
 			if _, err := sender.Send(m.ctx, lost); !errors.Is(err, client.ErrUnresolved) {
 				t.Fatalf("the payment gave %v, expected ErrUnresolved", err)
 			}

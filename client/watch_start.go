@@ -18,8 +18,8 @@ const (
 	maxStartDelay = 250 * time.Millisecond
 	// backfillDelay is the time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting.
 	backfillDelay = 2 * time.Second
-	// comparisonTimeout is how much longer than one with a whole history the other endpoints may take.
-	comparisonTimeout = 2 * time.Second
+	// comparisonTimeout is how much longer than one with a whole history the other endpoints may take. The first may have omitted payments.
+	comparisonTimeout = requestTimeout
 )
 
 // getElapsedTime returns the longer of the monotonic time, which may stop in a suspension, and the wall-clock time, which may be set back.

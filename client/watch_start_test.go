@@ -171,3 +171,21 @@ func TestLateFirstWatchWaitsForAHistoryThatGrows(t *testing.T) {
 	}), f.Producers[0])
 	f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7)
 }
+
+// An empty history is the fastest answer.
+func TestLateFirstWatchWaitsForASlowEndpointDespiteAnOmittingOne(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	testapi.SetBehavior(editHistory(omitAllResults), f.Producers...)
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		time.Sleep(4 * time.Second)
+		next.ServeHTTP(writer, request)
+	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers[0])
+	f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7)
+}
+
+func omitAllResults(list *api.TransactionList) {
+	for len(list.Results) > 0 {
+		omitResult(list, 0)
+	}
+}

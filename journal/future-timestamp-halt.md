@@ -38,6 +38,7 @@ An independent test of the rules found three, on real processes. Each has a test
 A later independent test found a fourth, in the first of these changes. Two of four producers restarted during a step of 10 s. They had not seen it, took the hosts' time, and passed it to the others in their heartbeats.
 The 30 s now apply to heartbeats too. A timestamp then needs the prevotes of a quorum that has not seen the step. The change only withholds more prevotes, for at most 30 s, and a producer that has seen the step still proposes
 its reference time, which every other accepts. It costs early timestamps for those 30 s if a producer's slow clock is corrected just after a long halt and it is needed for the quorum.
+An independent retest got 9 blocks instead of 31 in those 30 s, and no lasting halt.
 
 ## Rejected
 

@@ -28,12 +28,15 @@ An earlier note held the fifth to be unfixable, since the chain does not record 
 
 **Cost.** A late first watch can report payments from before its call: those of the pipeline depth in blocks, plus any time during its wait in which the chain made no blocks, plus any forward step of the clock.
 Release 0.2.0 promised only a start at the latest block. It verifies about one more certificate. A first watch on a new gateway waits for a listed endpoint that is down, until it is restarted.
-Once one endpoint has served a whole history, the others get 2 s more than it took. The first version waited 54 s for two faulty ones in that retest.
+Once one endpoint has served a whole history, the others get one request timeout more than it took: 10 s in Go and 5 s in TypeScript. The first version waited 54 s for two faulty ones in that retest.
+The second allowed 2 s, and in another retest an omitting endpoint's empty answer cancelled an honest one that was 2.5 s away.
 An answer within 250 ms still starts at its own block.
 
 **Still open.** Payments in blocks that no endpoint has are omitted, with that report (`TestKnownBugFirstWatchPassesBlocksThatNoEndpointHas`). No state of the account at the call exists that could show whether there were any.
+For the same reason, a payment that every endpoint omits which answers in that time is not reported (`TestKnownBugLateFirstWatchPassesAPaymentThatEveryEndpointOmits`), and the balances before an underpaid fee are
+upper bounds (`TestKnownBugLateFirstWatchOverstatesTheBalanceBeforeAnUnderpaidFee`). Reading every block of the wait would settle both while the endpoints have them. That is untried; it would download up to 5,000 transfers for each second of the wait.
 
 **Tests.** `TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall`, `TestLateFirstWatchCountsTheTimeOfASuspension`, `TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails`,
 `TestLateFirstWatchOmitsNoPaymentAfterAJumpOfTheTimestamps`, `TestLateFirstWatchLeavesASilentEndpointOnceItHasAWholeHistory`,
-`TestLateFirstWatchWaitsForAHistoryThatGrows`, `TestFirstWatchInAHaltReportsTheDelayedPayment`, and the first watches in `statement.test.ts`. Two older tests expected no report of a payment in the last block before the call, which looks exactly like one in flight.
+`TestLateFirstWatchWaitsForAHistoryThatGrows`, `TestLateFirstWatchWaitsForASlowEndpointDespiteAnOmittingOne`, `TestFirstWatchInAHaltReportsTheDelayedPayment`, and the first watches in `statement.test.ts`. Two older tests expected no report of a payment in the last block before the call, which looks exactly like one in flight.
 One more block now follows that payment.

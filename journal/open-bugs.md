@@ -4,13 +4,14 @@ The README's [known issues](../README.md#known-issues) list each open cause with
 
 ## Open finds
 
-None of these has a test yet. The first was shown on real processes. The others come from reading, or are documented limits that nobody has reproduced in isolation.
+None of these has a test yet. Those with figures of runs were shown on real processes. The others come from reading, or are documented limits that nobody has reproduced in isolation.
 
 - An upgrade from 0.2.0 during a stall with lists, and then the loss of every producer's `database/`, halted finality in 3 of 6 attempts. Hosts of 0.2.0 stored no certified lists, which is the inferred cause.
 - A seed that stalls within its response delays a first start by 40 s.
 - On a slow chain a wallet postpones its list by up to 20 s.
 - A few dishonest peers can impose work or delay through the list hold, receipt queries, invalid votes, ignored block requests and withheld parts. A dishonest coordinator can keep surveys running.
 - With at most four unpinned mesh hosts, a leaf's pinned host fills two of its 8 uplink positions.
+- In a halt, the third of three chained gateways with round trips of 300 ms refused 55% of the reads in one run, because a confirmation ages in transit.
 - A gateway of 0.2.0 states no confirmation age, so a cycle of gateways with one of them serves old balances until its stall timeout.
 
 ## Untried leads
@@ -23,7 +24,7 @@ None of these has a test yet. The first was shown on real processes. The others 
 - A host that was down at a list's deadline, and stops again before it has fetched the certificates, does not check that list.
 - A producer that only followed an instance, and alone built and lost its certificate, can still confirm the old head.
 - Seen once: a producer behind a growing inbound delay served balances that were 3.6 s old while it was ready. A steady delay is untried.
-- An underpaid fee within a late first watch may inflate its derived balance. TypeScript starts a block scan before it has saved its first position, and a second tab's first position may override an earlier tab's.
+- TypeScript starts a block scan before it has saved its first position, and a second tab's first position may override an earlier tab's.
 - With timeouts of 5 s under faults, phones returned 97 `final` results without a receipt, and none with 15 s. The timeout is the likely cause.
 - A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
 

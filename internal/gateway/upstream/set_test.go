@@ -107,12 +107,13 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"a gateway in a halt":                  {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, ConfirmationAgeMS: new(uint32(0))}}, false, true},
 		"a ready gateway that states no age":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
 		"a gateway with an old confirmation":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(1500))}}, false, false},
-		"the only host":                        {[]api.Status{{Role: host, FinalNumber: head}}, false, false},
+		"the only host":                        {listHosts(head)[:1], false, false},
 		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
 		"every host, and no producer answers":  {append(everyHost, make([]api.Status, len(everyHost))...), false, true},
 		"hosts that lack the last certificate": {listHosts(head - 1), false, true},
 		"hosts that are further behind":        {listHosts(head - 3), false, false},
-		"half of the hosts":                    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host}}, false, false},
+		"most hosts in a halt":                 {append(listHosts(head)[1:], listHosts(0)[0]), false, true},
+		"half of the hosts":                    {[]api.Status{everyHost[0], listHosts(0)[1]}, false, false},
 	} {
 		set := newTestSet(t, len(test.statuses), "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
 			if !test.isServing {

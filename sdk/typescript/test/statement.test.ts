@@ -288,6 +288,21 @@ test('a late first watch omits no payment after a jump of the timestamps', async
   assert.deepEqual(controller.signal.reason, [7n]);
 });
 
+test('a late first watch waits for a slow endpoint despite an omitting one', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  const [network, controller] = [new MerchantNetwork(), new AbortController()];
+  const client = await network.openClient();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  const { latestBlock } = network;
+  network.behaviors.producer0 = ({ query }) => (query.has('after') ? buildTransactionList([], undefined, 1, { certificate: latestBlock.certificate, proof: network.testChain.proveAccount(latestBlock, MERCHANT) }) : undefined);
+  network.behaviors.producer1 = (request) => (request.query.has('after') ? sleep(3000).then(() => network.answerHonestly(request, false)) : undefined);
+  const watch = client.watchPayments(MERCHANT, { signal: AbortSignal.any([controller.signal, AbortSignal.timeout(30_000)]), onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
+  nowMs += 5000;
+  await watch;
+  assert.deepEqual(controller.signal.reason, [7n]);
+});
+
 test('a late first watch takes a truncated history only if it stays so and no endpoint fails', async (context) => {
   let nowMs = Date.now();
   context.mock.method(Date, 'now', () => nowMs);

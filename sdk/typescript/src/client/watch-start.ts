@@ -12,8 +12,8 @@ import type { WatchOptions } from './watch.ts';
 const MAX_START_DELAY_MS = 250;
 /** The time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting. */
 const BACKFILL_DELAY_MS = 2000;
-/** How much longer than one with a whole history the other endpoints may take. */
-const COMPARISON_TIMEOUT_MS = 2000;
+/** How much longer than one with a whole history the other endpoints may take: the default request timeout. The first may have omitted payments. */
+const COMPARISON_TIMEOUT_MS = 5000;
 
 /**
  * Asks every endpoint for the receipts after `start` and up to `lastNumber`, since no state at `start` proves one answer complete.
