@@ -114,8 +114,8 @@ type Payment struct {
 	Replacement    *Receipt
 	// LastError is the latest reason for which producers did not accept the transfer. It proves nothing.
 	LastError error
-	// hasConfirmedNonce is set if this process signed the transfer while its nonce was confirmed. It is not stored:
-	// after a backup, the transfer may have expired and left its nonce to another order.
+	// hasConfirmedNonce is set if this process signed the transfer while its nonce was confirmed, or has resumed an unresolved one
+	// whose nonce the store has passed. It is not stored: after a backup, the transfer may have expired and left its nonce to another order.
 	hasConfirmedNonce bool
 	// boundReferences are, for an own reservation, the concatenated references of its keys in the order of their nonces.
 	boundReferences string

@@ -58,8 +58,6 @@ type Sender struct {
 	// isNonceConfirmed is set from the receipt of a unique transfer until the sender is idle.
 	// A read cannot replace that receipt, because a lagging endpoint proves an outdated nonce.
 	isNonceConfirmed bool
-	// confirmedUnresolvedIDs are the transfers with hasConfirmedNonce that have become unresolved.
-	confirmedUnresolvedIDs map[protocol.Hash]bool
 	// busyPaymentCount payments have been signed since the sender was last idle.
 	busyPaymentCount int
 	// account is the newest verified state, which also serves as a proof of funds. It may be nil.
@@ -96,7 +94,7 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 	s := &Sender{
 		client: c, key: key, address: key.PublicKey().Address(), options: options, nonces: nonceState{IsKnown: options.IsKeyUnused},
 		preparations: newSharedRequest(), scans: newSharedRequest(), commitSignal: make(chan struct{}, 1), resolveSignal: make(chan struct{}, 1),
-		byReference: map[protocol.Reference]*tracker{}, byNonce: map[uint64]*tracker{}, confirmedUnresolvedIDs: map[protocol.Hash]bool{},
+		byReference: map[protocol.Reference]*tracker{}, byNonce: map[uint64]*tracker{},
 		reservationPolls: newSharedRequest(), calls: map[*signingCall]struct{}{}, idleSignal: make(chan struct{}),
 	}
 	unlock, err := c.config.Store.Lock(ctx, formatSenderKey(s.address))

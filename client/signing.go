@@ -126,7 +126,8 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 			found, unsigned, err = nil, append(unsigned, request), cmp.Or(s.checkRequest(request), s.checkSameTerms(request))
 		case found.payment.State == StateUnresolved:
 			payment := found.payment
-			payment.State, payment.hasConfirmedNonce = StatePending, s.confirmedUnresolvedIDs[payment.ID]
+			// A nonce that was not confirmed has lowered both bounds when the payment first became unresolved.
+			payment.State, payment.hasConfirmedNonce = StatePending, payment.Transfer.Nonce < max(s.nonces.Recorded, s.nonces.Passed)
 			found = s.trackPayment(found.reference, &payment)
 		}
 		if err != nil {
@@ -234,6 +235,9 @@ func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment
 	transfer := protocol.Transfer{
 		Recipient: request.Recipient, Amount: request.Amount, Fee: s.getFee(request), Nonce: s.findFreeNonce(),
 		Expiry: min(s.computeExpiry(request.ExpiryBlocks), maxExpiry), Memo: protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey)),
+	}
+	if s.nonces.Passed == transfer.Nonce && s.nonces.Passed > s.nonces.Recorded {
+		s.nonces.Passed++
 	}
 	for s.nonces.Recorded == transfer.Nonce || s.byNonce[s.nonces.Recorded] != nil {
 		s.nonces.Recorded++

@@ -71,10 +71,8 @@ func (t *tracker) setPayment(next Payment) {
 		// Another device may use this nonce, or may have used it.
 		if next.State == StateExpired || next.State == StateUnresolved && !next.hasConfirmedNonce {
 			s.nonces.Recorded, s.nonces.Passed = min(s.nonces.Recorded, nonce), min(s.nonces.Passed, nonce)
-		} else if next.State == StateUnresolved {
-			if s.confirmedUnresolvedIDs[next.ID] = true; nonce < s.nonces.Recorded {
-				s.nonces.Recorded, s.nonces.Passed = nonce, max(s.nonces.Passed, s.nonces.Recorded)
-			}
+		} else if next.State == StateUnresolved && nonce < s.nonces.Recorded {
+			s.nonces.Recorded, s.nonces.Passed = nonce, max(s.nonces.Passed, s.nonces.Recorded)
 		}
 		if next.State == StateExpired {
 			s.freeNonce = min(s.freeNonce, nonce)

@@ -13,6 +13,8 @@ in two cases: its own transfer executed and was pruned, or its read was outdated
 It refuses in both, as without `IsOnlyDevice`. A nonce counts as the sender's own only if this process signed it while the nonce was confirmed.
 That fact is no longer stored: after a backup, the transfer may expire and leave its nonce to another order, which the restored store would pay again.
 In TypeScript any expiry at first dropped all confirmed nonces, as an independent test showed. It now drops only the higher ones.
+Another independent test showed two needless refusals in Go. A repeat of an `unresolved` key after a restart counted its nonce as unconfirmed again; it now keeps what the store had concluded.
+And nonces that were signed after an earlier loss, with no search between, were never passed. `only_device_pruning_test.go` has both cases.
 
 | Rejected | Reason |
 |---|---|

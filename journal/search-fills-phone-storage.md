@@ -27,6 +27,7 @@ The stored state does not count their nonces as searched, so another tab or the 
 | Keep only in memory which nonces were not stored | The same test paid an order that release 0.2.0 had forgotten again: the next process took its nonce for one that was pruned before the upgrade. The state now has the lowest such nonce |
 
 The first version skipped a transfer whose record was stored but not indexed, so the next process paid a padded key of release 0.2.0 again. A review found that.
+It also left a failed order in its partition when the executed retry stayed in memory, so the order was `failed` again after a restart. An independent test showed that. The retry now replaces that record.
 
 That costs one more write for each page with another device's transfers. A history of about 12,000 is stored whole beside that genesis. Of a longer one, each start searches the rest again, which needs an archive once it is pruned.
 

@@ -10,7 +10,7 @@ import { loadFixture } from './support/fixtures.ts';
 import { LimitedStorage } from './support/limited-storage.ts';
 import { createOrders, HISTORY_PATH } from './support/manual-network.ts';
 import { buildTransactionList, MockNetwork, type Behavior } from './support/mock-network.ts';
-import { getTestSigner } from './support/test-chain.ts';
+import { getTestSigner, INITIAL_BALANCE } from './support/test-chain.ts';
 import { copyStorage, openWallet, REQUEST } from './support/wallets.ts';
 
 /** Executes a transfer of 1 for each of `idempotencyKeys`. That of undefined has no reference. */
@@ -63,6 +63,33 @@ test('a history that fits in part is stored in part, and its rest does not count
   const wallet = await openWallet(network, { storage });
   assert.equal((await wallet.send(getElement(orders, 149))).transfer?.nonce, 149n);
   await assert.rejects(wallet.send(getElement(orders, 0)), { code: 'incomplete_history' });
+});
+
+test('a history that fits the quota in part leaves space for the payments of the wallet', async () => {
+  const [network, orders, memo] = [new MockNetwork(), createOrders(210), 'm'.repeat(48)];
+  await addHistory(network, orders.map(({ idempotencyKey }) => idempotencyKey), encodeText(memo));
+  const storage = await limitStorage(network, 100 * 1024 + 211 * 256);
+  assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'searched' }, { timeoutMs: 300_000 })).state, 'final');
+  network.setProducerBehavior(pruneHistory);
+  const wallet = await openWallet(network, { storage });
+  assert.deepEqual([(await wallet.getPayment('order-209'))?.state, await wallet.getPayment('order-0')], ['final', undefined]);
+});
+
+test('an unstored retry replaces the stored failure of its order', async (context) => {
+  const [network, storage, signer] = [new MockNetwork(), new MemoryStorage(), getTestSigner(0)];
+  const addOrder = async (nonce: bigint, amount: bigint) => {
+    const fields = { recipient: REQUEST.recipient, amount, fee: 0n, nonce, expiry: 1000n, memo: joinMemo(new Uint8Array(), deriveReference(signer.publicKey, 'order')) };
+    network.addBlock(await signTransfer(network.testChain.chain.id, signer, fields));
+  };
+  const searchHistory = async (idempotencyKey: string) => {
+    await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey });
+    return (await (await openWallet(network, { storage })).getPayment('order'))?.state;
+  };
+  await addOrder(0n, INITIAL_BALANCE + 1n);
+  assert.equal(await searchHistory('first'), 'failed');
+  await addOrder((await (await openWallet(network)).getAccount()).nonce, 1n);
+  limitProbes(context, storage, 0);
+  assert.equal(await searchHistory('second'), 'final');
 });
 
 test('unstored transfers are found by a padded key and by their terms', async () => {

@@ -294,9 +294,13 @@ test('a late first watch waits for a slow endpoint despite an omitting one', asy
   const [network, controller] = [new MerchantNetwork(), new AbortController()];
   const client = await network.openClient();
   await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-  const { latestBlock } = network;
-  network.behaviors.producer0 = ({ query }) => (query.has('after') ? buildTransactionList([], undefined, 1, { certificate: latestBlock.certificate, proof: network.testChain.proveAccount(latestBlock, MERCHANT) }) : undefined);
-  network.behaviors.producer1 = (request) => (request.query.has('after') ? sleep(3000).then(() => network.answerHonestly(request, false)) : undefined);
+  let historyCount = 0;
+  network.setProducerBehavior((request) => {
+    const { latestBlock } = network;
+    if (!request.query.has('after')) return undefined;
+    if (++historyCount === 1) return buildTransactionList([], undefined, 1, { certificate: latestBlock.certificate, proof: network.testChain.proveAccount(latestBlock, MERCHANT) });
+    return sleep(3000, undefined, { signal: request.signal ?? undefined }).then(() => network.answerHonestly(request));
+  });
   const watch = client.watchPayments(MERCHANT, { signal: AbortSignal.any([controller.signal, AbortSignal.timeout(30_000)]), onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
   nowMs += 5000;
   await watch;

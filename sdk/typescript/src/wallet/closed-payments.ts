@@ -108,7 +108,8 @@ export class ClosedPayments {
       if (isFinal(stored)) continue;
       const hasOwnValue = (await this.storage.getItem(this.keyPrefix + name)) !== null;
       if (target === 'value' || hasOwnValue) await this.getValue(name).write(record);
-      else if (target === 'partition') await this.imported.writeRecord(name, record);
+      // A dead record of a partition would otherwise outlive the process.
+      else if (target === 'partition' || stored) await this.imported.writeRecord(name, record);
     }
     return isFinal(record) ? [...names] : [];
   }
