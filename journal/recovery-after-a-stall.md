@@ -25,6 +25,21 @@ No limit, timing, workload or seed of the scenario changed.
 
 **Cost.** Anyone with funds can keep the funded class crowded, which delays each list by 1 s. Requests without a proof of funds affect only their own class.
 
+## Results
+
+Four alternating runs of each build on a quiet 32-core machine, which all passed. Medians in ms:
+
+| Build | Healthy p99 | Worst recovered p99 |
+|---|---|---|
+| 2fd91f6 | 1,261 | 1,381 |
+| 7896ab3 | 1,210 | 1,327 |
+
+So a quiet machine gains about 50 ms, and the limit, which follows the healthy p99, falls as much. On the shared machine, one profile each showed that the hosts' list work ends about 8 s after a repair instead of 12,
+and that the generator waits a seventeenth as long at mutexes. Two runs passed there with 130 ms or more to spare, at a raised priority beside other tests. Three others failed while those tests left few cores idle.
+
+**What remains.** With over 10% of the CPU time lost for most of a measurement, four of four runs failed, two of them already in the healthy phase. The generator, with its 10 cores of mostly system calls, falls behind first.
+One of those runs limited it to 14 threads, which did not help. The scenario needs its 32 cores.
+
 ## Wrong guesses
 
 - That stolen CPU time was the whole cause. It was the trigger, and the two queues multiplied it.
