@@ -34,3 +34,7 @@ Both were then run on the same machine, once it was quiet, to tell that from a r
 | | 0.2.0 | Under 1% | 1,413 | 1,491 |
 
 Each pair used the same CPU time within 10%. Release 0.2.0 was not run under such a loss. These scenarios need their 32 cores, and `fallback-storm` has under 100 ms to spare on both builds.
+
+`list-flood` failed once in CI at af7bd03: its hosts answered 7,026 junk requests each, against a minimum of 8,192. Just afterwards, with 10 to 15% of the CPU time stolen and no idle core, 7896ab3 reached 9,013 and 2fd91f6 10,781.
+On a quiet machine both reached about 14,000 in three alternating runs. There a funded wallet's time to its list rose from a median of 2,496 ms to 2,734, for no known cause.
+`list-load` and `restart-all` with 128 hosts each failed once at 37666aa with up to 28% stolen, and passed three of three runs on the quiet machine.

@@ -25,6 +25,7 @@ None of these has a test yet. Those with figures of runs were shown on real proc
 - A producer that only followed an instance, and alone built and lost its certificate, can still confirm the old head.
 - Seen once: a producer behind a growing inbound delay served balances that were 3.6 s old while it was ready. A steady delay is untried.
 - TypeScript starts a block scan before it has saved its first position, and a second tab's first position may override an earlier tab's.
+- Small imports may fill a phone's storage to about 1.3 KB free.
 - With timeouts of 5 s under faults, phones returned 97 `final` results without a receipt, and none with 15 s. The timeout is the likely cause.
 - A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
 
@@ -34,6 +35,8 @@ None of these has a test yet. Those with figures of runs were shown on real proc
 - A certificate more than 64 numbers after an invalid final block, with no headers between them, still refuses the successor.
 - The 16 certificates that a host fetches for a deadline may evict its recent ones and delay a vote.
 - Seen once: on a link with twice the chain's rate, a gateway was still 70 blocks behind after 170 s.
+- Without an archive and with 24 s of retention, two phones that shared accounts with other devices stayed refused in one of five runs. It looks like the documented need for an archive, and was not isolated.
+  A nearly full storage of 0.2.0 that cannot list its keys may stay blocked after pruning.
 - A cut-off producer's `detail` can suggest restoring a backup. Before its first update, `wallet watch` says "has not started" even with a stored position.
 - A second upstream whose genesis takes over 5 s is left out of the agreement on the predecessor certificate without a warning.
 
@@ -44,4 +47,4 @@ None of these has a test yet. Those with figures of runs were shown on real proc
   `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` needs over 0.3 cores with `-race`.
 - The independent records of requests under faults had few hosts, and covered the promises of gateways in part. That of the wallets had no successor, censorship, forging endpoint or wrong clock.
 - No independent test has run the fair queues, an old fraud proof against a full budget, a disk quota or an export with a damaged snapshot on real processes.
-- `fallback-storm` and the scenarios with leaves can fail when a hypervisor takes CPU time from their 32 cores; see [recovery-after-a-stall.md](recovery-after-a-stall.md) and [leaf-scenarios-share-cores.md](leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).
+- `fallback-storm`, `list-flood`, `list-load` and the scenarios with leaves can fail when a hypervisor takes CPU time from their 32 cores; see [recovery-after-a-stall.md](recovery-after-a-stall.md) and [leaf-scenarios-share-cores.md](leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).
