@@ -5,4 +5,5 @@ which the service never used. The archive became ready without its history, and 
 
 The wrong guess of the earlier correction was that `--keep-directory-symlink` sufficed. It keeps only a link that exists and has a target.
 
-The runbook now creates the link's target, empties it, and extracts into it. The test of the runbook runs that line on a plain directory, and the independent test ran it on a link without a target. No test in this repository has the link.
+The runbook now creates the link's target, empties it, and extracts into it. The test of the runbook runs that line on a plain directory.
+`TestTarRestoreOfTheOperatorDocsKeepsALinkedDataDirectory` runs it on a link, with and without a target, and fails with the earlier line.

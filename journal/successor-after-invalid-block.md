@@ -18,7 +18,7 @@ That retest also showed that a node which was down during the alarm, or a new me
 - A statement (format 2), that file and the operator's own data each supply the final headers of their last 64 numbers. Only their hashes count, so a false header links nothing.
 
 A certificate that no headers link to the invalid block may be on a valid branch, so it still refuses the successor. A statement grows by about 25 KB.
-`TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock` shows both.
+`TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock` shows both, and `TestSuccessorCommandWritesTheInvalidBlockThatVerifyAndAuditRead` that the three commands use the file.
 
 ## An alarm that was never stored
 

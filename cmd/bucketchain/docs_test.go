@@ -51,6 +51,31 @@ func TestShellBlocksOfTheOperatorDocsRunAsWritten(t *testing.T) {
 	}
 }
 
+// Under systemd, data is a symbolic link, and the service uses only its target.
+func TestTarRestoreOfTheOperatorDocsKeepsALinkedDataDirectory(t *testing.T) {
+	page := readFile(t, filepath.Join(repositoryDirectory, "docs", "operations.md"))
+	commands := regexp.MustCompile(`(?m)^.*tar .*backup\.tar\.gz.*$`).FindAllString(page, -1)
+	if len(commands) != 2 {
+		t.Fatalf("the page has the commands %q, expected one backup and one restore", commands)
+	}
+	for name, damage := range map[string]string{
+		"later files":    "echo later | tee target/database/table target/database/later target/.later",
+		"missing target": "rm -r target",
+	} {
+		t.Run(name, func(t *testing.T) {
+			script := []string{
+				`mkdir -p first/producer-4 target/database; ln -s "$PWD/target" first/producer-4/data`,
+				"echo history >target/database/table; cp -r target expected; touch target/{ordering,signing-record}.log{,.tmp}",
+				commands[0], damage, commands[1],
+				"(exit $?); test -L first/producer-4/data; diff -r expected target",
+			}
+			command := exec.Command("bash", "-euxo", "pipefail", "-c", strings.Join(script, "\n"))
+			command.Dir = t.TempDir()
+			startCommand(t, command).requireExit(t, 0)
+		})
+	}
+}
+
 // The pages share one default devnet, so the audit also covers the wallet's transfer and both runs of bench.
 func TestShellBlocksThatNeedADevnetRunAsWritten(t *testing.T) {
 	directory := t.TempDir()

@@ -42,6 +42,9 @@ func TestSuccessorFromAnEarlierExportIsRefused(t *testing.T) {
 	requireSuccess(t, os.WriteFile("pinned.toml", []byte("pinned = ['h']\n"+readFile(t, "correct/peers.toml")), 0o600))
 	requireRefusal(t, "pins the hosts", strings.Fields(verifyPeers+"pinned.toml")...)
 	run(verifyPeers + "pinned.toml --pinned h")
+	for _, flag := range []string{" --peers correct/peers.toml", " --pinned h"} {
+		requireRefusal(t, "--peers needs --public, and --pinned needs --peers", strings.Fields(verify+flag)...)
+	}
 	run(assemble + "--state earlier --dir reverting --accept-revert-risk")
 	for _, command := range []string{assemble + "--state earlier --dir unused", verify} {
 		requireRefusal(t, "a later block may be final", strings.Fields(command)...)

@@ -58,6 +58,8 @@ func TestForwardedBatchGetsTheBestAnswerForEachTransfer(t *testing.T) {
 	}{
 		"a silent upstream":                     {[]codes{nil, {"", ""}}, codes{"", ""}},
 		"a dishonest upstream":                  {[]codes{{conflict, conflict}, {"", ""}}, codes{"", ""}},
+		"false claims of used nonces":           {[]codes{{api.CodeNonceUsed, api.CodeNonceUsed}, {"", ""}}, codes{"", ""}},
+		"a used nonce and a retryable refusal":  {[]codes{{"", api.CodeNonceUsed}, {"", overloaded}}, codes{"", overloaded}},
 		"a false refusal and a slow upstream":   {[]codes{{"", api.CodeNonceUsed}, nil}, codes{"", notReady}},
 		"a false and a true refusal":            {[]codes{{"", api.CodeExpired}, {"", conflict}}, codes{"", conflict}},
 		"an unknown code":                       {[]codes{{"", "unknown"}, {"", conflict}}, codes{"", conflict}},

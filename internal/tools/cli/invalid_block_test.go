@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -80,9 +82,55 @@ func TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock(t *testing.
 		f.requireSuccess((&succession.InvalidBlock{Certificate: valid.Certificate, Proof: proof}).Save(f.directory, nil))
 		f.requireFailure(succession.InvalidBlockFileName, verifyStatement(valid))
 	}
+	forgedCertificate := *valid.Certificate
+	forgedCertificate.Header = invalid.Header
+	f.requireSuccess((&succession.InvalidBlock{Certificate: &forgedCertificate, Proof: invalid.BuildFraudProof(0)}).Save(f.directory, nil))
+	f.requireFailure(succession.InvalidBlockFileName, verifyStatement(start))
 	// The file of an earlier succession is ignored.
 	f.requireSuccess((&succession.InvalidBlock{Certificate: successor.BuildBlock(successor.GenesisBlock).Certificate, Proof: invalid.BuildFraudProof(0)}).Save(f.directory, nil))
 	f.requireOutput(verifyStatement(start))
+}
+
+func TestSuccessorCommandWritesTheInvalidBlockThatVerifyAndAuditRead(t *testing.T) {
+	t.Parallel()
+	f, options := &fixture{t: t, directory: t.TempDir()}, testchain.NewOptions()
+	options.CheckerCount, options.BucketCount, options.AccountCount = 8, 1, 2
+	first := testchain.New(options)
+	forged, start := first.NewTransfer(0, 1, 5, 0), first.BuildBlock(first.GenesisBlock)
+	forged.Signature[0]++
+	invalid := first.BuildBlock(start, forged)
+	child := first.BuildBlock(invalid)
+	grandchild, public := first.BuildBlock(child), f.getPath("public")
+	f.requireSuccess(genesis.Create(f.getPath("first.json"), first.Genesis))
+	accounts, err := genesis.BuildAccounts(start.Accounts.ListLeaves())
+	f.requireSuccess(err)
+	snapshot := accounts.State.OpenSnapshot()
+	defer snapshot.Close()
+	_, err = genesis.WriteFinalState(f.getPath("state"), first.Chain, snapshot, start.Certificate)
+	f.requireSuccess(errors.Join(err, os.Mkdir(public, 0o700)))
+	// Only the assembler's data has the header of child, which links this statement to the invalid block.
+	_, err = succession.SignStatement(first.Chain, 0, first.PoolKeys, grandchild.Header.Number, grandchild.Certificate).Save(public)
+	f.requireSuccess(err)
+	for name, flags := range map[string]string{"p": "--role producer", "h": "--role checker --checkers 8"} {
+		f.requireOutput(buildArguments("keys new --address 127.0.0.1:7400 "+flags, nil, "--name", name, "--dir", f.getPath(name)))
+		f.writeFile("public/"+name+".identity.json", f.readFile(name+"/"+name+".identity.json"))
+	}
+	for _, round := range []string{"deal", "finish"} {
+		f.requireOutput([]string{"dkg", round, "--keys", f.getPath("p/keys.json"), "--public", public})
+	}
+	f.storeFraudProof(first.Chain, invalid.Certificate, invalid.BuildFraudProof(0))
+	evidence := []string{"--predecessor", f.getPath("first.json"), "--stop-statements", public, "--accept-revert-risk"}
+	f.requireOutput(buildArguments("genesis successor --name new --test-network", evidence, "--public", public, "--state", f.getPath("state"), "--dir", f.getPath("new"),
+		"--predecessor-data", f.writeDataDirectory(".", first.Chain, child)))
+
+	verify := buildArguments("genesis verify", evidence, "--genesis", f.getPath("new/genesis.json"))
+	// The service checks the succession before it parses --metrics-address, and contacts no endpoint until then.
+	audit := buildArguments("audit --follow --metrics-address no-port --endpoints http://127.0.0.1:0", evidence, "--genesis", f.getPath("new/genesis.json"), "--state-dir", f.getPath("audit"))
+	f.requireOutput(verify)
+	f.requireFailure("missing port", audit)
+	f.requireSuccess(os.Remove(f.getPath("new/" + succession.InvalidBlockFileName)))
+	f.requireFailure("reverts a final block", verify)
+	f.requireFailure("reverts a final block", audit)
 }
 
 // The node crashes between the sync of a fraud proof and that of its alarm.
