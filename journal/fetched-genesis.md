@@ -19,11 +19,12 @@ A node keeps the proofs in memory, 96 bytes for each checker. Verifying them at 
 ## Limit
 
 Only the predecessor's genesis verifies the certificate's signatures, and a gateway does not have it. One dishonest upstream of N therefore had a chance of 1 in N to
-supply false ones. A node now waits up to 5 s for two upstreams to agree on a successor's certificate, and warns if they differ (`TestTwoUpstreamsOutvoteAFalsePredecessorCertificate`).
-That costs a second download. An only upstream, or two that collude, can still do it. Three complete fixes were rejected:
+supply false ones. A node now waits for two upstreams to agree on a successor's certificate, until no download has advanced for 5 s, and warns if they differ or only one of several has answered (`TestTwoUpstreamsOutvoteAFalsePredecessorCertificate`).
+That costs a second download. An only upstream, or two that collude, can still do it. Four complete fixes were rejected:
 
 - A hash that covers the signatures needs a new version of the spec, which no released wallet opens, and leaves existing successors as they are.
 - The predecessor's genesis inside the successor's file must stay optional for those successors, so the dishonest upstream would omit it.
+- Fetching the predecessor's genesis by its chain ID, which the spec names, needs a node that serves it. A successor's nodes do not have it, and an upstream of 0.2.0 has no such route, so the dishonest upstream would pose as one.
 - Wallets that ignore the signatures would accept a successor of a block that was never final.
 
 No wallet accepts such a certificate, but one that knows the predecessor cannot move through that gateway

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,12 +47,18 @@ func FetchGenesis(ctx context.Context, urls []string, hash protocol.Hash, logger
 }
 
 // compareGeneses asks each upstream at most once. Only the predecessor's genesis could verify the signatures of a
-// predecessor certificate, so it waits up to agreementTimeout for two upstreams to agree on one.
+// predecessor certificate, so it waits for two upstreams to agree on one, until no download has advanced for agreementTimeout.
 func compareGeneses(ctx context.Context, urls []string, httpClient *http.Client, hash protocol.Hash, logger *slog.Logger) (merged *protocol.Genesis, errs []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	certificateCounts, hasProofs := map[string]int{}, false
-	for download := range downloadGeneses(ctx, urls, httpClient) {
+	var agreementTimer atomic.Pointer[time.Timer]
+	extendAgreementTimeout := func() {
+		if timer := agreementTimer.Load(); timer != nil {
+			timer.Reset(agreementTimeout)
+		}
+	}
+	for download := range downloadGeneses(ctx, urls, httpClient, extendAgreementTimeout) {
 		genesis, err := verifyGenesis(ctx, download, hash, !hasProofs, logger)
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", download.url, err))
@@ -65,10 +72,14 @@ func compareGeneses(ctx context.Context, urls []string, httpClient *http.Client,
 		if len(merged.PredecessorCertificate) == 0 || certificateCounts[string(merged.PredecessorCertificate)] > 1 {
 			break
 		}
-		time.AfterFunc(agreementTimeout, cancel)
+		if agreementTimer.Load() == nil {
+			agreementTimer.Store(time.AfterFunc(agreementTimeout, cancel))
+		}
 	}
 	if len(certificateCounts) > 1 {
 		logger.Warn("upstreams serve different predecessor certificates; check the stored genesis with 'genesis verify'")
+	} else if len(urls) > 1 && merged != nil && len(merged.PredecessorCertificate) > 0 && certificateCounts[string(merged.PredecessorCertificate)] == 1 {
+		logger.Warn("only one upstream has supplied the predecessor certificate; check the stored genesis with 'genesis verify'")
 	}
 	return merged, errs
 }

@@ -5,15 +5,22 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptrace"
 	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
 )
 
-// genesisHeaderDelay is the time without a response header after which the next upstream is asked too.
-const genesisHeaderDelay = time.Second
+// genesisIdleDelay is the time without a byte of the body after which the next upstream is asked too.
+const genesisIdleDelay = time.Second
+
+// progressWriter calls itself for each write, and discards the data.
+type progressWriter func()
+
+func (onProgress progressWriter) Write(data []byte) (int, error) {
+	onProgress()
+	return len(data), nil
+}
 
 type genesisDownload struct {
 	url  string
@@ -22,8 +29,9 @@ type genesisDownload struct {
 }
 
 // downloadGeneses yields one result for each of urls, which it requests in random order. A request starts once an
-// earlier one has ended or the latest has been silent for genesisHeaderDelay, so that slow downloads do not share the link.
-func downloadGeneses(ctx context.Context, urls []string, httpClient *http.Client) iter.Seq[genesisDownload] {
+// earlier one has ended or the latest has been silent for genesisIdleDelay, so that slow downloads do not share the link.
+// The downloads call onProgress concurrently, whenever bytes arrive.
+func downloadGeneses(ctx context.Context, urls []string, httpClient *http.Client, onProgress func()) iter.Seq[genesisDownload] {
 	return func(yield func(genesisDownload) bool) {
 		var requests sync.WaitGroup
 		defer requests.Wait()
@@ -33,11 +41,14 @@ func downloadGeneses(ctx context.Context, urls []string, httpClient *http.Client
 		for resultCount := 0; resultCount < len(urls); {
 			var silence <-chan time.Time
 			if len(order) > 0 {
-				endpoint, timer := client.NewEndpoint(urls[order[0]], httpClient), time.NewTimer(genesisHeaderDelay)
+				endpoint, timer := client.NewEndpoint(urls[order[0]], httpClient), time.NewTimer(genesisIdleDelay)
 				order, silence = order[1:], timer.C
-				traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { timer.Stop() }})
+				observer := progressWriter(func() {
+					timer.Reset(genesisIdleDelay)
+					onProgress()
+				})
 				requests.Go(func() {
-					data, err := readRoute(traced, endpoint, http.MethodGet, "/v1/genesis?format=json", nil, maxGenesisSize)
+					data, err := readRoute(ctx, endpoint, http.MethodGet, "/v1/genesis?format=json", nil, maxGenesisSize, observer)
 					results <- genesisDownload{endpoint.URL, data, err}
 				})
 			}

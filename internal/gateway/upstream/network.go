@@ -119,7 +119,7 @@ func (s *Set) sendRequest(ctx context.Context, node *Node, request wire.Message)
 	var data []byte
 	var err error
 	for ; attemptCount > 0 && len(data) == 0 && err == nil; attemptCount-- {
-		data, err = readRoute(ctx, node.Endpoint, http.MethodPost, feed.RequestPath, wire.Encode(request), sizeLimit)
+		data, err = readRoute(ctx, node.Endpoint, http.MethodPost, feed.RequestPath, wire.Encode(request), sizeLimit, io.Discard)
 	}
 	if err != nil || len(data) == 0 {
 		return err
@@ -131,8 +131,8 @@ func (s *Set) sendRequest(ctx context.Context, node *Node, request wire.Message)
 	return err
 }
 
-// readRoute returns the response's body, truncated to sizeLimit bytes.
-func readRoute(ctx context.Context, endpoint *client.Endpoint, method, route string, request []byte, sizeLimit int64) ([]byte, error) {
+// readRoute returns the response's body, truncated to sizeLimit bytes. It also writes each part to observer as it arrives.
+func readRoute(ctx context.Context, endpoint *client.Endpoint, method, route string, request []byte, sizeLimit int64, observer io.Writer) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, err := endpoint.OpenRoute(ctx, method, route, bytes.NewReader(request))
@@ -140,7 +140,7 @@ func readRoute(ctx context.Context, endpoint *client.Endpoint, method, route str
 		return nil, err
 	}
 	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, sizeLimit))
+	return io.ReadAll(io.TeeReader(io.LimitReader(body, sizeLimit), observer))
 }
 
 // deliverMessage waits for the handler, so that an upstream cannot fill the loop's queue.
