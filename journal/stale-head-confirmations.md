@@ -32,7 +32,7 @@ A later independent test of gateways showed more cases, all because a confirmati
 ## Cost and limits
 
 A producer that is not ready gets one balance read from each gateway every 500 ms. Without such a source, each of its hosts gets two status requests a second. A gateway with only hosts may refuse reads for up to 500 ms at the start of a halt.
-A gateway of release 0.2.0 states no age, so its answer counts as new. In a halt, a producer with a round trip over 750 ms confirms nothing.
+A gateway of release 0.2.0 states no age, so it confirms only a head that has just arrived ([confirmation-without-an-age.md](confirmation-without-an-age.md)). In a halt, a producer with a round trip over 750 ms confirms nothing.
 While heads arrive, a confirmation may have spent 4 s in other gateways, which allows a chain of 8. The second version ignored that age there, and a retest kept two gateways ready 9 s behind.
 The first version paused 500 ms after each poll, which an independent retest showed to refuse reads from a round trip of 500 ms on. A gateway behind another now also serves reads in a halt.
 In a halt without any producer, a gateway that lists less than a third of the stake refuses balances.

@@ -43,8 +43,11 @@ func (n *Node) readConfirmation(ctx context.Context, status *api.Status) *confir
 		defer cancel()
 		_, err := n.GetAccount(ctx, protocol.Address{})
 		return &confirmation{err == nil, time.Now(), 0}
-	case status.Role != api.RoleGateway || status.ConfirmationAgeMS == nil:
+	case status.Role != api.RoleGateway:
 		return &confirmation{status.Ready, time.Now(), 0}
+	case status.ConfirmationAgeMS == nil:
+		// A ready gateway of release 0.2.0 may rely on this one, so it confirms only a head that has just arrived.
+		return &confirmation{status.Ready, time.Now(), maxConfirmationAge}
 	}
 	return &confirmation{true, time.Now(), time.Duration(*status.ConfirmationAgeMS) * time.Millisecond}
 }

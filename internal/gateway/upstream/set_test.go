@@ -105,7 +105,7 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"a gateway that is not ready":          {[]api.Status{{Role: api.RoleGateway, FinalNumber: head}}, true, false},
 		"a ready gateway":                      {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(0))}}, false, true},
 		"a gateway in a halt":                  {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, ConfirmationAgeMS: new(uint32(0))}}, false, true},
-		"a ready gateway that states no age":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, true},
+		"a ready gateway that states no age":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, false},
 		"a gateway with an old confirmation":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(1500))}}, false, false},
 		"the only host":                        {listHosts(head)[:1], false, false},
 		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
