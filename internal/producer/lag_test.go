@@ -32,3 +32,27 @@ func TestProducerThatLacksTheLastBlockRecordsAndNamesIt(t *testing.T) {
 		t.Errorf("the highest stored certificate has number %d, expected %d", number, last)
 	}
 }
+
+func TestOnlyAConnectedProducerSuggestsARestore(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.runWithLoad(0, 3)
+	n.runFor(100 * time.Millisecond)
+	n.wipe(0, 1, 2, 3)
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.StoredBuckets) bool { return true })
+	checkDetail := func(situation string, suggestsRestore bool) {
+		t.Helper()
+		n.runFor(12 * time.Second)
+		detail := n.nodes[0].producer.GetStatus().Detail
+		if !strings.Contains(detail, "supplies block") || strings.Contains(detail, "restore a later backup") != suggestsRestore {
+			t.Errorf("%s, detail is %q, expected the missing blocks and suggestsRestore %t", situation, detail, suggestsRestore)
+		}
+	}
+	n.start(0)
+	checkDetail("without other producers", false)
+	n.start(1)
+	n.start(2)
+	checkDetail("with a quorum of producers and every host", true)
+	n.crash(4, 5)
+	checkDetail("without a pool quorum", false)
+}

@@ -124,6 +124,17 @@ func (p *Producer) isHeadRecent() bool {
 	return p.backlog.GetHighestNumber() > p.startCertificate.Header.Number && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack
 }
 
+// isCutOff reports that this producer hears no quorum of producers, or reaches no pool quorum of hosts.
+func (p *Producer) isCutOff() bool {
+	checkerCount := 0
+	for index, host := range p.node.Hosts {
+		if p.node.IsReachable(host) {
+			checkerCount += int(p.Chain.Hosts[index].CheckerCount)
+		}
+	}
+	return p.liveness.CountHeardWithin(isolationTimeout) < p.Chain.ProducerQuorum() || checkerCount < p.Chain.PoolQuorum()
+}
+
 func (p *Producer) findStaleReason() string {
 	head := &p.Ledger.Store.GetHead().Header
 	isOutdated := head.Number < min(p.status.firstCurrentNumber, p.backlog.GetHighestNumber())
@@ -131,7 +142,7 @@ func (p *Producer) findStaleReason() string {
 	case p.status.haltReason != "":
 		return p.status.haltReason
 	case p.backlog.IsStale(head) || !p.getBase().IsOpen():
-		return p.syncer.DescribeCatchUp(head.Number)
+		return p.syncer.DescribeCatchUp(head.Number, p.isCutOff)
 	case p.guard.IsSynchronized() && p.isHeadRecent() && !isOutdated && p.countVoters(true, func(*wire.Heartbeat) bool { return true }) > 0:
 		return ""
 	case p.backlog.GetNextNumber() > head.Number+1 && !p.isHeadRecent():
