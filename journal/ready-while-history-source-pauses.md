@@ -8,3 +8,10 @@ A producer whose only source is gone for good is thus ready only after those 10 
 `TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused` shows both.
 
 No bound can cover every pause: without one, a dead or dishonest peer would keep the producer from ever being ready. So replace a disk only while every producer is ready, which a paused one is not.
+
+## Still open
+
+`TestKnownBugOnlySourceOfTheHistoryIsForgottenAfterTenMinutes` shows that bound. `TestKnownBugRestartForgetsTheOnlySourceOfTheHistory` shows a second cause: the claims are only in memory, so a producer that restarts while its source is down is ready at once.
+
+An attempt at the second let every producer that has not been heard since the start claim every block. It passed that test, and blocked ordinary use: where no node has some old blocks, as after a restore from a backup,
+three producers that restarted without the fourth were all not ready, for up to 10 minutes. Their disks and messages are the same in both cases. Only a stored claim can tell them apart, which is a new stored format and has not been built.

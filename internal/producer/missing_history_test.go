@@ -10,7 +10,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) {
+// startHistoryRestore returns a network in which only producer 0 stores the blocks 1 to 5, and producer 3 waits for them.
+func startHistoryRestore(t *testing.T) *network {
 	n := newNetwork(t, 4, nil)
 	n.startAll()
 	n.runWithLoad(0, 7)
@@ -26,6 +27,11 @@ func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) 
 	n.restart(1, 2, 3)
 	isRestoring := func() bool { return strings.HasPrefix(n.nodes[3].producer.GetStatus().Detail, "restoring blocks") }
 	n.waitUntil(5*time.Second, "producer 3 to lack only old blocks", isRestoring)
+	return n
+}
+
+func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) {
+	n := startHistoryRestore(t)
 	n.nodes[0].loop.Pause()
 	for range 200 {
 		if n.runFor(100 * time.Millisecond); n.nodes[3].producer.GetStatus().Ready {
