@@ -69,14 +69,13 @@ func TestKnownBugLateFirstWatchPassesAPaymentThatEveryEndpointOmits(t *testing.T
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The start is derived from the end, as if the failed transfer had paid its whole fee.
-func TestKnownBugLateFirstWatchOverstatesTheBalanceBeforeAnUnderpaidFee(t *testing.T) {
-	f := newFixture(t)
-	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
-	f.AddBlock(f.signMerchantTransfer(1, 100, 1000, 0))
+// Only the pruned credit shows how much the failed transfer burned, so the start is derived from the end, as if it had paid its whole fee.
+func TestKnownBugLateFirstWatchMisstatesTheBalanceBeforeAnUnderpaidFeeWithoutTheEarlierHistory(t *testing.T) {
+	f := newUnderpaidFeeFixture(t)
+	testapi.SetBehavior(omitFirstCredit(2), f.Producers...)
 	var violation error
-	if start := f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7); start.Balance != 0 {
-		violation = fmt.Errorf("the opening balance is %d, expected 0", start.Balance)
+	if start := f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Second)}, 7); start.Balance != 5 {
+		violation = fmt.Errorf("the opening balance is %d, expected 5", start.Balance)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

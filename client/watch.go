@@ -16,6 +16,9 @@ const defaultPollTimeout = 25 * time.Second
 // ErrSuccessorGap is wrapped by the error of a watch whose position is on a predecessor chain, if the successor's transfers do not continue it.
 var ErrSuccessorGap = errors.New("the account may have transfers on a predecessor chain that the watch has not reported")
 
+// ErrWatchNotStarted is wrapped by the errors that OnError receives before a first watch has saved a position.
+var ErrWatchNotStarted = errors.New("the watch has no position")
+
 // WatchOptions configure WatchPayments. OnUpdate is required.
 type WatchOptions struct {
 	// Start is the End of the last update that the caller has stored. Storing both in one transaction counts each payment
@@ -145,13 +148,15 @@ func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, o
 		}
 		return saveRecord(store, key, statement.End)
 	}
+	firstOptions := options
+	firstOptions.OnError = func(err error) { options.OnError(fmt.Errorf("%w: %w", ErrWatchNotStarted, err)) }
 	for retries := newWatchBackoff(); options.Start == nil; {
-		first, err := c.requestFirstStatement(ctx, address, &options)
+		first, err := c.requestFirstStatement(ctx, address, &firstOptions)
 		if err := cmp.Or(context.Cause(c.alarm), ctx.Err()); err != nil {
 			return err
 		}
 		if err != nil {
-			options.OnError(err)
+			firstOptions.OnError(err)
 			retries.sleep(ctx, err)
 			continue
 		}

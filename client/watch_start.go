@@ -82,10 +82,34 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 	}
 	start.Number = lastOmitted
 	statement, err := replayAfterGap(start, latest, receipts)
+	if err == nil && !isTruncated && !c.hasPredecessor() && slices.ContainsFunc(statement.Entries, isEmptiedByFailure) {
+		statement, err = c.replayFromGenesis(ctx, statement, receipts)
+	}
 	if err == nil {
-		statement.HasGap, statement.HasLateStart = isTruncated, true
+		statement.IsComplete, statement.HasGap, statement.HasLateStart = false, isTruncated, true
 	}
 	return statement, err
+}
+
+// isEmptiedByFailure reports whether entry may have burned less than its fee, so that no later state gives the balance before it.
+func isEmptiedByFailure(entry StatementEntry) bool {
+	return entry.Debit == 0 && entry.PaidFee > 0 && entry.Balance == 0
+}
+
+// replayFromGenesis returns the statement of receipts with the opening balance that the account's earlier transfers give.
+// It returns derived if no endpoint has them all, or if they do not lead from an empty account to derived.End.
+func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, receipts []*Receipt) (*Statement, error) {
+	genesis := Checkpoint{ChainID: c.chain.ID, Address: derived.Start.Address}
+	history, err := c.requestLongestHistory(ctx, genesis, derived.Start.Number)
+	if history == nil {
+		return nil, err
+	}
+	if earlier, err := applyReceipts(genesis, derived.Start, history.Receipts); err == nil && history.FirstNumber <= 1 {
+		if statement, err := replayReceipts(earlier.End, derived.End, receipts); err == nil {
+			return statement, nil
+		}
+	}
+	return derived, nil
 }
 
 // requestLongestHistory asks every endpoint for the receipts after start and up to lastNumber, since no state at start proves one

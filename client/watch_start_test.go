@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -187,5 +188,73 @@ func TestLateFirstWatchWaitsForASlowEndpointDespiteAnOmittingOne(t *testing.T) {
 func omitAllResults(list *api.TransactionList) {
 	for len(list.Results) > 0 {
 		omitResult(list, 0)
+	}
+}
+
+// newUnderpaidFeeFixture credits the merchant 5 before the range of a late first watch and 7 within it. A fee of 1000 then burns both.
+func newUnderpaidFeeFixture(t *testing.T) *fixture {
+	f := newFixtureWithInterval(t, time.Minute)
+	f.SetHalted(true)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0))
+	for range 8 {
+		f.AddBlock()
+	}
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 1))
+	f.AddBlock(f.signMerchantTransfer(1, 100, 1000, 0))
+	return f
+}
+
+// omitFirstCredit omits the oldest of the three transfers of newUnderpaidFeeFixture, and states firstNumber.
+func omitFirstCredit(firstNumber uint64) testapi.Behavior {
+	return editHistory(func(list *api.TransactionList) {
+		if list.FirstNumber = firstNumber; len(list.Results) == 3 {
+			omitResult(list, 2)
+		}
+	})
+}
+
+func TestLateFirstWatchHasTheBalancesBeforeAnUnderpaidFee(t *testing.T) {
+	for name, behavior := range map[string]testapi.Behavior{"honest": nil, "omitting": omitFirstCredit(1), "pruned": omitFirstCredit(2)} {
+		t.Run(name, func(t *testing.T) {
+			f := newUnderpaidFeeFixture(t)
+			testapi.SetBehavior(behavior, f.Producers[1:]...)
+			errReported := errors.New("the update was reported")
+			err := f.openClient().WatchPayments(f.ctx, merchant, client.WatchOptions{StartTime: time.Now().Add(-time.Second), OnUpdate: func(statement *client.Statement) error {
+				actual := []uint64{statement.Start.Balance, statement.OpeningBalance}
+				for _, entry := range statement.Entries {
+					actual = append(actual, entry.PaidFee, entry.Balance)
+				}
+				if expected := []uint64{5, 5, 0, 12, 12, 0}; !slices.Equal(actual, expected) || !statement.HasLateStart || statement.HasGap || statement.IsComplete {
+					t.Errorf("the fees and balances are %v, expected %v of a late start without a gap: %+v", actual, expected, statement)
+				}
+				return errReported
+			}})
+			if !errors.Is(err, errReported) {
+				t.Fatalf("the watch ended with %v, expected an update", err)
+			}
+		})
+	}
+}
+
+func TestWatchErrorWrapsErrWatchNotStartedOnlyWithoutAPosition(t *testing.T) {
+	f := newFixture(t)
+	watcher := f.openClient()
+	for _, hasPosition := range []bool{false, true} {
+		testapi.SetBehavior(testapi.Refuse(api.CodeNotReady), f.Producers...)
+		ctx, cancel := context.WithCancel(f.ctx)
+		var firstError error
+		_ = watcher.WatchPayments(ctx, merchant, client.WatchOptions{
+			OnError: func(err error) {
+				firstError = cmp.Or(firstError, err)
+				testapi.SetBehavior(nil, f.Producers...)
+			},
+			OnUpdate: func(*client.Statement) error {
+				cancel()
+				return nil
+			},
+		})
+		if cancel(); firstError == nil || errors.Is(firstError, client.ErrWatchNotStarted) == hasPosition {
+			t.Errorf("hasPosition is %t, and the first error is %v", hasPosition, firstError)
+		}
 	}
 }

@@ -33,8 +33,9 @@ The second allowed 2 s, and in another retest an omitting endpoint's empty answe
 An answer within 250 ms still starts at its own block.
 
 **Still open.** Payments in blocks that no endpoint has are omitted, with that report (`TestKnownBugFirstWatchPassesBlocksThatNoEndpointHas`). No state of the account at the call exists that could show whether there were any.
-For the same reason, a payment that every endpoint omits which answers in that time is not reported (`TestKnownBugLateFirstWatchPassesAPaymentThatEveryEndpointOmits`), and the balances before an underpaid fee are
-upper bounds (`TestKnownBugLateFirstWatchOverstatesTheBalanceBeforeAnUnderpaidFee`). Reading every block of the wait would settle both while the endpoints have them. That is untried; it would download up to 5,000 transfers for each second of the wait.
+For the same reason, a payment that every endpoint omits which answers in that time is not reported (`TestKnownBugLateFirstWatchPassesAPaymentThatEveryEndpointOmits`).
+Reading every block of the wait would settle that while the endpoints have them. That is untried; it would download up to 5,000 transfers for each second of the wait.
+The balances before an underpaid fee have [their own file](late-first-watch-invents-a-balance.md).
 
 **Tests.** `TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall`, `TestLateFirstWatchCountsTheTimeOfASuspension`, `TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails`,
 `TestLateFirstWatchOmitsNoPaymentAfterAJumpOfTheTimestamps`, `TestLateFirstWatchLeavesASilentEndpointOnceItHasAWholeHistory`,

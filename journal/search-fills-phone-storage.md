@@ -31,8 +31,13 @@ It also left a failed order in its partition when the executed retry stayed in m
 
 That costs one more write for each page with another device's transfers. A history of about 12,000 is stored whole beside that genesis. Of a longer one, each start searches the rest again, which needs an archive once it is pruned.
 
+Single imports can still take a storage down to about 1.3 KB free. A reserve would gain little: an import takes about 200 characters, and each own payment keeps 500 for good.
+`send` then throws the storage's error, and each order is paid once when there is space again, as the test `small imports that fill a storage` shows.
+
 **Tests.** `history-search.test.ts` and `long-history.test.ts`.
 
 CI's release check then found a repeated order that was `final` without a receipt while producers were paused. Its receipt had been requested once, and a failure counted as pruned.
 The call now repeats the request until its timeout, unless every producer that it asks states that it has none. So a pruned order waits that long while a listed producer is down.
 The test is "a repeated order waits for its receipt while the producer that retains it fails".
+If the timeout ends first, the payment is `final` without a receipt, and the next call has it. That is the likely cause of 97 such results with timeouts of 5 s under faults, against none with 15 s.
+The test is "a repeated order whose receipt request times out is final without it".

@@ -31,7 +31,8 @@ The rest of the tail hits all phones alike, so it is the chain's and not the cli
 
 The price is a later list on a chain that is both slow and censoring. In `list-flood` on saturated cores, with blocks about 1.3 s apart, the
 slowest list took 7.8 and 12.6 s, against 2.3 s in version 0.1 on an idle machine. A due list then still waited for the next poll.
-It no longer does, which was not timed.
+It no longer does, which was not timed. `TestKnownBugSlowChainPostponesTheListOfACensoredWallet` shows the delay. It stays because a wallet sees the same
+from a slow chain that censors it and from one that drains a backlog, where lists prolong the stall: late blocks without its transfer.
 
 Refusals with 429 or 503 no longer count as censorship, since a stall causes them. A denied read of the account still does, because no
 slow producer denies one, and a list that is ignored halts the chain before two blocks can pass.

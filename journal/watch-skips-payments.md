@@ -7,7 +7,7 @@
 | `wallet watch \| program` restarts with lines in the pipe | A write into the buffer counted as delivery, and a file was not synced | The position is saved after the pipe is empty or the file is synced. Each JSON line has a `position` for `--after` |
 | The state directory only watches, and skips a successor | Only payments made the wallet ask for the missing genesis | A watch position does too |
 | The account had a transfer on the predecessor after the position | The replay failed for good, and the error blamed the endpoints | The error names the gap, and `AllowGap` continues at the successor's first block |
-| The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started, and then [reports the transfers since its call](late-first-watch.md) |
+| The first run starts during an outage | It said "Payments may be delayed" before it had a position | It says that it has not started, and then [reports the transfers since its call](late-first-watch.md). The first version also said so with a stored position, until its first update; `ErrWatchNotStarted` now tells them apart (`TestWatchErrorWrapsErrWatchNotStartedOnlyWithoutAPosition`) |
 | `--after latest` starts during an outage | It read the account once, and exited | It starts as a first watch does |
 | The output is a TCP socket, and its reader exits early | An acknowledgement counted as delivery, and no system call shows what the peer has read | Such an output needs `--after`, with which the reader owns the position |
 | SIGTERM or a crash while a stalled reader's pipe is full | The write blocked, ignored the signal, and could end within a line | Whole lines are written only when they fit, and that wait has the timeout |

@@ -58,7 +58,7 @@ func newWalletWatchCommand() *cobra.Command {
 			options.Start, skipCount = &position.Start, position.SkipCount
 		}
 		options.OnError = func(err error) {
-			warnings.Do(func() { output.PrintProgress("%s", describeWatchError(err, isWatching)) })
+			warnings.Do(func() { output.PrintProgress("%s", describeWatchError(err, options.Start != nil)) })
 		}
 		address, lightClient, err := openAccountClient(command, network, key, arguments)
 		for delay := minGenesisRetryDelay; errors.Is(err, client.ErrGenesisUnavailable); delay = min(2*delay, maxGenesisRetryDelay) {
@@ -130,11 +130,11 @@ func newWalletWatchCommand() *cobra.Command {
 	return command
 }
 
-func describeWatchError(err error, isWatching bool) string {
+func describeWatchError(err error, hasStart bool) string {
 	switch {
 	case errors.Is(err, client.ErrSuccessorGap):
 		return fmt.Sprintf("The watch is blocked; read those transfers from an archive of the predecessor, and then pass --allow-gap: %v", err)
-	case isWatching:
+	case hasStart || !errors.Is(err, client.ErrWatchNotStarted) && !errors.Is(err, client.ErrGenesisUnavailable):
 		return fmt.Sprintf("Payments may be delayed: %v", addFlagHint(err))
 	}
 	return fmt.Sprintf("The watch has not started. If a first run ends now, the next does not print the payments until then: %v", addFlagHint(err))

@@ -66,6 +66,16 @@ test('a repeated order waits for its receipt while the producer that retains it 
   assert.deepEqual(payment.receipt?.bytes, getElement(payments, 0).receipt?.bytes);
 });
 
+test('a repeated order whose receipt request times out is final without it, and the next call has it', async () => {
+  const { network, storage, orders, payments } = await restoreStorage(1);
+  const wallet = await openWallet(network, { storage, checkerUrls: [] });
+  network.setProducerBehavior(({ path }) => (path.startsWith('/v1/transactions/') ? buildRefusal(503, 'not_ready') : undefined));
+  const { state, receipt } = await wallet.send(getElement(orders, 0), { timeoutMs: 200 });
+  assert.deepEqual([state, receipt], ['final', undefined]);
+  network.setProducerBehavior(undefined);
+  assert.deepEqual((await wallet.send(getElement(orders, 0))).receipt?.bytes, getElement(payments, 0).receipt?.bytes);
+});
+
 test('a batch delivers its new rows while it waits for the receipt of a paid one', async () => {
   const { network, storage, orders } = await restoreStorage(1);
   const [controller, updates] = [new AbortController(), [] as string[]];

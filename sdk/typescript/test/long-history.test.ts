@@ -136,3 +136,24 @@ test('a nearly full storage with a long history stores one payment of another de
   network.setProducerBehavior(pruneHistory);
   assert.equal((await (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey: 'later' })).state, 'final');
 });
+
+test('small imports that fill a storage pay no order twice, and payments continue once it has space', async () => {
+  const [network, storage] = [new MockNetwork(), new LimitedStorage()];
+  const otherDevice = await openWallet(network);
+  await limitStorage(network, 6000, storage);
+  const sendOrder = async (idempotencyKey: string) => (await openWallet(network, { storage })).send({ ...REQUEST, idempotencyKey });
+  const keys: string[] = [];
+  let failureCount = 0;
+  for (let index = 0; index < 12; index++) {
+    keys.push(`other-${index}`, `own-${index}`);
+    await otherDevice.send({ ...REQUEST, idempotencyKey: `other-${index}` });
+    await sendOrder(`own-${index}`).then(async () => (await openWallet(network, { storage })).forgetPayment(`own-${index}`), (error: unknown) => {
+      assert.match(String(error), /QuotaExceededError/);
+      failureCount++;
+    });
+  }
+  assert.ok(failureCount > 0, 'expected a full storage');
+  storage.quota = Infinity;
+  for (const key of keys) assert.equal((await sendOrder(key)).state, 'final');
+  assert.equal(network.getBalance(1), INITIAL_BALANCE + BigInt(keys.length) * REQUEST.amount);
+});

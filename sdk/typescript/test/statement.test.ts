@@ -335,6 +335,65 @@ test('a late first watch takes a truncated history only if it stays so and no en
   }
 });
 
+test('a late first watch has the balances before an underpaid fee', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  for (const omittingProducer of ['producer0', 'producer1'] as const) {
+    const [network, controller] = [new MerchantNetwork(new TestChain({ blockIntervalMs: 60_000 })), new AbortController()];
+    await network.addTransfers([0, MERCHANT_INDEX, 5n, 0n]);
+    for (let count = 0; count < 8; count++) network.addBlock();
+    await network.addTransfers([0, MERCHANT_INDEX, 7n, 1n]);
+    await network.addTransfers([MERCHANT_INDEX, 1, 100n, 0n, 1000n]);
+    network.behaviors[omittingProducer] = network.hideCredit(5n);
+    const watch = (await network.openClient()).watchPayments(MERCHANT, { signal: controller.signal, onUpdate: (statement) => controller.abort(statement) });
+    nowMs += 1000;
+    await watch;
+    const { start, entries, hasLateStart, hasGap, isComplete } = controller.signal.reason as Statement;
+    assert.deepEqual([start.balance, entries.map(({ paidFee, balance }) => [paidFee, balance]), hasLateStart, hasGap, isComplete], [5n, [[0n, 12n], [12n, 0n]], true, false, false]);
+  }
+});
+
+test('a first watch keeps its position if its first statement needs a block scan', async (context) => {
+  const [nowMs, monotonicMs] = [Date.now(), performance.now()]; // no first answer is late
+  context.mock.method(Date, 'now', () => nowMs);
+  context.mock.method(performance, 'now', () => monotonicMs);
+  const network = new MerchantNetwork();
+  await network.addTransfers();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  await network.addTransfers([MERCHANT_INDEX, 1, 100n, 0n, 10n]);
+  const laterBlocks = network.blocks.splice(-2);
+  network.setProducerBehavior((request) => {
+    if (request.query.has('after')) network.blocks.push(...laterBlocks.splice(0));
+    return network.hideCredit(7n)(request);
+  });
+  assert.deepEqual(await network.watchOnce(), [7n]);
+});
+
+for (const [delayMs, expected] of [[1000, [7n]], [3_600_000, []]] as const) {
+  test(`a first watch ${expected.length > 0 ? 'starts at' : 'ignores'} the call of another tab whose last attempt was ${delayMs} ms earlier`, async (context) => {
+    let nowMs = Date.now();
+    context.mock.method(Date, 'now', () => nowMs);
+    context.mock.method(performance, 'now', () => nowMs);
+    const [network, controller] = [new MerchantNetwork(), new AbortController()];
+    await network.addTransfers();
+    const client = await network.openClient({ storage: network.storage });
+    const isRequested = new Promise((resolve) => network.setProducerBehavior((request) => {
+      resolve(undefined);
+      return neverRespond(request);
+    }));
+    const earlierWatch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: () => undefined });
+    await isRequested;
+    await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+    controller.abort(); // so that it does not take the update
+    await earlierWatch;
+    nowMs += delayMs;
+    network.addBlock();
+    network.setProducerBehavior(undefined);
+    assert.deepEqual(await network.watchOnce(), expected);
+    assert.ok(!network.storage.getAllKeys().some((key) => key.includes('watch-start/')));
+  });
+}
+
 test('a watch finds an omitted credit that a fee has burned, and takes no false block', async () => {
   const network = new MerchantNetwork();
   await network.addTransfers();

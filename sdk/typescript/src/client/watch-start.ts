@@ -1,10 +1,12 @@
 // Where a watch without a position starts, if its first answer comes late.
-import { BucketchainError, requireCondition } from '../errors.ts';
+import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
-import { getCheckpoint, replayAfterGap, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
+import { struct, u64, type Decoded } from '../protocol/codec.ts';
+import { applyReceipts, getCheckpoint, replayAfterGap, replayReceipts, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
 import { EndpointError, isEndpointFault, type Endpoint } from './endpoint.ts';
 import type { LightClient } from './light-client.ts';
-import { readHistory, type History } from './statements.ts';
+import { isSuccessor, readHistory, type History } from './statements.ts';
+import type { StoredValue } from './storage.ts';
 import { createDeadline, sleep, startStopwatch } from './timers.ts';
 import type { WatchOptions } from './watch.ts';
 
@@ -14,6 +16,20 @@ const MAX_START_DELAY_MS = 250;
 const BACKFILL_DELAY_MS = 2000;
 /** How much longer than one with a whole history the other endpoints may take: the default request timeout. The first may have omitted payments. */
 const COMPARISON_TIMEOUT_MS = 5000;
+/** How long after its last attempt a watch without a position counts as running. Browsers delay a background tab's timers by up to a minute. */
+const PENDING_START_LIFETIME_MS = 600_000;
+
+/** The earliest call, and the last attempt, of the watches on one storage that have no position yet. */
+export const PendingStart = struct({ callTimeMs: u64, attemptTimeMs: u64 });
+
+/** Records an attempt, and returns by how much the earliest call precedes that of `getElapsedMs`, since any watch may store the position of all. The caller holds the position's lock. */
+export async function shareCallTime(stored: StoredValue<Decoded<typeof PendingStart>>, getElapsedMs: () => number): Promise<number> {
+  const [pending, nowMs, elapsedMs] = [await stored.read(), Date.now(), Math.ceil(getElapsedMs())];
+  const isRunning = pending !== undefined && Math.abs(nowMs - Number(pending.attemptTimeMs)) < PENDING_START_LIFETIME_MS;
+  const callTimeMs = Math.min(nowMs - elapsedMs, isRunning ? Number(pending.callTimeMs) : Infinity);
+  await stored.write({ callTimeMs: BigInt(Math.max(callTimeMs, 0)), attemptTimeMs: BigInt(nowMs) });
+  return nowMs - elapsedMs - callTimeMs;
+}
 
 /**
  * Asks every endpoint for the receipts after `start` and up to `lastNumber`, since no state at `start` proves one answer complete.
@@ -40,6 +56,22 @@ async function requestLongestHistory(client: LightClient, start: AccountCheckpoi
     }
   }, { isSufficient: () => false, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal: scope.signal }).finally(scope.cancel);
   return { ...history, failures: [...failures.values()] };
+}
+
+/**
+ * Returns the entries of `derived` with the opening balance that the account's earlier transfers give. It returns `derived`
+ * if no endpoint has them all, or if they do not lead from an empty account to `derived.end`.
+ */
+async function replayFromGenesis(client: LightClient, derived: Statement, signal?: AbortSignal): Promise<Statement> {
+  const genesis = { ...derived.start, number: 0n, balance: 0n, nonce: 0n };
+  const { receipts, firstNumber } = await requestLongestHistory(client, genesis, derived.start.number, signal);
+  requireCondition(!signal?.aborted, 'unavailable', 'the read was aborted');
+  try {
+    return firstNumber > 1n ? derived : replayReceipts(applyReceipts(genesis, derived.start, receipts, {}).end, derived.end, derived.entries, {});
+  } catch (error) {
+    if (!hasErrorCode(error, 'unexplained_balance')) throw error;
+    return derived;
+  }
 }
 
 /** Returns the position of a watch whose call was `getElapsedMs()` ago, and the statement of the transfers that may have become final since, if there are any. */
@@ -81,6 +113,9 @@ export async function requestWatchStart(client: LightClient, address: Address, g
   const later = receipts.filter(({ block }) => block.header.number > lastOmitted);
   if (isTruncated) onError?.(new BucketchainError('incomplete_history', `no endpoint has a block before number ${firstNumber}, so the watch may omit payments since its call`));
   else if (later.length === 0) return { position: latest };
-  const statement = replayAfterGap({ ...start, number: lastOmitted }, latest, later);
+  let statement = replayAfterGap({ ...start, number: lastOmitted }, latest, later);
+  // Such a failed transfer may have burned less than its fee, so no later state gives the balance before it.
+  const isEmptiedByFailure = statement.entries.some(({ debit, paidFee, balance }) => debit === 0n && paidFee > 0n && balance === 0n);
+  if (isEmptiedByFailure && !isTruncated && !isSuccessor(client)) statement = await replayFromGenesis(client, statement, signal);
   return { position: statement.start, statement: { ...statement, isComplete: false, hasGap: isTruncated, hasLateStart: true } };
 }

@@ -8,7 +8,7 @@ import { isSuccessor, readStatement, rebaseCheckpoint, requestStatement } from '
 import { MemoryStorage, StoredValue } from './storage.ts';
 import { Backoff, startStopwatch } from './timers.ts';
 import { planBlockScan, readBlockStatement, type BlockScan } from './watch-blocks.ts';
-import { requestWatchStart } from './watch-start.ts';
+import { PendingStart, requestWatchStart, shareCallTime } from './watch-start.ts';
 
 /** The options of `LightClient.watchPayments`. */
 export interface WatchOptions {
@@ -59,6 +59,7 @@ export async function watchPayments(client: LightClient, address: Address, optio
   requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
   const storage = start ? Object.assign(new MemoryStorage(), { runExclusive: <T>(_: string, operation: () => Promise<T>) => operation() }) : client.storage;
   const stored = new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
+  const pendingStart = new StoredValue(storage, `${client.storagePrefix}watch-start/${convertAddressToHex(address)}`, PendingStart);
   if (start) await stored.write(await rebaseCheckpoint(client, address, start));
   const isRecent = (end: AccountCheckpoint) => client.liveness.hasRecentTimestamp(end);
   const reportFault = (error: unknown) => {
@@ -66,21 +67,43 @@ export async function watchPayments(client: LightClient, address: Address, optio
     if (!signal?.aborted) onError?.(error);
     return undefined;
   };
+  /** The caller holds the lock of `stored`. */
+  const reportUpdate = async (statement: Statement | undefined) => {
+    if (!statement || signal?.aborted) return;
+    await onUpdate(statement);
+    await stored.write(statement.end);
+  };
+  /** Returns false after an endpoint fault. The position may be another watch's. */
+  const saveFirstPosition = async () => {
+    const headStartMs = await stored.runExclusive(async () => ((await stored.read()) ? undefined : shareCallTime(pendingStart, getElapsedMs)));
+    if (headStartMs === undefined) return true;
+    const first = await requestWatchStart(client, address, () => getElapsedMs() + headStartMs, options).catch(reportFault);
+    if (first) await stored.runExclusive(async () => {
+      if (await stored.read()) return;
+      await stored.write(first.position);
+      await pendingStart.remove();
+      await reportUpdate(first.statement);
+    });
+    return first !== undefined;
+  };
   /** The endpoint whose last answer was the best. Only it gets a long poll. */
   let source: Endpoint | undefined;
   let scan: BlockScan | undefined;
   for (let backoff = new Backoff(); !signal?.aborted; ) {
     const saved = await stored.read();
-    const first = saved ? undefined : await requestWatchStart(client, address, getElapsedMs, options).catch(reportFault);
-    const position = saved ? await rebaseCheckpoint(client, address, saved) : first?.position;
-    let statement = first?.statement;
-    if (position && scan && position.number >= scan.lastNumber) scan = undefined;
-    if (position && scan) {
+    if (!saved) {
+      if (!(await saveFirstPosition())) await backoff.waitForRetry(signal);
+      continue;
+    }
+    const position = await rebaseCheckpoint(client, address, saved);
+    let statement: Statement | undefined;
+    if (scan && position.number >= scan.lastNumber) scan = undefined;
+    if (scan) {
       if ((statement = await readBlockStatement(client, position, scan, signal).catch(reportFault))) backoff = new Backoff();
-    } else if (position && source) {
+    } else if (source) {
       if ((statement = await pollStatement(client, source, position, pollTimeoutMs, signal))) backoff = new Backoff();
       if (statement && !client.liveness.agreesWithClock(statement.end)) source = undefined; // it may lag, so all endpoints are compared again
-    } else if (position && !statement) {
+    } else {
       const isOnPredecessor = position.number === 0n && isSuccessor(client);
       const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (head) => client.liveness.agreesWithClock(head))
         .then((answer) => (isOnPredecessor && !answer.statement.isComplete ? { ...answer, statement: markGap(answer.statement, allowGap) } : answer));
@@ -91,11 +114,7 @@ export async function watchPayments(client: LightClient, address: Address, optio
       }
     }
     await stored.runExclusive(async () => {
-      if ((await stored.read())?.number !== saved?.number) return;
-      if (!saved && position) await stored.write(position);
-      if (!statement || signal?.aborted) return;
-      await onUpdate(statement);
-      await stored.write(statement.end);
+      if ((await stored.read())?.number === saved.number) await reportUpdate(statement);
     });
     if (!statement) {
       source = undefined;
