@@ -14,3 +14,12 @@ func CountCalls(sender *Sender) int {
 	defer sender.mutex.Unlock()
 	return len(sender.calls)
 }
+
+// HoldConfirmedNonce puts sender in the state of a stream of payments, with a confirmed nonce and a running call, until release.
+func HoldConfirmedNonce(sender *Sender) (release func()) {
+	call := &signingCall{}
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	sender.calls[call], sender.isNonceConfirmed = struct{}{}, true
+	return func() { sender.endCall(call) }
+}

@@ -56,6 +56,24 @@ func (s *Sender) migrateNonces(endNonce uint64) error {
 	return nil
 }
 
+// limitPassedNonces ends nonces.Passed at the first unresolved payment whose nonce has no receipt.
+// With IsOnlyDevice, version 0.2 passed such a nonce, although another device may have paid an order with it.
+func (s *Sender) limitPassedNonces() error {
+	for sequence := uint32(0); sequence < s.journal.unindexed.End && s.nonces.Passed > s.nonces.Recorded; sequence++ {
+		stored, err := s.journal.loadSegment(sequence)
+		if err != nil {
+			return err
+		}
+		for _, record := range stored.Payments {
+			var transfer protocol.Transfer
+			if record.State == StateUnresolved && protocol.Decode(record.Transfer, &transfer) == nil && s.journal.findNonceWithoutReceipt(transfer.Nonce) == transfer.Nonce {
+				s.nonces.Passed = min(s.nonces.Passed, transfer.Nonce)
+			}
+		}
+	}
+	return nil
+}
+
 // loadVersion1Transfers sets version1IDs and version1KeyForms, once, and tells the journal the nonces that have a receipt in those records.
 // It leaves out a damaged record, so that its transfer counts as another device's. The caller holds the mutex.
 func (s *Sender) loadVersion1Transfers() error {

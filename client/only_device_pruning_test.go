@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -53,4 +54,39 @@ func TestRepeatOfAnUnresolvedPaymentAfterARestartBlocksNoOther(t *testing.T) {
 	testapi.SetBehavior(pruneHistory(1<<30), m.Producers...)
 	_, err := sender.Start(m.ctx, newRequest("next", 100))
 	m.requireSuccess(err)
+}
+
+func TestRepeatOfAnUnresolvedPaymentDoesNotPassItsNonceWhileTheSenderIsBusy(t *testing.T) {
+	f := newFixture(t)
+	sender := f.loseNonceToAnOutdatedRead()
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	defer client.HoldConfirmedNonce(sender)()
+	_, err := sender.Start(f.ctx, newRequest("other", 100))
+	f.requireSuccess(err)
+	unique := newRequest("new", 1)
+	unique.IsNewKey = true
+	_, err = sender.Start(f.ctx, unique)
+	f.requireSuccess(err)
+	if payment, err := sender.Start(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
+		t.Fatalf("the order that executed at nonce 0 gave nonce %d and %v, expected ErrIncompleteHistory", payment.Transfer.Nonce, err)
+	}
+}
+
+func TestUpgradeDoesNotPassTheNonceOfAnUnresolvedPayment(t *testing.T) {
+	f, store := newFixture(t), newRecordingStore()
+	f.config.Store = store
+	f.loseNonceToAnOutdatedRead().Close()
+	// With IsOnlyDevice, version 0.2 counted that nonce as recorded.
+	for key, value := range store.values {
+		store.values[key] = bytes.ReplaceAll(value, []byte(`"recorded":"0"`), []byte(`"recorded":"1"`))
+	}
+	f.convertToVersion2(store)
+	f.config.Store = store
+	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+	sender := f.openSender(onlyDevice)
+	for range 2 {
+		if payment, err := sender.Start(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
+			t.Fatalf("the order that executed at nonce 0 gave nonce %d and %v, expected ErrIncompleteHistory", payment.Transfer.Nonce, err)
+		}
+	}
 }

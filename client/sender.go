@@ -151,6 +151,9 @@ func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 		if err := s.migrateNonces(endNonce); err != nil {
 			return nil, err
 		}
+		if err := s.limitPassedNonces(); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.loadBindings(); err != nil {
 		return nil, err

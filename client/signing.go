@@ -239,12 +239,19 @@ func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment
 	if s.nonces.Passed == transfer.Nonce && s.nonces.Passed > s.nonces.Recorded {
 		s.nonces.Passed++
 	}
-	for s.nonces.Recorded == transfer.Nonce || s.byNonce[s.nonces.Recorded] != nil {
+	for s.nonces.Recorded == transfer.Nonce || s.isOwnOpenNonce(s.nonces.Recorded) {
 		s.nonces.Recorded++
 	}
 	s.unspentBalance -= min(s.unspentBalance, s.computeCost(&transfer))
 	id := transfer.Sign(s.client.chain.ID, s.key)
 	return &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending, hasConfirmedNonce: s.canPipeline()}
+}
+
+// isOwnOpenNonce reports whether an open payment has nonce, and no other device is known or able to have used it.
+// A repeated unresolved payment is open too, and its nonce is below Next. The caller holds the mutex.
+func (s *Sender) isOwnOpenNonce(nonce uint64) bool {
+	open := s.byNonce[nonce]
+	return open != nil && (nonce >= s.nonces.Next || open.payment.hasConfirmedNonce && open.request.IdempotencyKey != "")
 }
 
 // computeExpiry allows for the blocks since the sender last saw the chain. The caller holds the mutex.

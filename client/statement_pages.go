@@ -95,9 +95,9 @@ func (c *Client) replayHistory(reader *statementReader, allowGap bool) (*Stateme
 	return statement, cmp.Or(c.saveProgress(), reader.endpoint.wrapError(err))
 }
 
-// readHistories yields each endpoint's pages from start to at least minimumNumber, those with a recent end first.
+// readHistories yields the pages of each of endpoints from start to at least minimumNumber, those with a recent end first.
 // The endpoints that serve no first page share the last error.
-func (c *Client) readHistories(ctx context.Context, start Checkpoint, minimumNumber uint64) iter.Seq2[*statementReader, error] {
+func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start Checkpoint, minimumNumber uint64) iter.Seq2[*statementReader, error] {
 	getNumber := func(reader *statementReader) uint64 { return reader.account.GetCompleteNumber() }
 	openRecent := func(ctx context.Context, endpoint *Endpoint) (*statementReader, error) {
 		reader, err := c.openStatement(ctx, endpoint, start, 0)
@@ -109,7 +109,7 @@ func (c *Client) readHistories(ctx context.Context, start Checkpoint, minimumNum
 		return reader, err
 	}
 	return func(yield func(*statementReader, error) bool) {
-		for endpoints := c.endpoints.listEndpoints(api.RoleProducer); ; {
+		for endpoints := slices.Clone(endpoints); ; {
 			reader, err := retryWhileBehind(ctx, func() (*statementReader, error) {
 				return requestVerified(ctx, c, endpoints, c.pageTimer, getNumber, openRecent)
 			})
@@ -131,7 +131,7 @@ func (c *Client) readHistories(ctx context.Context, start Checkpoint, minimumNum
 // It prefers a recent end. If no endpoint's statement IsComplete, it returns the longest.
 func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, allowGap bool) (best *Statement, source *Endpoint, _ error) {
 	var errs []error
-	for reader, err := range c.readHistories(ctx, start, minimumNumber) {
+	for reader, err := range c.readHistories(ctx, c.endpoints.listEndpoints(api.RoleProducer), start, minimumNumber) {
 		if err != nil {
 			errs = append(errs, err)
 		} else if statement, err := c.replayHistory(reader, allowGap); err != nil {

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -116,16 +118,17 @@ func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, rece
 // answer complete. It returns the page with the most, together with the failures that a retry may end.
 func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, lastNumber uint64) (longest *PaymentPage, _ error) {
 	var errs []error
-	startTime := time.Now()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for reader, err := range c.readHistories(ctx, start, lastNumber) {
+	var mutex sync.Mutex
+	// addHistory reports whether reader has a whole history.
+	addHistory := func(reader *statementReader, err error) bool {
 		if err == nil {
 			_, err = replayAfterGap(start, reader.account.GetCheckpoint(), reader.Receipts)
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
 		if err != nil {
 			errs = append(errs, err)
-			continue
+			return false
 		}
 		reader.Receipts = slices.DeleteFunc(reader.Receipts, func(receipt *Receipt) bool { return receipt.Certificate.Header.Number > lastNumber })
 		// The endpoint's claim cannot exclude a block that it has served.
@@ -135,9 +138,30 @@ func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, la
 		if longest == nil || cmp.Or(cmp.Compare(len(reader.Receipts), len(longest.Receipts)), cmp.Compare(longest.FirstNumber, reader.FirstNumber)) > 0 {
 			longest = reader.PaymentPage
 		}
-		if reader.FirstNumber <= start.Number+1 {
-			time.AfterFunc(time.Since(startTime)+comparisonTimeout, cancel)
+		return reader.FirstNumber <= start.Number+1
+	}
+	startTime, remaining, hasWholeHistory := time.Now(), c.endpoints.listEndpoints(api.RoleProducer), false
+	for reader, err := range c.readHistories(ctx, slices.Clone(remaining), start, lastNumber) {
+		if reader != nil {
+			remaining = slices.DeleteFunc(remaining, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint })
 		}
+		if hasWholeHistory = addHistory(reader, err); hasWholeHistory {
+			break
+		}
+	}
+	if hasWholeHistory {
+		// In turn, silent endpoints would use up the time of the later ones.
+		ctx, cancel := context.WithTimeout(ctx, time.Since(startTime)+comparisonTimeout)
+		defer cancel()
+		var requests sync.WaitGroup
+		for _, endpoint := range remaining {
+			requests.Go(func() {
+				for reader, err := range c.readHistories(ctx, []*Endpoint{endpoint}, start, lastNumber) {
+					addHistory(reader, err)
+				}
+			})
+		}
+		requests.Wait()
 	}
 	if longest != nil {
 		errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, errDenied) })

@@ -258,3 +258,30 @@ func TestWatchErrorWrapsErrWatchNotStartedOnlyWithoutAPosition(t *testing.T) {
 		}
 	}
 }
+
+// The first history is empty, the next six requests get no answer, and only later ones are honest.
+func TestLateFirstWatchAsksEveryEndpointDespiteSilentOnes(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	f.config.Endpoints, f.config.HedgeDelay = slices.Repeat(f.ListURLs()[:1], 8), time.Minute
+	var requestCount atomic.Int32
+	isHonestAsked := make(chan struct{})
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		switch count := requestCount.Add(1); {
+		case count == 1:
+			editHistory(omitAllResults)(writer, request, next)
+		case count < 8:
+			select {
+			case <-isHonestAsked:
+				testapi.Refuse(api.CodeOverloaded)(writer, request, next)
+			case <-request.Context().Done():
+			}
+		case count == 8:
+			close(isHonestAsked)
+			fallthrough
+		default:
+			next.ServeHTTP(writer, request)
+		}
+	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers[0])
+	f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7)
+}

@@ -1,6 +1,6 @@
 # A phone's watch lost its first position
 
-**Found by** reading the TypeScript client. Tests against mock endpoints showed both. The Go client saves its position first, and allows one watch of an account in a store.
+**Found by** reading the TypeScript client. Tests against mock endpoints showed both, and an independent test showed the second on a real network. The Go client saves its position first, and allows one watch of an account in a store.
 
 | Trigger | Effect | Cause | Fix |
 |---|---|---|---|

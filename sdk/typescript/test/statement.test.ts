@@ -307,6 +307,27 @@ test('a late first watch waits for a slow endpoint despite an omitting one', asy
   assert.deepEqual(controller.signal.reason, [7n]);
 });
 
+test('a late first watch asks every endpoint despite silent ones', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  const [network, controller] = [new MerchantNetwork(), new AbortController()];
+  const { producers: [producer] } = await network.openClient();
+  const client = await network.openClient({ producerUrls: Array.from({ length: 8 }, () => producer?.url ?? '') });
+  client.historyTimer.observeDuration = () => undefined;
+  client.historyTimer.delayMs = Infinity; // no hedged request on a slow machine
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  let historyCount = 0;
+  network.setProducerBehavior((request) => {
+    if (!request.query.has('after')) return undefined;
+    if (++historyCount === 1) return network.buildHistoryAnswer(MERCHANT, request.query, () => []);
+    return historyCount < 8 ? neverRespond(request) : undefined;
+  });
+  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
+  nowMs += 5000;
+  await watch;
+  assert.deepEqual(controller.signal.reason, [7n]);
+});
+
 test('a late first watch takes a truncated history only if it stays so and no endpoint fails', async (context) => {
   let nowMs = Date.now();
   context.mock.method(Date, 'now', () => nowMs);

@@ -4,6 +4,7 @@ import type { Address } from '../protocol/address.ts';
 import { struct, u64, type Decoded } from '../protocol/codec.ts';
 import { applyReceipts, getCheckpoint, replayAfterGap, replayReceipts, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
 import { EndpointError, isEndpointFault, type Endpoint } from './endpoint.ts';
+import type { EndpointRequest } from './failover.ts';
 import type { LightClient } from './light-client.ts';
 import { isSuccessor, readHistory, type History } from './statements.ts';
 import type { StoredValue } from './storage.ts';
@@ -37,9 +38,9 @@ export async function shareCallTime(stored: StoredValue<Decoded<typeof PendingSt
  */
 async function requestLongestHistory(client: LightClient, start: AccountCheckpoint, lastNumber: bigint, signal?: AbortSignal): Promise<History & { failures: string[] }> {
   const failures = new Map<Endpoint, string>();
-  const [scope, getElapsedMs] = [createDeadline(Infinity, signal), startStopwatch()];
+  const [remaining, getElapsedMs] = [new Set(client.producers), startStopwatch()];
   let longest: History | undefined;
-  const history = await client.requestUntilFresh([client.producers], async (endpoint, options) => {
+  const addHistory: EndpointRequest<{ answer: History; isWhole: boolean }> = async (endpoint, options) => {
     try {
       const answer = await readHistory(client, endpoint, start, { ...options, minNumber: lastNumber });
       replayAfterGap(start, answer.end, answer.receipts);
@@ -48,14 +49,23 @@ async function requestLongestHistory(client: LightClient, start: AccountCheckpoi
       const oldestNumber = answer.receipts[0]?.block.header.number ?? lastNumber + 1n;
       if (oldestNumber < answer.firstNumber) answer.firstNumber = oldestNumber;
       failures.delete(endpoint);
-      if (answer.firstNumber <= start.number + 1n) void sleep(getElapsedMs() + COMPARISON_TIMEOUT_MS, scope.signal).then(scope.cancel);
-      return (longest = longest && (longest.receipts.length - answer.receipts.length || answer.firstNumber - longest.firstNumber) >= 0 ? longest : answer);
+      remaining.delete(endpoint);
+      longest = longest && (longest.receipts.length - answer.receipts.length || answer.firstNumber - longest.firstNumber) >= 0 ? longest : answer;
+      return { answer, isWhole: answer.firstNumber <= start.number + 1n };
     } catch (error) {
       if (isEndpointFault(error) && !(error instanceof EndpointError && error.isDenial)) failures.set(endpoint, error.message);
       throw error;
     }
-  }, { isSufficient: () => false, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal: scope.signal }).finally(scope.cancel);
-  return { ...history, failures: [...failures.values()] };
+  };
+  const first = await client.requestUntilFresh([client.producers], addHistory, { isSufficient: ({ isWhole }) => isWhole, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal });
+  if (first.isWhole) {
+    // In turn, silent endpoints would use up the time of the later ones.
+    const scope = createDeadline(getElapsedMs() + COMPARISON_TIMEOUT_MS, signal);
+    await Promise.all([...remaining].map((endpoint) => client.requestUntilFresh([[endpoint]], addHistory, { hedgeTimer: client.historyTimer, signal: scope.signal }).catch((error: unknown) => {
+      if (!isEndpointFault(error)) throw error;
+    }))).finally(scope.cancel);
+  }
+  return { ...(longest ?? first.answer), failures: [...failures.values()] };
 }
 
 /**
