@@ -20,6 +20,11 @@ A lead from reading, reproduced in a test: a host that missed those numbers neve
 A host now keeps a list that is past its deadline and not known to be resolved. Twice a second, at most 32 times, it asks a host and a producer for the missing certificates of the resolving numbers, and for those that hold their list sets.
 A host that has seen every certificate sends nothing more. `TestHostThatWasDownAtTheDeadlineFetchesTheEvidence` and `TestHostThatWasDownAtTheDeadlineStopsFetchingOnceTheListIsResolved` show it.
 
+A second lead, also reproduced in a test: the host stored the new head, and stopped before it had those certificates. A start loaded only the lists whose window was open, so the check never resumed.
+A start now also examines the expired ones among its 256 newest lists. It keeps those whose stored certificates are incomplete or prove a miss, and resumes the fetch at the next final block.
+That reads up to 256 lists and a few certificates for each of their slots, and stores nothing new. A list is not checked if 256 newer ones were confirmed before its fetch ended and the host then stopped.
+`TestHostThatRestartsBeforeItsFetchStillChecksTheDeadline` fails without the fix. `TestRestartedHostFetchesNothingForAnExpiredListThatWasResolved` shows that a resolved list causes no request.
+
 What remains: a host stores the first certificate of each number. Producers can give hosts one with another list set than that of the certificate that they later name, and no request returns the named set of an old block.
 `TestKnownBugDeadlineIsUncheckedIfPeersStoreAnotherListSet` shows it. Sending the list to peers was rejected, since they keep list sets for only 32 numbers and a window. A fix needs hosts to store every named list set.
 

@@ -117,3 +117,51 @@ func TestHostThatWasDownAtTheDeadlineStopsFetchingOnceTheListIsResolved(t *testi
 		}
 	})
 }
+
+func TestHostThatRestartsBeforeItsFetchStillChecksTheDeadline(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		slot := n.head.Header.Number + 1
+		hasAlarm := n.stopWitnessAcrossTheDeadline(func() {
+			n.finalize(n.buildBlockWithOtherList(slot))
+			n.isDropped = n.isOldCertificateRequest
+		})
+		if n.restartWitness(); !hasAlarm(n.hosts[0]) {
+			t.Fatalf("the status is %+v, expected the alarm", n.hosts[0].GetStatus())
+		}
+	})
+}
+
+func TestRestartedHostFetchesNothingForAnExpiredListThatWasResolved(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		slot := n.head.Header.Number + 1
+		hasAlarm := n.stopWitnessAcrossTheDeadline(func() {
+			block := n.buildBlockWithOtherList(slot)
+			n.SetLists(block, n.ProposeList(slot, 0, n.NewTransfer(10, 11, 5, 0)))
+			n.finalize(block)
+		})
+		if n.restartWitness(); hasAlarm(n.hosts[0]) || slices.ContainsFunc(n.sent, n.isOldCertificateRequest) {
+			t.Fatalf("the host has the alarm or requests certificates; its status is %+v", n.hosts[0].GetStatus())
+		}
+	})
+}
+
+func (n *scriptedNetwork) isOldCertificateRequest(entry envelope) bool {
+	request, isRequest := entry.message.(*wire.FinalRequest)
+	return isRequest && request.Number > 0 && request.Number < n.head.Header.Number
+}
+
+// restartWitness restarts the first host, which has stored the head, on reliable links, and finalizes another block.
+func (n *scriptedNetwork) restartWitness() {
+	host := n.hosts[0]
+	if number := host.GetStatus().FinalNumber; number != n.head.Header.Number {
+		n.t.Fatalf("the host has synced number %d, expected %d", number, n.head.Header.Number)
+	}
+	n.check(host.database.Sync())
+	n.crashHosts(host)
+	n.isDropped, n.sent = nil, nil
+	n.startHosts(host)
+	n.finalize(n.buildValidBlock())
+	n.scheduler.RunFor(3 * time.Second)
+}

@@ -1,6 +1,7 @@
 package liststore
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -18,6 +20,8 @@ const (
 	maxFetchCount = 32
 	// maxFetchSize certificates are requested at once, which is within a host's reply budget.
 	maxFetchSize = 16
+	// A start examines an expired list only if it is among the maxExaminedListCount newest, which bounds its reads.
+	maxExaminedListCount = 256
 )
 
 // deadlineMonitor reports a confirmed list that the final blocks provably ignored. It does nothing without Options.OnMissed.
@@ -42,7 +46,8 @@ func newDeadlineMonitor(store *Store, cacheSize int) *deadlineMonitor {
 	cacheSize += 2 * int(store.options.Chain.GetListWindow())
 	m := &deadlineMonitor{Store: store, certificates: verification.NewCache[uint64, *protocol.Certificate](cacheSize)}
 	if store.options.OnMissed != nil {
-		if err := m.restoreLists(); err != nil {
+		// Expired lists are first, so that their certificates evict none of the others'.
+		if err := errors.Join(m.restoreExpiredLists(), m.restoreLists()); err != nil {
 			// Other hosts have the same lists, so a damaged record must not stop this one.
 			store.options.Logger.Error("reading the stored inclusion lists failed, so this node does not check their deadlines", "error", err)
 		}
@@ -53,29 +58,76 @@ func newDeadlineMonitor(store *Store, cacheSize int) *deadlineMonitor {
 // restoreLists loads the stored lists that the latest stored block or a later one may resolve, and the certificates
 // since their slots.
 func (m *deadlineMonitor) restoreLists() error {
-	chain, records := m.options.Chain, m.options.Records
-	finalNumber := records.GetLatestCertificate().Header.Number
+	chain, finalNumber := m.options.Chain, m.options.Records.GetLatestCertificate().Header.Number
 	firstNumber := finalNumber + 1
-	for _, record := range records.ListRecords(0, math.MaxInt, wire.KindInclusionList) {
+	for _, record := range m.options.Records.ListRecords(0, math.MaxInt, wire.KindInclusionList) {
 		slot := record.Key.Height
-		if chain.GetLastListVoteNumber(slot)+chain.GetDepth() < finalNumber {
+		if m.isSlotExpired(slot, finalNumber) {
 			continue
 		}
-		data, err := records.ReadRecord(record)
+		list, err := m.readList(record)
 		if err != nil {
 			return err
 		}
-		if data == nil { // A repair has lost the record's data.
+		if list != nil {
+			m.openLists, firstNumber = append(m.openLists, *list), min(firstNumber, chain.GetListVoteNumber(slot))
+		}
+	}
+	return m.loadCertificates(firstNumber, finalNumber)
+}
+
+// restoreExpiredLists loads the expired lists whose check a stop has interrupted: the stored certificates are
+// incomplete, or prove a missed deadline.
+func (m *deadlineMonitor) restoreExpiredLists() error {
+	chain, finalNumber := m.options.Chain, m.options.Records.GetLatestCertificate().Header.Number
+	for _, record := range m.options.Records.ListNewestRecords(maxExaminedListCount, wire.KindInclusionList) {
+		firstNumber := chain.GetListVoteNumber(record.Key.Height)
+		if !m.isSlotExpired(record.Key.Height, finalNumber) || firstNumber < m.options.Records.GetFirstNumber() {
 			continue
 		}
-		list := &protocol.InclusionList{}
-		if err := protocol.Decode(data, list); err != nil {
+		list, err := m.readList(record)
+		if err != nil {
 			return err
 		}
-		m.openLists, firstNumber = append(m.openLists, openList{InclusionList: list, hash: list.Proposal.Hash()}), min(firstNumber, chain.GetListVoteNumber(slot))
+		if list == nil {
+			continue
+		}
+		if err := m.loadCertificates(firstNumber, chain.GetLastResolvingNumber(list.InclusionList)); err != nil {
+			return err
+		}
+		if len(m.listMissingNumbers(*list, finalNumber)) > 0 || m.buildEvidence(list.InclusionList) != nil {
+			m.openLists = append(m.openLists, *list)
+		}
 	}
-	for number := firstNumber; number <= finalNumber; number++ {
-		certificate, err := records.GetCertificate(number)
+	// The certificates of the resolved lists may have evicted these.
+	for _, list := range m.openLists {
+		if err := m.loadCertificates(chain.GetListVoteNumber(list.Proposal.Slot), chain.GetLastResolvingNumber(list.InclusionList)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readList returns nil if a repair has lost the data of record.
+func (m *deadlineMonitor) readList(record *records.Metadata) (*openList, error) {
+	data, err := m.options.Records.ReadRecord(record)
+	if data == nil || err != nil {
+		return nil, err
+	}
+	list := &protocol.InclusionList{}
+	if err := protocol.Decode(data, list); err != nil {
+		return nil, err
+	}
+	return &openList{InclusionList: list, hash: list.Proposal.Hash()}, nil
+}
+
+// loadCertificates caches the stored certificates from firstNumber to lastNumber.
+func (m *deadlineMonitor) loadCertificates(firstNumber, lastNumber uint64) error {
+	for number := firstNumber; number <= lastNumber; number++ {
+		if _, isCached := m.certificates.Get(number); isCached {
+			continue
+		}
+		certificate, err := m.options.Records.GetCertificate(number)
 		if err != nil {
 			return err
 		}

@@ -146,9 +146,11 @@ func (s *Store) HandleConfirmation(sender wire.Peer, message *wire.ListConfirmed
 }
 
 // isExpired keeps a list until the block after its last one is final, so that a slow host can still verify that.
-func (s *Store) isExpired(list *List) bool {
+func (s *Store) isExpired(list *List) bool { return s.isSlotExpired(list.Proposal.Slot, s.finalNumber) }
+
+func (s *Store) isSlotExpired(slot, finalNumber uint64) bool {
 	chain := s.options.Chain
-	return chain.GetLastListVoteNumber(list.Proposal.Slot)+chain.GetDepth() < s.finalNumber
+	return chain.GetLastListVoteNumber(slot)+chain.GetDepth() < finalNumber
 }
 
 func (s *Store) advance(finalNumber uint64) {
