@@ -23,6 +23,12 @@ No exit after the split can be safe. With half of the stake signing B, 30% may b
 The agreed release would end the tested case, but not its kind. It needs a second consensus among the producers that have just lost their logs, an attempt number in every header and ordering
 signature, and a promise in the signing record. It is not built.
 
+## What a fix of the whole kind needs
+
+A producer would release its seal share only after a pool quorum has synced the decided header. Two seals share an honest producer. If it lost its log between its two shares,
+its recovery met an honest host with the first header, so it would not have released the second. This argument is not modeled, and a producer that is told of two decided headers could sign neither.
+The rule adds a round trip and a sync on each host to every block, like the [fix for a sealed block without data](sealed-block-without-data.md), and needs new messages. It is not built.
+
 ## Rejected without a model
 
 - **Voting afresh only once every producer is reachable.** It prevents the tested case. But one absent producer then blocks every restore from a backup, which today resumes,

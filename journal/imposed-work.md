@@ -35,3 +35,16 @@ The last case cannot be lowered without slowing honest recovery. A request with 
 
 `TestOneHostCannotKeepEveryHostSigningSurveyAnswers` and `TestServedRequesterIsDelayedUnlessItIsNeeded` fail without the fix.
 `TestKnownBugRequestersThatTakeTurnsKeepSurveysRunning` and `TestKnownBugOneRequesterKeepsSurveysRunningJustAfterAStall` show what remains.
+
+## Other work and delay (open)
+
+Each is reproduced on simulated time, and ends with the right result.
+
+| Dishonest peers | Result in the test | What a fix needs | Test |
+|---|---|---|---|
+| A coordinator sends queries that nobody requested | A leaf signs an answer in each of 4 epochs | Signed requests in the query. A dishonest host would supply them | `TestKnownBugCoordinatorWithoutARequestKeepsSurveysRunning` |
+| A host repeats `ListDemand` without a transfer | Votes are held for 2 s in total after a stall of 3 s | A demand that costs something. A transfer in it does not suffice, since the host can submit its own | `TestKnownBugDemandWithoutATransferHoldsVotesAfterAStall` |
+| 300 hosts each send a receipt query | The next one waits 1.8 s | More of the host's CPU time, or a way to tell honest queries apart. Each host already has only one in the queue | `TestKnownBugReceiptQueriesOfManyHostsDelayAReceipt` |
+| 300 of 1,000 hosts send their first invalid vote | 590 verifications. Later blocks know the suspects | A cheaper search, for which [the attempts](vote-aggregation.md#invalid-signatures-for-the-first-time) failed | `TestKnownBugFirstInvalidVotesCostAVerificationEach` |
+| A producer ignores a block request | A lagging producer waits 1 s | A second request before the timeout, which doubles the traffic on a link that is merely slow | `TestKnownBugIgnoredBlockRequestDelaysALaggingProducer` |
+| A connected producer withholds its part | The ninth such block still needs 76 pulls on 150 hosts | Producers that agree to replace it, on reports that dishonest hosts can also send | `TestKnownBugProducerThatWithholdsItsPartCausesPullsInEveryBlock` |

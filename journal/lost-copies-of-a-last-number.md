@@ -10,7 +10,7 @@ It counts only when none is, and its copies are verified and stored. Hosts now v
 
 ## Safety
 
-The owner is ready once a pool quorum has a copy. Take the first later recovery of one of its honest members. The answering quorum shares an honest host with that one, which is not recovering and so still has its copy.
+The owner is ready once a pool quorum has answered with a copy. Assume that none of them has lost its record by then. Take the first later recovery of one of its honest members. The answering quorum shares an honest host with that one, which is not recovering and so still has its copy.
 That answer counts only with the copy. So every honest member that is not recovering has one, by induction, and the owner's own recovery meets one of them.
 
 The rule only delays a recovery. A dishonest host can withhold its answer as before, and can add only the numbers of its own stake. With k numbers stored, each round of queries brings at least 16 of them.
@@ -25,8 +25,25 @@ The rule only delays a recovery. A dishonest host can withhold its answer as bef
 
 Each statement costs every host one signature verification, and so does each stored number after the loss of a record. A query without a record grows by one bit for each host.
 
+## Open: a lowered number
+
 The bitmap does not show that a number was lowered by a second statement. The free positions of each answer carry random known copies for that. With over 16 statements, and without the owner's answer,
 a host can therefore keep the higher number. It misses the lower one only if no honest holder's answer draws it.
+`TestKnownBugWipedHostKeepsTheHigherCopyOfALoweredLastNumber` shows it with 17 lowered numbers and one holder of each version. The owner votes above its number only if it then also loses its machine, and no answering host has the lower copy.
+
+A fix needs the numbers, or a digest of them, in the query, which changes its format. A separate bitmap for each peer needs no new format, but makes every peer send every copy, which is rejected above.
+
+## Open: a holder loses its record before the owner is ready
+
+The owner counts answers that arrive at different times. A holder that loses its record meanwhile recovers from a quorum that may have no copy yet, and stays counted.
+`TestKnownBugWipedHostStillCountsAsAHolderOfALastNumber` shows it on 10 hosts. The owner reaches two at a time, four of them are wiped, and it becomes ready with two copies. After the loss of its machine it votes above its last number.
+An operator avoids it by replacing no disk while a host waits for its copies.
+
+| Not built | Reason |
+|---|---|
+| The owner discounts a holder whose query shows that it has no record | It sees that query only if it is reachable, and its answer then restores the copy anyway |
+| The owner needs the whole quorum in one round | That only shortens the time for the loss, and a round over leaves or lossy links may never be complete |
+| Each recovery gets an incarnation number that a pool quorum stores, and each answer lists those that its sender knows | The owner could then discard an answer from a replaced incarnation. It changes the answer's format, the signing record and the recovery rule, and is not modeled |
 
 ## Tests
 

@@ -30,6 +30,17 @@ But at pipeline depth 2 the next height stays closed without peers, and its deci
 The halt remains if every producer with the block keeps `ordering.log` and loses both `database/` and its body files, or loses `database/` before that first start. The first rejected option above is the only way out, and it is unsafe.
 `TestKnownBugOrderingLogsWithoutAnyCopyOfTheirBlockHaltFinality` shows it.
 
+## Lists that only the producers' databases have (open)
+
+An independent test of upgrades stalled release 0.2.0 with lists in use, upgraded it, and removed every producer's `database/`. The producers restored the body, and the height stayed sealed without votes, in 3 of 6 attempts with protocol version 1 and in none of 10 with version 2.
+
+A host needs the certified lists of the named certificate before it verifies a bucket. Hosts of 0.2.0 drop them from the signing record at that vote, and store them nowhere else. A body has their proposals without the quorums.
+`TestKnownBugListsOfAStalledUpgradeAreLostWithTheProducersDatabases` shows the same halt after it deletes the hosts' stored inputs. `TestListOfAStalledBlockSurvivesOnHostsOrProducers` is its control: either copy suffices.
+So the halt needs the loss before the first final block after the upgrade. Repairing one producer at a time avoids it.
+
+A fix needs the quorums in the body file, which changes a stored format, or a message with which hosts accept bare proposals by their hashes.
+The confirmed lists that hosts keep for clients do not suffice, because a list set may hold a list that was never confirmed.
+
 ## Cost
 
 Each producer writes and syncs each body once more, concurrently with the database's sync and the execution. The files take the space of at most about six blocks.

@@ -2,7 +2,9 @@ package checker_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
@@ -33,6 +35,40 @@ func TestKnownBugStopStatementOfAnotherHostKeepsAWipedHostFromVoting(t *testing.
 	var violation error
 	if len(n.listVotes(wiped, n.advance(12))) == 0 {
 		violation = fmt.Errorf("after 12 final blocks the wiped host is %s", wiped.GetStatus().Detail)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// An answer does not show that its sender has lost its record since (journal/lost-copies-of-a-last-number.md).
+func TestKnownBugWipedHostStillCountsAsAHolderOfALastNumber(t *testing.T) {
+	n := newScriptedNetwork(t, nil)
+	owner := n.hosts[0]
+	connectOwner := func(holders ...*hostMachine) {
+		n.isDropped = func(entry envelope) bool {
+			return entry.sender == owner.peer && !slices.ContainsFunc(holders, func(host *hostMachine) bool { return host.peer == entry.receiver })
+		}
+		n.scheduler.RunFor(2 * time.Second)
+	}
+	n.signStopStatements(owner)
+	connectOwner()
+	n.startHosts(owner)
+	// With the owner, the hosts 1 to 6 are a pool quorum. Only the last two of them keep their copies.
+	for _, holders := range [][]*hostMachine{n.hosts[1:3], n.hosts[3:5]} {
+		connectOwner(holders...)
+		connectOwner()
+		n.wipeAndRecover(holders...)
+	}
+	connectOwner(n.hosts[5:7]...)
+	n.advance(5)
+	var violation error
+	if owner.GetStatus().Ready {
+		n.isDropped = nil
+		n.crashHosts(owner, n.hosts[5], n.hosts[6])
+		n.replaceHostDisk(owner)
+		n.advanceTo(testLastNumber)
+		if len(n.listVotes(owner, n.advance(1))) > 0 {
+			violation = fmt.Errorf("the host was ready, and voted on number %d, above its last number", n.head.Header.Number)
+		}
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -14,6 +15,17 @@ func TestKnownBugMeshHostsOfOneClassYieldOneDefaultPinnedHost(t *testing.T) {
 	var violation error
 	if len(pinned) < defaultPinnedCount {
 		violation = fmt.Errorf("%d of 10 mesh hosts are pinned, expected %d", len(pinned), defaultPinnedCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// Any other choice changes the uplinks of existing address books (journal/default-pinned-hosts.md).
+func TestKnownBugPinnedHostFillsTwoUplinkPositions(t *testing.T) {
+	const firstLeaf = 16 // 8 producers, 4 pinned hosts and 4 unpinned ones precede it.
+	uplinks := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < firstLeaf }, nil).GetUplinks(firstLeaf)
+	var violation error
+	if len(slices.Compact(slices.Sorted(slices.Values(uplinks[:])))) < UplinkCount {
+		violation = fmt.Errorf("uplinks are %v, expected %d distinct ones of %d candidates", *uplinks, UplinkCount, firstLeaf)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

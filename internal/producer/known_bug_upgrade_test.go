@@ -1,0 +1,61 @@
+package producer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+)
+
+// stallAtAListDeadline returns a stopped network whose hosts have voted on a block that resolves a list and is not final.
+func stallAtAListDeadline(t *testing.T) *network {
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.PipelineDepth = 0 })
+	n.startAll()
+	_, deadline := n.list(n.newTransfer(0, 1, 5))
+	dropMessages(n, func(_, _ wire.Peer, vote *wire.Vote) bool { return vote.Height >= deadline })
+	n.runFor(8 * time.Second)
+	if number := n.getFinalNumber(); number != deadline-1 {
+		t.Fatalf("number %d is final, expected %d", number, deadline-1)
+	}
+	n.crash(0, 1, 2, 3, 4, 5, 6, 7)
+	n.links.Filter = nil
+	return n
+}
+
+// removeHostInputs leaves the databases of stopped hosts as release 0.2.0 did, without the keys of bucketstore.Inputs.
+func (n *network) removeHostInputs() {
+	for _, host := range n.nodes[len(n.Chain.Producers):] {
+		n.check(host.database.Write(storage.Entry{Key: []byte{'c', 1, 'i'}, End: []byte{'c', 1, 'j'}}))
+	}
+}
+
+func (n *network) startEveryNode() {
+	for index := range n.nodes {
+		n.start(index)
+	}
+}
+
+func TestListOfAStalledBlockSurvivesOnHostsOrProducers(t *testing.T) {
+	for name, removeCopies := range map[string]func(*network){
+		"hosts":     func(n *network) { n.removeDatabases(0, 1, 2, 3) },
+		"producers": (*network).removeHostInputs,
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := stallAtAListDeadline(t)
+			removeCopies(n)
+			n.startEveryNode()
+			n.check(n.checkFinalityResumes())
+		})
+	}
+}
+
+// A body file has the proposals of its lists, without their quorums (journal/lost-decided-body.md).
+func TestKnownBugListsOfAStalledUpgradeAreLostWithTheProducersDatabases(t *testing.T) {
+	n := stallAtAListDeadline(t)
+	n.removeHostInputs()
+	n.removeDatabases(0, 1, 2, 3)
+	n.startEveryNode()
+	n.expectHalt("lacks votes")
+}
