@@ -2,6 +2,7 @@ package producer_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,8 +12,9 @@ import (
 )
 
 // startHistoryRestore returns a network in which only producer 0 stores the blocks 1 to 5, and producer 3 waits for them.
-func startHistoryRestore(t *testing.T) *network {
+func startHistoryRestore(t *testing.T, isArchive bool) *network {
 	n := newNetwork(t, 4, nil)
+	n.settings.Archive = isArchive
 	n.startAll()
 	n.runWithLoad(0, 7)
 	n.runFor(50 * time.Millisecond)
@@ -31,7 +33,7 @@ func startHistoryRestore(t *testing.T) *network {
 }
 
 func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) {
-	n := startHistoryRestore(t)
+	n := startHistoryRestore(t, false)
 	n.nodes[0].loop.Pause()
 	for range 200 {
 		if n.runFor(100 * time.Millisecond); n.nodes[3].producer.GetStatus().Ready {
@@ -45,4 +47,43 @@ func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) 
 		n.start(index)
 	}
 	n.waitUntilReady(3, 20*time.Second)
+}
+
+// findReadinessWithGaps returns an error if producer 3 becomes ready within 20 s while it lacks old blocks.
+func findReadinessWithGaps(n *network) error {
+	n.waitForBlocks(2, 20*time.Second)
+	restoring := n.nodes[3].producer
+	if n.scheduler.RunUntil(20*time.Second, func() bool { return restoring.GetStatus().Ready }) && !restoring.Ledger.Store.HasEveryBlock() {
+		return fmt.Errorf("producer 3 is ready and lacks %v, which only the disk of producer 0 has", restoring.Ledger.Store.GetGaps())
+	}
+	return nil
+}
+
+func TestRestartedArchiveWithAGapWaitsForAnUnheardProducer(t *testing.T) {
+	for name, endWait := range map[string]func(*network){
+		"the producer returns without those blocks": func(n *network) { n.wipe(0); n.start(0) },
+		"the producer never returns": func(n *network) {
+			n.crash(4, 5, 6, 7) // Without blocks, the simulated wait is fast.
+			n.runFor(10 * time.Minute)
+			for index := 4; index < 8; index++ {
+				n.start(index)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startHistoryRestore(t, true)
+			n.crash(0)
+			n.restart(3)
+			n.check(findReadinessWithGaps(n))
+			endWait(n)
+			n.waitUntilReady(3, 20*time.Second)
+		})
+	}
+}
+
+func TestRestartedArchiveWithEveryBlockWaitsForNoProducer(t *testing.T) {
+	n := startHistoryRestore(t, true)
+	n.crash(3)
+	n.restart(0)
+	n.waitUntilReady(0, 10*time.Second)
 }

@@ -82,6 +82,21 @@ func (s *Syncer) DescribeMissingHistory() string {
 			}
 		}
 	}
+	return s.describeUnheardSource()
+}
+
+// describeUnheardSource names a source that may store an archive's missing blocks, and has sent no claim since the start.
+// Other nodes skip this check, so that a gap that nobody can fill does not keep every producer from being ready.
+func (s *Syncer) describeUnheardSource() string {
+	gaps := s.listGaps()
+	if !s.Ledger.Store.Archive || len(gaps) == 0 || s.Uptime >= maxSilentTime {
+		return ""
+	}
+	for _, source := range s.Sources {
+		if _, isKnown := s.lastClaims[source]; !isKnown && source != s.Self {
+			return fmt.Sprintf("this archive lacks blocks %d to %d, and has not heard from %s, which may store them", gaps[0].First, gaps[0].Last, s.GetName(source))
+		}
+	}
 	return ""
 }
 
