@@ -30,4 +30,4 @@ The TypeScript wallet stores no such bound. At each signature it requires every 
 
 **Cost.** None for a request that was safe.
 
-**Test.** `TestRepeatOfAnUnresolvedPaymentDoesNotPassItsNonceWhileTheSenderIsBusy`.
+**Tests.** `TestRepeatOfAnUnresolvedPaymentDoesNotPassItsNonceWhileTheSenderIsBusy`, and `TestOnlyDevicesNeverPayAPrunedOrderTwice`, whose seeds combine pruning, restarts, refused reads and repeats. Two of its eight fail without the fix.

@@ -1,13 +1,14 @@
 // Each test asserts the right behavior, and passes only while that assertion fails. The README describes the bugs.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { MemoryStorage } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { loadFixture } from './support/fixtures.ts';
 import { HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
-import { getTestSigner } from './support/test-chain.ts';
-import { getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
+import { getTestSigner, INITIAL_BALANCE } from './support/test-chain.ts';
+import { createConnection, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 function expectFailure(assertRightBehavior: () => void): void {
   assert.throws(assertRightBehavior, assert.AssertionError, 'the bug is fixed: make this an ordinary test');
@@ -39,4 +40,19 @@ test('known bug: an upgraded storage that lacks a record pays only new keys whil
   network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildRefusal(429, 'overloaded') : undefined));
   const result = await (await openWallet(network, { storage })).send(REQUEST).then(({ state }) => state, String);
   expectFailure(() => assert.equal(result, 'final'));
+});
+
+test('known bug: a queued retry ends as the older failure of another device', async () => {
+  const [network, storage, signer] = [new MockNetwork(), new MemoryStorage(), getTestSigner(0)];
+  const [request, connection] = [{ ...REQUEST, amount: INITIAL_BALANCE + 1n, allowRetry: true }, createConnection(network)];
+  const fields = { recipient: request.recipient, amount: request.amount, fee: 0n, nonce: 0n, expiry: 1000n, memo: joinMemo(new Uint8Array(), deriveReference(signer.publicKey, request.idempotencyKey)) };
+  network.addBlock(await signTransfer(network.testChain.chain.id, signer, fields));
+  const wallet = await openWallet(network, { storage, fetch: connection.fetch });
+  network.addBlock(await signTransfer(network.testChain.chain.id, getTestSigner(2), { ...fields, recipient: wallet.address, amount: 1n, memo: new Uint8Array() }));
+  connection.isOnline = false;
+  assert.equal((await wallet.send(request, stopAtState('queued'))).state, 'queued');
+  const restarted = await openWallet(network, { storage });
+  const [resumed] = await restarted.resumePayments();
+  assert.equal((await restarted.send(request)).state, 'final');
+  expectFailure(() => assert.equal(resumed?.state, 'final'));
 });
