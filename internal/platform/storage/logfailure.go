@@ -6,11 +6,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// logFailureFileSystem passes the result of each write to a write-ahead log, and of each directory sync, through check.
+// logFailureFileSystem passes the result of each write to a write-ahead log through check, and that of each directory sync through checkDirectory.
 // Pebble panics after most such failures, in some cases beyond recovery.
 type logFailureFileSystem struct {
 	vfs.FS
-	check func(error) error
+	check, checkDirectory func(error) error
 }
 
 func (f logFailureFileSystem) Unwrap() vfs.FS { return f.FS }
@@ -35,7 +35,11 @@ func (f logFailureFileSystem) ReuseForWrite(oldPath, newPath string, category vf
 }
 
 func (f logFailureFileSystem) OpenDir(path string) (vfs.File, error) {
-	return f.wrapFile(f.FS.OpenDir(path))
+	directory, err := f.FS.OpenDir(path)
+	if err != nil {
+		return nil, f.check(err)
+	}
+	return checkedFile{directory, f.checkDirectory}, nil
 }
 
 type checkedFile struct {
@@ -61,6 +65,14 @@ func (f checkedFile) Close() error    { return f.check(f.File.Close()) }
 func (p *PebbleDatabase) exitAfterLogFailure(err error) error {
 	if err != nil && p.isRunning.Load() {
 		p.options.Logger.Fatalf("write-ahead log: %v", err)
+	}
+	return err
+}
+
+// exitAfterDirectoryFailure also exits while Pebble opens or closes the database, because it panics then too.
+func (p *PebbleDatabase) exitAfterDirectoryFailure(err error) error {
+	if err != nil {
+		p.options.Logger.Fatalf("syncing the directory: %v", err)
 	}
 	return err
 }

@@ -65,7 +65,7 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 	adapter := pebbleLogger{logger.With("database", path)}
 	p := &PebbleDatabase{path: path, logger: adapter.logger}
 	options := &pebble.Options{
-		FS:                          vfs.OnDiskFull(logFailureFileSystem{sizeRecordingFileSystem{fileSystem}, p.exitAfterLogFailure}, func() { adapter.Fatalf("no space left on device") }),
+		FS:                          vfs.OnDiskFull(logFailureFileSystem{sizeRecordingFileSystem{fileSystem}, p.exitAfterLogFailure, p.exitAfterDirectoryFailure}, func() { adapter.Fatalf("no space left on device") }),
 		Logger:                      adapter,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   profile.CacheSize,
