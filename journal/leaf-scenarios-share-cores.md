@@ -38,3 +38,6 @@ Each pair used the same CPU time within 10%. Release 0.2.0 was not run under suc
 `list-flood` failed once in CI at af7bd03: its hosts answered 7,026 junk requests each, against a minimum of 8,192. Just afterwards, with 10 to 15% of the CPU time stolen and no idle core, 7896ab3 reached 9,013 and 2fd91f6 10,781.
 On a quiet machine both reached about 14,000 in three alternating runs. There a funded wallet's time to its list rose from a median of 2,496 ms to 2,734, for no known cause.
 `list-load` and `restart-all` with 128 hosts each failed once at 37666aa with up to 28% stolen, and passed three of three runs on the quiet machine.
+
+A full run at b44fc8b failed `pinned-host` (4,188 ms to a list, against 3,000) and `fallback-storm` (1,663 ms against 1,540). Stolen time was not sampled during it, so that cause is inferred.
+The failed `pinned-host` run dropped twice as many envelopes as passing ones, which fits lists that were proposed again while the first were still forming. The next full run of the same commit passed, and nothing was changed between them.
