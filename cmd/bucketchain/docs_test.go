@@ -85,3 +85,23 @@ func TestShellBlocksThatNeedADevnetRunAsWritten(t *testing.T) {
 	}
 	network.terminate(t)
 }
+
+// An operator types the commands one by one, so a failed backup does not keep the restore from running.
+func TestTarRestoreOfTheOperatorDocsDeletesNothingWithoutACompleteBackup(t *testing.T) {
+	page := readFile(t, filepath.Join(repositoryDirectory, "docs", "operations.md"))
+	commands := regexp.MustCompile(`(?m)^.*tar .*backup\.tar\.gz.*$`).FindAllString(page, -1)
+	for name, backup := range map[string]string{
+		"full disk":      "(ulimit -f 8; " + commands[0] + ")",
+		"truncated copy": commands[0] + "; truncate -s 8192 backup.tar.gz",
+	} {
+		t.Run(name, func(t *testing.T) {
+			script := []string{
+				"mkdir -p first/producer-4/data; seq 100000 >first/producer-4/data/table; cp -r first expected",
+				backup, commands[1], "test $? != 0 && diff -rq expected first",
+			}
+			command := exec.Command("bash", "-xc", strings.Join(script, "\n"))
+			command.Dir = t.TempDir()
+			startCommand(t, command).requireExit(t, 0)
+		})
+	}
+}
