@@ -63,6 +63,15 @@ async function submitToCheckers(delivery: Delivery, delayMs: number): Promise<vo
   }));
 }
 
+/** Submits a transfer whose nonce is used to a random checker. After a restart, a checker searches its buckets only for a submitted transfer. */
+async function recoverListedReceipt({ context: { client, store, signer }, signal }: Delivery, { chainId, transfer }: PaymentRecord): Promise<void> {
+  const [checker] = shuffleEndpoints(client.checkers);
+  if (!checker) return;
+  await requestInclusionList(client, checker, transfer, signer.lastAccount, signal);
+  const receipt = await waitForListedReceipt(client, checker, computeTransferId(chainId, transfer), signal);
+  await store.saveReceipts(receipt ? [receipt] : []);
+}
+
 /** Closes the payments that the account proves expired, searches for the transfers that used the nonces of others, and returns the account's nonce. */
 async function checkAccount(delivery: Delivery): Promise<bigint> {
   const { context: { client, store, signer }, signal } = delivery;
@@ -79,6 +88,10 @@ async function checkAccount(delivery: Delivery): Promise<bigint> {
     return signer.readAccountFromCheckers(signal);
   });
   await store.saveAccount(account);
+  const isPending = delivery.tracker.createPendingFilter();
+  // Another device may have used the nonce of a predecessor's payment on this chain.
+  const earlier = delivery.records.find((other) => other.chainId !== client.chain.id && isPending(other) && other.transfer.nonce < account.nonce && other.transfer.nonce >= delivery.tracker.progress.unresolvedNonce);
+  if (earlier) await delivery.attemptStep(() => searchHistory(client, store, address, [], earlier.transfer.nonce, account.nonce, signal));
   const record = findUsedRecord(account.nonce);
   if (record) {
     await delivery.attemptStep(() => searchHistory(client, store, address, [], record.transfer.nonce, account.nonce, signal));
@@ -87,6 +100,8 @@ async function checkAccount(delivery: Delivery): Promise<bigint> {
       const receipt = await client.getReceipt(computeTransferId(record.chainId, record.transfer), signal, true);
       await store.saveReceipts(receipt ? [receipt] : []);
     });
+    const isOpen = delivery.isRunning() && delivery.records.some(({ idempotencyKey, transfer }) => idempotencyKey === record.idempotencyKey && transfer.nonce === record.transfer.nonce);
+    if (isOpen && isPending(record) && (record.deadline !== undefined || signer.isReadDenied) && !delivery.tracker.progress.isHalted) await delivery.attemptStep(() => recoverListedReceipt(delivery, record));
   }
   return account.nonce;
 }
