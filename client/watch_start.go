@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -20,8 +19,6 @@ const (
 	maxStartDelay = 250 * time.Millisecond
 	// backfillDelay is the time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting.
 	backfillDelay = 2 * time.Second
-	// comparisonTimeout is how much longer than one with a whole history the other endpoints may take. The first may have omitted payments.
-	comparisonTimeout = requestTimeout
 )
 
 // getElapsedTime returns the longer of the monotonic time, which may stop in a suspension, and the wall-clock time, which may be set back.
@@ -85,7 +82,7 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 	start.Number = lastOmitted
 	statement, err := replayAfterGap(start, latest, receipts)
 	if err == nil && !isTruncated && !c.hasPredecessor() && slices.ContainsFunc(statement.Entries, isEmptiedByFailure) {
-		statement, err = c.replayFromGenesis(ctx, statement, receipts)
+		statement = c.replayFromGenesis(ctx, statement, receipts)
 	}
 	if err == nil {
 		statement.IsComplete, statement.HasGap, statement.HasLateStart = false, isTruncated, true
@@ -99,33 +96,30 @@ func isEmptiedByFailure(entry StatementEntry) bool {
 }
 
 // replayFromGenesis returns the statement of receipts with the opening balance that the account's earlier transfers give.
-// It returns derived if no endpoint has them all, or if they do not lead from an empty account to derived.End.
-func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, receipts []*Receipt) (*Statement, error) {
+// It returns derived if no endpoint serves them all, or if they do not lead from an empty account to derived.End.
+func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, receipts []*Receipt) *Statement {
 	genesis := Checkpoint{ChainID: c.chain.ID, Address: derived.Start.Address}
-	history, err := c.requestLongestHistory(ctx, genesis, derived.Start.Number)
+	history, _ := c.requestLongestHistory(ctx, genesis, derived.Start.Number)
 	if history == nil {
-		return nil, err
+		return derived
 	}
 	if earlier, err := applyReceipts(genesis, derived.Start, history.Receipts); err == nil && history.FirstNumber <= 1 {
 		if statement, err := replayReceipts(earlier.End, derived.End, receipts); err == nil {
-			return statement, nil
+			return statement
 		}
 	}
-	return derived, nil
+	return derived
 }
 
 // requestLongestHistory asks every endpoint for the receipts after start and up to lastNumber, since no state at start proves one
 // answer complete. It returns the page with the most, together with the failures that a retry may end.
 func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, lastNumber uint64) (longest *PaymentPage, _ error) {
 	var errs []error
-	var mutex sync.Mutex
 	// addHistory reports whether reader has a whole history.
 	addHistory := func(reader *statementReader, err error) bool {
 		if err == nil {
 			_, err = replayAfterGap(start, reader.account.GetCheckpoint(), reader.Receipts)
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
 		if err != nil {
 			errs = append(errs, err)
 			return false
@@ -140,7 +134,7 @@ func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, la
 		}
 		return reader.FirstNumber <= start.Number+1
 	}
-	startTime, remaining, hasWholeHistory := time.Now(), c.endpoints.listEndpoints(api.RoleProducer), false
+	remaining, hasWholeHistory := c.endpoints.listEndpoints(api.RoleProducer), false
 	for reader, err := range c.readHistories(ctx, slices.Clone(remaining), start, lastNumber) {
 		if reader != nil {
 			remaining = slices.DeleteFunc(remaining, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint })
@@ -149,19 +143,11 @@ func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, la
 			break
 		}
 	}
-	if hasWholeHistory {
-		// In turn, silent endpoints would use up the time of the later ones.
-		ctx, cancel := context.WithTimeout(ctx, time.Since(startTime)+comparisonTimeout)
-		defer cancel()
-		var requests sync.WaitGroup
-		for _, endpoint := range remaining {
-			requests.Go(func() {
-				for reader, err := range c.readHistories(ctx, []*Endpoint{endpoint}, start, lastNumber) {
-					addHistory(reader, err)
-				}
-			})
+	// That history may omit payments. Each other endpoint gets the link to itself, and its own request timeouts.
+	for index := 0; hasWholeHistory && index < len(remaining) && ctx.Err() == nil; index++ {
+		for reader, err := range c.readHistories(ctx, remaining[index:index+1], start, lastNumber) {
+			addHistory(reader, err)
 		}
-		requests.Wait()
 	}
 	if longest != nil {
 		errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, errDenied) })

@@ -259,29 +259,36 @@ func TestWatchErrorWrapsErrWatchNotStartedOnlyWithoutAPosition(t *testing.T) {
 	}
 }
 
-// The first history is empty, the next six requests get no answer, and only later ones are honest.
-func TestLateFirstWatchAsksEveryEndpointDespiteSilentOnes(t *testing.T) {
+// The first history is empty, the next two endpoints together take longer than one request timeout, and only the last is honest.
+func TestLateFirstWatchAsksEveryEndpointInTurnDespiteSlowOnes(t *testing.T) {
 	f := newFixture(t)
 	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
-	f.config.Endpoints, f.config.HedgeDelay = slices.Repeat(f.ListURLs()[:1], 8), time.Minute
+	f.config.Endpoints, f.config.HedgeDelay = slices.Repeat(f.ListURLs()[:1], 4), time.Minute
 	var requestCount atomic.Int32
-	isHonestAsked := make(chan struct{})
 	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		switch count := requestCount.Add(1); {
-		case count == 1:
+		switch count := requestCount.Add(1); count {
+		case 1:
 			editHistory(omitAllResults)(writer, request, next)
-		case count < 8:
-			select {
-			case <-isHonestAsked:
-				testapi.Refuse(api.CodeOverloaded)(writer, request, next)
-			case <-request.Context().Done():
+		case 2, 3:
+			if time.Sleep(6 * time.Second); requestCount.Load() > count && request.Context().Err() == nil {
+				t.Error("another download shared the link")
 			}
-		case count == 8:
-			close(isHonestAsked)
-			fallthrough
+			testapi.Refuse(api.CodeOverloaded)(writer, request, next)
 		default:
 			next.ServeHTTP(writer, request)
 		}
 	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers[0])
 	f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7)
+}
+
+func TestLateFirstWatchReportsItsCreditsIfNoEndpointServesTheWholeHistory(t *testing.T) {
+	f := newUnderpaidFeeFixture(t)
+	testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Query().Get("after") == "0" {
+			testapi.Refuse(api.CodeOverloaded)(writer, request, next)
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	}, f.Producers...)
+	f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Second)}, 7)
 }

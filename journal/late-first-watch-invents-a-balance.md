@@ -13,7 +13,7 @@ That gives the opening balance, from which the update must lead to the proved st
 | Read every block of the wait | Blocks have results and no balances, and the missing amount arrived before them |
 | Take the least balance that fits the entries | It is wrong for every account that held money before the call |
 | An account proof before the transfer | [No node that a watch lists keeps one](burned-fee-hides-credit.md) |
-| Wait for a failing endpoint that may have the history | One producer that is down would hold back the credits, which are right, for good |
+| Wait for a failing endpoint that may have the history, or retry if all fail | One producer that is down, or a slow link, would hold back the credits, which are right, for good. The first version retried, as an independent retest showed |
 
 **Cost.** Such a first update reads the whole history from every endpoint. Only the account's own key can cause that.
 
@@ -21,5 +21,5 @@ That gives the opening balance, from which the update must lead to the proved st
 If the genesis funded the account, they are upper bounds or lack that amount, since a light genesis has no balances. Two chains that differ only in that earlier amount give the same receipts and
 the same state afterwards, so a fix needs the burned amount in the block's results, which is a new block format.
 
-**Tests.** `TestLateFirstWatchHasTheBalancesBeforeAnUnderpaidFee`, the same case in `statement.test.ts`, and
+**Tests.** `TestLateFirstWatchReportsItsCreditsIfNoEndpointServesTheWholeHistory`, `TestLateFirstWatchHasTheBalancesBeforeAnUnderpaidFee`, the same case in `statement.test.ts`, and
 `TestKnownBugLateFirstWatchMisstatesTheBalanceBeforeAnUnderpaidFeeWithoutTheEarlierHistory`.

@@ -28,9 +28,10 @@ An earlier note held the fifth to be unfixable, since the chain does not record 
 
 **Cost.** A late first watch can report payments from before its call: those of the pipeline depth in blocks, plus any time during its wait in which the chain made no blocks, plus any forward step of the clock.
 Release 0.2.0 promised only a start at the latest block. It verifies about one more certificate. A first watch on a new gateway waits for a listed endpoint that is down, until it is restarted.
-Once one endpoint has served a whole history, the others get one request timeout more than it took: 10 s in Go and 5 s in TypeScript. The first version waited 54 s for two faulty ones in that retest.
-The second allowed 2 s, and in another retest an omitting endpoint's empty answer cancelled an honest one that was 2.5 s away.
-The third still asked the others in turn, so in a further retest silent endpoints used up the time before an honest one was asked. They are now asked at once.
+Every endpoint is asked in turn, with its own request timeouts, so each silent one costs up to 10 s in Go and 5 s in TypeScript. The first version also retried them, and waited 54 s for two faulty ones in that retest.
+Three attempts with a shared deadline after the first whole history each lost payments to an omitting endpoint in a further retest. With 2 s, its empty answer cancelled an honest one that was 2.5 s away.
+With one request timeout, silent endpoints used that up before an honest one was asked. With all asked at once, seven honest ones shared a slow link and all missed it. The deadline is gone.
+TypeScript verifies only the transfers up to its first answer, or each read of a busy account would be longer than the one before.
 An answer within 250 ms still starts at its own block.
 
 **Still open.** Payments in blocks that no endpoint has are omitted, with that report (`TestKnownBugFirstWatchPassesBlocksThatNoEndpointHas`). No state of the account at the call exists that could show whether there were any.
@@ -40,5 +41,5 @@ The balances before an underpaid fee have [their own file](late-first-watch-inve
 
 **Tests.** `TestLateFirstWatchReportsTheBlocksThatWereInFlightAtItsCall`, `TestLateFirstWatchCountsTheTimeOfASuspension`, `TestLateFirstWatchTakesATruncatedHistoryOnlyIfNoEndpointFails`,
 `TestLateFirstWatchOmitsNoPaymentAfterAJumpOfTheTimestamps`, `TestLateFirstWatchLeavesASilentEndpointOnceItHasAWholeHistory`,
-`TestLateFirstWatchAsksEveryEndpointDespiteSilentOnes`, `TestLateFirstWatchWaitsForAHistoryThatGrows`, `TestLateFirstWatchWaitsForASlowEndpointDespiteAnOmittingOne`, `TestFirstWatchInAHaltReportsTheDelayedPayment`, and the first watches in `statement.test.ts`. Two older tests expected no report of a payment in the last block before the call, which looks exactly like one in flight.
+`TestLateFirstWatchAsksEveryEndpointInTurnDespiteSlowOnes`, `TestLateFirstWatchWaitsForAHistoryThatGrows`, `TestLateFirstWatchWaitsForASlowEndpointDespiteAnOmittingOne`, `TestFirstWatchInAHaltReportsTheDelayedPayment`, and the first watches in `statement.test.ts`. Two older tests expected no report of a payment in the last block before the call, which looks exactly like one in flight.
 One more block now follows that payment.

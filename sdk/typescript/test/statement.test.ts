@@ -307,25 +307,55 @@ test('a late first watch waits for a slow endpoint despite an omitting one', asy
   assert.deepEqual(controller.signal.reason, [7n]);
 });
 
-test('a late first watch asks every endpoint despite silent ones', async (context) => {
+test('a late first watch asks every endpoint in turn despite silent ones', async (context) => {
   let nowMs = Date.now();
   context.mock.method(Date, 'now', () => nowMs);
   const [network, controller] = [new MerchantNetwork(), new AbortController()];
   const { producers: [producer] } = await network.openClient();
-  const client = await network.openClient({ producerUrls: Array.from({ length: 8 }, () => producer?.url ?? '') });
+  const client = await network.openClient({ producerUrls: Array.from({ length: 4 }, () => producer?.url ?? '') });
   client.historyTimer.observeDuration = () => undefined;
   client.historyTimer.delayMs = Infinity; // no hedged request on a slow machine
   await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-  let historyCount = 0;
+  let [historyCount, isDownloading, isOverlapping] = [0, false, false];
   network.setProducerBehavior((request) => {
     if (!request.query.has('after')) return undefined;
     if (++historyCount === 1) return network.buildHistoryAnswer(MERCHANT, request.query, () => []);
-    return historyCount < 8 ? neverRespond(request) : undefined;
+    isOverlapping ||= isDownloading;
+    isDownloading = historyCount < 4;
+    request.signal?.addEventListener('abort', () => (isDownloading = false));
+    return isDownloading ? neverRespond(request) : undefined;
   });
   const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
   nowMs += 5000;
   await watch;
+  assert.deepEqual([controller.signal.reason, isOverlapping], [[7n], false]);
+});
+
+test('a late first watch reports its credits if no endpoint serves the whole history', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  const [network, controller] = [new MerchantNetwork(new TestChain({ blockIntervalMs: 60_000 })), new AbortController()];
+  for (let count = 0; count < 8; count++) network.addBlock();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n], [MERCHANT_INDEX, 1, 100n, 0n, 1000n]);
+  network.setProducerBehavior(({ query }) => (query.get('after') === '0' ? buildRefusal(429, 'overloaded') : undefined));
+  const watch = (await network.openClient()).watchPayments(MERCHANT, { signal: controller.signal, onError: ({ code }) => controller.abort(code), onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
+  nowMs += 1000;
+  await watch;
   assert.deepEqual(controller.signal.reason, [7n]);
+});
+
+test('the attempts of later watches do not renew the call of one that has ended', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  context.mock.method(performance, 'now', () => nowMs);
+  const network = new MerchantNetwork();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  await network.openClient({ storage: network.storage });
+  network.setProducerBehavior(() => buildRefusal(429, 'overloaded'));
+  for (let attempt = 0; attempt < 2; attempt++, nowMs += 400_000) assert.equal(await network.watchOnce(), 'unavailable');
+  network.setProducerBehavior(undefined);
+  network.addBlock();
+  assert.deepEqual(await network.watchOnce(), []);
 });
 
 test('a late first watch takes a truncated history only if it stays so and no endpoint fails', async (context) => {

@@ -22,6 +22,8 @@ export interface StatementOptions extends StatementRange {
 
 interface StatementRequest extends RequestOptions, StatementRange {
   minNumber?: bigint;
+  /** Leaves out the transfers of later blocks. Of those, only the last of each page is verified, which bounds the pages. */
+  maxNumber?: bigint;
   waitMs?: number;
   allowGap?: boolean;
 }
@@ -44,7 +46,7 @@ export interface ServedStatement extends Pick<History, 'head'> {
 }
 
 /** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
-export async function readHistory({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, ...options }: StatementRequest): Promise<History> {
+export async function readHistory({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, maxNumber, waitMs, ...options }: StatementRequest): Promise<History> {
   const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
   let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
   const getElapsedMs = startStopwatch();
@@ -54,12 +56,14 @@ export async function readHistory({ verifier }: LightClient, endpoint: Endpoint,
   for (let lastPosition = 1n << 128n; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
-      const receipt = await verifyReceipt(verifier, unverified);
       const position = getPosition(unverified);
+      const isSelected = position >> 64n <= (maxNumber ?? Infinity);
+      if (!isSelected && unverified !== page[page.length - 1]) continue;
+      const receipt = await verifyReceipt(verifier, unverified);
       requireValid(position < lastPosition && [receipt.sender, receipt.transfer.recipient].includes(start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
       if (position >> 64n !== lastPosition >> 64n) await sleep(0);
       lastPosition = position;
-      receipts.push(receipt);
+      if (isSelected) receipts.push(receipt);
     }
     const cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json);
     const [firstNumber, head] = [getField(json, 'first_number'), { timestampMs: end.timestampMs + BigInt(Math.round(getElapsedMs())) }];

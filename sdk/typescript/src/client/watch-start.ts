@@ -1,85 +1,72 @@
 // Where a watch without a position starts, if its first answer comes late.
-import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
+import { BucketchainError, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import { struct, u64, type Decoded } from '../protocol/codec.ts';
 import { applyReceipts, getCheckpoint, replayAfterGap, replayReceipts, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
 import { EndpointError, isEndpointFault, type Endpoint } from './endpoint.ts';
-import type { EndpointRequest } from './failover.ts';
 import type { LightClient } from './light-client.ts';
 import { isSuccessor, readHistory, type History } from './statements.ts';
 import type { StoredValue } from './storage.ts';
-import { createDeadline, sleep, startStopwatch } from './timers.ts';
+import { sleep } from './timers.ts';
 import type { WatchOptions } from './watch.ts';
 
 /** How long after its call a first watch may still start at the latest block: about one round trip. */
 const MAX_START_DELAY_MS = 250;
 /** The time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting. */
 const BACKFILL_DELAY_MS = 2000;
-/** How much longer than one with a whole history the other endpoints may take: the default request timeout. The first may have omitted payments. */
-const COMPARISON_TIMEOUT_MS = 5000;
 /** How long after its last attempt a watch without a position counts as running. Browsers delay a background tab's timers by up to a minute. */
 const PENDING_START_LIFETIME_MS = 600_000;
 
-/** The earliest call, and the last attempt, of the watches on one storage that have no position yet. */
+/** The call and the last attempt of the earliest watch on one storage that has no position yet. */
 export const PendingStart = struct({ callTimeMs: u64, attemptTimeMs: u64 });
 
-/** Records an attempt, and returns by how much the earliest call precedes that of `getElapsedMs`, since any watch may store the position of all. The caller holds the position's lock. */
-export async function shareCallTime(stored: StoredValue<Decoded<typeof PendingStart>>, getElapsedMs: () => number): Promise<number> {
-  const [pending, nowMs, elapsedMs] = [await stored.read(), Date.now(), Math.ceil(getElapsedMs())];
+/**
+ * Returns by how much the call of another running watch precedes `callTimeMs`, since any watch may store the position of all.
+ * Only the earliest watch records its attempts, so an ended one's call expires. The caller holds the position's lock.
+ */
+export async function shareCallTime(stored: StoredValue<Decoded<typeof PendingStart>>, callTimeMs: number): Promise<number> {
+  const [pending, nowMs] = [await stored.read(), Date.now()];
   const isRunning = pending !== undefined && Math.abs(nowMs - Number(pending.attemptTimeMs)) < PENDING_START_LIFETIME_MS;
-  const callTimeMs = Math.min(nowMs - elapsedMs, isRunning ? Number(pending.callTimeMs) : Infinity);
-  await stored.write({ callTimeMs: BigInt(Math.max(callTimeMs, 0)), attemptTimeMs: BigInt(nowMs) });
-  return nowMs - elapsedMs - callTimeMs;
+  if (isRunning && pending.callTimeMs < callTimeMs) return callTimeMs - Number(pending.callTimeMs);
+  await stored.write({ callTimeMs: BigInt(Math.floor(callTimeMs)), attemptTimeMs: BigInt(Math.floor(nowMs)) });
+  return 0;
 }
 
 /**
- * Asks every endpoint for the receipts after `start` and up to `lastNumber`, since no state at `start` proves one answer complete.
+ * Asks every endpoint for the receipts after `start` and up to `end`, since no state at `start` proves one answer complete.
  * It returns the history with the most, together with the failures that a retry may end.
  */
-async function requestLongestHistory(client: LightClient, start: AccountCheckpoint, lastNumber: bigint, signal?: AbortSignal): Promise<History & { failures: string[] }> {
+async function requestLongestHistory(client: LightClient, start: AccountCheckpoint, end: AccountCheckpoint, signal?: AbortSignal): Promise<History & { failures: string[] }> {
   const failures = new Map<Endpoint, string>();
-  const [remaining, getElapsedMs] = [new Set(client.producers), startStopwatch()];
   let longest: History | undefined;
-  const addHistory: EndpointRequest<{ answer: History; isWhole: boolean }> = async (endpoint, options) => {
+  const history = await client.requestUntilFresh([client.producers], async (endpoint, options) => {
     try {
-      const answer = await readHistory(client, endpoint, start, { ...options, minNumber: lastNumber });
-      replayAfterGap(start, answer.end, answer.receipts);
-      answer.receipts = answer.receipts.filter(({ block }) => block.header.number <= lastNumber);
+      const answer = await readHistory(client, endpoint, start, { ...options, minNumber: end.number, maxNumber: end.number });
+      replayAfterGap(start, end, answer.receipts);
       // The endpoint's claim cannot exclude a block that it has served.
-      const oldestNumber = answer.receipts[0]?.block.header.number ?? lastNumber + 1n;
+      const oldestNumber = answer.receipts[0]?.block.header.number ?? end.number + 1n;
       if (oldestNumber < answer.firstNumber) answer.firstNumber = oldestNumber;
       failures.delete(endpoint);
-      remaining.delete(endpoint);
-      longest = longest && (longest.receipts.length - answer.receipts.length || answer.firstNumber - longest.firstNumber) >= 0 ? longest : answer;
-      return { answer, isWhole: answer.firstNumber <= start.number + 1n };
+      return (longest = longest && (longest.receipts.length - answer.receipts.length || answer.firstNumber - longest.firstNumber) >= 0 ? longest : answer);
     } catch (error) {
       if (isEndpointFault(error) && !(error instanceof EndpointError && error.isDenial)) failures.set(endpoint, error.message);
       throw error;
     }
-  };
-  const first = await client.requestUntilFresh([client.producers], addHistory, { isSufficient: ({ isWhole }) => isWhole, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal });
-  if (first.isWhole) {
-    // In turn, silent endpoints would use up the time of the later ones.
-    const scope = createDeadline(getElapsedMs() + COMPARISON_TIMEOUT_MS, signal);
-    await Promise.all([...remaining].map((endpoint) => client.requestUntilFresh([[endpoint]], addHistory, { hedgeTimer: client.historyTimer, signal: scope.signal }).catch((error: unknown) => {
-      if (!isEndpointFault(error)) throw error;
-    }))).finally(scope.cancel);
-  }
-  return { ...(longest ?? first.answer), failures: [...failures.values()] };
+  }, { isSufficient: () => false, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal });
+  return { ...history, failures: [...failures.values()] };
 }
 
 /**
  * Returns the entries of `derived` with the opening balance that the account's earlier transfers give. It returns `derived`
- * if no endpoint has them all, or if they do not lead from an empty account to `derived.end`.
+ * if no endpoint serves them all, or if they do not lead from an empty account to `derived.end`.
  */
 async function replayFromGenesis(client: LightClient, derived: Statement, signal?: AbortSignal): Promise<Statement> {
   const genesis = { ...derived.start, number: 0n, balance: 0n, nonce: 0n };
-  const { receipts, firstNumber } = await requestLongestHistory(client, genesis, derived.start.number, signal);
-  requireCondition(!signal?.aborted, 'unavailable', 'the read was aborted');
   try {
+    const { receipts, firstNumber } = await requestLongestHistory(client, genesis, derived.start, signal);
     return firstNumber > 1n ? derived : replayReceipts(applyReceipts(genesis, derived.start, receipts, {}).end, derived.end, derived.entries, {});
   } catch (error) {
-    if (!hasErrorCode(error, 'unexplained_balance')) throw error;
+    if (!isEndpointFault(error)) throw error;
     return derived;
   }
 }
@@ -105,7 +92,7 @@ export async function requestWatchStart(client: LightClient, address: Address, g
     });
   };
   const requestReceipts = async (previousFirstNumber?: bigint): Promise<History & { isTruncated: boolean }> => {
-    const { failures, ...history } = await requestLongestHistory(client, start, latest.number, signal);
+    const { failures, ...history } = await requestLongestHistory(client, start, latest, signal);
     const isTruncated = !(await wasFinalAtCall(history.firstNumber - 1n));
     requireCondition(!isTruncated || failures.length === 0, 'unavailable', `the endpoints that answer have no block before number ${history.firstNumber}, and another may have payments since the watch's call: ${failures.join('; ')}`);
     if (!isTruncated || history.firstNumber >= (previousFirstNumber ?? Infinity)) return { ...history, isTruncated };
@@ -127,5 +114,6 @@ export async function requestWatchStart(client: LightClient, address: Address, g
   // Such a failed transfer may have burned less than its fee, so no later state gives the balance before it.
   const isEmptiedByFailure = statement.entries.some(({ debit, paidFee, balance }) => debit === 0n && paidFee > 0n && balance === 0n);
   if (isEmptiedByFailure && !isTruncated && !isSuccessor(client)) statement = await replayFromGenesis(client, statement, signal);
+  requireCondition(!signal?.aborted, 'unavailable', 'the read was aborted');
   return { position: statement.start, statement: { ...statement, isComplete: false, hasGap: isTruncated, hasLateStart: true } };
 }

@@ -55,7 +55,7 @@ function explainGap(error: unknown): unknown {
 
 /** Implements `LightClient.watchPayments`. Watches that share a stored position, as in several tabs, each get a part of the updates. */
 export async function watchPayments(client: LightClient, address: Address, options: WatchOptions): Promise<void> {
-  const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }, getElapsedMs] = [options, startStopwatch()];
+  const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }, getElapsedMs, callTimeMs] = [options, startStopwatch(), Date.now()];
   requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
   const storage = start ? Object.assign(new MemoryStorage(), { runExclusive: <T>(_: string, operation: () => Promise<T>) => operation() }) : client.storage;
   const stored = new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
@@ -75,7 +75,7 @@ export async function watchPayments(client: LightClient, address: Address, optio
   };
   /** Returns false after an endpoint fault. The position may be another watch's. */
   const saveFirstPosition = async () => {
-    const headStartMs = await stored.runExclusive(async () => ((await stored.read()) ? undefined : shareCallTime(pendingStart, getElapsedMs)));
+    const headStartMs = await stored.runExclusive(async () => ((await stored.read()) ? undefined : shareCallTime(pendingStart, callTimeMs)));
     if (headStartMs === undefined) return true;
     const first = await requestWatchStart(client, address, () => getElapsedMs() + headStartMs, options).catch(reportFault);
     if (first) await stored.runExclusive(async () => {
