@@ -5,14 +5,16 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
 )
 
-// genesisIdleDelay is the time without a byte of the body after which the next upstream is asked too.
-const genesisIdleDelay = time.Second
+// genesisHeaderDelay is the time without a response header after which the next upstream is asked too.
+// A pause within a body starts no other download, because the node's own link may be the cause.
+const genesisHeaderDelay = time.Second
 
 // progressWriter calls itself for each write, and discards the data.
 type progressWriter func()
@@ -29,7 +31,7 @@ type genesisDownload struct {
 }
 
 // downloadGeneses yields one result for each of urls, which it requests in random order. A request starts once an
-// earlier one has ended or the latest has been silent for genesisIdleDelay, so that slow downloads do not share the link.
+// earlier one has ended or the latest has been silent for genesisHeaderDelay, so that slow downloads do not share the link.
 // The downloads call onProgress concurrently, whenever bytes arrive.
 func downloadGeneses(ctx context.Context, urls []string, httpClient *http.Client, onProgress func()) iter.Seq[genesisDownload] {
 	return func(yield func(genesisDownload) bool) {
@@ -41,14 +43,11 @@ func downloadGeneses(ctx context.Context, urls []string, httpClient *http.Client
 		for resultCount := 0; resultCount < len(urls); {
 			var silence <-chan time.Time
 			if len(order) > 0 {
-				endpoint, timer := client.NewEndpoint(urls[order[0]], httpClient), time.NewTimer(genesisIdleDelay)
+				endpoint, timer := client.NewEndpoint(urls[order[0]], httpClient), time.NewTimer(genesisHeaderDelay)
 				order, silence = order[1:], timer.C
-				observer := progressWriter(func() {
-					timer.Reset(genesisIdleDelay)
-					onProgress()
-				})
+				traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { timer.Stop() }})
 				requests.Go(func() {
-					data, err := readRoute(ctx, endpoint, http.MethodGet, "/v1/genesis?format=json", nil, maxGenesisSize, observer)
+					data, err := readRoute(traced, endpoint, http.MethodGet, "/v1/genesis?format=json", nil, maxGenesisSize, progressWriter(onProgress))
 					results <- genesisDownload{endpoint.URL, data, err}
 				})
 			}

@@ -68,7 +68,7 @@ func TestGenesisDownloadsFollowTheProgressOfTheirBodies(t *testing.T) {
 		maxDuration          time.Duration
 		expectedWarning      string
 	}{
-		"a stalled body is bypassed":       {[]pacedResponse{{first, 2, time.Hour}, {first, 1, 0}}, first, 2, time.Second, ""},
+		"a pause starts no other download": {[]pacedResponse{{first, 10, 3 * partDelay}, {first, 1, 0}}, first, 1, 30 * partDelay, ""},
 		"a slow body has the link alone":   {[]pacedResponse{{first, 20, partDelay}, {first, 1, 0}}, first, 1, 20 * partDelay, ""},
 		"slow bodies outvote a false one":  {[]pacedResponse{{&invalid, 1, 0}, {valid, 20, partDelay}, {valid, 20, partDelay}}, valid, 3, 40 * partDelay, "different predecessor certificates"},
 		"a stalled body gives no approval": {[]pacedResponse{{valid, 1, 0}, {valid, 2, time.Hour}}, valid, 2, 5 * time.Second, "only one upstream"},
