@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -76,6 +78,39 @@ func TestKnownBugLateFirstWatchMisstatesTheBalanceBeforeAnUnderpaidFeeWithoutThe
 	var violation error
 	if start := f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Second)}, 7); start.Balance != 5 {
 		violation = fmt.Errorf("the opening balance is %d, expected 5", start.Balance)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The watch saves its position only after every endpoint has answered or timed out, and does not store the time of its call.
+func TestKnownBugFirstWatchThatEndsWhileAnEndpointIsSilentSkipsPayments(t *testing.T) {
+	f := newFixtureWithInterval(t, time.Minute)
+	f.SetHalted(true)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	for range 8 {
+		f.AddBlock()
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		cancel()
+		testapi.Hang(writer, request, next)
+	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers[0])
+	errReported := errors.New("an update was reported")
+	var violation error
+	options := client.WatchOptions{StartTime: time.Now().Add(-time.Hour), OnUpdate: func(statement *client.Statement) error {
+		if len(statement.Entries) == 0 {
+			violation = fmt.Errorf("the watch moved to number %d without the payment since its first call", statement.End.Number)
+		}
+		return errReported
+	}}
+	if err := f.openClient().WatchPayments(ctx, merchant, options); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the first run ended with %v, expected its cancellation", err)
+	}
+	testapi.SetBehavior(nil, f.Producers...)
+	options.StartTime = time.Time{}
+	if err := f.openClient().WatchPayments(f.ctx, merchant, options); !errors.Is(err, errReported) {
+		t.Fatalf("the second run ended with %v, expected an update", err)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
