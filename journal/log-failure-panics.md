@@ -8,3 +8,6 @@ The database's file system now exits with status 1 at the first failed write, sy
 
 That fix exempted the time in which the database opens or closes, on the wrong guess that Pebble then returns every error. A later independent test got a panic in 61 of 342 failures during a start, from the directory sync after a new manifest.
 A failed directory sync now exits at any time (`TestFailedDirectorySyncDuringOpenExitsProcessWithCause`).
+
+That still left 12 panics in 719 failures, as the test of that fix showed. Open flushes the old log, which can start a compaction, and then creates the new log and the options file. If one of those fails, it closes the file cache under that compaction.
+Only Close is now exempt, and the options file counts like a log (`TestFailedWriteAfterTheFlushOfOpenExitsProcessWithCause`).

@@ -6,7 +6,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// logFailureFileSystem passes the result of each write to a write-ahead log through check, and that of each directory sync through checkDirectory.
+// optionsSuffix ends the name of the temporary file to which pebble.Open writes its options, when a compaction may already run.
+const optionsSuffix = ".dbtmp"
+
+// logFailureFileSystem passes the result of each write to a write-ahead log or the options through check, and that of each directory sync through checkDirectory.
 // Pebble panics after most such failures, in some cases beyond recovery.
 type logFailureFileSystem struct {
 	vfs.FS
@@ -23,7 +26,7 @@ func (f logFailureFileSystem) wrapFile(file vfs.File, err error) (vfs.File, erro
 }
 
 func (f logFailureFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !strings.HasSuffix(path, ".log") {
+	if !strings.HasSuffix(path, ".log") && !strings.HasSuffix(path, optionsSuffix) {
 		return f.FS.Create(path, category)
 	}
 	return f.wrapFile(f.FS.Create(path, category))
@@ -34,10 +37,17 @@ func (f logFailureFileSystem) ReuseForWrite(oldPath, newPath string, category vf
 	return f.wrapFile(f.FS.ReuseForWrite(oldPath, newPath, category))
 }
 
+func (f logFailureFileSystem) Rename(oldPath, newPath string) error {
+	if !strings.HasSuffix(oldPath, optionsSuffix) {
+		return f.FS.Rename(oldPath, newPath)
+	}
+	return f.check(f.FS.Rename(oldPath, newPath))
+}
+
 func (f logFailureFileSystem) OpenDir(path string) (vfs.File, error) {
 	directory, err := f.FS.OpenDir(path)
 	if err != nil {
-		return nil, f.check(err)
+		return nil, err
 	}
 	return checkedFile{directory, f.checkDirectory}, nil
 }
@@ -61,15 +71,15 @@ func (f checkedFile) Sync() error     { return f.check(f.File.Sync()) }
 func (f checkedFile) SyncData() error { return f.check(f.File.SyncData()) }
 func (f checkedFile) Close() error    { return f.check(f.File.Close()) }
 
-// exitAfterLogFailure returns err only while Pebble opens or closes the database, which reports it to the caller.
+// exitAfterLogFailure returns err only while Pebble closes the database, which reports it to the caller.
 func (p *PebbleDatabase) exitAfterLogFailure(err error) error {
-	if err != nil && p.isRunning.Load() {
-		p.options.Logger.Fatalf("write-ahead log: %v", err)
+	if err != nil && !p.isClosing.Load() {
+		p.options.Logger.Fatalf("write-ahead log or options: %v", err)
 	}
 	return err
 }
 
-// exitAfterDirectoryFailure also exits while Pebble opens or closes the database, because it panics then too.
+// exitAfterDirectoryFailure also exits while Pebble closes the database, because it panics then too.
 func (p *PebbleDatabase) exitAfterDirectoryFailure(err error) error {
 	if err != nil {
 		p.options.Logger.Fatalf("syncing the directory: %v", err)

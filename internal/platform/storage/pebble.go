@@ -49,8 +49,8 @@ type PebbleDatabase struct {
 	repairMutex     sync.RWMutex
 	isClosed        bool
 	isRepairPending atomic.Bool
-	// isRunning is set between Pebble's Open and Close.
-	isRunning atomic.Bool
+	// isClosing is set before Pebble's Close.
+	isClosing atomic.Bool
 }
 
 // OpenDatabase opens or creates the database in the directory at path.
@@ -109,7 +109,6 @@ func openDatabase(fileSystem vfs.FS, path string, profile Profile, logger *slog.
 		p.isClosed = true
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
-	p.isRunning.Store(true)
 	// Pebble writes a database's first log in an older format, without the synced offsets. A flush starts the next log.
 	if err := p.database.Flush(); err != nil {
 		p.isClosed = true
@@ -211,7 +210,7 @@ func (p *PebbleDatabase) Close() error {
 	defer p.repairMutex.Unlock()
 	p.isClosed = true
 	flushErr := p.flushBeforeClose()
-	p.isRunning.Store(false)
+	p.isClosing.Store(true)
 	return errors.Join(flushErr, p.database.Close())
 }
 
