@@ -11,8 +11,8 @@ Once a block was overdue, any producer or host with at most the gateway's number
 
 ## Fix
 
-A confirmation needs the same number, from the status or from a later certificate of that upstream. The upstream must be ready, or be a producer that still serves a balance, which it does
-in a halt only while other producers confirm its head. A host cannot tell a halt from its own isolation, so hosts that are not ready count only with a third of the stake.
+A confirmation needs the same number, from the status or from a later certificate of that upstream. The upstream must be a ready producer or gateway, or be a producer that still serves a balance, which it does
+in a halt only while other producers confirm its head. A host cannot tell a halt from its own isolation, so hosts count only with a third of the stake ([ready-host-confirms-an-overdue-head.md](ready-host-confirms-an-overdue-head.md)).
 Two versions also accepted most of the gateway's own hosts, because it may list only 150 of 1,000. An independent retest fooled a restarted gateway with one host, and a gateway that was cut off together
 with most of its hosts served old balances without end. No count below a third of the stake excludes a later block, so that rule is gone (`TestHostsWithLessThanAThirdOfTheStakeConfirmNoHead`).
 The first version also required hosts at exactly the same number, so a gateway that alone had the last certificate served nothing. They may now be the pipeline depth behind.
@@ -35,7 +35,7 @@ A producer that is not ready gets one balance read from each gateway every 500 m
 A gateway of release 0.2.0 states no age, so it confirms only a head that has just arrived ([confirmation-without-an-age.md](confirmation-without-an-age.md)). In a halt, a producer with a round trip over 750 ms confirms nothing.
 While heads arrive, a confirmation may have spent 4 s in other gateways, which allows a chain of 8. The second version ignored that age there, and a retest kept two gateways ready 9 s behind.
 The first version paused 500 ms after each poll, which an independent retest showed to refuse reads from a round trip of 500 ms on. A gateway behind another now also serves reads in a halt.
-In a halt without any producer, a gateway that lists less than a third of the stake refuses balances.
+Without any producer, a gateway that lists less than a third of the stake refuses balances while a block is overdue.
 It still serves `/v1/certificates/latest` while it is not current, as every node does. That answer claims no recency, and wallets need it to tell a halt from an outage, as a successor's tools do to find the last block.
 An answer can itself be 2 s in transit, so a congested link still gave balances up to 2.9 s old.
 

@@ -60,7 +60,8 @@ func (s *Set) ConfirmHead(number uint64, hasJustArrived bool) (age time.Duration
 		node := s.getNode(peer)
 		answer := node.confirmation.Load()
 		answerAge := time.Since(answer.answerTime)
-		isExact := node.getClaimedNumber(status) == number && answerAge+answer.relayAge < maxConfirmationAge
+		// A host that is cut off stays ready for its stall timeout, so alone it confirms no overdue head.
+		isExact := status.Role != api.RoleChecker && node.getClaimedNumber(status) == number && answerAge+answer.relayAge < maxConfirmationAge
 		// A head that has just arrived may be newer than the answer, or one poll's blocks older.
 		isNear := hasJustArrived && status.FinalNumber <= number+s.Chain.CountBlocks(sourcePollInterval) && answerAge < maxConfirmationAge && answer.relayAge < maxRelayAge
 		if answer.isCurrent && (isExact || isNear) {

@@ -37,12 +37,15 @@ func TestPollRateFollowsTheRoleAndTheNeedForHosts(t *testing.T) {
 	for name, test := range map[string]struct {
 		producerNumber   uint64
 		expectedInterval time.Duration
-	}{"the producer confirms the head": {head, hostPollInterval}, "only the host confirms it": {head - 1, sourcePollInterval}} {
+	}{"the producer confirms the head": {head, hostPollInterval}, "only the hosts confirm it": {head - 1, sourcePollInterval}} {
 		synctest.Test(t, func(t *testing.T) {
-			set := NewSet(Options{Chain: network.Chain, URLs: []string{"http://producer.invalid", "http://host.invalid"}, Logger: slog.New(slog.DiscardHandler)})
-			producer := &statusTransport{status: api.Status{Role: api.RoleProducer, FinalNumber: test.producerNumber}}
-			host := &statusTransport{status: api.Status{Role: api.RoleChecker, FinalNumber: head}}
-			for index, transport := range []*statusTransport{producer, host} {
+			transports := []*statusTransport{{status: api.Status{Role: api.RoleProducer, FinalNumber: test.producerNumber}}}
+			for _, member := range network.Chain.Hosts {
+				transports = append(transports, &statusTransport{status: api.Status{Name: member.Name, Role: api.RoleChecker, FinalNumber: head}})
+			}
+			set := NewSet(Options{Chain: network.Chain, URLs: slices.Repeat([]string{"http://upstream.invalid"}, len(transports)), Logger: slog.New(slog.DiscardHandler)})
+			producer, host := transports[0], transports[1]
+			for index, transport := range transports {
 				transport.status.ChainID, transport.status.Ready, transport.roundTrip = network.Chain.ID, true, 410*time.Millisecond
 				set.nodes[index].Endpoint = client.NewEndpoint(set.URLs[index], &http.Client{Transport: transport})
 				go set.pollStatus(t.Context(), set.nodes[index])

@@ -108,6 +108,7 @@ func TestOnlyACurrentUpstreamAtTheHeadConfirmsIt(t *testing.T) {
 		"a ready gateway that states no age":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true}}, false, false},
 		"a gateway with an old confirmation":   {[]api.Status{{Role: api.RoleGateway, FinalNumber: head, Ready: true, ConfirmationAgeMS: new(uint32(1500))}}, false, false},
 		"the only host":                        {listHosts(head)[:1], false, false},
+		"one host that is still ready":         {[]api.Status{{Name: everyHost[0].Name, Role: host, FinalNumber: head, Ready: true}}, false, false},
 		"the only hosts that have answered":    {[]api.Status{{Role: host, FinalNumber: head}, {Role: host, FinalNumber: head}, {}, {}}, false, false},
 		"every host, and no producer answers":  {append(everyHost, make([]api.Status, len(everyHost))...), false, true},
 		"hosts that lack the last certificate": {listHosts(head - 1), false, true},
