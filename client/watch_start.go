@@ -53,7 +53,7 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 	}
 	receipts, lastOmitted, isTruncated := []*Receipt(nil), uint64(0), false
 	for previous := uint64(math.MaxUint64); ; previous = lastOmitted {
-		history, failure := c.requestLongestHistory(ctx, start, latest.Number)
+		history, failure := c.requestLongestHistory(ctx, start, latest.Number, options.OnError)
 		if history == nil {
 			return nil, failure
 		}
@@ -82,7 +82,7 @@ func (c *Client) requestFirstStatement(ctx context.Context, address protocol.Add
 	start.Number = lastOmitted
 	statement, err := replayAfterGap(start, latest, receipts)
 	if err == nil && !isTruncated && !c.hasPredecessor() && slices.ContainsFunc(statement.Entries, isEmptiedByFailure) {
-		statement = c.replayFromGenesis(ctx, statement, receipts)
+		statement = c.replayFromGenesis(ctx, statement, receipts, options.OnError)
 	}
 	if err == nil {
 		statement.IsComplete, statement.HasGap, statement.HasLateStart = false, isTruncated, true
@@ -97,9 +97,9 @@ func isEmptiedByFailure(entry StatementEntry) bool {
 
 // replayFromGenesis returns the statement of receipts with the opening balance that the account's earlier transfers give.
 // It returns derived if no endpoint serves them all, or if they do not lead from an empty account to derived.End.
-func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, receipts []*Receipt) *Statement {
+func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, receipts []*Receipt, onError func(error)) *Statement {
 	genesis := Checkpoint{ChainID: c.chain.ID, Address: derived.Start.Address}
-	history, _ := c.requestLongestHistory(ctx, genesis, derived.Start.Number)
+	history, _ := c.requestLongestHistory(ctx, genesis, derived.Start.Number, onError)
 	if history == nil {
 		return derived
 	}
@@ -113,7 +113,8 @@ func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, rece
 
 // requestLongestHistory asks every endpoint for the receipts after start and up to lastNumber, since no state at start proves one
 // answer complete. It returns the page with the most, together with the failures that a retry may end.
-func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, lastNumber uint64) (longest *PaymentPage, _ error) {
+// Once the comparison has lasted requestTimeout, onError gets each further failure, since the watch still has no position.
+func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, lastNumber uint64, onError func(error)) (longest *PaymentPage, _ error) {
 	var errs []error
 	// addHistory reports whether reader has a whole history.
 	addHistory := func(reader *statementReader, err error) bool {
@@ -134,7 +135,7 @@ func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, la
 		}
 		return reader.FirstNumber <= start.Number+1
 	}
-	remaining, hasWholeHistory := c.endpoints.listEndpoints(api.RoleProducer), false
+	startTime, remaining, hasWholeHistory := time.Now(), c.endpoints.listEndpoints(api.RoleProducer), false
 	for reader, err := range c.readHistories(ctx, slices.Clone(remaining), start, lastNumber) {
 		if reader != nil {
 			remaining = slices.DeleteFunc(remaining, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint })
@@ -146,7 +147,9 @@ func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, la
 	// That history may omit payments. Each other endpoint gets the link to itself, and its own request timeouts.
 	for index := 0; hasWholeHistory && index < len(remaining) && ctx.Err() == nil; index++ {
 		for reader, err := range c.readHistories(ctx, remaining[index:index+1], start, lastNumber) {
-			addHistory(reader, err)
+			if addHistory(reader, err); err != nil && ctx.Err() == nil && time.Since(startTime) >= requestTimeout {
+				onError(err)
+			}
 		}
 	}
 	if longest != nil {

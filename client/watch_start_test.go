@@ -113,8 +113,13 @@ func TestLateFirstWatchLeavesASilentEndpointOnceItHasAWholeHistory(t *testing.T)
 	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers[0])
 	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeNotReady), "/v1/accounts/"), f.Producers[1])
 	// One request may precede the whole history. Each further one is a retry after a timeout.
-	if f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7); silentCount.Load() > 3 {
+	isReported := false
+	onError := func(err error) { isReported = isReported || errors.Is(err, client.ErrWatchNotStarted) }
+	if f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour), OnError: onError}, 7); silentCount.Load() > 3 {
 		t.Errorf("the silent endpoint got %d requests", silentCount.Load())
+	}
+	if !isReported {
+		t.Error("OnError got no ErrWatchNotStarted for the silent endpoint")
 	}
 }
 
