@@ -1,4 +1,4 @@
-# Open finds and untried leads
+# Untried leads and gaps in the checks
 
 The README's [known issues](../README.md#known-issues) list each open cause with its expected-failure test. This file has what lacks such a test.
 
@@ -8,6 +8,8 @@ The README's [known issues](../README.md#known-issues) list each open cause with
 
 - Replacing every host's disk removes the buckets that a recent backup needs, without a warning.
 - By reading, after a halt that is longer than `bucket_retention_minutes`, the next block expires the buckets that a recent backup needs.
+- The Go client writes its journal and its latest block concurrently. A crash between the two might let it accept a successor that reverts a payment.
+- By reading, a clock that is set back between two tabs' first watches lets the later one skip payments.
 - A producer that only followed an instance, and alone built and lost its certificate, can still confirm the old head.
 - Seen once: a producer behind a growing inbound delay served balances that were 3.6 s old while it was ready. A steady delay is untried.
 - A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
@@ -20,12 +22,15 @@ The README's [known issues](../README.md#known-issues) list each open cause with
 - Seen once: on a link with twice the chain's rate, a gateway was still 70 blocks behind after 170 s.
 - Without an archive and with 24 s of retention, two phones that shared accounts with other devices stayed refused in one of five runs. It looks like the documented need for an archive, and was not isolated.
   A nearly full storage of 0.2.0 that cannot list its keys may stay blocked after pruning.
+- A censored Go wallet may stay `unresolved` once its transfer has left the hosts' index. Two loads under faults each had two `incomplete_history` refusals, which were not isolated.
+- By reading, a link below about 1 Mbit/s cannot fetch a genesis of 5.1 MB within the timeout of 40 s.
+- Seen twice under CPU overload: 100 `wallet send` processes with one state directory timed out on `chain.lock`.
 
 ## Gaps in the checks
 
 - Three relay tests and two sizing assertions still follow a slower product ([release-check.md](release-check.md#fault-tests-that-changed-since-ec6c716)). `list-flood` only reports whether memory levels off.
   A broken pipe in `overload`, a restart of 5.3 s, rejected shards on 990 hosts and a silent API on 1,000 machines each occurred once, and have no known cause.
   `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` needs over 0.3 cores with `-race`.
-- The independent records of requests under faults had few hosts, and covered the promises of gateways in part. That of the wallets had no successor, censorship, forging endpoint or wrong clock.
+- The independent records of requests under faults had few hosts, and covered the promises of gateways in part. That of the wallets had no forging endpoint or wrong clock.
 - No independent test has run the fair queues, an old fraud proof against a full budget, a disk quota or an export with a damaged snapshot on real processes.
 - `fallback-storm`, `list-flood`, `list-load` and the scenarios with leaves can fail when a hypervisor takes CPU time from their 32 cores; see [recovery-after-a-stall.md](recovery-after-a-stall.md) and [leaf-scenarios-share-cores.md](leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).

@@ -8,7 +8,7 @@
 | A second tab called later and got its first answer sooner | No tab reported the payments between the two calls | The first position to be stored won | A watch without a position stores the time of the earliest call, and each one starts there |
 
 The stored time is ignored 10 minutes after the last attempt of the watch that made that call. Otherwise a call of last month would make a watch wait for pruned blocks while one listed producer is down.
-So a tab that is suspended for longer without a position counts as ended, and takes the position of a later one.
+So a tab that is suspended for longer without a position counts as ended, and takes the position of a later one (`known bug: a tab that is suspended for over 10 minutes without a position takes that of a later tab`).
 
 | Rejected | Reason |
 |---|---|

@@ -5,14 +5,11 @@ import { MemoryStorage } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { loadFixture } from './support/fixtures.ts';
+import { expectFailure } from './support/known-bug.ts';
 import { HISTORY_PATH } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
 import { getTestSigner, INITIAL_BALANCE } from './support/test-chain.ts';
 import { createConnection, getTransfer, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
-
-function expectFailure(assertRightBehavior: () => void): void {
-  assert.throws(assertRightBehavior, assert.AssertionError, 'the bug is fixed: make this an ordinary test');
-}
 
 test('known bug: a payment whose block every node has pruned blocks the later ones', async () => {
   const network = new MockNetwork();

@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
 import { mock, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { StoredValue } from '../src/client/storage.ts';
@@ -7,6 +8,7 @@ import { AccountCheckpoint, convertAddressToHex, getCheckpoint, MemoryStorage, t
 import { encode, list } from '../src/protocol/codec.ts';
 import { Block } from '../src/protocol/structures.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
+import { expectFailure } from './support/known-bug.ts';
 import { buildRefusal, buildTransactionList, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain, type TestBlock } from './support/test-chain.ts';
 
@@ -342,6 +344,35 @@ test('a late first watch reports its credits if no endpoint serves the whole his
   nowMs += 1000;
   await watch;
   assert.deepEqual(controller.signal.reason, [7n]);
+});
+
+test('known bug: a tab that is suspended for over 10 minutes without a position takes that of a later tab', async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, 'now', () => nowMs);
+  context.mock.method(performance, 'now', () => nowMs);
+  const [network, controller, resumption] = [new MerchantNetwork(), new AbortController(), new AbortController()];
+  await network.addTransfers();
+  const client = await network.openClient({ storage: network.storage });
+  const isRequested = new Promise((resolve) => network.setProducerBehavior(() => {
+    resolve(undefined);
+    return once(resumption.signal, 'abort').then(() => buildRefusal(503, 'not_ready'));
+  }));
+  const credits: unknown[] = [];
+  const suspendedWatch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => {
+    credits.push(...incoming.map(({ credit }) => credit));
+    if (credits.includes(8n)) controller.abort();
+  } });
+  await isRequested;
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  nowMs += 660_000;
+  network.addBlock();
+  network.setProducerBehavior(undefined);
+  credits.push(...(await network.watchOnce()) as bigint[]);
+  await network.addTransfers([0, MERCHANT_INDEX, 8n, 1n]);
+  resumption.abort();
+  await suspendedWatch;
+  assert.ok(credits.includes(8n), 'expected the resumed watch to report the later payment');
+  expectFailure(() => assert.deepEqual(credits, [7n, 8n]));
 });
 
 test('the attempts of later watches do not renew the call of one that has ended', async (context) => {
