@@ -43,9 +43,12 @@ func (s *Sender) commitChanges() {
 			}
 			continue
 		}
-		startTime, progress := time.Now(), make(chan error, 1)
-		go func() { progress <- s.client.saveProgress() }()
-		if err := errors.Join(s.journal.appendSegment(newSegment(changes, account)), <-progress); err != nil {
+		// The latest block is first, so that no crash leaves a receipt which an acceptable successor reverts.
+		startTime, err := time.Now(), s.client.saveProgress()
+		if err == nil {
+			err = s.journal.appendSegment(newSegment(changes, account))
+		}
+		if err != nil {
 			s.stop(err)
 			return
 		}

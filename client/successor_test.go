@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/client"
@@ -111,4 +112,40 @@ func TestFalseCertificateInTheCacheDoesNotRefuseAPredecessorsReceipt(t *testing.
 	third := second.startSuccessor()
 	third.config.Predecessors = []*protocol.LightGenesis{first.Genesis.Light()}
 	third.requireSuccess(verifyBlock(third.openClient(), block))
+}
+
+// chainFailureStore fails every write of the chain record while isFailing is set, as a crash before that write would.
+type chainFailureStore struct {
+	client.Store
+	isFailing atomic.Bool
+}
+
+func (s *chainFailureStore) Save(key string, value []byte) error {
+	if key == "chain" && s.isFailing.Load() {
+		return errCrash
+	}
+	return s.Store.Save(key, value)
+}
+
+func TestCrashLeavesNoFinalPaymentThatAnAcceptedSuccessorReverts(t *testing.T) {
+	f := newFixture(t)
+	store := &chainFailureStore{Store: f.config.Store}
+	f.config.Store = store
+	f.SetHalted(true)
+	older, sender := f.GetLatestBlock(), f.openSender(client.SenderOptions{})
+	_, err := sender.Start(f.ctx, newRequest("order", 5))
+	f.requireSuccess(err)
+	store.isFailing.Store(true)
+	f.SetHalted(false)
+	if _, err := sender.Wait(f.ctx, "order"); !errors.Is(err, errCrash) {
+		t.Fatalf("the payment ended with %v, expected the failed write", err)
+	}
+	sender.Close()
+	f.SetHalted(true)
+	store.isFailing.Store(false)
+
+	successor := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), older), store)
+	if payment, err := successor.openSender(client.SenderOptions{}).Wait(f.ctx, "order"); payment.State != client.StateExpired {
+		t.Errorf("the reverted payment is %s, expected %s: %v", payment.State, client.StateExpired, err)
+	}
 }

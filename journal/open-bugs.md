@@ -8,7 +8,6 @@ The README's [known issues](../README.md#known-issues) list each open cause with
 
 - Replacing every host's disk removes the buckets that a recent backup needs, without a warning.
 - By reading, after a halt that is longer than `bucket_retention_minutes`, the next block expires the buckets that a recent backup needs.
-- The Go client writes its journal and its latest block concurrently. A crash between the two might let it accept a successor that reverts a payment.
 - By reading, a clock that is set back between two tabs' first watches lets the later one skip payments.
 - A producer that only followed an instance, and alone built and lost its certificate, can still confirm the old head.
 - Seen once: a producer behind a growing inbound delay served balances that were 3.6 s old while it was ready. A steady delay is untried.
