@@ -101,7 +101,7 @@ async function checkAccount(delivery: Delivery): Promise<bigint> {
       await store.saveReceipts(receipt ? [receipt] : []);
     });
     const isOpen = delivery.isRunning() && delivery.records.some(({ idempotencyKey, transfer }) => idempotencyKey === record.idempotencyKey && transfer.nonce === record.transfer.nonce);
-    if (isOpen && isPending(record) && (record.deadline !== undefined || signer.isReadDenied) && !delivery.tracker.progress.isHalted) await delivery.attemptStep(() => recoverListedReceipt(delivery, record));
+    if (isOpen && isPending(record) && !delivery.tracker.progress.isHalted) await delivery.attemptStep(() => recoverListedReceipt(delivery, record));
   }
   return account.nonce;
 }
