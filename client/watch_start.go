@@ -19,6 +19,8 @@ const (
 	maxStartDelay = 250 * time.Millisecond
 	// backfillDelay is the time in which a truncated history must grow, as a new archive's does, for the watch to keep waiting.
 	backfillDelay = 2 * time.Second
+	// comparisonWarningDelay is how long a first watch compares histories without a report.
+	comparisonWarningDelay = 2 * time.Second
 )
 
 // getElapsedTime returns the longer of the monotonic time, which may stop in a suspension, and the wall-clock time, which may be set back.
@@ -113,7 +115,7 @@ func (c *Client) replayFromGenesis(ctx context.Context, derived *Statement, rece
 
 // requestLongestHistory asks every endpoint for the receipts after start and up to lastNumber, since no state at start proves one
 // answer complete. It returns the page with the most, together with the failures that a retry may end.
-// Once the comparison has lasted requestTimeout, onError gets each further failure, since the watch still has no position.
+// After comparisonWarningDelay it calls onError before each further endpoint, since the watch still has no position.
 func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, lastNumber uint64, onError func(error)) (longest *PaymentPage, _ error) {
 	var errs []error
 	// addHistory reports whether reader has a whole history.
@@ -146,10 +148,11 @@ func (c *Client) requestLongestHistory(ctx context.Context, start Checkpoint, la
 	}
 	// That history may omit payments. Each other endpoint gets the link to itself, and its own request timeouts.
 	for index := 0; hasWholeHistory && index < len(remaining) && ctx.Err() == nil; index++ {
+		if elapsed := time.Since(startTime); elapsed >= comparisonWarningDelay {
+			onError(fmt.Errorf("comparing the endpoints' histories has taken %s, and %d remain", elapsed.Round(time.Second), len(remaining)-index))
+		}
 		for reader, err := range c.readHistories(ctx, remaining[index:index+1], start, lastNumber) {
-			if addHistory(reader, err); err != nil && ctx.Err() == nil && time.Since(startTime) >= requestTimeout {
-				onError(err)
-			}
+			addHistory(reader, err)
 		}
 	}
 	if longest != nil {

@@ -113,13 +113,22 @@ func TestLateFirstWatchLeavesASilentEndpointOnceItHasAWholeHistory(t *testing.T)
 	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers[0])
 	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeNotReady), "/v1/accounts/"), f.Producers[1])
 	// One request may precede the whole history. Each further one is a retry after a timeout.
-	isReported := false
-	onError := func(err error) { isReported = isReported || errors.Is(err, client.ErrWatchNotStarted) }
-	if f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour), OnError: onError}, 7); silentCount.Load() > 3 {
+	if f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 7); silentCount.Load() > 3 {
 		t.Errorf("the silent endpoint got %d requests", silentCount.Load())
 	}
-	if !isReported {
-		t.Error("OnError got no ErrWatchNotStarted for the silent endpoint")
+}
+
+func TestSlowComparisonOfHistoriesReportsThatTheWatchHasNotStarted(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		time.Sleep(2 * time.Second)
+		next.ServeHTTP(writer, request)
+	}, "/v1/accounts/"+merchant.Hex()+"/"), f.Producers...)
+	isReported := false
+	onError := func(err error) { isReported = isReported || errors.Is(err, client.ErrWatchNotStarted) }
+	if f.requireFirstUpdate(client.WatchOptions{StartTime: time.Now().Add(-time.Hour), OnError: onError}, 7); !isReported {
+		t.Error("OnError got no ErrWatchNotStarted")
 	}
 }
 

@@ -37,7 +37,7 @@ An answer within 250 ms still starts at its own block.
 **Still open.** Payments in blocks that no endpoint has are omitted, with that report (`TestKnownBugFirstWatchPassesBlocksThatNoEndpointHas`). No state of the account at the call exists that could show whether there were any.
 For the same reason, a payment that every endpoint omits which answers in that time is not reported (`TestKnownBugLateFirstWatchPassesAPaymentThatEveryEndpointOmits`).
 Reading every block of the wait would settle that while the endpoints have them. That is untried; it would download up to 5,000 transfers for each second of the wait.
-A Go watch that ends before it has a position skips the payments since its call, and each silent endpoint prolongs that time by 10 s. An independent retest measured over 30 s with four, without any report. Each such timeout now reaches `OnError`, which is no fix
+A Go watch that ends before it has a position skips the payments since its call, and each silent endpoint prolongs that time by 10 s. An independent retest measured over 30 s with four, without any report. A first version reported only timeouts, and a retest with slow endpoints got 28 s without a report. `OnError` now reports the elapsed time between two endpoints, which is no fix
 (`TestKnownBugFirstWatchThatEndsWhileAnEndpointIsSilentSkipsPayments`). Storing the call's time, as [the phone does](phone-watch-loses-its-first-position.md), is untried there.
 The balances before an underpaid fee have [their own file](late-first-watch-invents-a-balance.md).
 
