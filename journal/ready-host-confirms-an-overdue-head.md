@@ -6,5 +6,6 @@ A host that is cut off stays ready until its stall timeout, and any ready upstre
 One ready host now confirms only a head that is not overdue.
 
 **Cost.** A gateway that reaches no producer or gateway, and hosts with less than a third of the stake, refuses reads once a block is 500 ms late instead of after the stall timeout.
+An independent retest gave gateways that reach only hosts a link with 15% packet loss and 100 ms of delay, in four noisy runs each. Refused reads rose from 23% to 56% with 30% of the stake, and from 11% to 22% with 40%. Without loss there were none.
 
-`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt` shows it. `TestPollRateFollowsTheRoleAndTheNeedForHosts` relied on one ready host, and now lists every host, with the same assertions.
+`TestOnlyACurrentUpstreamAtTheHeadConfirmsIt` shows it. `TestPollRateFollowsTheRoleAndTheNeedForHosts` relied on one ready host, and now has one case with every host and one with a new head. That retest found two mutations that passed without the second.

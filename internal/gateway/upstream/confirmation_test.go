@@ -36,11 +36,17 @@ func TestPollRateFollowsTheRoleAndTheNeedForHosts(t *testing.T) {
 	const head, duration, tickInterval = 7, 20 * time.Second, 20 * time.Millisecond
 	for name, test := range map[string]struct {
 		producerNumber   uint64
+		hostCount        int
+		hasJustArrived   bool
 		expectedInterval time.Duration
-	}{"the producer confirms the head": {head, hostPollInterval}, "only the hosts confirm it": {head - 1, sourcePollInterval}} {
+	}{
+		"the producer confirms the head": {head, 1, false, hostPollInterval},
+		"only the hosts confirm it":      {head - 1, len(network.Chain.Hosts), false, sourcePollInterval},
+		"one host confirms a new head":   {head + 100, 1, true, sourcePollInterval},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			transports := []*statusTransport{{status: api.Status{Role: api.RoleProducer, FinalNumber: test.producerNumber}}}
-			for _, member := range network.Chain.Hosts {
+			for _, member := range network.Chain.Hosts[:test.hostCount] {
 				transports = append(transports, &statusTransport{status: api.Status{Name: member.Name, Role: api.RoleChecker, FinalNumber: head}})
 			}
 			set := NewSet(Options{Chain: network.Chain, URLs: slices.Repeat([]string{"http://upstream.invalid"}, len(transports)), Logger: slog.New(slog.DiscardHandler)})
@@ -55,7 +61,7 @@ func TestPollRateFollowsTheRoleAndTheNeedForHosts(t *testing.T) {
 				if time.Since(startTime) <= host.roundTrip {
 					continue
 				}
-				if _, isConfirmed := set.ConfirmHead(head, false); !isConfirmed {
+				if _, isConfirmed := set.ConfirmHead(head, test.hasJustArrived); !isConfirmed {
 					t.Fatalf("%s: the head has no confirmation after %s", name, time.Since(startTime))
 				}
 			}
