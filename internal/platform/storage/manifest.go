@@ -85,7 +85,7 @@ func findManifestDamage(manifest []byte) (offset int, isDamaged bool) {
 			offset = end
 			continue
 		}
-		hasWrongSize := findChecksummedSize(manifest[start:], func(int) uint32 { return checksum }) > 0
+		hasWrongSize := findChecksummedSize(manifest[start:], 1, func(int) uint32 { return checksum }) > 0
 		return offset, start+size <= writtenSize || start+size > blockEnd || hasWrongSize
 	}
 	return offset, false

@@ -26,16 +26,18 @@ const (
 	// A data block has a 4-byte header and 5 columns beside those of its key schema.
 	dataBlockHeaderSize  = 4
 	dataBlockColumnCount = 5
+	// maxBitmapPadding covers the alignment and rounding of a bitmap, the block's padding byte and its compression byte.
+	maxBitmapPadding = 32
 )
 
 // maskChecksum converts a CRC-32C to the form that Pebble stores.
 func maskChecksum(checksum uint32) uint32 { return bits.RotateLeft32(checksum, -15) + 0xa282ead8 }
 
-// findChecksummedSize returns the smallest size for which data[:size] has the masked checksum getExpected(size), or 0.
-func findChecksummedSize(data []byte, getExpected func(size int) uint32) int {
+// findChecksummedSize returns the smallest size from minSize on for which data[:size] has the masked checksum getExpected(size), or 0.
+func findChecksummedSize(data []byte, minSize int, getExpected func(size int) uint32) int {
 	checksum := uint32(0)
 	for size := 1; size <= len(data); size++ {
-		if checksum = crc32.Update(checksum, checksumTable, data[size-1:size]); maskChecksum(checksum) == getExpected(size) {
+		if checksum = crc32.Update(checksum, checksumTable, data[size-1:size]); size >= minSize && maskChecksum(checksum) == getExpected(size) {
 			return size
 		}
 	}
@@ -63,23 +65,36 @@ func newMemoryObject(data []byte) *objstorage.MemObj {
 	return object
 }
 
+// findDataBlockSize returns the size, up to its checksum, of the intact data block at the start of data, or 0.
+// It searches only within reach of the block's last column, because a checksum also matches by chance at one offset in 4 GiB.
+func findDataBlockSize(data []byte, schema *colblk.KeySchema) int {
+	columnCount, headerOffset := len(schema.ColumnTypes)+dataBlockColumnCount, dataBlockHeaderSize+schema.HeaderSize
+	headerEnd := int(colblk.HeaderSize(columnCount, headerOffset))
+	if len(data) < headerEnd+crc32.Size {
+		return 0
+	}
+	header := colblk.DecodeHeader(data[headerOffset:])
+	if int(header.Columns) != columnCount {
+		return 0 // The index follows the last data block.
+	}
+	// The header ends with the offset of the last column, a bitmap of the rows with a summary of 1 bit in 64.
+	minSize := int(binary.LittleEndian.Uint32(data[headerEnd-4:])) + 1
+	maxSize := min(minSize+int(header.Rows)/7+maxBitmapPadding, len(data)-crc32.Size)
+	return findChecksummedSize(data[:maxSize], minSize, func(size int) uint32 { return binary.LittleEndian.Uint32(data[size:]) })
+}
+
 // listIntactDataBlocks returns the data blocks of table that match their checksums, without their trailers.
 func (p *PebbleDatabase) listIntactDataBlocks(table []byte, schema *colblk.KeySchema) (blocks [][]byte) {
-	const checksumSize = block.TrailerLen - 1
 	boundaries := append(p.listDataBlockOffsets(table), len(table))
 	for offset := 0; offset+block.TrailerLen < len(table); {
 		boundaryIndex, _ := slices.BinarySearch(boundaries, offset+1)
 		data := table[offset:boundaries[boundaryIndex]]
-		size := findChecksummedSize(data[:max(0, len(data)-checksumSize)], func(size int) uint32 { return binary.LittleEndian.Uint32(data[size:]) })
+		size := findDataBlockSize(data, schema)
 		if size == 0 {
 			offset += len(data)
 			continue
 		}
-		headerOffset := dataBlockHeaderSize + int(schema.HeaderSize)
-		if size <= headerOffset+int(colblk.HeaderSize(0, 0)) || int(colblk.DecodeHeader(data[headerOffset:]).Columns) != len(schema.ColumnTypes)+dataBlockColumnCount {
-			break // The index follows the last data block.
-		}
-		blocks, offset = append(blocks, data[:size-1]), offset+size+checksumSize
+		blocks, offset = append(blocks, data[:size-1]), offset+size+crc32.Size
 	}
 	return blocks
 }
