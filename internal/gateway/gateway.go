@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
@@ -21,15 +22,14 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
 	"github.com/sitarapay/bucketchain/internal/ledger/query"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
-	"github.com/sitarapay/bucketchain/internal/node/environment"
-	"github.com/sitarapay/bucketchain/internal/node/health"
-	"github.com/sitarapay/bucketchain/internal/node/participation"
-	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/monitoring/health"
+	"github.com/sitarapay/bucketchain/internal/monitoring/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

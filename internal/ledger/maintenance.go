@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
-	"github.com/sitarapay/bucketchain/internal/node/environment"
 )
 
 // idleMaintenanceInterval is the time between two maintenance passes while no block is committed, as in a halt.

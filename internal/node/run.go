@@ -12,8 +12,8 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/node/config"
-	"github.com/sitarapay/bucketchain/internal/node/explorer"
-	"github.com/sitarapay/bucketchain/internal/node/httpserver"
+	"github.com/sitarapay/bucketchain/internal/serving/explorer"
+	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
 )
 
 // Run runs a node until ctx is cancelled, and then shuts it down and returns nil. It returns an error if the node

@@ -3,7 +3,7 @@ package producer
 import (
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 )
 
 // maxQueuedOutcomes bounds how far the open instance may be ahead of the disk.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/node/health"
+	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 

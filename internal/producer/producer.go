@@ -7,16 +7,15 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
 	"github.com/sitarapay/bucketchain/internal/ledger/query"
-	"github.com/sitarapay/bucketchain/internal/node/environment"
-	"github.com/sitarapay/bucketchain/internal/node/health"
-	"github.com/sitarapay/bucketchain/internal/node/participation"
-	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/monitoring/health"
+	"github.com/sitarapay/bucketchain/internal/monitoring/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -30,6 +29,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/producer/rejoin"
 	"github.com/sitarapay/bucketchain/internal/producer/sealing"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
-	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )

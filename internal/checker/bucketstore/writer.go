@@ -3,7 +3,7 @@ package bucketstore
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 )
 
 // Writer makes what was added to a Store durable, with one sync at a time. Its methods run on the loop.

@@ -3,7 +3,7 @@ package inclusion
 import (
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/recovery"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
-	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"

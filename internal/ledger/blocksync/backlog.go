@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

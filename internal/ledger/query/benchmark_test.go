@@ -25,9 +25,9 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/node/httpserver"
-	"github.com/sitarapay/bucketchain/internal/node/service/servicetest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
+	"github.com/sitarapay/bucketchain/internal/serving/service/servicetest"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )

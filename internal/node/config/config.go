@@ -13,8 +13,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/gateway"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
-	"github.com/sitarapay/bucketchain/internal/node/httpserver"
 	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 )
 

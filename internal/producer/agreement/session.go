@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/node/participation"
+	"github.com/sitarapay/bucketchain/internal/monitoring/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/admission"
 	"github.com/sitarapay/bucketchain/internal/producer/instance"

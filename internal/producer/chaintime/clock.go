@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/node/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/liveness"
 	"github.com/sitarapay/bucketchain/protocol"

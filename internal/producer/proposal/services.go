@@ -3,8 +3,8 @@ package proposal
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/ledger"
-	"github.com/sitarapay/bucketchain/internal/node/environment"
 	"github.com/sitarapay/bucketchain/internal/producer/chaintime"
 	"github.com/sitarapay/bucketchain/internal/producer/liveness"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"

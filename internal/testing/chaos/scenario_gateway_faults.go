@@ -22,9 +22,9 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
-	"github.com/sitarapay/bucketchain/internal/node/httpserver"
 	"github.com/sitarapay/bucketchain/internal/p2p/feed"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

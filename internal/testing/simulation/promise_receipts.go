@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

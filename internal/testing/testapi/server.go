@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/node/httpserver"
-	"github.com/sitarapay/bucketchain/internal/node/service"
+	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
 )
 
 // Behavior answers a request in place of the honest handler, which it may call.

@@ -2,8 +2,8 @@ package testapi
 
 import (
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/node/service"
-	"github.com/sitarapay/bucketchain/internal/node/service/servicetest"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
+	"github.com/sitarapay/bucketchain/internal/serving/service/servicetest"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 

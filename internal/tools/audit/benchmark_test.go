@@ -6,8 +6,8 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
-	"github.com/sitarapay/bucketchain/internal/node/httpserver"
-	"github.com/sitarapay/bucketchain/internal/node/service/servicetest"
+	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
+	"github.com/sitarapay/bucketchain/internal/serving/service/servicetest"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )

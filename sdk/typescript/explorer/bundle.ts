@@ -5,7 +5,7 @@ import type { BuildOptions } from 'esbuild';
 export const BUNDLE_OPTIONS = {
   absWorkingDir: fileURLToPath(new URL('..', import.meta.url)),
   entryPoints: ['explorer/page.ts', 'explorer/worker.ts'],
-  outdir: '../../internal/node/explorer/static',
+  outdir: '../../internal/serving/explorer/static',
   bundle: true,
   minify: true,
   target: 'es2020',
