@@ -20,7 +20,7 @@ import (
 )
 
 // protocolVersion covers the handshake, the chunks and the encoding of wire messages.
-const protocolVersion = 3
+const protocolVersion = 4
 
 // hello is what both ends send after TLS.
 type hello struct {
