@@ -5,10 +5,13 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
+	"time"
 )
 
 // ErrorCode is the stable name of a failure.
@@ -65,6 +68,41 @@ func (c ErrorCode) GetHTTPStatus() int { return statusesByCode[c] }
 type Error struct {
 	Code    ErrorCode `json:"code"`
 	Message string    `json:"message"`
+	// The remaining fields are optional, and only a retryable error has them.
+	Cause        RefusalCause `json:"cause,omitempty" doc:"The limit that refused the request. Later versions may add causes."`
+	RetryAfterMS uint32       `json:"retry_after_ms,omitempty" doc:"The time after which a retry can succeed. Without it, wait 1 s."`
+	// ExpectedNonce is decimal text, like every 64-bit value in this API. GetExpectedNonce parses it.
+	ExpectedNonce string `json:"expected_nonce,omitempty" pattern:"^[0-9]{1,20}$" doc:"With the cause nonce_gap, the sender's lowest nonce that is neither final nor pending."`
+}
+
+// RefusalCause names the limit behind a retryable error.
+type RefusalCause string
+
+// The causes of a refused transfer.
+const (
+	CauseBacklog     RefusalCause = "backlog"      // the pending transfers already fill the target delay
+	CauseNonceGap    RefusalCause = "nonce_gap"    // the transfer would wait for an earlier nonce
+	CauseUnfunded    RefusalCause = "unfunded"     // the transfer would wait for the funds for its fee
+	CauseSenderShare RefusalCause = "sender_share" // the sender has its share of the mempool
+	CauseQueue       RefusalCause = "queue"        // the node cannot process requests as fast as they arrive
+)
+
+// WithCause returns a copy of e with a cause and a retry delay, which it rounds up to milliseconds.
+func (e *Error) WithCause(cause RefusalCause, retryDelay time.Duration) *Error {
+	refusal := *e
+	refusal.Cause, refusal.RetryAfterMS = cause, uint32((retryDelay+time.Millisecond-1)/time.Millisecond)
+	return &refusal
+}
+
+// GetRetryDelay returns the time after which a retryable request can succeed.
+func (e *Error) GetRetryDelay() time.Duration {
+	return time.Duration(cmp.Or(e.RetryAfterMS, 1000)) * time.Millisecond
+}
+
+// GetExpectedNonce returns ExpectedNonce, and whether the error has a valid one.
+func (e *Error) GetExpectedNonce() (uint64, bool) {
+	nonce, err := strconv.ParseUint(e.ExpectedNonce, 10, 64)
+	return nonce, err == nil
 }
 
 // NewError returns an error with a formatted message.
