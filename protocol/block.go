@@ -19,7 +19,7 @@ func (b *Block) transcode(c *codec) {
 // and returns the IDs. It neither executes the block nor checks the transfers' signatures, which IDs do not cover.
 func (c *Chain) CheckBlockCommitment(block *Block) ([]Hash, error) {
 	header := &block.Header
-	if len(block.Descriptors) != int(c.BucketCount) || NewDescriptorTree(block.Descriptors).Root() != header.DescriptorRoot {
+	if len(block.Descriptors) != int(c.GetEpoch(header.Number).BucketCount) || NewDescriptorTree(block.Descriptors).Root() != header.DescriptorRoot {
 		return nil, newInvalidError("descriptors are not those of number %d", header.Number)
 	}
 	if len(block.Transfers) != int(header.TransactionCount) || len(block.Results) != len(block.Transfers) {

@@ -59,8 +59,8 @@ func (p *DescriptorProof) transcode(c *codec) {
 	c.codeHashes(&p.Path, maxMerkleDepth)
 }
 
-func (c *Chain) isDescriptorCommitted(header *Header, bucket uint32, proof *DescriptorProof) bool {
-	return VerifyMerklePath(header.DescriptorRoot, proof.Descriptor.Hash(), bucket, c.BucketCount, proof.Path)
+func (e *Epoch) isDescriptorCommitted(header *Header, bucket uint32, proof *DescriptorProof) bool {
+	return VerifyMerklePath(header.DescriptorRoot, proof.Descriptor.Hash(), bucket, e.BucketCount, proof.Path)
 }
 
 // Payload is a bucket's transactions, their results and the multiproof of GetTouchedKeys in the state before it.
@@ -121,8 +121,8 @@ func (d *BucketData) transcode(c *codec) {
 }
 
 // AreDescriptorsCommitted reports whether header commits to both descriptors of data.
-func (c *Chain) AreDescriptorsCommitted(header *Header, data *BucketData) bool {
-	return c.isDescriptorCommitted(header, data.Bucket, &data.Current) && (data.Bucket == 0 || c.isDescriptorCommitted(header, data.Bucket-1, &data.Previous))
+func (e *Epoch) AreDescriptorsCommitted(header *Header, data *BucketData) bool {
+	return e.isDescriptorCommitted(header, data.Bucket, &data.Current) && (data.Bucket == 0 || e.isDescriptorCommitted(header, data.Bucket-1, &data.Previous))
 }
 
 // NewBucketData returns the data of every bucket. payloads is parallel to descriptors and is not copied.

@@ -51,7 +51,7 @@ func (c *Certificate) SealedHeader() *SealedHeader {
 
 // GenesisCertificate returns the unsigned certificate of number 0, which the chain ID alone makes valid.
 func (c *Chain) GenesisCertificate() *Certificate {
-	return &Certificate{Header: Header{ChainID: c.ID, TimestampMS: c.TimestampMS, RegistryHash: c.RegistryHash, StateRoot: c.StateRoot}}
+	return &Certificate{Header: Header{ChainID: c.ID, TimestampMS: c.Spec.TimestampMS, RegistryHash: c.Spec.RegistryHash, StateRoot: c.Spec.StateRoot}}
 }
 
 // CommitteeTally describes the committee that a certificate names for one bucket.
@@ -69,7 +69,7 @@ type Tally struct {
 }
 
 // VerifyCertificate checks that a quorum of every bucket's named committee signed, which gives validity,
-// and that a pool quorum signed in draw 0, which gives agreement. It needs no earlier block.
+// and that a pool quorum signed in draw 0, which gives agreement. It needs no earlier block, only the epoch of its number.
 func (c *Chain) VerifyCertificate(certificate *Certificate) error {
 	return c.verifyCertificate(certificate, func(verifySeal, verifyVotes func() error) error {
 		if err := verifySeal(); err != nil {
@@ -93,11 +93,12 @@ func (c *Chain) verifyCertificate(certificate *Certificate, runChecks func(verif
 	if certificate.Header.Number == 0 && certificate.Hash() == c.GenesisCertificate().Hash() {
 		return nil
 	}
-	_, groups, err := c.countSigners(certificate)
+	epoch := c.GetEpoch(certificate.Header.Number)
+	_, groups, err := epoch.countSigners(certificate)
 	if err == nil {
 		err = runChecks(
-			func() error { return c.VerifySeal(certificate.SealedHeader()) },
-			func() error { return c.VerifyCheckerSignature(certificate.Signature, groups...) })
+			func() error { return epoch.VerifySeal(certificate.SealedHeader()) },
+			func() error { return epoch.VerifyCheckerSignature(certificate.Signature, groups...) })
 	}
 	if err != nil {
 		return fmt.Errorf("certificate of number %d: %w", certificate.Header.Number, err)
@@ -110,28 +111,28 @@ func (c *Chain) TallyCertificate(certificate *Certificate) (Tally, error) {
 	if certificate.Header.Number == 0 {
 		return Tally{}, nil
 	}
-	tally, _, err := c.countSigners(certificate)
+	tally, _, err := c.GetEpoch(certificate.Header.Number).countSigners(certificate)
 	return tally, err
 }
 
 // countSigners checks every rule but the signatures, and returns the signers grouped by draw.
-func (c *Chain) countSigners(certificate *Certificate) (Tally, []SignerGroup, error) {
-	if certificate.Header.ChainID != c.ID {
-		return Tally{}, nil, newInvalidError("chain ID is %s, expected %s", certificate.Header.ChainID, c.ID)
+func (e *Epoch) countSigners(certificate *Certificate) (Tally, []SignerGroup, error) {
+	if certificate.Header.ChainID != e.chain.ID {
+		return Tally{}, nil, newInvalidError("chain ID is %s, expected %s", certificate.Header.ChainID, e.chain.ID)
 	}
-	if err := c.CheckListSet(certificate.ListSet); err != nil {
+	if err := e.CheckListSet(certificate.ListSet); err != nil {
 		return Tally{}, nil, err
 	}
-	poolSigners, err := certificate.Signers.checkQuorum(int(c.CheckerCount))
+	poolSigners, err := certificate.Signers.checkQuorum(int(e.CheckerCount))
 	if err != nil {
 		return Tally{}, nil, fmt.Errorf("pool quorum: %w", err)
 	}
-	committees := c.NewCommittees(certificate.SealedHeader().Seed())
-	tally := Tally{PoolSignerCount: len(poolSigners), Buckets: make([]CommitteeTally, c.BucketCount)}
-	signersByDraw := make([][]uint32, c.MaxDraws)
+	committees := e.NewCommittees(certificate.SealedHeader().Seed())
+	tally := Tally{PoolSignerCount: len(poolSigners), Buckets: make([]CommitteeTally, e.BucketCount)}
+	signersByDraw := make([][]uint32, e.MaxDraws)
 	signersByDraw[0] = poolSigners
 	backups := certificate.Backups
-	for bucket := range c.BucketCount {
+	for bucket := range e.BucketCount {
 		if len(backups) == 0 || backups[0].Bucket != bucket {
 			tally.Buckets[bucket], err = tallyFirstCommittee(committees.Draw(0).Committee(bucket), certificate.Signers)
 		} else {
@@ -149,7 +150,7 @@ func (c *Chain) countSigners(certificate *Certificate) (Tally, []SignerGroup, er
 	var groups []SignerGroup
 	for draw, signers := range signersByDraw {
 		if len(signers) > 0 {
-			message := c.BuildVoteMessage(headerHash, committees.Seed, listSetHash, uint32(draw))
+			message := e.chain.BuildVoteMessage(headerHash, committees.Seed, listSetHash, uint32(draw))
 			groups = append(groups, SignerGroup{Message: message, Checkers: signers})
 		}
 	}

@@ -1,39 +1,88 @@
 package protocol
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
-// Chain verifies the data of one chain. It is immutable and safe for concurrent use.
+// Chain verifies the data of one chain, each value under the epoch that it belongs to. It is immutable and safe for
+// concurrent use.
 type Chain struct {
+	// Spec describes the genesis. The members and parameters of a block are in its Epoch.
 	Spec
 	// ID is the genesis hash.
-	ID     Hash
+	ID Hash
+	// Scheme and Hosts are those of the genesis epoch. New code reads them from an Epoch.
 	Scheme Scheme
-	// Hosts is empty for a chain that was opened from a LightGenesis.
-	Hosts []Host
-	// checkerEnds holds the pool index after each host's last checker.
-	checkerEnds []uint32
+	Hosts  []Host
+	// epochs ascends by FirstNumber, which starts at 0.
+	epochs []*Epoch
 }
 
 // NewChain binds a valid spec to its scheme. hosts may be empty. Genesis.Open and LightGenesis.Open call it with BLS.
 func NewChain(spec Spec, hosts []Host, scheme Scheme) *Chain {
 	chain := &Chain{Spec: spec, ID: spec.Hash(), Scheme: scheme, Hosts: hosts}
-	var end uint32
-	for _, host := range hosts {
-		end += host.CheckerCount
-		chain.checkerEnds = append(chain.checkerEnds, end)
-	}
+	chain.appendEpoch(Epoch{Parameters: spec.Parameters, RegistryHash: spec.RegistryHash, Producers: spec.Producers, Hosts: hosts, Scheme: scheme})
 	return chain
 }
 
-// ProducerQuorum returns the count of producers that decides and seals a block.
-func (c *Chain) ProducerQuorum() int { return Quorum(len(c.Producers)) }
-
-// CheckerRange returns the host's pool indexes as the half-open range [first, end).
-func (c *Chain) CheckerRange(host int) (first, end uint32) {
-	return c.checkerEnds[host] - c.Hosts[host].CheckerCount, c.checkerEnds[host]
+// WithEpoch returns a copy of the chain in which next follows the latest epoch. It sets next.Index.
+// The caller has verified that the chain announced next.
+func (c *Chain) WithEpoch(next Epoch) (*Chain, error) {
+	if latest := c.GetLatestEpoch(); next.FirstNumber <= latest.FirstNumber || next.PipelineDepth != latest.PipelineDepth {
+		return nil, newInvalidError("epoch has first_number %d and pipeline_depth %d, expected above %d and %d",
+			next.FirstNumber, next.PipelineDepth, latest.FirstNumber, latest.PipelineDepth)
+	}
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	extended := *c
+	extended.appendEpoch(next)
+	return &extended, nil
 }
 
-// FindHost returns the index of the host that runs checker.
-func (c *Chain) FindHost(checker uint32) int {
-	return sort.Search(len(c.checkerEnds), func(host int) bool { return checker < c.checkerEnds[host] })
+// WrapSchemes returns a copy of the chain in which each epoch's scheme is the result of wrap.
+func (c *Chain) WrapSchemes(wrap func(Scheme) Scheme) *Chain {
+	wrapped := *c
+	wrapped.epochs = nil
+	for _, epoch := range c.epochs {
+		replacement := *epoch
+		replacement.Scheme = wrap(epoch.Scheme)
+		wrapped.appendEpoch(replacement)
+	}
+	wrapped.Scheme = wrapped.epochs[0].Scheme
+	return &wrapped
 }
+
+func (c *Chain) appendEpoch(epoch Epoch) {
+	epoch.Index, epoch.chain, epoch.checkerEnds = uint64(len(c.epochs)), c, make([]uint32, len(epoch.Hosts))
+	var end uint32
+	for index, host := range epoch.Hosts {
+		end += host.CheckerCount
+		epoch.checkerEnds[index] = end
+	}
+	c.epochs = append(slices.Clip(c.epochs), &epoch)
+}
+
+// GetEpoch returns the epoch of the block with number.
+func (c *Chain) GetEpoch(number uint64) *Epoch {
+	return c.epochs[sort.Search(len(c.epochs)-1, func(index int) bool { return number < c.epochs[index+1].FirstNumber })]
+}
+
+// GetChildEpoch returns the epoch that seals, votes for and voids a child of parent, whatever number the child names.
+func (c *Chain) GetChildEpoch(parent *Header) *Epoch { return c.GetEpoch(parent.Number + 1) }
+
+// GetListEpoch returns the epoch whose pool authors, acknowledges and confirms the lists of slot.
+func (c *Chain) GetListEpoch(slot uint64) *Epoch { return c.GetEpoch(slot + 1) }
+
+// GetGenesisEpoch returns the first epoch.
+func (c *Chain) GetGenesisEpoch() *Epoch { return c.epochs[0] }
+
+// GetLatestEpoch returns the last known epoch, which may not have begun.
+func (c *Chain) GetLatestEpoch() *Epoch { return c.epochs[len(c.epochs)-1] }
+
+// ListEpochs returns the epochs by index. The caller must not modify the result.
+func (c *Chain) ListEpochs() []*Epoch { return c.epochs }
+
+// GetDepth returns the pipeline depth, which no epoch changes.
+func (c *Chain) GetDepth() uint64 { return c.Spec.GetDepth() }

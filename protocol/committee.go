@@ -84,11 +84,11 @@ type Committees struct {
 }
 
 // NewCommittees returns the committees of seed.
-func (c *Chain) NewCommittees(seed Hash) *Committees {
-	committees := &Committees{Seed: seed, draws: make([]func() *Draw, c.MaxDraws)}
+func (e *Epoch) NewCommittees(seed Hash) *Committees {
+	committees := &Committees{Seed: seed, draws: make([]func() *Draw, e.MaxDraws)}
 	for index := range committees.draws {
 		committees.draws[index] = sync.OnceValue(func() *Draw {
-			return getDraw(drawKey{hashTagged(tagDraw, seed[:], encodeUint32(uint32(index))), c.CheckerCount, c.BucketCount})
+			return getDraw(drawKey{hashTagged(tagDraw, seed[:], encodeUint32(uint32(index))), e.CheckerCount, e.BucketCount})
 		})
 	}
 	return committees
@@ -97,8 +97,9 @@ func (c *Chain) NewCommittees(seed Hash) *Committees {
 // Draw returns the draw with an index below max_draws.
 func (c *Committees) Draw(index uint32) *Draw { return c.draws[index]() }
 
-// SampleAuthors returns the distinct checkers that may propose an inclusion list for slot.
+// SampleAuthors returns the distinct checkers of GetListEpoch that may propose an inclusion list for slot.
 func (c *Chain) SampleAuthors(slot uint64) []uint32 {
-	order := shuffleIndexes(hashTagged(tagAuthors, c.ID[:], encodeUint64(slot)), int(c.CheckerCount))
-	return append([]uint32(nil), order[:min(c.GetAuthorCount(), c.CheckerCount)]...)
+	epoch := c.GetListEpoch(slot)
+	order := shuffleIndexes(hashTagged(tagAuthors, c.ID[:], encodeUint64(slot)), int(epoch.CheckerCount))
+	return append([]uint32(nil), order[:min(epoch.GetAuthorCount(), epoch.CheckerCount)]...)
 }

@@ -70,7 +70,7 @@ func (e *Evidence) GuiltyCheckers() []uint32 {
 	})
 }
 
-// VerifyEvidence checks that the statements conflict and that both are signed.
+// VerifyEvidence checks that the statements conflict and that both are signed, each in the epoch of its number or slot.
 func (c *Chain) VerifyEvidence(evidence *Evidence) error {
 	switch evidence.Kind {
 	case EvidenceDoubleSeal:
@@ -84,14 +84,15 @@ func (c *Chain) VerifyEvidence(evidence *Evidence) error {
 		}
 		return errors.Join(
 			c.verifyDoubleSeal(&evidence.Headers[0], &evidence.Headers[1]),
-			c.VerifyVote(&evidence.Headers[0], &evidence.Votes[0]),
-			c.VerifyVote(&evidence.Headers[1], &evidence.Votes[1]))
+			c.GetEpoch(evidence.Headers[0].Header.Number).VerifyVote(&evidence.Headers[0], &evidence.Votes[0]),
+			c.GetEpoch(evidence.Headers[1].Header.Number).VerifyVote(&evidence.Headers[1], &evidence.Votes[1]))
 	case EvidenceDoubleList:
 		first, second := &evidence.Lists[0], &evidence.Lists[1]
 		if first.Slot != second.Slot || first.Author != second.Author || first.Hash() == second.Hash() {
 			return newInvalidError("the lists are not two proposals of one author for one slot")
 		}
-		return errors.Join(c.verifyAuthorSignature(first), c.verifyAuthorSignature(second))
+		epoch := c.GetListEpoch(first.Slot)
+		return errors.Join(epoch.verifyAuthorSignature(first), epoch.verifyAuthorSignature(second))
 	}
 	return newInvalidError("evidence kind %d is unknown", uint8(evidence.Kind))
 }
@@ -100,5 +101,5 @@ func (c *Chain) verifyDoubleSeal(first, second *SealedHeader) error {
 	if first.Header.Height != second.Header.Height || first.Header == second.Header {
 		return newInvalidError("the headers are not two different headers at one height")
 	}
-	return errors.Join(c.VerifySeal(first), c.VerifySeal(second))
+	return errors.Join(c.GetEpoch(first.Header.Number).VerifySeal(first), c.GetEpoch(second.Header.Number).VerifySeal(second))
 }

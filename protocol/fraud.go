@@ -58,7 +58,7 @@ func NewFraudProof(block *BlockContext, seal Signature, data *BucketData) *Fraud
 // NewProposalFraudProof returns the proof against a block that one producer proposed.
 func NewProposalFraudProof(block *BlockContext, proposer ProposerSignature, data *BucketData) *FraudProof {
 	proof := &FraudProof{Header: block.Header, Proposer: proposer, Named: *block.Named, Lists: block.Lists, Data: *data}
-	if block.chain.GetDepth() > 1 {
+	if block.Epoch.GetDepth() > 1 {
 		proof.Parent = &block.Parent
 	}
 	return proof
@@ -75,9 +75,9 @@ func (c *Chain) VerifyFraudProof(proof *FraudProof) (*FraudError, error) {
 		return nil, err
 	}
 	if proof.IsSealed {
-		err = c.VerifySeal(&SealedHeader{Header: proof.Header, Seal: proof.Seal})
+		err = block.Epoch.VerifySeal(&SealedHeader{Header: proof.Header, Seal: proof.Seal})
 	} else {
-		err = c.VerifyProposerSignature(&proof.Header, &proof.Proposer)
+		err = block.Epoch.VerifyProposerSignature(&proof.Header, &proof.Proposer)
 	}
 	if err != nil {
 		return nil, err

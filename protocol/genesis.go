@@ -71,7 +71,7 @@ func (g *Genesis) Verify() error {
 	if err := g.checkDistinctMembers(); err != nil {
 		return err
 	}
-	if err := chain.Scheme.(*blsScheme).checkSealKeys(); err != nil {
+	if err := chain.GetGenesisEpoch().Scheme.(*blsScheme).checkSealKeys(); err != nil {
 		return err
 	}
 	if expected := int(g.Spec.CheckerCount) * bls.SignatureSize; len(g.PossessionProofs) != expected {
@@ -83,7 +83,7 @@ func (g *Genesis) Verify() error {
 		group.Go(func() error {
 			key, err := bls.ParsePublicKey(g.getCheckerKey(checker))
 			if err != nil || !key.VerifyPossession(Signature(g.PossessionProofs[checker*bls.SignatureSize:])) {
-				return newInvalidError("checker %d of host %q has no valid proof of possession", checker, g.Hosts[chain.FindHost(uint32(checker))].Name)
+				return newInvalidError("checker %d of host %q has no valid proof of possession", checker, g.Hosts[chain.GetGenesisEpoch().FindHost(uint32(checker))].Name)
 			}
 			return nil
 		})

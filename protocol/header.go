@@ -76,7 +76,7 @@ func (c *Chain) NewHeader(parent *Header, named *Certificate, height, timestampM
 		TimestampMS:           timestampMS,
 		ParentHash:            parent.Hash(),
 		ParentCertificateHash: named.Hash(),
-		RegistryHash:          c.RegistryHash,
+		RegistryHash:          c.GetChildEpoch(parent).RegistryHash,
 		StateRoot:             last.StateRoot,
 		TransactionCount:      last.EndIndex,
 		DescriptorRoot:        NewDescriptorTree(descriptors).Root(),
@@ -99,9 +99,9 @@ func (s *SealedHeader) transcode(c *codec) {
 func (s *SealedHeader) Seed() Hash { return hashTagged(tagSeed, s.Seal[:]) }
 
 // VerifySeal checks the producers' threshold signature.
-func (c *Chain) VerifySeal(sealed *SealedHeader) error {
-	if !c.Scheme.VerifySeal(c.BuildSealMessage(sealed.Header.Hash()), sealed.Seal) {
-		return newInvalidError("seal at height %d is not the producers' signature for chain %s", sealed.Header.Height, c.ID)
+func (e *Epoch) VerifySeal(sealed *SealedHeader) error {
+	if !e.Scheme.VerifySeal(e.chain.BuildSealMessage(sealed.Header.Hash()), sealed.Seal) {
+		return newInvalidError("seal at height %d is not the producers' signature for chain %s", sealed.Header.Height, e.chain.ID)
 	}
 	return nil
 }
@@ -127,12 +127,12 @@ func (p *ProposerSignature) transcode(c *codec) {
 }
 
 // VerifyProposerSignature checks that the named producer proposed header. It does not check that it led the round.
-func (c *Chain) VerifyProposerSignature(header *Header, proposer *ProposerSignature) error {
-	if int(proposer.Producer) >= len(c.Producers) {
-		return newInvalidError("producer index %d is not below the producer count %d", proposer.Producer, len(c.Producers))
+func (e *Epoch) VerifyProposerSignature(header *Header, proposer *ProposerSignature) error {
+	if int(proposer.Producer) >= len(e.Producers) {
+		return newInvalidError("producer index %d is not below the producer count %d", proposer.Producer, len(e.Producers))
 	}
-	message := c.BuildProposalMessage(c.GetInstanceID(header), proposer.Round, proposer.ValidRound, header.Hash())
-	if !c.Producers[proposer.Producer].NodeKey.Verify(message, proposer.Signature) {
+	message := e.chain.BuildProposalMessage(e.chain.GetInstanceID(header), proposer.Round, proposer.ValidRound, header.Hash())
+	if !e.Producers[proposer.Producer].NodeKey.Verify(message, proposer.Signature) {
 		return newInvalidError("proposal at height %d is not signed by producer %d", header.Height, proposer.Producer)
 	}
 	return nil

@@ -32,16 +32,17 @@ func (p *ListProposal) GetFirstNumber() uint64 { return p.Slot + ListDeadlineOff
 
 // VerifyListProposal makes every check that precedes an acknowledgement, apart from uniqueness and timing.
 func (c *Chain) VerifyListProposal(proposal *ListProposal) error {
-	if count := len(proposal.Transfers); count == 0 || count > c.GetListLengthLimit() {
-		return newInvalidError("list has %d transactions, expected 1 to %d", count, c.GetListLengthLimit())
+	epoch := c.GetListEpoch(proposal.Slot)
+	if count := len(proposal.Transfers); count == 0 || count > epoch.GetListLengthLimit() {
+		return newInvalidError("list has %d transactions, expected 1 to %d", count, epoch.GetListLengthLimit())
 	}
 	if !slices.Contains(c.SampleAuthors(proposal.Slot), proposal.Author) {
 		return newInvalidError("checker %d is not an author for slot %d", proposal.Author, proposal.Slot)
 	}
-	if err := c.verifyAuthorSignature(proposal); err != nil {
+	if err := epoch.verifyAuthorSignature(proposal); err != nil {
 		return err
 	}
-	_, errs := c.VerifyTransfers(proposal.Transfers)
+	_, errs := epoch.VerifyTransfers(proposal.Transfers)
 	for index, err := range errs {
 		if err != nil {
 			return fmt.Errorf("listed transaction %d: %w", index, err)
@@ -50,12 +51,12 @@ func (c *Chain) VerifyListProposal(proposal *ListProposal) error {
 	return nil
 }
 
-func (c *Chain) verifyAuthorSignature(proposal *ListProposal) error {
-	if proposal.Author >= c.CheckerCount {
-		return newInvalidError("author %d is not below checker_count %d", proposal.Author, c.CheckerCount)
+func (e *Epoch) verifyAuthorSignature(proposal *ListProposal) error {
+	if proposal.Author >= e.CheckerCount {
+		return newInvalidError("author %d is not below checker_count %d", proposal.Author, e.CheckerCount)
 	}
-	author := SignerGroup{Message: c.BuildListMessage(proposal), Checkers: []uint32{proposal.Author}}
-	return c.VerifyCheckerSignature(proposal.Signature, author)
+	author := SignerGroup{Message: e.chain.BuildListMessage(proposal), Checkers: []uint32{proposal.Author}}
+	return e.VerifyCheckerSignature(proposal.Signature, author)
 }
 
 // CertifiedList is a proposal with a pool quorum of acknowledgements, so its author has no other for the slot.
@@ -71,7 +72,7 @@ func (l *CertifiedList) transcode(c *codec) {
 
 // VerifyCertifiedList checks the acknowledgements. Their honest signers have verified the proposal.
 func (c *Chain) VerifyCertifiedList(list *CertifiedList) error {
-	return c.VerifyQuorumSignature(c.BuildAcknowledgementMessage(list.Proposal.Hash()), &list.Quorum)
+	return c.GetListEpoch(list.Proposal.Slot).VerifyQuorumSignature(c.BuildAcknowledgementMessage(list.Proposal.Hash()), &list.Quorum)
 }
 
 // InclusionList is a proposal with a pool quorum of confirmations. Its transactions are in a final block
@@ -105,13 +106,14 @@ func (c *Chain) VerifyInclusionList(list *InclusionList) error {
 	if err := c.CheckAnchor(list.Proposal.Slot, list.Anchor); err != nil {
 		return err
 	}
-	return c.VerifyQuorumSignature(c.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), &list.Quorum)
+	return c.GetListEpoch(list.Proposal.Slot).VerifyQuorumSignature(c.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), &list.Quorum)
 }
 
 // CheckAnchor checks that a list of slot can have anchor.
 func (c *Chain) CheckAnchor(slot, anchor uint64) error {
-	if anchor < slot || anchor > slot && c.GetVersion() == 1 {
-		return newInvalidError("a list of slot %d cannot have anchor %d in version %d", slot, anchor, c.GetVersion())
+	epoch := c.GetListEpoch(slot)
+	if anchor < slot || anchor > slot && epoch.GetVersion() == 1 {
+		return newInvalidError("a list of slot %d cannot have anchor %d in version %d", slot, anchor, epoch.GetVersion())
 	}
 	return nil
 }
@@ -132,9 +134,9 @@ func (s *ListSet) transcode(c *codec) { c.codeHashes((*[]Hash)(s), MaxListSetSiz
 func (s ListSet) Hash() Hash { return hashEncoded(tagListSet, &s) }
 
 // CheckListSet checks that set is strictly ascending and has at most GetListSetLimit elements.
-func (c *Chain) CheckListSet(set ListSet) error {
-	if len(set) > c.GetListSetLimit() || !slices.Equal(set, NewListSet(set...)) {
-		return newInvalidError("list set of %d hashes is not strictly ascending or exceeds the limit of %d", len(set), c.GetListSetLimit())
+func (e *Epoch) CheckListSet(set ListSet) error {
+	if len(set) > e.GetListSetLimit() || !slices.Equal(set, NewListSet(set...)) {
+		return newInvalidError("list set of %d hashes is not strictly ascending or exceeds the limit of %d", len(set), e.GetListSetLimit())
 	}
 	return nil
 }

@@ -16,5 +16,5 @@ func (c *Chain) IsDeadlineMissed(list *InclusionList, getResolvedSet func(number
 
 // GetLastResolvingNumber returns the list's deadline, or the last number of its window if that is lower.
 func (c *Chain) GetLastResolvingNumber(list *InclusionList) uint64 {
-	return min(list.Deadline(), c.GetLastListVoteNumber(list.Proposal.Slot)+c.GetDepth())
+	return min(list.Deadline(), c.GetListEpoch(list.Proposal.Slot).GetLastListVoteNumber(list.Proposal.Slot)+c.GetDepth())
 }

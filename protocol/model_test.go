@@ -27,7 +27,7 @@ func TestExecutionMatchesUnboundedArithmetic(t *testing.T) {
 		for range 100 {
 			small := rapid.Uint64Range(0, 2)
 			transfer := protocol.Transfer{Amount: amounts.Draw(t, "amount"), Fee: amounts.Draw(t, "fee"), Nonce: small.Draw(t, "nonce"), Expiry: small.Draw(t, "expiry")}
-			if (&protocol.Chain{}).CheckTransferFields(&transfer) != nil {
+			if (&protocol.Epoch{}).CheckTransferFields(&transfer) != nil {
 				continue
 			}
 			sender := &trie.Slot{Account: trie.Account{Balance: amounts.Draw(t, "balance"), Nonce: 1}, Exists: rapid.Bool().Draw(t, "exists")}

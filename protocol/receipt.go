@@ -35,7 +35,7 @@ func NewTransactionProof(bucket uint32, descriptor DescriptorProof, results *Mer
 // VerifyTransactionProof checks proof under a header that the caller knows to be final, and returns the transfer's ID.
 func (c *Chain) VerifyTransactionProof(header *Header, proof *TransactionProof) (Hash, error) {
 	id, descriptor := proof.Transfer.ComputeID(c.ID), &proof.Descriptor.Descriptor
-	if !c.isDescriptorCommitted(header, proof.Bucket, &proof.Descriptor) ||
+	if !c.GetEpoch(header.Number).isDescriptorCommitted(header, proof.Bucket, &proof.Descriptor) ||
 		!VerifyMerklePath(descriptor.ResultRoot, hashResult(id, proof.Result), proof.Index, descriptor.TransactionCount, proof.Path) {
 		return Hash{}, newInvalidError("transaction %s with result %s is not in bucket %d of number %d", id, proof.Result, proof.Bucket, header.Number)
 	}
@@ -93,7 +93,7 @@ func (p *AccountProof) transcode(c *codec) {
 func (c *Chain) VerifyAccountProof(header *Header, proof *AccountProof) (trie.Slot, error) {
 	stateRoot := header.StateRoot
 	if proof.IsAfterBucket {
-		if !c.isDescriptorCommitted(header, proof.Bucket, &proof.Descriptor) {
+		if !c.GetEpoch(header.Number).isDescriptorCommitted(header, proof.Bucket, &proof.Descriptor) {
 			return trie.Slot{}, newInvalidError("descriptor is not that of bucket %d of number %d", proof.Bucket, header.Number)
 		}
 		stateRoot = proof.Descriptor.Descriptor.StateRoot

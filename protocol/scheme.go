@@ -178,12 +178,12 @@ func (s *blsScheme) CombineSealShares(shares []SealShare) (Signature, error) {
 }
 
 // VerifyCheckerSignature checks that signature aggregates the signatures of exactly these groups.
-func (c *Chain) VerifyCheckerSignature(signature Signature, groups ...SignerGroup) error {
-	point, err := c.Scheme.DecodeSignature(signature)
+func (e *Epoch) VerifyCheckerSignature(signature Signature, groups ...SignerGroup) error {
+	point, err := e.Scheme.DecodeSignature(signature)
 	if err != nil {
 		return err
 	}
-	if !c.Scheme.VerifyCheckers(point, groups...) {
+	if !e.Scheme.VerifyCheckers(point, groups...) {
 		return newInvalidError("aggregate signature is not that of the named checkers")
 	}
 	return nil
@@ -201,10 +201,10 @@ func (q *QuorumSignature) transcode(c *codec) {
 }
 
 // VerifyQuorumSignature checks that a pool quorum signed message.
-func (c *Chain) VerifyQuorumSignature(message []byte, quorum *QuorumSignature) error {
-	signers, err := quorum.Signers.checkQuorum(int(c.CheckerCount))
+func (e *Epoch) VerifyQuorumSignature(message []byte, quorum *QuorumSignature) error {
+	signers, err := quorum.Signers.checkQuorum(int(e.CheckerCount))
 	if err != nil {
 		return fmt.Errorf("pool quorum: %w", err)
 	}
-	return c.VerifyCheckerSignature(quorum.Signature, SignerGroup{Message: message, Checkers: signers})
+	return e.VerifyCheckerSignature(quorum.Signature, SignerGroup{Message: message, Checkers: signers})
 }

@@ -69,14 +69,14 @@ func ComputeTransferIDs(chainID Hash, transfers []Transfer) []Hash {
 }
 
 // CheckTransferFields makes the stateless checks other than the signature's.
-func (c *Chain) CheckTransferFields(transfer *Transfer) error {
+func (e *Epoch) CheckTransferFields(transfer *Transfer) error {
 	switch {
 	case len(transfer.Memo) > MaxMemoSize:
 		return newInvalidError("memo has %d bytes, maximum is %d", len(transfer.Memo), MaxMemoSize)
 	case transfer.Amount == 0:
 		return newInvalidError("amount is 0, minimum is 1")
-	case transfer.Fee < c.MinFee:
-		return newInvalidError("fee %d is below min_fee %d", transfer.Fee, c.MinFee)
+	case transfer.Fee < e.MinFee:
+		return newInvalidError("fee %d is below min_fee %d", transfer.Fee, e.MinFee)
 	case transfer.Amount > math.MaxUint64-transfer.Fee:
 		return newInvalidError("amount %d plus fee %d overflows 64 bits", transfer.Amount, transfer.Fee)
 	}
@@ -84,19 +84,19 @@ func (c *Chain) CheckTransferFields(transfer *Transfer) error {
 }
 
 // VerifyTransfers makes all stateless checks in one batch, on one core. It returns each transfer's ID and error.
-func (c *Chain) VerifyTransfers(transfers []Transfer) ([]Hash, []error) {
-	return c.verifyTransfers(appendPointers(make([]*Transfer, 0, len(transfers)), transfers))
+func (e *Epoch) VerifyTransfers(transfers []Transfer) ([]Hash, []error) {
+	return e.verifyTransfers(appendPointers(make([]*Transfer, 0, len(transfers)), transfers))
 }
 
-func (c *Chain) verifyTransfers(transfers []*Transfer) ([]Hash, []error) {
+func (e *Epoch) verifyTransfers(transfers []*Transfer) ([]Hash, []error) {
 	ids, errs := make([]Hash, len(transfers)), make([]error, len(transfers))
 	for index, transfer := range transfers {
-		ids[index] = transfer.ComputeID(c.ID)
+		ids[index] = transfer.ComputeID(e.chain.ID)
 	}
-	for index, isSigned := range verifyTransferSignatures(c.ID, transfers, ids) {
-		errs[index] = c.CheckTransferFields(transfers[index])
+	for index, isSigned := range verifyTransferSignatures(e.chain.ID, transfers, ids) {
+		errs[index] = e.CheckTransferFields(transfers[index])
 		if errs[index] == nil && !isSigned {
-			errs[index] = newInvalidError("signature is not the sender's for chain %s", c.ID)
+			errs[index] = newInvalidError("signature is not the sender's for chain %s", e.chain.ID)
 		}
 	}
 	return ids, errs

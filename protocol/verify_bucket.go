@@ -12,6 +12,8 @@ type BlockContext struct {
 	Header     Header
 	HeaderHash Hash
 	Parent     Header
+	// Epoch is that of Parent's number plus 1, whatever Header names.
+	Epoch *Epoch
 	// Named is the certificate that the header names. Its signature is not verified here.
 	Named *Certificate
 	// Lists are the proposals of Named.ListSet, in its order.
@@ -41,7 +43,7 @@ func (c *Chain) NewBlockContext(header, parent *Header, named *Certificate, list
 			return nil, fmt.Errorf("%w: list %d", ErrUncommitted, index)
 		}
 	}
-	block := &BlockContext{Header: *header, HeaderHash: header.Hash(), Parent: *parent, Named: named, Lists: lists, chain: c}
+	block := &BlockContext{Header: *header, HeaderHash: header.Hash(), Parent: *parent, Epoch: c.GetChildEpoch(parent), Named: named, Lists: lists, chain: c}
 	block.Listed = c.MergeLists(lists)
 	block.headerFraud = block.checkHeader()
 	return block, nil
@@ -53,7 +55,7 @@ func (b *BlockContext) HeaderFraud() error { return b.headerFraud }
 func (b *BlockContext) checkHeader() error {
 	header, parent := &b.Header, &b.Parent
 	switch count := uint64(header.TransactionCount); {
-	case header.ChainID != b.chain.ID || header.RegistryHash != b.chain.RegistryHash:
+	case header.ChainID != b.chain.ID || header.RegistryHash != b.Epoch.RegistryHash:
 		return newFraudError(FraudHeader, "chain ID %s or registry hash %s is not this chain's", header.ChainID, header.RegistryHash)
 	case header.ParentHash != parent.Hash():
 		return newFraudError(FraudHeader, "parent hash %s is not the header of the named certificate", header.ParentHash)
@@ -68,20 +70,20 @@ func (b *BlockContext) checkHeader() error {
 		return newFraudError(FraudListed, "resolved lists are not the list set of the named parent certificate")
 	case count < uint64(len(b.Listed)):
 		return newFraudError(FraudListed, "block has %d transactions but %d are listed", count, len(b.Listed))
-	case count > uint64(len(b.Listed))+uint64(b.chain.MaxBlockTransactions):
+	case count > uint64(len(b.Listed))+uint64(b.Epoch.MaxBlockTransactions):
 		return newFraudError(FraudHeader, "%d transactions exceed %d listed plus max_block_transactions %d",
-			count, len(b.Listed), b.chain.MaxBlockTransactions)
+			count, len(b.Listed), b.Epoch.MaxBlockTransactions)
 	}
 	return nil
 }
 
 // CheckBucketCommitment returns ErrUncommitted unless header commits to every byte of data.
-func (c *Chain) CheckBucketCommitment(header *Header, data *BucketData) error {
+func (e *Epoch) CheckBucketCommitment(header *Header, data *BucketData) error {
 	descriptor := &data.Current.Descriptor
-	if !c.AreDescriptorsCommitted(header, data) {
+	if !e.AreDescriptorsCommitted(header, data) {
 		return fmt.Errorf("%w: descriptors of bucket %d", ErrUncommitted, data.Bucket)
 	}
-	if descriptor.PayloadSize > c.MaxPayloadSize && len(data.Payload) == 0 {
+	if descriptor.PayloadSize > e.MaxPayloadSize && len(data.Payload) == 0 {
 		return nil
 	}
 	if len(data.Payload) != int(descriptor.PayloadSize) || HashPayload(data.Payload) != descriptor.PayloadHash {
@@ -122,7 +124,7 @@ func VerifyBuckets(block *BlockContext, buckets []*BucketData) []BucketResult {
 			transfers = appendPointers(transfers, result.Payload.Transfers)
 		}
 	}
-	ids, errs := block.chain.verifyTransfers(transfers)
+	ids, errs := block.Epoch.verifyTransfers(transfers)
 	for index, data := range buckets {
 		if result := &results[index]; result.Err == nil {
 			count := len(result.Payload.Transfers)
@@ -147,12 +149,12 @@ func (b *BlockContext) getStart(data *BucketData) (previous Descriptor, listed [
 
 // decodeBucket makes the checks that precede the stateless checks of the transactions.
 func (b *BlockContext) decodeBucket(data *BucketData) (*Payload, error) {
-	chain, descriptor := b.chain, &data.Current.Descriptor
-	if err := chain.CheckBucketCommitment(&b.Header, data); err != nil {
+	epoch, descriptor := b.Epoch, &data.Current.Descriptor
+	if err := epoch.CheckBucketCommitment(&b.Header, data); err != nil {
 		return nil, err
 	}
-	if descriptor.PayloadSize > chain.MaxPayloadSize {
-		return nil, newFraudError(FraudOversized, "payload size %d exceeds max_payload_size %d", descriptor.PayloadSize, chain.MaxPayloadSize)
+	if descriptor.PayloadSize > epoch.MaxPayloadSize {
+		return nil, newFraudError(FraudOversized, "payload size %d exceeds max_payload_size %d", descriptor.PayloadSize, epoch.MaxPayloadSize)
 	}
 	if b.headerFraud != nil {
 		return nil, b.headerFraud
@@ -170,7 +172,7 @@ func (b *BlockContext) decodeBucket(data *BucketData) (*Payload, error) {
 	}
 	for index := range min(len(payload.Transfers), len(listed)) {
 		if payload.Transfers[index] != listed[index] {
-			return nil, newFraudError(FraudListed, "transaction %d is not the listed transfer %s", index, listed[index].ComputeID(chain.ID))
+			return nil, newFraudError(FraudListed, "transaction %d is not the listed transfer %s", index, listed[index].ComputeID(b.chain.ID))
 		}
 	}
 	return &payload, nil
@@ -203,7 +205,7 @@ func (b *BlockContext) checkJoins(bucket uint32, previous, current *Descriptor) 
 		return newFraudError(FraudJoin, "%d transactions from index %d cannot end at index %d of %d",
 			current.TransactionCount, previous.EndIndex, current.EndIndex, b.Header.TransactionCount)
 	}
-	if bucket == b.chain.BucketCount-1 && (current.EndIndex != b.Header.TransactionCount || current.StateRoot != b.Header.StateRoot) {
+	if bucket == b.Epoch.BucketCount-1 && (current.EndIndex != b.Header.TransactionCount || current.StateRoot != b.Header.StateRoot) {
 		return newFraudError(FraudJoin, "last bucket ends at index %d with root %s, the header at %d with %s",
 			current.EndIndex, current.StateRoot, b.Header.TransactionCount, b.Header.StateRoot)
 	}

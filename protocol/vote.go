@@ -22,12 +22,12 @@ func (v *Vote) transcode(c *codec) {
 }
 
 // CheckVoteFields checks that the draw and the checker list are in range, ascending and not empty.
-func (c *Chain) CheckVoteFields(vote *Vote) error {
-	if vote.Draw >= c.MaxDraws || len(vote.Checkers) == 0 {
-		return newInvalidError("vote has draw %d and %d checkers, expected a draw below %d and a checker", vote.Draw, len(vote.Checkers), c.MaxDraws)
+func (e *Epoch) CheckVoteFields(vote *Vote) error {
+	if vote.Draw >= e.MaxDraws || len(vote.Checkers) == 0 {
+		return newInvalidError("vote has draw %d and %d checkers, expected a draw below %d and a checker", vote.Draw, len(vote.Checkers), e.MaxDraws)
 	}
 	for index, checker := range vote.Checkers {
-		if checker >= c.CheckerCount || index > 0 && checker <= vote.Checkers[index-1] {
+		if checker >= e.CheckerCount || index > 0 && checker <= vote.Checkers[index-1] {
 			return newInvalidError("checker %d of a vote is out of range or out of order", checker)
 		}
 	}
@@ -35,15 +35,15 @@ func (c *Chain) CheckVoteFields(vote *Vote) error {
 }
 
 // VerifyVote checks that vote is signed for sealed. It does not verify the seal.
-func (c *Chain) VerifyVote(sealed *SealedHeader, vote *Vote) error {
-	if err := c.CheckVoteFields(vote); err != nil {
+func (e *Epoch) VerifyVote(sealed *SealedHeader, vote *Vote) error {
+	if err := e.CheckVoteFields(vote); err != nil {
 		return err
 	}
 	if vote.HeaderHash != sealed.Header.Hash() {
 		return newInvalidError("vote is for header %s, expected %s", vote.HeaderHash, sealed.Header.Hash())
 	}
-	message := c.BuildVoteMessage(vote.HeaderHash, sealed.Seed(), vote.ListSetHash, vote.Draw)
-	return c.VerifyCheckerSignature(vote.Signature, SignerGroup{Message: message, Checkers: vote.Checkers})
+	message := e.chain.BuildVoteMessage(vote.HeaderHash, sealed.Seed(), vote.ListSetHash, vote.Draw)
+	return e.VerifyCheckerSignature(vote.Signature, SignerGroup{Message: message, Checkers: vote.Checkers})
 }
 
 // VoidCertificate proves that a pool quorum saw a fraud proof against the header at Height, which is then skipped.
@@ -61,9 +61,9 @@ func (v *VoidCertificate) transcode(c *codec) {
 	v.Quorum.transcode(c)
 }
 
-// VerifyVoidCertificate checks the pool quorum of void votes.
-func (c *Chain) VerifyVoidCertificate(void *VoidCertificate) error {
-	if err := c.VerifyQuorumSignature(c.BuildVoidMessage(void.Height, void.HeaderHash, void.ParentHash), &void.Quorum); err != nil {
+// VerifyVoidCertificate checks the pool quorum of void votes. e is the epoch of a child of the void's parent.
+func (e *Epoch) VerifyVoidCertificate(void *VoidCertificate) error {
+	if err := e.VerifyQuorumSignature(e.chain.BuildVoidMessage(void.Height, void.HeaderHash, void.ParentHash), &void.Quorum); err != nil {
 		return fmt.Errorf("void certificate of height %d: %w", void.Height, err)
 	}
 	return nil

@@ -20,6 +20,7 @@ func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bo
 		h.gossip.ObserveSealedHeader(certificate.SealedHeader())
 	}
 	if isNewHead {
+		h.environment.SetFinalNumber(header.Number)
 		h.health.ObserveHead(header)
 		h.observer.HandleCertificate(certificate)
 		h.voter.HandleFinal(header.Number)

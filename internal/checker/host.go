@@ -76,9 +76,10 @@ func New(options Options) (*Host, error) {
 		return nil, fmt.Errorf("host index %d is not below the host count %d", options.Index, len(options.Chain.Hosts))
 	}
 	h, chain, settings := &Host{options: options}, verification.CacheSeals(options.Chain), &options.Settings
+	directory := options.Directory.Bind(chain)
 	e := environment.New(options.Loop, environment.Options{
-		Chain: chain, Self: wire.GetHostPeer(chain, options.Index), Network: options.Network, Overlay: options.Overlay, Logger: options.Logger, Random: options.Random,
-		Metrics: options.Metrics, MetricPrefix: "bucketchain_checker_", Fail: h.reportFatal,
+		Chain: chain, Directory: directory, Self: directory.GetGenesisEpoch().HostPeers[options.Index], Network: options.Network, Overlay: options.Overlay,
+		Logger: options.Logger, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_checker_", Fail: h.reportFatal,
 	})
 	h.environment = e
 	store, err := bucketstore.Open(chain, options.Database, bucketstore.Limits{
@@ -104,6 +105,7 @@ func New(options Options) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.SetFinalNumber(h.finality.GetHead().Header.Number)
 	h.createComponents(store)
 	h.handleSyncedHead(h.finality.GetHead())
 	h.registerMetrics()

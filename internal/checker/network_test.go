@@ -90,7 +90,9 @@ func newNetwork(t *testing.T, edit func(*testchain.Options)) *network {
 		edit(&options)
 	}
 	n := &network{Network: testchain.New(options), t: t, scheduler: looptest.NewScheduler(1), settings: checker.NewDefaultSettings()}
-	n.Chain.Scheme = &cachingScheme{Scheme: n.Chain.Scheme, results: map[string]bool{}}
+	n.Chain = n.Chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme {
+		return &cachingScheme{Scheme: scheme, results: map[string]bool{}}
+	})
 	n.links = wiretest.NewNetwork(n.scheduler, options.ProducerCount+options.HostCount)
 	n.links.UseCodec = true
 	n.links.Filter = func(sender, receiver wire.Peer, message wire.Message) bool {
@@ -148,12 +150,12 @@ func (m *machine) attachHandler(handler wire.Handler) {
 func (n *network) startHosts(hosts ...*hostMachine) {
 	for _, host := range hosts {
 		logger, random := n.boot(&host.machine, host.peer)
-		index, chain := host.peer.HostIndex(n.Chain), *n.Chain
-		host.scheme, host.registry = &countingScheme{Scheme: chain.Scheme}, prometheus.NewRegistry()
-		chain.Scheme = host.scheme
+		index := host.peer.HostIndex(n.Chain)
+		host.scheme, host.registry = &countingScheme{Scheme: n.Chain.GetGenesisEpoch().Scheme}, prometheus.NewRegistry()
+		chain := n.Chain.WrapSchemes(func(protocol.Scheme) protocol.Scheme { return host.scheme })
 		var err error
 		host.Host, err = checker.New(checker.Options{
-			Chain: &chain, Index: index, Keys: n.HostKeys[index], Loop: host.loop, Network: host.network, Overlay: n.overlay, FileSystem: host.fileSystem,
+			Chain: chain, Index: index, Keys: n.HostKeys[index], Loop: host.loop, Network: host.network, Overlay: n.overlay, FileSystem: host.fileSystem,
 			Database: host.database, Records: host.records, Logger: logger, Metrics: host.registry, Random: random,
 			OnFatal: func(err error) { host.fatalErr = err }, Settings: n.settings,
 		})

@@ -26,7 +26,9 @@ const maxSizeMiB = math.MaxInt >> 20
 // Options are a Host's dependencies. All are required unless stated.
 type Options struct {
 	Chain *protocol.Chain
-	// Index is the host's index in Chain.Hosts.
+	// Directory assigns the handles of Network. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
+	// Index is the host's index in the genesis.
 	Index   int
 	Keys    protocol.CheckerKeys
 	Loop    eventloop.Loop

@@ -67,7 +67,7 @@ func newNetwork(t *testing.T, producerCount int, edit func(*testchain.Options)) 
 		edit(&options)
 	}
 	n := &network{Network: testchain.New(options), t: t, scheduler: looptest.NewScheduler(1), settings: producer.NewDefaultSettings(), nonces: map[uint64]uint64{}}
-	n.Chain.Scheme = &cachingScheme{Scheme: n.Chain.Scheme}
+	n.Chain = n.Chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return &cachingScheme{Scheme: scheme} })
 	n.links = wiretest.NewNetwork(n.scheduler, producerCount+options.HostCount)
 	n.links.UseCodec = true
 	for index := range producerCount + options.HostCount {

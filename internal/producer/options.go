@@ -19,6 +19,8 @@ import (
 // Options holds a producer's identity and dependencies.
 type Options struct {
 	Chain *protocol.Chain
+	// Directory assigns the handles of Network. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
 	// Index is the producer's index in the genesis.
 	Index   int
 	NodeKey protocol.PrivateKey

@@ -109,8 +109,9 @@ func New(options Options) (*Producer, error) {
 		return nil, err
 	}
 	p := &Producer{Service: &query.Service{Chain: chain, Ledger: chainLedger}, options: options, nextRepairs: make([]time.Duration, len(chain.Producers))}
+	directory := options.Directory.Bind(chain)
 	p.node = environment.New(options.Loop, environment.Options{
-		Chain: chain, Self: wire.Peer(options.Index), Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		Chain: chain, Directory: directory, Self: directory.GetGenesisEpoch().ProducerPeers[options.Index], Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
 	p.early, p.lastHeard = instance.NewEarlyMessages(chain), map[wire.Peer]time.Duration{}

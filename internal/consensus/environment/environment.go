@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,9 +20,11 @@ import (
 
 // Options holds the arguments of New.
 type Options struct {
-	Chain   *protocol.Chain
-	Self    wire.Peer
-	Network wire.Network
+	Chain *protocol.Chain
+	// Directory assigns the handles. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
+	Self      wire.Peer
+	Network   wire.Network
 	// Overlay is nil without leaves. Otherwise Network must route to the peers for which IsReachable holds.
 	Overlay *membership.Overlay
 	Logger  *slog.Logger
@@ -39,7 +42,7 @@ type Environment struct {
 	Options
 	// Loop is closed when the node halts.
 	Loop *eventloop.Scope
-	// Producers holds every producer but Self, and Hosts every host.
+	// Producers holds the producers of all epochs but Self, and Hosts their hosts.
 	Producers, Hosts []wire.Peer
 	// NeighborHosts is Hosts, except on a leaf, where it holds Self and the hosts among its uplinks.
 	NeighborHosts []wire.Peer
@@ -48,22 +51,33 @@ type Environment struct {
 	// Uptime advances only in the role's ticks, so neither a pause nor a clock step affects retry timers.
 	Uptime time.Duration
 
+	finalNumber     *atomic.Uint64
 	requests        *verification.Queue
 	invalidMessages prometheus.Counter
 }
 
 // New returns the environment of a node that runs on loop.
 func New(loop eventloop.Loop, options Options) *Environment {
-	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), Hosts: wire.ListHosts(options.Chain)}
-	e.Producers = slices.DeleteFunc(wire.ListProducers(e.Chain), func(peer wire.Peer) bool { return peer == e.Self })
+	options.Directory = options.Directory.Bind(options.Chain)
+	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), Hosts: options.Directory.ListHosts(), finalNumber: &atomic.Uint64{}}
+	e.Producers = slices.DeleteFunc(slices.Clone(e.Directory.ListProducers()), func(peer wire.Peer) bool { return peer == e.Self })
 	if e.NeighborHosts = e.Hosts; e.Overlay.IsLeaf(e.Self) {
-		e.NeighborHosts = e.FilterHosts(func(host int) bool {
-			return e.Hosts[host] == e.Self || slices.Contains(e.Overlay.GetUplinks(e.Self)[:], e.Hosts[host])
+		e.NeighborHosts = slices.DeleteFunc(slices.Clone(e.Hosts), func(host wire.Peer) bool {
+			return host != e.Self && !slices.Contains(e.Overlay.GetUplinks(e.Self)[:], host)
 		})
 	}
 	e.Verifications, e.requests = verification.NewQueue(e.Chain, e.Loop, e.Logger), verification.NewQueue(e.Chain, e.Loop, e.Logger)
 	e.invalidMessages = e.NewCounter("invalid_messages", "Peer messages that failed verification.")
 	return e
+}
+
+// SetFinalNumber records the number of the node's latest final block.
+func (e *Environment) SetFinalNumber(number uint64) { e.finalNumber.Store(number) }
+
+// GetCurrentEpoch returns the epoch of the number after the latest final one. It is for timers, limits and queries that
+// belong to no block or list. It is safe for concurrent use.
+func (e *Environment) GetCurrentEpoch() *membership.Epoch {
+	return e.Directory.GetEpoch(e.finalNumber.Load() + 1)
 }
 
 // IsTimerDue reports whether Uptime has reached *deadline, and if so moves *deadline to interval from now.

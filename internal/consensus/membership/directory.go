@@ -1,9 +1,11 @@
 // Package membership identifies nodes. Between processes a node is named by its node key. Within a process it is
-// named by a wire.Peer, a dense handle that indexes slices.
+// named by a wire.Peer, a dense handle that indexes slices and stays the same in every epoch.
 package membership
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -26,25 +28,36 @@ type Member struct {
 	Name string
 }
 
-// ListGenesisMembers returns the producers and then the hosts of chain, each at the index of its wire.Peer.
+// ListGenesisMembers returns the producers and then the hosts of chain.
 func ListGenesisMembers(chain *protocol.Chain) []Member {
-	members := make([]Member, 0, len(chain.Producers)+len(chain.Hosts))
-	for _, producer := range chain.Producers {
+	return listMembers(chain.Producers, chain.Hosts)
+}
+
+func listMembers(producers []protocol.Producer, hosts []protocol.Host) []Member {
+	members := make([]Member, 0, len(producers)+len(hosts))
+	for _, producer := range producers {
 		members = append(members, Member{Key: producer.NodeKey, Role: RoleProducer, Name: producer.Name})
 	}
-	for _, host := range chain.Hosts {
+	for _, host := range hosts {
 		members = append(members, Member{Key: host.NodeKey, Role: RoleHost, Name: host.Name})
 	}
 	return members
 }
 
-// Directory maps node keys to handles and roles. It is immutable.
+// Directory maps node keys to handles and roles, and block numbers to epochs. It is immutable.
+// Nothing but the directory may derive a role or an index from a handle.
 type Directory struct {
 	members []Member
 	peers   map[protocol.PublicKey]wire.Peer
+	chain   *protocol.Chain
+	// epochs is indexed by protocol.Epoch.Index.
+	epochs []*Epoch
+	// producers and hosts hold the members of all epochs, in order of their first appearance.
+	producers, hosts []wire.Peer
 }
 
 // NewDirectory gives each member its index as its handle. It fails if two members have the same key.
+// The directory has no epoch until Bind.
 func NewDirectory(members []Member) (*Directory, error) {
 	directory := &Directory{members: members, peers: make(map[protocol.PublicKey]wire.Peer, len(members))}
 	for index, member := range members {
@@ -56,6 +69,52 @@ func NewDirectory(members []Member) (*Directory, error) {
 	return directory, nil
 }
 
+// NewChainDirectory returns the directory of chain's members. The genesis members have their positions as handles.
+func NewChainDirectory(chain *protocol.Chain) *Directory { return (&Directory{}).Bind(chain) }
+
+// Bind returns a directory with the epochs of chain, in which every node key of d keeps its handle and other keys
+// get the next handles. A nil d has no keys. It panics if an epoch repeats a node key.
+func (d *Directory) Bind(chain *protocol.Chain) *Directory {
+	bound := &Directory{chain: chain, peers: map[protocol.PublicKey]wire.Peer{}}
+	if d != nil {
+		if d.chain == chain {
+			return d
+		}
+		bound.members = slices.Clone(d.members)
+		maps.Copy(bound.peers, d.peers)
+	}
+	for _, epoch := range chain.ListEpochs() {
+		bound.epochs = append(bound.epochs, bound.bindEpoch(epoch))
+	}
+	isListed := make([]bool, len(bound.members))
+	for _, epoch := range bound.epochs {
+		for _, peer := range epoch.peers {
+			if isListed[peer] {
+				continue
+			}
+			if isListed[peer] = true; bound.IsProducer(peer) {
+				bound.producers = append(bound.producers, peer)
+			} else {
+				bound.hosts = append(bound.hosts, peer)
+			}
+		}
+	}
+	return bound
+}
+
+func (d *Directory) bindEpoch(epoch *protocol.Epoch) *Epoch {
+	var peers []wire.Peer
+	for _, member := range listMembers(epoch.Producers, epoch.Hosts) {
+		peer, exists := d.peers[member.Key]
+		if !exists {
+			peer = wire.Peer(len(d.members))
+			d.peers[member.Key], d.members = peer, append(d.members, member)
+		}
+		d.members[peer], peers = member, append(peers, peer)
+	}
+	return newEpoch(epoch, peers, len(d.members))
+}
+
 // CountMembers returns the upper bound of the handles.
 func (d *Directory) CountMembers() int { return len(d.members) }
 
@@ -65,8 +124,36 @@ func (d *Directory) FindPeer(key protocol.PublicKey) (peer wire.Peer, exists boo
 	return peer, exists
 }
 
-// GetMember returns the node with the handle peer.
+// GetMember returns the node with the handle peer, as the last epoch that has it describes it.
 func (d *Directory) GetMember(peer wire.Peer) Member { return d.members[peer] }
 
-// IsProducer reports whether peer has RoleProducer.
-func (d *Directory) IsProducer(peer wire.Peer) bool { return d.members[peer].Role == RoleProducer }
+// IsProducer reports whether peer has RoleProducer. It suits budgets and routing; what a signature or an answer
+// counts for is a question for an Epoch. peer may be a handle outside the directory, such as a gateway's.
+func (d *Directory) IsProducer(peer wire.Peer) bool {
+	return uint(peer) < uint(len(d.members)) && d.members[peer].Role == RoleProducer
+}
+
+// ListProducers returns the producers of all epochs. The caller must not modify the result.
+func (d *Directory) ListProducers() []wire.Peer { return slices.Clip(d.producers) }
+
+// ListHosts returns the hosts of all epochs. The caller must not modify the result.
+func (d *Directory) ListHosts() []wire.Peer { return slices.Clip(d.hosts) }
+
+// GetEpoch returns the epoch of the block with number.
+func (d *Directory) GetEpoch(number uint64) *Epoch { return d.epochs[d.chain.GetEpoch(number).Index] }
+
+// GetChildEpoch is protocol.Chain.GetChildEpoch with handles.
+func (d *Directory) GetChildEpoch(parent *protocol.Header) *Epoch {
+	return d.epochs[d.chain.GetChildEpoch(parent).Index]
+}
+
+// GetListEpoch is protocol.Chain.GetListEpoch with handles.
+func (d *Directory) GetListEpoch(slot uint64) *Epoch {
+	return d.epochs[d.chain.GetListEpoch(slot).Index]
+}
+
+// GetGenesisEpoch returns the first epoch.
+func (d *Directory) GetGenesisEpoch() *Epoch { return d.epochs[0] }
+
+// GetLatestEpoch returns the last known epoch, which may not have begun.
+func (d *Directory) GetLatestEpoch() *Epoch { return d.epochs[len(d.epochs)-1] }

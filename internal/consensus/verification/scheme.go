@@ -21,9 +21,9 @@ type sealCachingScheme struct {
 
 // CacheSeals returns a copy of chain that verifies each recent valid seal once.
 func CacheSeals(chain *protocol.Chain) *protocol.Chain {
-	caching := *chain
-	caching.Scheme = &sealCachingScheme{Scheme: chain.Scheme, valid: NewCache[sealKey, struct{}](validSealCount)}
-	return &caching
+	return chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme {
+		return &sealCachingScheme{Scheme: scheme, valid: NewCache[sealKey, struct{}](validSealCount)}
+	})
 }
 
 func (s *sealCachingScheme) VerifySeal(message []byte, seal protocol.Signature) bool {

@@ -174,8 +174,9 @@ func TestParallelBlocksMatchTheModel(t *testing.T) {
 func TestPayloadsPassVerifyBucket(t *testing.T) {
 	var leaves []trie.Leaf
 	var transfers []protocol.Transfer
-	chain := protocol.NewChain(protocol.Spec{Parameters: protocol.NewDefaultParameters()}, nil, nil)
-	chain.PipelineDepth = 1
+	parameters := protocol.NewDefaultParameters()
+	parameters.PipelineDepth = 1
+	chain := protocol.NewChain(protocol.Spec{Parameters: parameters}, nil, nil)
 	for index := range 400 {
 		key := protocol.DeriveTestAccountKey(uint64(index % 150))
 		transfer := protocol.Transfer{Recipient: protocol.Address{byte(index)}, Amount: 40, Nonce: uint64(index / 150), Expiry: 1}

@@ -22,8 +22,9 @@ func samplePowerLaw(random *rand.Rand, exponent float64) uint64 {
 
 // buildSignedBuckets returns the first hostBucketCount buckets of a block of 100 buckets of bucketSize transfers.
 func buildSignedBuckets(bucketSize int, senderSkew float64) (*protocol.BlockContext, []*protocol.BucketData) {
-	chain := protocol.NewChain(protocol.Spec{Parameters: protocol.NewDefaultParameters()}, nil, nil)
-	chain.PipelineDepth = 1
+	parameters := protocol.NewDefaultParameters()
+	parameters.PipelineDepth = 1
+	chain := protocol.NewChain(protocol.Spec{Parameters: parameters}, nil, nil)
 	leaves, transfers := makeAccounts(*accountCount, 1), make([]protocol.Transfer, 100*bucketSize)
 	random, nonces := rand.New(rand.NewPCG(1, 2)), map[uint64]uint64{}
 	for index := range transfers {

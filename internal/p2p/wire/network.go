@@ -6,9 +6,11 @@ package wire
 
 import "github.com/sitarapay/bucketchain/protocol"
 
-// Peer is a node's dense handle in this process, which membership.Directory maps to its key and role. The producers
-// come first and then the hosts, both in genesis order. Nodes without a genesis position follow.
+// Peer is a node's dense handle in this process, which membership.Directory maps to its key and role, and
+// membership.Epoch to its index. Its value may index a slice and means nothing else: it is never sent or stored.
 type Peer int
+
+// The functions up to listPeers assume that handles are genesis positions. New code asks membership.Epoch.
 
 // GetHostPeer returns the peer of the host with the given index.
 func GetHostPeer(chain *protocol.Chain, host int) Peer { return Peer(len(chain.Producers) + host) }

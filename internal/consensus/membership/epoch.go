@@ -1,0 +1,78 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Epoch is a protocol.Epoch with the handles of its members. It is immutable.
+// Its methods accept any handle, also one that is no member of this epoch.
+type Epoch struct {
+	*protocol.Epoch
+	// ProducerPeers is parallel to Producers, and HostPeers to Hosts. The caller must not modify them.
+	ProducerPeers, HostPeers []wire.Peer
+
+	// peers holds ProducerPeers and then HostPeers. positions is its inverse, with -1 for other handles.
+	peers     []wire.Peer
+	positions []int32
+}
+
+func newEpoch(epoch *protocol.Epoch, peers []wire.Peer, handleCount int) *Epoch {
+	peers, producerCount := slices.Clip(peers), len(epoch.Producers)
+	e := &Epoch{
+		Epoch: epoch, ProducerPeers: peers[:producerCount:producerCount], HostPeers: peers[producerCount:],
+		peers: peers, positions: slices.Repeat([]int32{-1}, handleCount),
+	}
+	for position, peer := range peers {
+		if e.positions[peer] >= 0 {
+			panic(fmt.Sprintf("members %d and %d of epoch %d have the same node key", e.positions[peer], position, epoch.Index))
+		}
+		e.positions[peer] = int32(position)
+	}
+	return e
+}
+
+// ListPeers returns the producers and then the hosts, so a member's index in it is its position.
+// The caller must not modify the result.
+func (e *Epoch) ListPeers() []wire.Peer { return e.peers }
+
+// GetPosition returns the index of peer in ListPeers, or -1. Unlike a handle, it is the same in every process.
+func (e *Epoch) GetPosition(peer wire.Peer) int {
+	if uint(peer) >= uint(len(e.positions)) {
+		return -1
+	}
+	return int(e.positions[peer])
+}
+
+// GetProducerIndex returns the index of peer in Producers, or -1.
+func (e *Epoch) GetProducerIndex(peer wire.Peer) int {
+	if position := e.GetPosition(peer); position < len(e.ProducerPeers) {
+		return position
+	}
+	return -1
+}
+
+// GetHostIndex returns the index of peer in Hosts, or -1.
+func (e *Epoch) GetHostIndex(peer wire.Peer) int {
+	return max(e.GetPosition(peer)-len(e.ProducerPeers), -1)
+}
+
+// IsProducer reports whether peer is one of Producers.
+func (e *Epoch) IsProducer(peer wire.Peer) bool { return e.GetProducerIndex(peer) >= 0 }
+
+// IsHost reports whether peer is one of Hosts.
+func (e *Epoch) IsHost(peer wire.Peer) bool { return e.GetHostIndex(peer) >= 0 }
+
+// GetStake returns the count of the checkers that peer runs, which is 0 unless it is a host.
+func (e *Epoch) GetStake(peer wire.Peer) int {
+	if host := e.GetHostIndex(peer); host >= 0 {
+		return int(e.Hosts[host].CheckerCount)
+	}
+	return 0
+}
+
+// FindCheckerPeer returns the host that runs checker, which must be below CheckerCount.
+func (e *Epoch) FindCheckerPeer(checker uint32) wire.Peer { return e.HostPeers[e.FindHost(checker)] }

@@ -1,0 +1,47 @@
+package protocol
+
+import "sort"
+
+// Epoch is the pool, the producers and the parameters of a range of block numbers. A pool, host or producer index has
+// a meaning only within one epoch. An Epoch of a Chain is immutable and safe for concurrent use.
+type Epoch struct {
+	Index uint64
+	// FirstNumber is 0 in the genesis epoch. The epoch ends before the next one's.
+	FirstNumber uint64
+	Parameters
+	RegistryHash Hash
+	Producers    []Producer
+	// Hosts is empty for a chain that was opened from a LightGenesis.
+	Hosts []Host
+	// Scheme is bound to the epoch's checker keys and seal keys.
+	Scheme Scheme
+
+	// chain supplies the signed messages and the rules that no epoch changes. It may lack later epochs.
+	chain *Chain
+	// checkerEnds holds the pool index after each host's last checker.
+	checkerEnds []uint32
+}
+
+// ProducerQuorum returns the count of producers that decides and seals a block.
+func (e *Epoch) ProducerQuorum() int { return Quorum(len(e.Producers)) }
+
+// GetFaultLimit returns the count of producers that may fail without stopping the others.
+func (e *Epoch) GetFaultLimit() int { return len(e.Producers) - e.ProducerQuorum() }
+
+// CheckerRange returns the host's pool indexes as the half-open range [first, end).
+func (e *Epoch) CheckerRange(host int) (first, end uint32) {
+	return e.checkerEnds[host] - e.Hosts[host].CheckerCount, e.checkerEnds[host]
+}
+
+// AppendCheckers appends the host's pool indexes to checkers.
+func (e *Epoch) AppendCheckers(checkers []uint32, host int) []uint32 {
+	for checker, end := e.CheckerRange(host); checker < end; checker++ {
+		checkers = append(checkers, checker)
+	}
+	return checkers
+}
+
+// FindHost returns the index of the host that runs checker.
+func (e *Epoch) FindHost(checker uint32) int {
+	return sort.Search(len(e.checkerEnds), func(host int) bool { return checker < e.checkerEnds[host] })
+}
