@@ -13,6 +13,9 @@ import (
 
 // handleCertificate takes each certificate that the tracker accepted.
 func (g *Gateway) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
+	if isNewHead {
+		g.node.SetFinalNumber(certificate.Header.Number)
+	}
 	if g.syncer.AddCertificate(certificate, isNewHead) {
 		g.commitNextBlock()
 		g.Feed.Publish(&wire.Final{Certificate: *certificate})

@@ -46,6 +46,7 @@ func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
 // handleCertificate takes each certificate that the tracker accepted.
 func (p *Producer) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
 	if isNewHead {
+		p.node.SetFinalNumber(certificate.Header.Number)
 		p.clock.ObserveFinal(&certificate.Header)
 	}
 	p.lists.HandleCertificate(certificate)

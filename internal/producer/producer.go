@@ -164,6 +164,7 @@ func (p *Producer) createFollower() (err error) {
 	if p.startCertificate, err = options.Records.GetHighestCertificate(); err != nil {
 		return err
 	}
+	node.SetFinalNumber(max(head.Header.Number, p.startCertificate.Header.Number))
 	p.status = newStatus(node, health.NewMonitor(health.Options{
 		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
 		IsReachable: p.isReachable, MaxClockLag: p.Chain.MaxClockDrift() / 2,
