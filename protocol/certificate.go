@@ -51,7 +51,7 @@ func (c *Certificate) SealedHeader() *SealedHeader {
 
 // GenesisCertificate returns the unsigned certificate of number 0, which the chain ID alone makes valid.
 func (c *Chain) GenesisCertificate() *Certificate {
-	return &Certificate{Header: Header{ChainID: c.ID, TimestampMS: c.Spec.TimestampMS, RegistryHash: c.Spec.RegistryHash, StateRoot: c.Spec.StateRoot}}
+	return &Certificate{Header: Header{ChainID: c.ID, TimestampMS: c.TimestampMS, RegistryHash: c.GetGenesisEpoch().RegistryHash, StateRoot: c.StateRoot}}
 }
 
 // CommitteeTally describes the committee that a certificate names for one bucket.
