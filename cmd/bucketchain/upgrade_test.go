@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -116,10 +117,29 @@ func checkResumedNetwork(t *testing.T) {
 		t.Errorf("the host serves no inclusion list: %v", err)
 	}
 
+	// The archives of releases before 0.3.0 have no open list.
+	if _, err := os.Stat("expected/lists.json"); err == nil {
+		checkOpenList(t)
+	}
+
 	runBinary(t, append(send, "--key", "wallet-key.json", "--passphrase-file", "passphrase", "--to-test-account", "1", "--amount", "100")...)
 	var account struct{ Balance string }
 	if runJSON(t, &account, "wallet", "balance", payment.Recipient, "--dir", "network"); account.Balance != "150" {
 		t.Errorf("the recipient's balance is %s, expected 150", account.Balance)
 	}
 	runBinary(t, "audit", "--dir", "network", "--history", "history.jsonl")
+}
+
+// checkOpenList requires that the list that was open at the stop keeps its deadline, and that the wallet's pending payment is its transfer.
+func checkOpenList(t *testing.T) {
+	var released api.InclusionListPage
+	requireSuccess(t, json.Unmarshal([]byte(readFile(t, "expected/lists.json")), &released))
+	openList := released.InclusionLists[len(released.InclusionLists)-1]
+	runBinary(t, "wallet", "send", "--dir", "network", "--test-account", "9", "--to-test-account", "8", "--amount", "70", "--id", "pending-order", "--receipt", "pending-receipt.bin")
+	var receipt protocol.Receipt
+	requireSuccess(t, protocol.Decode([]byte(readFile(t, "pending-receipt.bin")), &receipt))
+	header := &receipt.Certificate.Header
+	if id := receipt.Proof.Transfer.ComputeID(header.ChainID); id != openList.TransactionIDs[0] || header.Number > openList.Deadline {
+		t.Errorf("the pending payment is transfer %s in block %d, expected %s by block %d", id, header.Number, openList.TransactionIDs[0], openList.Deadline)
+	}
 }

@@ -20,15 +20,17 @@ async function changeValue<T>(storage: MemoryStorage, key: string, codec: Codec<
   await stored.write(change((await stored.read()) ?? assert.fail(`${key} is not stored`)));
 }
 
-test('a storage that release 0.2.0 wrote keeps its closed, open and queued payments', async (context) => {
-  const { network, storage } = loadFixture(context, 2);
-  const wallet = await openWallet(network, { storage });
-  const keys = ['closed', 'open', 'queued'];
-  assert.deepEqual([await Promise.all(keys.map(async (key) => (await wallet.getPayment(key))?.state)), network.requestLog], [['final', 'pending', 'queued'], []]);
-  assert.deepEqual((await wallet.resumePayments()).map(({ state }) => state), ['final', 'final']);
-  for (const idempotencyKey of keys) assert.equal((await wallet.send({ ...REQUEST, idempotencyKey })).state, 'final');
-  assert.equal(network.getBalance(0), 960n);
-});
+for (const [release, version, finalBalance] of [['0.2.0', 2, 960n], ['0.3.0', 3, 970n]] as const) {
+  test(`a storage that release ${release} wrote keeps its closed, open and queued payments`, async (context) => {
+    const { network, storage } = loadFixture(context, version);
+    const wallet = await openWallet(network, { storage });
+    const keys = ['closed', 'open', 'queued'];
+    assert.deepEqual([await Promise.all(keys.map(async (key) => (await wallet.getPayment(key))?.state)), network.requestLog], [['final', 'pending', 'queued'], []]);
+    assert.deepEqual((await wallet.resumePayments()).map(({ state }) => state), ['final', 'final']);
+    for (const idempotencyKey of keys) assert.equal((await wallet.send({ ...REQUEST, idempotencyKey })).state, 'final');
+    assert.equal(network.getBalance(0), finalBalance);
+  });
+}
 
 test('a storage of release 0.2.0 waits for its own reservation, because it may be a copy whose original signed under that', async (context) => {
   const { network, storage, heldTransfers } = loadFixture(context, '2-reservation');
