@@ -1,0 +1,38 @@
+//go:build !purego
+
+package protocol
+
+import (
+	"sync"
+
+	"github.com/sitarapay/bucketchain/protocol/internal/ed25519ifma"
+)
+
+// vectorVerifier needs AVX-512 IFMA. Its group sizes are multiples of its 8 lanes.
+var vectorVerifier = &batchVerifier{
+	minBatchSize: 2, groupSizes: []int{128, 16},
+	equations: sync.Pool{New: func() any { return &vectorEquation{} }},
+}
+
+func selectVerifier() *batchVerifier {
+	if ed25519ifma.IsSupported {
+		return vectorVerifier
+	}
+	return portableVerifier
+}
+
+type vectorEquation struct{ batch ed25519ifma.Batch }
+
+func (e *vectorEquation) decode(chainID Hash, transfers []*Transfer, ids []Hash) {
+	e.batch.Reset()
+	for index, transfer := range transfers {
+		e.batch.Add((*[32]byte)(&transfer.Sender), (*[64]byte)(&transfer.Signature), (*[32]byte)(&ids[index]))
+	}
+	// A transfer's message ends with its ID, so the rest is shared.
+	message := buildTransferMessage(chainID, Hash{})
+	e.batch.Decode(message[:len(message)-len(Hash{})])
+}
+
+func (e *vectorEquation) isDecoded(index int) bool { return e.batch.IsDecoded(index) }
+
+func (e *vectorEquation) check(start, end int) bool { return e.batch.CheckEquation(start, end) }
