@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
@@ -13,8 +14,9 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// signatureChunkSize makes one goroutine's share of the signatures last about 3 ms.
-const signatureChunkSize = 128
+// Each core gets an equal share of the signatures, within these limits. A signature costs half as much again in a
+// chunk of the minimum size as in one of the maximum size.
+const minSignatureChunkSize, maxSignatureChunkSize = 128, 2048
 
 // ErrNotReproduced reports a block whose execution gives another header.
 var ErrNotReproduced = errors.New("execution does not reproduce the header")
@@ -113,7 +115,8 @@ func VerifyTransfers(chain *protocol.Chain, transfers []protocol.Transfer) error
 	if len(transfers) == 0 {
 		return nil
 	}
-	return parallel.RunChunks(len(transfers), signatureChunkSize, func(start, end int) error {
+	chunkSize := min(max(len(transfers)/runtime.GOMAXPROCS(0)+1, minSignatureChunkSize), maxSignatureChunkSize)
+	return parallel.RunChunks(len(transfers), chunkSize, func(start, end int) error {
 		_, errs := chain.VerifyTransfers(transfers[start:end])
 		for offset, err := range errs {
 			if err != nil {
