@@ -41,9 +41,10 @@ type Aggregator struct {
 	config     Config
 	chain      *protocol.Chain
 	headerHash protocol.Hash
-	startTime  time.Time
-	sequence   uint64 // From Responsiveness.assignSequence.
-	firstDraw  *protocol.Draw
+	// votingStartTime is the later of sealTime and the time of the parent's certificate.
+	sealTime, votingStartTime time.Time
+	sequence                  uint64 // From Responsiveness.assignSequence.
+	firstDraw                 *protocol.Draw
 
 	// descriptors is nil until SetDescriptors.
 	descriptors []protocol.Descriptor
@@ -61,13 +62,16 @@ type Aggregator struct {
 
 // New starts the aggregation. Call it when the seal is known: backup timers scale with the time since then.
 func New(config Config) *Aggregator {
-	chain := config.Verifier.chain
+	chain, now := config.Verifier.chain, config.Verifier.loop.Now()
 	return &Aggregator{
 		config: config, chain: chain, headerHash: config.Sealed.Header.Hash(), sequence: config.Responsiveness.assignSequence(),
-		startTime: config.Verifier.loop.Now(), firstDraw: config.Committees.Draw(0),
+		sealTime: now, votingStartTime: now, firstDraw: config.Committees.Draw(0),
 		buffered: make([][]hintedVote, len(chain.Hosts)), hasVoted: make([]bool, len(chain.Hosts)),
 	}
 }
+
+// RecordParentCertificate tells that the parent has become final after the seal. Hosts could not vote until now.
+func (a *Aggregator) RecordParentCertificate() { a.votingStartTime = a.config.Verifier.loop.Now() }
 
 // SetDescriptors gives the committees of large buckets more time before their backups are requested.
 func (a *Aggregator) SetDescriptors(descriptors []protocol.Descriptor) { a.descriptors = descriptors }
@@ -100,7 +104,7 @@ func (a *Aggregator) RemoveListSet(listSet protocol.ListSet) {
 }
 
 // PredictBackups returns the backups to request together with the first draw's votes for listSet, which it adds.
-// For each bucket whose first committee lacks a responsive quorum, that is the first draw that has one.
+// For each bucket whose first committee lacks a responsive quorum with a margin, that is a draw that has one.
 func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []wire.Committee {
 	a.AddListSet(listSet)
 	tally := a.findTally(listSet.Hash())
@@ -191,7 +195,7 @@ func (a *Aggregator) observeHost(host int) {
 	a.config.Responsiveness.recordVote(host, a.sequence)
 	a.votedCheckerCount += int(a.chain.Hosts[host].CheckerCount)
 	if !hadQuorum && a.votedCheckerCount >= a.chain.PoolQuorum() {
-		loop.After(2*a.getTimerInterval(), func() {
+		loop.After(2*a.getTimerInterval(a.sealTime), func() {
 			a.isObserved = true
 			a.config.Responsiveness.recordDeadline(a.sequence)
 		})

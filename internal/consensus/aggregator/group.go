@@ -11,6 +11,8 @@ import (
 const (
 	minBatchSize = 64
 	maxBatchSize = 128
+	// backupBatchSize makes the quorum of a backup committee, 134 of 200, one verification. Many of them complete together.
+	backupBatchSize = 256
 )
 
 // hostSlot holds one host's votes in one group: at most three, however many it sends.
@@ -42,10 +44,10 @@ type group struct {
 	slots        map[int]*hostSlot
 	pendingSlots []*hostSlot
 	// completeSlots holds the pending votes that cover their whole host, and so are never replaced.
-	completeSlots []*hostSlot
-	batches       []*verifiedBatch
-	flushJobCount int
-	isClosed      bool
+	completeSlots      []*hostSlot
+	batches            []*verifiedBatch
+	flushJobCount      int
+	isBackup, isClosed bool
 }
 
 // newGroup returns an empty group. If draw is not nil, its counts are also kept per bucket.
@@ -119,7 +121,7 @@ func (g *group) flush() {
 		// Replacing a verified vote returns the rest of its batch to pendingSlots, to be verified in this flush.
 		for i := 0; i < len(g.pendingSlots); i++ {
 			if slot := g.pendingSlots[i]; slot.pending != nil && !g.verifier.isSuspect[slot.host] {
-				g.dissolve(slot.batch)
+				g.invalidateBatch(slot.batch)
 			}
 		}
 		slots := g.pendingSlots
@@ -144,8 +146,10 @@ func (g *group) submit(slots []*hostSlot, kind jobKind) {
 		}
 	}
 	batchSize := maxBatchSize
-	if kind == jobFlush {
-		// Splitting pays only while workers are idle: many backup committees flush at about the same time.
+	if g.isBackup {
+		batchSize = backupBatchSize
+	} else if kind == jobFlush {
+		// Splitting pays only while workers are idle.
 		idleCount := max(g.verifier.workerCount-g.verifier.runningCount-len(g.verifier.batchQueue), 1)
 		batchSize = min(max((len(votes)-1)/idleCount+1, minBatchSize), maxBatchSize)
 	}
@@ -157,8 +161,8 @@ func (g *group) submit(slots []*hostSlot, kind jobKind) {
 	}
 }
 
-// dissolve stops counting batch, which may be nil, as verified, and makes its votes pending again.
-func (g *group) dissolve(batch *verifiedBatch) {
+// invalidateBatch stops counting batch, which may be nil, as verified, and makes its votes pending again.
+func (g *group) invalidateBatch(batch *verifiedBatch) {
 	if batch == nil {
 		return
 	}
@@ -178,7 +182,7 @@ func (g *group) dissolve(batch *verifiedBatch) {
 func (g *group) takeSuspectVote(slot *hostSlot) *batchJob {
 	// A suspect may replace its vote only if that disturbs no other host's.
 	if slot.pending != nil && slot.batch != nil && len(slot.batch.votes) == 1 {
-		g.dissolve(slot.batch)
+		g.invalidateBatch(slot.batch)
 	}
 	slot.isSuspectQueued = false
 	if slot.pending == nil || slot.active != nil {

@@ -8,20 +8,23 @@ import (
 )
 
 const (
-	// The timer interval is a quarter of the time from the seal to the pool quorum, within these bounds.
+	// A timer interval is a quarter of the time that the pool quorum took, within these bounds.
 	minTimerInterval = 25 * time.Millisecond
 	maxTimerInterval = 150 * time.Millisecond
-	// answerTicks is the number of intervals that a committee with enough voting hosts is given, which is
-	// about as long as the first draw took. It doubles after every third retry, up to maxAnswerTicks.
-	answerTicks    = 4
-	maxAnswerTicks = 16
+	// answerIntervals is the timeout of a committee with enough voting hosts, in intervals that are measured from the
+	// seal. That is about as long as the first draw took. It doubles after every third retry, up to maxAnswerIntervals.
+	answerIntervals    = 4
+	maxAnswerIntervals = 16
 	// assumedHostRate is the payload bytes per second that a one-core host relays and verifies. A committee is given
 	// that time too: small buckets make the pool quorum early, and a needless backup of a large one slows every host.
 	assumedHostRate = 5 << 20
-	// marginDivisor gives the responsive members that a backup should have beyond its quorum: 3 of 200.
-	marginDivisor = 64
-	// marginDrawCount is the number of draws with a bare quorum after which the first of them is accepted.
-	marginDrawCount = 4
+	// A first committee gets a backup with the header unless it has a 64th of its size in spare responsive members:
+	// 3 of 200. With fewer, one stalled member costs a second round.
+	firstMarginDivisor = 64
+	// A backup is the first draw with a 28th of its size in spare members, 7 of 200, or the best of candidateDrawCount
+	// draws with a quorum. Each further draw in a certificate costs every phone a shuffle and a pairing.
+	backupMarginDivisor = 28
+	candidateDrawCount  = 4
 )
 
 // bucketPlan records the backups requested for one bucket.
@@ -31,8 +34,8 @@ type bucketPlan struct {
 	// awaitedDraws holds the draws of the latest request.
 	awaitedDraws []uint32
 	retryCount   int
-	// retryTick is the tick at which the awaited committees have had enough time.
-	retryTick int
+	// retryTime is the planner's elapsed time at which the awaited committees have had enough time.
+	retryTime time.Duration
 }
 
 // planner chooses the backup committees of one list set. It always takes the lowest suitable draw, so
@@ -43,38 +46,37 @@ type planner struct {
 	plans       []bucketPlan
 	highestDraw uint32
 
-	interval    time.Duration
-	tick        int
+	// tickInterval excludes the wait for the parent's certificate, so that one late block does not delay the
+	// backups of its child. answerInterval includes it, because the buckets were relayed during that wait.
+	tickInterval, answerInterval time.Duration
+	// elapsed is the time since the pool quorum.
+	elapsed     time.Duration
 	cancelTimer func()
 }
 
 func newPlanner(tally *listSetTally) *planner {
-	p := &planner{tally: tally, aggregator: tally.aggregator, plans: make([]bucketPlan, tally.aggregator.chain.BucketCount)}
-	for bucket := range p.plans {
-		p.plans[bucket].retryTick = answerTicks
-	}
-	return p
+	return &planner{tally: tally, aggregator: tally.aggregator, plans: make([]bucketPlan, tally.aggregator.chain.BucketCount)}
 }
 
-func (a *Aggregator) getTimerInterval() time.Duration {
-	return min(max(a.config.Verifier.loop.Now().Sub(a.startTime)/4, minTimerInterval), maxTimerInterval)
+func (a *Aggregator) getTimerInterval(startTime time.Time) time.Duration {
+	return min(max(a.config.Verifier.loop.Now().Sub(startTime)/4, minTimerInterval), maxTimerInterval)
 }
 
 func (p *planner) wasRequested(draw, bucket uint32) bool {
 	return p.plans[bucket].requestedDraws>>draw&1 == 1
 }
 
-// predict returns one backup for each bucket whose first committee lacks a responsive quorum.
+// predict returns one backup for each bucket whose first committee lacks a responsive quorum with a margin.
 func (p *planner) predict() []wire.Committee {
-	expected, expectedCount := p.getExpectedCheckers(p.aggregator.config.Responsiveness.IsResponsive)
+	expected, expectedCount := p.getExpectedCheckers(p.aggregator.config.Responsiveness.selectExpectedHosts(p.aggregator.chain))
 	if expectedCount < p.aggregator.chain.PoolQuorum() {
-		// Either no certificate is possible or the record is wrong. In both cases backups only add load.
+		// No certificate is possible, so backups only add load.
 		return nil
 	}
 	var requests []wire.Committee
 	for bucket := range p.aggregator.chain.BucketCount {
 		plan := &p.plans[bucket]
-		if len(plan.awaitedDraws) == 0 && p.getSurplus(0, bucket, expected) < 0 {
+		if len(plan.awaitedDraws) == 0 && p.getSurplus(0, bucket, expected) < p.getMargin(bucket, firstMarginDivisor) {
 			p.awaitNextDraw(bucket, expected)
 		}
 		requests = appendRequests(requests, bucket, plan.awaitedDraws)
@@ -85,7 +87,10 @@ func (p *planner) predict() []wire.Committee {
 // start starts the timer, once. The caller waits for a pool quorum, without which no backup can help.
 func (p *planner) start() {
 	if p.cancelTimer == nil && p.aggregator.chain.MaxDraws > 1 {
-		p.interval = p.aggregator.getTimerInterval()
+		p.tickInterval, p.answerInterval = p.aggregator.getTimerInterval(p.aggregator.votingStartTime), p.aggregator.getTimerInterval(p.aggregator.sealTime)
+		for bucket := range p.plans {
+			p.plans[bucket].retryTime = answerIntervals * p.answerInterval
+		}
 		p.scheduleTick()
 	}
 }
@@ -97,8 +102,8 @@ func (p *planner) stop() {
 }
 
 func (p *planner) scheduleTick() {
-	p.cancelTimer = p.aggregator.config.Verifier.loop.After(p.interval, func() {
-		p.tick++
+	p.cancelTimer = p.aggregator.config.Verifier.loop.After(p.tickInterval, func() {
+		p.elapsed += p.tickInterval
 		p.scheduleTick()
 		if requests := p.planRetries(); len(requests) > 0 {
 			p.aggregator.config.RequestBackups(p.tally.listSet, requests)
@@ -113,7 +118,7 @@ func (p *planner) planRetries() []wire.Committee {
 	var requests []wire.Committee
 	for bucket := range p.aggregator.chain.BucketCount {
 		plan := &p.plans[bucket]
-		isInTime := p.tick < plan.retryTick+p.countPayloadTicks(bucket)
+		isInTime := p.elapsed < plan.retryTime+p.getPayloadTime(bucket)
 		if _, ok := p.tally.findQuorum(bucket, getClaimed); ok || isInTime && p.canReachQuorum(bucket, expected) {
 			continue
 		}
@@ -124,13 +129,13 @@ func (p *planner) planRetries() []wire.Committee {
 		for range drawCount {
 			p.awaitNextDraw(bucket, expected)
 		}
-		if len(plan.awaitedDraws) == 0 && plan.triedDraws != 0 && p.tick >= plan.retryTick {
+		if len(plan.awaitedDraws) == 0 && plan.triedDraws != 0 && p.elapsed >= plan.retryTime {
 			// Requests or votes may have been lost, so start again from the lowest draw.
 			plan.triedDraws = 0
 			p.awaitNextDraw(bucket, expected)
 		}
 		if len(plan.awaitedDraws) > 0 {
-			plan.retryTick = p.tick + min(answerTicks<<min(plan.retryCount/3, 8), maxAnswerTicks)
+			plan.retryTime = p.elapsed + min(time.Duration(answerIntervals)<<min(plan.retryCount/3, 8), maxAnswerIntervals)*p.answerInterval
 			plan.retryCount++
 			requests = appendRequests(requests, bucket, plan.awaitedDraws)
 		}
@@ -138,11 +143,15 @@ func (p *planner) planRetries() []wire.Committee {
 	return requests
 }
 
-func (p *planner) countPayloadTicks(bucket uint32) int {
+func (p *planner) getPayloadTime(bucket uint32) time.Duration {
 	if p.aggregator.descriptors == nil {
 		return 0
 	}
-	return int(time.Duration(p.aggregator.descriptors[bucket].PayloadSize) * time.Second / assumedHostRate / p.interval)
+	return (time.Duration(p.aggregator.descriptors[bucket].PayloadSize) * time.Second / assumedHostRate).Truncate(p.tickInterval)
+}
+
+func (p *planner) getMargin(bucket uint32, divisor int) int {
+	return len(p.aggregator.firstDraw.Committee(bucket)) / divisor
 }
 
 func (p *planner) canReachQuorum(bucket uint32, expected []bool) bool {
@@ -158,19 +167,18 @@ func (p *planner) canReachQuorum(bucket uint32, expected []bool) bool {
 // margin, to the bucket's awaited draws. If there is none, it does nothing.
 func (p *planner) awaitNextDraw(bucket uint32, expected []bool) {
 	plan := &p.plans[bucket]
-	margin := len(p.aggregator.firstDraw.Committee(bucket)) / marginDivisor
-	chosen, bareCount := uint32(0), 0
-	for draw := uint32(1); draw < p.aggregator.chain.MaxDraws && bareCount < marginDrawCount; draw++ {
+	margin := p.getMargin(bucket, backupMarginDivisor)
+	chosen, chosenSurplus, candidateCount := uint32(0), -1, 0
+	for draw := uint32(1); draw < p.aggregator.chain.MaxDraws && chosenSurplus < margin && candidateCount < candidateDrawCount; draw++ {
 		if plan.triedDraws>>draw&1 == 1 {
 			continue
 		}
-		if surplus := p.getSurplus(draw, bucket, expected); surplus >= margin {
-			chosen = draw
-			break
-		} else if surplus >= 0 {
-			if bareCount++; bareCount == 1 {
-				chosen = draw
-			}
+		surplus := p.getSurplus(draw, bucket, expected)
+		if surplus > chosenSurplus {
+			chosen, chosenSurplus = draw, surplus
+		}
+		if surplus >= 0 {
+			candidateCount++
 		}
 	}
 	if chosen > 0 {

@@ -24,6 +24,8 @@ const (
 	faultInvalid      hostFault = "invalid signatures"
 	// faultSelective votes only in the first draw, and only in the buckets that it cannot stall.
 	faultSelective hostFault = "selective"
+	// faultSilentWithStalls also delays a random 1% of the other hosts by 300 ms in each block.
+	faultSilentWithStalls hostFault = "silent with stalls"
 )
 
 // blockOutcome describes one simulated block.
@@ -38,14 +40,21 @@ func isFaultyHost(host int) bool { return host%10 < 3 }
 func (f *fixture) runBlock(fault hostFault) (outcome blockOutcome) {
 	f.sealBlock()
 	aggregator, start := f.aggregator, f.scheduler.Elapsed()
+	isStalled := make([]bool, len(f.chain.Hosts))
+	for host := 0; fault == faultSilentWithStalls && host < len(isStalled); host++ {
+		isStalled[host] = f.scheduler.Random().IntN(100) == 0
+	}
 	send := func(host int, vote *protocol.Vote) {
 		delay := f.scheduler.DrawDuration(60*time.Millisecond, 100*time.Millisecond)
 		if f.hasShortBlocks {
 			delay /= 5
 		}
+		if isStalled[host] {
+			delay += 300 * time.Millisecond
+		}
 		if isFaultyHost(host) {
 			switch fault {
-			case faultDisconnected, faultSilent:
+			case faultDisconnected, faultSilent, faultSilentWithStalls:
 				return
 			case faultSlow:
 				delay += 300 * time.Millisecond
@@ -144,6 +153,56 @@ func TestEveryBlockIsCertifiedWithThirtyPercentOfStakeFaulty(t *testing.T) {
 				t.Fatalf("expected at most %v, and backups only with a fault", condition.limit)
 			}
 		})
+	}
+}
+
+func TestStalledMembersOfThinCommitteesRarelyCostASecondRound(t *testing.T) {
+	f := newFixture(t, 1, 1000, 20, 100)
+	f.runBlock(faultSilent)
+	count, slowCount, requestCount, backupCount := max(*blockCount, 20), 0, 0, 0
+	for range count {
+		outcome := f.runBlock(faultSilentWithStalls)
+		if requestCount, backupCount = requestCount+outcome.requestCount, backupCount+outcome.backupCount; outcome.latency > 120*time.Millisecond {
+			slowCount++
+		}
+	}
+	t.Logf("%d of %d blocks needed a second round; per block %d backups requested, %d used", slowCount, count, requestCount/count, backupCount/count)
+	if slowCount > count/2 {
+		t.Fatal("expected a second round in at most half of the blocks")
+	}
+}
+
+func TestPredictionContinuesAfterABlockInWhichNoPoolQuorumWasTimely(t *testing.T) {
+	f := newFixture(t, 1, 100, 200, 100)
+	f.runBlock(faultSilent)
+	// Hosts 3 to 9 miss the deadline of one block, which leaves 63 responsive hosts.
+	sequence := f.responsiveness.assignSequence()
+	for host := 10; host < 100; host++ {
+		if !isFaultyHost(host) {
+			f.responsiveness.recordVote(host, sequence)
+		}
+	}
+	f.responsiveness.recordDeadline(sequence)
+	if outcome := f.runBlock(faultSilent); outcome.latency > 110*time.Millisecond {
+		t.Fatalf("the block took %v, expected one round of at most 110 ms", outcome.latency)
+	}
+}
+
+func TestWaitForTheParentDoesNotDelayTheFirstBackup(t *testing.T) {
+	f := newFixture(t, 1, 10, 2000, 100)
+	f.sealBlock()
+	f.scheduler.RunFor(time.Second)
+	f.aggregator.RecordParentCertificate()
+	for host := range 7 {
+		f.addVote(f.makeCompleteVote(host))
+	}
+	requestCount := 0
+	f.onRequest = func([]wire.Committee) { requestCount++ }
+	if f.scheduler.RunFor(minTimerInterval + time.Millisecond); requestCount != 1 {
+		t.Fatalf("%d requests after %v, expected 1", requestCount, minTimerInterval)
+	}
+	if f.scheduler.RunFor(answerIntervals*maxTimerInterval - minTimerInterval); requestCount != 1 {
+		t.Fatalf("%d requests, expected no retry before the time that the first draw took", requestCount)
 	}
 }
 

@@ -1,5 +1,12 @@
 package aggregator
 
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
 // Responsiveness remembers, across heights, which hosts are expected to vote in time: those that are connected, and
 // voted in time on the latest block whose deadline has passed, or on a later one. Aggregators record both events.
 type Responsiveness struct {
@@ -22,6 +29,26 @@ func (r *Responsiveness) SetConnected(host int, isConnected bool) {
 // IsResponsive reports whether host is expected to vote in time.
 func (r *Responsiveness) IsResponsive(host int) bool {
 	return !r.isDisconnected[host] && r.votedSequences[host] >= r.expiredSequence
+}
+
+// selectExpectedHosts returns a predicate for the connected hosts that voted in time within the fewest recent blocks
+// that give a pool quorum. With 30% of the stake absent, a few late hosts leave the responsive ones short of one.
+func (r *Responsiveness) selectExpectedHosts(chain *protocol.Chain) func(host int) bool {
+	var connected []int
+	for host, isDisconnected := range r.isDisconnected {
+		if !isDisconnected {
+			connected = append(connected, host)
+		}
+	}
+	slices.SortFunc(connected, func(first, second int) int { return cmp.Compare(r.votedSequences[second], r.votedSequences[first]) })
+	oldestSequence, checkerCount := r.expiredSequence, 0
+	for _, host := range connected {
+		if checkerCount >= chain.PoolQuorum() {
+			break
+		}
+		oldestSequence, checkerCount = min(oldestSequence, r.votedSequences[host]), checkerCount+int(chain.Hosts[host].CheckerCount)
+	}
+	return func(host int) bool { return !r.isDisconnected[host] && r.votedSequences[host] >= oldestSequence }
 }
 
 // assignSequence numbers the blocks in the order of their seals.

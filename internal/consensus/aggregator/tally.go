@@ -83,6 +83,7 @@ func (t *listSetTally) admitBackupVote(host int, vote *protocol.Vote) *group {
 	}
 	if target == nil {
 		target = newGroup(a.config.Verifier, t.buildMessage(vote.Draw), nil, t.advance)
+		target.isBackup = true
 		t.backups[bucket] = append(t.backups[bucket], backupGroup{target, vote.Draw})
 	}
 	return target

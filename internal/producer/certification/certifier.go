@@ -110,6 +110,11 @@ func New(options Options) *Certifier {
 func (c *Certifier) Advance(height uint64) {
 	c.height = height
 	c.Recorder.Advance(height)
+	for _, block := range c.sealedBlocks {
+		if block.instance != nil && block.sealed.Header.Height == height {
+			block.aggregator.RecordParentCertificate()
+		}
+	}
 	c.sealedBlocks = slices.DeleteFunc(c.sealedBlocks, func(block *sealedBlock) bool {
 		isOld := block.sealed.Header.Height+keptHeightCount < height
 		if isOld {
