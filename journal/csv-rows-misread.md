@@ -18,3 +18,19 @@ Refusing every unknown column: payroll files have names. Treating `#` as a comme
 **Cost.** An unquoted amount below 1,000 before a three-digit memo, ID or ignored value is refused in a comma-separated file, since nothing tells it from one number. The message names the ways out.
 
 **Tests.** `TestBatchFileIsReadAsWrittenOrRefusedByLine`, `TestTypedBatchIsNeverMisreadInAnyColumnOrder` and `TestAccountAboveTheHeaderIsRefused`.
+
+## Second finding: a split number and an omitted cell cancel out
+
+`3,400,inv-9,ADDRESS` under `amount,id,department,recipient` paid 3. The first fix asked only whether the cells after the amount could have moved to the right,
+and an address in its own column seemed to exclude that. An omitted `department` moves it back. The amount can also be the tail of a split number, or move because
+an ignored column was split, so a third special case would not have been the last.
+
+`readings.go` replaces the check. It matches the cells to the header in every way that a typist can cause: a number or an ignored value may span cells, and a column that is not
+required may be omitted. If any reading has another amount, the file is refused. A row with every cell and no possible split takes one comparison.
+
+**Rejected.** Letting a required column be omitted too. `1,500,ADDRESS` under `id,amount,recipient` would then be ambiguous, and that is the most ordinary file there is.
+So a row that lacks its ID *and* has a split amount is still misread.
+
+**Cost.** `Ann,1,500,ADDRESS` under `name,id,amount,recipient` is refused until its amount is quoted, since it may be order `Ann` of 1,500.
+
+**Test.** `TestSplitNumbersAndOmittedCellsNeverChangeAnAmount` draws 3,000 rows over every order of three to six columns.

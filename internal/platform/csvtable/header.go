@@ -75,7 +75,7 @@ func (h *header) checkNames(columns []Column) error {
 	return nil
 }
 
-func (h *header) fillRow(row *Row, fields []string) error {
+func (h *header) checkValues(row *Row, fields []string) error {
 	if len(fields) > len(h.names) {
 		return &Error{Line: row.Line, Message: fmt.Sprintf("row %.200q has %d values, but the header has %d columns; write numbers without separators, and quote a value that contains %q",
 			strings.Join(fields, string(h.delimiter)), len(fields), len(h.names), h.delimiter)}
@@ -86,6 +86,5 @@ func (h *header) fillRow(row *Row, fields []string) error {
 				strings.Join(fields, string(h.delimiter)), column.Name)}
 		}
 	}
-	row.fields = fields
 	return nil
 }

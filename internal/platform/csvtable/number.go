@@ -2,7 +2,6 @@ package csvtable
 
 import (
 	"errors"
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -20,10 +19,9 @@ var (
 		ambiguousPattern,
 	}
 	// ambiguousPattern matches 1.234 and 1,234, which may each be a fraction or 1234.
-	ambiguousPattern   = regexp.MustCompile(`^([1-9]\d{0,2}[.,]\d{3})$`)
-	splitNumberPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2}(,\d{2,3})*,\d{3}(\.\d+)?(,|$)`)
-	scientificPattern  = regexp.MustCompile(`^\d+([.,]\d+)?[eE][+-]?\d+$`)
-	nonDigitPattern    = regexp.MustCompile(`\D`)
+	ambiguousPattern  = regexp.MustCompile(`^([1-9]\d{0,2}[.,]\d{3})$`)
+	scientificPattern = regexp.MustCompile(`^\d+([.,]\d+)?[eE][+-]?\d+$`)
+	nonDigitPattern   = regexp.MustCompile(`\D`)
 )
 
 // separatorUse tracks the meaning of a comma or a period in one column.
@@ -39,8 +37,8 @@ type separatorUse struct {
 func (r *Row) ParseUint(column string) (uint64, error) {
 	position := r.findColumn(column)
 	text := strings.TrimPrefix(r.GetText(column), "+")
-	if joined := r.findSplitNumber(position); joined != "" {
-		return 0, r.NewError(column, fmt.Sprintf("may be the start of %s; write that number without separators, or, if these are two values, quote %s or make it the last column", joined, column))
+	if err := r.checkReadings(position); err != nil {
+		return 0, err
 	}
 	value, err := strconv.ParseUint(text, 10, 64)
 	for index := 0; errors.Is(err, strconv.ErrSyntax) && index < len(wholeNumberPatterns); index++ {
@@ -63,32 +61,12 @@ func (r *Row) ParseUint(column string) (uint64, error) {
 
 // ParseUint is Row.ParseUint for a single value, such as a flag's. The error starts with name.
 func ParseUint(name, text string) (uint64, error) {
-	row := Row{columns: []Column{{Name: name}}, header: &header{fieldIndexes: []int{0}}, fields: []string{strings.TrimSpace(text)}, separatorUses: make([][2]separatorUse, 1)}
+	row := Row{columns: []Column{{Name: name}}, header: &header{names: []string{name}, fieldIndexes: []int{0}}, fields: []string{strings.TrimSpace(text)}, separatorUses: make([][2]separatorUse, 1)}
 	value, err := row.ParseUint(name)
 	if failure, ok := errors.AsType[*Error](errors.Join(err, row.checkSeparators())); ok {
 		return 0, errors.New(failure.Message)
 	}
 	return value, nil
-}
-
-// findSplitNumber returns the number, such as 12,500 without quotes, that a column may form with the values after it.
-// Those values must then have shifted to the right, which a missing required value, or a number or address in its own column, excludes.
-func (r *Row) findSplitNumber(position int) string {
-	index := r.header.fieldIndexes[position]
-	if r.header.delimiter != ',' || index+1 == len(r.fields) || len(r.fields[index]) > len("+999") {
-		return ""
-	}
-	for other, column := range r.columns {
-		if otherIndex := r.header.fieldIndexes[other]; otherIndex > index && !column.IsOptional && (column.Kind != Text || otherIndex+1 == len(r.fields)) {
-			return ""
-		}
-	}
-	joined := strings.TrimSuffix(splitNumberPattern.FindString(strings.Join(r.fields[index:], ",")), ",")
-	// A quote separates the first two groups in the source.
-	if joined == "" || !strings.Contains(strings.Join(strings.Fields(string(r.source)), ""), r.fields[index]+","+r.fields[index+1]) {
-		return ""
-	}
-	return joined
 }
 
 func (r *Row) recordSeparators(position int, integer, fraction string) {

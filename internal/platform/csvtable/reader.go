@@ -99,12 +99,14 @@ func Read(input io.Reader, columns []Column, visit func(*Row) error) error {
 		if slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") && isDataRow(field, columns) }) {
 			return &Error{Line: row.Line, Message: `a quoted value continues on the next line and contains another row; remove the stray quotes, or write a single quote as """"`}
 		}
-		if fields = trimFields(fields); len(fields) == 0 {
+		values := trimFields(fields)
+		if len(values) == 0 {
 			continue
 		}
-		if err := header.fillRow(&row, fields); err != nil {
+		if err := header.checkValues(&row, values); err != nil {
 			return err
 		}
+		row.fields = fields[:min(len(fields), len(header.names))]
 		if err := visit(&row); err != nil {
 			return err
 		}

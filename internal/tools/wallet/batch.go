@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/sitarapay/bucketchain/client"
@@ -36,6 +38,9 @@ func ReadBatchFile(path string, template client.PaymentRequest) (requests []clie
 		if !utf8.ValidString(request.IdempotencyKey + " " + request.Memo) {
 			return row.NewError("id", "or its memo is not UTF-8; save the file as UTF-8 CSV")
 		}
+		if HasControlCharacter(request.IdempotencyKey) {
+			return row.NewError("id", "has a control character; remove it")
+		}
 		if request.Recipient, err = protocol.ParseChecksummedAddress(row.GetText("recipient")); err != nil {
 			return fmt.Errorf("%w: %w", row.NewError("recipient", "is not accepted as an address"), err)
 		}
@@ -50,6 +55,11 @@ func ReadBatchFile(path string, template client.PaymentRequest) (requests []clie
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return requests, nil
+}
+
+// HasControlCharacter reports whether a client would take id for binary data, and so for another order than the one that it looks like.
+func HasControlCharacter(id string) bool {
+	return strings.ContainsFunc(id, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) })
 }
 
 // BatchView is the printed form of a batch's payments, without their receipts.

@@ -1,6 +1,8 @@
 package wallet_test
 
 import (
+	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +17,12 @@ import (
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
+
+func init() {
+	if err := errors.Join(flag.Set("rapid.seed", "1"), flag.Set("rapid.checks", "3000")); err != nil {
+		panic(err)
+	}
+}
 
 var payee = protocol.Address{1}.String()
 
@@ -42,6 +50,13 @@ func TestBatchFileIsReadAsWrittenOrRefusedByLine(t *testing.T) {
 		"ID,Recipient,Amount,Memo (optional)\na,PAYEE,1,x\n":         `line 1: the column "memo_(optional)" would be ignored`,
 		"id,recipient,amount,Note\na,PAYEE,1,x\n":                    `line 1: the column "note" would be ignored`,
 		"id,recipient,amount,memo,Memo\na,PAYEE,1,,x\n":              "line 1: the header has the column memo twice",
+		"amount,id,department,recipient\n3,400,inv-9,PAYEE\n":        `line 2: amount "3" may be the start of 3,400`,
+		"id,department,amount,recipient\ninv-9,3,400,PAYEE\n":        `line 2: amount "400" may belong to another column, in which case amount is 3,400`,
+		"id;recipient;team;amount;memo\na;PAYEE;750;2040\n":          `in which case amount is 750`,
+		"id,recipient,gross,amount,memo\na,PAYEE,12,500,9000\n":      `line 2: amount "500" may belong to another column`,
+		"id,department,amount,recipient\ninv-9,3,\"400\",PAYEE\n":    "[inv-9/400/]",
+		"id,amount,recipient,memo\n1,500,PAYEE,rent\n":               "[1/500/rent]",
+		header + "a\x1a,PAYEE,1\n":                                   "has a control character",
 		"id,recipient,amount,note,memo\na,PAYEE,1,private\n":         "[a/1/]",
 		"id,name,recipient,amount\na,Ann,PAYEE,1\n":                  "[a/1/]",
 		header + "\"a\",\"PAYEE\",\"750\",\"204\"\n":                 "[a/750/204]",
@@ -81,6 +96,41 @@ func TestTypedBatchIsNeverMisreadInAnyColumnOrder(t *testing.T) {
 			t.Fatalf("%q gave %q, expected %q or an error", text, rows, expected)
 		}
 	})
+}
+
+func TestSplitNumbersAndOmittedCellsNeverChangeAnAmount(t *testing.T) {
+	directory := t.TempDir()
+	choices := map[string][]string{
+		"id": {"7", "204", "inv-9"}, "recipient": {"PAYEE"}, "amount": {"3", "750", "2500", "3,400", "1,000,000", "1,25,000"},
+		"memo": {"", "rent", "204", "2040"}, "department": {"", "sales", "12", "500"}, "gross": {"", "900", "12,500"},
+	}
+	check := func(t *rapid.T) {
+		columns := append([]string{"id", "recipient", "amount"}, rapid.SliceOfDistinct(rapid.SampledFrom([]string{"memo", "department", "gross"}), rapid.ID).Draw(t, "other columns")...)
+		columns = rapid.Permutation(columns).Draw(t, "columns")
+		var typed, quoted []string
+		var amount string
+		for _, column := range columns {
+			cell := rapid.SampledFrom(choices[column]).Draw(t, column)
+			if column == "amount" {
+				amount = strings.ReplaceAll(cell, ",", "")
+			}
+			if cell != "" || rapid.Bool().Draw(t, "has delimiter") {
+				typed = append(typed, cell)
+			}
+			if column == "amount" {
+				cell = amount
+			}
+			quoted = append(quoted, `"`+cell+`"`)
+		}
+		header := strings.Join(columns, ",") + "\n"
+		if rows, err := readBatch(directory, header+strings.Join(typed, ",")); err == nil && strings.Split(rows[0], "/")[1] != amount {
+			t.Fatalf("%q under %q gave %q, expected the amount %s or an error", typed, header, rows, amount)
+		}
+		if rows, err := readBatch(directory, header+strings.Join(quoted, ",")); err != nil || strings.Split(rows[0], "/")[1] != amount {
+			t.Fatalf("%q under %q gave %q, %v, expected the amount %s", quoted, header, rows, err, amount)
+		}
+	}
+	rapid.Check(t, check)
 }
 
 func TestAccountAboveTheHeaderIsRefused(t *testing.T) {
