@@ -1,5 +1,5 @@
 // The demo wallet, which spends from the publicly derivable accounts of a test network.
-import { bytesToHex } from '../src/bytes.ts';
+import { bytesToHex, type Hex } from '../src/bytes.ts';
 import { Backoff } from '../src/client/timers.ts';
 import { describeError } from '../src/errors.ts';
 import { createSigner, deriveAddress, deriveTestAccountSeed, type Payment, type PaymentRequest } from '../src/index.ts';
@@ -8,23 +8,44 @@ import { parseInteger } from './input.ts';
 import type { ChainView, StoredItems } from './messages.ts';
 import { callWorker, retryCall, watchUpdates } from './worker-client.ts';
 
-/** Holds the idempotency key and the form's values while a payment is open, so that a reload resumes it. */
-const OPEN_PAYMENT_KEY = 'bucketchain/v1/explorer-payment';
-/** Holds the wallet's storage for as long, so that the resumed payment is the transfer that was signed. */
+/** Holds the tab's `LastPayment`, so that a reload or Back resumes it or shows its outcome. */
+const LAST_PAYMENT_KEY = 'bucketchain/v2/explorer-payment';
+/** Holds the wallet's storage while that payment is open, so that the resumed payment is the transfer that was signed. */
 const ITEMS_KEY = 'bucketchain/v1/explorer-wallet';
 const FIELD_IDS = ['wallet-index', 'wallet-recipient', 'wallet-amount', 'wallet-memo'];
 
+/** What the page shows of a payment. */
+interface PaymentView {
+  state: Payment['state'] | 'error';
+  transferId?: Hex | undefined;
+  blockNumber?: string | undefined;
+  error?: string;
+}
+
+interface LastPayment {
+  chainId: Hex;
+  idempotencyKey: string;
+  /** The values of `FIELD_IDS`. */
+  values: string[];
+  /** Absent while the payment is open. */
+  outcome?: PaymentView;
+}
+
 const readInteger = (id: string, name: string) => parseInteger(findInput(id).value, name);
 const deriveTestAddress = (id: string, name: string) => deriveAddress(createSigner(deriveTestAccountSeed(readInteger(id, name))).publicKey);
-const hasFailed = ({ state }: Payment) => state === 'failed' || state === 'expired' || state === 'replaced' || state === 'unsent';
+const hasFailed = ({ state }: Pick<PaymentView, 'state'>) => state === 'failed' || state === 'expired' || state === 'replaced' || state === 'unsent';
 
-function showPayment(payment: Payment): void {
+function createPaymentView(payment: Payment): PaymentView {
   const { id, state, receipt } = payment;
-  const tone = state === 'final' ? 'good' : hasFailed(payment) ? 'bad' : 'warning';
   // The receipt of a replaced payment is that of the other transfer.
-  const transferId = receipt?.id ?? (hasFailed(payment) ? undefined : id);
+  return { state, transferId: receipt?.id ?? (hasFailed(payment) ? undefined : id), blockNumber: receipt?.block.header.number.toString() };
+}
+
+function showPayment(payment: PaymentView): void {
+  const { state, transferId, blockNumber, error } = payment;
+  const tone = state === 'final' ? 'good' : hasFailed(payment) || state === 'error' ? 'bad' : 'warning';
   const note = state === 'replaced' ? 'Not paid: another payment used this nonce, ' : hasFailed(payment) ? 'Not paid. ' : '';
-  setContent('payment', createBadge(tone, state), ` ${note}`, transferId ? createTransferLink(transferId) : '', ...(receipt ? [' in block ', createBlockLink(receipt.block.header.number)] : []));
+  setContent('payment', createBadge(tone, state), ` ${note}`, error ? createUntrustedText(error) : '', transferId ? createTransferLink(transferId) : '', ...(blockNumber ? [' in block ', createBlockLink(BigInt(blockNumber))] : []));
 }
 
 /** Send stays disabled after a payment, so that a second click cannot pay again. */
@@ -46,12 +67,12 @@ async function showAccount(): Promise<void> {
 }
 
 /** Repeats the request after every error, because the payment may be stored. It throws only if nothing was signed. */
-async function waitForOutcome(index: bigint, request: PaymentRequest): Promise<void> {
+async function waitForOutcome(index: bigint, request: PaymentRequest): Promise<Payment> {
   for (const backoff = new Backoff(); ; await backoff.waitForRetry()) {
     const items = JSON.parse(sessionStorage.getItem(ITEMS_KEY) ?? '{}') as StoredItems;
     const result = await callWorker('sendTestPayment', index, request, items).catch((error: unknown) => setContent('payment', createBadge('warning', 'retrying'), ' ', createUntrustedText(describeError(error))));
     if (typeof result === 'string') throw new Error(result);
-    if (result && (result.state === 'final' || hasFailed(result))) return;
+    if (result && (result.state === 'final' || hasFailed(result))) return result;
   }
 }
 
@@ -65,26 +86,40 @@ function saveItems(items: StoredItems): void {
   void callWorker('confirmItems', failure);
 }
 
-async function sendPayment(idempotencyKey: string, isNewKey: boolean): Promise<void> {
+async function sendPayment(payment: LastPayment, isNewKey: boolean): Promise<void> {
   setFormState('sending');
   setContent('payment', createBadge('neutral', 'signing'));
-  sessionStorage.setItem(OPEN_PAYMENT_KEY, JSON.stringify([idempotencyKey, ...FIELD_IDS.map((id) => findInput(id).value)]));
+  sessionStorage.setItem(LAST_PAYMENT_KEY, JSON.stringify(payment));
+  let outcome: PaymentView;
   try {
     const index = readInteger('wallet-index', 'the account index');
     const recipientText = findInput('wallet-recipient').value;
     const recipient = /^[\d,\s]{1,26}$/.test(recipientText) ? deriveTestAddress('wallet-recipient', 'the recipient index') : recipientText;
-    const request = { idempotencyKey, isNewKey, recipient, amount: readInteger('wallet-amount', 'the amount'), memo: findInput('wallet-memo').value };
-    await waitForOutcome(index, request);
+    const request = { idempotencyKey: payment.idempotencyKey, isNewKey, recipient, amount: readInteger('wallet-amount', 'the amount'), memo: findInput('wallet-memo').value };
+    outcome = createPaymentView(await waitForOutcome(index, request));
   } catch (error) {
-    setContent('payment', createBadge('bad', 'error'), ' ', createUntrustedText(describeError(error)));
+    outcome = { state: 'error', error: describeError(error) };
   }
-  for (const key of [OPEN_PAYMENT_KEY, ITEMS_KEY]) sessionStorage.removeItem(key);
+  sessionStorage.setItem(LAST_PAYMENT_KEY, JSON.stringify({ ...payment, outcome }));
+  sessionStorage.removeItem(ITEMS_KEY);
+  showPayment(outcome);
   setFormState('sent');
   await showAccount();
 }
 
+/** Resumes the tab's last payment, or shows its outcome. A payment of another chain is never signed on this one. */
+function restoreLastPayment(chainId: Hex): void {
+  const payment = JSON.parse(sessionStorage.getItem(LAST_PAYMENT_KEY) ?? 'null') as LastPayment | null;
+  if (!payment) return;
+  FIELD_IDS.forEach((id, index) => (findInput(id).value = payment.values[index] ?? ''));
+  if (payment.chainId === chainId && !payment.outcome) return void sendPayment(payment, false);
+  if (payment.chainId === chainId && payment.outcome) showPayment(payment.outcome);
+  else setContent('payment', createBadge('warning', 'other chain'), ' This payment was made on a chain with another genesis, and is not repeated here.');
+  setFormState('sent');
+}
+
 /** Shows the wallet if the network's accounts are derived ones. It starts with the last account, which load generators use least. */
-export async function startWallet({ isTestNetwork, accountCount }: ChainView, isProducer: boolean): Promise<void> {
+export async function startWallet({ id: chainId, isTestNetwork, accountCount }: ChainView, isProducer: boolean): Promise<void> {
   if (!isTestNetwork || !isProducer || accountCount === 0n) return;
   findInput('wallet-index').value = String(accountCount - 1n);
   if (!(await retryCall(() => callWorker('getAccount', deriveTestAddress('wallet-index', 'the account index')))).exists) return;
@@ -96,16 +131,15 @@ export async function startWallet({ isTestNetwork, accountCount }: ChainView, is
     findInput('wallet-amount').value = '';
     findInput('wallet-amount').focus();
   });
-  handleSubmit('wallet-form', () => sendPayment(bytesToHex(crypto.getRandomValues(new Uint8Array(16))), true));
+  handleSubmit('wallet-form', () => {
+    sessionStorage.removeItem(ITEMS_KEY);
+    return sendPayment({ chainId, idempotencyKey: bytesToHex(crypto.getRandomValues(new Uint8Array(16))), values: FIELD_IDS.map((id) => findInput(id).value) }, true);
+  });
   watchUpdates((update) => {
-    if (update.kind === 'payment') showPayment(update.payment);
+    if (update.kind === 'payment') showPayment(createPaymentView(update.payment));
     if (update.kind === 'items') saveItems(update.items);
   });
-  const [idempotencyKey, ...values] = JSON.parse(sessionStorage.getItem(OPEN_PAYMENT_KEY) ?? '[]') as string[];
-  if (idempotencyKey) {
-    FIELD_IDS.forEach((id, index) => (findInput(id).value = values[index] ?? ''));
-    void sendPayment(idempotencyKey, false);
-  }
+  restoreLastPayment(chainId);
   findElement('wallet').hidden = false;
   await showAccount();
 }

@@ -203,6 +203,43 @@ test('the demo wallet keeps its transfer across a reload without a history, and 
   await waitForText(page, '#wallet-account', /999,999,900 as of block \d/);
 });
 
+test('Back to the page shows the last payment with its outcome, and Send stays disabled', async (context) => {
+  const page = await openPage(context, devnet.producerUrl);
+  await page.fill('#wallet-index', '17');
+  await page.fill('#wallet-amount', '42');
+  await page.click('#wallet-send');
+  await page.waitForSelector('#wallet-new');
+  const outcome = await page.innerText('#payment');
+  assert.match(outcome, /^final.*in block/);
+  await page.goto(`${devnet.producerUrl}/healthz`);
+  await page.goBack();
+  await page.waitForSelector('#wallet');
+  assert.deepEqual([await page.innerText('#payment'), await page.inputValue('#wallet-index'), await page.inputValue('#wallet-amount'), await page.isDisabled('#wallet-send')], [outcome, '17', '42', true]);
+});
+
+test('an open payment is not signed on another chain at the same URL', async (context) => {
+  const otherDevnet = new Devnet();
+  context.after(() => otherDevnet.stop());
+  await otherDevnet.start();
+  assert.notEqual(otherDevnet.genesisHash, devnet.genesisHash);
+  let upstream = devnet;
+  const submittedTo = new Set<Devnet>();
+  const url = await startServer(context, (path, body) => {
+    if (!body || !path.startsWith('/v1/transactions')) return forwardRequest(upstream.producerUrl, path, body);
+    submittedTo.add(upstream);
+    return buildRefusal(429, 'overloaded');
+  });
+  const page = await openPage(context, url);
+  await page.fill('#wallet-index', '18');
+  await page.click('#wallet-send');
+  while (submittedTo.size === 0) await page.waitForTimeout(50);
+  await page.goto(`${url}/healthz`);
+  upstream = otherDevnet;
+  await page.goto(url);
+  await waitForText(page, '#wallet-account', /holds/);
+  assert.deepEqual([await page.innerText('#payment .badge'), await page.isDisabled('#wallet-send'), submittedTo.has(otherDevnet)], ['other chain', true, false]);
+});
+
 test('a replaced payment names the transfer that used its nonce, and an index above 2^64 is an error', async (context) => {
   const page = await openPage(context, await startServer(context, (path, body) => (body ? buildRefusal(409, 'nonce_used') : forwardRequest(devnet.producerUrl, path, body))));
   await page.fill('#wallet-index', '9'.repeat(20));
