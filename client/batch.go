@@ -12,8 +12,9 @@ import (
 // batchWindow payments of a batch are open at a time, so that it neither makes one huge block nor outlives its expiry.
 const batchWindow = 8 * maxCallChunk
 
-// ErrInsufficientFunds reports a batch whose new payments exceed the verified balance.
-var ErrInsufficientFunds = errors.New("the balance does not cover the batch")
+// ErrInsufficientFunds reports a batch whose new payments exceed the verified balance, or a single payment from an
+// account that is empty or cannot pay the fee.
+var ErrInsufficientFunds = errors.New("the balance is too low")
 
 // errBalanceChanged makes a running batch read the balance again.
 var errBalanceChanged = errors.New("the balance may no longer cover the batch")
@@ -143,7 +144,7 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 	}
 	if !s.isBatchFunded(call, available) {
 		cost := addSaturating(call.unsignedCost, s.computeReservationFee(call))
-		call.err = fmt.Errorf("%w: its %d unpaid payments need %d with their fees, and %d is available", ErrInsufficientFunds, len(unsigned), cost, available)
+		call.err = fmt.Errorf("%w: the batch's %d unpaid payments need %d with their fees, and %d is available", ErrInsufficientFunds, len(unsigned), cost, available)
 	}
 	return call.err
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"math"
 	"testing"
 
@@ -30,5 +31,34 @@ func TestRequestWithoutAFeePaysTheGoingFeeWithinItsLimits(t *testing.T) {
 			}
 			f.requireReceived(test.amount)
 		})
+	}
+}
+
+func TestExactFeeIgnoresTheGoingFee(t *testing.T) {
+	f, request := newFixture(t), newRequest("order", 5)
+	f.GoingFee.Store(7)
+	request.IsFeeExact = true
+	payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, request)
+	if f.requireSuccess(err); payment.Transfer.Fee != 0 {
+		t.Errorf("fee is %d, expected 0", payment.Transfer.Fee)
+	}
+}
+
+func TestEmptyAccountSignsNothingAndStillFindsItsPaidOrder(t *testing.T) {
+	f, paid := newFixture(t), newRequest("whole balance", protocol.TestAccountBalance)
+	_, err := f.openDevice().Send(f.ctx, paid)
+	f.requireSuccess(err)
+	sender := f.openDevice()
+	_, err = sender.Send(f.ctx, paid)
+	f.requireSuccess(err)
+	for _, isNewKey := range []bool{false, true} {
+		request := newRequest("order", 5)
+		request.IsNewKey = isNewKey
+		if _, err := f.openDevice().Send(f.ctx, request); !errors.Is(err, client.ErrInsufficientFunds) {
+			t.Errorf("IsNewKey %t gave %v, expected ErrInsufficientFunds", isNewKey, err)
+		}
+	}
+	if nonce := f.GetLatestBlock().Accounts[sender.Address().TrieKey()].Nonce; nonce != 1 {
+		t.Errorf("nonce is %d, expected 1", nonce)
 	}
 }

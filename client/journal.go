@@ -140,7 +140,8 @@ func (j *journal) addSegment(added *segment) {
 	index := &indexRecord{Locations: make(map[protocol.Reference]location, len(added.Payments)), Checksums: []shortChecksum{added.checksum}}
 	for reference, payment := range added.Payments {
 		index.Locations[reference] = location{j.unindexed.End, payment.State.IsOpen()}
-		if key := string(payment.IdempotencyKey); added.Previous == nil && key != canonicalizeText(key) {
+		if key := string(payment.IdempotencyKey); key != canonicalizeText(key) && (added.Previous == nil || normalizeText(key) != canonicalizeText(key)) {
+			index.KeyForms = append(index.KeyForms, normalizeText(key))
 			index.KeyForms = append(index.KeyForms, key)
 		}
 		if transfer := new(protocol.Transfer); payment.Receipt != nil && protocol.Decode(payment.Transfer, transfer) == nil {

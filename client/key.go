@@ -12,25 +12,70 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// canonicalizeText returns an idempotency key or a memo in NFC, without surrounding white space.
-// It returns binary data unchanged, since counters that end with the bytes 9 and 10 are two keys.
+// invisibleCharacters is the Unicode property Default_Ignorable_Code_Point. It is written out because references
+// derive from it, so it must be the same in both clients and under every version of Unicode.
+var invisibleCharacters = &unicode.RangeTable{
+	R16: []unicode.Range16{
+		{Lo: 0xad, Hi: 0xad, Stride: 1}, {Lo: 0x34f, Hi: 0x34f, Stride: 1}, {Lo: 0x61c, Hi: 0x61c, Stride: 1},
+		{Lo: 0x115f, Hi: 0x1160, Stride: 1}, {Lo: 0x17b4, Hi: 0x17b5, Stride: 1}, {Lo: 0x180b, Hi: 0x180f, Stride: 1}, {Lo: 0x200b, Hi: 0x200f, Stride: 1},
+		{Lo: 0x202a, Hi: 0x202e, Stride: 1}, {Lo: 0x2060, Hi: 0x206f, Stride: 1},
+		{Lo: 0x3164, Hi: 0x3164, Stride: 1}, {Lo: 0xfe00, Hi: 0xfe0f, Stride: 1}, {Lo: 0xfeff, Hi: 0xfeff, Stride: 1},
+		{Lo: 0xffa0, Hi: 0xffa0, Stride: 1}, {Lo: 0xfff0, Hi: 0xfff8, Stride: 1},
+	},
+	R32:         []unicode.Range32{{Lo: 0x1bca0, Hi: 0x1bca3, Stride: 1}, {Lo: 0x1d173, Hi: 0x1d17a, Stride: 1}, {Lo: 0xe0000, Hi: 0xe0fff, Stride: 1}},
+	LatinOffset: 1,
+}
+
+// canonicalizeText returns an idempotency key or a memo as normalizeText does, but without invisible characters, and
+// with ASCII spaces and hyphens in place of those that look the same.
 func canonicalizeText(text string) string {
-	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) }) {
+	if isBinary(text) {
+		return text
+	}
+	visible := strings.Map(func(character rune) rune {
+		switch {
+		case character < utf8.RuneSelf:
+		case unicode.Is(invisibleCharacters, character):
+			return -1
+		case unicode.Is(unicode.Zs, character):
+			return ' '
+		case character == '\u2010' || character == '\u2011':
+			return '-'
+		}
+		return character
+	}, text)
+	if strings.TrimSpace(visible) == "" {
+		visible = text
+	}
+	return normalizeText(visible)
+}
+
+// normalizeText returns text in NFC, without surrounding white space. Release 0.3.0 derived references from that form.
+// It returns binary data unchanged, since counters that end with the bytes 9 and 10 are two keys.
+func normalizeText(text string) string {
+	if isBinary(text) {
 		return text
 	}
 	return cmp.Or(strings.TrimSpace(norm.NFC.String(text)), text)
 }
 
-// keyPaddings are the prefixes and suffixes that a key commonly gets from a line of a file or a pasted field.
-var keyPaddings = [][2]string{{"", " "}, {"", "\t"}, {"", "\n"}, {"", "\r"}, {"", "\r\n"}, {"", "\u00a0"}, {" ", ""}, {" ", " "}}
+func isBinary(text string) bool {
+	return !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) })
+}
 
-// listKeyForms returns the forms under which idempotencyKey may have been paid: as given, canonical, decomposed and padded.
+// keyPaddings are the prefixes and suffixes that a key commonly gets from a line of a file or a pasted field.
+var keyPaddings = [][2]string{{"", " "}, {"", "\t"}, {"", "\n"}, {"", "\r"}, {"", "\r\n"}, {"", "\u00a0"}, {" ", ""}, {" ", " "}, {"\ufeff", ""}, {"", "\u200b"}}
+
+// listKeyForms returns the forms under which idempotencyKey may have been paid: as given, canonical, normalized, decomposed and padded.
 // Version 0.2 derived the reference from the bytes that it was given, and a hash can only confirm a guess of those.
 func listKeyForms(idempotencyKey string) []string {
 	forms, canonical := []string{idempotencyKey}, canonicalizeText(idempotencyKey)
-	candidates := []string{canonical, norm.NFD.String(canonical)}
-	for _, padding := range keyPaddings {
-		candidates = append(candidates, padding[0]+canonical+padding[1])
+	var candidates []string
+	for _, base := range slices.Compact([]string{canonical, normalizeText(idempotencyKey)}) {
+		candidates = append(candidates, base, norm.NFD.String(base))
+		for _, padding := range keyPaddings {
+			candidates = append(candidates, padding[0]+base+padding[1])
+		}
 	}
 	for _, form := range candidates {
 		if !slices.Contains(forms, form) && canonicalizeText(form) == canonical {
@@ -81,7 +126,8 @@ func (s *Sender) findTracker(idempotencyKey string) (found *tracker, _ error) {
 // findByKeyForm looks for a record of version 1, which costs a read of the store, under no guessed padding.
 func (s *Sender) findByKeyForm(idempotencyKey, form string) (*tracker, error) {
 	reference := protocol.DeriveReference(s.key.PublicKey(), form)
-	isGuess := form != idempotencyKey && form != strings.TrimSpace(form) && !s.journal.hasKeyForm(form)
+	isPadded := form != strings.TrimFunc(form, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(invisibleCharacters, r) })
+	isGuess := isPadded && form != idempotencyKey && form != normalizeText(idempotencyKey) && !s.journal.hasKeyForm(form)
 	if found, err := s.findByReference(reference); found != nil || err != nil || isGuess {
 		return found, err
 	}

@@ -20,7 +20,7 @@ func (f *fixture) executeTransfer(amount uint64, memo string) protocol.Hash {
 }
 
 func TestFormsOfOneKeyPayOnceAndVerify(t *testing.T) {
-	for _, forms := range [][]string{{"Jose\u0301", "Jos\u00e9", " Jos\u00e9\t"}, {"\u095b", "\u091c\u093c"}} {
+	for _, forms := range [][]string{{"Jose\u0301", "Jos\u00e9", " Jos\u00e9\t"}, {"\u095b", "\u091c\u093c"}, {"may-1 a", "\ufeffmay\u20111\u00a0a", "ma\u00ady-1 a \u200e\U000e0041"}} {
 		for _, first := range forms {
 			t.Run(fmt.Sprintf("%+q", first), func(t *testing.T) {
 				f := newFixture(t)
@@ -52,7 +52,8 @@ func TestKeyThatWasPaidWithoutNormalizationIsFound(t *testing.T) {
 	const mixed = "  e\u0301\u00e9  "
 	for _, test := range []struct{ paidKey, key, memo string }{
 		{"Jose\u0301", "Jose\u0301", ""}, {"Jose\u0301", "Jos\u00e9", ""}, {"   a", "   a", ""}, {"\u095b", "\u095b", ""},
-		{"order-1\r\n", "order-1", ""}, {"order-1 ", "order-1\n", "rent"}, {" a", "a", ""}, {mixed, "\u00e9\u00e9", mixed},
+		{"order-1\r\n", "order-1", ""}, {"order-1 ", "order-1\n", "rent"}, {" a", "a", ""},
+		{"\ufeffa", "a", ""}, {"a\u200b", "a", ""}, {"a\u200db", " a\u200db", ""}, {"a\u200db ", "a\u200db", ""}, {mixed, "\u00e9\u00e9", mixed},
 	} {
 		for _, isNonceCached := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%+q cached nonce %t", test, isNonceCached), func(t *testing.T) {

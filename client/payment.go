@@ -66,7 +66,7 @@ var (
 type PaymentRequest struct {
 	// IdempotencyKey names the payment, such as an order ID, and is required. A repeated request returns
 	// the first one's payment and never pays again, also after a restart or from another store.
-	// Keys that differ only in Unicode normal form or surrounding white space are one key.
+	// Keys that differ only in Unicode normal form, invisible characters or surrounding white space are one key.
 	IdempotencyKey string
 	// IsNewKey states that no other store learns IdempotencyKey before this call has signed it, as for a key that this
 	// device has just generated. The sender then does not need the payments that were made outside its store.
@@ -80,6 +80,8 @@ type PaymentRequest struct {
 	Amount         uint64
 	// Fee is raised to the chain's min_fee. Zero selects the going fee, up to SenderOptions.MaxFee.
 	Fee uint64
+	// IsFeeExact makes the transfer pay Fee, even if that is zero. A Fee below min_fee is then refused.
+	IsFeeExact bool
 	// AllowHighFee permits a fee above 10 times min_fee that is at least Amount, or that the balance cannot cover with it.
 	AllowHighFee bool
 	// Memo has at most protocol.MaxMemoTextSize bytes. The transfer's memo also holds the key's reference.

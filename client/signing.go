@@ -63,6 +63,9 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		}
 	}
 	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry }))
+	if err == nil && prepared.refusal == nil && !call.isBatch {
+		call.fundsError = s.checkFeeIsFunded(ctx, unsigned[0])
+	}
 	if err == nil && prepared.refusal == nil && !s.options.IsOnlyDevice && !unsigned[0].needsHistory() {
 		s.scanForReservations(ctx)
 		err = ctx.Err()
@@ -153,9 +156,11 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 		return errors.New("PaymentRequest.IdempotencyKey is empty")
 	case strings.HasPrefix(canonicalizeText(request.IdempotencyKey), GapKeyPrefix):
 		return fmt.Errorf("the idempotency key starts with %q, which is reserved for the sender's own transfers", GapKeyPrefix)
-	case strings.Count(canonicalizeText(request.IdempotencyKey), norm.GraphemeJoiner) > strings.Count(request.IdempotencyKey, norm.GraphemeJoiner):
+	case !isBinary(request.IdempotencyKey) && strings.Contains(canonicalizeText(request.IdempotencyKey), norm.GraphemeJoiner):
 		// Package norm inserts that character and JavaScript does not, so the two clients would derive different references.
 		return errors.New("the idempotency key has over 30 consecutive combining marks")
+	case request.IsFeeExact && request.Fee < s.client.chain.MinFee:
+		return fmt.Errorf("%w: the fee %d is below the chain's min_fee of %d", protocol.ErrInvalid, request.Fee, s.client.chain.MinFee)
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}
@@ -178,6 +183,9 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 	}
 	if call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
 		return errBalanceChanged
+	}
+	if call.fundsError != nil {
+		return call.fundsError
 	}
 	for _, request := range requests {
 		if s.hasHighFee(request) && s.unspentBalance < request.Amount+request.Fee {
@@ -217,7 +225,7 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 		}
 		call.unsignedCount--
 		call.unsignedCost -= min(call.unsignedCost, request.Amount+s.getFee(&request))
-		if request.Fee == 0 {
+		if request.Fee == 0 && !request.IsFeeExact {
 			request.Fee, request.AllowHighFee = defaultFee, true
 		}
 		payment := s.signRequest(&request, maxExpiry)

@@ -42,3 +42,16 @@ The key never left the store that paid it, so no node can help. Telling them apa
 An application avoids it by repeating such a key in the bytes that it gave version 0.2, which that version required too.
 
 **Tests.** `client/key_test.go`, `TestPaddedKeyOfAVersion2StoreIsFoundInAnyForm`, and `keys.test.ts` in TypeScript. The script that showed the prefix's double payment expects a submission, and so stops at the refusal.
+
+## Second finding: invisible characters
+
+`cat header.csv rows.csv` puts a byte order mark in front of the first ID, and that row was paid again. The canonical form now drops every `Default_Ignorable_Code_Point`, and maps other spaces
+and the two Unicode hyphens to ASCII. The table is written out in both clients, because a reference must not depend on the Unicode version of a runtime.
+
+| Rejected | Reason |
+|---|---|
+| Refuse such keys | Hindi, Persian and emoji use joiners and variation selectors, and date formats use U+202F. A user who is told to remove the character would also pay again what 0.3.0 had paid with it |
+| NFKC, or the Unicode confusables | They merge keys that look different, such as `2` and a superscript, and a merged key skips a payment |
+
+The form of 0.3.0 stays among those that are looked up, so a repeated request is found as before. The command line refuses a control character, which the clients take for binary data.
+The impossibility above also covers a key that 0.3.0 paid with an invisible character and that is now repeated without it. The two common cases are guessed.

@@ -27,8 +27,7 @@ func newWalletSendBatchCommand() *cobra.Command {
 	output, flags := NewOutput(command), addPayerFlags(command)
 	timeout := command.Flags().Duration("timeout", defaultSendTimeout, "longest wait for the next receipt")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		flags.request.Fee = flags.fee.value
-		requests, err := wallet.ReadBatchFile(arguments[0], flags.request)
+		requests, err := wallet.ReadBatchFile(arguments[0], flags.buildRequest())
 		if err != nil {
 			return addFlagHint(err)
 		}

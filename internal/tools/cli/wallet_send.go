@@ -62,6 +62,12 @@ func addPayerFlags(command *cobra.Command) *payerFlags {
 	return f
 }
 
+func (f *payerFlags) buildRequest() client.PaymentRequest {
+	request := f.request
+	request.Fee, request.IsFeeExact = f.fee.value, f.fee.isSet
+	return request
+}
+
 // payer is an unlocked key with its client.
 type payer struct {
 	client      *client.Client
@@ -112,8 +118,11 @@ func newWalletSendCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("to", "to-test-account")
 	requireFlags(command, "amount")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		job.request = flags.request
-		job.request.Amount, job.request.Fee, job.request.Memo = transfer.amount.value, flags.fee.value, transfer.memo
+		job.request = flags.buildRequest()
+		job.request.Amount, job.request.Memo = transfer.amount.value, transfer.memo
+		if wallet.HasControlCharacter(job.request.IdempotencyKey) {
+			return fmt.Errorf("--id %q has a control character; remove it", job.request.IdempotencyKey)
+		}
 		if job.request.Recipient, err = transfer.getRecipient(protocol.ParseChecksummedAddress); err != nil {
 			return err
 		}

@@ -197,6 +197,21 @@ func TestRecipientNeedsAChecksum(t *testing.T) {
 	f.requireReceived(250)
 }
 
+func TestSendSignsNothingWithALowFeeAnEmptyAccountOrAControlCharacter(t *testing.T) {
+	t.Parallel()
+	options := testapi.NewOptions()
+	options.BlockIntervalMS, options.MinFee = 100, 2
+	f := startFixture(t, testchain.New(options))
+	batch := f.writeFile("batch.csv", []byte("id,recipient,amount\na,"+testchain.GetAddress(1).String()+",5\n"))
+	for _, fee := range []string{"0", "1"} {
+		f.requireFailure("below the chain's min_fee of 2", buildArguments(sendWords, f.walletFlags, "--fee", fee))
+		f.requireFailure("below the chain's min_fee of 2", buildArguments("wallet send-batch --test-account 0", f.walletFlags, "--fee", fee, batch))
+	}
+	f.requireFailure("control character", buildArguments(sendWords, f.walletFlags, "--id", "order\x1a"))
+	f.requireFailure("the balance is too low", buildArguments("wallet send --test-account 99999999 --to-test-account 1 --amount 5 --timeout 10s", f.walletFlags))
+	f.requireReceived(0)
+}
+
 func TestRefusalsNameTheirFlags(t *testing.T) {
 	f := newFixture(t)
 	f.requireFailure("--allow-high-fee", buildArguments(sendWords+" --fee 2000000000", f.walletFlags))

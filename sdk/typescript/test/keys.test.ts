@@ -22,7 +22,7 @@ async function executeEarlierTransfer(network: MockNetwork, memo: Uint8Array, am
 }
 
 test('every form of a key and a memo pays once, on one storage and on two, and verifies', async () => {
-  for (const forms of [['Jose\u0301', 'Jos\u00e9', ' Jos\u00e9\t'], ['\u095b', '\u091c\u093c']]) {
+  for (const forms of [['Jose\u0301', 'Jos\u00e9', ' Jos\u00e9\t'], ['\u095b', '\u091c\u093c'], ['may-1 a', '\ufeffmay\u20111\u00a0a', 'ma\u00ady-1 a \u200e\u{e0041}']]) {
     for (const firstForm of forms) {
       const network = new MockNetwork();
       const [wallet, merchant] = [await openWallet(network), await network.openClient()];
@@ -51,7 +51,7 @@ test('a queued payment is found and cancelled by another form of its key', async
 });
 
 test('a key that an earlier release paid in its raw form is found', async () => {
-  for (const [paidForm, form] of [['Jose\u0301', 'Jose\u0301'], ['Jose\u0301', 'Jos\u00e9'], [' a', ' a'], [' a', 'a'], ['order-1\r\n', 'order-1'], ['a\u00a0', ' a']] as const) {
+  for (const [paidForm, form] of [['Jose\u0301', 'Jose\u0301'], ['Jose\u0301', 'Jos\u00e9'], [' a', ' a'], [' a', 'a'], ['order-1\r\n', 'order-1'], ['a\u00a0', ' a'], ['\ufeffa', 'a'], ['a\u200b', 'a'], ['a\u200db', ' a\u200db'], ['a\u200db ', 'a\u200db']] as const) {
     const network = new MockNetwork();
     await executeEarlierTransfer(network, joinMemo(new Uint8Array(), deriveReference(SIGNER.publicKey, paidForm)));
     const { receipt } = await (await openWallet(network)).send({ ...REQUEST, idempotencyKey: form });

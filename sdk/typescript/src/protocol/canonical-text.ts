@@ -9,21 +9,40 @@ const OUTER_WHITE_SPACE_PATTERN = new RegExp(`^${WHITE_SPACE}|${WHITE_SPACE}$`, 
 // eslint-disable-next-line no-control-regex
 const BINARY_PATTERN = /[\x00-\x08\x0e-\x1f\x7f-\x84\x86-\x9f\ud800-\udfff]/u;
 
-/** Returns `text` in NFC, without white space around it. Binary data and a blank text are their own canonical form. */
+/** The Unicode property Default_Ignorable_Code_Point. */
+// eslint-disable-next-line no-misleading-character-class
+const INVISIBLE_PATTERN = /[\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f\u202a-\u202e\u2060-\u206f\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufff8\u{1bca0}-\u{1bca3}\u{1d173}-\u{1d17a}\u{e0000}-\u{e0fff}]/gu;
+const SPACE_PATTERN = /[\xa0\u1680\u2000-\u200a\u202f\u205f\u3000]/g;
+const HYPHEN_PATTERN = /[\u2010\u2011]/g;
+
+/** Returns `normalizeText(text)` without invisible characters, and with ASCII spaces and hyphens in place of those that look the same. */
 export function canonicalizeText(text: string): string {
+  if (BINARY_PATTERN.test(text)) return text;
+  const visible = text.replace(INVISIBLE_PATTERN, '').replace(SPACE_PATTERN, ' ').replace(HYPHEN_PATTERN, '-');
+  return normalizeText(visible.replace(OUTER_WHITE_SPACE_PATTERN, '') || text);
+}
+
+/** Returns `text` in NFC, without white space around it. Release 0.3.0 derived references from that form. Binary data and a blank text stay as they are. */
+function normalizeText(text: string): string {
   return BINARY_PATTERN.test(text) ? text : text.normalize('NFC').replace(OUTER_WHITE_SPACE_PATTERN, '') || text;
 }
 
 /** Returns the forms under which a release may have paid `idempotencyKey`, in the order of their look-up. */
 export function listKeyForms(idempotencyKey: string): string[] {
-  const canonicalKey = canonicalizeText(idempotencyKey);
-  return [...new Set([idempotencyKey, canonicalKey, canonicalKey.normalize('NFD')])];
+  return [...new Set([idempotencyKey, ...listBaseForms(idempotencyKey).flatMap((form) => [form, form.normalize('NFD')])])];
 }
+
+const listBaseForms = (idempotencyKey: string): string[] => [...new Set([canonicalizeText(idempotencyKey), normalizeText(idempotencyKey)])];
+
+const padKey = (idempotencyKey: string, pad: (form: string) => string[]): string[] => listBaseForms(idempotencyKey).flatMap((form) => (normalizeText(`${form} `) === form ? pad(form) : []));
+
+/** Returns the key with the invisible characters that files and web pages commonly add, which release 0.3.0 kept. */
+export const listInvisiblyPaddedKeyForms = (idempotencyKey: string): string[] => padKey(idempotencyKey, (form) => [`\ufeff${form}`, `${form}\u200b`]);
 
 /** Returns the canonical key with the paddings that files and forms commonly add. Release 0.2.0 derived a reference from the padded text. */
 export function listPaddedKeyForms(idempotencyKey: string): string[] {
-  const key = canonicalizeText(idempotencyKey);
-  return canonicalizeText(`${key} `) === key ? [...[' ', '\t', '\n', '\r', '\r\n', '\u00a0'].map((suffix) => key + suffix), ` ${key}`, ` ${key} `] : [];
+  const spaced = padKey(idempotencyKey, (form) => [...[' ', '\t', '\n', '\r', '\r\n', '\u00a0'].map((suffix) => form + suffix), ` ${form}`, ` ${form} `]);
+  return [...spaced, ...listInvisiblyPaddedKeyForms(idempotencyKey)];
 }
 
 /** Returns the reference that a new transfer of `idempotencyKey` has. */
@@ -46,12 +65,13 @@ export function isPaymentOfKey(senderKey: Hex, parts: MemoParts, idempotencyKey:
 }
 
 /** Returns undefined if `memo` is not UTF-8. */
-export function canonicalizeMemo(memo: Uint8Array): string | undefined {
+export function normalizeMemo(memo: Uint8Array): string | undefined {
   const text = decodeText(memo);
-  return text === undefined ? undefined : canonicalizeText(text);
+  return text === undefined ? undefined : normalizeText(text);
 }
 
 /** Reports whether two memos have the same canonical form. */
 export function areMemosEqual(left: Uint8Array, right: Uint8Array): boolean {
-  return equalBytes(left, right) || (canonicalizeMemo(left) ?? false) === canonicalizeMemo(right);
+  const [leftText, rightText] = [decodeText(left), decodeText(right)];
+  return equalBytes(left, right) || (leftText !== undefined && rightText !== undefined && canonicalizeText(leftText) === canonicalizeText(rightText));
 }

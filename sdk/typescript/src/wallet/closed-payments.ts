@@ -3,7 +3,7 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, type Hex } from '../bytes.ts';
 import { listStorageKeys, StoredValue, type KeyValueStorage } from '../client/storage.ts';
 import { hasErrorCode, requireCondition } from '../errors.ts';
-import { canonicalizeMemo, canonicalizeText, deriveCanonicalReference, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences } from '../protocol/canonical-text.ts';
+import { canonicalizeText, deriveCanonicalReference, listInvisiblyPaddedKeyForms, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences, normalizeMemo } from '../protocol/canonical-text.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference, splitMemo } from '../protocol/reference.ts';
 import { ImportedTransfers } from './imported-transfers.ts';
@@ -22,7 +22,7 @@ const deriveVersion1Name = (keyForm: string): Hex => bytesToHex(sha256(encodeTex
 
 /** Returns the name of the record of a transfer without a reference. */
 function hashTerms({ recipient, amount, memo }: Pick<PaymentTerms, 'recipient' | 'amount' | 'memo'>): Hex {
-  const text = canonicalizeMemo(memo);
+  const text = normalizeMemo(memo);
   return bytesToHex(sha256(concatBytes(encodeText(`terms/${recipient}/${amount}/`), text === undefined ? memo : encodeText(text))).subarray(0, 16));
 }
 
@@ -53,7 +53,7 @@ export class ClosedPayments {
       const canonicalKey = canonicalizeText(idempotencyKey);
       let dead: PaymentRecord | undefined;
       const forms = listKeyForms(idempotencyKey);
-      for (const form of new Set([...forms, ...(hasImports || earlierNonces.length > 0 ? listPaddedKeyForms(idempotencyKey) : [])])) {
+      for (const form of new Set([...forms, ...(hasImports || earlierNonces.length > 0 ? listPaddedKeyForms(idempotencyKey) : listInvisiblyPaddedKeyForms(idempotencyKey))])) {
         const reference = deriveReference(this.senderKey, form);
         let record: PaymentRecord | undefined;
         if (forms.includes(form)) record = (await this.findRecord(reference)) ?? (await this.getValue(deriveVersion1Name(form)).read());
