@@ -1,6 +1,6 @@
 package trie
 
-import hashtree "github.com/pk910/hashtree-bindings"
+import "github.com/sitarapay/bucketchain/protocol/internal/multihash"
 
 // hashBatchSize is the number of branches per call of the vectorized SHA-256. Its buffers fit the L1 cache.
 const hashBatchSize = 128
@@ -81,10 +81,7 @@ func (p *HashPlan) evaluateBatch(jobs []branchJob) {
 	for i, job := range jobs {
 		inputs[2*i], inputs[2*i+1] = hashes[job.left], hashes[job.right]
 	}
-	// The library selects AVX-512, SHA-NI, AVX2, NEON or portable Go from the CPU's features.
-	if err := hashtree.Hash(outputs, inputs); err != nil {
-		panic(err) // Only mismatched slice lengths fail.
-	}
+	multihash.HashNodes(outputs, inputs)
 	for i, job := range jobs {
 		hashes[job.output] = outputs[i]
 	}
