@@ -11,20 +11,26 @@ type HashIndex uint32
 // EmptyIndex identifies the hash of an empty subtree in every HashPlan.
 const EmptyIndex HashIndex = 0
 
-// HashPlan records branch hashes so that they can be computed level by level with vectorized SHA-256.
+// HashPlan records leaf and branch hashes so that they can be computed level by level with vectorized SHA-256.
 // Call Reset before the first use.
 type HashPlan struct {
 	hashes  []Hash
+	leaves  []leafJob
 	levels  [][]branchJob // indexed by depth
 	inputs  []Hash
 	outputs []Hash
+}
+
+type leafJob struct {
+	output   HashIndex
+	preimage leafPreimage
 }
 
 type branchJob struct{ output, left, right HashIndex }
 
 // Reset empties the plan and keeps its memory.
 func (p *HashPlan) Reset() {
-	p.hashes = append(p.hashes[:0], Hash{})
+	p.hashes, p.leaves = append(p.hashes[:0], Hash{}), p.leaves[:0]
 	for depth := range p.levels {
 		p.levels[depth] = p.levels[depth][:0]
 	}
@@ -41,7 +47,20 @@ func (p *HashPlan) AddHashes(hashes []Hash) {
 	p.hashes = append(p.hashes, hashes...)
 }
 
-// AddBranch adds the hash of a branch at depth. Each child must be a known hash or a branch of greater depth.
+// AddLeaf adds the hash of a leaf's current value.
+func (p *HashPlan) AddLeaf(leaf *Leaf) HashIndex {
+	output := p.AddHash(&Hash{})
+	p.SetLeaf(output, &leaf.Key, leaf.Account)
+	return output
+}
+
+// SetLeaf makes the next evaluation replace the hash at output with that of a leaf.
+func (p *HashPlan) SetLeaf(output HashIndex, key *Key, account Account) {
+	p.leaves = append(p.leaves, leafJob{output: output})
+	p.leaves[len(p.leaves)-1].preimage.encode(key, account)
+}
+
+// AddBranch adds the hash of a branch at depth. Each child must be a known hash, a leaf or a branch of greater depth.
 func (p *HashPlan) AddBranch(depth int, left, right HashIndex) HashIndex {
 	for len(p.levels) <= depth {
 		p.levels = append(p.levels, nil)
@@ -51,16 +70,26 @@ func (p *HashPlan) AddBranch(depth int, left, right HashIndex) HashIndex {
 	return output
 }
 
-// GetHash returns the address of a hash, valid until the next addition. Branch hashes are set by Evaluate.
+// GetHash returns the address of a hash, valid until the next addition. Evaluate sets those of leaves and branches.
 func (p *HashPlan) GetHash(index HashIndex) *Hash {
 	return &p.hashes[index]
 }
 
-// Evaluate computes every branch hash from the current known hashes.
+// Evaluate computes every leaf and branch hash.
 func (p *HashPlan) Evaluate() {
+	p.evaluateLeaves()
 	for depth := len(p.levels) - 1; depth >= 0; depth-- {
 		p.evaluateJobs(p.levels[depth])
 	}
+}
+
+func (p *HashPlan) evaluateLeaves() {
+	queue := multihash.NewQueue()
+	for i := range p.leaves {
+		queue.Add(&p.hashes[p.leaves[i].output], p.leaves[i].preimage[:])
+	}
+	queue.Finish()
+	p.leaves = p.leaves[:0]
 }
 
 // evaluateJobs runs jobs of which none reads the output of another.

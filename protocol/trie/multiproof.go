@@ -154,9 +154,13 @@ func (p *Partial) readTerminal(reader *proofReader, start, end, depth int) HashI
 func (p *Partial) ComputeRoot() Hash {
 	leaves := make([]Leaf, 0, 4)
 	for _, node := range p.terminals {
-		leaves = p.collectLeaves(leaves, node)
-		*p.plan.GetHash(node.hash) = HashSubtree(leaves, node.depth)
+		if leaves = p.collectLeaves(leaves, node); len(leaves) == 1 {
+			p.plan.SetLeaf(node.hash, &leaves[0].Key, leaves[0].Account)
+		} else {
+			*p.plan.GetHash(node.hash) = HashSubtree(leaves, node.depth)
+		}
 	}
+	p.plan.evaluateLeaves()
 	for depth := p.levelCount - 1; depth >= 0; depth-- {
 		p.evaluateRuns(depth)
 		if depth < len(p.plan.levels) {

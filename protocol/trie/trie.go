@@ -56,11 +56,18 @@ func CompareKeys(a, b Key) int {
 
 // HashLeaf returns the hash of a subtree that holds exactly one account.
 func HashLeaf(key *Key, account Account) Hash {
-	var input [49]byte
-	copy(input[1:], key[:])
-	binary.BigEndian.PutUint64(input[33:], account.Balance)
-	binary.BigEndian.PutUint64(input[41:], account.Nonce)
-	return sha256.Sum256(input[:])
+	var preimage leafPreimage
+	return sha256.Sum256(preimage.encode(key, account))
+}
+
+// leafPreimage starts with the leaf's tag, which is 0.
+type leafPreimage [49]byte
+
+func (p *leafPreimage) encode(key *Key, account Account) []byte {
+	*(*Key)(p[1:]) = *key
+	binary.BigEndian.PutUint64(p[33:], account.Balance)
+	binary.BigEndian.PutUint64(p[41:], account.Nonce)
+	return p[:]
 }
 
 // HashBranch returns the hash of a subtree that holds at least two accounts.

@@ -2,7 +2,7 @@ package state
 
 import "github.com/sitarapay/bucketchain/protocol/trie"
 
-// overlay applies one bucket after another to a copy of some paths, and defers all branch hashes to one vectorized
+// overlay applies one bucket after another to a copy of some paths, and defers all hashes to one vectorized
 // evaluation. Each worker reuses one overlay for all its partitions, so that it stays in the core's cache.
 type overlay struct {
 	depth  int // of nodes[0], the root
@@ -18,6 +18,9 @@ func (o *overlay) reset(source *paths, depth int) {
 	o.depth, o.nodes, o.leaves = depth, append(o.nodes[:0], source.nodes...), append(o.leaves[:0], source.leaves...)
 	o.plan.Reset()
 	o.plan.AddHashes(source.hashes)
+	for i := range o.leaves {
+		o.plan.SetLeaf(o.leaves[i].hash, &o.leaves[i].Key, o.leaves[i].Account)
+	}
 	o.proof.reset()
 }
 
@@ -81,8 +84,7 @@ func (o *overlay) updateTerminal(index int32, keys []trie.Key, slots []trie.Slot
 func (o *overlay) setLeaves(index int32, members []int32, depth int) {
 	node := pathNode{leaf: noLeaf, changed: true}
 	if len(members) == 1 {
-		hash := trie.HashLeaf(&o.leaves[members[0]].Key, o.leaves[members[0]].Account)
-		node.leaf, node.hash = members[0], o.plan.AddHash(&hash)
+		node.leaf, node.hash = members[0], o.plan.AddLeaf(&o.leaves[members[0]].Leaf)
 	} else if len(members) > 1 {
 		split := 0
 		for i, member := range members {

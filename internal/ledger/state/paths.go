@@ -13,7 +13,7 @@ type paths struct {
 
 	nodes  []pathNode // the root is first
 	leaves []pathLeaf
-	hashes []trie.Hash // hashes[i] has trie.HashIndex i+1
+	hashes []trie.Hash // hashes[i] has trie.HashIndex i+1; a leaf's is not computed
 }
 
 const noLeaf = -1
@@ -29,7 +29,8 @@ type pathNode struct {
 
 type pathLeaf struct {
 	trie.Leaf
-	id nodeID // in the tree; emptyID for a new account
+	id   nodeID         // in the tree; emptyID for a new account
+	hash trie.HashIndex // when loaded
 }
 
 // keyRange is the part of paths.keys that a node covers.
@@ -74,7 +75,8 @@ func (p *paths) load(r *reader, root nodeRef, depth int, l *pathLoader) {
 }
 
 func (p *paths) addLeaf(leaf pathLeaf, covered keyRange) {
-	p.leaves, p.hashes = append(p.leaves, leaf), append(p.hashes, trie.HashLeaf(&leaf.Key, leaf.Account))
+	leaf.hash = trie.HashIndex(len(p.hashes) + 1)
+	p.leaves, p.hashes = append(p.leaves, leaf), append(p.hashes, trie.Hash{})
 	if index := slices.Index(p.keys[covered.start:covered.end], leaf.Key); index >= 0 {
 		p.slots[int(covered.start)+index] = trie.Slot{Account: leaf.Account, Exists: true}
 	}

@@ -62,8 +62,7 @@ func (s *subtree) addNode(start, end, depth int) (nodeID, trie.HashIndex) {
 	case 0:
 		return emptyID, trie.EmptyIndex
 	case 1:
-		hash := trie.HashLeaf(&s.leaves[start].Key, s.leaves[start].Account)
-		return makeLeafID(uint32(start)), s.plan.AddHash(&hash)
+		return makeLeafID(uint32(start)), s.plan.AddLeaf(&s.leaves[start])
 	}
 	split := start + trie.SplitLeaves(s.leaves[start:end], depth)
 	left, leftHash := s.addNode(start, split, depth+1)
