@@ -2,10 +2,12 @@ package protocol
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/protocol/internal/multihash"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -72,10 +74,14 @@ type TouchedKeys struct {
 func GetTouchedKeys(transfers []Transfer) TouchedKeys {
 	count := len(transfers)
 	keys, order := make([]trie.Key, 2*count), make([]int32, 2*count)
+	queue := multihash.NewQueue()
 	for index := range transfers {
-		keys[index], keys[count+index] = transfers[index].Sender.Address().TrieKey(), transfers[index].Recipient.TrieKey()
+		queueTagged(queue, (*[32]byte)(&keys[index]), tagAddress, (*[32]byte)(&transfers[index].Sender))
+		keys[count+index] = trie.Key(transfers[index].Recipient)
 		order[index], order[count+index] = int32(index), int32(count+index)
 	}
+	queue.Finish()
+	convertAddressesToKeys(keys)
 	slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(keys[a][:], keys[b][:]) })
 	unique, indexes := make([]trie.Key, 0, len(keys)), make([]int32, len(keys))
 	for _, position := range order {
@@ -87,15 +93,32 @@ func GetTouchedKeys(transfers []Transfer) TouchedKeys {
 	return TouchedKeys{Keys: unique, SenderIndexes: indexes[:count], RecipientIndexes: indexes[count:]}
 }
 
+// convertAddressesToKeys replaces each address with its TrieKey.
+func convertAddressesToKeys(keys []trie.Key) {
+	queue := multihash.NewQueue()
+	for index := range keys {
+		queueTagged(queue, (*[32]byte)(&keys[index]), tagAccountKey, (*[32]byte)(&keys[index]))
+	}
+	queue.Finish()
+}
+
 // NewResultTree returns the Merkle tree of a bucket's transaction IDs with their results.
 func NewResultTree(ids []Hash, results []Result) *MerkleTree {
-	leaves := make([]Hash, len(ids))
+	leaves, queue := make([]Hash, len(ids)), multihash.NewQueue()
 	for index := range ids {
-		leaves[index] = hashResult(ids[index], results[index])
+		preimage := encodeResultPreimage(&ids[index], results[index])
+		queue.Add((*[32]byte)(&leaves[index]), preimage[:])
 	}
+	queue.Finish()
 	return NewMerkleTree(leaves)
 }
 
+func encodeResultPreimage(id *Hash, result Result) (preimage [34]byte) {
+	preimage[0], *(*Hash)(preimage[1:]), preimage[33] = byte(tagResult), *id, byte(result)
+	return preimage
+}
+
 func hashResult(id Hash, result Result) Hash {
-	return hashTagged(tagResult, id[:], []byte{byte(result)})
+	preimage := encodeResultPreimage(&id, result)
+	return sha256.Sum256(preimage[:])
 }

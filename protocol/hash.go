@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol/internal/multihash"
 )
 
 // Hash is a SHA-256 digest. Its text form is hex.
@@ -52,6 +54,13 @@ func hashTagged(tag hashTag, parts ...[]byte) (digest Hash) {
 	}
 	hasher.Sum(digest[:0])
 	return digest
+}
+
+// queueTagged makes queue set digest to SHA-256(tag || value). digest may be value.
+func queueTagged(queue *multihash.Queue, digest *[32]byte, tag hashTag, value *[32]byte) {
+	preimage := [33]byte{byte(tag)}
+	*(*[32]byte)(preimage[1:]) = *value
+	queue.Add(digest, preimage[:])
 }
 
 func decodeHex(output []byte, text []byte) error {

@@ -3,6 +3,8 @@ package protocol
 import (
 	"crypto/sha256"
 	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol/internal/multihash"
 )
 
 // maxMerkleDepth bounds a decoded path. Leaf counts are 32-bit.
@@ -19,9 +21,7 @@ func NewMerkleTree(leaves []Hash) *MerkleTree {
 	tree := &MerkleTree{levels: [][]Hash{leaves}}
 	for level := leaves; len(level) > 1; {
 		parents := make([]Hash, (len(level)+1)/2)
-		for index := range len(level) / 2 {
-			parents[index] = hashPair(level[2*index], level[2*index+1])
-		}
+		multihash.HashNodes(parents[:len(level)/2], level)
 		if len(level)%2 == 1 {
 			parents[len(parents)-1] = level[len(level)-1]
 		}

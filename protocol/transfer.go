@@ -1,6 +1,11 @@
 package protocol
 
-import "math"
+import (
+	"crypto/sha256"
+	"math"
+
+	"github.com/sitarapay/bucketchain/protocol/internal/multihash"
+)
 
 // Transfer sizes in bytes.
 const (
@@ -47,8 +52,14 @@ func (t *Transfer) Size() int { return MinTransferSize + len(t.Memo) }
 func (t *Transfer) ComputeID(chainID Hash) Hash {
 	e := getEncoder()
 	defer e.release()
+	return sha256.Sum256(t.encodeIDPreimage(e, &chainID))
+}
+
+// encodeIDPreimage replaces the contents of e.
+func (t *Transfer) encodeIDPreimage(e *encoder, chainID *Hash) []byte {
+	e.data = append(append(e.data[:0], byte(tagTransfer)), chainID[:]...)
 	t.transcodeUnsigned(&e.codec)
-	return hashTagged(tagTransfer, chainID[:], e.data)
+	return e.data
 }
 
 // Sign sets Sender and Signature, and returns the transfer's ID.
@@ -61,10 +72,16 @@ func (t *Transfer) Sign(chainID Hash, key PrivateKey) Hash {
 
 // ComputeTransferIDs returns the ID of each transfer.
 func ComputeTransferIDs(chainID Hash, transfers []Transfer) []Hash {
-	ids := make([]Hash, len(transfers))
-	for index := range transfers {
-		ids[index] = transfers[index].ComputeID(chainID)
+	return computeIDs(chainID, len(transfers), func(index int) *Transfer { return &transfers[index] })
+}
+
+func computeIDs(chainID Hash, count int, getTransfer func(index int) *Transfer) []Hash {
+	ids, e, queue := make([]Hash, count), getEncoder(), multihash.NewQueue()
+	defer e.release()
+	for index := range ids {
+		queue.Add((*[32]byte)(&ids[index]), getTransfer(index).encodeIDPreimage(e, &chainID))
 	}
+	queue.Finish()
 	return ids
 }
 
@@ -89,10 +106,8 @@ func (e *Epoch) VerifyTransfers(transfers []Transfer) ([]Hash, []error) {
 }
 
 func (e *Epoch) verifyTransfers(transfers []*Transfer) ([]Hash, []error) {
-	ids, errs := make([]Hash, len(transfers)), make([]error, len(transfers))
-	for index, transfer := range transfers {
-		ids[index] = transfer.ComputeID(e.chain.ID)
-	}
+	ids := computeIDs(e.chain.ID, len(transfers), func(index int) *Transfer { return transfers[index] })
+	errs := make([]error, len(transfers))
 	for index, isSigned := range verifyTransferSignatures(e.chain.ID, transfers, ids) {
 		errs[index] = e.CheckTransferFields(transfers[index])
 		if errs[index] == nil && !isSigned {
