@@ -1,11 +1,9 @@
 package protocol
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol/internal/multihash"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -60,46 +58,6 @@ func ApplyTransfer(transfer *Transfer, number uint64, sender, recipient *trie.Sl
 	recipient.Balance += transfer.Amount
 	recipient.Exists = true
 	return ResultExecuted
-}
-
-// TouchedKeys are the accounts that a bucket's multiproof covers: every sender and recipient, whatever the result.
-type TouchedKeys struct {
-	// Keys is sorted and unique.
-	Keys []trie.Key
-	// SenderIndexes and RecipientIndexes hold each transfer's indexes into Keys.
-	SenderIndexes, RecipientIndexes []int32
-}
-
-// GetTouchedKeys returns the accounts that transfers touch.
-func GetTouchedKeys(transfers []Transfer) TouchedKeys {
-	count := len(transfers)
-	keys, order := make([]trie.Key, 2*count), make([]int32, 2*count)
-	queue := multihash.NewQueue()
-	for index := range transfers {
-		queueTagged(queue, (*[32]byte)(&keys[index]), tagAddress, (*[32]byte)(&transfers[index].Sender))
-		keys[count+index] = trie.Key(transfers[index].Recipient)
-		order[index], order[count+index] = int32(index), int32(count+index)
-	}
-	queue.Finish()
-	convertAddressesToKeys(keys)
-	slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(keys[a][:], keys[b][:]) })
-	unique, indexes := make([]trie.Key, 0, len(keys)), make([]int32, len(keys))
-	for _, position := range order {
-		if len(unique) == 0 || unique[len(unique)-1] != keys[position] {
-			unique = append(unique, keys[position])
-		}
-		indexes[position] = int32(len(unique) - 1)
-	}
-	return TouchedKeys{Keys: unique, SenderIndexes: indexes[:count], RecipientIndexes: indexes[count:]}
-}
-
-// convertAddressesToKeys replaces each address with its TrieKey.
-func convertAddressesToKeys(keys []trie.Key) {
-	queue := multihash.NewQueue()
-	for index := range keys {
-		queueTagged(queue, (*[32]byte)(&keys[index]), tagAccountKey, (*[32]byte)(&keys[index]))
-	}
-	queue.Finish()
 }
 
 // NewResultTree returns the Merkle tree of a bucket's transaction IDs with their results.

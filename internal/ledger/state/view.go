@@ -21,7 +21,10 @@ func (s *State) NewView(changes *ChangeSet) View { return View{s, changes} }
 // GetAccounts returns the account at each address. A stale view has no accounts.
 func (v View) GetAccounts(addresses []protocol.Address) []trie.Slot {
 	keys, slots := make([]trie.Key, len(addresses)), make([]trie.Slot, len(addresses))
-	parallel.RunEach(len(keys), 4096, func(index int) { keys[index] = addresses[index].TrieKey() })
+	_ = parallel.RunChunks(len(keys), 4096, func(start, end int) error {
+		copy(keys[start:], protocol.ComputeTrieKeys(addresses[start:end]))
+		return nil
+	})
 	v.state.mutex.RLock()
 	defer v.state.mutex.RUnlock()
 	if r, err := v.newReader(); err == nil {
