@@ -18,6 +18,7 @@ type Result struct {
 	Expectations []Expectation `json:"expectations"`
 	Bench        *bench.Result `json:"bench"`
 	Audit        *audit.Report `json:"audit"`
+	StolenShares StolenShares  `json:"stolen_cpu_shares"`
 	// Directory holds the logs, the data and the history. It is empty if it was removed.
 	Directory string `json:"directory,omitempty"`
 }
@@ -52,6 +53,7 @@ func (r *Result) writeText(writer io.Writer) {
 		r.Audit.WriteText(writer)
 		fmt.Fprintln(writer)
 	}
+	fmt.Fprintln(writer, r.StolenShares)
 	verdicts := map[bool]string{true: "ok  ", false: "FAIL"}
 	for _, expectation := range r.Expectations {
 		fmt.Fprintln(writer, verdicts[expectation.Passed], expectation.String())

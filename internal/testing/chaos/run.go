@@ -63,7 +63,12 @@ func runScenario(ctx context.Context, scenario *Scenario, settings Settings, pri
 	err := run.createDirectory()
 	if err == nil {
 		run.directory = run.Directory
+		samplingContext, stopSampling := context.WithCancel(ctx)
+		stolenShares := make(chan StolenShares)
+		go func() { stolenShares <- sampleStolenShares(samplingContext) }()
 		err = run.runOnNetwork(ctx, result)
+		stopSampling()
+		result.StolenShares = <-stolenShares
 	}
 	result.Expectations, result.Directory = run.expectations, run.Directory
 	if err = errors.Join(err, result.collectFailures()); err != nil {
