@@ -66,7 +66,7 @@ type network struct {
 	isDropped func(envelope) bool
 }
 
-var depthFlag = flag.Uint("pipeline-depth", 0, "the pipeline_depth of the tests that set none; 0 selects protocol version 1")
+var depthFlag = flag.Uint("pipeline-depth", 2, "the pipeline_depth of the tests that set none; 0 selects protocol version 1")
 
 const depthPrefix = "pipeline_depth="
 

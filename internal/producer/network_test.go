@@ -26,7 +26,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-var depthFlag = flag.Uint("pipeline-depth", 0, "the chain's pipeline_depth; 0 selects protocol version 1")
+var depthFlag = flag.Uint("pipeline-depth", 2, "the chain's pipeline_depth; 0 selects protocol version 1")
 
 // node is one simulated machine. producer is nil on a host.
 type node struct {

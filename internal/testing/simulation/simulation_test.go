@@ -28,7 +28,7 @@ var (
 	traceFlag           = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
 	scriptSeedCountFlag = flag.Uint64("script-seeds", 4, "the count of seeds with which TestSeeds runs each script")
 	traceScriptFlag     = flag.String("trace-script", "", "the state whose script TestTrace runs")
-	depthFlag           = flag.Uint("pipeline-depth", 0, "the chain's pipeline_depth; 0 selects protocol version 1")
+	depthFlag           = flag.Uint("pipeline-depth", 2, "the chain's pipeline_depth; 0 selects protocol version 1")
 	leavesFlag          = flag.Bool("leaves", false, "make most hosts leaves")
 	blockIntervalFlag   = flag.Duration("block-interval", 0, "the block interval of every seed (default: each seed draws one)")
 )
@@ -186,10 +186,10 @@ func TestLeafSeeds(t *testing.T) {
 	total.requireCoverage(t, []Counter{counterLeafToLeaf, counterLeafList, counterLeafVoteAfterRestart, counterVoid, counterProgress})
 }
 
-// TestSeeds covers version 2 only with -pipeline-depth. These few seeds are part of every run.
-func TestVersion2Seeds(t *testing.T) {
+// TestSeeds covers version 1 and depth 1 only with -pipeline-depth. These few seeds are part of every run.
+func TestSeedsAtLowerDepths(t *testing.T) {
 	for seed := range uint64(48) {
-		depth := uint32(1 + min(seed%3, 1))
+		depth := uint32(seed % 2)
 		t.Run(fmt.Sprintf("depth=%d/seed=%d", depth, seed), func(t *testing.T) {
 			t.Parallel()
 			if violation := Run(seed, Options{PipelineDepth: depth}).Violation; violation != nil {
