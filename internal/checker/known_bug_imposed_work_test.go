@@ -36,8 +36,8 @@ func TestKnownBugCoordinatorWithoutARequestKeepsSurveysRunning(t *testing.T) {
 	n.waitForBlocks(7+protocol.ListDeadlineOffset, 20*time.Second) // Every host has stopped its requests by then.
 	n.sent = nil
 	for roundID := range uint64(epochCount) {
-		pinned.network.Send(&wire.SurveyQuery{RoundID: roundID, Epoch: survey.GetEpoch(n.scheduler.Now())}, leaf.peer)
-		n.scheduler.RunFor(survey.EpochDuration)
+		pinned.network.Send(&wire.SurveyQuery{RoundID: roundID, UnixSecond: survey.GetUnixSecond(n.scheduler.Now())}, leaf.peer)
+		n.scheduler.RunFor(survey.RoundInterval)
 	}
 	answeredRounds := map[uint64]bool{}
 	for _, entry := range n.sent {

@@ -47,7 +47,7 @@ func (h *Host) getNotReadyReason(height uint64) string {
 // describeMissingVotes returns "" if the host has voted on one of the final blocks of the last stall timeout, or on a later one.
 func (h *Host) describeMissingVotes() string {
 	e, votedNumber := h.environment, h.voter.GetVotedNumber()
-	if votedNumber > 0 && h.finality.GetHead().Header.Number <= votedNumber+e.Chain.CountBlocks(health.GetStallTimeout(e.Chain)) {
+	if votedNumber > 0 && h.finality.GetHead().Header.Number <= votedNumber+e.GetCurrentEpoch().CountBlocks(health.GetStallTimeout(e.Chain)) {
 		return ""
 	}
 	reason := "no vote since the start"
@@ -65,7 +65,7 @@ func (h *Host) describeMissingVotes() string {
 // GetStatus implements service.Node. A host that sees no finality cannot tell a halt from being cut off, so it is not ready.
 func (h *Host) GetStatus() api.Status {
 	status := h.health.GetStatus(&h.snapshot.Load().head.Header)
-	status.Name, status.Role = h.options.Chain.Hosts[h.options.Index].Name, api.RoleChecker
+	status.Name, status.Role = h.environment.Directory.GetMember(h.environment.Self).Name, api.RoleChecker
 	return status
 }
 

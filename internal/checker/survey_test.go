@@ -137,7 +137,7 @@ func TestUnpinnedHostCoordinatesWhileTheOtherMeshHostsFloodAndForwardNothing(t *
 	n.startHosts(slices.Concat(n.hosts, dishonestHosts)...)
 	n.repeatAction(func() {
 		for _, host := range dishonestHosts {
-			host.network.Send(&wire.SurveyQuery{Epoch: survey.GetEpoch(n.scheduler.Now())}, wire.ListHosts(n.Chain)...)
+			host.network.Send(&wire.SurveyQuery{UnixSecond: survey.GetUnixSecond(n.scheduler.Now())}, wire.ListHosts(n.Chain)...)
 		}
 	})
 	n.waitUntilRecovered(20*time.Second, n.hosts...)
@@ -152,19 +152,19 @@ func TestHostsRecoverWithClocksThatDifferByHours(t *testing.T) {
 	n.waitUntilRecovered(20*time.Second, n.hosts...)
 }
 
-func TestMassRestartAndRequestFloodStartOneRoundPerTierAndEpoch(t *testing.T) {
-	const meshHostCount, epochCount = 8, 12
+func TestMassRestartAndRequestFloodStartOneRoundPerTierAndSecond(t *testing.T) {
+	const meshHostCount, secondCount = 8, 12
 	n, _ := newLeafNetwork(t, 1, 2, 3, 4, 5, 6, 7)
 	// 65% of the stake never recovers, so every host keeps requesting.
 	n.startHosts(n.hosts[:13]...)
 	n.repeatAction(func() { n.hosts[12].network.Send(&wire.SurveyRequest{}, wire.ListHosts(n.Chain)[:meshHostCount]...) })
-	n.scheduler.RunFor(epochCount*survey.EpochDuration - time.Millisecond)
+	n.scheduler.RunFor(secondCount*survey.RoundInterval - time.Millisecond)
 	roundCount := 0.0
 	for _, host := range n.hosts[:meshHostCount] {
 		roundCount += n.getMetric(host, "survey_rounds_total")
 	}
-	if roundCount != 2*epochCount {
-		t.Fatalf("the pinned and unpinned hosts started %v rounds in %d epochs, expected %d", roundCount, epochCount, 2*epochCount)
+	if roundCount != 2*secondCount {
+		t.Fatalf("the pinned and unpinned hosts started %v rounds in %d seconds, expected %d", roundCount, secondCount, 2*secondCount)
 	}
 }
 
@@ -172,12 +172,12 @@ func TestHostAnswersAScheduledRoundOnceAndNoLeaf(t *testing.T) {
 	n, _ := newLeafNetwork(t)
 	pinned, leaf, other := n.hosts[0], n.hosts[1], n.hosts[2]
 	n.startHosts(pinned, leaf, other)
-	epoch := survey.GetEpoch(n.scheduler.Now())
+	unixSecond := survey.GetUnixSecond(n.scheduler.Now())
 	for range 3 {
-		pinned.network.Send(&wire.SurveyQuery{RoundID: 1, Epoch: epoch}, leaf.peer)
+		pinned.network.Send(&wire.SurveyQuery{RoundID: 1, UnixSecond: unixSecond}, leaf.peer)
 	}
-	other.network.Send(&wire.SurveyQuery{RoundID: 2, Epoch: epoch}, leaf.peer)
-	n.scheduler.RunFor(survey.EpochDuration / 2)
+	other.network.Send(&wire.SurveyQuery{RoundID: 2, UnixSecond: unixSecond}, leaf.peer)
+	n.scheduler.RunFor(survey.RoundInterval / 2)
 	var roundIDs []uint64
 	for _, entry := range n.sent {
 		if answer := unwrapMessage[wire.SurveyAnswer](entry); answer != nil {

@@ -55,7 +55,7 @@ func (s *Store) AddInputs(number uint64, inputs Inputs) {
 		changes = append(changes, inputChange{buildInputKey(certificate.Header.Number+s.chain.GetDepth(), certificateKind, hash[:]), certificate})
 	}
 	for _, list := range inputs.Lists {
-		lastNumber := s.chain.GetLastListVoteNumber(list.Proposal.Slot) + s.chain.GetDepth()
+		lastNumber := s.chain.GetListEpoch(list.Proposal.Slot).GetLastListVoteNumber(list.Proposal.Slot) + s.chain.GetDepth()
 		changes = append(changes, inputChange{buildInputKey(lastNumber, listKind, binary.BigEndian.AppendUint32(nil, list.Proposal.Author)), list})
 	}
 	for _, void := range inputs.Voids {

@@ -56,7 +56,7 @@ func NewServer(options ServerOptions) *Server {
 
 // HandleBucketsRequest sends stored buckets to a producer, within its budget.
 func (s *Server) HandleBucketsRequest(sender wire.Peer, request *wire.StoredBucketsRequest) {
-	if !sender.IsProducer(s.Chain) || !s.reads.AllowN(sender, (1+len(request.Buckets.Indexes()))*minReadCost) {
+	if !s.Directory.IsProducer(sender) || !s.reads.AllowN(sender, (1+len(request.Buckets.Indexes()))*minReadCost) {
 		return
 	}
 	s.Loop.Go(func() func() {
@@ -78,7 +78,7 @@ func (s *Server) logReadError(requester wire.Peer, err error) {
 
 // HandleReceiptQuery queues a query of a host, which may be this one.
 func (s *Server) HandleReceiptQuery(sender wire.Peer, query *wire.ReceiptQuery) {
-	if sender.IsProducer(s.Chain) || len(query.IDs) > wire.MaxReceiptQuerySize {
+	if s.Directory.IsProducer(sender) || len(query.IDs) > wire.MaxReceiptQuerySize {
 		return
 	}
 	if index := slices.IndexFunc(s.queries, func(queued receiptQuery) bool { return queued.sender == sender }); index >= 0 {

@@ -187,7 +187,7 @@ func (s *Store) Get(key Key) (*protocol.BucketData, error) {
 // ReadBuckets returns the answer to request with its approximate size, which is 0 if it has no bucket.
 func (s *Store) ReadBuckets(request *wire.StoredBucketsRequest) (answer *wire.StoredBuckets, size int, _ error) {
 	answer = &wire.StoredBuckets{HeaderHash: request.HeaderHash}
-	for bucket := uint32(0); bucket < s.chain.BucketCount && size < maxAnswerSize; bucket++ {
+	for bucket := uint32(0); bucket < uint32(min(8*len(request.Buckets), protocol.MaxBucketCount)) && size < maxAnswerSize; bucket++ {
 		if !request.Buckets.Has(bucket) {
 			continue
 		}

@@ -19,7 +19,8 @@ const (
 )
 
 func (s *Service) getAbandonedLimit() int {
-	return max(int(s.Chain.ListAuthorCount)*s.Chain.GetListLengthLimit()/(abandonedShareDivisor*len(s.Hosts)), minAbandonedLimit)
+	epoch := s.GetCurrentEpoch()
+	return max(int(epoch.ListAuthorCount)*epoch.GetListLengthLimit()/(abandonedShareDivisor*len(epoch.Hosts)), minAbandonedLimit)
 }
 
 // RecordSealedTransfers takes the IDs of each bucket that this host has verified. It keeps them only while more transfers are

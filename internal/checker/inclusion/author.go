@@ -46,17 +46,17 @@ func (a *author) isBusy() bool {
 }
 
 func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
-	lookahead := a.Chain.GetOpenSlotCount()
+	lookahead := a.GetCurrentEpoch().GetOpenSlotCount()
 	a.fetchCertificate(sender, forward.Slot-min(forward.Slot, 2*lookahead-1))
 	if forward.Slot < a.getFirstOpenSlot() || forward.Slot > a.finalNumber+2*lookahead || a.Verifications.IsBanned(sender) ||
-		!slices.Contains(a.getAuthors(forward.Slot), forward.Author) || a.getAuthorPeer(forward.Author) != a.Self {
+		!slices.Contains(a.getAuthors(forward.Slot), forward.Author) || a.getAuthorPeer(forward.Slot, forward.Author) != a.Self {
 		return
 	}
 	a.hold.enable()
 	var accepted []*candidate
 	var missed *protocol.InclusionList
 	draft, source := a.openDraft(proposalKey{forward.Slot, forward.Author}), strconv.Itoa(int(sender))
-	for _, forwarded := range forward.Candidates[:min(len(forward.Candidates), classCount*a.Chain.GetListLengthLimit())] {
+	for _, forwarded := range forward.Candidates[:min(len(forward.Candidates), classCount*a.Chain.GetListEpoch(forward.Slot).GetListLengthLimit())] {
 		entry := &candidate{ListCandidate: forwarded, id: forwarded.Transfer.ComputeID(a.Chain.ID), source: source}
 		if list := a.listed[entry.id]; list != nil {
 			missed = list
@@ -69,7 +69,7 @@ func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
 		a.reply(&wire.ListConfirmed{ProposalHash: missed.Proposal.Hash(), Anchor: missed.Anchor, Quorum: missed.Quorum}, sender)
 	}
 	if len(accepted) > 0 {
-		a.Verify(sender, verification.Key{}, func() error { return a.verifyCandidates(accepted) }, func() {
+		a.Verify(sender, verification.Key{}, func() error { return a.verifyCandidates(forward.Slot, accepted) }, func() {
 			for _, entry := range accepted {
 				draft.addCandidate(entry)
 			}
@@ -79,12 +79,12 @@ func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
 }
 
 // verifyCandidates runs outside the loop.
-func (a *author) verifyCandidates(candidates []*candidate) error {
+func (a *author) verifyCandidates(slot uint64, candidates []*candidate) error {
 	transfers := make([]protocol.Transfer, len(candidates))
 	for index, entry := range candidates {
 		transfers[index] = entry.Transfer
 	}
-	if _, errs := a.Chain.VerifyTransfers(transfers); errors.Join(errs...) != nil {
+	if _, errs := a.Chain.GetListEpoch(slot).VerifyTransfers(transfers); errors.Join(errs...) != nil {
 		return errors.Join(errs...)
 	}
 	for _, entry := range candidates {
@@ -184,7 +184,7 @@ func (a *author) proposeDraft(draft *draft) {
 	// All authors have much the same candidates, and must not all choose the same ones.
 	a.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	proposal := protocol.ListProposal{Slot: draft.slot, Author: draft.author}
-	for _, index := range rankCandidates(candidates)[:min(len(candidates), a.Chain.GetListLengthLimit())] {
+	for _, index := range rankCandidates(candidates)[:min(len(candidates), a.Chain.GetListEpoch(draft.slot).GetListLengthLimit())] {
 		proposal.Transfers = append(proposal.Transfers, candidates[index].Transfer)
 	}
 	err := a.Signer.SignProposal(&proposal, func(signature protocol.Signature) {

@@ -36,10 +36,10 @@ type deferredQueue struct {
 
 // add handles request now or when it is ready, unless its sender has too many waiting.
 func (q *deferredQueue) add(request deferredRequest) {
-	stake := q.Chain.Hosts[request.sender.HostIndex(q.Chain)].CheckerCount
+	epoch := q.GetCurrentEpoch()
 	if request.isReady() {
 		request.handle()
-	} else if q.counts[request.sender] < deferredPerHost+int(deferredPerPool*stake/q.Chain.CheckerCount) {
+	} else if q.counts[request.sender] < deferredPerHost+deferredPerPool*epoch.GetStake(request.sender)/int(epoch.CheckerCount) {
 		q.counts[request.sender]++
 		request.expiry = q.Loop.Elapsed() + deferralTimeout
 		q.requests = append(q.requests, request)

@@ -44,7 +44,7 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 	}
 	targets := f.listTargets()
 	for class, queue := range queues {
-		limit := min(len(queue), f.Chain.GetListLengthLimit())
+		limit := min(len(queue), f.GetCurrentEpoch().GetListLengthLimit())
 		fillTargets(slices.DeleteFunc(slices.Clone(targets), func(target *outboundState) bool {
 			maps.DeleteFunc(target.isSent[class], func(sent *pendingTransfer, _ bool) bool {
 				return sent.list != nil || table.byID[sent.id] != sent || getClass(&sent.ListCandidate) != class
@@ -54,7 +54,7 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 	}
 	for _, target := range targets {
 		if len(target.unsent) > 0 {
-			f.send(&wire.ListForward{Slot: target.slot, Author: target.author, Candidates: target.unsent}, f.getAuthorPeer(target.author))
+			f.SendOrDeliver(&wire.ListForward{Slot: target.slot, Author: target.author, Candidates: target.unsent}, f.getAuthorPeer(target.slot, target.author))
 			target.unsent = nil
 		}
 	}
@@ -65,9 +65,9 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 func (f *forwarder) listTargets() (targets []*outboundState) {
 	now, firstSlot := f.Loop.Elapsed(), f.getFirstOpenSlot()
 	maps.DeleteFunc(f.outbound, func(key proposalKey, state *outboundState) bool { return key.slot < firstSlot || now >= state.expiry })
-	for slot := firstSlot; slot <= f.finalNumber+f.Chain.GetOpenSlotCount(); slot++ {
+	for slot := firstSlot; slot <= f.finalNumber+f.GetCurrentEpoch().GetOpenSlotCount(); slot++ {
 		for _, author := range f.getAuthors(slot) {
-			key, peer := proposalKey{slot, author}, f.getAuthorPeer(author)
+			key, peer := proposalKey{slot, author}, f.getAuthorPeer(slot, author)
 			if f.hasProposal(key) || f.Verifications.IsBanned(peer) || peer != f.Self && !f.IsReachable(peer) {
 				continue
 			}

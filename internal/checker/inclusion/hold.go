@@ -33,13 +33,14 @@ func (h *hold) recordFinal(number uint64) {
 }
 
 func (h *hold) enable() {
-	h.enabledUntil = h.Loop.Elapsed() + holdLifetime + protocol.ListDeadlineOffset*h.Chain.BlockInterval()
+	h.enabledUntil = h.Loop.Elapsed() + holdLifetime + protocol.ListDeadlineOffset*h.GetCurrentEpoch().BlockInterval()
 }
 
 // getDistance returns the distance from a held vote to the final number that starts its hold. In version 2 that number
 // closes the slot whose window the vote ends. A later one would keep honest blocks late for many seconds after a stall.
 func (h *hold) getDistance() uint64 {
-	return max(h.Chain.GetListWindow()+1-h.Chain.GetOpenSlotCount(), h.Chain.GetHoldSpan())
+	epoch := h.GetCurrentEpoch()
+	return max(epoch.GetListWindow()+1-epoch.GetOpenSlotCount(), epoch.GetHoldSpan())
 }
 
 func (h *hold) getDelay(number uint64) time.Duration {
@@ -47,7 +48,8 @@ func (h *hold) getDelay(number uint64) time.Duration {
 	if number <= h.startNumber+distance || !h.isAlwaysEnabled && now >= h.enabledUntil {
 		return 0
 	}
-	return max(h.getLearnTime(number-distance)+time.Duration(h.Chain.GetHoldSpan())*h.Chain.BlockInterval()*3/4-now, 0)
+	epoch := h.Chain.GetEpoch(number)
+	return max(h.getLearnTime(number-distance)+time.Duration(epoch.GetHoldSpan())*epoch.BlockInterval()*3/4-now, 0)
 }
 
 // getLearnTime returns when the host first knew a recent number to be final.

@@ -66,7 +66,8 @@ func New(options Options) *Manager {
 		Environment: s.Environment, Records: s.Records, OnList: m.member.acceptList, OnConfirmed: m.handleInclusionList,
 		OnResolved: s.Signer.ReleaseLists, OnExpired: m.member.forgetExpiredLists, OnMissed: s.Finality.AcceptMissedDeadline,
 	}, s.Signer.ListConfirmed())
-	s.store, s.deliver = m.Store, m.HandleMessage
+	s.store = m.Store
+	s.AddHandler(m.HandleMessage)
 	return m
 }
 
@@ -82,7 +83,7 @@ func (m *Manager) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	case *wire.ListNotice:
 		m.shared.fetchList(sender, message.Hash)
 	default:
-		return !sender.IsProducer(m.shared.Chain) && m.handleHostMessage(sender, message)
+		return !m.shared.Directory.IsProducer(sender) && m.handleHostMessage(sender, message)
 	}
 	return true
 }

@@ -84,7 +84,7 @@ func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 	hash := proposal.Hash()
 	switch state := m.proposals[proposalKey{proposal.Slot, proposal.Author}]; {
 	case state != nil && state.hashes[0] == hash:
-		if sender == m.getAuthorPeer(proposal.Author) {
+		if sender == m.getAuthorPeer(proposal.Slot, proposal.Author) {
 			m.acknowledgeProposal(proposal, state)
 		}
 	case state == nil || len(state.hashes) == 1:
@@ -128,16 +128,16 @@ func (m *member) acknowledgeProposal(proposal *protocol.ListProposal, state *pro
 
 // sendSignature signs once to complete message, and repeats that signature on later calls.
 func (m *member) sendSignature(state *signatureState, proposal *protocol.ListProposal, message *wire.ListSignature, sign func(done func(protocol.Signature)) error) {
-	author := m.getAuthorPeer(proposal.Author)
+	author := m.getAuthorPeer(proposal.Slot, proposal.Author)
 	if state.isStarted {
-		if state.message != nil {
-			m.reply(state.message, author)
+		if state.message != nil && m.Replies.Allow(author) {
+			m.SendAnswer(state.message, author)
 		}
 		return
 	}
 	err := sign(func(signature protocol.Signature) {
 		message.Signature, state.message = signature, message
-		m.send(message, author)
+		m.SendAnswer(message, author)
 	})
 	if state.isStarted = err == nil; err != nil {
 		m.Logger.Debug("not signing a list", "slot", proposal.Slot, "author", proposal.Author, "reason", err)
@@ -150,10 +150,11 @@ func (m *member) acceptList(sender wire.Peer, list *liststore.List) {
 	m.lists[list.Hash] = state
 	m.addProposal(&list.Proposal, list.Hash)
 	m.postponeDemand() // The acknowledging pool quorum has enabled the hold.
-	if !sender.IsProducer(m.Chain) && m.Random.IntN(int(m.Chain.CheckerCount)) < producerCopyCount*len(m.Signer.ListCheckers()) {
+	epoch := m.Directory.GetListEpoch(list.Proposal.Slot)
+	if !m.Directory.IsProducer(sender) && m.Random.IntN(int(epoch.CheckerCount)) < producerCopyCount*epoch.GetStake(m.Self) {
 		m.Network.Send(&wire.CertifiedList{List: *list.CertifiedList}, wire.SamplePeers(m.Network.IsConnected, m.Random, m.Producers, 1)...)
 	}
-	m.Loop.After(m.Chain.GetDueDelay(), func() {
+	m.Loop.After(epoch.GetDueDelay(), func() {
 		if state.isDue = true; m.store.GetResolvedNumber(list.Hash) == 0 {
 			_, _ = m.Signer.RequireList(list.CertifiedList) // A late list is neither required nor confirmed.
 		}
@@ -180,7 +181,7 @@ func (m *member) handleConfirmationRequest(sender wire.Peer, request *wire.Confi
 
 func (m *member) confirmList(sender wire.Peer, hash protocol.Hash, anchor uint64) {
 	list, confirmations := m.store.GetCertifiedList(hash), m.lists[hash].confirmations
-	if sender != m.getAuthorPeer(list.Proposal.Author) || m.Chain.CheckAnchor(list.Proposal.Slot, anchor) != nil {
+	if sender != m.getAuthorPeer(list.Proposal.Slot, list.Proposal.Author) || m.Chain.CheckAnchor(list.Proposal.Slot, anchor) != nil {
 		return
 	}
 	if confirmations[anchor] == nil {

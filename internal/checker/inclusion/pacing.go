@@ -45,7 +45,7 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 		}
 	}
 	switch {
-	case 2*newCount > p.Chain.GetListLengthLimit(), p.Chain.GetVersion() == 1: // Version 1 leaves no time for a late turn.
+	case 2*newCount > p.GetCurrentEpoch().GetListLengthLimit(), p.GetCurrentEpoch().GetVersion() == 1: // Version 1 leaves no time for a late turn.
 		return fullSpacing
 	case newCount > 0:
 		return newSpacing
@@ -55,7 +55,7 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 
 // getTurnDelay returns the time until the author's next turn at spacing.
 func (p *pacer) getTurnDelay(key proposalKey, spacing time.Duration) time.Duration {
-	authors, slotCount := p.getAuthors(key.slot), p.Chain.GetOpenSlotCount()
+	authors, slotCount := p.getAuthors(key.slot), p.Chain.GetListEpoch(key.slot).GetOpenSlotCount()
 	rank := uint64(slices.Index(authors, key.author))*slotCount + key.slot%slotCount
 	period := time.Duration(int(slotCount)*len(authors)) * spacing
 	phase := p.hold.getLearnTime(key.slot) + time.Duration(rank)*spacing + firstTurnDelay

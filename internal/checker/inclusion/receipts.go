@@ -110,14 +110,15 @@ func (r *receiptFinder) lookUpReceipts() {
 }
 
 func (r *receiptFinder) sampleLookupHosts() []wire.Peer {
+	epoch := r.GetCurrentEpoch()
 	var peers []wire.Peer
 	var checkerCount uint32
-	for peer := range wire.ShufflePeers(r.IsReachable, r.Random, r.Hosts) {
-		if len(peers) >= minLookupHostCount && checkerCount >= checkersPerBucket*r.Chain.BucketCount {
+	for peer := range wire.ShufflePeers(r.IsReachable, r.Random, epoch.HostPeers) {
+		if len(peers) >= minLookupHostCount && checkerCount >= checkersPerBucket*epoch.BucketCount {
 			break
 		}
 		if !r.Verifications.IsBanned(peer) {
-			peers, checkerCount = append(peers, peer), checkerCount+r.Chain.Hosts[peer.HostIndex(r.Chain)].CheckerCount
+			peers, checkerCount = append(peers, peer), checkerCount+uint32(epoch.GetStake(peer))
 		}
 	}
 	return peers

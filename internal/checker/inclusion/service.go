@@ -64,7 +64,7 @@ func (s *Service) advanceTransfers() {
 // SubmitForInclusion implements service.Checker. It verifies on the calling goroutine.
 // Submitting a transfer again after it was skipped lists it again.
 func (s *Service) SubmitForInclusion(transfer *protocol.Transfer, funds *service.Account, client string) (protocol.Hash, error) {
-	ids, errs := s.Chain.VerifyTransfers([]protocol.Transfer{*transfer})
+	ids, errs := s.GetCurrentEpoch().VerifyTransfers([]protocol.Transfer{*transfer})
 	if errs[0] != nil {
 		return ids[0], api.NewError(api.CodeInvalidTransfer, "%v", errs[0])
 	}

@@ -36,8 +36,6 @@ type shared struct {
 	// listed maps a transaction ID to its inclusion list with the highest deadline, until that has passed.
 	listed         map[protocol.Hash]*protocol.InclusionList
 	nextDemandTime time.Duration
-	// deliver handles a message as if sender had just sent it.
-	deliver func(sender wire.Peer, message wire.Message) bool
 }
 
 func newShared(options Options) *shared {
@@ -65,12 +63,12 @@ func (s *shared) markListed(list *protocol.InclusionList, ids []protocol.Hash) {
 
 // getFirstOpenSlot returns the lowest slot whose authors may still propose.
 func (s *shared) getFirstOpenSlot() uint64 {
-	return s.finalNumber - min(s.finalNumber, s.Chain.GetOpenSlotCount()-1)
+	return s.finalNumber - min(s.finalNumber, s.GetCurrentEpoch().GetOpenSlotCount()-1)
 }
 
 // isPastCutoff reports whether a pool quorum has voted beyond the window of slot, so that it acknowledges no more proposals.
 func (s *shared) isPastCutoff(slot uint64) bool {
-	return slot < s.finalNumber && s.finalNumber-slot > s.Chain.GetListWindow()
+	return slot < s.finalNumber && s.finalNumber-slot > s.Chain.GetListEpoch(slot).GetListWindow()
 }
 
 func (s *shared) getAuthors(slot uint64) []uint32 {
@@ -82,19 +80,14 @@ func (s *shared) getAuthors(slot uint64) []uint32 {
 	return authors
 }
 
-func (s *shared) getAuthorPeer(author uint32) wire.Peer {
-	return wire.GetHostPeer(s.Chain, s.Chain.FindHost(author))
-}
-
-// send is Network.Send, and also delivers to this host if it is among peers.
-func (s *shared) send(message wire.Message, peers ...wire.Peer) {
-	s.SendOrDeliver(s.deliver, message, peers...)
+func (s *shared) getAuthorPeer(slot uint64, author uint32) wire.Peer {
+	return s.Directory.GetListEpoch(slot).FindCheckerPeer(author)
 }
 
 // reply sends message within the budget of peer, whose own message has prompted it.
 func (s *shared) reply(message wire.Message, peer wire.Peer) {
 	if s.Replies.Allow(peer) {
-		s.send(message, peer)
+		s.SendOrDeliver(message, peer)
 	}
 }
 
@@ -116,7 +109,7 @@ func (s *shared) fetchCertificate(peer wire.Peer, number uint64) {
 func (s *shared) announceDemand() {
 	if s.Loop.Elapsed() >= s.nextDemandTime {
 		s.postponeDemand()
-		s.send(&wire.ListDemand{}, s.Hosts...)
+		s.Broadcast(s.GetCurrentEpoch(), &wire.ListDemand{}, nil)
 	}
 }
 

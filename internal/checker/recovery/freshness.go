@@ -25,7 +25,7 @@ func (g *Guard) enableListsIfHeadIsFresh() {
 		return
 	}
 	// Dishonest stake is less than the intersection of two pool quorums.
-	if g.examinedNumber = head.Number; g.countLaterSigners(named) >= 2*g.Chain.PoolQuorum()-int(g.Chain.CheckerCount) {
+	if g.examinedNumber = head.Number; g.countLaterSigners(named) >= 2*g.epoch.PoolQuorum()-int(g.epoch.CheckerCount) {
 		g.Signer.EnableLists(head.Number + 1)
 		g.Logger.Warn("too few hosts answer, so this host signs inclusion lists but no votes", "final_number", head.Number)
 	}
@@ -33,12 +33,15 @@ func (g *Guard) enableListsIfHeadIsFresh() {
 
 // countLaterSigners returns the count of the certificate's signers whose hosts answered that they had not signed at its height.
 func (g *Guard) countLaterSigners(certificate *protocol.Certificate) (count int) {
-	for host, peer := range g.Hosts {
-		answer := g.answers.getAnswer(peer)
+	if g.Directory.GetEpoch(certificate.Header.Number) != g.epoch {
+		return 0
+	}
+	for host := range g.epoch.Hosts {
+		answer := g.answers.GetAnswer(host)
 		if answer == nil || !g.isEligible(answer) || answer.SignedHeight >= certificate.Header.Height {
 			continue
 		}
-		for checker, end := g.Chain.CheckerRange(host); checker < end; checker++ {
+		for checker, end := g.epoch.CheckerRange(host); checker < end; checker++ {
 			if certificate.Signers.Has(checker) {
 				count++
 			}

@@ -9,16 +9,18 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// queryBackoff spaces the repetitions of unanswered queries.
+var queryBackoff = pool.Backoff{Initial: 400 * time.Millisecond, Max: time.Second}
+
 const (
-	// Unanswered queries are repeated with a delay that doubles between these bounds.
-	minQueryDelay = 200 * time.Millisecond
-	maxQueryDelay = time.Second
 	// minTrustDelay is the least time without a new final block after which a host may trust its record.
 	// It is two block intervals if that is longer.
 	minTrustDelay = time.Second
@@ -73,10 +75,12 @@ type Options struct {
 // Guard enables the signer once it is safe, and answers other hosts' queries. Its methods run on the loop.
 type Guard struct {
 	Options
+	// epoch is that of the number after the latest final one at the start. Its pool answers the queries.
+	epoch *membership.Epoch
 	phase phase
 	nonce uint64
 	// answers holds the other hosts' answers. It is nil in phaseRecovered.
-	answers *answerTable
+	answers *pool.Answers[wire.RecoveryAnswer]
 	// uncertainHeight is the highest height at which the host may have forgotten a signature.
 	uncertainHeight uint64
 	// number is the final number at which phaseAwaitingHeight ended or phaseTrusting began.
@@ -90,17 +94,17 @@ type Guard struct {
 	// examinedNumber is the latest head whose freshness was checked, and requestedNumber the latest whose named certificate was requested.
 	examinedNumber, requestedNumber uint64
 
-	nextQueryTime, queryDelay time.Duration
-	queryRoundCount           int
-	limitCopies               limitCopies
+	queries     *pool.Collection
+	limitCopies limitCopies
 }
 
 // NewGuard returns the guard of a host that has just started.
 func NewGuard(options Options) *Guard {
-	return &Guard{
-		Options: options, nonce: options.Random.Uint64(), answers: newAnswerTable(options.Chain), queryDelay: minQueryDelay,
-		limitCopies: limitCopies{holders: map[wire.Peer]bool{}},
-	}
+	epoch := options.GetCurrentEpoch()
+	g := &Guard{Options: options, epoch: epoch, nonce: options.Random.Uint64(), answers: pool.NewAnswers[wire.RecoveryAnswer](epoch)}
+	g.queries = g.CollectQuorum(pool.Query{Epoch: epoch, BuildRequest: g.buildQuery, IsMissing: g.needsQuery, Backoff: queryBackoff})
+	g.resetLimitCopies()
+	return g
 }
 
 // IsRecovering reports whether the signer is still disabled.
@@ -119,9 +123,9 @@ func (g *Guard) GetNotReadyReason() string {
 	case phaseQuerying:
 		if stake, _ := g.tallyAnswers(g.mayHideLastNumber); stake > 0 {
 			return fmt.Sprintf("%s: waiting for answers from %d checkers; those of %d do not count, because their hosts have signed stop statements and this host may have lost its own",
-				state, g.Chain.PoolQuorum(), stake)
+				state, g.epoch.PoolQuorum(), stake)
 		}
-		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering%s", state, g.Chain.PoolQuorum(), g.describeSilentHosts())
+		return fmt.Sprintf("%s: waiting for answers from %d checkers whose hosts are not recovering%s", state, g.epoch.PoolQuorum(), g.describeSilentHosts())
 	case phaseAwaitingHeight:
 		return fmt.Sprintf("%s: waiting for a final block at height %d or above", state, g.uncertainHeight)
 	case phaseAwaitingNumber:
@@ -133,9 +137,9 @@ func (g *Guard) GetNotReadyReason() string {
 // describeSilentHosts names the hosts without an answer once the queries have stalled, and otherwise returns "".
 func (g *Guard) describeSilentHosts() string {
 	var names []string
-	for host := 0; g.hasStalledQueries() && host < len(g.Hosts); host++ {
-		if peer := g.Hosts[host]; peer != g.Self && g.answers.getAnswer(peer) == nil {
-			names = append(names, g.Chain.Hosts[host].Name)
+	for host := 0; g.hasStalledQueries() && host < len(g.epoch.Hosts); host++ {
+		if g.epoch.HostPeers[host] != g.Self && g.answers.IsMissing(host) {
+			names = append(names, g.epoch.Hosts[host].Name)
 		}
 	}
 	if len(names) == 0 {
@@ -145,7 +149,7 @@ func (g *Guard) describeSilentHosts() string {
 }
 
 func (g *Guard) hasStalledQueries() bool {
-	return g.phase == phaseQuerying && g.queryRoundCount > maxQueryRoundCount
+	return g.phase == phaseQuerying && g.queries.GetRoundCount() > maxQueryRoundCount
 }
 
 // isProven reports whether verified certificates support the answer's heights, so that a dishonest host cannot inflate them.
@@ -183,12 +187,13 @@ func (g *Guard) hasConfirmedLists(answer *wire.RecoveryAnswer) bool {
 
 // tallyAnswers returns the stake of the other hosts whose proven answer matches, and their highest signed height.
 func (g *Guard) tallyAnswers(isMatch func(*wire.RecoveryAnswer) bool) (stake int, signedHeight uint64) {
-	for _, entry := range g.answers.entries {
-		if g.isProven(entry.answer) && isMatch(entry.answer) {
-			stake += entry.stake
-			signedHeight = max(signedHeight, entry.answer.SignedHeight)
+	stake = g.answers.CountStake(func(answer *wire.RecoveryAnswer) bool {
+		isCounted := g.isProven(answer) && isMatch(answer)
+		if isCounted {
+			signedHeight = max(signedHeight, answer.SignedHeight)
 		}
-	}
+		return isCounted
+	})
 	return stake, signedHeight
 }
 
@@ -197,7 +202,7 @@ func (g *Guard) Advance() {
 	final := &g.Finality.GetHead().Header
 	if g.phase == phaseQuerying {
 		// A signature at height k needed a pool quorum's at k-1, and one honest host of that quorum is in this one.
-		if stake, height := g.tallyAnswers(g.isEligible); stake >= g.Chain.PoolQuorum() {
+		if stake, height := g.tallyAnswers(g.isEligible); stake >= g.epoch.PoolQuorum() {
 			g.phase, g.uncertainHeight = phaseAwaitingHeight, height+1
 		} else if !g.Signer.HasRecord() {
 			g.enableListsIfHeadIsFresh()
@@ -234,20 +239,20 @@ func (g *Guard) isStalled() bool {
 	if g.hasStalledQueries() {
 		return true
 	}
-	if g.GetTimeSinceHead() >= max(2*g.Chain.BlockInterval(), minTrustDelay) {
+	if g.GetTimeSinceHead() >= max(2*g.GetCurrentEpoch().BlockInterval(), minTrustDelay) {
 		return true
 	}
 	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool {
 		return (answer.IsRecovering || answer.IsResuming) && answer.DecidedHeight == g.Finality.GetDecidedHeight()
 	})
-	return int(g.Chain.CheckerCount)-stake-len(g.Signer.ListCheckers()) < g.Chain.PoolQuorum()
+	return int(g.epoch.CheckerCount)-stake-g.epoch.GetStake(g.Self) < g.epoch.PoolQuorum()
 }
 
 // trustRecord enables signing if a pool quorum, this host included, has answered. The record may be old, so the host
 // signs for no slot that it may have seen before. Advance then enforces the lists that those hosts confirmed.
 func (g *Guard) trustRecord() {
 	stake, height := g.tallyAnswers(g.hasConfirmedLists)
-	if stake+len(g.Signer.ListCheckers()) < g.Chain.PoolQuorum() {
+	if stake+g.epoch.GetStake(g.Self) < g.epoch.PoolQuorum() {
 		return
 	}
 	if signed := g.Signer.GetSignedHeader(); signed != nil {
@@ -277,5 +282,5 @@ func (g *Guard) MaySign(header *protocol.Header) bool {
 		return false
 	}
 	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return !slices.ContainsFunc(answer.Headers, isConflict) })
-	return stake+len(g.Signer.ListCheckers()) >= g.Chain.PoolQuorum()
+	return stake+g.epoch.GetStake(g.Self) >= g.epoch.PoolQuorum()
 }

@@ -6,47 +6,58 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// limitDelayPerHost raises the longest delay between two rounds of limitCopies in a large network.
-const limitDelayPerHost = 4 * time.Millisecond
+// The delay between two rounds of limitCopies starts at minLimitDelay. limitDelayPerHost raises its maximum in a large network.
+const (
+	minLimitDelay     = 200 * time.Millisecond
+	limitDelayPerHost = 4 * time.Millisecond
+)
 
 // limitCopies counts the hosts that have stored the last number of this host's stop statement. Surveys cannot carry
 // it, so these queries are routed if need be. The record notes their success, so they run once for each statement.
 type limitCopies struct {
-	holders             map[wire.Peer]bool
-	stake               int
-	nextSendTime, delay time.Duration
+	holders *pool.Answers[struct{}]
+	queries *pool.Collection
+}
+
+// getLimitEpoch returns the epoch by whose host indexes messages and signing records name the owners of limits.
+func (g *Guard) getLimitEpoch() *membership.Epoch { return g.Directory.GetGenesisEpoch() }
+
+func (g *Guard) resetLimitCopies() {
+	epoch := g.getLimitEpoch()
+	holders := pool.NewAnswers[struct{}](epoch)
+	holders.SetAnswer(g.Self, &struct{}{})
+	g.limitCopies = limitCopies{holders, g.CollectQuorum(pool.Query{
+		Epoch: epoch, BuildRequest: g.buildQuery, IsMissing: holders.IsMissing,
+		Backoff: pool.Backoff{Initial: minLimitDelay, Max: max(queryBackoff.Max, time.Duration(len(epoch.Hosts))*limitDelayPerHost)},
+	})}
 }
 
 // sendLimit asks the hosts without a copy to store the last number, until a pool quorum has one.
 func (g *Guard) sendLimit() {
-	copies, now := &g.limitCopies, g.Loop.Elapsed()
-	if !g.Signer.NeedsLimitCopies() || now < copies.nextSendTime {
-		return
+	if g.Signer.NeedsLimitCopies() {
+		g.checkLimitQuorum() // This host alone may be a pool quorum.
+		g.limitCopies.queries.Poll(g.Loop.Elapsed())
 	}
-	copies.delay = min(max(2*copies.delay, minQueryDelay), max(maxQueryDelay, time.Duration(len(g.Hosts))*limitDelayPerHost))
-	copies.nextSendTime = now + copies.delay
-	g.checkLimitQuorum() // This host alone may be a pool quorum.
-	g.sendQuery(g.FilterHosts(func(host int) bool { return g.Hosts[host] != g.Self && !copies.holders[g.Hosts[host]] }))
 }
 
 // countLimitCopy takes a direct answer. A recovering sender may lack a record in which to keep its copy.
 func (g *Guard) countLimitCopy(sender wire.Peer, answer *wire.RecoveryAnswer) {
-	copies := &g.limitCopies
-	if g.Signer.NeedsLimitCopies() && answer.Nonce == g.nonce && !answer.IsRecovering && !copies.holders[sender] &&
+	if g.Signer.NeedsLimitCopies() && answer.Nonce == g.nonce && !answer.IsRecovering &&
 		answer.ReceiverLimit != nil && answer.ReceiverLimit.LastNumber == *g.Signer.GetLastNumber() {
-		copies.holders[sender] = true
-		copies.stake += int(g.Chain.Hosts[sender.HostIndex(g.Chain)].CheckerCount)
+		g.limitCopies.holders.SetAnswer(sender, &struct{}{})
 		g.checkLimitQuorum()
 	}
 }
 
 func (g *Guard) checkLimitQuorum() {
-	if g.limitCopies.stake+len(g.Signer.ListCheckers()) >= g.Chain.PoolQuorum() {
+	if g.limitCopies.holders.HasQuorum() {
 		g.Signer.RecordLimitCopies()
 	}
 }
@@ -56,7 +67,7 @@ func (g *Guard) DescribeMissingLimitCopies() string {
 	if !g.Signer.NeedsLimitCopies() {
 		return ""
 	}
-	return fmt.Sprintf("waiting for the hosts of %d checkers to store the last number of this host's stop statement", g.Chain.PoolQuorum())
+	return fmt.Sprintf("waiting for the hosts of %d checkers to store the last number of this host's stop statement", g.getLimitEpoch().PoolQuorum())
 }
 
 // needsDirectAnswer reports whether answer omits limits that this host may have lost: its own, or its copies of others'.
@@ -69,7 +80,7 @@ func (g *Guard) appendLimit(limits []wire.HostLimit, owner wire.Peer, limit *wir
 	if limit == nil {
 		return limits
 	}
-	return append(limits, wire.HostLimit{Host: uint32(owner.HostIndex(g.Chain)), Limit: *limit})
+	return append(limits, wire.HostLimit{Host: uint32(g.getLimitEpoch().GetHostIndex(owner)), Limit: *limit})
 }
 
 // storeLimits verifies and stores those of limits that are new, and then calls done. It never does after an invalid one.
@@ -77,7 +88,7 @@ func (g *Guard) storeLimits(sender wire.Peer, limits []wire.HostLimit, done func
 	finishStep := eventloop.NewJoin(len(limits)+1, done)
 	for _, entry := range limits {
 		host, limit := int(entry.Host), &entry.Limit
-		if host >= len(g.Hosts) {
+		if host >= len(g.getLimitEpoch().HostPeers) {
 			return
 		}
 		if !g.Signer.IsLowerLimit(host, limit) {
@@ -88,8 +99,8 @@ func (g *Guard) storeLimits(sender wire.Peer, limits []wire.HostLimit, done func
 		g.Verify(sender, key, func() error { return g.Signer.VerifyLimit(host, limit) }, func() {
 			switch {
 			case !g.Signer.IsLowerLimit(host, limit):
-			case g.Hosts[host] == g.Self:
-				g.limitCopies = limitCopies{holders: map[wire.Peer]bool{}}
+			case g.getLimitEpoch().HostPeers[host] == g.Self:
+				g.resetLimitCopies()
 				g.Signer.RestoreLastNumber(limit.LastNumber)
 			default:
 				g.Signer.StorePeerLimit(host, limit)
@@ -109,7 +120,7 @@ func (g *Guard) selectPeerLimits(receiver wire.Peer, known protocol.Bitmap) (lim
 	start := g.Random.IntN(len(hosts) + 1)
 	for _, host := range slices.Concat(hosts[start:], hosts[:start]) {
 		switch {
-		case g.Hosts[host] == receiver:
+		case g.getLimitEpoch().HostPeers[host] == receiver:
 		case known.Has(host):
 			others = append(others, host)
 		default:
@@ -118,7 +129,7 @@ func (g *Guard) selectPeerLimits(receiver wire.Peer, known protocol.Bitmap) (lim
 	}
 	hosts = slices.Concat(missing, others)
 	for _, host := range hosts[:min(len(hosts), wire.MaxAnswerLimitCount)] {
-		limits = g.appendLimit(limits, g.Hosts[host], g.Signer.GetPeerLimit(int(host)))
+		limits = g.appendLimit(limits, g.getLimitEpoch().HostPeers[host], g.Signer.GetPeerLimit(int(host)))
 	}
 	return limits, len(missing) > wire.MaxAnswerLimitCount
 }

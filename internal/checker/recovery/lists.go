@@ -15,7 +15,7 @@ type Lists interface {
 
 // isListOpen reports whether a list of slot may be in the list set of a number that is not final yet.
 func (g *Guard) isListOpen(slot uint64) bool {
-	return g.Chain.GetLastListVoteNumber(slot) > g.Finality.GetHead().Header.Number
+	return g.Chain.GetListEpoch(slot).GetLastListVoteNumber(slot) > g.Finality.GetHead().Header.Number
 }
 
 // enforceForgottenLists makes votes enforce each known list that the trusted record may lack: one that any answer names,
@@ -38,8 +38,8 @@ func (g *Guard) enforceForgottenLists() {
 
 func (g *Guard) collectNamedLists() map[protocol.Hash]bool {
 	isNamed := map[protocol.Hash]bool{}
-	for _, entry := range g.answers.entries {
-		for _, reference := range entry.answer.Confirmed {
+	for answer := range g.answers.ListAnswers {
+		for _, reference := range answer.Confirmed {
 			isNamed[reference.Hash] = true
 		}
 	}

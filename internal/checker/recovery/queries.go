@@ -19,33 +19,32 @@ const (
 
 // Tick repeats the unanswered queries when they are due.
 func (g *Guard) Tick() {
-	if now := g.Loop.Elapsed(); g.phase != phaseRecovered && now >= g.nextQueryTime {
-		g.queryDelay = min(2*g.queryDelay, maxQueryDelay)
-		g.nextQueryTime = now + g.queryDelay
-		g.queryRoundCount++
-		g.QueryHosts(g.Hosts...)
+	if g.phase != phaseRecovered {
+		g.queries.Poll(g.Loop.Elapsed())
 	}
 	g.sendLimit()
 }
 
-// QueryHosts queries those of peers whose answer is missing, or could still improve. Hosts without a direct link
-// answer through a Surveyor, and get a routed query only if that answer does not suffice.
-func (g *Guard) QueryHosts(peers ...wire.Peer) {
-	if g.phase == phaseRecovered {
-		return
+// QueryHosts queries a host that has connected.
+func (g *Guard) QueryHosts(peer wire.Peer) {
+	if g.phase != phaseRecovered {
+		g.queries.ResendRequest(peer)
 	}
-	g.sendQuery(slices.DeleteFunc(slices.Clone(peers), func(peer wire.Peer) bool {
-		answer := g.answers.getAnswer(peer)
-		return g.Overlay != nil && !g.Network.IsConnected(peer) && !g.needsDirectAnswer(answer) || g.rankAnswer(answer) == rankComplete
-	}))
 }
 
-func (g *Guard) sendQuery(peers []wire.Peer) {
+// needsQuery reports whether the answer of host is missing, or could still improve. Hosts without a direct link
+// answer through a Surveyor, and get a routed query only if that answer does not suffice.
+func (g *Guard) needsQuery(host int) bool {
+	peer, answer := g.epoch.HostPeers[host], g.answers.GetAnswer(host)
+	return peer != g.Self && (g.Overlay == nil || g.Network.IsConnected(peer) || g.needsDirectAnswer(answer)) && g.rankAnswer(answer) != rankComplete
+}
+
+func (g *Guard) buildQuery() wire.Message {
 	query := &wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight(), SenderLimit: g.Signer.GetLimit()}
 	if !g.Signer.HasRecord() {
 		query.KnownLimits = g.Signer.ListLimitHosts()
 	}
-	g.Network.Send(query, peers...)
+	return query
 }
 
 // rankAnswer returns the sum of the rank flags of answer, which may be nil. An unproven answer has none.
@@ -73,13 +72,13 @@ func (g *Guard) needsSurvey() bool {
 		return g.Signer.HasRecord() && g.isStalled()
 	}
 	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool { return g.rankAnswer(answer) == rankComplete })
-	return stake+len(g.Signer.ListCheckers()) < int(g.Chain.CheckerCount)
+	return stake+g.epoch.GetStake(g.Self) < int(g.epoch.CheckerCount)
 }
 
 // HandleQuery answers a direct query.
 func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 	var limits []wire.HostLimit
-	if !sender.IsProducer(g.Chain) {
+	if g.getLimitEpoch().IsHost(sender) {
 		limits = g.appendLimit(nil, sender, query.SenderLimit)
 	}
 	g.storeLimits(sender, limits, func() { g.answerQuery(sender, query) })
@@ -89,16 +88,16 @@ func (g *Guard) answerQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 	answer := g.buildClaims()
 	answer.Nonce = query.Nonce
 	answer.Final, answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
-	if !sender.IsProducer(g.Chain) {
-		answer.SenderLimit, answer.ReceiverLimit = g.Signer.GetLimit(), g.Signer.GetPeerLimit(sender.HostIndex(g.Chain))
+	if g.getLimitEpoch().IsHost(sender) {
+		answer.SenderLimit, answer.ReceiverLimit = g.Signer.GetLimit(), g.Signer.GetPeerLimit(g.getLimitEpoch().GetHostIndex(sender))
 		if len(query.KnownLimits) > 0 && g.Signer.HasLimits() {
 			answer.PeerLimits, answer.HasLimits = g.selectPeerLimits(sender, query.KnownLimits)
 		}
 	}
 	if query.SenderLimit == nil {
-		g.Network.Send(answer, sender)
+		g.SendAnswer(answer, sender)
 	} else {
-		g.Signer.AfterSync(func() { g.Network.Send(answer, sender) })
+		g.Signer.AfterSync(func() { g.SendAnswer(answer, sender) })
 	}
 }
 
@@ -128,7 +127,7 @@ func (g *Guard) buildClaims() *wire.RecoveryAnswer {
 
 // HandleAnswer takes a peer's unverified answer. Advance then counts it.
 func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
-	if sender.IsProducer(g.Chain) || !survey.IsWithinLimits(answer) {
+	if !g.epoch.IsHost(sender) || !survey.IsWithinLimits(answer) {
 		return
 	}
 	limits := g.appendLimit(g.appendLimit(nil, g.Self, answer.ReceiverLimit), sender, answer.SenderLimit)
@@ -143,24 +142,24 @@ func (g *Guard) storeAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
 	if g.phase == phaseRecovered || answer.Nonce != g.nonce {
 		return
 	}
-	g.answers.setAnswer(sender, survey.ExtractClaims(answer), sender)
+	g.answers.SetAnswer(sender, survey.ExtractClaims(answer))
 	survey.HandleCertificates(g.Finality, sender, answer.Final, answer.Void)
 	g.resolveReferences(answer, sender, sender)
 }
 
-// handleGroup takes claims that signers have signed for this host's nonce. Advance then counts them.
+// handleGroup takes claims that the hosts with the indexes signers have signed for this host's nonce. Advance then counts them.
 // Results can be replayed and reordered, so the claims replace no answer that is complete or of a higher rank.
-func (g *Guard) handleGroup(coordinator wire.Peer, signers []wire.Peer, claims *wire.RecoveryAnswer) {
+func (g *Guard) handleGroup(coordinator wire.Peer, signers []int, claims *wire.RecoveryAnswer) {
 	// The rules add this host's stake where it counts.
-	signers = slices.DeleteFunc(signers, func(peer wire.Peer) bool { return peer == g.Self })
+	signers = slices.DeleteFunc(signers, func(host int) bool { return g.epoch.HostPeers[host] == g.Self })
 	if g.phase == phaseRecovered || len(signers) == 0 {
 		return
 	}
 	// The coordinator has not verified the seals in claims, so an invalid one must ban a signer.
-	source := signers[g.Random.IntN(len(signers))]
+	source := g.epoch.HostPeers[signers[g.Random.IntN(len(signers))]]
 	newRank, isKept := g.rankAnswer(claims), map[*wire.RecoveryAnswer]bool{}
-	g.answers.setAnswer(coordinator, claims, slices.DeleteFunc(signers, func(peer wire.Peer) bool {
-		previous := g.answers.getAnswer(peer)
+	g.answers.SetGroupAnswer(coordinator, claims, slices.DeleteFunc(signers, func(host int) bool {
+		previous := g.answers.GetAnswer(host)
 		if _, isRanked := isKept[previous]; !isRanked {
 			rank := g.rankAnswer(previous)
 			isKept[previous] = rank == rankComplete || rank > newRank

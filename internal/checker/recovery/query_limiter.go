@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxEpochDistance covers the 5 s of a round and the default max_clock_drift_ms. It bounds the burst of signatures,
+	// maxSecondDistance covers the 5 s of a round and the default max_clock_drift_ms. It bounds the burst of signatures,
 	// so it does not follow that parameter, which can be a day.
-	maxEpochDistance = 65
+	maxSecondDistance = 65
 	// unscheduledQueryRate, per second, equals the rate of all scheduled rounds. The burst is twice that.
 	unscheduledQueryRate = survey.TierCount
 	// anyCoordinator is the only key of queryLimiter.unscheduled.
@@ -19,14 +19,14 @@ const (
 )
 
 type scheduledRound struct {
-	epoch       uint64
+	unixSecond  uint64
 	coordinator wire.Peer
 }
 
 // queryLimiter bounds the survey answers that a host signs, whatever the count of coordinators.
 type queryLimiter struct {
 	schedule *survey.Schedule
-	// answered holds the rounds within maxEpochDistance that the host has answered.
+	// answered holds the rounds within maxSecondDistance that the host has answered.
 	answered map[scheduledRound]bool
 	// unscheduled admits the rounds of honest coordinators whose clock or address book differs from this host's.
 	unscheduled *budget.Budget
@@ -36,17 +36,19 @@ func newQueryLimiter(schedule *survey.Schedule, newBudget budget.Factory) *query
 	return &queryLimiter{schedule: schedule, answered: map[scheduledRound]bool{}, unscheduled: newBudget(unscheduledQueryRate, 2*unscheduledQueryRate)}
 }
 
-// allowQuery admits each scheduled round near currentEpoch once. All other queries share one budget.
-func (l *queryLimiter) allowQuery(coordinator wire.Peer, queryEpoch, currentEpoch uint64) bool {
-	isNear := func(epoch uint64) bool { return max(epoch, currentEpoch)-min(epoch, currentEpoch) <= maxEpochDistance }
-	if !isNear(queryEpoch) || !l.schedule.IsCoordinator(coordinator, queryEpoch) {
+// allowQuery admits each scheduled round near currentUnixSecond once. All other queries share one budget.
+func (l *queryLimiter) allowQuery(coordinator wire.Peer, queryUnixSecond, currentUnixSecond uint64) bool {
+	isNear := func(unixSecond uint64) bool {
+		return max(unixSecond, currentUnixSecond)-min(unixSecond, currentUnixSecond) <= maxSecondDistance
+	}
+	if !isNear(queryUnixSecond) || !l.schedule.IsCoordinator(coordinator, queryUnixSecond) {
 		return l.unscheduled.Allow(anyCoordinator)
 	}
-	round := scheduledRound{queryEpoch, coordinator}
+	round := scheduledRound{queryUnixSecond, coordinator}
 	if l.answered[round] {
 		return false
 	}
-	maps.DeleteFunc(l.answered, func(earlier scheduledRound, _ bool) bool { return !isNear(earlier.epoch) })
+	maps.DeleteFunc(l.answered, func(earlier scheduledRound, _ bool) bool { return !isNear(earlier.unixSecond) })
 	l.answered[round] = true
 	return true
 }

@@ -23,23 +23,23 @@ func TestFloodingCoordinatorsNeitherExceedTheTotalRateNorStarveAnHonestOne(t *te
 	})
 	schedule := survey.NewSchedule(e)
 	limiter := newQueryLimiter(schedule, budget.NewFactory(e.Loop, e.NewCounter("refused", "")))
-	honest, answerCount := schedule.ListCoordinators(survey.GetEpoch(e.Loop.Now()))[survey.TierCount-1], 0
+	honest, answerCount := schedule.ListCoordinators(survey.GetUnixSecond(e.Loop.Now()))[survey.TierCount-1], 0
 	for range epochCount {
-		currentEpoch := survey.GetEpoch(e.Loop.Now())
+		currentUnixSecond := survey.GetUnixSecond(e.Loop.Now())
 		for peer := range leaf {
-			for epoch := currentEpoch - 2*maxEpochDistance; peer != honest && epoch <= currentEpoch+2*maxEpochDistance; epoch++ {
-				if limiter.allowQuery(peer, epoch, currentEpoch) {
+			for unixSecond := currentUnixSecond - 2*maxSecondDistance; peer != honest && unixSecond <= currentUnixSecond+2*maxSecondDistance; unixSecond++ {
+				if limiter.allowQuery(peer, unixSecond, currentUnixSecond) {
 					answerCount++
 				}
 			}
 		}
 		// The honest coordinator's clock is 60 s ahead.
-		if epoch := currentEpoch + 60; schedule.IsCoordinator(honest, epoch) && !limiter.allowQuery(honest, epoch, currentEpoch) {
-			t.Fatalf("the honest round of epoch %d was refused", epoch)
+		if unixSecond := currentUnixSecond + 60; schedule.IsCoordinator(honest, unixSecond) && !limiter.allowQuery(honest, unixSecond, currentUnixSecond) {
+			t.Fatalf("the honest round of second %d was refused", unixSecond)
 		}
-		scheduler.RunFor(survey.EpochDuration)
+		scheduler.RunFor(survey.RoundInterval)
 	}
-	const maxBurst = survey.TierCount * (2*maxEpochDistance + 1)
+	const maxBurst = survey.TierCount * (2*maxSecondDistance + 1)
 	if limit := maxBurst + epochCount*(survey.TierCount+unscheduledQueryRate); answerCount > limit || len(limiter.answered) > maxBurst {
 		t.Fatalf("%d answers and %d stored rounds, expected at most %d and %d", answerCount, len(limiter.answered), limit, maxBurst)
 	}

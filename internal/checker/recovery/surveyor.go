@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// requestsPerTier is the count of epochs with a request after which the next tier of coordinators gets them too.
+	// requestsPerTier is the count of seconds with a request after which the next tier of coordinators gets them too.
 	requestsPerTier = 2
 	// producerConnectTimeout is the longest that the first request waits for a connection to a producer.
 	producerConnectTimeout = time.Second
@@ -40,9 +40,9 @@ type Surveyor struct {
 	// resultCredits holds the count of results that this host will still verify for each coordinator. Only its requests add to it.
 	resultCredits map[wire.Peer]int
 
-	connectDeadline  time.Duration
-	lastRequestEpoch uint64
-	// requestCount is the count of epochs with a request.
+	connectDeadline       time.Duration
+	lastRequestUnixSecond uint64
+	// requestCount is the count of seconds with a request.
 	requestCount int
 }
 
@@ -54,34 +54,30 @@ func NewSurveyor(guard *Guard, options SurveyorOptions) *Surveyor {
 		resultCredits: map[wire.Peer]int{}, connectDeadline: guard.Loop.Elapsed() + producerConnectTimeout,
 	}
 	s.coordinator = survey.NewCoordinator(survey.Options{
-		Environment: guard.Environment, Finality: guard.Finality, Lists: options.Lists, Send: s.sendMessage, WorkerCount: options.WorkerCount,
+		Environment: guard.Environment, Finality: guard.Finality, Lists: options.Lists, WorkerCount: options.WorkerCount,
 	})
+	guard.AddHandler(s.HandleMessage) // A mesh host takes part in its own rounds.
 	return s
 }
 
-// sendMessage also delivers to this host, because a mesh host takes part in its own rounds.
-func (s *Surveyor) sendMessage(message wire.Message, peers ...wire.Peer) {
-	s.guard.SendOrDeliver(s.HandleMessage, message, peers...)
-}
-
-// Tick requests a survey once in each epoch in which the guard needs one.
+// Tick requests a survey once in each second in which the guard needs one.
 func (s *Surveyor) Tick() {
 	g := s.guard
-	epoch := survey.GetEpoch(g.Loop.Now())
-	if s.schedule == nil || epoch == s.lastRequestEpoch || !g.needsSurvey() {
+	unixSecond := survey.GetUnixSecond(g.Loop.Now())
+	if s.schedule == nil || unixSecond == s.lastRequestUnixSecond || !g.needsSurvey() {
 		return
 	}
 	if g.Loop.Elapsed() < s.connectDeadline && !slices.ContainsFunc(g.Producers, g.Network.IsConnected) {
 		return
 	}
 	for tier := range min(1+s.requestCount/requestsPerTier, survey.TierCount) {
-		// A request that misses its epoch waits for that coordinator's next one. Later tiers can be larger, so they get it earlier.
-		if coordinators := s.schedule.ListCoordinators(epoch + 1 + uint64(tier)); tier < len(coordinators) {
+		// A request that misses its second waits for that coordinator's next one. Later tiers can be larger, so they get it earlier.
+		if coordinators := s.schedule.ListCoordinators(unixSecond + 1 + uint64(tier)); tier < len(coordinators) {
 			s.resultCredits[coordinators[tier]] += survey.MaxResultCount
-			s.sendMessage(&wire.SurveyRequest{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, coordinators[tier])
+			g.SendOrDeliver(&wire.SurveyRequest{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, coordinators[tier])
 		}
 	}
-	s.lastRequestEpoch = epoch
+	s.lastRequestUnixSecond = unixSecond
 	s.requestCount++
 }
 
@@ -90,7 +86,7 @@ func (s *Surveyor) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	g := s.guard
 	switch message := message.(type) {
 	case *wire.SurveyQuery:
-		if s.schedule != nil && !g.Overlay.IsLeaf(sender) && s.queries.allowQuery(sender, message.Epoch, survey.GetEpoch(g.Loop.Now())) {
+		if s.schedule != nil && !g.Overlay.IsLeaf(sender) && s.queries.allowQuery(sender, message.UnixSecond, survey.GetUnixSecond(g.Loop.Now())) {
 			s.answerQuery(sender, message)
 		}
 	case *wire.SurveyResult:
@@ -115,18 +111,20 @@ func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {
 	survey.NormalizeAnswer(&signed.Answer, query.SharedLists)
 	g.Signer.SignSurvey(query.Root, survey.HashClaims(&signed.Answer, query.SharedLists), func(signature protocol.Signature, hint []byte) {
 		signed.Signature, signed.Hint = signature, hint
-		s.sendMessage(signed, coordinator)
+		g.SendAnswer(signed, coordinator)
 	})
 }
 
 func (s *Surveyor) handleResult(coordinator wire.Peer, result *wire.SurveyResult) {
 	g := s.guard
 	survey.HandleCertificates(g.Finality, coordinator, result.Final, result.Void)
-	g.Verify(coordinator, verification.Key{}, func() error { return survey.VerifyResult(g.Chain, g.Self.HostIndex(g.Chain), g.nonce, result) }, func() {
+	g.Verify(coordinator, verification.Key{}, func() error {
+		return survey.VerifyResult(g.Chain, g.epoch.Epoch, g.epoch.GetHostIndex(g.Self), g.nonce, result)
+	}, func() {
 		for _, group := range result.Groups {
-			var signers []wire.Peer
+			var signers []int
 			for _, host := range group.Hosts.Indexes() {
-				signers = append(signers, g.Hosts[host])
+				signers = append(signers, int(host))
 			}
 			g.handleGroup(coordinator, signers, survey.ExpandClaims(&group.Claims, result.SharedLists))
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
 	"github.com/sitarapay/bucketchain/internal/checker/recovery"
-	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -39,7 +38,7 @@ func (f *surveyFixture) deliverGroup(coordinator wire.Peer, hosts []wire.Peer, c
 	var checkers []uint32
 	for _, peer := range hosts {
 		group.Hosts.Set(uint32(peer.HostIndex(chain)))
-		checkers = aggregator.AppendCheckers(checkers, chain, peer.HostIndex(chain))
+		checkers = chain.GetGenesisEpoch().AppendCheckers(checkers, peer.HostIndex(chain))
 	}
 	message := chain.BuildSurveyMessage(protocol.HashSurveyNonce(0, f.nonce), survey.HashClaims(&claims, sharedLists))
 	group.Signature = f.testChain.SignQuorum(message, checkers).Signature

@@ -148,7 +148,8 @@ func (s *Signer) FindMissingLists(block Block, set protocol.ListSet) protocol.Li
 	for _, entries := range [][]requiredList{s.dueLists, s.record.Confirmed} {
 		for index := range entries {
 			entry := &entries[index]
-			isRequired := number >= chain.GetListVoteNumber(entry.getFirstAnchor()) && chain.IsListAllowed(entry.getSlot(), number)
+			epoch := chain.GetListEpoch(entry.getSlot())
+			isRequired := number >= epoch.GetListVoteNumber(entry.getFirstAnchor()) && epoch.IsListAllowed(entry.getSlot(), number)
 			if isRequired && !slices.Contains(set, entry.Hash) && !slices.Contains(block.ResolvedLists, entry.Hash) {
 				missing = append(missing, entry.Hash)
 			}

@@ -140,7 +140,8 @@ func (r *record) getMinNumber() uint64 { return max(r.MinNumber, r.VotedNumber) 
 
 // isSlotOpen reports whether a list of slot could still get a first anchor within its window.
 func (r *record) isSlotOpen(chain *protocol.Chain, slot uint64) bool {
-	return slot >= r.MinSlot && r.VotedNumber <= slot+chain.GetListWindow() && r.MinNumber <= chain.GetLastListVoteNumber(slot)
+	epoch := chain.GetListEpoch(slot)
+	return slot >= r.MinSlot && r.VotedNumber <= slot+epoch.GetListWindow() && r.MinNumber <= epoch.GetLastListVoteNumber(slot)
 }
 
 func (r *record) findAcknowledgement(slot uint64, author uint32) *acknowledgement {
@@ -218,5 +219,7 @@ func (r *record) prune(chain *protocol.Chain) {
 }
 
 func (r *record) pruneLists(chain *protocol.Chain, lists []requiredList) []requiredList {
-	return slices.DeleteFunc(lists, func(entry requiredList) bool { return chain.GetLastListVoteNumber(entry.getSlot()) < r.getMinNumber() })
+	return slices.DeleteFunc(lists, func(entry requiredList) bool {
+		return chain.GetListEpoch(entry.getSlot()).GetLastListVoteNumber(entry.getSlot()) < r.getMinNumber()
+	})
 }

@@ -28,7 +28,7 @@ var ErrRefused = errors.New("signing refused")
 // Options are a Signer's dependencies.
 type Options struct {
 	Chain *protocol.Chain
-	// Host is the host's index in Chain.Hosts.
+	// Host is the host's index in the genesis.
 	Host       int
 	Keys       protocol.CheckerKeys
 	Loop       eventloop.Loop
@@ -43,7 +43,9 @@ type Options struct {
 
 // Signer signs for one host. Its methods and callbacks run on the loop.
 type Signer struct {
-	options  Options
+	options Options
+	// epoch is the genesis epoch, by whose indexes Keys and the record name checkers and hosts.
+	epoch    *protocol.Epoch
 	checkers []uint32
 	// record includes the changes that are not durable yet.
 	record *record
@@ -92,11 +94,10 @@ func Open(options Options) (*Signer, error) {
 	if stored.LastNumber != nil {
 		options.Logger.Warn("a stop statement ends signing on this chain", "last_number", *stored.LastNumber)
 	}
-	s := &Signer{options: options, record: stored, log: log, hasLog: log != nil, needsRewrite: log == nil}
-	for checker, end := options.Chain.CheckerRange(options.Host); checker < end; checker++ {
-		s.checkers = append(s.checkers, checker)
-	}
-	return s, nil
+	epoch := options.Chain.GetGenesisEpoch()
+	return &Signer{
+		options: options, epoch: epoch, checkers: epoch.AppendCheckers(nil, options.Host), record: stored, log: log, hasLog: log != nil, needsRewrite: log == nil,
+	}, nil
 }
 
 // Close closes the log. It is called after the loop has stopped.
@@ -268,7 +269,7 @@ func (s *Signer) computeSignature(message []byte, checkers []uint32) protocol.Si
 	if !s.options.SignPerChecker {
 		return s.options.Keys.Sign(message, checkers)
 	}
-	scheme, points := s.options.Chain.Scheme, make([]protocol.Point, len(checkers))
+	scheme, points := s.epoch.Scheme, make([]protocol.Point, len(checkers))
 	for index := range checkers {
 		point, err := scheme.DecodeSignature(s.options.Keys.Sign(message, checkers[index:index+1]))
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -77,8 +76,8 @@ func (s *Signer) GetLimit() *wire.SigningLimit {
 
 // VerifyLimit checks that host has signed limit. It is safe for concurrent use.
 func (s *Signer) VerifyLimit(host int, limit *wire.SigningLimit) error {
-	checkers := aggregator.AppendCheckers(nil, s.options.Chain, host)
-	return s.options.Chain.VerifyCheckerSignature(limit.Signature, protocol.SignerGroup{Message: s.buildLimitMessage(limit.LastNumber), Checkers: checkers})
+	checkers := s.epoch.AppendCheckers(nil, host)
+	return s.epoch.VerifyCheckerSignature(limit.Signature, protocol.SignerGroup{Message: s.buildLimitMessage(limit.LastNumber), Checkers: checkers})
 }
 
 func (s *Signer) buildLimitMessage(lastNumber uint64) []byte {
@@ -119,9 +118,9 @@ func (s *Signer) StorePeerLimit(host int, limit *wire.SigningLimit) {
 
 // ListLimitHosts returns the other hosts whose limit is stored.
 func (s *Signer) ListLimitHosts() protocol.Bitmap {
-	hosts := protocol.NewBitmap(len(s.options.Chain.Hosts))
+	hosts := protocol.NewBitmap(len(s.epoch.Hosts))
 	for host := range s.record.PeerLimits {
-		if host >= 0 && host < len(s.options.Chain.Hosts) { // An import can have any index.
+		if host >= 0 && host < len(s.epoch.Hosts) { // An import can have any index.
 			hosts.Set(uint32(host))
 		}
 	}

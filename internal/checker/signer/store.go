@@ -136,7 +136,7 @@ func (r *record) checkOwner(chain *protocol.Chain, host int) error {
 	if r.ChainID != chain.ID && r.ChainID != (protocol.Hash{}) {
 		return fmt.Errorf("%w: chain ID is %s, expected %s", ErrForeignRecord, r.ChainID, chain.ID)
 	}
-	if expected := &chain.Hosts[host]; r.NodeKey != expected.NodeKey {
+	if expected := &chain.GetGenesisEpoch().Hosts[host]; r.NodeKey != expected.NodeKey {
 		return fmt.Errorf("%w: node key is %x, host %q has %x", ErrForeignRecord, r.NodeKey[:], expected.Name, expected.NodeKey[:])
 	}
 	return nil
@@ -169,7 +169,7 @@ func readRecord(fileSystem storage.FileSystem, logger *slog.Logger) (*storage.Fi
 // openRecord returns the host's record, compacted. If the record is lost, it returns a nil log
 // and an empty partial record. A record that its two copies cannot restore counts as lost and is renamed.
 func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, logger *slog.Logger) (*storage.FileLog, *record, error) {
-	owner := &record{ChainID: chain.ID, NodeKey: chain.Hosts[host].NodeKey, IsPartial: true}
+	owner := &record{ChainID: chain.ID, NodeKey: chain.GetGenesisEpoch().Hosts[host].NodeKey, IsPartial: true}
 	log, stored, err := readRecord(fileSystem, logger)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -7,7 +7,7 @@ import "github.com/sitarapay/bucketchain/protocol"
 func (s *Signer) SignSurvey(root, claimsHash protocol.Hash, done func(signature protocol.Signature, hint []byte)) {
 	s.options.Loop.Go(func() func() {
 		signature := s.computeSignature(s.options.Chain.BuildSurveyMessage(root, claimsHash), s.checkers)
-		hint := s.options.Chain.Scheme.ComputeHint(signature)
+		hint := s.epoch.Scheme.ComputeHint(signature)
 		return func() { done(signature, hint) }
 	})
 }

@@ -27,7 +27,7 @@ func (s *session) handleBackupRequest(producer wire.Peer, request *wire.BackupRe
 	}
 	if len(repeats) > 0 && s.Replies.Allow(producer) {
 		for _, vote := range repeats {
-			s.Network.Send(vote, producer)
+			s.SendAnswer(vote, producer)
 		}
 	}
 	s.advance()
@@ -35,7 +35,7 @@ func (s *session) handleBackupRequest(producer wire.Peer, request *wire.BackupRe
 
 // joinBackup starts the work for a committee that has checkers of this host. It charges only the budgets of the first producer that requests it.
 func (s *session) joinBackup(ballot *ballot, producer wire.Peer, committee wire.Committee) {
-	if committee.Draw == 0 || committee.Draw >= s.Chain.MaxDraws || committee.Bucket >= s.Chain.BucketCount {
+	if committee.Draw == 0 || committee.Draw >= s.epoch.MaxDraws || committee.Bucket >= s.epoch.BucketCount {
 		return
 	}
 	if _, isJoined := ballot.backups[committee]; !isJoined {

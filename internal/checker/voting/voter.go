@@ -57,7 +57,7 @@ type Options struct {
 // Voter implements blocks.Worker. Its methods run on the loop.
 type Voter struct {
 	*shared
-	// earlyBackups holds each producer's latest request for a header that has no session.
+	// earlyBackups is parallel to Producers, and holds each producer's latest request for a header that has no session.
 	earlyBackups []*wire.BackupRequest
 	finalNumber  uint64
 	// isOutpaced reports that the latest closed block was decided before its draw 0 buckets were verified.
@@ -78,10 +78,11 @@ type shared struct {
 
 // New returns the voter of a host whose latest final number is finalNumber.
 func New(options Options, finalNumber uint64) *Voter {
+	epoch := options.GetCurrentEpoch()
 	newBudget := func(countPerRefill int) *budget.Budget {
-		return options.NewBudget(float64(countPerRefill)/min(options.Chain.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
+		return options.NewBudget(float64(countPerRefill)/min(epoch.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
 	}
-	backupsPerRefill := max(min(len(options.Signer.ListCheckers()), int(options.Chain.BucketCount))*3/4, minBackupsPerRefill)
+	backupsPerRefill := max(min(len(options.Signer.ListCheckers()), int(epoch.BucketCount))*3/4, minBackupsPerRefill)
 	return &Voter{earlyBackups: make([]*wire.BackupRequest, len(options.Producers)), finalNumber: finalNumber, shared: &shared{
 		Options: options, listSetBudget: newBudget(listSetsPerRefill), drawBudget: newBudget(drawsPerRefill), backupBudget: newBudget(backupsPerRefill),
 		sentVotes:   options.NewCounter("votes", "Votes signed and sent, backup votes included."),
@@ -105,7 +106,8 @@ func (v *Voter) findSession(hash protocol.Hash) *session {
 
 // OpenBlock implements blocks.Worker.
 func (v *Voter) OpenBlock(block *blocks.Block) {
-	s := &session{shared: v.shared, block: block, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(v.Producers))}
+	epoch := v.Directory.GetEpoch(block.Sealed.Header.Number)
+	s := &session{shared: v.shared, block: block, epoch: epoch, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(epoch.Producers))}
 	s.verifier = verification.NewVerifier(&v.Verification, &block.Sealed.Header, block.Committees, s)
 	v.sessions = append(v.sessions, s)
 }
@@ -130,20 +132,21 @@ func (v *Voter) RequestVote(block *blocks.Block, producer wire.Peer, set protoco
 	for requester, request := range v.earlyBackups {
 		if request != nil && request.HeaderHash == block.Hash {
 			v.earlyBackups[requester] = nil
-			v.HandleBackupRequest(wire.Peer(requester), request)
+			v.HandleBackupRequest(v.Producers[requester], request)
 		}
 	}
 }
 
 // HandleBackupRequest takes a request of any peer, which may precede its header.
 func (v *Voter) HandleBackupRequest(sender wire.Peer, request *wire.BackupRequest) {
-	if !sender.IsProducer(v.Chain) || v.IsDecided(request.Height) || len(request.Committees) > maxRequestedDrawCount*int(v.Chain.BucketCount) {
+	requester := slices.Index(v.Producers, sender)
+	if requester < 0 || v.IsDecided(request.Height) || len(request.Committees) > maxRequestedDrawCount*int(v.GetCurrentEpoch().BucketCount) {
 		return
 	}
 	if s := v.findSession(request.HeaderHash); s != nil {
 		s.handleBackupRequest(sender, request)
 	} else {
-		v.earlyBackups[sender] = request
+		v.earlyBackups[requester] = request
 	}
 }
 
@@ -166,7 +169,7 @@ func (v *Voter) Tick() {
 	}
 	for producer, request := range v.earlyBackups {
 		if request != nil && !v.IsDecided(request.Height) {
-			v.Network.Send(&wire.SealedBlockRequest{HeaderHash: request.HeaderHash}, wire.Peer(producer))
+			v.Network.Send(&wire.SealedBlockRequest{HeaderHash: request.HeaderHash}, v.Producers[producer])
 		}
 	}
 }
@@ -209,7 +212,7 @@ func (v *Voter) GetNotReadyReason(height uint64) string {
 		case !v.MaySign(&s.block.Sealed.Header):
 			return fmt.Sprintf("height %d has two sealed headers, and this host may have signed either before it restarted", height)
 		case s.isTimestampAhead():
-			return fmt.Sprintf("the timestamp at height %d is more than %s ahead of this host's clock", height, v.Chain.MaxClockDrift())
+			return fmt.Sprintf("the timestamp at height %d is more than %s ahead of this host's clock", height, s.epoch.MaxClockDrift())
 		}
 	}
 	return ""

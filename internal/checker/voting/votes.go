@@ -45,7 +45,8 @@ type voteBatch struct {
 
 // openBallot returns the ballot of set, or nil if set is malformed or the producer has asked for too many.
 func (s *session) openBallot(producer wire.Peer, set protocol.ListSet) *ballot {
-	if s.Chain.CheckListSet(set) != nil {
+	producerIndex := s.epoch.GetProducerIndex(producer)
+	if producerIndex < 0 || s.epoch.CheckListSet(set) != nil {
 		return nil
 	}
 	var opened *ballot
@@ -54,7 +55,7 @@ func (s *session) openBallot(producer wire.Peer, set protocol.ListSet) *ballot {
 			opened = ballots[index]
 		}
 	}
-	own := s.requests[producer]
+	own := s.requests[producerIndex]
 	if opened == nil {
 		if len(own) > 0 && !s.listSetBudget.Allow(producer) {
 			return nil
@@ -62,7 +63,7 @@ func (s *session) openBallot(producer wire.Peer, set protocol.ListSet) *ballot {
 		opened = &ballot{set: set, backups: map[wire.Committee]*wire.Vote{}}
 	}
 	own = append(slices.DeleteFunc(own, func(ballot *ballot) bool { return ballot == opened }), opened)
-	s.requests[producer] = own[max(0, len(own)-maxBallotsPerProducer):]
+	s.requests[producerIndex] = own[max(0, len(own)-maxBallotsPerProducer):]
 	if !opened.isAccepted && !slices.Contains(opened.unanswered, producer) {
 		opened.unanswered = append(opened.unanswered, producer)
 	}
@@ -71,15 +72,18 @@ func (s *session) openBallot(producer wire.Peer, set protocol.ListSet) *ballot {
 
 // resendSignatures repeats the void vote, or the draw 0 vote over the producer's latest list set.
 func (s *session) resendSignatures(producer wire.Peer) {
-	ballots := s.requests[producer]
+	if !s.epoch.IsProducer(producer) {
+		return
+	}
+	ballots := s.requests[s.epoch.GetProducerIndex(producer)]
 	switch {
 	case s.voidVote != nil:
 		if s.Replies.Allow(producer) {
-			s.Network.Send(s.voidVote, producer)
+			s.SendAnswer(s.voidVote, producer)
 		}
 	case !s.block.IsInvalid && len(ballots) > 0:
 		if vote := ballots[len(ballots)-1].first; vote != nil && s.Replies.Allow(producer) {
-			s.Network.Send(vote, producer)
+			s.SendAnswer(vote, producer)
 		}
 	}
 }
@@ -113,8 +117,8 @@ func (s *session) reopenBallots() {
 	s.enforcedListCount = count
 	for producer, ballots := range s.requests {
 		for _, ballot := range ballots {
-			if ballot.isAccepted = false; !slices.Contains(ballot.unanswered, wire.Peer(producer)) {
-				ballot.unanswered = append(ballot.unanswered, wire.Peer(producer))
+			if ballot.isAccepted = false; !slices.Contains(ballot.unanswered, s.epoch.ProducerPeers[producer]) {
+				ballot.unanswered = append(ballot.unanswered, s.epoch.ProducerPeers[producer])
 			}
 		}
 	}
@@ -147,7 +151,7 @@ func (s *session) reserveVote() bool {
 }
 
 func (s *session) isTimestampAhead() bool {
-	return s.block.Sealed.Header.TimestampMS > uint64(max(s.Loop.Now().Add(s.Chain.MaxClockDrift()).UnixMilli(), 0))
+	return s.block.Sealed.Header.TimestampMS > uint64(max(s.Loop.Now().Add(s.epoch.MaxClockDrift()).UnixMilli(), 0))
 }
 
 // acceptListSet reports whether the host has every list of the set, all are within their window, and none that it
@@ -170,7 +174,7 @@ func (s *session) acceptListSet(ballot *ballot) bool {
 	}
 	ballot.unanswered = nil
 	ballot.isAccepted = len(unknown)+len(missing) == 0 && !slices.ContainsFunc(ballot.set, func(hash protocol.Hash) bool {
-		return !s.Chain.IsListAllowed(s.Lists.GetCertifiedList(hash).Proposal.Slot, number)
+		return !s.epoch.IsListAllowed(s.Lists.GetCertifiedList(hash).Proposal.Slot, number)
 	})
 	return ballot.isAccepted
 }
@@ -221,10 +225,10 @@ func (s *session) signVote(ballot *ballot, batch *voteBatch, committee wire.Comm
 		if s.block.IsInvalid || s.Signer.GetAlarm() != "" {
 			return
 		}
-		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.Chain.Scheme.ComputeHint(vote.Signature)}
+		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.epoch.Scheme.ComputeHint(vote.Signature)}
 		if batch.signed = append(batch.signed, message); len(batch.signed) == batch.startedCount {
 			for _, signed := range batch.signed {
-				s.Network.Send(signed, s.Producers...)
+				s.SendAnswer(signed, s.epoch.ProducerPeers...)
 				s.sentVotes.Inc()
 			}
 		}

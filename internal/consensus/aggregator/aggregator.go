@@ -19,7 +19,7 @@ type hintedVote struct {
 
 // Config describes the block that an Aggregator certifies.
 type Config struct {
-	// Verifier and Responsiveness are shared by all heights.
+	// Verifier and Responsiveness belong to the block's epoch, and are shared by its heights.
 	Verifier       *Verifier
 	Responsiveness *Responsiveness
 	// Sealed has a verified seal, and Committees are those of its seed.
@@ -39,7 +39,7 @@ type Config struct {
 // Aggregator builds the certificate of one sealed header from hosts' votes.
 type Aggregator struct {
 	config     Config
-	chain      *protocol.Chain
+	epoch      *protocol.Epoch
 	headerHash protocol.Hash
 	// votingStartTime is the later of sealTime and the time of the parent's certificate.
 	sealTime, votingStartTime time.Time
@@ -62,11 +62,11 @@ type Aggregator struct {
 
 // New starts the aggregation. Call it when the seal is known: backup timers scale with the time since then.
 func New(config Config) *Aggregator {
-	chain, now := config.Verifier.chain, config.Verifier.loop.Now()
+	epoch, now := config.Verifier.epoch, config.Verifier.loop.Now()
 	return &Aggregator{
-		config: config, chain: chain, headerHash: config.Sealed.Header.Hash(), sequence: config.Responsiveness.assignSequence(),
+		config: config, epoch: epoch, headerHash: config.Sealed.Header.Hash(), sequence: config.Responsiveness.assignSequence(),
 		sealTime: now, votingStartTime: now, firstDraw: config.Committees.Draw(0),
-		buffered: make([][]hintedVote, len(chain.Hosts)), hasVoted: make([]bool, len(chain.Hosts)),
+		buffered: make([][]hintedVote, len(epoch.Hosts)), hasVoted: make([]bool, len(epoch.Hosts)),
 	}
 }
 
@@ -125,7 +125,7 @@ func (a *Aggregator) AddVote(host int, signed *protocol.Vote, hint []byte) error
 		return fmt.Errorf("%w: hint has %d bytes, maximum is %d", protocol.ErrInvalid, len(hint), len(signed.Signature))
 	}
 	vote := hintedVote{signed, hint}
-	if err := checkOwnership(a.chain, host, signed); err != nil {
+	if err := CheckOwnership(a.epoch, host, signed); err != nil {
 		return err
 	}
 	if vote.HeaderHash != a.headerHash {
@@ -157,13 +157,13 @@ func (a *Aggregator) HasCompleteVote(listSet protocol.ListSet, host int) bool {
 		return false
 	}
 	slot := tally.first.slots[host]
-	return max(slot.pending.getSize(), slot.active.getSize()) == int(a.chain.Hosts[host].CheckerCount)
+	return max(slot.pending.getSize(), slot.active.getSize()) == int(a.epoch.Hosts[host].CheckerCount)
 }
 
 // IsOverdue reports whether host has not voted although hosts with a pool quorum have. It tells of a failure
 // earlier than Responsiveness does, but is also true of the slowest healthy hosts.
 func (a *Aggregator) IsOverdue(host int) bool {
-	return !a.hasVoted[host] && a.votedCheckerCount >= a.chain.PoolQuorum()
+	return !a.hasVoted[host] && a.votedCheckerCount >= a.epoch.PoolQuorum()
 }
 
 // Stop ends the aggregation without a certificate, when another producer's certificate has arrived.
@@ -191,10 +191,10 @@ func (a *Aggregator) observeHost(host int) {
 	if a.hasVoted[host] = true; a.isObserved {
 		return
 	}
-	loop, hadQuorum := a.config.Verifier.loop, a.votedCheckerCount >= a.chain.PoolQuorum()
+	loop, hadQuorum := a.config.Verifier.loop, a.votedCheckerCount >= a.epoch.PoolQuorum()
 	a.config.Responsiveness.recordVote(host, a.sequence)
-	a.votedCheckerCount += int(a.chain.Hosts[host].CheckerCount)
-	if !hadQuorum && a.votedCheckerCount >= a.chain.PoolQuorum() {
+	a.votedCheckerCount += int(a.epoch.Hosts[host].CheckerCount)
+	if !hadQuorum && a.votedCheckerCount >= a.epoch.PoolQuorum() {
 		loop.After(2*a.getTimerInterval(a.sealTime), func() {
 			a.isObserved = true
 			a.config.Responsiveness.recordDeadline(a.sequence)

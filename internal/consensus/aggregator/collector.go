@@ -25,7 +25,7 @@ func NewCollector(verifier *Verifier, message []byte, onQuorum func(protocol.Quo
 // sender, because an invalid signature makes it a suspect. Only a host's largest set of checkers counts.
 // The error wraps protocol.ErrInvalid if checkers are not ascending pool indexes of host.
 func (c *Collector) AddSignature(host int, checkers []uint32, signature protocol.Signature) error {
-	if err := checkOwnership(c.group.verifier.chain, host, &protocol.Vote{Checkers: checkers}); err != nil {
+	if err := CheckOwnership(c.group.verifier.epoch, host, &protocol.Vote{Checkers: checkers}); err != nil {
 		return err
 	}
 	if !c.group.isClosed {
@@ -37,7 +37,7 @@ func (c *Collector) AddSignature(host int, checkers []uint32, signature protocol
 
 // AddHostSignature is AddSignature for all checkers of host.
 func (c *Collector) AddHostSignature(host int, signature protocol.Signature) {
-	_ = c.AddSignature(host, AppendCheckers(nil, c.group.verifier.chain, host), signature) // The checkers are the host's.
+	_ = c.AddSignature(host, c.group.verifier.epoch.AppendCheckers(nil, host), signature) // The checkers are the host's.
 }
 
 // HasSignatureOf reports whether host has sent a signature, so that a repeated request can skip it.
@@ -50,26 +50,26 @@ func (c *Collector) Close() {
 }
 
 func (c *Collector) advance() {
-	chain := c.group.verifier.chain
-	if c.group.verified.total >= chain.PoolQuorum() {
-		signers := protocol.NewBitmap(int(chain.CheckerCount))
-		sum := chain.Scheme.Aggregate(c.group.collectVerified(signers.Set))
+	epoch := c.group.verifier.epoch
+	if c.group.verified.total >= epoch.PoolQuorum() {
+		signers := protocol.NewBitmap(int(epoch.CheckerCount))
+		sum := epoch.Scheme.Aggregate(c.group.collectVerified(signers.Set))
 		c.Close()
-		c.onQuorum(protocol.QuorumSignature{Signers: signers, Signature: chain.Scheme.EncodeSignature(sum)})
-	} else if c.group.claimed.total >= chain.PoolQuorum() {
+		c.onQuorum(protocol.QuorumSignature{Signers: signers, Signature: epoch.Scheme.EncodeSignature(sum)})
+	} else if c.group.claimed.total >= epoch.PoolQuorum() {
 		c.group.flush()
 	}
 }
 
-// checkOwnership checks the vote's fields, and that all of its checkers belong to host.
-func checkOwnership(chain *protocol.Chain, host int, vote *protocol.Vote) error {
-	if host < 0 || host >= len(chain.Hosts) {
-		return fmt.Errorf("%w: host index %d is not below the host count %d", protocol.ErrInvalid, host, len(chain.Hosts))
+// CheckOwnership checks the vote's fields, and that all of its checkers belong to host.
+func CheckOwnership(epoch *protocol.Epoch, host int, vote *protocol.Vote) error {
+	if host < 0 || host >= len(epoch.Hosts) {
+		return fmt.Errorf("%w: host index %d is not below the host count %d", protocol.ErrInvalid, host, len(epoch.Hosts))
 	}
-	if err := chain.CheckVoteFields(vote); err != nil {
+	if err := epoch.CheckVoteFields(vote); err != nil {
 		return err
 	}
-	first, end := chain.CheckerRange(host)
+	first, end := epoch.CheckerRange(host)
 	if lowest, highest := vote.Checkers[0], vote.Checkers[len(vote.Checkers)-1]; lowest < first || highest >= end {
 		return fmt.Errorf("%w: host %d runs checkers %d to %d, but signed for %d to %d", protocol.ErrInvalid, host, first, end-1, lowest, highest)
 	}

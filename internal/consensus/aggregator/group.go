@@ -52,7 +52,7 @@ type group struct {
 
 // newGroup returns an empty group. If draw is not nil, its counts are also kept per bucket.
 func newGroup(verifier *Verifier, message []byte, draw *protocol.Draw, onChange func()) *group {
-	bucketCount := verifier.chain.BucketCount
+	bucketCount := verifier.epoch.BucketCount
 	return &group{
 		verifier: verifier, message: message, onChange: onChange, slots: map[int]*hostSlot{},
 		claimed: newSignerCounts(draw, bucketCount), verified: newSignerCounts(draw, bucketCount),
@@ -72,7 +72,7 @@ func (g *group) addVote(host int, checkers []uint32, signature protocol.Signatur
 		return
 	}
 	g.setPending(slot, &hostVote{slot: slot, checkers: checkers, signature: signature, hint: hint})
-	if slot.claimed == slot.pending && slot.active == nil && len(checkers) == int(g.verifier.chain.Hosts[host].CheckerCount) {
+	if slot.claimed == slot.pending && slot.active == nil && len(checkers) == int(g.verifier.epoch.Hosts[host].CheckerCount) {
 		if g.completeSlots = append(g.completeSlots, slot); len(g.completeSlots) == maxBatchSize {
 			g.submit(g.completeSlots, jobEarly)
 			g.completeSlots = g.completeSlots[:0]

@@ -55,7 +55,7 @@ type planner struct {
 }
 
 func newPlanner(tally *listSetTally) *planner {
-	return &planner{tally: tally, aggregator: tally.aggregator, plans: make([]bucketPlan, tally.aggregator.chain.BucketCount)}
+	return &planner{tally: tally, aggregator: tally.aggregator, plans: make([]bucketPlan, tally.aggregator.epoch.BucketCount)}
 }
 
 func (a *Aggregator) getTimerInterval(startTime time.Time) time.Duration {
@@ -68,13 +68,13 @@ func (p *planner) wasRequested(draw, bucket uint32) bool {
 
 // predict returns one backup for each bucket whose first committee lacks a responsive quorum with a margin.
 func (p *planner) predict() []wire.Committee {
-	expected, expectedCount := p.getExpectedCheckers(p.aggregator.config.Responsiveness.selectExpectedHosts(p.aggregator.chain))
-	if expectedCount < p.aggregator.chain.PoolQuorum() {
+	expected, expectedCount := p.getExpectedCheckers(p.aggregator.config.Responsiveness.selectExpectedHosts(p.aggregator.epoch))
+	if expectedCount < p.aggregator.epoch.PoolQuorum() {
 		// No certificate is possible, so backups only add load.
 		return nil
 	}
 	var requests []wire.Committee
-	for bucket := range p.aggregator.chain.BucketCount {
+	for bucket := range p.aggregator.epoch.BucketCount {
 		plan := &p.plans[bucket]
 		if len(plan.awaitedDraws) == 0 && p.getSurplus(0, bucket, expected) < p.getMargin(bucket, firstMarginDivisor) {
 			p.awaitNextDraw(bucket, expected)
@@ -86,7 +86,7 @@ func (p *planner) predict() []wire.Committee {
 
 // start starts the timer, once. The caller waits for a pool quorum, without which no backup can help.
 func (p *planner) start() {
-	if p.cancelTimer == nil && p.aggregator.chain.MaxDraws > 1 {
+	if p.cancelTimer == nil && p.aggregator.epoch.MaxDraws > 1 {
 		p.tickInterval, p.answerInterval = p.aggregator.getTimerInterval(p.aggregator.votingStartTime), p.aggregator.getTimerInterval(p.aggregator.sealTime)
 		for bucket := range p.plans {
 			p.plans[bucket].retryTime = answerIntervals * p.answerInterval
@@ -116,7 +116,7 @@ func (p *planner) scheduleTick() {
 func (p *planner) planRetries() []wire.Committee {
 	expected, _ := p.getExpectedCheckers(func(host int) bool { return p.tally.first.slots[host] != nil })
 	var requests []wire.Committee
-	for bucket := range p.aggregator.chain.BucketCount {
+	for bucket := range p.aggregator.epoch.BucketCount {
 		plan := &p.plans[bucket]
 		isInTime := p.elapsed < plan.retryTime+p.getPayloadTime(bucket)
 		if _, ok := p.tally.findQuorum(bucket, getClaimed); ok || isInTime && p.canReachQuorum(bucket, expected) {
@@ -169,7 +169,7 @@ func (p *planner) awaitNextDraw(bucket uint32, expected []bool) {
 	plan := &p.plans[bucket]
 	margin := p.getMargin(bucket, backupMarginDivisor)
 	chosen, chosenSurplus, candidateCount := uint32(0), -1, 0
-	for draw := uint32(1); draw < p.aggregator.chain.MaxDraws && chosenSurplus < margin && candidateCount < candidateDrawCount; draw++ {
+	for draw := uint32(1); draw < p.aggregator.epoch.MaxDraws && chosenSurplus < margin && candidateCount < candidateDrawCount; draw++ {
 		if plan.triedDraws>>draw&1 == 1 {
 			continue
 		}
@@ -192,15 +192,15 @@ func (p *planner) awaitNextDraw(bucket uint32, expected []bool) {
 // getExpectedCheckers marks and counts the checkers of the hosts that satisfy isExpected and are not suspects.
 // Suspects are included if the others lack a pool quorum, since no certificate can do without them then.
 func (p *planner) getExpectedCheckers(isExpected func(host int) bool) (expected []bool, count int) {
-	chain := p.aggregator.chain
-	expected = make([]bool, chain.CheckerCount)
+	epoch := p.aggregator.epoch
+	expected = make([]bool, epoch.CheckerCount)
 	for _, isSuspect := range []bool{false, true} {
-		if count >= chain.PoolQuorum() {
+		if count >= epoch.PoolQuorum() {
 			break
 		}
-		for host := range chain.Hosts {
+		for host := range epoch.Hosts {
 			if p.aggregator.config.Verifier.isSuspect[host] == isSuspect && isExpected(host) {
-				for checker, end := chain.CheckerRange(host); checker < end; checker++ {
+				for checker, end := epoch.CheckerRange(host); checker < end; checker++ {
 					expected[checker] = true
 					count++
 				}

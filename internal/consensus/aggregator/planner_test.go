@@ -254,7 +254,7 @@ func TestRecoveredHostsStopCausingBackups(t *testing.T) {
 func TestNoBackupIsRequestedWhenNoneCanHelp(t *testing.T) {
 	for _, condition := range []struct{ maxDraws, stoppedCount int }{{1, 3}, {64, 4}} {
 		f := newFixture(t, 1, 10, 2000, 100)
-		f.chain.MaxDraws = uint32(condition.maxDraws)
+		f.chain.GetGenesisEpoch().MaxDraws = uint32(condition.maxDraws)
 		f.onRequest = func([]wire.Committee) { t.Fatalf("%+v: the timer requested backups", condition) }
 		f.sealBlock()
 		for host := range 10 {
@@ -270,7 +270,7 @@ func TestNoBackupIsRequestedWhenNoneCanHelp(t *testing.T) {
 
 func TestLostBackupRequestsAreRepeated(t *testing.T) {
 	f := newFixture(t, 1, 10, 200, 10)
-	f.chain.MaxDraws = 4
+	f.chain.GetGenesisEpoch().MaxDraws = 4
 	f.sealBlock()
 	withheld := f.config.Committees.Draw(0).Committee(0)
 	for host := range 10 {

@@ -33,7 +33,7 @@ func (r *Responsiveness) IsResponsive(host int) bool {
 
 // selectExpectedHosts returns a predicate for the connected hosts that voted in time within the fewest recent blocks
 // that give a pool quorum. With 30% of the stake absent, a few late hosts leave the responsive ones short of one.
-func (r *Responsiveness) selectExpectedHosts(chain *protocol.Chain) func(host int) bool {
+func (r *Responsiveness) selectExpectedHosts(epoch *protocol.Epoch) func(host int) bool {
 	var connected []int
 	for host, isDisconnected := range r.isDisconnected {
 		if !isDisconnected {
@@ -43,10 +43,10 @@ func (r *Responsiveness) selectExpectedHosts(chain *protocol.Chain) func(host in
 	slices.SortFunc(connected, func(first, second int) int { return cmp.Compare(r.votedSequences[second], r.votedSequences[first]) })
 	oldestSequence, checkerCount := r.expiredSequence, 0
 	for _, host := range connected {
-		if checkerCount >= chain.PoolQuorum() {
+		if checkerCount >= epoch.PoolQuorum() {
 			break
 		}
-		oldestSequence, checkerCount = min(oldestSequence, r.votedSequences[host]), checkerCount+int(chain.Hosts[host].CheckerCount)
+		oldestSequence, checkerCount = min(oldestSequence, r.votedSequences[host]), checkerCount+int(epoch.Hosts[host].CheckerCount)
 	}
 	return func(host int) bool { return !r.isDisconnected[host] && r.votedSequences[host] >= oldestSequence }
 }

@@ -13,7 +13,7 @@ type HostSignature struct {
 // SumSignatures aggregates the valid ones of distinct hosts' signatures of message, whatever their stake. It does not
 // wait for those of suspects. onSum runs once, possibly before the return, and with no hosts if none is valid.
 func SumSignatures(verifier *Verifier, message []byte, signatures []HostSignature, onSum func(hosts []int, sum protocol.Signature)) {
-	g, scheme := newGroup(verifier, message, nil, nil), verifier.chain.Scheme
+	g, scheme := newGroup(verifier, message, nil, nil), verifier.epoch.Scheme
 	g.onChange = func() {
 		if g.flush(); g.verified.total < g.claimed.total {
 			return
@@ -35,15 +35,7 @@ func SumSignatures(verifier *Verifier, message []byte, signatures []HostSignatur
 		onSum(hosts, sum)
 	}
 	for _, signed := range signatures {
-		g.addVote(signed.Host, AppendCheckers(nil, verifier.chain, signed.Host), signed.Signature, signed.Hint)
+		g.addVote(signed.Host, verifier.epoch.AppendCheckers(nil, signed.Host), signed.Signature, signed.Hint)
 	}
 	g.onChange()
-}
-
-// AppendCheckers appends the pool indexes of host to checkers.
-func AppendCheckers(checkers []uint32, chain *protocol.Chain, host int) []uint32 {
-	for checker, end := chain.CheckerRange(host); checker < end; checker++ {
-		checkers = append(checkers, checker)
-	}
-	return checkers
 }

@@ -33,7 +33,7 @@ type listSetTally struct {
 func newListSetTally(aggregator *Aggregator, listSet protocol.ListSet) *listSetTally {
 	t := &listSetTally{
 		aggregator: aggregator, listSet: listSet, hash: listSet.Hash(),
-		backups: make([][]backupGroup, aggregator.chain.BucketCount), unrequestedCounts: map[int]int{},
+		backups: make([][]backupGroup, aggregator.epoch.BucketCount), unrequestedCounts: map[int]int{},
 	}
 	t.first = newGroup(aggregator.config.Verifier, t.buildMessage(0), aggregator.firstDraw, t.advance)
 	t.planner = newPlanner(t)
@@ -42,7 +42,7 @@ func newListSetTally(aggregator *Aggregator, listSet protocol.ListSet) *listSetT
 
 func (t *listSetTally) buildMessage(draw uint32) []byte {
 	a := t.aggregator
-	return a.chain.BuildVoteMessage(a.headerHash, a.config.Committees.Seed, t.hash, draw)
+	return a.config.Verifier.chain.BuildVoteMessage(a.headerHash, a.config.Committees.Seed, t.hash, draw)
 }
 
 func (t *listSetTally) addVote(host int, vote hintedVote) {
@@ -76,7 +76,7 @@ func (t *listSetTally) admitBackupVote(host int, vote *protocol.Vote) *group {
 		}
 	}
 	if !t.planner.wasRequested(vote.Draw, bucket) && (target == nil || target.slots[host] == nil) {
-		if t.unrequestedCounts[host] >= unrequestedVotesPerBucket*int(min(a.chain.Hosts[host].CheckerCount, a.chain.BucketCount)) {
+		if t.unrequestedCounts[host] >= unrequestedVotesPerBucket*int(min(a.epoch.Hosts[host].CheckerCount, a.epoch.BucketCount)) {
 			return nil
 		}
 		t.unrequestedCounts[host]++
@@ -106,10 +106,10 @@ func (t *listSetTally) findQuorum(bucket uint32, getCounts countSelector) (found
 }
 
 func (t *listSetTally) isComplete(getCounts countSelector) bool {
-	if getCounts(t.first).total < t.aggregator.chain.PoolQuorum() {
+	if getCounts(t.first).total < t.aggregator.epoch.PoolQuorum() {
 		return false
 	}
-	for bucket := range t.aggregator.chain.BucketCount {
+	for bucket := range t.aggregator.epoch.BucketCount {
 		if _, ok := t.findQuorum(bucket, getCounts); !ok {
 			return false
 		}
@@ -119,7 +119,7 @@ func (t *listSetTally) isComplete(getCounts countSelector) bool {
 
 // advance runs after every change of the counts.
 func (t *listSetTally) advance() {
-	if t.first.claimed.total < t.aggregator.chain.PoolQuorum() {
+	if t.first.claimed.total < t.aggregator.epoch.PoolQuorum() {
 		return
 	}
 	if t.isComplete(getVerified) {
@@ -133,7 +133,7 @@ func (t *listSetTally) advance() {
 		t.first.flush()
 	}
 	// A backup that has its votes is verified at once, while other buckets may still be waiting for theirs.
-	for bucket := range t.aggregator.chain.BucketCount {
+	for bucket := range t.aggregator.epoch.BucketCount {
 		if len(t.backups[bucket]) == 0 {
 			continue
 		}
@@ -149,10 +149,10 @@ func (t *listSetTally) buildCertificate() *protocol.Certificate {
 	a := t.aggregator
 	certificate := &protocol.Certificate{
 		Header: a.config.Sealed.Header, Seal: a.config.Sealed.Seal, ListSet: t.listSet,
-		Signers: protocol.NewBitmap(int(a.chain.CheckerCount)),
+		Signers: protocol.NewBitmap(int(a.epoch.CheckerCount)),
 	}
 	sums := t.first.collectVerified(certificate.Signers.Set)
-	for bucket := range a.chain.BucketCount {
+	for bucket := range a.epoch.BucketCount {
 		found, _ := t.findQuorum(bucket, getVerified)
 		if found.draw == 0 {
 			continue
@@ -165,7 +165,7 @@ func (t *listSetTally) buildCertificate() *protocol.Certificate {
 		})...)
 		certificate.Backups = append(certificate.Backups, protocol.Backup{Bucket: bucket, Draw: found.draw, Signers: signers})
 	}
-	certificate.Signature = a.chain.Scheme.EncodeSignature(a.chain.Scheme.Aggregate(sums))
+	certificate.Signature = a.epoch.Scheme.EncodeSignature(a.epoch.Scheme.Aggregate(sums))
 	return certificate
 }
 

@@ -6,17 +6,21 @@
 package aggregator
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// Verifier schedules the signature checks of all Aggregators and Collectors of one node, and remembers
-// which hosts have sent an invalid signature.
+// Verifier schedules the signature checks of all Aggregators and Collectors of one node in one epoch, which they
+// receive from it. It remembers which hosts have sent an invalid signature.
 type Verifier struct {
-	loop        eventloop.Loop
-	chain       *protocol.Chain
+	loop  eventloop.Loop
+	chain *protocol.Chain
+	epoch *protocol.Epoch
+	// byEpoch is shared by the results of ForEpoch, and keyed by epoch index.
+	byEpoch     map[uint64]*Verifier
 	workerCount int
 	// isSuspect marks the hosts whose votes are verified one by one, and only by idle workers.
 	isSuspect []bool
@@ -33,9 +37,21 @@ type Stats struct {
 	DecodedCount, VerificationCount uint64
 }
 
-// NewVerifier returns a verifier that has at most workerCount Loop.Go calls outstanding.
+// NewVerifier returns a verifier of chain's latest epoch that has at most workerCount Loop.Go calls outstanding.
 func NewVerifier(loop eventloop.Loop, chain *protocol.Chain, workerCount int) *Verifier {
-	return &Verifier{loop: loop, chain: chain, workerCount: max(workerCount, 1), isSuspect: make([]bool, len(chain.Hosts))}
+	template := &Verifier{loop: loop, chain: chain, byEpoch: map[uint64]*Verifier{}, workerCount: max(workerCount, 1)}
+	return template.ForEpoch(chain.GetLatestEpoch())
+}
+
+// ForEpoch returns the verifier of epoch, which has its own workers and suspects.
+func (v *Verifier) ForEpoch(epoch *protocol.Epoch) *Verifier {
+	if v.byEpoch[epoch.Index] == nil {
+		maps.DeleteFunc(v.byEpoch, func(index uint64, _ *Verifier) bool { return index+1 < epoch.Index })
+		v.byEpoch[epoch.Index] = &Verifier{
+			loop: v.loop, chain: v.chain, epoch: epoch, byEpoch: v.byEpoch, workerCount: v.workerCount, isSuspect: make([]bool, len(epoch.Hosts)),
+		}
+	}
+	return v.byEpoch[epoch.Index]
 }
 
 // IsSuspect reports whether host has sent an invalid signature since the verifier was created.
@@ -86,7 +102,7 @@ func (v *Verifier) startJob(job *batchJob) {
 	v.countRunning(job, 1)
 	message := job.group.message
 	v.loop.Go(func() func() {
-		result := verifyVotes(v.chain.Scheme, message, job.votes)
+		result := verifyVotes(v.epoch.Scheme, message, job.votes)
 		return func() {
 			v.countRunning(job, -1)
 			v.recordResult(result)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -40,6 +41,8 @@ type Options struct {
 // Environment is shared by a node's components. Only its immutable fields are safe for concurrent use.
 type Environment struct {
 	Options
+	// Messenger carries all traffic with the whole pool.
+	*pool.Messenger
 	// Loop is closed when the node halts.
 	Loop *eventloop.Scope
 	// Producers holds the producers of all epochs but Self, and Hosts their hosts.
@@ -66,7 +69,8 @@ func New(loop eventloop.Loop, options Options) *Environment {
 			return host != e.Self && !slices.Contains(e.Overlay.GetUplinks(e.Self)[:], host)
 		})
 	}
-	e.Verifications, e.requests = verification.NewQueue(e.Chain, e.Loop, e.Logger), verification.NewQueue(e.Chain, e.Loop, e.Logger)
+	e.Messenger = pool.NewMessenger(e.Self, e.Network, e.Loop)
+	e.Verifications, e.requests = verification.NewQueue(e.Directory, e.Loop, e.Logger), verification.NewQueue(e.Directory, e.Loop, e.Logger)
 	e.invalidMessages = e.NewCounter("invalid_messages", "Peer messages that failed verification.")
 	return e
 }
@@ -130,20 +134,12 @@ func (e *Environment) ReportInvalidMessage(sender wire.Peer, err error) {
 	e.Logger.Debug("invalid peer message", "peer", sender, "error", err)
 }
 
-// GetFaultLimit returns the count of producers that may fail without stopping the others.
-func (e *Environment) GetFaultLimit() int { return len(e.Chain.Producers) - e.Chain.ProducerQuorum() }
+// GetFaultLimit returns the count of the current producers that may fail without stopping the others.
+func (e *Environment) GetFaultLimit() int { return e.GetCurrentEpoch().GetFaultLimit() }
 
 // IsReachable reports whether peer is connected, or has a route through uplinks. A routed peer may not be running.
 func (e *Environment) IsReachable(peer wire.Peer) bool {
 	return e.Network.IsConnected(peer) || peer != e.Self && (e.Overlay.IsLeaf(peer) || e.Overlay.IsLeaf(e.Self))
-}
-
-// SendOrDeliver is Network.Send, and also posts message to handle if this node is among peers.
-func (e *Environment) SendOrDeliver(handle func(wire.Peer, wire.Message) bool, message wire.Message, peers ...wire.Peer) {
-	e.Network.Send(message, peers...)
-	if slices.Contains(peers, e.Self) {
-		e.Loop.Post(func() { handle(e.Self, message) })
-	}
 }
 
 // SampleHosts returns up to count random connected hosts.
@@ -151,9 +147,9 @@ func (e *Environment) SampleHosts(count int) []wire.Peer {
 	return wire.SamplePeers(e.Network.IsConnected, e.Random, e.NeighborHosts, count)
 }
 
-// FilterHosts returns the peers of the hosts whose index matches.
+// FilterHosts returns the peers of the hosts whose genesis index matches. New code calls Broadcast.
 func (e *Environment) FilterHosts(matches func(host int) bool) []wire.Peer {
-	return slices.DeleteFunc(slices.Clone(e.Hosts), func(peer wire.Peer) bool { return !matches(peer.HostIndex(e.Chain)) })
+	return slices.DeleteFunc(slices.Clone(e.Hosts), func(peer wire.Peer) bool { return !matches(e.Directory.GetGenesisEpoch().GetHostIndex(peer)) })
 }
 
 // NewCounter registers the counter MetricPrefix + name + "_total".

@@ -58,7 +58,7 @@ func (t *Tracker) checkConflict(conflict *alarm) bool {
 		return nil
 	})
 	t.logAlarm()
-	t.SendEvidence(slices.Concat(wire.ListProducers(t.options.Chain), wire.ListHosts(t.options.Chain))...)
+	t.SendEvidence(slices.Concat(t.options.Directory.ListProducers(), t.options.Directory.ListHosts())...)
 	t.options.OnAlarm(conflict.Reason)
 	return false
 }

@@ -112,7 +112,7 @@ func (e Evidence) Verify(chain *protocol.Chain) error {
 		}
 	}
 	for _, void := range e.Voids {
-		if err := chain.VerifyVoidCertificate(void); err != nil {
+		if err := findVoidEpoch(chain, void, e.Certificates).VerifyVoidCertificate(void); err != nil {
 			return err
 		}
 	}

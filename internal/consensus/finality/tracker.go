@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -25,13 +26,15 @@ const recentCount = 16
 
 // Options are a Tracker's dependencies. All are required unless stated. The callbacks run on the loop, never within Open.
 type Options struct {
-	Chain    *protocol.Chain
-	Loop     eventloop.Loop
-	Network  wire.Network
-	Queue    *verification.Queue
-	Database storage.Database
-	Records  *records.Store
-	Logger   *slog.Logger
+	Chain *protocol.Chain
+	// Directory assigns the handles. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
+	Loop      eventloop.Loop
+	Network   wire.Network
+	Queue     *verification.Queue
+	Database  storage.Database
+	Records   *records.Store
+	Logger    *slog.Logger
 	// OnCertificate receives each accepted certificate that FindCertificate lacked. A header may have several.
 	OnCertificate func(certificate *protocol.Certificate, isNewHead bool)
 	// OnVoid receives each void certificate that raises GetDecidedHeight, before it is stored.
@@ -63,6 +66,7 @@ type Tracker struct {
 
 // Open restores the head, the void certificates after it and the alarm. The caller checks GetAlarm before it signs.
 func Open(options Options) (*Tracker, error) {
+	options.Directory = options.Directory.Bind(options.Chain)
 	head := options.Records.GetLatestCertificate()
 	t := &Tracker{options: options, head: head, syncedHead: head, recent: verification.NewCache[protocol.Hash, *protocol.Certificate](recentCount)}
 	t.syncLimiter = rate.NewLimiter(rate.Every(syncInterval), syncBurst)
@@ -186,7 +190,8 @@ func (t *Tracker) publishCertificate(certificate *protocol.Certificate, isNewHea
 
 // HandleVoid verifies and accepts a peer's void certificate of any height, unless that height is known to be void.
 func (t *Tracker) HandleVoid(sender wire.Peer, void *protocol.VoidCertificate) {
-	verify, accept := func() error { return t.options.Chain.VerifyVoidCertificate(void) }, func() { t.AcceptVoid(void) }
+	epoch := findVoidEpoch(t.options.Chain, void, t.getRecentDecisions().Certificates)
+	verify, accept := func() error { return epoch.VerifyVoidCertificate(void) }, func() { t.AcceptVoid(void) }
 	if !t.IsDecided(void.Height) {
 		t.options.Queue.Verify(sender, verification.ComputeKey(void), verify, accept)
 	} else if !t.isRecentVoid(void.Height) {
@@ -195,6 +200,17 @@ func (t *Tracker) HandleVoid(sender wire.Peer, void *protocol.VoidCertificate) {
 			return stored == nil, err
 		}, verify, accept)
 	}
+}
+
+// findVoidEpoch returns the epoch of a child of the void's parent. A void certificate names no number, so for a parent
+// that is not among certificates it returns the latest epoch, which is right only while the chain has one.
+func findVoidEpoch(chain *protocol.Chain, void *protocol.VoidCertificate, certificates []*protocol.Certificate) *protocol.Epoch {
+	for _, certificate := range certificates {
+		if certificate.Header.Hash() == void.ParentHash {
+			return chain.GetChildEpoch(&certificate.Header)
+		}
+	}
+	return chain.GetLatestEpoch()
 }
 
 // AcceptVoid takes a verified void certificate of any height. OnVoid, if it applies, runs before it returns.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -103,7 +104,7 @@ func (f *fixture) restart() {
 			return err
 		}
 		options := finality.Options{
-			Chain: network.Chain, Loop: f, Network: f, Queue: verification.NewQueue(network.Chain, f, logger), Database: f, Records: f.records, Logger: logger,
+			Chain: network.Chain, Loop: f, Network: f, Queue: verification.NewQueue(membership.NewChainDirectory(network.Chain), f, logger), Database: f, Records: f.records, Logger: logger,
 			OnVoid: func(*protocol.VoidCertificate) {}, OnFatal: func(err error) { f.fatalErr = err },
 			OnAlarm: func(reason string) { f.alarms = append(f.alarms, reason) },
 			OnCertificate: func(certificate *protocol.Certificate, isNewHead bool) {

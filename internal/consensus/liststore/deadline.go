@@ -43,7 +43,7 @@ type openList struct {
 
 func newDeadlineMonitor(store *Store, cacheSize int) *deadlineMonitor {
 	// Fetched certificates span up to two windows, and may be older than all recent ones.
-	cacheSize += 2 * int(store.options.Chain.GetListWindow())
+	cacheSize += 2 * int(store.options.GetCurrentEpoch().GetListWindow())
 	m := &deadlineMonitor{Store: store, certificates: verification.NewCache[uint64, *protocol.Certificate](cacheSize)}
 	if store.options.OnMissed != nil {
 		// Expired lists are first, so that their certificates evict none of the others'.
@@ -70,7 +70,7 @@ func (m *deadlineMonitor) restoreLists() error {
 			return err
 		}
 		if list != nil {
-			m.openLists, firstNumber = append(m.openLists, *list), min(firstNumber, chain.GetListVoteNumber(slot))
+			m.openLists, firstNumber = append(m.openLists, *list), min(firstNumber, chain.GetListEpoch(slot).GetListVoteNumber(slot))
 		}
 	}
 	return m.loadCertificates(firstNumber, finalNumber)
@@ -81,7 +81,7 @@ func (m *deadlineMonitor) restoreLists() error {
 func (m *deadlineMonitor) restoreExpiredLists() error {
 	chain, finalNumber := m.options.Chain, m.options.Records.GetLatestCertificate().Header.Number
 	for _, record := range m.options.Records.ListNewestRecords(maxExaminedListCount, wire.KindInclusionList) {
-		firstNumber := chain.GetListVoteNumber(record.Key.Height)
+		firstNumber := chain.GetListEpoch(record.Key.Height).GetListVoteNumber(record.Key.Height)
 		if !m.isSlotExpired(record.Key.Height, finalNumber) || firstNumber < m.options.Records.GetFirstNumber() {
 			continue
 		}
@@ -101,7 +101,7 @@ func (m *deadlineMonitor) restoreExpiredLists() error {
 	}
 	// The certificates of the resolved lists may have evicted these.
 	for _, list := range m.openLists {
-		if err := m.loadCertificates(chain.GetListVoteNumber(list.Proposal.Slot), chain.GetLastResolvingNumber(list.InclusionList)); err != nil {
+		if err := m.loadCertificates(chain.GetListEpoch(list.Proposal.Slot).GetListVoteNumber(list.Proposal.Slot), chain.GetLastResolvingNumber(list.InclusionList)); err != nil {
 			return err
 		}
 	}
@@ -168,7 +168,7 @@ func (m *deadlineMonitor) checkDeadlines(finalNumber uint64) {
 			m.options.OnMissed(missed)
 			return true
 		}
-		return lastNumber+chain.GetListWindow() < finalNumber && len(m.listMissingNumbers(list, finalNumber)) == 0
+		return lastNumber+chain.GetListEpoch(list.Proposal.Slot).GetListWindow() < finalNumber && len(m.listMissingNumbers(list, finalNumber)) == 0
 	})
 }
 

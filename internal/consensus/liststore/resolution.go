@@ -25,7 +25,7 @@ func (s *Store) HandleCertificate(certificate *protocol.Certificate) {
 	s.deadlines.addCertificate(certificate)
 	s.advance(header.Number)
 	maps.DeleteFunc(s.resolvedNumbers, func(_ protocol.Hash, number uint64) bool {
-		return number+s.options.Chain.GetListWindow() < s.finalNumber
+		return number+s.options.Chain.GetEpoch(number).GetListWindow() < s.finalNumber
 	})
 }
 

@@ -57,7 +57,7 @@ type Store struct {
 
 // New returns a store with lists that were verified before a restart.
 func New(options Options, stored []*protocol.CertifiedList) *Store {
-	cacheSize := recentSetCount + int(options.Chain.GetListWindow())
+	cacheSize := recentSetCount + int(options.GetCurrentEpoch().GetListWindow())
 	s := &Store{
 		options: options, byHash: map[protocol.Hash]*List{}, recentSets: verification.NewCache[protocol.Hash, recentSet](cacheSize),
 		earlyConfirmations: map[wire.Peer]*wire.ListConfirmed{}, resolvedNumbers: map[protocol.Hash]uint64{},
@@ -150,7 +150,7 @@ func (s *Store) isExpired(list *List) bool { return s.isSlotExpired(list.Proposa
 
 func (s *Store) isSlotExpired(slot, finalNumber uint64) bool {
 	chain := s.options.Chain
-	return chain.GetLastListVoteNumber(slot)+chain.GetDepth() < finalNumber
+	return chain.GetListEpoch(slot).GetLastListVoteNumber(slot)+chain.GetDepth() < finalNumber
 }
 
 func (s *Store) advance(finalNumber uint64) {

@@ -35,14 +35,20 @@ type Overlay struct {
 	producers, unpinnedHosts, pinnedHosts []wire.Peer
 }
 
+// NewOverlay is Directory.NewOverlay for handles that are genesis positions.
+func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
+	return NewChainDirectory(chain).NewOverlay(hasAddress, pinnedHosts)
+}
+
 // NewOverlay makes a leaf of each host without an address. It ignores the elements of pinnedHosts that are not mesh hosts.
 // It returns nil if there is no leaf, or no node with an address.
-func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
-	members := ListGenesisMembers(chain)
+func (d *Directory) NewOverlay(hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
+	chain, members := d.chain, d.members
 	o := &Overlay{isLeaf: make([]bool, len(members)), seeds: make([]uint64, len(members)), uplinks: make([]atomic.Pointer[[UplinkCount]wire.Peer], len(members))}
-	for index, member := range members {
-		o.seeds[index] = computeSeed(chain, member.Key[:])
-		switch peer := wire.Peer(index); {
+	for _, peer := range slices.Concat(d.producers, d.hosts) {
+		member := members[peer]
+		o.seeds[peer] = computeSeed(chain, member.Key[:])
+		switch {
 		case !hasAddress(peer):
 			o.isLeaf[peer] = member.Role == RoleHost
 		case member.Role == RoleProducer:
@@ -57,21 +63,22 @@ func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHo
 		return nil
 	}
 	if len(o.pinnedHosts) == 0 {
-		o.pinDefaultHosts(chain)
+		o.pinDefaultHosts(d)
 	}
 	return o
 }
 
-func (o *Overlay) pinDefaultHosts(chain *protocol.Chain) {
+func (o *Overlay) pinDefaultHosts(d *Directory) {
 	var classes [defaultPinnedCount][]wire.Peer
-	for _, host := range o.unpinnedHosts {
-		class := host.HostIndex(chain) % defaultPinnedCount
-		classes[class] = append(classes[class], host)
+	for index, host := range d.hosts {
+		if !o.isLeaf[host] {
+			classes[index%defaultPinnedCount] = append(classes[index%defaultPinnedCount], host)
+		}
 	}
 	for class, hosts := range classes {
 		if len(hosts) > 0 {
 			pinned := o.rankPeers(0, hosts)[0]
-			o.pinnedHosts, o.seeds[pinned] = append(o.pinnedHosts, pinned), computeSeed(chain, []byte{byte(class)})
+			o.pinnedHosts, o.seeds[pinned] = append(o.pinnedHosts, pinned), computeSeed(d.chain, []byte{byte(class)})
 		}
 	}
 	o.unpinnedHosts = slices.DeleteFunc(o.unpinnedHosts, func(host wire.Peer) bool { return slices.Contains(o.pinnedHosts, host) })

@@ -10,15 +10,18 @@ import (
 
 // newOverlayChain has 8 producers and 2,100 hosts.
 func newOverlayChain() *protocol.Chain {
-	chain := &protocol.Chain{}
+	var spec protocol.Spec
+	var hosts []protocol.Host
 	for index := range 2108 {
 		key := protocol.PublicKey(protocol.HashPayload([]byte{byte(index), byte(index >> 8)}))
 		if index < 8 {
-			chain.Producers = append(chain.Producers, protocol.Producer{NodeKey: key})
+			spec.Producers = append(spec.Producers, protocol.Producer{NodeKey: key})
 		} else {
-			chain.Hosts = append(chain.Hosts, protocol.Host{NodeKey: key})
+			hosts = append(hosts, protocol.Host{NodeKey: key})
 		}
 	}
+	chain := protocol.NewChain(spec, hosts, nil)
+	chain.ID = protocol.Hash{} // The ID seeds the uplinks.
 	return chain
 }
 
@@ -68,7 +71,8 @@ func TestOverlayPinsMeshHostsByDefault(t *testing.T) {
 func TestRemovingAMeshHostChangesOneUplinkWithDefaultPinnedHosts(t *testing.T) {
 	const firstHost, leafCount = 8, 200
 	chain := newOverlayChain()
-	chain.Hosts = chain.Hosts[:20+leafCount]
+	genesis := chain.GetGenesisEpoch()
+	genesis.Hosts = genesis.Hosts[:20+leafCount]
 	for firstLeaf := wire.Peer(firstHost + 1); firstLeaf <= firstHost+20; firstLeaf++ {
 		overlay := NewOverlay(chain, func(peer wire.Peer) bool { return peer < firstLeaf }, nil)
 		for removed := wire.Peer(firstHost); removed < firstLeaf; removed++ {

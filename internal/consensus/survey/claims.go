@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -52,9 +51,9 @@ func HashClaims(answer *wire.RecoveryAnswer, sharedLists []wire.ListReference) p
 }
 
 // VerifyResult checks that the groups of result are disjoint, and that their hosts signed their claims for a root
-// that commits to the nonce of the host with index requester. It verifies at most one signature for each group.
-func VerifyResult(chain *protocol.Chain, requester int, nonce uint64, result *wire.SurveyResult) error {
-	hostCount := len(chain.Hosts)
+// that commits to the nonce of the host with index requester in epoch. It verifies at most one signature for each group.
+func VerifyResult(chain *protocol.Chain, epoch *protocol.Epoch, requester int, nonce uint64, result *wire.SurveyResult) error {
+	hostCount := len(epoch.Hosts)
 	if len(result.Groups) > wire.MaxSurveyGroupCount || len(result.SharedLists) > protocol.MaxListSetSize {
 		return fmt.Errorf("%w: survey has %d groups and %d shared lists, maxima are %d and %d",
 			protocol.ErrInvalid, len(result.Groups), len(result.SharedLists), wire.MaxSurveyGroupCount, protocol.MaxListSetSize)
@@ -74,13 +73,13 @@ func VerifyResult(chain *protocol.Chain, requester int, nonce uint64, result *wi
 				return fmt.Errorf("%w: host %d of survey group %d is out of range or in an earlier group", protocol.ErrInvalid, host, index)
 			}
 			signers.Set(host)
-			checkers = aggregator.AppendCheckers(checkers, chain, int(host))
+			checkers = epoch.AppendCheckers(checkers, int(host))
 		}
 		if len(checkers) == 0 {
 			return fmt.Errorf("%w: survey group %d has no host", protocol.ErrInvalid, index)
 		}
 		message := chain.BuildSurveyMessage(root, HashClaims(&group.Claims, result.SharedLists))
-		if err := chain.VerifyCheckerSignature(group.Signature, protocol.SignerGroup{Message: message, Checkers: checkers}); err != nil {
+		if err := epoch.VerifyCheckerSignature(group.Signature, protocol.SignerGroup{Message: message, Checkers: checkers}); err != nil {
 			return fmt.Errorf("survey group %d: %w", index, err)
 		}
 	}

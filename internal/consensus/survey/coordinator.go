@@ -1,7 +1,6 @@
 package survey
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -31,11 +31,11 @@ type Lists interface {
 // Options are a Coordinator's dependencies.
 type Options struct {
 	*environment.Environment
-	Finality Finality
-	Lists    Lists
-	// Send is Network.Send, except that a host also delivers to itself.
-	Send        func(wire.Message, ...wire.Peer)
+	Finality    Finality
+	Lists       Lists
 	WorkerCount int
+	// Send is unused.
+	Send func(wire.Message, ...wire.Peer)
 }
 
 // Coordinator runs survey rounds for the hosts that request them. Its methods run on the loop.
@@ -50,8 +50,8 @@ type Coordinator struct {
 	exemptionEndNumber uint64
 	// rounds holds the rounds that accept answers, by ID.
 	rounds map[uint64]*round
-	// lastEpoch is the epoch of the last round.
-	lastEpoch uint64
+	// lastUnixSecond is the second of the last round.
+	lastUnixSecond uint64
 	// namedLists holds the last round's shared lists, and the lists that results have named since.
 	namedLists []wire.ListReference
 	isTimerSet bool
@@ -61,6 +61,8 @@ type Coordinator struct {
 }
 
 type round struct {
+	// epoch is the current one at the start of the round.
+	epoch    *membership.Epoch
 	query    *wire.SurveyQuery
 	requests map[wire.Peer]*wire.SurveyRequest
 	// requesters is in the order of the leaves of tree.
@@ -87,7 +89,7 @@ func NewCoordinator(options Options) *Coordinator {
 
 // HandleMessage reports whether message is one that hosts send to a coordinator, and if so takes it.
 func (c *Coordinator) HandleMessage(sender wire.Peer, message wire.Message) bool {
-	if c == nil || sender.IsProducer(c.Chain) {
+	if c == nil || !c.GetCurrentEpoch().IsHost(sender) {
 		return false
 	}
 	switch message := message.(type) {
@@ -102,22 +104,22 @@ func (c *Coordinator) HandleMessage(sender wire.Peer, message wire.Message) bool
 	return true
 }
 
-// startRoundIfDue starts a round for the pending requests if the schedule allows one, and otherwise retries in the next epoch.
+// startRoundIfDue starts a round for the pending requests if the schedule allows one, and otherwise retries in the next second.
 func (c *Coordinator) startRoundIfDue() {
 	if len(c.pending) == 0 {
 		return
 	}
 	now := c.Loop.Now()
-	if epoch := GetEpoch(now); epoch != c.lastEpoch && c.aggregationCount == 0 && c.schedule.IsCoordinator(c.Self, epoch) {
+	if unixSecond := GetUnixSecond(now); unixSecond != c.lastUnixSecond && c.aggregationCount == 0 && c.schedule.IsCoordinator(c.Self, unixSecond) {
 		if c.isRoundNeeded() {
-			c.startRound(epoch)
+			c.startRound(unixSecond)
 		} else {
 			// A host that still needs answers requests them again.
 			clear(c.pending)
 		}
 	} else if !c.isTimerSet {
 		c.isTimerSet = true
-		c.Loop.After(now.Truncate(EpochDuration).Add(EpochDuration).Sub(now), func() {
+		c.Loop.After(now.Truncate(RoundInterval).Add(RoundInterval).Sub(now), func() {
 			c.isTimerSet = false
 			c.startRoundIfDue()
 		})
@@ -143,15 +145,17 @@ func (c *Coordinator) isStallRecent() bool {
 	return head.Number < c.exemptionEndNumber
 }
 
-func (c *Coordinator) startRound(epoch uint64) {
-	r := &round{requests: c.pending, requesters: slices.Sorted(maps.Keys(c.pending)), answeredHosts: protocol.NewBitmap(len(c.Hosts))}
+func (c *Coordinator) startRound(unixSecond uint64) {
+	epoch := c.GetCurrentEpoch()
+	r := &round{epoch: epoch, requests: c.pending, answeredHosts: protocol.NewBitmap(len(epoch.Hosts))}
+	r.requesters = slices.DeleteFunc(slices.Clone(epoch.HostPeers), func(host wire.Peer) bool { return c.pending[host] == nil })
 	nonceHashes := make([]protocol.Hash, len(r.requesters))
 	for index, requester := range r.requesters {
-		nonceHashes[index] = protocol.HashSurveyNonce(uint32(requester.HostIndex(c.Chain)), r.requests[requester].Nonce)
+		nonceHashes[index] = protocol.HashSurveyNonce(uint32(epoch.GetHostIndex(requester)), r.requests[requester].Nonce)
 	}
 	r.tree = protocol.NewMerkleTree(nonceHashes)
-	r.query = &wire.SurveyQuery{RoundID: c.Random.Uint64(), Epoch: epoch, Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
-	c.rounds[r.query.RoundID], c.pending, c.lastEpoch = r, map[wire.Peer]*wire.SurveyRequest{}, epoch
+	r.query = &wire.SurveyQuery{RoundID: c.Random.Uint64(), UnixSecond: unixSecond, Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
+	c.rounds[r.query.RoundID], c.pending, c.lastUnixSecond = r, map[wire.Peer]*wire.SurveyRequest{}, unixSecond
 	for index, delay := range resultDelays {
 		c.Loop.After(delay, func() {
 			if index == MaxResultCount-1 {
@@ -161,7 +165,7 @@ func (c *Coordinator) startRound(epoch uint64) {
 		})
 	}
 	c.startedRounds.Inc()
-	c.Send(r.query, c.Hosts...)
+	c.Broadcast(epoch, r.query, nil)
 }
 
 // selectSharedLists returns the certified lists that earlier answers named. Without them, k lists that each reached
@@ -170,19 +174,23 @@ func (c *Coordinator) selectSharedLists() []wire.ListReference {
 	slices.SortFunc(c.namedLists, compareLists)
 	c.namedLists = slices.DeleteFunc(slices.Compact(c.namedLists), func(reference wire.ListReference) bool {
 		list := c.Lists.GetCertifiedList(reference.Hash)
-		return list == nil || list.Proposal.Slot != reference.Slot || c.Chain.GetLastListVoteNumber(reference.Slot) <= c.Finality.GetHead().Header.Number
+		return list == nil || list.Proposal.Slot != reference.Slot || c.Chain.GetListEpoch(reference.Slot).GetLastListVoteNumber(reference.Slot) <= c.Finality.GetHead().Header.Number
 	})
 	return slices.Clone(c.namedLists[:min(len(c.namedLists), protocol.MaxListSetSize)])
 }
 
 func (c *Coordinator) handleAnswer(sender wire.Peer, signed *wire.SurveyAnswer) {
-	r, host, answer := c.rounds[signed.RoundID], sender.HostIndex(c.Chain), &signed.Answer
-	if r == nil || r.answeredHosts.Has(uint32(host)) || !IsWithinLimits(answer) || len(signed.Hint) > len(signed.Signature) {
+	r, answer := c.rounds[signed.RoundID], &signed.Answer
+	if r == nil {
+		return
+	}
+	host := r.epoch.GetHostIndex(sender)
+	if host < 0 || r.answeredHosts.Has(uint32(host)) || !IsWithinLimits(answer) || len(signed.Hint) > len(signed.Signature) {
 		return
 	}
 	r.answeredHosts.Set(uint32(host))
 	signature := aggregator.HostSignature{Host: host, Signature: signed.Signature, Hint: signed.Hint}
-	r.sample.addAnswer(HashClaims(answer, r.query.SharedLists), ExtractClaims(answer), signature, c.Random.ExpFloat64()/float64(c.Chain.Hosts[host].CheckerCount))
+	r.sample.addAnswer(HashClaims(answer, r.query.SharedLists), ExtractClaims(answer), signature, c.Random.ExpFloat64()/float64(r.epoch.Hosts[host].CheckerCount))
 	HandleCertificates(c.Finality, sender, answer.Final, answer.Void)
 }
 
@@ -201,17 +209,17 @@ func (c *Coordinator) aggregateAnswers(r *round) {
 		c.startRoundIfDue()
 	})
 	for _, group := range selected {
-		aggregator.SumSignatures(c.verifier, c.Chain.BuildSurveyMessage(r.query.Root, group.claimsHash), group.signatures, func(hosts []int, sum protocol.Signature) {
+		aggregator.SumSignatures(c.verifier.ForEpoch(r.epoch.Epoch), c.Chain.BuildSurveyMessage(r.query.Root, group.claimsHash), group.signatures, func(hosts []int, sum protocol.Signature) {
 			if len(hosts) > 0 {
-				signers := protocol.NewBitmap(len(c.Hosts))
+				signers := protocol.NewBitmap(len(r.epoch.Hosts))
 				for _, host := range hosts {
 					signers.Set(uint32(host))
 					if !group.claims.IsRecovering {
-						r.recoveredStake += int(c.Chain.Hosts[host].CheckerCount)
+						r.recoveredStake += int(r.epoch.Hosts[host].CheckerCount)
 					}
 				}
 				groups = append(groups, wire.SurveyGroup{Claims: *group.claims, Hosts: signers, Signature: sum})
-				c.recordNamedLists(group.claims.Confirmed, c.Hosts[hosts[c.Random.IntN(len(hosts))]])
+				c.recordNamedLists(group.claims.Confirmed, r.epoch.HostPeers[hosts[c.Random.IntN(len(hosts))]])
 			}
 			finishGroup()
 		})
@@ -234,8 +242,8 @@ func (c *Coordinator) sendResults(r *round, groups []wire.SurveyGroup) {
 			SharedLists: r.query.SharedLists, Groups: groups,
 		}
 		result.Final, result.Void = GetCertificatesAbove(c.Finality, r.requests[requester].DecidedHeight)
-		c.Send(result, requester)
-		if !c.isStallRecent() && r.recoveredStake >= protocol.Quorum(int(c.Chain.CheckerCount)) {
+		c.SendOrDeliver(result, requester)
+		if !c.isStallRecent() && r.recoveredStake >= r.epoch.PoolQuorum() {
 			c.backoffs.recordRound(requester, c.Loop.Elapsed())
 		}
 	}

@@ -15,7 +15,7 @@ func FuzzResultHoldsOnlySignedClaims(fuzzer *testing.F) {
 	fuzzer.Fuzz(func(t *testing.T, data []byte) {
 		message, _ := wire.Decode(data)
 		result, isResult := message.(*wire.SurveyResult)
-		if !isResult || survey.VerifyResult(f.Chain, requester, nonce, result) != nil {
+		if !isResult || survey.VerifyResult(f.Chain, f.Chain.GetGenesisEpoch(), requester, nonce, result) != nil {
 			return
 		}
 		for _, group := range result.Groups {

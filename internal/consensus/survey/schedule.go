@@ -8,23 +8,26 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 const (
-	// EpochDuration is the unit of the schedule. Epochs are counted from Unix time 0.
-	EpochDuration = time.Second
-	// TierCount is the most coordinators of one epoch: a producer, a pinned host and an unpinned mesh host.
+	// RoundInterval is the unit of the schedule.
+	RoundInterval = time.Second
+	// TierCount is the most coordinators of one second: a producer, a pinned host and an unpinned mesh host.
 	TierCount = 3
 )
 
-// GetEpoch returns the epoch that contains now.
-func GetEpoch(now time.Time) uint64 { return uint64(now.UnixNano() / int64(EpochDuration)) }
+// GetUnixSecond returns the second of the schedule that contains now.
+func GetUnixSecond(now time.Time) uint64 { return uint64(now.UnixNano() / int64(RoundInterval)) }
 
-// Schedule assigns each epoch its coordinators, each of which may start one round in it. So the rate of rounds
+// Schedule assigns each second its coordinators, each of which may start one round in it. So the rate of rounds
 // depends on neither the count of coordinators nor that of requesters, and no coordinator can use another's share.
 type Schedule struct {
-	seed                                  uint64
+	seed uint64
+	// positions is the genesis epoch, whose positions every node knows.
+	positions                             *membership.Epoch
 	producers, pinnedHosts, unpinnedHosts []wire.Peer
 }
 
@@ -33,32 +36,34 @@ func NewSchedule(e *environment.Environment) *Schedule {
 	if e.Overlay == nil {
 		return nil
 	}
-	s := &Schedule{seed: binary.BigEndian.Uint64(e.Chain.ID[:]), producers: wire.ListProducers(e.Chain), pinnedHosts: e.Overlay.ListPinnedHosts()}
-	s.unpinnedHosts = e.FilterHosts(func(host int) bool {
-		return !e.Overlay.IsLeaf(e.Hosts[host]) && !slices.Contains(s.pinnedHosts, e.Hosts[host])
+	s := &Schedule{seed: binary.BigEndian.Uint64(e.Chain.ID[:]), positions: e.Directory.GetGenesisEpoch(), producers: e.Directory.ListProducers(), pinnedHosts: e.Overlay.ListPinnedHosts()}
+	s.unpinnedHosts = slices.DeleteFunc(slices.Clone(e.Hosts), func(host wire.Peer) bool {
+		return e.Overlay.IsLeaf(host) || slices.Contains(s.pinnedHosts, host)
 	})
 	return s
 }
 
-// ListCoordinators returns the coordinator of each tier in epoch, and omits a tier without members.
+// ListCoordinators returns the coordinator of each tier in second, and omits a tier without members.
 // Producers and pinned hosts are in round-robin order. The unpinned host is chosen by rendezvous hashing, so
-// address books that differ in one of n such hosts disagree on only 1 epoch in n.
-func (s *Schedule) ListCoordinators(epoch uint64) []wire.Peer {
+// address books that differ in one of n such hosts disagree on only 1 second in n.
+func (s *Schedule) ListCoordinators(unixSecond uint64) []wire.Peer {
 	coordinators := make([]wire.Peer, 0, TierCount)
 	for _, tier := range [][]wire.Peer{s.producers, s.pinnedHosts} {
 		if len(tier) > 0 {
-			coordinators = append(coordinators, tier[epoch%uint64(len(tier))])
+			coordinators = append(coordinators, tier[unixSecond%uint64(len(tier))])
 		}
 	}
 	if len(s.unpinnedHosts) == 0 {
 		return coordinators
 	}
-	epochSeed := rand.NewPCG(s.seed, epoch).Uint64()
-	computeScore := func(host wire.Peer) uint64 { return rand.NewPCG(epochSeed, uint64(host)).Uint64() }
+	secondSeed := rand.NewPCG(s.seed, unixSecond).Uint64()
+	computeScore := func(host wire.Peer) uint64 {
+		return rand.NewPCG(secondSeed, uint64(s.positions.GetPosition(host))).Uint64()
+	}
 	return append(coordinators, slices.MaxFunc(s.unpinnedHosts, func(left, right wire.Peer) int { return cmp.Compare(computeScore(left), computeScore(right)) }))
 }
 
-// IsCoordinator reports whether peer may start a round in epoch.
-func (s *Schedule) IsCoordinator(peer wire.Peer, epoch uint64) bool {
-	return slices.Contains(s.ListCoordinators(epoch), peer)
+// IsCoordinator reports whether peer may start a round in second.
+func (s *Schedule) IsCoordinator(peer wire.Peer, unixSecond uint64) bool {
+	return slices.Contains(s.ListCoordinators(unixSecond), peer)
 }

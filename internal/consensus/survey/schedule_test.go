@@ -18,33 +18,33 @@ func (f *fixture) newSchedule(meshHostCount int) *survey.Schedule {
 	return survey.NewSchedule(&e)
 }
 
-func TestMembersOfATierGetEqualSharesOfTheEpochs(t *testing.T) {
-	const meshHostCount, epochCount = 43, 12000
-	f, epochCounts := newFixture(t), map[wire.Peer]int{}
+func TestMembersOfATierGetEqualSharesOfTheSeconds(t *testing.T) {
+	const meshHostCount, secondCount = 43, 12000
+	f, secondCounts := newFixture(t), map[wire.Peer]int{}
 	schedule, hosts := f.newSchedule(meshHostCount), wire.ListHosts(f.Chain)
-	for epoch := range uint64(epochCount) {
-		for _, coordinator := range schedule.ListCoordinators(epoch) {
-			epochCounts[coordinator]++
+	for unixSecond := range uint64(secondCount) {
+		for _, coordinator := range schedule.ListCoordinators(unixSecond) {
+			secondCounts[coordinator]++
 		}
 	}
 	for _, tier := range [][]wire.Peer{wire.ListProducers(f.Chain), hosts[:pinnedHostCount], hosts[pinnedHostCount:meshHostCount]} {
 		for _, peer := range tier {
-			if expected := epochCount / len(tier); epochCounts[peer] < expected*3/4 || epochCounts[peer] > expected*5/4 {
-				t.Errorf("peer %d coordinates %d epochs, expected about %d", peer, epochCounts[peer], expected)
+			if expected := secondCount / len(tier); secondCounts[peer] < expected*3/4 || secondCounts[peer] > expected*5/4 {
+				t.Errorf("peer %d coordinates %d seconds, expected about %d", peer, secondCounts[peer], expected)
 			}
 		}
 	}
-	if expected := len(f.Chain.Producers) + meshHostCount; len(epochCounts) != expected {
-		t.Errorf("%d peers coordinate, expected %d", len(epochCounts), expected)
+	if expected := len(f.Chain.Producers) + meshHostCount; len(secondCounts) != expected {
+		t.Errorf("%d peers coordinate, expected %d", len(secondCounts), expected)
 	}
 }
 
-func TestAddedMeshHostChangesOnlyItsOwnEpochs(t *testing.T) {
+func TestAddedMeshHostChangesOnlyItsOwnUnixSeconds(t *testing.T) {
 	f := newFixture(t)
 	before, after, added := f.newSchedule(20), f.newSchedule(21), wire.GetHostPeer(f.Chain, 20)
-	for epoch := range uint64(1000) {
-		if !after.IsCoordinator(added, epoch) && !slices.Equal(before.ListCoordinators(epoch), after.ListCoordinators(epoch)) {
-			t.Fatalf("the coordinators of epoch %d changed from %v to %v", epoch, before.ListCoordinators(epoch), after.ListCoordinators(epoch))
+	for unixSecond := range uint64(1000) {
+		if !after.IsCoordinator(added, unixSecond) && !slices.Equal(before.ListCoordinators(unixSecond), after.ListCoordinators(unixSecond)) {
+			t.Fatalf("the coordinators of second %d changed from %v to %v", unixSecond, before.ListCoordinators(unixSecond), after.ListCoordinators(unixSecond))
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
@@ -49,10 +48,10 @@ func buildFixture(t testing.TB) *fixture {
 	options.HostCount, options.CheckerCount = hostCount, 2*hostCount
 	f := &fixture{Network: testchain.New(options), t: t, scheduler: looptest.NewScheduler(1), hostLists: map[protocol.Hash]*protocol.CertifiedList{}}
 	e := environment.New(f.scheduler.NewLoop(), environment.Options{
-		Chain: f.Chain, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
+		Chain: f.Chain, Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
 		Overlay: membership.NewOverlay(f.Chain, func(peer wire.Peer) bool { return peer.IsProducer(f.Chain) }, nil),
 	})
-	f.coordinator = survey.NewCoordinator(survey.Options{Environment: e, Finality: f, Lists: f, Send: f.recordMessage, WorkerCount: 2})
+	f.coordinator = survey.NewCoordinator(survey.Options{Environment: e, Finality: f, Lists: f, WorkerCount: 2})
 	return f
 }
 
@@ -77,7 +76,9 @@ func (f *fixture) RequestUnknownLists(set protocol.ListSet, _ ...wire.Peer) {
 	f.requestedLists = append(f.requestedLists, set...)
 }
 
-func (f *fixture) recordMessage(message wire.Message, peers ...wire.Peer) {
+func (*fixture) IsConnected(wire.Peer) bool { return false }
+
+func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 	if query, isQuery := message.(*wire.SurveyQuery); isQuery {
 		f.queries = append(f.queries, query)
 	} else if peers[0].HostIndex(f.Chain) == requester {
@@ -97,7 +98,7 @@ func (f *fixture) signAnswer(host int, answer wire.RecoveryAnswer) *wire.SurveyA
 	query := f.queries[len(f.queries)-1]
 	survey.NormalizeAnswer(&answer, query.SharedLists)
 	message := f.Chain.BuildSurveyMessage(query.Root, survey.HashClaims(&answer, query.SharedLists))
-	return &wire.SurveyAnswer{RoundID: query.RoundID, Answer: answer, Signature: f.HostKeys[host].Sign(message, aggregator.AppendCheckers(nil, f.Chain, host))}
+	return &wire.SurveyAnswer{RoundID: query.RoundID, Answer: answer, Signature: f.HostKeys[host].Sign(message, f.Chain.GetGenesisEpoch().AppendCheckers(nil, host))}
 }
 
 func (f *fixture) waitForQueries(count int) {
@@ -122,7 +123,7 @@ func (f *fixture) runRound(buildAnswer func(host int) *wire.SurveyAnswer) (resul
 	if f.scheduler.RunFor(10 * time.Second); len(f.results) != 1 {
 		f.t.Fatalf("round has %d results, expected 1", len(f.results))
 	}
-	if err := survey.VerifyResult(f.Chain, requester, nonce, f.results[0]); err != nil {
+	if err := survey.VerifyResult(f.Chain, f.Chain.GetGenesisEpoch(), requester, nonce, f.results[0]); err != nil {
 		f.t.Fatal(err)
 	}
 	for _, group := range f.results[0].Groups {
@@ -137,14 +138,14 @@ func countHonestHosts(hosts []uint32) int {
 	return len(hosts) - index
 }
 
-func TestRequestsAreBatchedUntilTheNextScheduledEpoch(t *testing.T) {
+func TestRequestsAreBatchedUntilTheNextScheduledSecond(t *testing.T) {
 	f := newFixture(t)
 	for host := range hostCount {
 		f.deliverMessage(host, &wire.SurveyRequest{Nonce: nonce - 1})
 		f.deliverMessage(host, &wire.SurveyRequest{Nonce: nonce})
 	}
 	f.waitForQueries(2)
-	if distance := f.queries[1].Epoch - f.queries[0].Epoch; distance != uint64(len(f.Chain.Producers)) {
+	if distance := f.queries[1].UnixSecond - f.queries[0].UnixSecond; distance != uint64(len(f.Chain.Producers)) {
 		t.Fatalf("the rounds of one of %d producers are %d epochs apart", len(f.Chain.Producers), distance)
 	}
 	// The answers arrive 0, 2, 4 and 6 s after the second round's start, and it ends after 5 s.
@@ -157,7 +158,7 @@ func TestRequestsAreBatchedUntilTheNextScheduledEpoch(t *testing.T) {
 	}
 	for index, expected := range [][]uint32{{0}, {1, 2}} {
 		result := f.results[index]
-		if err := survey.VerifyResult(f.Chain, requester, nonce, result); err != nil || result.NonceCount != hostCount || !slices.Equal(result.Groups[0].Hosts.Indexes(), expected) {
+		if err := survey.VerifyResult(f.Chain, f.Chain.GetGenesisEpoch(), requester, nonce, result); err != nil || result.NonceCount != hostCount || !slices.Equal(result.Groups[0].Hosts.Indexes(), expected) {
 			t.Errorf("result %d has %d nonces, hosts %v and the error %v", index, result.NonceCount, result.Groups[0].Hosts.Indexes(), err)
 		}
 	}
@@ -226,7 +227,7 @@ func TestResultOfADishonestCoordinatorIsRejected(t *testing.T) {
 	valid, _ := f.runRound(func(host int) *wire.SurveyAnswer {
 		return f.signAnswer(host, wire.RecoveryAnswer{IsRecovering: true, SignedHeight: uint64(1 + host%2), Confirmed: []wire.ListReference{{Slot: 1}}})
 	})
-	if survey.VerifyResult(f.Chain, requester, nonce+1, valid) == nil || survey.VerifyResult(f.Chain, requester-1, nonce, valid) == nil {
+	if survey.VerifyResult(f.Chain, f.Chain.GetGenesisEpoch(), requester, nonce+1, valid) == nil || survey.VerifyResult(f.Chain, f.Chain.GetGenesisEpoch(), requester-1, nonce, valid) == nil {
 		t.Error("a root without the requester's nonce is accepted")
 	}
 	for name, forgeResult := range map[string]func(*wire.SurveyResult){
@@ -247,7 +248,7 @@ func TestResultOfADishonestCoordinatorIsRejected(t *testing.T) {
 		copied, _ := wire.Decode(wire.Encode(valid))
 		forged := copied.(*wire.SurveyResult)
 		forgeResult(forged)
-		if err := survey.VerifyResult(f.Chain, requester, nonce, forged); !errors.Is(err, protocol.ErrInvalid) {
+		if err := survey.VerifyResult(f.Chain, f.Chain.GetGenesisEpoch(), requester, nonce, forged); !errors.Is(err, protocol.ErrInvalid) {
 			t.Errorf("%s: error is %v, expected ErrInvalid", name, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -41,12 +42,12 @@ type Queue struct {
 	// OnBan, if not nil, receives each peer whose checks a ban has dropped.
 	OnBan func(wire.Peer)
 
-	chain   *protocol.Chain
-	loop    eventloop.Loop
-	logger  *slog.Logger
-	valid   *lru.Cache[Key, struct{}]
-	running map[Key]*[]request
-	peers   map[wire.Peer]*peerState
+	directory *membership.Directory
+	loop      eventloop.Loop
+	logger    *slog.Logger
+	valid     *lru.Cache[Key, struct{}]
+	running   map[Key]*[]request
+	peers     map[wire.Peer]*peerState
 }
 
 type request struct {
@@ -63,9 +64,9 @@ type peerState struct {
 }
 
 // NewQueue returns an empty queue.
-func NewQueue(chain *protocol.Chain, loop eventloop.Loop, logger *slog.Logger) *Queue {
+func NewQueue(directory *membership.Directory, loop eventloop.Loop, logger *slog.Logger) *Queue {
 	return &Queue{
-		MaxWaitingCount: maxWaitingCount, chain: chain, loop: loop, logger: logger, valid: NewCache[Key, struct{}](validKeyCount),
+		MaxWaitingCount: maxWaitingCount, directory: directory, loop: loop, logger: logger, valid: NewCache[Key, struct{}](validKeyCount),
 		running: map[Key]*[]request{}, peers: map[wire.Peer]*peerState{},
 	}
 }
@@ -111,7 +112,7 @@ func (q *Queue) Verify(sender wire.Peer, key Key, check func() error, onValid fu
 }
 
 func (q *Queue) dispatch(peer *peerState) {
-	for len(peer.waiting) > 0 && (peer.activeCount == 0 || peer.activeCount < maxActiveCount && peer.waiting[0].sender.IsProducer(q.chain)) {
+	for len(peer.waiting) > 0 && (peer.activeCount == 0 || peer.activeCount < maxActiveCount && q.directory.IsProducer(peer.waiting[0].sender)) {
 		next := peer.waiting[0]
 		peer.waiting[0], peer.waiting = request{}, peer.waiting[1:]
 		if q.valid.Contains(next.key) {
@@ -162,7 +163,7 @@ func (q *Queue) Ban(sender wire.Peer, cause error) {
 		return
 	}
 	duration := hostBanDuration
-	if sender.IsProducer(q.chain) {
+	if q.directory.IsProducer(sender) {
 		duration = producerBanDuration
 	}
 	q.logger.Warn("peer sent an invalid value", "peer", int(sender), "ban", duration, "error", cause)

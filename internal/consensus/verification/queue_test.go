@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
@@ -15,7 +16,7 @@ import (
 
 func newQueue() (*verification.Queue, *looptest.Scheduler) {
 	scheduler := looptest.NewScheduler(1)
-	return verification.NewQueue(testchain.New(testchain.NewOptions()).Chain, scheduler.NewLoop(), slog.New(slog.DiscardHandler)), scheduler
+	return verification.NewQueue(membership.NewChainDirectory(testchain.New(testchain.NewOptions()).Chain), scheduler.NewLoop(), slog.New(slog.DiscardHandler)), scheduler
 }
 
 func TestValueFromManyPeersIsCheckedOnce(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -39,10 +40,12 @@ const (
 
 // Options are a Monitor's dependencies.
 type Options struct {
-	Chain  *protocol.Chain
-	Self   wire.Peer
-	Loop   eventloop.Loop
-	Logger *slog.Logger
+	Chain *protocol.Chain
+	// Directory assigns the handles. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
+	Self      wire.Peer
+	Loop      eventloop.Loop
+	Logger    *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// IsReachable runs on the loop, and reports whether another node is connected and, as far as the role knows, voting.
@@ -81,15 +84,18 @@ type Monitor struct {
 }
 
 // GetMaxLag returns the longest time that a healthy chain takes for its next block, or for a receipt.
-func GetMaxLag(chain *protocol.Chain) time.Duration { return chain.BlockInterval() + lagSlack }
+func GetMaxLag(chain *protocol.Chain) time.Duration {
+	return chain.GetLatestEpoch().BlockInterval() + lagSlack
+}
 
 // GetStallTimeout returns the time without a new head after which finality is stalled.
 func GetStallTimeout(chain *protocol.Chain) time.Duration {
-	return max(stallIntervalCount*chain.BlockInterval()+lagSlack, minStallTimeout)
+	return max(stallIntervalCount*chain.GetLatestEpoch().BlockInterval()+lagSlack, minStallTimeout)
 }
 
 // NewMonitor returns the monitor of a node whose disk has startNumber as its latest final number.
 func NewMonitor(options Options, startNumber uint64) *Monitor {
+	options.Directory = options.Directory.Bind(options.Chain)
 	now := options.Loop.Elapsed()
 	m := &Monitor{
 		options: options, stallTimeout: GetStallTimeout(options.Chain), startNumber: startNumber,
@@ -107,13 +113,16 @@ func NewMonitor(options Options, startNumber uint64) *Monitor {
 		return m.age.getAge(options.Loop.Elapsed()).Seconds()
 	})
 	addGauge("reachable_stake_ratio", "Share of the stake that this node reaches, its own included. Finality needs more than 2/3.", func() float64 {
-		return float64(m.reachability.hosts.weight) / float64(options.Chain.CheckerCount)
+		return float64(m.reachability.hosts.weight) / float64(m.getEpoch().CheckerCount)
 	})
 	addGauge("reachable_producers_ratio", "Share of the producers that this node reaches, itself included. Finality needs more than 2/3.", func() float64 {
-		return float64(m.reachability.producers.weight) / float64(len(options.Chain.Producers))
+		return float64(m.reachability.producers.weight) / float64(len(m.getEpoch().Producers))
 	})
 	return m
 }
+
+// getEpoch returns the epoch of the next number. The caller holds the mutex, or runs on the loop.
+func (m *Monitor) getEpoch() *membership.Epoch { return m.options.Directory.GetEpoch(m.number + 1) }
 
 // Start starts the monitor's timer.
 func (m *Monitor) Start() { m.tick() }
@@ -148,7 +157,7 @@ func (m *Monitor) tick() {
 	// Only the loop writes the guarded fields, so it reads them without the mutex.
 	now, reachability := m.options.Loop.Elapsed(), m.reachability
 	if now >= m.nextReachabilityTime {
-		m.nextReachabilityTime, reachability = now+reachabilityInterval, countReachablePeers(&m.options)
+		m.nextReachabilityTime, reachability = now+reachabilityInterval, countReachablePeers(&m.options, m.getEpoch())
 	}
 	// A paused peer's connection can outlast the stall timeout, so the first log line may not have named it.
 	if reachability.hosts.weight < m.reachability.hosts.weight || reachability.producers.weight < m.reachability.producers.weight {
@@ -262,8 +271,8 @@ func (m *Monitor) describeStall(now time.Duration) string {
 	}
 	return JoinReasons(
 		fmt.Sprintf("no new final block for %s: height %d %s", (now-m.age.arrivalTime).Round(time.Second), m.role.Height, progress),
-		m.reachability.producers.describe("producers", m.options.Chain.ProducerQuorum()),
-		m.reachability.hosts.describe("checkers", m.options.Chain.PoolQuorum()))
+		m.reachability.producers.describe("producers", m.getEpoch().ProducerQuorum()),
+		m.reachability.hosts.describe("checkers", m.getEpoch().PoolQuorum()))
 }
 
 // describeStaleHead needs a block after the start, because a disk may lack the last block that the node reported.
@@ -273,7 +282,7 @@ func (m *Monitor) describeStaleHead(served *protocol.Header) string {
 		return fmt.Sprintf("waiting for a final block after number %d, whose age is unknown after the start", served.Number)
 	case m.age.isLate:
 		return fmt.Sprintf("number %d arrived late, so a later block may be final or finality may be stalled", m.number)
-	case served.Number < m.number && max(m.age.timestamp.Sub(getTimestamp(served)), time.Duration(m.number-served.Number)*m.options.Chain.BlockInterval()) > m.age.maxLag:
+	case served.Number < m.number && max(m.age.timestamp.Sub(getTimestamp(served)), time.Duration(m.number-served.Number)*m.getEpoch().BlockInterval()) > m.age.maxLag:
 		return fmt.Sprintf("catching up from number %d to %d", served.Number, m.number)
 	}
 	return ""

@@ -37,11 +37,11 @@ type fixture struct {
 
 // newFixture starts the monitor of producer 0 at looptest.Epoch.
 func newFixture(interval, clockOffset time.Duration) *fixture {
-	f, chain := &fixture{Scheduler: looptest.NewScheduler(1), registry: prometheus.NewRegistry()}, *testChain
-	f.loop, chain.BlockIntervalMS = f.NewLoop(), uint32(interval.Milliseconds())
+	f, chain := &fixture{Scheduler: looptest.NewScheduler(1), registry: prometheus.NewRegistry()}, testchain.WithBlockInterval(testChain, interval)
+	f.loop = f.NewLoop()
 	f.loop.ClockOffset = clockOffset
 	f.Monitor = health.NewMonitor(health.Options{
-		Chain: &chain, Loop: f.loop, Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Metrics: f.registry, MaxClockLag: time.Minute,
+		Chain: chain, Loop: f.loop, Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Metrics: f.registry, MaxClockLag: time.Minute,
 		IsReachable: func(peer wire.Peer) bool { return !slices.Contains(f.missing, peer) },
 	}, 0)
 	f.Start()

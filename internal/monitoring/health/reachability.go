@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
@@ -18,7 +19,7 @@ type tally struct {
 	missingNames        []string
 }
 
-func countReachablePeers(options *Options) (r reachability) {
+func countReachablePeers(options *Options, epoch *membership.Epoch) (r reachability) {
 	add := func(t *tally, peer wire.Peer, name string, weight int) {
 		if t.totalWeight += weight; peer == options.Self || options.IsReachable(peer) {
 			t.weight += weight
@@ -26,11 +27,11 @@ func countReachablePeers(options *Options) (r reachability) {
 			t.missingNames = append(t.missingNames, name)
 		}
 	}
-	for index, peer := range wire.ListProducers(options.Chain) {
-		add(&r.producers, peer, options.Chain.Producers[index].Name, 1)
+	for index, peer := range epoch.ProducerPeers {
+		add(&r.producers, peer, epoch.Producers[index].Name, 1)
 	}
-	for index, peer := range wire.ListHosts(options.Chain) {
-		add(&r.hosts, peer, options.Chain.Hosts[index].Name, int(options.Chain.Hosts[index].CheckerCount))
+	for index, peer := range epoch.HostPeers {
+		add(&r.hosts, peer, epoch.Hosts[index].Name, int(epoch.Hosts[index].CheckerCount))
 	}
 	return r
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -25,6 +26,8 @@ const (
 // Observer holds one node's view. GetParticipation is safe for concurrent use, and the other methods run on the loop.
 type Observer struct {
 	node *environment.Environment
+	// epoch is the current one at the start. The counters and reports use its indexes.
+	epoch *membership.Epoch
 	// getOwnReport is nil unless the node is a producer.
 	getOwnReport func() *wire.ParticipationReport
 	// A producer is polled on every ticksPerPoll-th tick.
@@ -47,13 +50,14 @@ type Observer struct {
 
 // NewObserver returns an observer and registers its metrics. getOwnReport may be nil.
 func NewObserver(node *environment.Environment, getOwnReport func() *wire.ParticipationReport) *Observer {
+	epoch := node.GetCurrentEpoch()
 	o := &Observer{
-		node: node, getOwnReport: getOwnReport, tickCount: max(int(node.Self), 0), ticksPerPoll: 1, signatures: newWindow(len(node.Hosts) + 1),
-		reports: make([]*wire.ParticipationReport, len(node.Chain.Producers)), reportTimes: make([]time.Duration, len(node.Chain.Producers)),
+		node: node, epoch: epoch, getOwnReport: getOwnReport, tickCount: max(epoch.GetPosition(node.Self), 0), ticksPerPoll: 1, signatures: newWindow(len(epoch.Hosts) + 1),
+		reports: make([]*wire.ParticipationReport, len(epoch.Producers)), reportTimes: make([]time.Duration, len(epoch.Producers)),
 	}
 	exportedHostCount := MaxExportedHostCount
-	if slices.Contains(node.Hosts, node.Self) {
-		o.ticksPerPoll, exportedHostCount = (len(node.Hosts)+hostsPerPollCycle-1)/hostsPerPollCycle, maxHostCountOnHost
+	if epoch.IsHost(node.Self) {
+		o.ticksPerPoll, exportedHostCount = (len(epoch.Hosts)+hostsPerPollCycle-1)/hostsPerPollCycle, maxHostCountOnHost
 	}
 	if node.Metrics != nil {
 		node.Metrics.MustRegister(NewCollector(o.GetParticipation, exportedHostCount))
@@ -69,15 +73,16 @@ func (o *Observer) Start() {
 func (o *Observer) tick() {
 	o.Start()
 	if o.tickCount++; o.tickCount%o.ticksPerPoll == 0 {
-		o.pollProducer(wire.Peer(o.tickCount / o.ticksPerPoll % len(o.reports)))
+		o.pollProducer(o.tickCount / o.ticksPerPoll % len(o.reports))
 	}
 	uncounted := o.uncounted
 	o.uncounted = nil
 	o.runLocked(func() { o.countSigners(uncounted) })
 }
 
-func (o *Observer) pollProducer(producer wire.Peer) {
-	if o.isAwaited[producer] = true; producer == o.node.Self {
+func (o *Observer) pollProducer(index int) {
+	producer := o.epoch.ProducerPeers[index]
+	if o.isAwaited[index] = true; producer == o.node.Self {
 		o.HandleReport(producer, o.getOwnReport())
 	} else {
 		o.node.Network.Send(&wire.ParticipationRequest{}, producer)
@@ -96,7 +101,7 @@ func (o *Observer) runLocked(update func()) {
 
 // HandleCertificate takes one verified certificate of each new number.
 func (o *Observer) HandleCertificate(certificate *protocol.Certificate) {
-	if len(o.uncounted) < maxUncountedCount && certificate.Header.Number > 0 {
+	if len(o.uncounted) < maxUncountedCount && certificate.Header.Number > 0 && o.node.Directory.GetEpoch(certificate.Header.Number) == o.epoch {
 		o.uncounted = append(o.uncounted, certificate.Signers)
 	}
 }
@@ -106,37 +111,37 @@ func (o *Observer) countSigners(bitmaps []protocol.Bitmap) {
 		o.nextPeriod = now.Truncate(period) + period
 		o.signatures.startPeriod()
 	}
-	for host := range o.node.Hosts {
-		for checker, end := o.node.Chain.CheckerRange(host); checker < end; checker++ {
+	for host := range o.epoch.Hosts {
+		for checker, end := o.epoch.CheckerRange(host); checker < end; checker++ {
 			for _, signers := range bitmaps {
 				o.signatures.totals[host] += uint64(signers[checker/8] >> (checker % 8) & 1)
 			}
 		}
 	}
-	o.signatures.totals[len(o.node.Hosts)] += uint64(len(bitmaps))
+	o.signatures.totals[len(o.epoch.Hosts)] += uint64(len(bitmaps))
 }
 
 // HandleReport ignores a report that was not requested.
 func (o *Observer) HandleReport(sender wire.Peer, report *wire.ParticipationReport) {
-	if sender.IsProducer(o.node.Chain) && o.isAwaited[sender] {
-		o.isAwaited[sender] = false
+	if producer := o.epoch.GetProducerIndex(sender); producer >= 0 && o.isAwaited[producer] {
+		o.isAwaited[producer] = false
 		o.node.Loop.Go(func() func() {
-			absentHosts := o.storeReport(sender, report)
+			absentHosts := o.storeReport(producer, report)
 			return func() { o.absentHosts, o.absenceExpiry = absentHosts, o.node.Loop.Elapsed()+o.getReportLifetime() }
 		})
 	}
 }
 
 // storeReport runs outside the loop, and returns the next value of Observer.absentHosts.
-func (o *Observer) storeReport(sender wire.Peer, report *wire.ParticipationReport) protocol.Bitmap {
+func (o *Observer) storeReport(producer int, report *wire.ParticipationReport) protocol.Bitmap {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.reports[sender], o.reportTimes[sender] = report, o.node.Loop.Elapsed()
-	if o.node.Overlay == nil || !slices.Contains(o.node.Hosts, o.node.Self) {
+	o.reports[producer], o.reportTimes[producer] = report, o.node.Loop.Elapsed()
+	if o.node.Overlay == nil || !o.epoch.IsHost(o.node.Self) {
 		return nil
 	}
-	absentHosts, reports := protocol.NewBitmap(len(o.node.Hosts)), o.listRecentReports()
-	for host := range o.node.Hosts {
+	absentHosts, reports := protocol.NewBitmap(len(o.epoch.Hosts)), o.listRecentReports()
+	for host := range o.epoch.Hosts {
 		if isUnresponsive, _ := reports.isUnresponsive(host); isUnresponsive {
 			absentHosts.Set(uint32(host))
 		}
@@ -162,28 +167,28 @@ func (o *Observer) listRecentReports() reportSet {
 // IsReachable implements health.Options.IsReachable for a host. It has a route to a host without a link whether or not
 // that one is running, so there it relies on the producers, which see the votes.
 func (o *Observer) IsReachable(peer wire.Peer) bool {
-	if peer.IsProducer(o.node.Chain) || o.node.Network.IsConnected(peer) || o.node.Loop.Elapsed() >= o.absenceExpiry {
+	if !o.epoch.IsHost(peer) || o.node.Network.IsConnected(peer) || o.node.Loop.Elapsed() >= o.absenceExpiry {
 		return o.node.IsReachable(peer)
 	}
-	return o.node.IsReachable(peer) && !o.absentHosts.Has(uint32(peer.HostIndex(o.node.Chain)))
+	return o.node.IsReachable(peer) && !o.absentHosts.Has(uint32(o.epoch.GetHostIndex(peer)))
 }
 
 // GetParticipation implements service.Node.
 func (o *Observer) GetParticipation() api.Participation {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	chain, counts, reports := o.node.Chain, o.signatures.getCounts(), o.listRecentReports()
-	view := api.Participation{CertificateCount: counts.Get(len(chain.Hosts)), Reporters: []string{}}
+	epoch, counts, reports := o.epoch, o.signatures.getCounts(), o.listRecentReports()
+	view := api.Participation{CertificateCount: counts.Get(len(epoch.Hosts)), Reporters: []string{}}
 	for producer, report := range reports {
 		if report != nil {
-			view.Reporters = append(view.Reporters, chain.Producers[producer].Name)
+			view.Reporters = append(view.Reporters, epoch.Producers[producer].Name)
 		}
 	}
-	for index, host := range chain.Hosts {
+	for index, host := range epoch.Hosts {
 		signedRatio := divideCounts(counts.Get(index), view.CertificateCount*uint64(host.CheckerCount))
 		view.Hosts = append(view.Hosts, api.HostParticipation{Name: host.Name, CheckerCount: host.CheckerCount, SignedRatio: signedRatio, Claim: reports.getHostClaim(index)})
 	}
-	for index, producer := range chain.Producers {
+	for index, producer := range epoch.Producers {
 		others := slices.Concat(reports[:index], reports[index+1:])
 		view.Producers = append(view.Producers, api.ProducerParticipation{Name: producer.Name, Claim: others.getProducerClaim(index)})
 	}

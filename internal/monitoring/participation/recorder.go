@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -32,6 +33,8 @@ type sealRecord struct {
 // Recorder counts what a producer sees of votes and turns. GetReport is safe for concurrent use, and the other methods run on the loop.
 type Recorder struct {
 	*environment.Environment
+	// epoch is the current one at the start. The counters and reports use its indexes.
+	epoch *membership.Epoch
 	// isFaulty reports whether a host is unresponsive or a producer is suspected.
 	isFaulty                                                 func(wire.Peer) bool
 	seals, votes, voteDelays                                 *window
@@ -46,9 +49,10 @@ type Recorder struct {
 
 // NewRecorder returns a recorder without events.
 func NewRecorder(node *environment.Environment, isFaulty func(wire.Peer) bool) *Recorder {
-	hostCount, producerCount := len(node.Hosts), len(node.Chain.Producers)
+	epoch := node.GetCurrentEpoch()
+	hostCount, producerCount := len(epoch.Hosts), len(epoch.Producers)
 	return &Recorder{
-		Environment: node, isFaulty: isFaulty, seals: newWindow(1), votes: newWindow(hostCount), voteDelays: newWindow(hostCount), turns: newWindow(producerCount),
+		Environment: node, epoch: epoch, isFaulty: isFaulty, seals: newWindow(1), votes: newWindow(hostCount), voteDelays: newWindow(hostCount), turns: newWindow(producerCount),
 		missedTurns: newWindow(producerCount), lateTurns: newWindow(producerCount), proposals: newWindow(producerCount), proposalDelays: newWindow(producerCount),
 		votedHeights: make([]uint64, hostCount),
 	}
@@ -64,7 +68,7 @@ func (r *Recorder) RecordSeal(height uint64) {
 	if !exists {
 		r.recentSeals = slices.Insert(r.recentSeals, index, sealRecord{})
 	}
-	r.recentSeals[index] = sealRecord{height: height, voters: protocol.NewBitmap(len(r.Hosts))}
+	r.recentSeals[index] = sealRecord{height: height, voters: protocol.NewBitmap(len(r.epoch.Hosts))}
 	r.recentSeals = r.recentSeals[max(0, len(r.recentSeals)-maxSealCount):]
 	r.Advance(r.baseHeight)
 }
@@ -115,7 +119,8 @@ func (r *Recorder) RecordTurn(leader int, isMissed bool) {
 }
 
 // RecordProposal counts a proposal that was validated delay after it was due.
-func (r *Recorder) RecordProposal(leader wire.Peer, delay time.Duration, isLate bool) {
+func (r *Recorder) RecordProposal(proposer wire.Peer, delay time.Duration, isLate bool) {
+	leader := r.epoch.GetProducerIndex(proposer)
 	r.proposalDelays.totals[leader] += uint64(max(delay, 0).Milliseconds())
 	if r.proposals.totals[leader]++; isLate {
 		r.lateTurns.totals[leader]++
@@ -148,7 +153,7 @@ func (r *Recorder) updateReport() {
 		SealCount: r.seals.getCounts().Get(0), VoteCounts: r.votes.getCounts(), VoteDelaysMS: r.voteDelays.getCounts(),
 		TurnCounts: r.turns.getCounts(), MissedTurnCounts: r.missedTurns.getCounts(), LateTurnCounts: r.lateTurns.getCounts(),
 		ProposalCounts: r.proposals.getCounts(), ProposalDelaysMS: r.proposalDelays.getCounts(),
-		IsUnresponsive: markFaulty(r.Hosts), IsSuspected: markFaulty(wire.ListProducers(r.Chain)),
+		IsUnresponsive: markFaulty(r.epoch.HostPeers), IsSuspected: markFaulty(r.epoch.ProducerPeers),
 	})
 }
 

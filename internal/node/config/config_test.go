@@ -75,7 +75,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 }
 
 func TestAddressBookNamesEveryProducerAndPinsOnlyMeshHosts(t *testing.T) {
-	chain := &protocol.Chain{Spec: protocol.Spec{Producers: []protocol.Producer{{Name: "p"}}}, Hosts: []protocol.Host{{Name: "h"}}}
+	chain := protocol.NewChain(protocol.Spec{Producers: []protocol.Producer{{Name: "p"}}}, []protocol.Host{{Name: "h", NodeKey: protocol.PublicKey{1}}}, nil)
 	for entries, expected := range map[string]string{
 		"peers = {p = 'a:1', h = ''}":                 "",
 		"peers = {p = 'a:1'}":                         "",

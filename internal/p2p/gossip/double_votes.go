@@ -45,17 +45,17 @@ func isSameVote(a, b *protocol.Vote) bool {
 // that sent it. The vote's signature may be invalid. The caller does not modify sealed or vote later.
 // It returns false if the host has reached its limit: the caller then verifies vote and calls ObserveVerifiedVote.
 func (g *Gossip) ObserveVote(sealed *protocol.SealedHeader, vote *protocol.Vote) bool {
-	chain := g.options.Chain
+	epoch := g.options.Chain.GetEpoch(sealed.Header.Number)
 	header, _ := g.observeHeader(sealed)
-	if header == nil || chain.CheckVoteFields(vote) != nil {
+	if header == nil || epoch.CheckVoteFields(vote) != nil {
 		return true
 	}
-	host := chain.FindHost(vote.Checkers[0])
+	host := epoch.FindHost(vote.Checkers[0])
 	votes := header.getVotes(host)
 	if votes.isCovered(vote) || slices.ContainsFunc(votes.received, func(earlier *protocol.Vote) bool { return isSameVote(earlier, vote) }) {
 		return true
 	}
-	if len(votes.received) == baseVoteLimit+votesPerChecker*int(min(chain.Hosts[host].CheckerCount, maxCountedCheckers)) {
+	if len(votes.received) == baseVoteLimit+votesPerChecker*int(min(epoch.Hosts[host].CheckerCount, maxCountedCheckers)) {
 		return false
 	}
 	votes.received = append(votes.received, vote)
@@ -69,7 +69,7 @@ func (g *Gossip) ObserveVerifiedVote(sealed *protocol.SealedHeader, vote *protoc
 	if header == nil {
 		return
 	}
-	host := g.options.Chain.FindHost(vote.Checkers[0])
+	host := g.options.Chain.GetEpoch(sealed.Header.Number).FindHost(vote.Checkers[0])
 	votes := header.getVotes(host)
 	if votes.isCovered(vote) {
 		return
@@ -114,7 +114,8 @@ func (g *Gossip) verifyConflictingVotes(sealed *protocol.SealedHeader, host int)
 		batch := slices.Clone(votes.received[votes.submittedCount:])
 		votes.submittedCount = len(votes.received)
 		g.options.Loop.Go(func() func() {
-			valid := slices.DeleteFunc(batch, func(vote *protocol.Vote) bool { return g.options.Chain.VerifyVote(header.sealed, vote) != nil })
+			epoch := g.options.Chain.GetEpoch(header.sealed.Header.Number)
+			valid := slices.DeleteFunc(batch, func(vote *protocol.Vote) bool { return epoch.VerifyVote(header.sealed, vote) != nil })
 			return func() {
 				for _, vote := range valid {
 					g.ObserveVerifiedVote(header.sealed, vote)

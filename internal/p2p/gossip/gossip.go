@@ -7,6 +7,7 @@ package gossip
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,12 +22,14 @@ import (
 
 // Options are the dependencies of a Gossip. The callbacks run on the loop and may be nil.
 type Options struct {
-	Chain   *protocol.Chain
-	Self    wire.Peer
-	Loop    eventloop.Loop
-	Network wire.Network
-	Records *records.Store
-	Random  *rand.Rand
+	Chain *protocol.Chain
+	// Directory assigns the handles. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
+	Self      wire.Peer
+	Loop      eventloop.Loop
+	Network   wire.Network
+	Records   *records.Store
+	Random    *rand.Rand
 	// Overlay is nil without leaves.
 	Overlay *membership.Overlay
 	// Logger may be nil.
@@ -83,23 +86,24 @@ func New(options Options) *Gossip {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	options.Directory = options.Directory.Bind(options.Chain)
 	g := &Gossip{
 		options:         options,
-		peers:           make([]peerState, max(len(options.Chain.Producers)+len(options.Chain.Hosts), int(options.Self)+1)), // A gateway's upstreams precede it.
+		peers:           make([]peerState, max(options.Directory.CountMembers(), int(options.Self)+1)), // A gateway's upstreams precede it.
 		pulls:           map[wire.RecordKey]*pull{},
 		backgroundQueue: verificationQueue{pause: backgroundPause},
 		pushCount:       defaultPushCount,
 		detector:        newDetector(),
 		restoreDeadline: options.Loop.Now().Add(listingTimeout),
 	}
-	for _, peer := range append(wire.ListProducers(options.Chain), wire.ListHosts(options.Chain)...) {
+	for _, peer := range slices.Concat(options.Directory.ListProducers(), options.Directory.ListHosts()) {
 		if !options.Overlay.IsLeaf(peer) {
 			g.members = append(g.members, peer)
 		} else if !options.Overlay.IsLeaf(options.Self) {
 			g.leaves = append(g.leaves, peer)
 		}
 	}
-	for range options.Chain.Producers {
+	for range options.Directory.ListProducers() {
 		g.proposalBudgets = append(g.proposalBudgets, rate.NewLimiter(proposalBytesPerSecond, proposalBurstSize))
 	}
 	return g

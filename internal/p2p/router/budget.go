@@ -46,7 +46,7 @@ func (l flowLimiters) getLimiter(source flow, limit rate.Limit, burst int) *rate
 // chargeForwarding reports whether size more bytes of source may be forwarded.
 func (r *receiver) chargeForwarding(source flow, size int, now time.Time) bool {
 	originRate := rate.Limit(hostForwardRate)
-	if source.origin.IsProducer(r.options.Chain) {
+	if r.options.Directory.IsProducer(source.origin) {
 		originRate = producerForwardRate
 	}
 	return r.forwardedBytes.getLimiter(source, originRate, forwardBurstSize).AllowN(now, size) &&

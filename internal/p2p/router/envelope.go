@@ -13,10 +13,10 @@ import (
 
 func (r *Router) signEnvelope(message wire.Message, recipients []wire.Peer) *wire.Envelope {
 	envelope := &wire.Envelope{
-		Origin: uint32(r.options.Self), Sequence: r.sequence.Add(1), IsMulticast: len(recipients) > 1,
-		Payload: wire.Encode(message), Recipients: []uint32{uint32(recipients[0])},
+		Origin: r.getPosition(r.options.Self), Sequence: r.sequence.Add(1), IsMulticast: len(recipients) > 1,
+		Payload: wire.Encode(message), Recipients: []uint32{r.getPosition(recipients[0])},
 	}
-	envelope.Signature = r.options.Key.Sign(buildSignedMessage(r.options.Chain, r.options.Self, recipients[0], extractSignedFields(envelope)))
+	envelope.Signature = r.options.Key.Sign(buildSignedMessage(r.options.Chain, envelope.Origin, envelope.Recipients[0], extractSignedFields(envelope)))
 	return envelope
 }
 
@@ -26,24 +26,24 @@ func extractSignedFields(envelope *wire.Envelope) *wire.SequenceNotice {
 
 // buildSignedMessage binds a message for one recipient to it, so that an uplink cannot redirect the answer to one node's
 // query to another node.
-func buildSignedMessage(chain *protocol.Chain, origin, recipient wire.Peer, signed *wire.SequenceNotice) []byte {
-	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(signed.PayloadHash[:], uint32(origin)), signed.Sequence)
+func buildSignedMessage(chain *protocol.Chain, origin, recipient uint32, signed *wire.SequenceNotice) []byte {
+	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(signed.PayloadHash[:], origin), signed.Sequence)
 	if !signed.IsMulticast {
-		fields = binary.BigEndian.AppendUint32(fields, uint32(recipient))
+		fields = binary.BigEndian.AppendUint32(fields, recipient)
 	}
 	return protocol.BuildMessage("envelope", chain.ID, fields)
 }
 
-func verifySignature(chain *protocol.Chain, origin wire.Peer, message []byte, signature protocol.Ed25519Signature) error {
-	if !getNodeKey(chain, origin).Verify(message, signature) {
-		return fmt.Errorf("%w: envelope lacks the signature of node %d", protocol.ErrInvalid, origin)
+func (r *Router) verifySignature(origin wire.Peer, message []byte, signature protocol.Ed25519Signature) error {
+	if member := r.options.Directory.GetMember(origin); !member.Key.Verify(message, signature) {
+		return fmt.Errorf("%w: envelope lacks the signature of node %q", protocol.ErrInvalid, member.Name)
 	}
 	return nil
 }
 
 // checkFields checks all but the signature and the payload.
-func checkFields(chain *protocol.Chain, envelope *wire.Envelope) error {
-	nodeCount, recipientCount := len(chain.Producers)+len(chain.Hosts), len(envelope.Recipients)
+func (r *Router) checkFields(envelope *wire.Envelope) error {
+	nodeCount, recipientCount := len(r.positions.ListPeers()), len(envelope.Recipients)
 	if recipientCount == 0 || recipientCount > nodeCount || recipientCount > 1 && !envelope.IsMulticast {
 		return fmt.Errorf("%w: envelope with is_multicast=%t has %d recipients", protocol.ErrInvalid, envelope.IsMulticast, recipientCount)
 	}
@@ -54,11 +54,4 @@ func checkFields(chain *protocol.Chain, envelope *wire.Envelope) error {
 		return fmt.Errorf("%w: envelope names uplink %d of %d", protocol.ErrInvalid, envelope.UplinkIndex, membership.UplinkCount)
 	}
 	return nil
-}
-
-func getNodeKey(chain *protocol.Chain, peer wire.Peer) protocol.PublicKey {
-	if peer.IsProducer(chain) {
-		return chain.Producers[peer].NodeKey
-	}
-	return chain.Hosts[peer.HostIndex(chain)].NodeKey
 }

@@ -29,11 +29,11 @@ type hopPlan struct {
 
 func newHopPlan() *hopPlan { return &hopPlan{recipients: map[hop][]uint32{}} }
 
-func (p *hopPlan) addRecipient(next hop, recipient wire.Peer) {
+func (p *hopPlan) addRecipient(next hop, position uint32) {
 	if p.recipients[next] == nil {
 		p.hops = append(p.hops, next)
 	}
-	p.recipients[next] = append(p.recipients[next], uint32(recipient))
+	p.recipients[next] = append(p.recipients[next], position)
 }
 
 // chooseUplinkIndexes returns one index for each path of a message. Bucket data takes one path, because a leaf
@@ -43,7 +43,7 @@ func (p *hopPlan) addRecipient(next hop, recipient wire.Peer) {
 func (r *Router) chooseUplinkIndexes(envelope *wire.Envelope, priority wire.Priority, recipients []wire.Peer) []int {
 	random := rand.New(rand.NewPCG(r.options.Seed, envelope.Sequence))
 	hostIndex := firstHostIndex + random.IntN(pinnedIndex-firstHostIndex)
-	isHost := func(peer wire.Peer) bool { return !peer.IsProducer(r.options.Chain) }
+	isHost := func(peer wire.Peer) bool { return !r.options.Directory.IsProducer(peer) }
 	switch isBetweenHosts := isHost(r.options.Self) && slices.ContainsFunc(recipients, isHost); {
 	case priority == wire.Bulk && isBetweenHosts:
 		return []int{pinnedIndex, hostIndex}
@@ -81,7 +81,7 @@ func (r *Router) planFirstHops(envelope *wire.Envelope, priority wire.Priority, 
 			}
 			if exists && !slices.Contains(used, pathKey) {
 				used = append(used, pathKey)
-				plan.addRecipient(hop{uplink, index}, recipient)
+				plan.addRecipient(hop{uplink, index}, r.getPosition(recipient))
 			}
 		}
 	}
@@ -93,18 +93,18 @@ func (r *Router) planNextHops(envelope *wire.Envelope, priority wire.Priority, i
 	plan, index := newHopPlan(), int(envelope.UplinkIndex)
 	// A producer sends only repetitions through a pinned host, so a mesh host that has lost a leaf adds that path.
 	// It omits multicast bucket data, which a running leaf pulls.
-	needsPinnedPath := wire.Peer(envelope.Origin).IsProducer(r.options.Chain) && index >= firstHostIndex &&
+	needsPinnedPath := r.options.Directory.IsProducer(r.getPeer(envelope.Origin)) && index >= firstHostIndex &&
 		(priority == wire.Urgent || !envelope.IsMulticast)
 	for _, position := range envelope.Recipients {
-		if recipient := wire.Peer(position); r.IsConnected(recipient) {
-			plan.addRecipient(hop{recipient, index}, recipient)
+		if recipient := r.getPeer(position); r.IsConnected(recipient) {
+			plan.addRecipient(hop{recipient, index}, position)
 		} else if isFirstHop && r.isLeaf(recipient) {
 			uplink, exists := r.findUplink(recipient, index)
 			if exists {
-				plan.addRecipient(hop{uplink, index}, recipient)
+				plan.addRecipient(hop{uplink, index}, position)
 			}
 			if pinned := r.options.Overlay.GetUplinks(recipient)[pinnedIndex]; needsPinnedPath && pinned != uplink && r.IsConnected(pinned) {
-				plan.addRecipient(hop{pinned, pinnedIndex}, recipient)
+				plan.addRecipient(hop{pinned, pinnedIndex}, position)
 			}
 		}
 	}

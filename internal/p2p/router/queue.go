@@ -7,7 +7,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/fairqueue"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 // envelopeQueue verifies envelopes outside the loop. They wait in the backlog of their link, so that no origins can
 // displace or delay the others behind an uplink.
 type envelopeQueue struct {
-	chain    *protocol.Chain
+	router   *Router
 	checks   *verification.Queue
 	backlogs map[wire.Peer]*backlog
 }
@@ -34,15 +33,15 @@ type backlog struct {
 	isStarting bool
 }
 
-func newEnvelopeQueue(options *Options) *envelopeQueue {
-	q := &envelopeQueue{chain: options.Chain, checks: verification.NewQueue(options.Chain, options.Loop, options.Logger), backlogs: map[wire.Peer]*backlog{}}
+func newEnvelopeQueue(r *Router) *envelopeQueue {
+	q := &envelopeQueue{router: r, checks: verification.NewQueue(r.options.Directory, r.options.Loop, r.options.Logger), backlogs: map[wire.Peer]*backlog{}}
 	q.checks.OnBan = func(sender wire.Peer) { delete(q.backlogs, sender) }
 	return q
 }
 
 // verifyEnvelope bans the sender of an invalid envelope, since honest nodes forward only verified ones.
 func (q *envelopeQueue) verifyEnvelope(sender wire.Peer, envelope *wire.Envelope, onValid func(signed *wire.SequenceNotice)) {
-	if err := checkFields(q.chain, envelope); err != nil {
+	if err := q.router.checkFields(envelope); err != nil {
 		q.checks.Ban(sender, err)
 	}
 	if q.checks.IsBanned(sender) {
@@ -51,22 +50,22 @@ func (q *envelopeQueue) verifyEnvelope(sender wire.Peer, envelope *wire.Envelope
 	if q.backlogs[sender] == nil {
 		q.backlogs[sender] = &backlog{}
 	}
-	link, origin, originLimit := q.backlogs[sender], wire.Peer(envelope.Origin), maxHostBacklog
-	if origin.IsProducer(q.chain) {
+	link, origin, originLimit := q.backlogs[sender], q.router.getPeer(envelope.Origin), maxHostBacklog
+	if q.router.options.Directory.IsProducer(origin) {
 		originLimit = maxProducerBacklog
 	}
 	if link.GetOriginSize(origin) >= originLimit {
 		return
 	}
 	signed := extractSignedFields(envelope)
-	message := buildSignedMessage(q.chain, origin, wire.Peer(envelope.Recipients[0]), signed)
+	message := buildSignedMessage(q.router.options.Chain, envelope.Origin, envelope.Recipients[0], signed)
 	key := sha256.Sum256(slices.Concat(message, signed.Signature[:]))
 	if q.checks.IsValid(key) {
 		onValid(signed)
 		return
 	}
 	link.AddValue(origin, originLimit, func() {
-		q.checks.Verify(sender, key, func() error { return verifySignature(q.chain, origin, message, signed.Signature) }, func() {
+		q.checks.Verify(sender, key, func() error { return q.router.verifySignature(origin, message, signed.Signature) }, func() {
 			onValid(signed)
 			q.startChecks(sender)
 		})

@@ -21,8 +21,8 @@ type receiver struct {
 // WrapHandler returns the handler of Options.Links. handler receives a routed message as if its origin had sent it.
 func (r *Router) WrapHandler(handler wire.Handler) wire.Handler {
 	wrapper := &receiver{
-		Router: r, Handler: handler, queues: [2]*envelopeQueue{newEnvelopeQueue(&r.options), newEnvelopeQueue(&r.options)},
-		forwardedBytes: newFlowLimiters(), noticeChecks: verification.NewQueue(r.options.Chain, r.options.Loop, r.options.Logger),
+		Router: r, Handler: handler, queues: [2]*envelopeQueue{newEnvelopeQueue(r), newEnvelopeQueue(r)},
+		forwardedBytes: newFlowLimiters(), noticeChecks: verification.NewQueue(r.options.Directory, r.options.Loop, r.options.Logger),
 	}
 	wrapper.replays = newReplayFilter(wrapper.sendSequenceNotice)
 	return wrapper
@@ -41,11 +41,11 @@ func (r *receiver) HandleMessage(sender wire.Peer, message wire.Message) {
 }
 
 func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, priority wire.Priority) {
-	self, origin := r.options.Self, wire.Peer(envelope.Origin)
-	if r.isLeaf(sender) && sender != origin {
+	if r.isLeaf(sender) && r.getPosition(sender) != envelope.Origin {
 		return
 	}
 	r.queues[priority].verifyEnvelope(sender, envelope, func(signed *wire.SequenceNotice) {
+		self, origin := r.options.Self, r.getPeer(envelope.Origin)
 		source, now := flow{sender, origin}, r.options.Loop.Now()
 		if !r.isLeaf(self) {
 			plan := r.planNextHops(envelope, priority, sender == origin)
@@ -53,7 +53,7 @@ func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, pri
 				r.sendCopies(envelope, priority, plan)
 			}
 		}
-		if origin != self && slices.Contains(envelope.Recipients, uint32(self)) && r.replays.acceptSequence(source, signed, now) {
+		if origin != self && slices.Contains(envelope.Recipients, r.getPosition(self)) && r.replays.acceptSequence(source, signed, now) {
 			r.deliverPayload(origin, envelope)
 		}
 	})

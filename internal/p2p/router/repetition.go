@@ -27,8 +27,8 @@ type repetitionDetector struct {
 
 type messageKey struct {
 	payloadHash uint64
-	// recipient is -1 for a multicast, whose repetitions go to fewer nodes.
-	recipient wire.Peer
+	// recipient is a position, or -1 for a multicast, whose repetitions go to fewer nodes.
+	recipient int
 }
 
 type transmissionTimes struct{ first, last time.Duration }
@@ -41,7 +41,7 @@ func newRepetitionDetector() *repetitionDetector {
 func (d *repetitionDetector) recordTransmission(envelope *wire.Envelope, now time.Duration) bool {
 	key := messageKey{maphash.Bytes(d.seed, envelope.Payload), -1}
 	if !envelope.IsMulticast {
-		key.recipient = wire.Peer(envelope.Recipients[0])
+		key.recipient = int(envelope.Recipients[0])
 	}
 	times, exists := d.recent.Get(key)
 	if !exists || now-times.last > maxRepetitionGap {

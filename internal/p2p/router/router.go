@@ -20,7 +20,9 @@ import (
 // Options are a Router's dependencies.
 type Options struct {
 	Chain *protocol.Chain
-	Self  wire.Peer
+	// Directory assigns the handles. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
+	Self      wire.Peer
 	// Key is the node key of Self.
 	Key protocol.PrivateKey
 	// Overlay must not be nil.
@@ -37,6 +39,8 @@ type Options struct {
 // Router implements wire.Network.
 type Router struct {
 	options Options
+	// positions is the genesis epoch, by whose positions envelopes name nodes.
+	positions *membership.Epoch
 	// sequence starts at the time in nanoseconds, so that it also increases across restarts. sequence.go covers an earlier clock.
 	sequence    atomic.Uint64
 	repetitions *repetitionDetector
@@ -45,7 +49,8 @@ type Router struct {
 // New returns a router that sends at once, and receives through WrapHandler.
 func New(options Options) *Router {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	r := &Router{options: options, repetitions: newRepetitionDetector()}
+	options.Directory = options.Directory.Bind(options.Chain)
+	r := &Router{options: options, positions: options.Directory.GetGenesisEpoch(), repetitions: newRepetitionDetector()}
 	r.sequence.Store(uint64(options.Loop.Now().UnixNano()))
 	return r
 }
@@ -54,6 +59,11 @@ func New(options Options) *Router {
 func (r *Router) IsConnected(peer wire.Peer) bool { return r.options.Links.IsConnected(peer) }
 
 func (r *Router) isLeaf(peer wire.Peer) bool { return r.options.Overlay.IsLeaf(peer) }
+
+func (r *Router) getPosition(peer wire.Peer) uint32 { return uint32(r.positions.GetPosition(peer)) }
+
+// getPeer is the inverse of getPosition, for the positions of an envelope that has passed checkFields.
+func (r *Router) getPeer(position uint32) wire.Peer { return r.positions.ListPeers()[position] }
 
 // Send implements wire.Network. A bulk message for several peers is routed even to connected ones, so that its
 // origin uploads it once.

@@ -12,10 +12,12 @@ import (
 
 // createOverlay makes leaves of the hosts from the index meshCount on.
 func createOverlay(nodeCount, meshCount int) *membership.Overlay {
-	chain := &protocol.Chain{}
+	var hosts []protocol.Host
 	for index := range nodeCount {
-		chain.Hosts = append(chain.Hosts, protocol.Host{NodeKey: deriveKey(index).PublicKey()})
+		hosts = append(hosts, protocol.Host{NodeKey: deriveKey(index).PublicKey()})
 	}
+	chain := protocol.NewChain(protocol.Spec{}, hosts, nil)
+	chain.ID = protocol.Hash{} // The ID seeds the uplinks.
 	return membership.NewOverlay(chain, func(peer wire.Peer) bool { return int(peer) < meshCount }, nil)
 }
 

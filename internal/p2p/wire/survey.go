@@ -20,8 +20,8 @@ type SurveyRequest RecoveryQuery
 type SurveyQuery struct {
 	// RoundID is random, so that an answer to a round before the coordinator's restart matches no later one.
 	RoundID uint64
-	// Epoch is the epoch of survey.Schedule in which the round started, by the coordinator's clock.
-	Epoch uint64
+	// UnixSecond is the second of survey.Schedule in which the round started, by the coordinator's clock.
+	UnixSecond uint64
 	// Root is the Merkle root of the requesters' nonces.
 	Root protocol.Hash
 	// DecidedHeight is the highest height that the coordinator knows to be final or void.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/liveness"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -37,32 +39,25 @@ type reading struct {
 	elapsed time.Duration
 }
 
-// hostReading is a host's latest answer, with its stake. The zero value has no stake.
-type hostReading struct {
-	reading
-	checkerCount int
-}
-
 // Clock is a producer's reference time. Its methods run on the loop.
 type Clock struct {
 	*environment.Environment
-	liveness    *liveness.Table
-	toleranceMS int64
-	final       reading
+	liveness *liveness.Table
+	final    reading
 	// own is the latest reading of the own clock. stepEnd is the value of Loop.Elapsed at which its last step is stepDelay old.
 	own     reading
 	stepEnd time.Duration
-	// answers is indexed by host.
-	answers            []hostReading
-	nextQuery, nextLog time.Duration
+	// epoch is the one whose hosts get the queries. neededMS is the time that the latest round should confirm.
+	epoch                 *membership.Epoch
+	answers               *pool.Answers[reading]
+	queries               *pool.Collection
+	neededMS, toleranceMS int64
+	nextLog               time.Duration
 }
 
 // New returns the clock of a producer whose latest final header is head.
 func New(environment *environment.Environment, liveness *liveness.Table, head *protocol.Header) *Clock {
-	c := &Clock{
-		Environment: environment, liveness: liveness, toleranceMS: max(environment.Chain.MaxClockDrift()/2, minTolerance).Milliseconds(),
-		own: reading{unixMS: maxUnixMS}, answers: make([]hostReading, len(environment.Hosts)),
-	}
+	c := &Clock{Environment: environment, liveness: liveness, own: reading{unixMS: maxUnixMS}}
 	c.ObserveFinal(head)
 	return c
 }
@@ -85,22 +80,34 @@ func (c *Clock) extrapolateTime(r reading) int64 {
 // ObserveFinal takes a new final head. An old timestamp does not lower the reference time, but the own clock does, so
 // that the error of the monotonic clock does not accumulate.
 func (c *Clock) ObserveFinal(head *protocol.Header) {
+	if epoch := c.Directory.GetChildEpoch(head); epoch != c.epoch {
+		c.startQueries(epoch)
+	}
 	c.final = reading{max(int64(min(head.TimestampMS, maxUnixMS)), min(c.extrapolateTime(c.final), c.readOwnTime())), c.Loop.Elapsed()}
+}
+
+// startQueries forgets the answers of any earlier epoch.
+func (c *Clock) startQueries(epoch *membership.Epoch) {
+	c.epoch, c.toleranceMS, c.answers = epoch, max(epoch.MaxClockDrift()/2, minTolerance).Milliseconds(), pool.NewAnswers[reading](epoch)
+	c.queries = c.CollectQuorum(pool.Query{
+		Epoch: epoch, BuildRequest: func() wire.Message { return &wire.ClockQuery{} }, Backoff: pool.Backoff{Initial: queryInterval, Max: queryInterval},
+		IsMissing: func(host int) bool {
+			answer := c.answers.GetAnswer(host)
+			return answer == nil || !c.isCurrent(answer) || c.extrapolateTime(*answer) < c.neededMS
+		},
+	})
 }
 
 // HandleAnswer takes the answer of any peer.
 func (c *Clock) HandleAnswer(sender wire.Peer, answer *wire.ClockAnswer) {
-	if !sender.IsProducer(c.Chain) {
-		host := sender.HostIndex(c.Chain)
-		c.answers[host] = hostReading{reading{min(max(answer.UnixMS, 0), maxUnixMS), c.Loop.Elapsed()}, int(c.Chain.Hosts[host].CheckerCount)}
-	}
+	c.answers.SetAnswer(sender, &reading{min(max(answer.UnixMS, 0), maxUnixMS), c.Loop.Elapsed()})
 }
 
 // HandleConnect makes the next query due, because a host that was absent may complete the quorum.
-func (c *Clock) HandleConnect() { c.nextQuery = 0 }
+func (c *Clock) HandleConnect() { c.queries.ResetTimer() }
 
-func (c *Clock) isCurrent(answer hostReading) bool {
-	return answer.checkerCount > 0 && c.Loop.Elapsed()-answer.elapsed <= maxAnswerAge
+func (c *Clock) isCurrent(answer *reading) bool {
+	return c.Loop.Elapsed()-answer.elapsed <= maxAnswerAge
 }
 
 // getQuorumTime returns the latest time that the clocks of a pool quorum have reached, if one has answered.
@@ -109,17 +116,13 @@ func (c *Clock) getQuorumTime() (unixMS int64, exists bool) {
 	if c.isStepRecent() {
 		return 0, false
 	}
-	answers := slices.DeleteFunc(slices.Clone(c.answers), func(answer hostReading) bool { return !c.isCurrent(answer) })
-	slices.SortFunc(answers, func(a, b hostReading) int {
+	answer := c.answers.FindQuorumAnswer(c.isCurrent, func(a, b *reading) int {
 		return cmp.Compare(b.unixMS-b.elapsed.Milliseconds(), a.unixMS-a.elapsed.Milliseconds())
 	})
-	checkerCount := 0
-	for _, answer := range answers {
-		if checkerCount += answer.checkerCount; checkerCount >= c.Chain.PoolQuorum() {
-			return c.extrapolateTime(answer.reading), true
-		}
+	if answer == nil {
+		return 0, false
 	}
-	return 0, false
+	return c.extrapolateTime(*answer), true
 }
 
 func (c *Clock) isStepRecent() bool {
@@ -149,10 +152,10 @@ func (c *Clock) getProducersTime() int64 {
 			times = append(times, heartbeat.ReferenceMS)
 		}
 	}
-	if slices.Sort(times); len(times) <= c.GetFaultLimit() {
+	if slices.Sort(times); len(times) <= c.epoch.GetFaultLimit() {
 		return 0
 	}
-	return times[len(times)-1-c.GetFaultLimit()]
+	return times[len(times)-1-c.epoch.GetFaultLimit()]
 }
 
 // confirmTime reports whether the reference time has reached unixMS. The hosts' clocks get one more tolerance, because
@@ -165,10 +168,9 @@ func (c *Clock) confirmTime(unixMS int64) bool {
 	if quorumTime, exists := c.getQuorumTime(); exists && unixMS <= quorumTime+c.toleranceMS || unixMS <= c.getProducersTime() {
 		return true
 	}
-	if !c.isStepRecent() && c.IsTimerDue(&c.nextQuery, queryInterval) {
-		c.Network.Send(&wire.ClockQuery{}, c.FilterHosts(func(host int) bool {
-			return !c.isCurrent(c.answers[host]) || c.extrapolateTime(c.answers[host].reading) < unixMS
-		})...)
+	if !c.isStepRecent() {
+		c.neededMS = unixMS
+		c.queries.Poll(c.Uptime)
 	}
 	return false
 }
@@ -205,5 +207,5 @@ func (c *Clock) DescribeMissingAnswers() string {
 	if _, isKnown := c.ChooseTimestamp(); isKnown {
 		return ""
 	}
-	return fmt.Sprintf("the next timestamp needs the clocks of %d checkers, and fewer have answered", c.Chain.PoolQuorum())
+	return fmt.Sprintf("the next timestamp needs the clocks of %d checkers, and fewer have answered", c.epoch.PoolQuorum())
 }

@@ -3,7 +3,6 @@ package simulation
 import (
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
@@ -78,7 +77,7 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 	case *wire.RecoveryQuery:
 		signer.Network.Send(d.forgeAnswer(m.Nonce), sender)
 	case *wire.SurveyQuery:
-		answer, checkers := d.forgeAnswer(0), aggregator.AppendCheckers(nil, d.chain, signer.Self.HostIndex(d.chain))
+		answer, checkers := d.forgeAnswer(0), d.chain.GetGenesisEpoch().AppendCheckers(nil, signer.Self.HostIndex(d.chain))
 		signature := d.Sign(d.chain.BuildSurveyMessage(m.Root, survey.HashClaims(answer, m.SharedLists)), checkers)
 		signer.Network.Send(&wire.SurveyAnswer{RoundID: m.RoundID, Answer: *answer, Signature: signature}, sender)
 	case *wire.ClockQuery:

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/bls"
@@ -113,6 +114,14 @@ func (n *Network) ProvePossession() {
 		proof := key.ProvePossession()
 		n.Genesis.PossessionProofs = append(n.Genesis.PossessionProofs, proof[:]...)
 	}
+}
+
+// WithBlockInterval returns a copy of chain with the same ID and another block interval.
+func WithBlockInterval(chain *protocol.Chain, interval time.Duration) *protocol.Chain {
+	edited := chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return scheme })
+	edited.BlockIntervalMS = uint32(interval.Milliseconds())
+	edited.GetGenesisEpoch().Parameters = edited.Parameters
+	return edited
 }
 
 // GetAddress returns the address of a derived test account.

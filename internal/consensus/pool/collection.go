@@ -1,0 +1,66 @@
+package pool
+
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// Backoff is the delay after each round of a request. It doubles from Initial to Max, and PerHost is added for each host of the epoch.
+type Backoff struct{ Initial, Max, PerHost time.Duration }
+
+// Query is a request that a pool quorum must answer. Its answers go into a tally: Answers, Signatures or an aggregator of votes.
+type Query struct {
+	Epoch *membership.Epoch
+	// BuildRequest runs once for each transmission, before IsMissing.
+	BuildRequest func() wire.Message
+	// IsMissing reports whether the tally needs an answer of a host.
+	IsMissing func(host int) bool
+	// StartTime is when the first round is due, on the clock whose values Poll receives.
+	StartTime time.Duration
+	Backoff   Backoff
+}
+
+// Collection repeats a query to the hosts whose answer is missing. It has no timer, so it ends when its owner stops calling Poll.
+type Collection struct {
+	messenger       *Messenger
+	query           Query
+	nextTime, delay time.Duration
+	roundCount      int
+}
+
+// CollectQuorum returns the collection of query. It sends nothing before Poll.
+func (m *Messenger) CollectQuorum(query Query) *Collection {
+	return &Collection{messenger: m, query: query, nextTime: query.StartTime}
+}
+
+// IsDue reports whether Poll would start a round at now.
+func (c *Collection) IsDue(now time.Duration) bool { return now >= c.nextTime }
+
+// Poll starts a round if one is due at now.
+func (c *Collection) Poll(now time.Duration) {
+	if !c.IsDue(now) {
+		return
+	}
+	backoff := c.query.Backoff
+	c.delay = min(max(2*c.delay, backoff.Initial), backoff.Max)
+	c.nextTime = now + c.delay + time.Duration(len(c.query.Epoch.Hosts))*backoff.PerHost
+	c.roundCount++
+	c.messenger.Broadcast(c.query.Epoch, c.query.BuildRequest(), c.query.IsMissing)
+}
+
+// ResetTimer makes the next round due.
+func (c *Collection) ResetTimer() { c.nextTime = 0 }
+
+// ResendRequest repeats the request outside the rounds to a peer that has connected, if its answer is missing.
+func (c *Collection) ResendRequest(peer wire.Peer) {
+	if host := c.query.Epoch.GetHostIndex(peer); host >= 0 {
+		if request := c.query.BuildRequest(); c.query.IsMissing(host) {
+			c.messenger.SendOrDeliver(request, peer)
+		}
+	}
+}
+
+// GetRoundCount returns the count of the rounds that Poll has started.
+func (c *Collection) GetRoundCount() int { return c.roundCount }

@@ -1,0 +1,37 @@
+package pool
+
+import (
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// Signatures is the tally of hosts' signatures of one message: void votes, list acknowledgements or list confirmations.
+// It verifies them in batches, and only once they claim a pool quorum.
+type Signatures struct {
+	epoch     *membership.Epoch
+	collector *aggregator.Collector
+}
+
+// NewSignatures returns a tally that calls onQuorum once, with a valid signature, and never from within AddSignature.
+func NewSignatures(epoch *membership.Epoch, verifier *aggregator.Verifier, message []byte, onQuorum func(protocol.QuorumSignature)) *Signatures {
+	return &Signatures{epoch: epoch, collector: aggregator.NewCollector(verifier.ForEpoch(epoch.Epoch), message, onQuorum)}
+}
+
+// AddSignature takes the unverified signature of all checkers of sender. It ignores a sender that is not a host of the epoch.
+func (s *Signatures) AddSignature(sender wire.Peer, signature protocol.Signature) {
+	if host := s.epoch.GetHostIndex(sender); host >= 0 {
+		s.collector.AddHostSignature(host, signature)
+	}
+}
+
+// IsMissing implements Query.IsMissing. A nil tally lacks every signature.
+func (s *Signatures) IsMissing(host int) bool { return s == nil || !s.collector.HasSignatureOf(host) }
+
+// Close abandons the tally, which may be nil. onQuorum does not run afterwards.
+func (s *Signatures) Close() {
+	if s != nil {
+		s.collector.Close()
+	}
+}
