@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sitarapay/bucketchain/protocol/bls"
 )
@@ -77,18 +74,10 @@ func (g *Genesis) Verify() error {
 	if expected := int(g.Spec.CheckerCount) * bls.SignatureSize; len(g.PossessionProofs) != expected {
 		return newInvalidError("possession_proofs has %d bytes, expected %d", len(g.PossessionProofs), expected)
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for checker := range int(g.Spec.CheckerCount) {
-		group.Go(func() error {
-			key, err := bls.ParsePublicKey(g.getCheckerKey(checker))
-			if err != nil || !key.VerifyPossession(Signature(g.PossessionProofs[checker*bls.SignatureSize:])) {
-				return newInvalidError("checker %d of host %q has no valid proof of possession", checker, g.Hosts[chain.GetGenesisEpoch().FindHost(uint32(checker))].Name)
-			}
-			return nil
-		})
+	if checker := bls.FindInvalidPossession(g.CheckerKeys, g.PossessionProofs); checker >= 0 {
+		return newInvalidError("checker %d of host %q has no valid proof of possession", checker, g.Hosts[chain.GetGenesisEpoch().FindHost(uint32(checker))].Name)
 	}
-	return group.Wait()
+	return nil
 }
 
 func (g *Genesis) getCheckerKey(checker int) []byte {
