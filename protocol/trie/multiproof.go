@@ -10,9 +10,12 @@ type Partial struct {
 	// Slots is parallel to the proven keys. The caller may change and create accounts, but not delete them.
 	Slots []Slot
 
-	keys         []Key
-	terminals    []terminal
-	runs         []branchRun // in ascending order of output
+	keys      []Key
+	terminals []terminal
+	runs      []branchRun // in ascending order of output
+	// runOrder holds the indexes of runs by descending end, and activeRuns the runs that cover the current depth.
+	runOrder     []int32
+	activeRuns   []branchRun
 	runJobs      []branchJob
 	leftSiblings []siblingPosition // scratch memory of readPath
 	plan         HashPlan
@@ -86,6 +89,7 @@ func (p *Partial) Open(root Hash, keys []Key, proof []byte) error {
 	if err := reader.finish(); err != nil {
 		return err
 	}
+	p.sortRuns()
 	if computedRoot := p.ComputeRoot(); computedRoot != root {
 		return fmt.Errorf("%w: root is %x, expected %x", ErrInvalidProof, computedRoot, root)
 	}
@@ -184,7 +188,11 @@ func (p *Partial) ComputeRoot() Hash {
 		}
 	}
 	p.plan.evaluateLeaves()
+	order := p.runOrder
 	for depth := p.levelCount - 1; depth >= 0; depth-- {
+		for ; len(order) > 0 && int(p.runs[order[0]].end) > depth; order = order[1:] {
+			p.activeRuns = append(p.activeRuns, p.runs[order[0]])
+		}
 		p.evaluateRuns(depth)
 		if depth < len(p.plan.levels) {
 			p.plan.evaluateJobs(p.plan.levels[depth])
@@ -193,18 +201,33 @@ func (p *Partial) ComputeRoot() Hash {
 	return *p.plan.GetHash(p.root)
 }
 
-// evaluateRuns replaces the output of each run that has a branch at depth with that branch's hash.
+// sortRuns sets runOrder by a counting sort.
+func (p *Partial) sortRuns() {
+	var positions [KeyBits + 1]int32
+	for _, run := range p.runs {
+		positions[run.end-1]++
+	}
+	// positions[end] becomes the count of runs with a greater end.
+	for end := p.levelCount - 1; end >= 0; end-- {
+		positions[end] += positions[end+1]
+	}
+	p.runOrder = slices.Grow(p.runOrder[:0], len(p.runs))[:len(p.runs)]
+	for index, run := range p.runs {
+		p.runOrder[positions[run.end]] = int32(index)
+		positions[run.end]++
+	}
+}
+
+// evaluateRuns replaces the output of each active run with the hash of its branch at depth, and drops those that start there.
 func (p *Partial) evaluateRuns(depth int) {
 	p.runJobs = p.runJobs[:0]
-	for _, run := range p.runs {
-		if depth < int(run.start) || depth >= int(run.end) {
-			continue
-		}
+	for _, run := range p.activeRuns {
 		var children [2]HashIndex
 		children[p.keys[run.keyIndex].GetBit(depth)] = run.getChild(depth)
 		p.runJobs = append(p.runJobs, branchJob{run.output, children[0], children[1]})
 	}
 	p.plan.evaluateJobs(p.runJobs)
+	p.activeRuns = slices.DeleteFunc(p.activeRuns, func(run branchRun) bool { return int(run.start) == depth })
 }
 
 // getChild returns the index of the non-empty child of the run's branch at depth.

@@ -48,3 +48,11 @@ func TestQueueAgreesWithTheStandardLibrary(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkHashNodes(b *testing.B) {
+	parents, children := make([][32]byte, 128), make([][32]byte, 256)
+	for b.Loop() {
+		HashNodes(parents, children)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(parents)), "ns/hash")
+}
