@@ -18,7 +18,7 @@ const tableXOR, tableChoose, tableMajority = 0x96, 0xca, 0xe8
 type sha2 struct {
 	wordSize, roundCount                 int
 	add, addBroadcast, rotate, shift     func(...Op)
-	broadcast                            func(...Op)
+	subtract, broadcast                  func(...Op)
 	transpose                            func([]reg.VecVirtual)
 	bigSigma0, bigSigma1, sigma0, sigma1 [3]uint8
 	// The tables hold the round constants, the initial state, and the VPSHUFB indexes that reverse each word's bytes.
@@ -73,14 +73,17 @@ func (s *sha2) runRounds(state, words []reg.VecVirtual, constants Mem) []reg.Vec
 			}
 			s.add(words[round%16], sum, sum)
 		}
+		// Adding d early and subtracting it again costs one instruction, and shortens a round's dependency chain from
+		// 4 instructions to 3. That chain bounds the speed where a vector instruction takes 2 cycles, as on Zen 5.
+		s.add(d, sum, sum)
 		choice := loadVector(e)
 		VPTERNLOGD(U8(tableChoose), g, f, choice)
 		s.add(choice, sum, sum)
-		s.add(s.mix(e, s.bigSigma1, s.rotate), sum, sum)
+		nextE := emit(s.add, s.mix(e, s.bigSigma1, s.rotate), sum)
 		majority := loadVector(a)
 		VPTERNLOGD(U8(tableMajority), c, b, majority)
-		s.add(s.mix(a, s.bigSigma0, s.rotate), majority, majority)
-		state = []reg.VecVirtual{emit(s.add, sum, majority), a, b, c, emit(s.add, sum, d), e, f, g}
+		s.add(emit(s.subtract, d, nextE), majority, majority)
+		state = []reg.VecVirtual{emit(s.add, s.mix(a, s.bigSigma0, s.rotate), majority), a, b, c, nextE, e, f, g}
 	}
 	return state
 }
@@ -174,7 +177,7 @@ func (s *sha2) generateSum(name string) {
 
 func generateSHA256() {
 	s := &sha2{
-		wordSize: 4, roundCount: 64, add: VPADDD, addBroadcast: VPADDD_BCST, rotate: VPRORD, shift: VPSRLD, broadcast: VPBROADCASTD, transpose: transpose32,
+		wordSize: 4, roundCount: 64, add: VPADDD, addBroadcast: VPADDD_BCST, rotate: VPRORD, shift: VPSRLD, subtract: VPSUBD, broadcast: VPBROADCASTD, transpose: transpose32,
 		bigSigma0: [3]uint8{2, 13, 22}, bigSigma1: [3]uint8{6, 11, 25}, sigma0: [3]uint8{7, 18, 3}, sigma1: [3]uint8{17, 19, 10},
 	}
 	s.declareTables("256", []uint64{0x00010203 << 32, 0x04050607 << 32, 0x08090a0b << 32, 0x0c0d0e0f << 32})
@@ -198,7 +201,7 @@ func generateSHA256() {
 
 func generateSHA512() {
 	s := &sha2{
-		wordSize: 8, roundCount: 80, add: VPADDQ, addBroadcast: VPADDQ_BCST, rotate: VPRORQ, shift: VPSRLQ, broadcast: VPBROADCASTQ, transpose: transpose64,
+		wordSize: 8, roundCount: 80, add: VPADDQ, addBroadcast: VPADDQ_BCST, rotate: VPRORQ, shift: VPSRLQ, subtract: VPSUBQ, broadcast: VPBROADCASTQ, transpose: transpose64,
 		bigSigma0: [3]uint8{28, 34, 39}, bigSigma1: [3]uint8{14, 18, 41}, sigma0: [3]uint8{1, 8, 7}, sigma1: [3]uint8{19, 61, 6},
 	}
 	s.declareTables("512", []uint64{0x0001020304050607, 0x08090a0b0c0d0e0f})
