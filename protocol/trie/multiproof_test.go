@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -103,6 +104,33 @@ func TestAnyBitFlipTruncationOrExtensionIsRejected(t *testing.T) {
 	})
 }
 
+// Random keys give long single-key paths with siblings on both sides, and runs of empty siblings at several depths.
+func TestProofOfRandomKeysRejectsEveryBitFlip(t *testing.T) {
+	accounts, keys := map[trie.Key]trie.Account{}, []trie.Key{}
+	for index := range 300 {
+		key := trie.Key(sha256.Sum256(binary.AppendUvarint(nil, uint64(index))))
+		if index%20 == 0 {
+			keys = append(keys, key)
+		}
+		if index%100 != 0 {
+			accounts[key] = trie.Account{Balance: uint64(index)}
+		}
+	}
+	slices.SortFunc(keys, trie.CompareKeys)
+	root, proof := hashModel(accounts, 0), trie.BuildMultiproof(sortLeaves(accounts), keys)
+	var partial trie.Partial
+	for bit := range 8 * len(proof) {
+		mutant := slices.Clone(proof)
+		mutant[bit/8] ^= 1 << (bit % 8)
+		if partial.Open(root, keys, mutant) == nil || bit%8 == 0 && partial.Open(root, keys, proof[:bit/8]) == nil {
+			t.Fatalf("a flip of bit %d, or a truncation there, was accepted", bit)
+		}
+	}
+	if err := partial.Open(root, keys, proof); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // Each invalid proof would hash to the root, so only the canonical encoding rules reject it.
 func TestNonCanonicalProofsAreRejected(t *testing.T) {
 	key, outside := trie.Key{}, trie.Key{0x80}
@@ -127,6 +155,15 @@ func TestNonCanonicalProofsAreRejected(t *testing.T) {
 		if _, err := trie.VerifyProof(test.root, key, test.proof); !errors.Is(err, trie.ErrInvalidProof) {
 			t.Errorf("%s: error is %v, expected ErrInvalidProof", name, err)
 		}
+	}
+}
+
+func TestExplicitZeroSiblingOnTheLeftIsRejected(t *testing.T) {
+	key := trie.Key{0x80}
+	root := trie.HashBranch(trie.Hash{}, trie.HashLeaf(&key, trie.Account{Balance: 5, Nonce: 1}))
+	_, err := trie.VerifyProof(root, key, slices.Concat([]byte{1, 0xd0}, make([]byte, 32), []byte{5, 1}))
+	if !errors.Is(err, trie.ErrInvalidProof) || !strings.Contains(err.Error(), "explicit zero hash") {
+		t.Fatalf("error is %v, expected one about an explicit zero hash", err)
 	}
 }
 
