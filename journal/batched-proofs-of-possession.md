@@ -14,7 +14,7 @@ and one coefficient in 13 removes a proof's component of order 13. A test builds
 
 ## Figures
 
-FIGURES
+`go test ./protocol/bls -run '^$' -bench Possession -cpu 1`, on one core of a busy Zen 5 virtual machine: 2,142 and 1,827 µs per proof alone, and 987 and 1,063 in batches.
 
 **The gain is only a factor of 2.** Each proof signs another message, so a batch shares only the final exponentiation and the signature's Miller loop.
 The rest, by profile: hash to G2 31%, Miller loop 29%, subgroup checks 16%, the key's multiple 9%, decompression 6%, the sum of proofs 5%.
