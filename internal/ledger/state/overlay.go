@@ -9,9 +9,16 @@ type overlay struct {
 	nodes  []pathNode
 	leaves []pathLeaf
 	plan   trie.HashPlan
-	proof  proofRecorder
+	// proof holds the last update's multiproof nodes, and siblings the hashes that all updates have reserved.
+	proof    trie.ProofWriter
+	siblings []reservedSibling
 
 	leafIndexes []int32 // scratch memory
+}
+
+type reservedSibling struct {
+	offset uint32
+	hash   trie.HashIndex
 }
 
 func (o *overlay) reset(source *paths, depth int) {
@@ -21,11 +28,12 @@ func (o *overlay) reset(source *paths, depth int) {
 	for i := range o.leaves {
 		o.plan.SetLeaf(o.leaves[i].hash, &o.leaves[i].Key, o.leaves[i].Account)
 	}
-	o.proof.reset()
+	o.siblings = o.siblings[:0]
 }
 
-// update records the multiproof nodes of keys, a sorted subset of the loaded keys, and then sets them to slots.
+// update writes the multiproof nodes of keys, a sorted subset of the loaded keys, and then sets them to slots.
 func (o *overlay) update(keys []trie.Key, slots []trie.Slot) {
+	o.proof.Reset()
 	if len(keys) > 0 {
 		o.updateNode(0, keys, slots, o.depth)
 	}
@@ -36,14 +44,14 @@ func (o *overlay) updateNode(index int32, keys []trie.Key, slots []trie.Slot, de
 	if child == 0 {
 		return o.updateTerminal(index, keys, slots, depth)
 	}
-	o.proof.recordBranch()
+	o.proof.WriteBranch()
 	switch split := trie.SplitKeys(keys, depth); split {
 	case 0:
-		o.proof.recordSibling(o.nodes[child].hash)
+		o.writeSibling(o.nodes[child].hash)
 		changed = o.updateNode(child+1, keys, slots, depth+1)
 	case len(keys):
 		changed = o.updateNode(child, keys, slots, depth+1)
-		o.proof.recordSibling(o.nodes[child+1].hash)
+		o.writeSibling(o.nodes[child+1].hash)
 	default:
 		changed = o.updateNode(child, keys[:split], slots[:split], depth+1)
 		changed = o.updateNode(child+1, keys[split:], slots[split:], depth+1) || changed
@@ -55,12 +63,20 @@ func (o *overlay) updateNode(index int32, keys []trie.Key, slots []trie.Slot, de
 	return changed
 }
 
+func (o *overlay) writeSibling(hash trie.HashIndex) {
+	if hash == trie.EmptyIndex {
+		o.proof.WriteSibling(&trie.Hash{})
+	} else {
+		o.siblings = append(o.siblings, reservedSibling{uint32(o.proof.ReserveSibling()), hash})
+	}
+}
+
 func (o *overlay) updateTerminal(index int32, keys []trie.Key, slots []trie.Slot, depth int) (changed bool) {
 	oldLeaf, members := o.nodes[index].leaf, o.leafIndexes[:0]
 	if oldLeaf == noLeaf {
-		o.proof.recordTerminal(len(keys), nil)
+		o.proof.WriteTerminal(keys, nil)
 	} else {
-		o.proof.recordTerminal(len(keys), &o.leaves[oldLeaf].Leaf)
+		o.proof.WriteTerminal(keys, &o.leaves[oldLeaf].Leaf)
 		members = append(members, oldLeaf)
 	}
 	for i, slot := range slots {

@@ -13,29 +13,28 @@ type partitionOutput struct {
 
 // bucketMark describes an overlay after a bucket.
 type bucketMark struct {
-	root  trie.HashIndex
-	proof proofPosition
+	root         trie.HashIndex
+	siblingCount int
 }
 
 // hashPartitions applies every bucket's slots, sets its outputs, and returns the changes that lead to block number.
 func (u *update) hashPartitions(number uint64) *ChangeSet {
 	return u.makeChangeSet(number, func(w *worker, index int) {
 		o, p := &w.overlay, &u.partitions[index]
-		w.marks = w.marks[:0]
+		w.marks, p.proofs = w.marks[:0], p.proofs[:0]
 		for i := range u.buckets {
 			o.update(u.buckets[i].getPartition(index))
-			w.marks = append(w.marks, bucketMark{o.nodes[0].hash, o.proof.getPosition()})
+			p.proofs, u.buckets[i].outputs[index].fragment = o.proof.AppendFragment(p.proofs)
+			w.marks = append(w.marks, bucketMark{o.nodes[0].hash, len(o.siblings)})
 		}
 		o.plan.Evaluate()
-		p.proofs = p.proofs[:0]
-		var start proofPosition
+		start := 0
 		for i, mark := range w.marks {
-			keys, _ := u.buckets[i].getPartition(index)
-			w.writer.Reset()
-			o.proof.writeRange(&w.writer, &o.plan, start, mark.proof, keys)
 			output := &u.buckets[i].outputs[index]
-			p.proofs, output.fragment = w.writer.AppendFragment(p.proofs)
-			output.root, start = *o.plan.GetHash(mark.root), mark.proof
+			for _, sibling := range o.siblings[start:mark.siblingCount] {
+				output.fragment.SetSibling(int(sibling.offset), o.plan.GetHash(sibling.hash))
+			}
+			output.root, start = *o.plan.GetHash(mark.root), mark.siblingCount
 		}
 	})
 }
