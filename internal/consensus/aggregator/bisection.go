@@ -28,23 +28,41 @@ type batchResult struct {
 // It costs one verification if all are valid, and at most one pairing per vote. It runs outside the loop.
 func verifyVotes(scheme protocol.Scheme, message []byte, votes []*hostVote) *batchResult {
 	result := &batchResult{}
+	if decoded := result.decodeVotes(scheme, votes); len(decoded) > 0 {
+		result.partitionVotes(scheme, message, decoded, nil)
+	}
+	return result
+}
+
+// verifySum is verifyVotes without the bisection: if any vote is invalid, the result has only its counts.
+func verifySum(scheme protocol.Scheme, message []byte, votes []*hostVote) *batchResult {
+	result := &batchResult{}
+	if len(result.decodeVotes(scheme, votes)) == len(votes) {
+		result.verificationCount++
+		if sum := sumVotes(scheme, votes); scheme.VerifyCheckers(sum, protocol.SignerGroup{Message: message, Checkers: concatCheckers(votes)}) {
+			result.batches = []*verifiedBatch{{votes: votes, sum: sum}}
+		}
+	}
+	result.invalid = nil
+	return result
+}
+
+// decodeVotes returns the votes that have a point, and records the others as invalid.
+func (r *batchResult) decodeVotes(scheme protocol.Scheme, votes []*hostVote) []*hostVote {
 	decoded := make([]*hostVote, 0, len(votes))
 	for _, vote := range votes {
 		if vote.point == nil {
-			result.decodedCount++
+			r.decodedCount++
 			point, err := scheme.DecodeHinted(vote.signature, vote.hint)
 			if err != nil {
-				result.invalid = append(result.invalid, vote)
+				r.invalid = append(r.invalid, vote)
 				continue
 			}
 			vote.point = point
 		}
 		decoded = append(decoded, vote)
 	}
-	if len(decoded) > 0 {
-		result.partitionVotes(scheme, message, decoded, nil)
-	}
-	return result
+	return decoded
 }
 
 // partitionVotes records votes as a batch if their sum is valid, and bisects them otherwise. The second half costs no

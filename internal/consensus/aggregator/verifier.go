@@ -65,6 +65,9 @@ type batchJob struct {
 	group *group
 	votes []*hostVote
 	kind  jobKind
+	// parts are the queued jobs that this one merges. If its sum is invalid, they return to the queue with mustRunAlone.
+	parts        []*batchJob
+	mustRunAlone bool
 }
 
 type jobKind uint8
@@ -83,9 +86,7 @@ func (v *Verifier) dispatch() {
 	for v.runningCount < v.workerCount {
 		switch {
 		case len(v.batchQueue) > 0:
-			job := v.batchQueue[0]
-			v.batchQueue[0], v.batchQueue = nil, v.batchQueue[1:]
-			v.startJob(job)
+			v.startJob(v.takeBatchJob())
 		case len(v.suspectQueue) > 0 && v.runningSuspectCount < (v.workerCount+3)/4:
 			slot := v.suspectQueue[0]
 			v.suspectQueue[0], v.suspectQueue = nil, v.suspectQueue[1:]
@@ -98,15 +99,53 @@ func (v *Verifier) dispatch() {
 	}
 }
 
+// takeBatchJob merges a worker's share of the queue into one job, which needs one pairing. No vote waits for a merge,
+// since jobs accumulate only while all workers are busy. Only early jobs merge, because their votes are never replaced.
+func (v *Verifier) takeBatchJob() *batchJob {
+	job, share := v.batchQueue[0], v.batchQueue[:(len(v.batchQueue)-1)/v.workerCount+1]
+	if end := slices.IndexFunc(share, func(other *batchJob) bool {
+		return other.group != job.group || other.kind != jobEarly || other.mustRunAlone
+	}); end >= 0 {
+		share = share[:max(end, 1)]
+	}
+	if len(share) > 1 {
+		job = &batchJob{group: job.group, kind: jobEarly, parts: slices.Clone(share)}
+		for _, part := range share {
+			job.votes = append(job.votes, part.votes...)
+		}
+	}
+	clear(share)
+	v.batchQueue = v.batchQueue[len(share):]
+	return job
+}
+
+// requeueParts lets all workers share the bisection of a merged job.
+func (v *Verifier) requeueParts(job *batchJob) {
+	for _, part := range job.parts {
+		part.mustRunAlone = true
+	}
+	if !job.group.isClosed {
+		v.batchQueue = append(job.parts, v.batchQueue...)
+	}
+}
+
 func (v *Verifier) startJob(job *batchJob) {
 	v.countRunning(job, 1)
 	message := job.group.message
 	v.loop.Go(func() func() {
-		result := verifyVotes(v.epoch.Scheme, message, job.votes)
+		verify := verifyVotes
+		if job.parts != nil {
+			verify = verifySum
+		}
+		result := verify(v.epoch.Scheme, message, job.votes)
 		return func() {
 			v.countRunning(job, -1)
 			v.recordResult(result)
-			job.group.finishJob(job, result)
+			if job.parts != nil && result.batches == nil {
+				v.requeueParts(job)
+			} else {
+				job.group.finishJob(job, result)
+			}
 			v.dispatch()
 		}
 	})
