@@ -155,7 +155,7 @@ func (s *Sender) isBatchFunded(call *signingCall, available uint64) bool {
 		return false
 	}
 	spare := available - call.unsignedCost
-	return spare >= s.client.chain.MinFee || s.computeReservationFee(call) == 0
+	return spare >= s.client.chain.GetLatestEpoch().MinFee || s.computeReservationFee(call) == 0
 }
 
 // computeReservationFee returns 0 unless the requests of call still need a reservation. The caller holds the mutex.
@@ -167,7 +167,7 @@ func (s *Sender) computeReservationFee(call *signingCall) uint64 {
 	for index := range call.requests {
 		if request := &call.requests[index]; !s.isBound(request) && s.isUnsigned(request) {
 			if unboundCount++; unboundCount == minReservedCount {
-				return s.client.chain.MinFee
+				return s.client.chain.GetLatestEpoch().MinFee
 			}
 		}
 	}

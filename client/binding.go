@@ -130,8 +130,8 @@ func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
 		s.addBoundCall(callsByNonce, call)
 	}
 	fillerLimit, defaultFee := uint64(max(minFillerLimit, len(callsByNonce))), s.computeDefaultFee(0)
-	if spare, _ := s.computeSpareBalance(); s.client.chain.MinFee > 0 {
-		fillerLimit = min(fillerLimit, spare/s.client.chain.MinFee)
+	if spare, _ := s.computeSpareBalance(); s.client.chain.GetLatestEpoch().MinFee > 0 {
+		fillerLimit = min(fillerLimit, spare/s.client.chain.GetLatestEpoch().MinFee)
 	}
 	for {
 		gapSize, nonce := uint64(0), s.findFreeNonce()
@@ -146,7 +146,7 @@ func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
 		}
 		delete(callsByNonce, nonce)
 		if fillerLimit -= gapSize; gapSize > 0 {
-			defaultFee = s.client.chain.MinFee // the surcharge came from the same spare balance
+			defaultFee = s.client.chain.GetLatestEpoch().MinFee // the surcharge came from the same spare balance
 		}
 		if err := s.signBoundRequests(call, defaultFee); err != nil {
 			call.isWaiting, call.err = false, err

@@ -96,7 +96,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err := c.openGenesis(ctx); err != nil {
 		return nil, err
 	}
-	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.BlockInterval())
+	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.GetLatestEpoch().BlockInterval())
 	c.answerTimer, c.receiptTimer = NewHedgeTimers(c.chain, config.HedgeDelay)
 	c.pageTimer = NewHedgeTimer(time.Second, max(config.HedgeDelay, initialHedgeDelay))
 	c.verifier = NewVerifier(c.chain, config.OnCertificate)

@@ -37,7 +37,7 @@ type clockOffset struct {
 }
 
 func (c *Client) isTimely(ageMS int64) bool {
-	return ageMS >= -(c.chain.BlockInterval()+time.Second).Milliseconds() && ageMS <= c.config.HaltTimeout.Milliseconds()/2
+	return ageMS >= -(c.chain.GetLatestEpoch().BlockInterval()+time.Second).Milliseconds() && ageMS <= c.config.HaltTimeout.Milliseconds()/2
 }
 
 // agreesWithClock reports whether a block timestamp is recent on the uncorrected local clock.
@@ -55,7 +55,7 @@ func (c *Client) isRecent(timestampMS uint64) bool {
 func (c *Client) waitForProgress(ctx context.Context) bool {
 	// Without this refresh, an endpoint could present a sequence of old blocks as progress.
 	_, _ = c.RefreshLatestCertificate(ctx)
-	number, polls := c.getLatestNumber(), backoff{c.chain.BlockInterval() / 2, c.config.HaltTimeout / 10}
+	number, polls := c.getLatestNumber(), backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.config.HaltTimeout / 10}
 	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.config.HaltTimeout {
 		polls.sleep(ctx, nil)
 		if latest, err := c.RefreshLatestCertificate(ctx); err == nil && latest.Header.Number > number {

@@ -25,7 +25,7 @@ func mixEndpoints(first, second []*Endpoint) []*Endpoint {
 // RefreshLatestCertificate asks a few endpoints for a newer block and returns the latest verified one.
 // It fails only if none answers. Calls within a quarter of a block interval share their requests.
 func (c *Client) RefreshLatestCertificate(ctx context.Context) (*protocol.Certificate, error) {
-	err := c.refreshes.run(ctx, c.chain.BlockInterval()/4, c.requestNewerCertificate)
+	err := c.refreshes.run(ctx, c.chain.GetLatestEpoch().BlockInterval()/4, c.requestNewerCertificate)
 	if err := cmp.Or(c.saveProgress(), err); err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func parseReservation(chainID protocol.Hash, transfer *protocol.Transfer) *reser
 
 // getReservationBlocks returns the lifetime of a reservation.
 func (s *Sender) getReservationBlocks() uint64 {
-	return max(uint64(defaultExpiry/s.client.chain.BlockInterval()), 2*minExpiryBlocks)
+	return max(uint64(defaultExpiry/s.client.chain.GetLatestEpoch().BlockInterval()), 2*minExpiryBlocks)
 }
 
 // signReservation reserves the next nonces, one for each of references. The caller holds the mutex, and no payment is open.

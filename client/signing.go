@@ -142,7 +142,7 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 }
 
 func (s *Sender) getFee(request *PaymentRequest) uint64 {
-	return max(request.Fee, s.client.chain.MinFee)
+	return max(request.Fee, s.client.chain.GetLatestEpoch().MinFee)
 }
 
 // matchesRequest ignores the fee, which another device or a repeated call may choose differently.
@@ -159,21 +159,21 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 	case !isBinary(request.IdempotencyKey) && strings.Contains(canonicalizeText(request.IdempotencyKey), norm.GraphemeJoiner):
 		// Package norm inserts that character and JavaScript does not, so the two clients would derive different references.
 		return errors.New("the idempotency key has over 30 consecutive combining marks")
-	case request.IsFeeExact && request.Fee < s.client.chain.MinFee:
-		return fmt.Errorf("%w: the fee %d is below the chain's min_fee of %d", protocol.ErrInvalid, request.Fee, s.client.chain.MinFee)
+	case request.IsFeeExact && request.Fee < s.client.chain.GetLatestEpoch().MinFee:
+		return fmt.Errorf("%w: the fee %d is below the chain's min_fee of %d", protocol.ErrInvalid, request.Fee, s.client.chain.GetLatestEpoch().MinFee)
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}
-	err := s.client.chain.CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)})
+	err := s.client.chain.GetLatestEpoch().CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)})
 	if err == nil && s.hasHighFee(request) && request.Fee >= request.Amount {
-		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, s.client.chain.MinFee)
+		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, s.client.chain.GetLatestEpoch().MinFee)
 	}
 	return err
 }
 
 // hasHighFee reports whether the request's fee needs a larger amount and a current balance, because a failed transfer burns it.
 func (s *Sender) hasHighFee(request *PaymentRequest) bool {
-	return !request.AllowHighFee && request.Fee > 0 && (request.Fee-1)/smallFeeFactor >= max(s.client.chain.MinFee, 1)
+	return !request.AllowHighFee && request.Fee > 0 && (request.Fee-1)/smallFeeFactor >= max(s.client.chain.GetLatestEpoch().MinFee, 1)
 }
 
 // checkSignable is the last check before requests of call are signed or reserved. The caller holds the mutex.
@@ -264,7 +264,7 @@ func (s *Sender) isOwnOpenNonce(nonce uint64) bool {
 
 // computeExpiry allows for the blocks since the sender last saw the chain. The caller holds the mutex.
 func (s *Sender) computeExpiry(blockCount uint64) uint64 {
-	latest, interval := s.client.getLatestNumber(), s.client.chain.BlockInterval()
+	latest, interval := s.client.getLatestNumber(), s.client.chain.GetLatestEpoch().BlockInterval()
 	if age := time.Since(s.proofTime); age > 0 && age < maxProofAge+requestTimeout {
 		latest = max(latest, s.proofNumber+uint64(age/interval))
 	}

@@ -65,7 +65,7 @@ func (e *executor) hasBody(hash protocol.Hash) bool {
 
 // getMaxTransferCount includes the listed transfers, which do not count against MaxBlockTransactions.
 func (e *executor) getMaxTransferCount() int {
-	return int(e.Chain.MaxBlockTransactions) + protocol.MaxListedCount
+	return int(e.GetCurrentEpoch().MaxBlockTransactions) + protocol.MaxListedCount
 }
 
 func (e *executor) addBody(sender wire.Peer, body *wire.SealedBody) {
@@ -131,7 +131,7 @@ func (e *executor) executeBody(body receivedBody, parent *state.ChangeSet) {
 	e.isExecuting = true
 	e.scope.Go(func() func() {
 		var block *ledger.Block
-		err := e.Chain.VerifySeal(&body.Sealed)
+		err := e.Chain.GetEpoch(body.Sealed.Header.Number).VerifySeal(&body.Sealed)
 		if err == nil {
 			block, err = ledger.ExecuteSealedBody(e.Chain, e.ledger.GetState().NewView(parent), body.SealedBody)
 		}
@@ -139,7 +139,7 @@ func (e *executor) executeBody(body receivedBody, parent *state.ChangeSet) {
 			block.Buckets = nil
 			block.Receipts.PrepareLookups()
 			block.Receipts.PrepareAccountLookups()
-			e.Chain.NewCommittees(body.Sealed.Seed()).Draw(0) // The certificate's verification finds it cached.
+			e.Chain.GetEpoch(body.Sealed.Header.Number).NewCommittees(body.Sealed.Seed()).Draw(0) // The certificate's verification finds it cached.
 		}
 		return func() { e.finishExecution(body, block, err) }
 	})

@@ -85,7 +85,7 @@ func NewSealedBody(sealed *protocol.SealedHeader, block *Block) *wire.SealedBody
 
 // ExecuteSealedBody is ExecuteSealed for an untrusted message, whose descriptors it computes. It does not check the seal.
 func ExecuteSealedBody(chain *protocol.Chain, parent state.View, message *wire.SealedBody) (*Block, error) {
-	header, endIndexes := &message.Sealed.Header, make([]uint32, chain.BucketCount)
+	header, endIndexes := &message.Sealed.Header, make([]uint32, chain.GetEpoch(message.Sealed.Header.Number).BucketCount)
 	size, err := binary.Decode(message.EndIndexes, binary.BigEndian, endIndexes)
 	if err != nil || size != len(message.EndIndexes) || len(message.Transfers) != int(header.TransactionCount) {
 		return nil, ErrNotReproduced
@@ -111,13 +111,13 @@ func (e *TransferError) Error() string { return fmt.Sprintf("transaction %d: %v"
 func (e *TransferError) Unwrap() error { return e.Err }
 
 // VerifyTransfers makes the stateless checks of transfers on all cores. Its error is a *TransferError.
-func VerifyTransfers(chain *protocol.Chain, transfers []protocol.Transfer) error {
+func VerifyTransfers(epoch *protocol.Epoch, transfers []protocol.Transfer) error {
 	if len(transfers) == 0 {
 		return nil
 	}
 	chunkSize := min(max(len(transfers)/runtime.GOMAXPROCS(0)+1, minSignatureChunkSize), maxSignatureChunkSize)
 	return parallel.RunChunks(len(transfers), chunkSize, func(start, end int) error {
-		_, errs := chain.VerifyTransfers(transfers[start:end])
+		_, errs := epoch.VerifyTransfers(transfers[start:end])
 		for offset, err := range errs {
 			if err != nil {
 				return &TransferError{start + offset, err}

@@ -54,8 +54,9 @@ func (m *Maintainer) HandleCommit(blocks []FinalBlock) {
 		m.maintainStore()
 	}
 	// Producers have different thresholds, so that they do not all write a snapshot at once.
-	accountCount, producerCount := accounts.GetAccountCount(), len(m.Chain.Producers)
-	isDue := store.IsSnapshotDue(m.progress, accountCount+accountCount*(int(m.Self)%producerCount)/(2*producerCount))
+	epoch := m.GetCurrentEpoch()
+	accountCount, producerCount := accounts.GetAccountCount(), len(epoch.Producers)
+	isDue := store.IsSnapshotDue(m.progress, accountCount+accountCount*max(epoch.GetProducerIndex(m.Self), 0)/(2*producerCount))
 	if m.isSnapshotting || !isDue && (!m.KeepsSnapshots || m.hasKeptSnapshot) {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -24,6 +25,8 @@ type Member struct {
 	PossessionProofs []byte
 	Chain            *protocol.Chain
 	Keys             *keys.Private
+	// Directory has the handles of every part of the node.
+	Directory *membership.Directory
 	// Index is the node's index among the producers or among the hosts.
 	Index int
 	// keysFile is the path of Keys.
@@ -58,7 +61,21 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
-	return &Member{Genesis: file.Light(), PossessionProofs: file.PossessionProofs, Chain: chain, Keys: private, Index: index, keysFile: configuration.KeysFile}, nil
+	member, err := newMember(file, chain)
+	if err != nil {
+		return nil, err
+	}
+	member.Keys, member.Index, member.keysFile = private, index, configuration.KeysFile
+	return member, nil
+}
+
+// newMember returns a member without keys. It fails if two nodes of the genesis have the same key.
+func newMember(file *protocol.Genesis, chain *protocol.Chain) (*Member, error) {
+	directory, err := membership.NewDirectory(membership.ListGenesisMembers(chain))
+	if err != nil {
+		return nil, err
+	}
+	return &Member{Genesis: file.Light(), PossessionProofs: file.PossessionProofs, Chain: chain, Directory: directory.Bind(chain)}, nil
 }
 
 // loadGatewayMember returns the genesis in a gateway's data directory. At the first start, it fetches and stores it.
@@ -72,19 +89,17 @@ func loadGatewayMember(ctx context.Context, configuration *config.Config, logger
 	if err != nil {
 		return nil, err
 	}
-	return &Member{Genesis: file.Light(), PossessionProofs: file.PossessionProofs, Chain: chain}, nil
+	return newMember(file, chain)
 }
 
 func (m *Member) getPeer() wire.Peer {
-	if m.Keys.Role == api.RoleProducer {
-		return wire.Peer(m.Index)
-	}
-	return wire.GetHostPeer(m.Chain, m.Index)
+	peer, _ := m.Directory.FindPeer(m.Keys.NodeKey.PublicKey()) // loadMember has found the key in the genesis.
+	return peer
 }
 
 // GetCheckerKeys returns the signing keys of a host.
 func (m *Member) GetCheckerKeys() *protocol.BLSCheckerKeys {
-	firstChecker, _ := m.Chain.CheckerRange(m.Index)
+	firstChecker, _ := m.Chain.GetGenesisEpoch().CheckerRange(m.Index)
 	return &protocol.BLSCheckerKeys{FirstChecker: firstChecker, Keys: m.Keys.CheckerKeys}
 }
 

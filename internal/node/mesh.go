@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/transport"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -17,11 +16,8 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	options := transport.Config{ChainID: p.Chain.ID, Key: p.Keys.NodeKey, Logger: p.logger}
-	if options.Directory, err = membership.NewDirectory(membership.ListGenesisMembers(p.Chain)); err != nil {
-		return 0, err
-	}
-	options.Addresses, options.Overlay = book.Resolve(p.Chain)
+	options := transport.Config{ChainID: p.Chain.ID, Directory: p.Directory, Key: p.Keys.NodeKey, Logger: p.logger}
+	options.Addresses, options.Overlay = book.Resolve(p.Directory)
 	if p.overlay = options.Overlay; p.isLeaf() {
 		var names []string
 		for _, uplink := range p.overlay.GetUplinks(p.getPeer()) {
@@ -41,7 +37,7 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	p.network, p.addressBook = mesh, (*api.AddressBook)(book)
 	if p.overlay != nil {
 		p.router = router.New(router.Options{
-			Chain: p.Chain, Self: p.getPeer(), Key: p.Keys.NodeKey, Overlay: p.overlay, Loop: p.loop,
+			Chain: p.Chain, Directory: p.Directory, Self: p.getPeer(), Key: p.Keys.NodeKey, Overlay: p.overlay, Loop: p.loop,
 			Links: applyWrapper[wire.Network](p.hooks.WrapLinks, mesh), Seed: rand.Uint64(), Logger: p.logger,
 		})
 	}

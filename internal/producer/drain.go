@@ -36,15 +36,15 @@ func (p *Producer) Drain(onDone func()) {
 // areQuorumsConnected reports whether enough producers and stake are connected to seal and certify a block.
 // A leaf counts even without a direct link, because its votes arrive through its uplinks.
 func (p *Producer) areQuorumsConnected() bool {
-	producerCount, checkerCount := 1, 0
-	for _, peer := range slices.Concat(p.node.Producers, p.node.Hosts) {
+	epoch, producerCount, checkerCount := p.node.GetCurrentEpoch(), 1, 0
+	for _, peer := range epoch.ListPeers() {
 		switch {
-		case !p.node.IsReachable(peer):
-		case peer.IsProducer(p.Chain):
+		case peer == p.node.Self || !p.node.IsReachable(peer):
+		case epoch.IsProducer(peer):
 			producerCount++
 		default:
-			checkerCount += int(p.Chain.Hosts[peer.HostIndex(p.Chain)].CheckerCount)
+			checkerCount += epoch.GetStake(peer)
 		}
 	}
-	return producerCount >= p.Chain.ProducerQuorum() && checkerCount >= p.Chain.PoolQuorum()
+	return producerCount >= epoch.ProducerQuorum() && checkerCount >= epoch.PoolQuorum()
 }

@@ -30,7 +30,8 @@ type Member struct {
 
 // ListGenesisMembers returns the producers and then the hosts of chain.
 func ListGenesisMembers(chain *protocol.Chain) []Member {
-	return listMembers(chain.Producers, chain.Hosts)
+	genesis := chain.GetGenesisEpoch()
+	return listMembers(genesis.Producers, genesis.Hosts)
 }
 
 func listMembers(producers []protocol.Producer, hosts []protocol.Host) []Member {

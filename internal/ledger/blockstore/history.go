@@ -40,7 +40,7 @@ func (s *Store) KeepSnapshot(certificate *protocol.Certificate, snapshot *state.
 	for _, number := range listOldSnapshots(names) {
 		if number+1 < current.First {
 			err = errors.Join(err, s.FileSystem.Remove(fmt.Sprintf(oldSnapshotFormat, number)))
-		} else if number+1 >= s.GetFirstNumber(snapshot.Number) && number+s.Chain.CountBlocks(oldSnapshotInterval) > snapshot.Number {
+		} else if number+1 >= s.GetFirstNumber(snapshot.Number) && number+s.Chain.GetLatestEpoch().CountBlocks(oldSnapshotInterval) > snapshot.Number {
 			isDue = false
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Store) Maintain() (hasMoreWork bool, err error) {
 
 func (s *Store) releaseCachedBlocks() {
 	current, recent := s.getView()
-	indexedCount, maxCount, weight := len(recent)-len(s.selectUnindexed(recent)), int(s.Chain.CountBlocks(maxCachedAge)), 0
+	indexedCount, maxCount, weight := len(recent)-len(s.selectUnindexed(recent)), int(s.Chain.GetLatestEpoch().CountBlocks(maxCachedAge)), 0
 	for offset, final := range slices.Backward(recent) {
 		isCached := weight < maxCachedWeight && len(recent)-offset <= maxCount
 		if !isCached && offset < indexedCount || final.Block.Header.Number < current.First {

@@ -3,8 +3,10 @@ package blockstore
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
 func TestArchiveIsPrunedOnlyOnRequest(t *testing.T) {
@@ -44,9 +46,8 @@ func TestLongerRetentionMakesAGapOfPrunedBlocks(t *testing.T) {
 
 func TestSnapshotIsDueAfterTheSameTimeAtAnyInterval(t *testing.T) {
 	for _, intervalMS := range []uint64{1000, 20} {
-		chain := *testNetwork.Chain
-		chain.BlockIntervalMS = uint32(intervalMS)
-		store := newFixture(t, 1, func(config *Config) { config.Chain = &chain }).store
+		chain := testchain.WithBlockInterval(testNetwork.Chain, time.Duration(intervalMS)*time.Millisecond)
+		store := newFixture(t, 1, func(config *Config) { config.Chain = chain }).store
 		for _, test := range []struct{ accountCount, rate, expectedSeconds uint64 }{{30_000_000, 0, 4096}, {3_000_000, 75_000, 30}} {
 			for _, seconds := range []uint64{test.expectedSeconds - 1, test.expectedSeconds} {
 				progress := Progress{BlockCount: seconds * 1000 / intervalMS, TransferCount: seconds * test.rate}

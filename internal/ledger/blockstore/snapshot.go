@@ -33,7 +33,7 @@ func (s *Store) IsSnapshotDue(progress Progress, accountCount int) bool {
 	current, _ := s.getView()
 	isPruningBlocked := s.RetentionBlocks > 0 && progress.BlockCount > s.RetentionBlocks ||
 		s.isOverByteLimit(&current) && current.First >= s.snapshotNumber.Load()
-	age := time.Duration(progress.BlockCount) * s.Chain.BlockInterval()
+	age := time.Duration(progress.BlockCount) * s.Chain.GetLatestEpoch().BlockInterval()
 	isReplayLong := progress.TransferCount+blockReplayCost*progress.BlockCount >= uint64(max(minSnapshotTransfers, accountCount/snapshotAccountRatio))
 	return isPruningBlocked || age >= maxSnapshotAge || isReplayLong && age >= time.Duration(accountCount)*minSnapshotAgePerAccount
 }

@@ -127,7 +127,10 @@ func (s *Syncer) backfill(source wire.Peer, blocks []wire.FinalBlock) {
 		var verified []verifiedBlock
 		var finals []blockstore.Final
 		if verified, invalid = verifyBlocks(s.Chain, source, blocks); invalid == nil {
-			invalid = parallel.RunChunks(len(blocks), 1, func(index, _ int) error { return ledger.VerifyTransfers(s.Chain, blocks[index].Block.Transfers) })
+			invalid = parallel.RunChunks(len(blocks), 1, func(index, _ int) error {
+				block := &blocks[index].Block
+				return ledger.VerifyTransfers(s.Chain.GetEpoch(block.Header.Number), block.Transfers)
+			})
 		}
 		if invalid != nil {
 			return nil

@@ -77,7 +77,7 @@ func (b *Backlog) IsBehind() bool { return b.IsStale(&b.head.Header) }
 
 // IsStale is IsBehind for the header whose reads are served, which the commits in progress have not replaced yet.
 func (b *Backlog) IsStale(served *protocol.Header) bool {
-	highest, interval := &b.highest.Header, b.environment.Chain.BlockInterval()
+	highest, interval := &b.highest.Header, b.environment.GetCurrentEpoch().BlockInterval()
 	lag := max(time.Duration(highest.Number-served.Number)*interval, time.Duration(highest.TimestampMS-served.TimestampMS)*time.Millisecond)
 	return highest.Number > served.Number+1 && lag > interval+behindDelay || b.hasWaited(behindDelay)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -44,18 +45,19 @@ func (r *rebuild) setCertificate(chain *protocol.Chain, certificate *protocol.Ce
 }
 
 func (r *rebuild) setHeader(chain *protocol.Chain, sealed *protocol.SealedHeader) {
-	r.header, r.hash, r.committees = sealed.Header, sealed.Header.Hash(), chain.NewCommittees(sealed.Seed())
-	r.buckets, r.isVerifying = make([]*rebuiltBucket, chain.BucketCount), make([]bool, chain.BucketCount)
+	epoch := chain.GetEpoch(sealed.Header.Number)
+	r.header, r.hash, r.committees = sealed.Header, sealed.Header.Hash(), epoch.NewCommittees(sealed.Seed())
+	r.buckets, r.isVerifying = make([]*rebuiltBucket, epoch.BucketCount), make([]bool, epoch.BucketCount)
 	r.addBuckets()
 }
 
 // listHostBuckets yields the bucket of each of host's checkers, in draw 0 and in the backup committees that signed.
-func (r *rebuild) listHostBuckets(chain *protocol.Chain, host wire.Peer) iter.Seq[uint32] {
+func (r *rebuild) listHostBuckets(epoch *membership.Epoch, host wire.Peer) iter.Seq[uint32] {
 	var backups []protocol.Backup
 	if r.certificate != nil {
 		backups = r.certificate.Backups
 	}
-	first, end := chain.CheckerRange(host.HostIndex(chain))
+	first, end := epoch.CheckerRange(epoch.GetHostIndex(host))
 	return func(yield func(uint32) bool) {
 		for checker, draw := first, r.committees.Draw(0); checker < end; checker++ {
 			if bucket, _ := draw.Locate(checker); !yield(bucket) {
@@ -105,7 +107,7 @@ func (r *rebuild) addBuckets(buckets ...*rebuiltBucket) {
 // verify decodes the payload. It has no multiproof, so its hash cannot be checked: the result root binds the
 // transfers, and only a sender could make another valid signature.
 func (b *rebuiltBucket) verify(chain *protocol.Chain, header *protocol.Header) error {
-	if !chain.AreDescriptorsCommitted(header, &b.BucketData) {
+	if !chain.GetEpoch(header.Number).AreDescriptorsCommitted(header, &b.BucketData) {
 		return fmt.Errorf("%w: descriptors of bucket %d", protocol.ErrUncommitted, b.Bucket)
 	}
 	if err := protocol.Decode(b.Payload, &b.payload); err != nil {
@@ -116,5 +118,5 @@ func (b *rebuiltBucket) verify(chain *protocol.Chain, header *protocol.Header) e
 	if len(b.ids) != int(descriptor.TransactionCount) || protocol.NewResultTree(b.ids, b.payload.Results).Root() != descriptor.ResultRoot {
 		return fmt.Errorf("%w: transactions of bucket %d", protocol.ErrUncommitted, b.Bucket)
 	}
-	return ledger.VerifyTransfers(chain, b.payload.Transfers)
+	return ledger.VerifyTransfers(chain.GetEpoch(header.Number), b.payload.Transfers)
 }

@@ -126,10 +126,11 @@ func (b *Rebuilder) requestBuckets(r *rebuild) {
 	}
 	askedCounts, remainingCount := make([]int, len(r.buckets)), askedHostCount*(len(r.buckets)-r.bucketCount)
 	clear(r.isVerifying)
-	for host := range wire.ShufflePeers(b.IsReachable, b.Random, b.Hosts) {
+	epoch := b.Directory.GetEpoch(r.number)
+	for host := range wire.ShufflePeers(b.IsReachable, b.Random, epoch.HostPeers) {
 		request := &wire.StoredBucketsRequest{Height: r.header.Height, HeaderHash: r.hash, Buckets: protocol.NewBitmap(len(r.buckets))}
 		previousCount := remainingCount
-		for bucket := range r.listHostBuckets(b.Chain, host) {
+		for bucket := range r.listHostBuckets(epoch, host) {
 			if r.buckets[bucket] == nil && askedCounts[bucket] < askedHostCount && !request.Buckets.Has(bucket) {
 				request.Buckets.Set(bucket)
 				askedCounts[bucket]++
@@ -152,7 +153,7 @@ func (b *Rebuilder) handleBuckets(sender wire.Peer, message *wire.StoredBuckets)
 		}
 		var received []*rebuiltBucket
 		for _, data := range message.Buckets {
-			if data.Bucket < b.Chain.BucketCount && r.buckets[data.Bucket] == nil && !r.isVerifying[data.Bucket] {
+			if data.Bucket < b.Chain.GetEpoch(r.number).BucketCount && r.buckets[data.Bucket] == nil && !r.isVerifying[data.Bucket] {
 				r.isVerifying[data.Bucket], received = true, append(received, &rebuiltBucket{BucketData: data})
 			}
 		}

@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,7 @@ type servedSnapshot struct {
 
 // NewServer returns the server of ledger.
 func NewServer(environment *environment.Environment, ledger *ledger.Ledger) *Server {
-	s := &Server{Environment: environment, ledger: ledger, snapshots: make([]servedSnapshot, len(environment.Chain.Producers)+1)}
+	s := &Server{Environment: environment, ledger: ledger, snapshots: make([]servedSnapshot, len(environment.Directory.ListProducers())+1)}
 	s.snapshots[len(s.snapshots)-1].maxAge = maxSharedSnapshotAge
 	return s
 }
@@ -54,8 +55,8 @@ func (s *Server) HandleMessage(requester wire.Peer, message wire.Message) bool {
 	case *wire.FinalRequest:
 		s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(nil, message) })
 	case *wire.BlocksRequest, *wire.SnapshotRequest, *wire.SnapshotChunkRequest:
-		if requester.IsProducer(s.Chain) {
-			s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(&s.snapshots[requester], message) })
+		if index := slices.Index(s.Directory.ListProducers(), requester); index >= 0 {
+			s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(&s.snapshots[index], message) })
 		}
 	default:
 		return false

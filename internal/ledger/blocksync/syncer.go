@@ -138,7 +138,7 @@ func NewSyncer(options Options) *Syncer {
 
 func (s *Syncer) getSnapshotDistance() uint64 {
 	lag := snapshotLag * time.Duration(max(s.Ledger.GetState().GetAccountCount()/snapshotLagAccounts, 1))
-	return cmp.Or(s.SnapshotDistance, uint64(lag/min(s.Chain.BlockInterval(), time.Second)))
+	return cmp.Or(s.SnapshotDistance, uint64(lag/min(s.GetCurrentEpoch().BlockInterval(), time.Second)))
 }
 
 // HandleMessage reports whether message is an answer to a Syncer, and handles it if so.
@@ -211,7 +211,7 @@ func (s *Syncer) getMissingNumber() uint64 {
 }
 
 func (s *Syncer) extendRebuilding() {
-	s.rebuildEnd = s.Uptime + s.Chain.BlockInterval() + rebuildDuration
+	s.rebuildEnd = s.Uptime + s.GetCurrentEpoch().BlockInterval() + rebuildDuration
 }
 
 // sampleProgress makes a gateway ask hosts unless its lag has decreased since the last sample, whatever its sources claim or send.

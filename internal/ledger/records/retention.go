@@ -46,7 +46,7 @@ func (s *Store) RetainAllCertificates() {
 // ExtendCertificates raises CertificateCount, if needed, so that it keeps the certificates of at least minAge.
 func (r *Retention) ExtendCertificates(chain *protocol.Chain, minAge time.Duration) {
 	if r.CertificateCount > 0 || r.CertificateCount == automaticCount && minAge > defaultCertificateAge {
-		r.CertificateCount = max(r.CertificateCount, int64(chain.CountBlocks(minAge)))
+		r.CertificateCount = max(r.CertificateCount, int64(chain.GetLatestEpoch().CountBlocks(minAge)))
 	}
 }
 
@@ -66,7 +66,7 @@ func (r *Retention) Validate() error {
 func (s *Store) getFirstRetained(latest uint64, setting int64, defaultAge time.Duration) uint64 {
 	count := uint64(setting)
 	if setting == automaticCount {
-		count = s.chain.CountBlocks(defaultAge)
+		count = s.chain.GetLatestEpoch().CountBlocks(defaultAge)
 	}
 	if count == 0 || latest < count {
 		return 0
@@ -87,7 +87,7 @@ func (s *Store) GetFirstVoteHeight() uint64 {
 // prune deletes certificates and votes outside the retention. The caller holds writeMutex.
 func (s *Store) prune() error {
 	latestNumber := s.latest.Load().Header.Number
-	if latestNumber < s.prunedNumber+s.chain.CountBlocks(pruneInterval) {
+	if latestNumber < s.prunedNumber+s.chain.GetLatestEpoch().CountBlocks(pruneInterval) {
 		return nil
 	}
 	s.prunedNumber = latestNumber

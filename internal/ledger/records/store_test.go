@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -196,9 +197,8 @@ func TestTimingsAreBoundedAndReplaced(t *testing.T) {
 
 func TestDefaultRetentionIsTheSameTimeAtAnyInterval(t *testing.T) {
 	for _, blocksPerSecond := range []uint64{1, 50} {
-		chain := *network.Chain
-		chain.BlockIntervalMS = uint32(1000 / blocksPerSecond)
-		store := requireValue(Open(storage.NewMemoryDatabase(), &chain, NewDefaultRetention()))
+		chain := testchain.WithBlockInterval(network.Chain, time.Second/time.Duration(blocksPerSecond))
+		store := requireValue(Open(storage.NewMemoryDatabase(), chain, NewDefaultRetention()))
 		const end = 10_000_000
 		requireSuccess(store.PutCertificate(newCertificate(end - 1)))
 		if store.GetFirstNumber() != end-86_400*blocksPerSecond || store.GetFirstVoteHeight() != end-3600*blocksPerSecond {

@@ -27,7 +27,7 @@ func (s *Store) PutTimings(timings api.BlockTimings) {
 		return
 	}
 	s.timings = slices.Insert(s.timings, index, timings)
-	s.timings = s.timings[max(0, len(s.timings)-min(maxTimingCount, int(s.chain.CountBlocks(maxTimingAge)))):]
+	s.timings = s.timings[max(0, len(s.timings)-min(maxTimingCount, int(s.chain.GetLatestEpoch().CountBlocks(maxTimingAge)))):]
 }
 
 // ListTimings returns the timings of every number from firstNumber on, in ascending order.

@@ -40,7 +40,7 @@ func (s *Store) PutVotes(sealed *protocol.SealedHeader, roots []protocol.Hash, v
 		}
 	}
 	for index := range votes {
-		if s.chain.CheckVoteFields(&votes[index]) == nil {
+		if s.chain.GetEpoch(sealed.Header.Number).CheckVoteFields(&votes[index]) == nil {
 			batch.Votes = append(batch.Votes, votes[index])
 		}
 	}
@@ -69,7 +69,7 @@ func (s *Store) GetVotes(height uint64) ([]BlockVotes, error) {
 			return false
 		}
 		if len(blocks) == 0 || blocks[len(blocks)-1].Sealed != batch.Sealed {
-			blocks = append(blocks, BlockVotes{Sealed: batch.Sealed, Roots: make([]protocol.Hash, s.chain.BucketCount)})
+			blocks = append(blocks, BlockVotes{Sealed: batch.Sealed, Roots: make([]protocol.Hash, s.chain.GetEpoch(batch.Sealed.Header.Number).BucketCount)})
 		}
 		block := &blocks[len(blocks)-1]
 		for index, bucket := range batch.Buckets {

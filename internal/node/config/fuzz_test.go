@@ -42,7 +42,7 @@ func FuzzAddressBookGivesEveryUplinkAnAddress(f *testing.F) {
 			}
 			return
 		}
-		addresses, overlay := book.Resolve(chain)
+		addresses, overlay := book.Resolve(membership.NewChainDirectory(chain))
 		for _, host := range wire.ListHosts(chain) {
 			if overlay.IsLeaf(host) && slices.ContainsFunc(overlay.GetUplinks(host)[:], func(uplink wire.Peer) bool { return CheckMeshAddress(addresses[members[uplink].Key]) != nil }) {
 				t.Fatalf("an uplink of %s has no valid address", members[host].Name)

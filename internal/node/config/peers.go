@@ -81,17 +81,17 @@ func (b *AddressBook) Validate(members []membership.Member) error {
 }
 
 // Resolve returns the address of each node key that has one, and the overlay, which is nil without leaves.
-func (b *AddressBook) Resolve(chain *protocol.Chain) (map[protocol.PublicKey]string, *membership.Overlay) {
-	members, addresses := membership.ListGenesisMembers(chain), map[protocol.PublicKey]string{}
+func (b *AddressBook) Resolve(directory *membership.Directory) (map[protocol.PublicKey]string, *membership.Overlay) {
+	addresses := map[protocol.PublicKey]string{}
 	var pinnedHosts []wire.Peer
-	for peer, member := range members {
-		if address := b.Peers[member.Name]; address != "" {
-			if addresses[member.Key] = address; slices.Contains(b.Pinned, member.Name) {
-				pinnedHosts = append(pinnedHosts, wire.Peer(peer))
+	for peer := range wire.Peer(directory.CountMembers()) {
+		if member := directory.GetMember(peer); b.Peers[member.Name] != "" {
+			if addresses[member.Key] = b.Peers[member.Name]; slices.Contains(b.Pinned, member.Name) {
+				pinnedHosts = append(pinnedHosts, peer)
 			}
 		}
 	}
-	return addresses, membership.NewOverlay(chain, func(peer wire.Peer) bool { return addresses[members[peer].Key] != "" }, pinnedHosts)
+	return addresses, directory.NewOverlay(func(peer wire.Peer) bool { return addresses[directory.GetMember(peer).Key] != "" }, pinnedHosts)
 }
 
 // Save atomically writes b to path.

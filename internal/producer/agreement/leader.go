@@ -45,7 +45,7 @@ func (s *Session) BuildIfReady() {
 	}
 	timestampMS, isKnown := s.Blocks.Clock.ChooseTimestamp()
 	// Once every producer has had a turn, a leader without answers takes the earliest timestamp, which needs none.
-	if s.isAwaitingClocks = !isKnown && int(round) < len(s.Chain.Producers); s.isAwaitingClocks {
+	if s.isAwaitingClocks = !isKnown && int(round) < len(s.Epoch.Producers); s.isAwaitingClocks {
 		return
 	}
 	s.buildRound = ordering.NoRound

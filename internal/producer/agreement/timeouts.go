@@ -22,7 +22,7 @@ const (
 // SuspectLeader skips the round of a suspected leader, usually long before the block is due. After one turn of
 // every producer only timeouts end a round, so that inconsistent suspicions cannot prevent a decision.
 func (s *Session) SuspectLeader() {
-	if int(s.GetRound()) < len(s.Chain.Producers) && s.options.Liveness.IsSuspected(s.GetLeader()) {
+	if int(s.GetRound()) < len(s.Epoch.Producers) && s.options.Liveness.IsSuspected(s.GetLeader()) {
 		s.executeActions(s.machine.SuspectLeader(s.GetRound()))
 	}
 }
@@ -38,7 +38,7 @@ func (s *Session) startTimeout(timeout ordering.StartTimeout) {
 		s.Loop.Post(s.SuspectLeader)
 	}
 	base := min(s.options.Liveness.GetTimeout()<<min(s.lateProposalCount, 8), s.options.ProposeTimeout)
-	if growth := min(int(timeout.Round)-s.GetFaultLimit(), 1000); growth > 0 {
+	if growth := min(int(timeout.Round)-s.Epoch.GetFaultLimit(), 1000); growth > 0 {
 		base = max(min(s.options.ProposeTimeout*time.Duration(2+growth)/2, maxTimeout), s.options.ProposeTimeout)
 	}
 	s.Loop.After(dueDelay+base/divisor, func() {

@@ -2,11 +2,14 @@
 package instance
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -18,6 +21,9 @@ type Instance struct {
 	Loop   *eventloop.Scope
 	ID     protocol.InstanceID
 	Height uint64
+	// Epoch is that of Parent's child. Producers holds its producers but Self.
+	Epoch     *membership.Epoch
+	Producers []wire.Peer
 	// Parent is sealed, and may not be final.
 	Parent     *protocol.Header
 	ParentHash protocol.Hash
@@ -38,12 +44,17 @@ func New(environment *environment.Environment, parent *protocol.Header, changes 
 	if void != nil {
 		i.Height = void.Height + 1
 	}
+	i.Epoch = i.Directory.GetChildEpoch(parent)
+	i.Producers = slices.DeleteFunc(slices.Clone(i.Epoch.ProducerPeers), func(peer wire.Peer) bool { return peer == i.Self })
 	i.ID = i.Chain.NewInstanceID(i.Height, i.ParentHash)
 	return i
 }
 
 // IsOpen reports whether the instance has not ended.
 func (i *Instance) IsOpen() bool { return !i.Loop.IsClosed() }
+
+// GetOwnIndex returns the index of this producer in Epoch.
+func (i *Instance) GetOwnIndex() int { return i.Epoch.GetProducerIndex(i.Self) }
 
 // GetNumber returns the number of the instance's block.
 func (i *Instance) GetNumber() uint64 { return i.Parent.Number + 1 }

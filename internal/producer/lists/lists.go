@@ -83,13 +83,14 @@ func (s *Store) HandleMessage(sender wire.Peer, message wire.Message) bool {
 // The due delay has three equal parts: the author's broadcast, the fetches of hosts that it missed, and the way of a
 // vote request. So no host lacks a list of a requested set, and none requires another (journal/inclusion-lists.md).
 func (s *Store) acceptList(sender wire.Peer, list *liststore.List) {
-	if !sender.IsProducer(s.Chain) {
+	epoch := s.Directory.GetListEpoch(list.Proposal.Slot)
+	if !s.Directory.IsProducer(sender) {
 		s.Network.Send(&wire.CertifiedList{List: *list.CertifiedList}, s.Producers...)
 	}
-	if delay := s.Chain.GetDueDelay(); delay > 0 {
+	if delay := epoch.GetDueDelay(); delay > 0 {
 		s.isNew[list.Hash] = true
 		s.Loop.After(delay/3, func() {
-			s.Network.Send(&wire.ListNotice{Hash: list.Hash}, s.FilterHosts(func(host int) bool { return host%len(s.Chain.Producers) == int(s.Self) })...)
+			s.Broadcast(epoch, &wire.ListNotice{Hash: list.Hash}, func(host int) bool { return epoch.ProducerPeers[host%len(epoch.Producers)] == s.Self })
 		})
 		s.Loop.After(delay*2/3, func() { delete(s.isNew, list.Hash) })
 	}
@@ -119,7 +120,7 @@ func (s *Store) GetListSet(header, parent *protocol.Header) (set, required proto
 	number, resolving := parent.Number+1, slices.Concat(s.FindListSet(header.ResolvedListsHash), s.FindListSet(parent.ResolvedListsHash))
 	for _, list := range s.GetLists() {
 		switch {
-		case !s.Chain.IsListAllowed(list.Proposal.Slot, number) || !s.IsHonored(&list.Proposal):
+		case !s.Chain.GetEpoch(number).IsListAllowed(list.Proposal.Slot, number) || !s.IsHonored(&list.Proposal):
 		case s.isRequired[requirement{number, list.Hash}]:
 			required = append(required, list.Hash)
 		case !s.isNew[list.Hash] && s.GetResolvedNumber(list.Hash) == 0 && !slices.Contains(resolving, list.Hash):

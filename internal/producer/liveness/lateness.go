@@ -32,7 +32,7 @@ type checkpoint struct {
 func (t *Table) ObserveProposal(delay time.Duration) {
 	t.proposalDelays = append(t.proposalDelays[max(0, len(t.proposalDelays)+1-sampleCount):], delay)
 	median := slices.Sorted(slices.Values(t.proposalDelays))[len(t.proposalDelays)/2]
-	t.timeout = min(max(timeoutFactor*median, minTimeout, t.Chain.BlockInterval()/timeoutFactor), t.maxTimeout)
+	t.timeout = min(max(timeoutFactor*median, minTimeout, t.GetCurrentEpoch().BlockInterval()/timeoutFactor), t.maxTimeout)
 }
 
 // GetTimeout returns the time after which the proposal of a small block is late.
@@ -42,11 +42,12 @@ func (t *Table) GetTimeout() time.Duration { return t.timeout }
 // start its own round late. Only its own heartbeats count against it, so no other producer can get it skipped.
 // height is this producer's, and allowance extends the timeout for large blocks.
 func (t *Table) Tick(height uint64, allowance time.Duration) {
+	epoch := t.GetCurrentEpoch()
 	// A producer that skips more than the faulty ones sees a slow network. Ignoring it keeps some producer admitting.
 	isSkipping := func(heartbeat *wire.Heartbeat) bool {
-		return heartbeat.LateProducers>>t.Self&1 == 1 && bits.OnesCount64(heartbeat.LateProducers) <= t.GetFaultLimit()
+		return heartbeat.LateProducers>>epoch.GetProducerIndex(t.Self)&1 == 1 && bits.OnesCount64(heartbeat.LateProducers) <= epoch.GetFaultLimit()
 	}
-	if t.allowance = allowance; t.CountMatches(isSkipping) <= t.GetFaultLimit() {
+	if t.allowance = allowance; t.CountMatches(isSkipping) <= epoch.GetFaultLimit() {
 		t.skippedSince = t.Loop.Elapsed()
 	}
 	t.isTooSlow = t.Loop.Elapsed()-t.skippedSince >= minSkippedTime
@@ -62,12 +63,12 @@ func (t *Table) Tick(height uint64, allowance time.Duration) {
 	for _, producer := range t.Producers {
 		if heartbeat := t.GetHeartbeat(producer); heartbeat != nil {
 			if heights = append(heights, min(heartbeat.Height, height)); isBehind(heartbeat) {
-				t.Penalize(producer, penaltyFactor*max(age, t.Chain.BlockInterval()))
+				t.Penalize(producer, penaltyFactor*max(age, epoch.BlockInterval()))
 			}
 		}
 	}
-	if slices.Sort(heights); len(heights) >= t.Chain.ProducerQuorum() {
-		t.checkpoint.height = heights[len(heights)-t.Chain.ProducerQuorum()]
+	if slices.Sort(heights); len(heights) >= epoch.ProducerQuorum() {
+		t.checkpoint.height = heights[len(heights)-epoch.ProducerQuorum()]
 	}
 	t.checkpoint.uptime = t.Uptime
 }
@@ -79,7 +80,7 @@ func (t *Table) observeHeartbeatGap(producer wire.Peer) {
 	isLate := func(peer wire.Peer) bool {
 		return t.GetHeartbeat(peer) == nil || getGap(peer) > HeartbeatInterval+t.timeout+t.allowance
 	}
-	if t.GetHeartbeat(producer) != nil && isLate(producer) && 1+len(slices.DeleteFunc(slices.Clone(t.Producers), isLate)) >= t.Chain.ProducerQuorum() {
+	if t.GetHeartbeat(producer) != nil && isLate(producer) && 1+len(slices.DeleteFunc(slices.Clone(t.Producers), isLate)) >= t.GetCurrentEpoch().ProducerQuorum() {
 		t.Penalize(producer, penaltyFactor*getGap(producer))
 	}
 }
@@ -92,9 +93,9 @@ func (t *Table) Penalize(producer wire.Peer, duration time.Duration) {
 
 // GetLateProducers returns wire.Heartbeat.LateProducers.
 func (t *Table) GetLateProducers() (producers uint64) {
-	for _, producer := range t.Producers {
-		if t.Uptime < t.peers[producer].lateUntil {
-			producers |= 1 << producer
+	for index, producer := range t.GetCurrentEpoch().ProducerPeers {
+		if producer != t.Self && t.Uptime < t.peers[producer].lateUntil {
+			producers |= 1 << index
 		}
 	}
 	return producers

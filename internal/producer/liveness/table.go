@@ -20,6 +20,7 @@ const (
 // Table holds what this producer knows of the others. Its methods run on the loop.
 type Table struct {
 	*environment.Environment
+	// peers is indexed by handle.
 	peers []peerState
 	// proposalDelays holds the latest arguments of ObserveProposal, from which timeout is derived.
 	proposalDelays      []time.Duration
@@ -44,7 +45,7 @@ type peerState struct {
 // NewTable returns a table without heartbeats. maxTimeout bounds GetTimeout.
 func NewTable(environment *environment.Environment, maxTimeout time.Duration) *Table {
 	return &Table{
-		Environment: environment, peers: make([]peerState, len(environment.Chain.Producers)), timeout: maxTimeout, maxTimeout: maxTimeout,
+		Environment: environment, peers: make([]peerState, environment.Directory.CountMembers()), timeout: maxTimeout, maxTimeout: maxTimeout,
 		skippedSince: environment.Loop.Elapsed(),
 	}
 }
@@ -107,8 +108,9 @@ func (t *Table) ListSuspected() []wire.Peer {
 
 // PredictLeader returns the producer that is expected to propose the block of height.
 func (t *Table) PredictLeader(height uint64) wire.Peer {
+	producers := t.GetCurrentEpoch().ProducerPeers
 	for round := int32(0); ; round++ {
-		if leader := wire.Peer(ordering.GetLeader(height, round, len(t.peers))); !t.IsSuspected(leader) {
+		if leader := producers[ordering.GetLeader(height, round, len(producers))]; !t.IsSuspected(leader) {
 			return leader
 		}
 	}

@@ -31,7 +31,7 @@ func (s *Candidates) findFraud(c *candidate, v *validation, cause error) {
 			return nil
 		}
 		found := &accusation{context: v.context, data: protocol.NewBucketData(descriptors, payloads)[bucket]}
-		if descriptors[bucket].PayloadSize > s.Chain.MaxPayloadSize {
+		if descriptors[bucket].PayloadSize > s.Epoch.MaxPayloadSize {
 			found.data.Payload = nil
 		}
 		return func() {
@@ -95,22 +95,22 @@ func (s *Candidates) accuseProposer(c *candidate) {
 	proposer := protocol.ProposerSignature{
 		Producer: uint32(signer), Round: uint32(proposal.Round), ValidRound: proposal.ValidRound, Signature: protocol.Ed25519Signature(proposal.Signature),
 	}
-	if s.Chain.CheckBucketCommitment(c.header, &found.data) == nil {
+	if s.Epoch.CheckBucketCommitment(c.header, &found.data) == nil {
 		found.isPublished = true
 		s.Logger.Warn("publishing a fraud proof against a proposal", "height", c.header.Height, "proposer", proposer.Producer, "bucket", found.data.Bucket)
 		s.PublishFraudProof(protocol.NewProposalFraudProof(found.context, proposer, &found.data))
 	} else if !found.isRequested {
 		found.isRequested = true
-		s.Network.Send(&wire.ProposalPayloadRequest{HeaderHash: c.hash, Bucket: found.data.Bucket}, wire.Peer(proposer.Producer))
+		s.Network.Send(&wire.ProposalPayloadRequest{HeaderHash: c.hash, Bucket: found.data.Bucket}, s.Epoch.ProducerPeers[signer])
 	}
 }
 
 func (s *Candidates) handleProposalPayload(sender wire.Peer, message *wire.ProposalPayload) {
 	c := s.findCandidate(message.HeaderHash)
-	if c == nil || c.accusation == nil || !c.accusation.isRequested || c.accusation.isPublished {
+	if c == nil || !s.Epoch.IsProducer(sender) || c.accusation == nil || !c.accusation.isRequested || c.accusation.isPublished {
 		return
 	}
-	if found := c.accusation; message.Bucket == found.data.Bucket && s.proposals[sender].Value == c.hash {
+	if found := c.accusation; message.Bucket == found.data.Bucket && s.proposals[s.Epoch.GetProducerIndex(sender)].Value == c.hash {
 		found.data.Payload = message.Payload
 		s.accuseProposer(c)
 		if !found.isPublished {

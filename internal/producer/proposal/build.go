@@ -49,13 +49,13 @@ func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, list
 func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []byte, err error) {
 	listed := s.Chain.MergeLists(input.lists)
 	listedEntries := mempool.NewEntries(s.Chain.ID, listed)
-	capacity := int(s.Chain.BucketCount)*s.Chain.BucketCapacity() - len(listed)
+	capacity := int(s.Epoch.BucketCount)*s.Epoch.BucketCapacity() - len(listed)
 	for _, limit := range []int{typicalCapacityFactor * capacity, capacity, 0} {
 		entries := s.Policy.SelectTransfers(s.Height, s.Parent, listedEntries, s.Pool.Select(s.getView(), s.GetNumber(), min(limit, input.limit), listed))
 		transfers, ids := splitEntries(entries)
 		var execution *state.Execution
 		execution, err = s.Policy.ExecuteBlock(BlockInput{
-			Block: state.Block{Number: s.Parent.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Chain, transfers)},
+			Block: state.Block{Number: s.Parent.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Epoch.Epoch, transfers)},
 			Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent, IsOwn: true, Listed: listed,
 		})
 		if err == nil {

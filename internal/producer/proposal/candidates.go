@@ -77,7 +77,7 @@ type Candidates struct {
 	events     Events
 	candidates []*candidate
 	// offers holds each producer's latest body that no candidate asked for.
-	offers []*wire.ProposalBody
+	offers map[wire.Peer]*wire.ProposalBody
 	// proposals holds each producer's latest signed proposal, for fraud proofs.
 	proposals []ordering.Message
 	// nextEagerRound is the lowest round whose leader's body may be executed before its signed proposal arrives.
@@ -89,10 +89,9 @@ type Candidates struct {
 
 // New returns the candidates of an instance.
 func New(instance *instance.Instance, services *Services, events Events) *Candidates {
-	producerCount := len(instance.Chain.Producers)
 	return &Candidates{
 		Instance: instance, Services: services, events: events,
-		offers: make([]*wire.ProposalBody, producerCount), proposals: make([]ordering.Message, producerCount),
+		offers: map[wire.Peer]*wire.ProposalBody{}, proposals: make([]ordering.Message, len(instance.Epoch.Producers)),
 	}
 }
 
@@ -239,7 +238,7 @@ func (s *Candidates) loadCandidate(c *candidate) {
 func (s *Candidates) Validate(request ordering.Validate) {
 	holders := make([]wire.Peer, len(request.Holders))
 	for index, holder := range request.Holders {
-		holders[index] = wire.Peer(holder)
+		holders[index] = s.Epoch.ProducerPeers[holder]
 	}
 	c := s.requireCandidate(request.Value, holders...)
 	c.isRequested, c.hasQuorum = true, c.hasQuorum || request.HasQuorum
@@ -280,5 +279,5 @@ func (s *Candidates) acceptCandidate(c *candidate, block *ledger.Block) {
 
 // isTimestampAcceptable applies half of the hosts' bound to this producer's clock.
 func (s *Candidates) isTimestampAcceptable(header *protocol.Header) bool {
-	return header.TimestampMS <= uint64(max(s.Loop.Now().Add(s.Chain.MaxClockDrift()/2).UnixMilli(), 0))
+	return header.TimestampMS <= uint64(max(s.Loop.Now().Add(s.Epoch.MaxClockDrift()/2).UnixMilli(), 0))
 }

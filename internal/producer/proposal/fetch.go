@@ -19,7 +19,7 @@ func (s *Candidates) HandleBody(sender wire.Peer, body *wire.ProposalBody, round
 		return
 	}
 	s.offers[sender] = body
-	if int(sender) == ordering.GetLeader(s.Height, round, len(s.offers)) && round >= s.nextEagerRound {
+	if s.Epoch.GetProducerIndex(sender) == ordering.GetLeader(s.Height, round, len(s.Epoch.Producers)) && round >= s.nextEagerRound {
 		s.nextEagerRound = round + 1
 		s.requireCandidate(hash, sender)
 	}
@@ -31,7 +31,7 @@ func (s *Candidates) acceptBody(c *candidate, sender wire.Peer, body *wire.Propo
 	}
 	c.expected = slices.DeleteFunc(c.expected, func(peer wire.Peer) bool { return peer == sender })
 	if c.header == nil && c.fetchCount == 0 {
-		c.StartTime = s.Loop.Now().Add(-min(time.Duration(body.BuildTimeUS)*time.Microsecond, s.Chain.BlockInterval()))
+		c.StartTime = s.Loop.Now().Add(-min(time.Duration(body.BuildTimeUS)*time.Microsecond, s.Epoch.BlockInterval()))
 	}
 	s.startValidation(c, sender, body)
 }
@@ -65,8 +65,8 @@ func (s *Candidates) Tick() {
 		}
 		live := slices.DeleteFunc(slices.Clone(c.holders), func(holder wire.Peer) bool { return s.Liveness.GetHeartbeat(holder) == nil })
 		// With a quorum, enough holders are asked that one of them is honest.
-		for offset := range min(len(live), 1+min(c.fetchCount, s.GetFaultLimit())) {
-			s.requestBody(c, live[(int(s.Self)+c.fetchCount*(1+s.GetFaultLimit())+offset)%len(live)])
+		for offset := range min(len(live), 1+min(c.fetchCount, s.Epoch.GetFaultLimit())) {
+			s.requestBody(c, live[(s.GetOwnIndex()+c.fetchCount*(1+s.Epoch.GetFaultLimit())+offset)%len(live)])
 		}
 		if c.fetchCount >= rebuildAfterFetches && s.isSealed(c) {
 			s.Rebuild(s.sealed, func(block *protocol.Block) {
@@ -110,7 +110,7 @@ func (s *Candidates) HandleMessage(sender wire.Peer, message wire.Message) {
 			})
 		}
 	case *wire.ProposalPayloadRequest:
-		if block := s.GetExecuted(message.HeaderHash); block != nil && message.Bucket < s.Chain.BucketCount {
+		if block := s.GetExecuted(message.HeaderHash); block != nil && message.Bucket < s.Epoch.BucketCount {
 			s.Serve(sender, func() (wire.Message, error) {
 				return &wire.ProposalPayload{HeaderHash: message.HeaderHash, Bucket: message.Bucket, Payload: block.Buckets[message.Bucket].Payload}, nil
 			})

@@ -23,7 +23,7 @@ type Policy interface {
 	// listed without being skipped. The arguments must not be modified.
 	SelectTransfers(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) []*mempool.Entry
 	// CutBuckets returns each bucket's end index in a block that this producer proposes.
-	CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32
+	CutBuckets(epoch *protocol.Epoch, transfers []protocol.Transfer) []uint32
 	// ExecuteBlock checks a block and turns it into descriptors and payloads, on the leader and on every other
 	// producer. A producer votes for a header only if the returned descriptors reproduce it. The slices in input
 	// must not be modified.
@@ -71,18 +71,18 @@ func (HonestPolicy) SelectTransfers(_ uint64, _ *protocol.Header, listed, pendin
 }
 
 // CutBuckets implements Policy. A small block uses only its last buckets, because an empty bucket needs no message.
-func (HonestPolicy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32 {
-	size := min(targetBucketTransferCount, chain.BucketCapacity())
-	usedCount := min((len(transfers)+size-1)/size, int(chain.BucketCount))
-	return append(make([]uint32, int(chain.BucketCount)-usedCount), state.CutBuckets(len(transfers), usedCount)...)
+func (HonestPolicy) CutBuckets(epoch *protocol.Epoch, transfers []protocol.Transfer) []uint32 {
+	size := min(targetBucketTransferCount, epoch.BucketCapacity())
+	usedCount := min((len(transfers)+size-1)/size, int(epoch.BucketCount))
+	return append(make([]uint32, int(epoch.BucketCount)-usedCount), state.CutBuckets(len(transfers), usedCount)...)
 }
 
 // ExecuteBlock implements Policy.
 func (HonestPolicy) ExecuteBlock(input BlockInput) (*state.Execution, error) {
-	listedCount := len(input.Listed)
-	if count := len(input.Transfers); count < listedCount || count > listedCount+int(input.Chain.MaxBlockTransactions) {
+	epoch, listedCount := input.Chain.GetEpoch(input.Number), len(input.Listed)
+	if count := len(input.Transfers); count < listedCount || count > listedCount+int(epoch.MaxBlockTransactions) {
 		return nil, &ledger.TransferError{Index: 0, Err: fmt.Errorf("starts a block of %d transactions, expected %d listed and at most %d more",
-			count, listedCount, input.Chain.MaxBlockTransactions)}
+			count, listedCount, epoch.MaxBlockTransactions)}
 	}
 	for index := range input.Listed {
 		if input.Transfers[index] != input.Listed[index] {
@@ -93,7 +93,7 @@ func (HonestPolicy) ExecuteBlock(input BlockInput) (*state.Execution, error) {
 	for position, index := range input.Unverified {
 		unverified[position] = input.Transfers[index]
 	}
-	if invalid, isInvalid := errors.AsType[*ledger.TransferError](ledger.VerifyTransfers(input.Chain, unverified)); isInvalid {
+	if invalid, isInvalid := errors.AsType[*ledger.TransferError](ledger.VerifyTransfers(epoch, unverified)); isInvalid {
 		return nil, &ledger.TransferError{Index: input.Unverified[invalid.Index], Err: invalid.Err}
 	}
 	execution, err := input.State.Execute(input.Block)
@@ -104,7 +104,7 @@ func (HonestPolicy) ExecuteBlock(input BlockInput) (*state.Execution, error) {
 		return nil, &ledger.TransferError{Index: listedCount + index, Err: errSkipped}
 	}
 	for _, descriptor := range execution.Descriptors {
-		if descriptor.PayloadSize > input.Chain.MaxPayloadSize {
+		if descriptor.PayloadSize > epoch.MaxPayloadSize {
 			return nil, &ledger.TransferError{Index: int(descriptor.EndIndex - descriptor.TransactionCount), Err: errOversized}
 		}
 	}

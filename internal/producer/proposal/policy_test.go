@@ -19,9 +19,9 @@ func TestSmallBlocksUseFewBucketsWithinTheirCapacity(t *testing.T) {
 		{1000, 1 << 20, []uint32{250, 500, 750, 1000}},
 		{3, 4096, []uint32{0, 1, 2, 3}},
 	} {
-		chain := &protocol.Chain{}
-		chain.BucketCount, chain.MaxPayloadSize = 4, test.maxPayloadSize
-		if actual := (HonestPolicy{}).CutBuckets(chain, make([]protocol.Transfer, test.transferCount)); !slices.Equal(actual, test.expected) {
+		epoch := &protocol.Epoch{}
+		epoch.BucketCount, epoch.MaxPayloadSize = 4, test.maxPayloadSize
+		if actual := (HonestPolicy{}).CutBuckets(epoch, make([]protocol.Transfer, test.transferCount)); !slices.Equal(actual, test.expected) {
 			t.Errorf("%+v: the end indexes are %v", test, actual)
 		}
 	}

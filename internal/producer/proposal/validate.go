@@ -68,7 +68,7 @@ func (s *Candidates) runValidationStep(c *candidate, v *validation, step func() 
 // checkOutline checks everything but the transfers, the named certificate's signatures and the header's position in the chain.
 func (s *Candidates) checkOutline(v *validation) (err error) {
 	message, header := v.message, &v.message.Header
-	if len(message.Descriptors) != int(s.Chain.BucketCount) || protocol.NewDescriptorTree(message.Descriptors).Root() != header.DescriptorRoot {
+	if len(message.Descriptors) != int(s.Epoch.BucketCount) || protocol.NewDescriptorTree(message.Descriptors).Root() != header.DescriptorRoot {
 		return fmt.Errorf("%w: descriptors", protocol.ErrUncommitted)
 	}
 	if message.Named != nil {

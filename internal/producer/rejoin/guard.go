@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
@@ -43,11 +44,10 @@ type Guard struct {
 
 // sealQuery collects the hosts that know no seal of a stalled instance.
 type sealQuery struct {
-	session      *agreement.Session
-	nonce        uint64
-	hasAnswered  []bool
-	checkerCount int
-	nextSend     time.Duration
+	session  *agreement.Session
+	nonce    uint64
+	answers  *pool.Answers[struct{}]
+	requests *pool.Collection
 }
 
 // NewGuard returns the guard of a producer whose disk lacks the outcome of height.
@@ -101,7 +101,7 @@ func (g *Guard) Advance(sessions []*agreement.Session) {
 // no later one has a vote.
 func (g *Guard) synchronize(height uint64) bool {
 	isNotAhead := func(heartbeat *wire.Heartbeat) bool { return heartbeat.Height <= height }
-	if !g.backlog.IsEmpty() || 1+g.liveness.CountMatches(isNotAhead) < g.Chain.ProducerQuorum() {
+	if !g.backlog.IsEmpty() || 1+g.liveness.CountMatches(isNotAhead) < g.GetCurrentEpoch().ProducerQuorum() {
 		return false
 	}
 	if g.isSynchronized = true; height > g.trustedHeight {
@@ -121,26 +121,30 @@ func (g *Guard) activate(session *agreement.Session) {
 // quorum knows none, no header of this instance has a certificate, and this producer votes afresh.
 func (g *Guard) querySeal(session *agreement.Session) {
 	if g.query == nil || g.query.session != session {
-		g.query = &sealQuery{session: session, nonce: g.Random.Uint64(), hasAnswered: make([]bool, len(g.Hosts))}
+		nonce, answers := g.Random.Uint64(), pool.NewAnswers[struct{}](session.Epoch)
+		g.query = &sealQuery{session: session, nonce: nonce, answers: answers, requests: g.CollectQuorum(pool.Query{
+			Epoch: session.Epoch, BuildRequest: func() wire.Message { return &wire.SealQuery{Nonce: nonce, Instance: session.ID} },
+			IsMissing: answers.IsMissing, Backoff: pool.Backoff{Initial: sealQueryInterval, Max: sealQueryInterval},
+		})}
 	}
-	if query := g.query; g.IsTimerDue(&query.nextSend, sealQueryInterval) {
-		g.Network.Send(&wire.SealQuery{Nonce: query.nonce, Instance: session.ID}, g.FilterHosts(func(host int) bool { return !query.hasAnswered[host] })...)
-	}
+	g.query.requests.Poll(g.Uptime)
 }
 
 // HandleSealAnswer takes a host's answer. It returns an unverified seal that this producer should follow, or nil.
 func (g *Guard) HandleSealAnswer(sender wire.Peer, answer *wire.SealAnswer) *protocol.SealedHeader {
-	query, host := g.query, sender.HostIndex(g.Chain)
-	if query == nil || query.nonce != answer.Nonce || !query.session.IsOpen() || query.hasAnswered[host] {
+	query := g.query
+	if query == nil || query.nonce != answer.Nonce || !query.session.IsOpen() {
 		return nil
 	}
 	session := query.session
+	if host := session.Epoch.GetHostIndex(sender); host < 0 || !query.answers.IsMissing(host) {
+		return nil
+	}
 	if answer.Sealed != nil && answer.Sealed.Header.Height >= session.Height {
 		return answer.Sealed
 	}
-	query.hasAnswered[host] = true
-	query.checkerCount += int(g.Chain.Hosts[host].CheckerCount)
-	if query.checkerCount >= g.Chain.PoolQuorum() && !session.IsSealed() && !session.IsVoting() {
+	query.answers.SetAnswer(sender, &struct{}{})
+	if query.answers.HasQuorum() && !session.IsSealed() && !session.IsVoting() {
 		g.Logger.Warn("ordering is stalled and the hosts know no seal, so this producer votes afresh", "height", session.Height)
 		g.query, g.queryDelay = nil, 0
 		g.activate(session)

@@ -104,15 +104,18 @@ func (s *Sealer) sendIfReady(share *ownShare) {
 
 // HandleShare takes a producer's unverified share.
 func (s *Sealer) HandleShare(producer wire.Peer, share *wire.SealShare) {
-	count := 0
+	index, count := s.Epoch.GetProducerIndex(producer), 0
+	if index < 0 {
+		return
+	}
 	for _, known := range s.shares {
-		if known.Producer == int(producer) {
+		if known.Producer == index {
 			if count++; count == maxSharesPerProducer || known.headerHash == share.HeaderHash {
 				return
 			}
 		}
 	}
-	s.shares = append(s.shares, &sealShare{SealShare: protocol.SealShare{Producer: int(producer), Signature: share.Signature}, headerHash: share.HeaderHash})
+	s.shares = append(s.shares, &sealShare{SealShare: protocol.SealShare{Producer: index, Signature: share.Signature}, headerHash: share.HeaderHash})
 	s.combineShares()
 }
 
@@ -130,7 +133,7 @@ func (s *Sealer) selectShares() []*sealShare {
 				trusted = append(trusted, share)
 			}
 		}
-		if quorum := s.Chain.ProducerQuorum(); len(trusted)+len(suspect) >= quorum {
+		if quorum := s.Epoch.ProducerQuorum(); len(trusted)+len(suspect) >= quorum {
 			return append(trusted, suspect...)[:quorum]
 		}
 	}
@@ -153,11 +156,11 @@ func (s *Sealer) combineShares() {
 	}
 	s.Loop.Go(func() func() {
 		message := s.Chain.BuildSealMessage(hash)
-		if seal, err := s.Chain.Scheme.CombineSealShares(shares); err == nil && s.Chain.Scheme.VerifySeal(message, seal) {
+		if seal, err := s.Epoch.Scheme.CombineSealShares(shares); err == nil && s.Epoch.Scheme.VerifySeal(message, seal) {
 			return func() { s.onSeal(hash, seal) }
 		}
 		for index, share := range shares {
-			isValid[index] = isValid[index] || s.Chain.Scheme.VerifySealShare(message, share)
+			isValid[index] = isValid[index] || s.Epoch.Scheme.VerifySealShare(message, share)
 		}
 		return func() { s.discardBadShares(selected, isValid) }
 	})

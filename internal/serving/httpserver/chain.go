@@ -143,7 +143,7 @@ func (s *Server) getVotes(_ http.ResponseWriter, request *http.Request) (respons
 	votes := api.Votes{Height: height, Blocks: []api.BlockVotes{}}
 	for _, block := range blocks {
 		converted := api.BlockVotes{HeaderHash: block.Sealed.Header.Hash(), SealedHeader: protocol.Encode(&block.Sealed), Votes: []api.Vote{}}
-		committees := s.options.Chain.NewCommittees(block.Sealed.Seed())
+		committees := s.options.Chain.GetEpoch(block.Sealed.Header.Number).NewCommittees(block.Sealed.Seed())
 		for index := range block.Votes {
 			converted.Votes = append(converted.Votes, api.NewVote(&block.Votes[index], committees, block.Roots))
 		}

@@ -28,7 +28,7 @@ func buildBlock(t *testing.T, network *testchain.Network, leader proposal.Policy
 	for _, entry := range leader.SelectTransfers(input.Height, input.Parent, newEntries(input.Listed), newEntries(pending)) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}
-	input.Number, input.EndIndexes = parent.Header.Number+1, leader.CutBuckets(chain, input.Transfers)
+	input.Number, input.EndIndexes = parent.Header.Number+1, leader.CutBuckets(chain.GetGenesisEpoch(), input.Transfers)
 	execution, err := leader.ExecuteBlock(input)
 	requireNoError(t, err)
 	return input, execution

@@ -69,13 +69,13 @@ func (p Policy) SelectTransfers(height uint64, parent *protocol.Header, listed, 
 }
 
 // CutBuckets implements proposal.Policy.
-func (p Policy) CutBuckets(chain *protocol.Chain, transfers []protocol.Transfer) []uint32 {
+func (p Policy) CutBuckets(epoch *protocol.Epoch, transfers []protocol.Transfer) []uint32 {
 	for _, active := range p.ListHooks(0) {
 		if active.cutBuckets != nil {
 			return active.cutBuckets(len(transfers))
 		}
 	}
-	return p.HonestPolicy.CutBuckets(chain, transfers)
+	return p.HonestPolicy.CutBuckets(epoch, transfers)
 }
 
 // ExecuteBlock implements proposal.Policy.

@@ -67,7 +67,7 @@ func Start(t testing.TB, chain *testchain.Network) *Network {
 			select {
 			case <-t.Context().Done():
 				return
-			case <-time.After(chain.Chain.BlockInterval()):
+			case <-time.After(chain.Chain.GetGenesisEpoch().BlockInterval()):
 			}
 			n.mutex.Lock()
 			if !n.isHalted {
@@ -139,7 +139,7 @@ func (n *Network) appendBlock(transfers []protocol.Transfer) *testchain.Block {
 		consumeNonce(&transfers[index])
 	}
 	for _, transfer := range slices.SortedFunc(maps.Values(n.pending), func(a, b protocol.Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) }) {
-		if len(transfers) < int(n.Chain.MaxBlockTransactions) && consumeNonce(&transfer) {
+		if len(transfers) < int(n.Chain.GetGenesisEpoch().MaxBlockTransactions) && consumeNonce(&transfer) {
 			transfers = append(transfers, transfer)
 		}
 	}

@@ -61,7 +61,7 @@ func (n *Network) BuildBlock(parent *Block, transfers ...protocol.Transfer) *Blo
 
 // BuildEditedBlock is BuildBlock with edits.
 func (n *Network) BuildEditedBlock(parent *Block, edits Edits, transfers ...protocol.Transfer) *Block {
-	chain, bucketCount := n.Chain, int(n.Chain.BucketCount)
+	chain, bucketCount := n.Chain, int(n.Chain.GetGenesisEpoch().BucketCount)
 	block := &Block{Accounts: maps.Clone(parent.Accounts), parent: parent}
 	var payloads [][]byte
 	for bucket := range bucketCount {
@@ -93,7 +93,7 @@ func (n *Network) BuildEditedBlock(parent *Block, edits Edits, transfers ...prot
 		named = parent.parent
 	}
 	named = cmp.Or(edits.Named, named)
-	block.Header = chain.NewHeader(&parent.Header, named.Certificate, parent.Header.Height+1, parent.Header.TimestampMS+uint64(chain.BlockIntervalMS), block.Descriptors)
+	block.Header = chain.NewHeader(&parent.Header, named.Certificate, parent.Header.Height+1, parent.Header.TimestampMS+uint64(chain.GetGenesisEpoch().BlockIntervalMS), block.Descriptors)
 	if edits.Header != nil {
 		edits.Header(&block.Header)
 	}

@@ -119,8 +119,7 @@ func (n *Network) ProvePossession() {
 // WithBlockInterval returns a copy of chain with the same ID and another block interval.
 func WithBlockInterval(chain *protocol.Chain, interval time.Duration) *protocol.Chain {
 	edited := chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return scheme })
-	edited.BlockIntervalMS = uint32(interval.Milliseconds())
-	edited.GetGenesisEpoch().Parameters = edited.Parameters
+	edited.GetGenesisEpoch().BlockIntervalMS = uint32(interval.Milliseconds())
 	return edited
 }
 
@@ -131,7 +130,7 @@ func GetAddress(index uint64) protocol.Address {
 
 // NewTransfer returns a signed transfer between derived test accounts that never expires.
 func (n *Network) NewTransfer(sender, recipient, amount, nonce uint64) protocol.Transfer {
-	transfer := protocol.Transfer{Recipient: GetAddress(recipient), Amount: amount, Fee: n.Chain.MinFee, Nonce: nonce, Expiry: math.MaxUint64}
+	transfer := protocol.Transfer{Recipient: GetAddress(recipient), Amount: amount, Fee: n.Chain.GetGenesisEpoch().MinFee, Nonce: nonce, Expiry: math.MaxUint64}
 	transfer.Sign(n.Chain.ID, protocol.DeriveTestAccountKey(sender))
 	return transfer
 }

@@ -6,7 +6,7 @@ import (
 
 // ListCheckers returns every pool index.
 func (n *Network) ListCheckers() []uint32 {
-	checkers := make([]uint32, n.Chain.CheckerCount)
+	checkers := make([]uint32, n.Chain.GetGenesisEpoch().CheckerCount)
 	for index := range checkers {
 		checkers[index] = uint32(index)
 	}
@@ -15,11 +15,11 @@ func (n *Network) ListCheckers() []uint32 {
 
 // Seal returns header with its seal.
 func (n *Network) Seal(header protocol.Header) *protocol.SealedHeader {
-	shares := make([]protocol.SealShare, n.Chain.ProducerQuorum())
+	shares := make([]protocol.SealShare, n.Chain.GetGenesisEpoch().ProducerQuorum())
 	for producer := range shares {
 		shares[producer] = protocol.SealShare{Producer: producer, Signature: n.SealKeys[producer].Sign(n.Chain.BuildSealMessage(header.Hash()))}
 	}
-	return &protocol.SealedHeader{Header: header, Seal: requireValue(n.Chain.Scheme.CombineSealShares(shares))}
+	return &protocol.SealedHeader{Header: header, Seal: requireValue(n.Chain.GetGenesisEpoch().Scheme.CombineSealShares(shares))}
 }
 
 // Propose returns the producer's round 0 signature of header.
@@ -37,7 +37,7 @@ func (n *Network) Vote(sealed *protocol.SealedHeader, set protocol.ListSet, draw
 
 // Certify returns a correctly signed certificate of the draw 0 signers and the backups, whether or not they are quorums.
 func (n *Network) Certify(sealed *protocol.SealedHeader, set protocol.ListSet, signers []uint32, backups ...protocol.Backup) *protocol.Certificate {
-	scheme, committees := n.Chain.Scheme, n.Chain.NewCommittees(sealed.Seed())
+	scheme, committees := n.Chain.GetGenesisEpoch().Scheme, n.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed())
 	points := []protocol.Point{requireValue(scheme.DecodeSignature(n.Vote(sealed, set, 0, signers).Signature))}
 	for _, backup := range backups {
 		var checkers []uint32
@@ -67,7 +67,7 @@ func (n *Network) SignQuorum(message []byte, signers []uint32) protocol.QuorumSi
 }
 
 func (n *Network) newPoolBitmap(signers []uint32) protocol.Bitmap {
-	bitmap := protocol.NewBitmap(int(n.Chain.CheckerCount))
+	bitmap := protocol.NewBitmap(int(n.Chain.GetGenesisEpoch().CheckerCount))
 	for _, checker := range signers {
 		bitmap.Set(checker)
 	}

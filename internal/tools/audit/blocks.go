@@ -103,7 +103,7 @@ func (a *auditor) verifyBlock(header *protocol.Header, block *protocol.Block) (*
 	parallel.Run(runtime.GOMAXPROCS(0), len(errs), func(batch int) {
 		start := batch * signatureBatchSize
 		transfers := block.Transfers[start:min(start+signatureBatchSize, len(ids))]
-		_, transferErrs := a.Chain.VerifyTransfers(transfers)
+		_, transferErrs := a.Chain.GetEpoch(header.Number).VerifyTransfers(transfers)
 		for index, err := range transferErrs {
 			fetched.keys[start+index] = accountKeys{transfers[index].Sender.Address().TrieKey(), transfers[index].Recipient.TrieKey()}
 			if err != nil && errs[batch] == nil {

@@ -118,13 +118,13 @@ func newFollower(options *FollowOptions, findings *findingSet) *follower {
 		findings.addFinding(findingInvalidFinalBlock, checkerQuorum, f.last.Height, description)
 	}
 	f.isListNeeded = func(deadline uint64) bool {
-		return deadline+chain.CountBlocks(listArrivalWindow) > f.checkedNumber.Load()
+		return deadline+chain.GetLatestEpoch().CountBlocks(listArrivalWindow) > f.checkedNumber.Load()
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_audit_checked_number", Help: "The last block that the audit has checked."},
 		func() float64 { return float64(f.checkedNumber.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_audit_lag_seconds", Help: "The final blocks that are not checked yet, times the block interval."},
 		func() float64 {
-			return max(float64(f.getLatestNumber())-float64(f.checkedNumber.Load()), 0) * chain.BlockInterval().Seconds()
+			return max(float64(f.getLatestNumber())-float64(f.checkedNumber.Load()), 0) * chain.GetLatestEpoch().BlockInterval().Seconds()
 		})
 	return f
 }

@@ -91,7 +91,7 @@ func (s *findingSet) addEvidence(evidence *protocol.Evidence) {
 		culprits = append(culprits, producerQuorum)
 	}
 	for _, checker := range evidence.GuiltyCheckers() {
-		culprits = append(culprits, s.chain.Hosts[s.chain.FindHost(checker)].Name)
+		culprits = append(culprits, s.chain.GetGenesisEpoch().Hosts[s.chain.GetGenesisEpoch().FindHost(checker)].Name)
 	}
 	for _, culprit := range slices.Compact(culprits) {
 		s.addFinding(evidence.Kind.String(), culprit, height, fmt.Sprintf("/v1/evidence has two signatures at height %d", height))
@@ -102,7 +102,7 @@ func (s *findingSet) addEvidence(evidence *protocol.Evidence) {
 func (s *findingSet) addFraudProof(proof *protocol.FraudProof, fraud *protocol.FraudError) {
 	kind, culprit := findingInvalidSeal, producerQuorum
 	if !proof.IsSealed {
-		kind, culprit = findingInvalidProposal, s.chain.Producers[proof.Proposer.Producer].Name
+		kind, culprit = findingInvalidProposal, s.chain.GetEpoch(proof.Header.Number).Producers[proof.Proposer.Producer].Name
 	}
 	s.addFinding(kind, culprit, proof.Header.Height, fmt.Sprintf("/v1/fraud-proofs has a proof at height %d: %v", proof.Header.Height, fraud))
 }

@@ -75,7 +75,7 @@ func (t *listTracker) addBlock(block *fetchedBlock) {
 		t.occurrences[id].addResult(number, block.Results[index])
 	}
 	t.latest, t.blockIDs = block.Header, append(t.blockIDs, block.ids)
-	if uint64(len(t.blockIDs)) > getListSpan(t.chain)+t.chain.CountBlocks(listArrivalWindow) {
+	if uint64(len(t.blockIDs)) > getListSpan(t.chain)+t.chain.GetLatestEpoch().CountBlocks(listArrivalWindow) {
 		for _, id := range t.blockIDs[0] {
 			if found := t.occurrences[id]; found != nil && slices.Max(append([]uint64{found.number}, found.skippedNumbers...)) <= t.getFirstNumber() {
 				delete(t.occurrences, id)
@@ -93,7 +93,7 @@ func (t *listTracker) addBlock(block *fetchedBlock) {
 
 // getListSpan returns a bound on the blocks from a list's first number to its deadline.
 func getListSpan(chain *protocol.Chain) uint64 {
-	return chain.GetListWindow() + protocol.ListDeadlineOffset
+	return chain.GetLatestEpoch().GetListWindow() + protocol.ListDeadlineOffset
 }
 
 func (t *listTracker) getFirstNumber() uint64 { return t.latest.Number + 1 - uint64(len(t.blockIDs)) }

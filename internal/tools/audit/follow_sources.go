@@ -144,13 +144,13 @@ func (s *sourceSet) readParticipation(ctx context.Context) *api.Participation {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		view, err := endpoint.GetParticipation(requestContext)
 		cancel()
-		if err != nil || len(view.Hosts) != len(s.Chain.Hosts) || len(view.Producers) != len(s.Chain.Producers) {
+		if err != nil || len(view.Hosts) != len(s.Chain.GetLatestEpoch().Hosts) || len(view.Producers) != len(s.Chain.GetLatestEpoch().Producers) {
 			continue
 		}
-		for index, host := range s.Chain.Hosts {
+		for index, host := range s.Chain.GetLatestEpoch().Hosts {
 			view.Hosts[index].Name = host.Name
 		}
-		for index, producer := range s.Chain.Producers {
+		for index, producer := range s.Chain.GetLatestEpoch().Producers {
 			view.Producers[index].Name = producer.Name
 		}
 		return view

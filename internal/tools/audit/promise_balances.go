@@ -17,7 +17,7 @@ func (a *auditor) checkBalances(balances []*history.Balance) {
 func (a *auditor) groupBalances(number uint64) (byBucket map[uint32][]*history.Balance, afterBlock []*history.Balance) {
 	byBucket = map[uint32][]*history.Balance{}
 	for _, read := range a.history.balances[number] {
-		if read.AfterBucket == nil || *read.AfterBucket >= a.Chain.BucketCount || number == 0 {
+		if read.AfterBucket == nil || *read.AfterBucket >= a.Chain.GetEpoch(number).BucketCount || number == 0 {
 			afterBlock = append(afterBlock, read)
 		} else {
 			byBucket[*read.AfterBucket] = append(byBucket[*read.AfterBucket], read)

@@ -24,12 +24,12 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 	header, number := &block.Header, block.Header.Number
 	a.report.check(PromiseValidBlocks, block.statelessErr == nil, "number %d: %v", number, block.statelessErr)
 	// The API serves no unconfirmed list, so the listed prefix is known only by its largest length.
-	maxListedCount := a.Chain.GetListSetLimit() * a.Chain.GetListLengthLimit()
+	maxListedCount := a.Chain.GetEpoch(number).GetListSetLimit() * a.Chain.GetEpoch(number).GetListLengthLimit()
 	if header.ResolvedListsHash == protocol.ListSet(nil).Hash() {
 		maxListedCount = 0
 	}
-	a.report.check(PromiseValidBlocks, len(block.Transfers) <= maxListedCount+int(a.Chain.MaxBlockTransactions),
-		"number %d has %d transactions, max_block_transactions is %d", number, len(block.Transfers), a.Chain.MaxBlockTransactions)
+	a.report.check(PromiseValidBlocks, len(block.Transfers) <= maxListedCount+int(a.Chain.GetEpoch(number).MaxBlockTransactions),
+		"number %d has %d transactions, max_block_transactions is %d", number, len(block.Transfers), a.Chain.GetEpoch(number).MaxBlockTransactions)
 	balancesByBucket, balancesAfterBlock := a.groupBalances(number)
 	index := 0
 	for bucket, descriptor := range block.Descriptors {

@@ -100,7 +100,7 @@ func (a *auditor) checkVotes(ctx context.Context) error {
 
 // listSigners returns the checkers of a verified certificate, possibly with repeats.
 func (a *auditor) listSigners(certificate *protocol.Certificate) []uint32 {
-	signers, committees := certificate.Signers.Indexes(), a.Chain.NewCommittees(certificate.SealedHeader().Seed())
+	signers, committees := certificate.Signers.Indexes(), a.Chain.GetEpoch(certificate.Header.Number).NewCommittees(certificate.SealedHeader().Seed())
 	for _, backup := range certificate.Backups {
 		committee := committees.Draw(backup.Draw).Committee(backup.Bucket)
 		for _, position := range backup.Signers.Indexes() {
@@ -141,7 +141,7 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 		var void protocol.VoidCertificate
 		if protocol.Decode(served.VoidCertificate, &void) == nil && void.Height == height {
 			statements.add(signedHeader{void.HeaderHash, a.Chain.NewInstanceID(height, void.ParentHash)}, string(served.VoidCertificate),
-				statement{void.Quorum.Signers.Indexes(), func() error { return a.Chain.VerifyVoidCertificate(&void) }})
+				statement{void.Quorum.Signers.Indexes(), func() error { return a.Chain.GetGenesisEpoch().VerifyVoidCertificate(&void) }})
 		}
 		for _, block := range served.Blocks {
 			var sealed protocol.SealedHeader
@@ -155,7 +155,7 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 					isServed.Store(true)
 					// The key includes the header and seal, so that a node cannot hide a vote by serving it under wrong ones first.
 					statements.add(header, string(block.SealedHeader)+string(encoded.Vote),
-						statement{vote.Checkers, func() error { return a.Chain.VerifyVote(&sealed, &vote) }})
+						statement{vote.Checkers, func() error { return a.Chain.GetGenesisEpoch().VerifyVote(&sealed, &vote) }})
 				}
 			}
 		}
@@ -167,7 +167,7 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 // and are verified only then. Producers serve votes as received, so an invalid one is no violation.
 func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]statement) {
 	// signedIndexes holds 1 plus the index of a header that the checker signed, or 0.
-	signedIndexes, isDouble := make([]int, a.Chain.CheckerCount), protocol.NewBitmap(int(a.Chain.CheckerCount))
+	signedIndexes, isDouble := make([]int, a.Chain.GetGenesisEpoch().CheckerCount), protocol.NewBitmap(int(a.Chain.GetGenesisEpoch().CheckerCount))
 	signerCount, hasDoubleSeal, isSealed := 0, false, map[protocol.InstanceID]bool{}
 	for headerIndex, header := range slices.Collect(maps.Keys(byHeader)) {
 		statements := byHeader[header]
@@ -181,7 +181,7 @@ func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]s
 		for index, statement := range statements {
 			for _, checker := range statement.checkers {
 				switch {
-				case !isValid[index] || checker >= a.Chain.CheckerCount:
+				case !isValid[index] || checker >= a.Chain.GetGenesisEpoch().CheckerCount:
 				case signedIndexes[checker] == 0:
 					signedIndexes[checker], signerCount = headerIndex+1, signerCount+1
 				case signedIndexes[checker] != headerIndex+1:
@@ -195,10 +195,10 @@ func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]s
 		a.report.update(func() { a.report.DoubleSealHeights = append(a.report.DoubleSealHeights, height) })
 	}
 	for _, checker := range isDouble.Indexes() {
-		if host := a.Chain.FindHost(checker); slices.Contains(a.DishonestHosts, host) {
+		if host := a.Chain.GetGenesisEpoch().FindHost(checker); slices.Contains(a.DishonestHosts, host) {
 			a.report.update(func() { a.report.DishonestDoubleVoteCount++ })
 		} else {
-			a.report.addViolation(PromiseNoDoubleVote, "checker %d of host %q signed two headers at height %d", checker, a.Chain.Hosts[host].Name, height)
+			a.report.addViolation(PromiseNoDoubleVote, "checker %d of host %q signed two headers at height %d", checker, a.Chain.GetGenesisEpoch().Hosts[host].Name, height)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (r *runner) waitUntilReady(ctx context.Context) error {
 		knownNodes := slices.Concat(r.nodes.listNodes(api.RoleProducer), r.nodes.listNodes(api.RoleChecker), r.nodes.listNodes(api.RoleGateway))
 		gatewayCount, healthyGatewayCount := r.countPhoneGateways()
 		isComplete := healthyCount == producerCount && healthyGatewayCount == gatewayCount && len(knownNodes) == len(r.Endpoints)
-		hasQuorum := healthyCount > 0 && healthyCount >= min(r.Chain.ProducerQuorum(), producerCount)
+		hasQuorum := healthyCount > 0 && healthyCount >= min(r.Chain.GetLatestEpoch().ProducerQuorum(), producerCount)
 		hasGateway := gatewayCount == 0 || healthyGatewayCount > 0
 		number := r.verifier.GetLatestCertificate().Header.Number
 		if hasQuorum && hasGateway && number > 0 && (isComplete || time.Since(startTime) > discoveryGracePeriod) {
@@ -79,7 +79,7 @@ func computeDrainTimeout(blockInterval time.Duration) time.Duration {
 // would take the nonces of this run. It stops early if their count rises, which means that another client is active.
 // The count is only a hint: a false one delays the run or causes refusals, and never a wrong result.
 func (r *runner) waitForPendingTransfers(ctx context.Context) {
-	deadline := time.Now().Add(min(computeDrainTimeout(r.Chain.BlockInterval()), r.ReadyTimeout))
+	deadline := time.Now().Add(min(computeDrainTimeout(r.Chain.GetLatestEpoch().BlockInterval()), r.ReadyTimeout))
 	var progressTime time.Time
 	previousCounts := map[*node]float64{}
 	for ; time.Now().Before(deadline) && ctx.Err() == nil; timing.Sleep(ctx, 2*statusInterval) {

@@ -82,7 +82,7 @@ func signTransfer(chain *protocol.Chain, planned *plannedTransfer, nonces nonceT
 	recipient, key := keys.getKey(planned.recipient).PublicKey().Address(), keys.getKey(planned.sender)
 	// The transfers never expire, because they are signed before the start time is known.
 	transfer := protocol.Transfer{
-		Recipient: recipient, Amount: planned.amount, Fee: chain.MinFee, Nonce: nonces[key.PublicKey()] + planned.sequence, Expiry: math.MaxUint64,
+		Recipient: recipient, Amount: planned.amount, Fee: chain.GetLatestEpoch().MinFee, Nonce: nonces[key.PublicKey()] + planned.sequence, Expiry: math.MaxUint64,
 	}
 	id := transfer.Sign(chain.ID, key)
 	return signedTransfer{

@@ -71,7 +71,7 @@ func locateAccountsFile(chain *protocol.Chain, genesisPath string) string {
 
 func findHostIndexes(chain *protocol.Chain, names []string) (indexes []int, err error) {
 	for _, name := range names {
-		index := slices.IndexFunc(chain.Hosts, func(host protocol.Host) bool { return host.Name == name })
+		index := slices.IndexFunc(chain.GetGenesisEpoch().Hosts, func(host protocol.Host) bool { return host.Name == name })
 		if index < 0 {
 			return nil, fmt.Errorf("--dishonest-hosts: the genesis has no host named %q", name)
 		}

@@ -33,7 +33,7 @@ Only a min_fee of 0 becomes the default.`,
 		if err != nil {
 			return err
 		}
-		if builder.inputs.Parameters, err = overrideParameters(predecessor.Parameters, command.Flags()); err != nil {
+		if builder.inputs.Parameters, err = overrideParameters(predecessor.GetLatestEpoch().Parameters, command.Flags()); err != nil {
 			return err
 		}
 		return builder.writeGenesis(func() (*genesis.Accounts, error) {

@@ -50,7 +50,7 @@ func (n *Network) waitForFinality(ctx context.Context, httpClient *http.Client, 
 			}
 		}
 		if !isStartNumberKnown {
-			startNumber, isStartNumberKnown = highestNumber, countReady(statuses[:len(n.Chain.Producers)]) >= n.Chain.ProducerQuorum()
+			startNumber, isStartNumberKnown = highestNumber, countReady(statuses[:len(n.Chain.GetGenesisEpoch().Producers)]) >= n.Chain.GetGenesisEpoch().ProducerQuorum()
 		} else if highestNumber > startNumber && finalTime.IsZero() {
 			finalTime = time.Now()
 		}

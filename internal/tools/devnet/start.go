@@ -74,7 +74,7 @@ func (n *Network) launch(ctx context.Context) error {
 	if err := n.configureNodes(); err != nil {
 		return err
 	}
-	n.options.ReportProgress("starting %d producers, %d hosts and %d gateways", len(n.Chain.Producers), len(n.Chain.Hosts), len(n.manifest.Nodes)-len(n.Chain.Producers)-len(n.Chain.Hosts))
+	n.options.ReportProgress("starting %d producers, %d hosts and %d gateways", len(n.Chain.GetGenesisEpoch().Producers), len(n.Chain.GetGenesisEpoch().Hosts), len(n.manifest.Nodes)-len(n.Chain.GetGenesisEpoch().Producers)-len(n.Chain.GetGenesisEpoch().Hosts))
 	n.children = make([]*child, len(n.manifest.Nodes))
 	for index := range n.children {
 		if err := n.StartNode(index); err != nil {
@@ -137,7 +137,7 @@ func (n *Network) configureNodes() error {
 	}
 	for index, name := range slices.Concat(memberNames, gatewayNames) {
 		node := Node{Name: name, Role: api.RoleChecker, IsLeaf: genesis.IsLeafName(name), LogFile: filepath.Join(n.options.Directory, name, "node.log")}
-		if index < len(n.Chain.Producers) {
+		if index < len(n.Chain.GetGenesisEpoch().Producers) {
 			node.Role = api.RoleProducer
 		} else if index >= len(memberNames) {
 			node.Role = api.RoleGateway

@@ -52,7 +52,7 @@ func LoadMembers(directory string) (*Members, error) {
 func (m *Members) ListNodes() []membership.Member {
 	var file protocol.Genesis
 	m.fillGenesis(&file)
-	return membership.ListGenesisMembers(&protocol.Chain{Spec: file.Spec, Hosts: file.Hosts})
+	return membership.ListGenesisMembers(protocol.NewChain(file.Spec, file.Hosts, nil))
 }
 
 // fillGenesis sets every field of genesis that the members determine.

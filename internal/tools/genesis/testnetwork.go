@@ -32,8 +32,8 @@ func IsLeafName(name string) bool { return strings.HasPrefix(name, leafNamePrefi
 
 // GetSize returns the size with which GenerateTestNetwork generated chain.
 func GetSize(chain *protocol.Chain) Size {
-	size := Size{ProducerCount: len(chain.Producers), AccountCount: chain.AccountCount, Parameters: chain.Parameters}
-	for _, host := range chain.Hosts {
+	size := Size{ProducerCount: len(chain.GetGenesisEpoch().Producers), AccountCount: chain.AccountCount, Parameters: chain.GetGenesisEpoch().Parameters}
+	for _, host := range chain.GetGenesisEpoch().Hosts {
 		if IsLeafName(host.Name) {
 			size.LeafHostCount++
 		} else {

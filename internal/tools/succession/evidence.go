@@ -57,10 +57,10 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 	if e.HasOwnAlarm {
 		return fmt.Errorf("%w: this operator's node has an alarm, so too much stake is dishonest for stop statements to exclude one", ErrUnproven)
 	}
-	if stoppedCount >= e.Chain.PoolQuorum() {
+	if stoppedCount >= e.Chain.GetGenesisEpoch().PoolQuorum() {
 		return nil
 	}
-	err := fmt.Errorf("%w: stop statements of %d checkers end at number %d or earlier, and %d are needed", ErrUnproven, stoppedCount, start.Number, e.Chain.PoolQuorum())
+	err := fmt.Errorf("%w: stop statements of %d checkers end at number %d or earlier, and %d are needed", ErrUnproven, stoppedCount, start.Number, e.Chain.GetGenesisEpoch().PoolQuorum())
 	if highestNumber > start.Number {
 		err = fmt.Errorf("%w; others allow votes up to number %d, so let the old chain finish those blocks if it can", err, highestNumber)
 	}

@@ -10,8 +10,7 @@ import (
 )
 
 func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
-	chain := &protocol.Chain{Hosts: []protocol.Host{{CheckerCount: 60}, {CheckerCount: 6}, {CheckerCount: 1}, {CheckerCount: 33}}}
-	chain.CheckerCount = 100
+	chain := protocol.NewChain(protocol.Spec{Parameters: protocol.Parameters{CheckerCount: 100}}, []protocol.Host{{CheckerCount: 60}, {CheckerCount: 6}, {CheckerCount: 1}, {CheckerCount: 33}}, nil)
 	earlier, start, fork, later := &protocol.Header{Number: 4}, &protocol.Header{Number: 5}, &protocol.Header{Number: 5, Height: 6}, &protocol.Header{Number: 6}
 	type statements = []*VerifiedStatement
 	a, b, c, d := &chain.Hosts[0], &chain.Hosts[1], &chain.Hosts[2], &chain.Hosts[3]
@@ -42,7 +41,7 @@ func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
 }
 
 func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
-	chain, start := &protocol.Chain{Hosts: []protocol.Host{{CheckerCount: 1}}}, &protocol.Header{Number: 5}
+	chain, start := protocol.NewChain(protocol.Spec{}, []protocol.Host{{CheckerCount: 1}}, nil), &protocol.Header{Number: 5}
 	child := &protocol.Header{Number: 6, ParentHash: start.Hash()}
 	grandchild := &protocol.Header{Number: 7, ParentHash: child.Hash()}
 	sibling := &protocol.Header{Number: 6, Height: 1, ParentHash: start.Hash()}
@@ -55,7 +54,7 @@ func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
 }
 
 func TestOnlyDescendantsOfTheInvalidBlockMayBeReverted(t *testing.T) {
-	chain, start := &protocol.Chain{Hosts: []protocol.Host{{CheckerCount: 1}}}, &protocol.Header{Number: 5}
+	chain, start := protocol.NewChain(protocol.Spec{}, []protocol.Host{{CheckerCount: 1}}, nil), &protocol.Header{Number: 5}
 	newChild := func(parent *protocol.Header, height uint64) *protocol.Header {
 		return &protocol.Header{Number: parent.Number + 1, Height: height, ParentHash: parent.Hash()}
 	}

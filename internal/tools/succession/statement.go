@@ -47,13 +47,13 @@ type VerifiedStatement struct {
 // SignStatement signs with all checkers of host. The caller has made lastNumber durable in the signing record.
 func SignStatement(chain *protocol.Chain, host int, keys protocol.CheckerKeys, lastNumber uint64, latest *protocol.Certificate, recentHeaders ...*protocol.Header) *Statement {
 	group := buildSignerGroup(chain, host, lastNumber, &latest.Header)
-	return &Statement{statementFormat, chain.ID, chain.Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers), encodeHeaders(recentHeaders)}
+	return &Statement{statementFormat, chain.ID, chain.GetGenesisEpoch().Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers), encodeHeaders(recentHeaders)}
 }
 
 func buildSignerGroup(chain *protocol.Chain, host int, lastNumber uint64, final *protocol.Header) protocol.SignerGroup {
 	finalHash := final.Hash()
 	group := protocol.SignerGroup{Message: protocol.BuildMessage("stop", chain.ID, binary.BigEndian.AppendUint64(nil, lastNumber), finalHash[:])}
-	for checker, end := chain.CheckerRange(host); checker < end; checker++ {
+	for checker, end := chain.GetGenesisEpoch().CheckerRange(host); checker < end; checker++ {
 		group.Checkers = append(group.Checkers, checker)
 	}
 	return group
@@ -88,17 +88,17 @@ func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, erro
 	if err := durablefile.ReadJSON(path, statementFormat, &statement, statementFormat1); err != nil {
 		return nil, err
 	}
-	host := slices.IndexFunc(chain.Hosts, func(host protocol.Host) bool { return host.Name == statement.HostName })
+	host := slices.IndexFunc(chain.GetGenesisEpoch().Hosts, func(host protocol.Host) bool { return host.Name == statement.HostName })
 	if statement.ChainID != chain.ID || host < 0 {
 		return nil, fmt.Errorf("%s is from host %.64q of chain %s, expected a host of chain %s", path, statement.HostName, statement.ChainID, chain.ID)
 	}
 	var latest protocol.Certificate
 	headers, err := decodeHeaders(statement.RecentHeaders)
 	if err = cmp.Or(err, protocol.Decode(statement.Certificate, &latest)); err == nil {
-		err = cmp.Or(chain.VerifyCertificate(&latest), chain.VerifyCheckerSignature(statement.Signature, buildSignerGroup(chain, host, statement.LastNumber, &latest.Header)))
+		err = cmp.Or(chain.VerifyCertificate(&latest), chain.GetGenesisEpoch().VerifyCheckerSignature(statement.Signature, buildSignerGroup(chain, host, statement.LastNumber, &latest.Header)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &VerifiedStatement{&chain.Hosts[host], statement.LastNumber, &latest.Header, headers}, nil
+	return &VerifiedStatement{&chain.GetGenesisEpoch().Hosts[host], statement.LastNumber, &latest.Header, headers}, nil
 }

@@ -78,8 +78,8 @@ func NewReceiptView(chain *protocol.Chain, receipt *client.Receipt) (*ReceiptVie
 		return nil, fmt.Errorf("transfer %s is %s in number %d, but its signers cannot be counted: %w", receipt.ID, receipt.Proof.Result, receipt.Certificate.Header.Number, err)
 	}
 	view := &ReceiptView{
-		TransactionView: NewTransactionView(receipt), PoolSignerCount: tally.PoolSignerCount, CheckerCount: int(chain.CheckerCount),
-		PoolQuorum: chain.PoolQuorum(), BucketCount: len(tally.Buckets), BackupCommittees: []CommitteeView{},
+		TransactionView: NewTransactionView(receipt), PoolSignerCount: tally.PoolSignerCount, CheckerCount: int(chain.GetEpoch(receipt.Certificate.Header.Number).CheckerCount),
+		PoolQuorum: chain.GetEpoch(receipt.Certificate.Header.Number).PoolQuorum(), BucketCount: len(tally.Buckets), BackupCommittees: []CommitteeView{},
 	}
 	for bucket, counted := range tally.Buckets {
 		committee := CommitteeView{uint32(bucket), counted.Draw, counted.SignerCount, counted.CommitteeSize, protocol.Quorum(counted.CommitteeSize)}
