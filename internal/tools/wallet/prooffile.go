@@ -33,7 +33,7 @@ func ParseReceiptFile(content []byte) ([]byte, error) {
 	if isCanonical(content) {
 		return trimLineEnding(content, &protocol.Receipt{}), nil
 	}
-	if encoded, err := base64.StdEncoding.DecodeString(string(bytes.TrimSpace(durablefile.DecodeText(content)))); err == nil && isCanonical(encoded) {
+	if encoded, err := base64.StdEncoding.DecodeString(string(bytes.Join(bytes.Fields(durablefile.DecodeText(content)), nil))); err == nil && isCanonical(encoded) {
 		return encoded, nil
 	}
 	var object struct {

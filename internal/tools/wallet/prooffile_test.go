@@ -19,7 +19,7 @@ func TestProofFilesWithoutAProofAreRefused(t *testing.T) {
 }
 
 func TestReceiptFileMayBeWrappedBase64(t *testing.T) {
-	if encoded, err := wallet.ParseReceiptFile([]byte("\ufeffAQID\r\nBA== \r\n")); err != nil || !bytes.Equal(encoded, []byte{1, 2, 3, 4}) {
+	if encoded, err := wallet.ParseReceiptFile([]byte("\ufeff  AQID \r\n\t\u00a0BA== \r\n")); err != nil || !bytes.Equal(encoded, []byte{1, 2, 3, 4}) {
 		t.Fatalf("the receipt is %v, expected the bytes 1 to 4: %v", encoded, err)
 	}
 }
