@@ -37,8 +37,6 @@ type Status struct {
 	GoingFee *uint64 `json:"going_fee,omitempty,string" doc:"The lowest fee that is ahead of any congestion at this producer."`
 	// GoingFeeHops is 0 except on a gateway.
 	GoingFeeHops int `json:"going_fee_hops,omitempty" doc:"On a gateway, the count of gateways that going_fee has passed since a producer stated it, this one included."`
-	// ConfirmationAgeMS is nil except on a gateway whose head has a confirmation.
-	ConfirmationAgeMS *uint32 `json:"confirmation_age_ms,omitempty" doc:"On a gateway, the milliseconds since a producer or hosts confirmed final_number as the latest. Absent without a recent confirmation, and while the gateway refuses reads."`
 }
 
 // GoingFeeHeader repeats Status.GoingFee in every response of a producer.

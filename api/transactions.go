@@ -42,6 +42,7 @@ type TransactionList struct {
 	FirstNumber  uint64              `json:"first_number,omitempty" doc:"The oldest block that this page of an account's transactions and its next pages cover. 1 is the whole chain."`
 	LastNumber   uint64              `json:"last_number,omitempty" doc:"The newest block that this page and its next pages cover. Only a first page with the parameter after has it."`
 	AccountProof []byte              `json:"account_proof,omitempty" doc:"An encoded proof of the account after the block last_number, whose certificate is in certificates."`
+	IsStale      bool                `json:"stale,omitempty" doc:"The node's latest block is too old, and only allow_stale made it answer."`
 }
 
 // Transaction answers GET /v1/transactions/{id}.
@@ -61,6 +62,7 @@ type Account struct {
 	Number      uint64           `json:"number"`
 	Certificate []byte           `json:"certificate"`
 	Proof       []byte           `json:"proof" doc:"An encoded account proof."`
+	IsStale     bool             `json:"stale,omitempty" doc:"The node's latest block is too old, and only allow_stale made it answer."`
 }
 
 // InclusionRequest is the body of POST /v1/inclusion-lists.

@@ -48,7 +48,7 @@ type nonceState struct {
 
 // preparation is the outcome of prepareToSign.
 type preparation struct {
-	// isNonceAssumed is set if no read of the account directly preceded the signature.
+	// isNonceAssumed is set if no current read of the account directly preceded the signature.
 	isNonceAssumed bool
 	// refusal is set if the read failed at every producer, other than by a timeout or an older block.
 	refusal error
@@ -76,6 +76,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 		defer cancel()
 		account, readError := c.requestAccount(readContext, s.address)
 		if readError == nil {
+			prepared.isNonceAssumed = account.isStale
 			s.observeAccount(account)
 			_ = s.scanHistory(readContext, false) // another device may have used the nonce of an open payment
 			s.mutex.Lock()

@@ -23,6 +23,8 @@ type PaymentPage struct {
 	FirstNumber uint64
 	// HasPredecessor reports that the chain is a successor, whose history lacks the transactions before its genesis.
 	HasPredecessor bool
+	// IsStale reports that the endpoint's latest block is old, as in a halt, so the first page may lack later transactions.
+	IsStale bool
 }
 
 // IsTruncated reports whether this is the last page although older transactions may exist.
@@ -34,13 +36,27 @@ func (p *PaymentPage) IsTruncated() bool {
 // Each element is proved, but no proof shows that an endpoint left none out: GetStatement has such a proof.
 // The page IsTruncated only if no producer that answers has an older history, or on a successor chain.
 func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
-	getCoverage := func(page *PaymentPage) uint64 { return math.MaxUint64 - page.FirstNumber }
-	page, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, getCoverage, func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
-		page, err := c.readPaymentPage(ctx, endpoint, address, cursor, cmp.Or(limit, defaultPageSize))
-		if err == nil && page.IsTruncated() {
-			err = fmt.Errorf("%s: its history starts at number %d", endpoint.URL, page.FirstNumber)
+	limit = cmp.Or(limit, defaultPageSize)
+	getCoverage := func(page *PaymentPage) uint64 {
+		if page.IsStale {
+			return math.MaxInt64 - min(page.FirstNumber, math.MaxInt64)
 		}
-		return page, err
+		return math.MaxUint64 - page.FirstNumber
+	}
+	page, err := requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer, getCoverage, func(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
+		list, err := endpoint.ListAccountTransactionsAllowingStale(ctx, address, cursor, limit)
+		if err != nil {
+			return nil, err
+		}
+		page, err := c.verifyPaymentPage(list, address, limit)
+		switch {
+		case err != nil:
+		case page.IsStale:
+			err = ErrHalted
+		case page.IsTruncated():
+			err = fmt.Errorf("its history starts at number %d", page.FirstNumber)
+		}
+		return page, endpoint.wrapError(err)
 	})
 	if page != nil && ctx.Err() == nil {
 		page.HasPredecessor = c.hasPredecessor()
@@ -49,6 +65,7 @@ func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cur
 	return nil, cmp.Or(err, ctx.Err())
 }
 
+// readPaymentPage never returns a stale page, because the search for a nonce's transfer concludes from what a page lacks.
 func (c *Client) readPaymentPage(ctx context.Context, endpoint *Endpoint, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
 	list, err := endpoint.ListAccountTransactions(ctx, address, cursor, limit)
 	if err != nil {
@@ -69,7 +86,7 @@ func (c *Client) verifyPaymentPage(list *api.TransactionList, address protocol.A
 	if err != nil {
 		return nil, err
 	}
-	return &PaymentPage{Receipts: receipts, NextCursor: list.NextCursor, FirstNumber: list.FirstNumber}, nil
+	return &PaymentPage{Receipts: receipts, NextCursor: list.NextCursor, FirstNumber: list.FirstNumber, IsStale: list.IsStale}, nil
 }
 
 // checkPaymentPage checks that each receipt involves address, and that positions strictly fall, so that none repeats.

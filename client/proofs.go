@@ -37,6 +37,8 @@ type Account struct {
 	// Certificate is shared and immutable.
 	Certificate *protocol.Certificate
 	Proof       protocol.AccountProof
+	// isStale is the endpoint's claim that the block is too old.
+	isStale bool
 }
 
 // GetCompleteNumber returns the last block whose transactions the state reflects in full.

@@ -19,7 +19,7 @@ const olderRetryCount = 4
 var ErrOlderBlock = errors.New("the answer is older than the latest verified block")
 
 // GetAccount returns the account's state at a block that is recent, and not older than any block that the client
-// has verified. If the block's timestamp disagrees with the local clock, it waits for the next block. If none comes
+// has verified. If the block is old on the local clock or the endpoint's, it waits for the next block. If none comes
 // within Config.HaltTimeout, or ctx ends first, it returns the state together with an error that wraps ErrHalted.
 // If the new blocks are old too, it returns the state together with an error that wraps ErrOldTimestamp.
 func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Account, error) {
@@ -41,7 +41,7 @@ func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Acc
 // readAdvancingAccount is GetAccount for a block of any age, provided that the endpoints serve new ones.
 func (c *Client) readAdvancingAccount(ctx context.Context, address protocol.Address) (*Account, error) {
 	account, err := c.requestAccount(ctx, address)
-	if err != nil || c.isRecent(account.Certificate.Header.TimestampMS) {
+	if err != nil || c.isCurrent(account) {
 		return account, err
 	}
 	if c.waitForProgress(ctx) {
@@ -54,12 +54,28 @@ func (c *Client) readAdvancingAccount(ctx context.Context, address protocol.Addr
 	return account, errors.Join(fmt.Errorf("%w: number %d has been the latest for at least %s", ErrHalted, c.getLatestNumber(), duration), ctx.Err())
 }
 
-// requestAccount returns the first recent state that a producer proves, or else the newest.
+// isCurrent reports whether the account's block is recent on the clocks of both the client and the endpoint.
+func (c *Client) isCurrent(account *Account) bool {
+	return !account.isStale && c.isRecent(account.Certificate.Header.TimestampMS)
+}
+
+// requestAccount returns the first current state that a producer proves, or else the newest.
 func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (*Account, error) {
 	if err := c.saveProgress(); err != nil { // another process may have seen a later block
 		return nil, err
 	}
-	minimumNumber := c.getLatestNumber()
+	account, err := c.requestAccountFrom(ctx, address, c.getLatestNumber())
+	if err != nil || !account.isStale {
+		return account, err
+	}
+	// Every producer may be cut off, while hosts know a later block.
+	if _, _ = c.RefreshLatestCertificate(ctx); c.getLatestNumber() == account.GetCompleteNumber() {
+		return account, nil
+	}
+	return c.requestAccountFrom(ctx, address, c.getLatestNumber())
+}
+
+func (c *Client) requestAccountFrom(ctx context.Context, address protocol.Address, minimumNumber uint64) (*Account, error) {
 	return retryWhileBehind(ctx, func() (*Account, error) {
 		return requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, (*Account).GetCompleteNumber,
 			func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
@@ -68,7 +84,7 @@ func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (
 				case err != nil:
 				case account.Proof.IsAfterBucket:
 					return nil, endpoint.wrapError(fmt.Errorf("the proof is of the state after bucket %d, expected the state after a block", account.Proof.Bucket))
-				case !c.isRecent(account.Certificate.Header.TimestampMS):
+				case !c.isCurrent(account):
 					err = ErrHalted
 				}
 				return account, err
@@ -94,7 +110,7 @@ func retryWhileBehind[T any](ctx context.Context, request func() (*T, error)) (*
 
 // readAccount returns one endpoint's verified state of address, which reflects at least the block minimumNumber.
 func (c *Client) readAccount(ctx context.Context, endpoint *Endpoint, address protocol.Address, minimumNumber uint64) (*Account, error) {
-	answer, err := endpoint.GetAccount(ctx, address)
+	answer, err := endpoint.GetAccountAllowingStale(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +121,7 @@ func (c *Client) readAccount(ctx context.Context, endpoint *Endpoint, address pr
 	if err != nil {
 		return nil, endpoint.wrapError(err)
 	}
+	account.isStale = answer.IsStale
 	return account, nil
 }
 

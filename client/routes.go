@@ -75,16 +75,27 @@ func (e *Endpoint) GetAccount(ctx context.Context, address protocol.Address) (*a
 	return requestJSON[api.Account](ctx, e, "/v1/accounts/"+address.Hex(), nil, maxItemSize)
 }
 
+// GetAccountAllowingStale is GetAccount with allow_stale, which a node also answers during a halt.
+func (e *Endpoint) GetAccountAllowingStale(ctx context.Context, address protocol.Address) (*api.Account, error) {
+	return requestJSON[api.Account](ctx, e, "/v1/accounts/"+address.Hex()+"?allow_stale=true", nil, maxItemSize)
+}
+
 // ListAccountTransactions calls GET /v1/accounts/{address}/transactions. A limit of 0 selects the server's default.
 func (e *Endpoint) ListAccountTransactions(ctx context.Context, address protocol.Address, cursor string, limit int) (*api.TransactionList, error) {
 	return requestJSON[api.TransactionList](ctx, e, "/v1/accounts/"+address.Hex()+"/transactions"+formatPageQuery(cursor, limit), nil, maxPageSize)
 }
 
-// ListAccountTransactionsAfter is ListAccountTransactions for the blocks above number. Its first page also proves the account,
+// ListAccountTransactionsAllowingStale is ListAccountTransactions with allow_stale.
+func (e *Endpoint) ListAccountTransactionsAllowingStale(ctx context.Context, address protocol.Address, cursor string, limit int) (*api.TransactionList, error) {
+	query := strings.ReplaceAll(formatPageQuery(cursor, limit), "?", "&")
+	return requestJSON[api.TransactionList](ctx, e, "/v1/accounts/"+address.Hex()+"/transactions?allow_stale=true"+query, nil, maxPageSize)
+}
+
+// ListAccountTransactionsAfter is ListAccountTransactionsAllowingStale for the blocks above number. Its first page also proves the account,
 // and a positive waitTimeout makes the server wait that long for a transaction.
 func (e *Endpoint) ListAccountTransactionsAfter(ctx context.Context, address protocol.Address, number uint64, cursor string, limit int, waitTimeout time.Duration) (*api.TransactionList, error) {
 	query := strings.ReplaceAll(formatPageQuery(cursor, limit)+formatWaitQuery(waitTimeout), "?", "&")
-	return requestJSON[api.TransactionList](ctx, e, fmt.Sprintf("/v1/accounts/%s/transactions?after=%d%s", address.Hex(), number, query), nil, maxPageSize)
+	return requestJSON[api.TransactionList](ctx, e, fmt.Sprintf("/v1/accounts/%s/transactions?after=%d&allow_stale=true%s", address.Hex(), number, query), nil, maxPageSize)
 }
 
 // GetBlock calls GET /v1/blocks/{number}?format=binary.

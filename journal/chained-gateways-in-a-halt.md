@@ -1,5 +1,7 @@
 # The third of three chained gateways refuses reads in a halt
 
+Superseded by [head-age-rule.md](head-age-rule.md).
+
 Open. An independent test of gateways saw it refuse 55% of the reads, with round trips of 300 ms. `TestKnownBugThirdChainedGatewayRefusesReadsInAHalt` reproduces it with 53% on a simulated clock.
 
 In a halt a confirmation lasts 1.5 s from the producer's answer. Each gateway adds its round trip, and the time until its next answer, which is up to 500 ms. The third one's confirmation is thus up to about 2.2 s old.

@@ -1,5 +1,7 @@
 # A new Go client may miss a halt
 
+Superseded by [head-age-rule.md](head-age-rule.md).
+
 **Found by** reading the code: `GetAccount` accepts a block that is at most half of `HaltTimeout` old on the local clock, without waiting for the next.
 
 **With a right clock that hides nothing.** A halt is `HaltTimeout` without a block, so its last block is twice too old. `TestNewClientReportsAHaltThatHasLastedHaltTimeout` shows it.

@@ -1,5 +1,7 @@
 # A node that was behind confirmed an old head
 
+Superseded by [head-age-rule.md](head-age-rule.md).
+
 ## How it showed
 
 Independent tests of the core and of gateways cut a gateway off from all but one upstream with an empty disk. It served old balances with status 200 for as long as that upstream answered.

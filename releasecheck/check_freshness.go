@@ -19,13 +19,13 @@ func checkFreshness(a *analysis, p *promiseResult) {
 		a.checkStallTimeout(reads, p)
 	}
 	for _, read := range a.Accounts {
-		if !a.Nodes[read.Node].hasLedger() {
+		if !a.Nodes[read.Node].hasLedger() || read.Number > a.lastNumber {
 			continue
 		}
-		// One side of a partition can finalize the blocks in flight, while too many producers on the other have none of them.
-		oldNumber := a.getNumberAt(read.StartMS - staleMS)
-		p.expect(read.Number+uint64(max(a.PipelineDepth, 1)) >= oldNumber || read.IsProofOnly, "%s: balance of number %d, although number %d was final %d ms earlier",
-			a.describeCall(read.Call), read.Number, oldNumber, staleMS)
+		p.require(!read.IsStale || read.AllowsStale, "%s: stale balance without allow_stale", a.describeCall(read.Call))
+		// A block's timestamp precedes its first sight, so this bound needs no tolerance.
+		ageMS := read.StartMS - a.firstSeenMS[read.Number]
+		p.expect(read.IsStale || ageMS <= a.computeMaxHeadAgeMS(), "%s: current balance of number %d, which was final %d ms earlier", a.describeCall(read.Call), read.Number, ageMS)
 		if before, after := a.findSurroundingStatuses(read.Call); before.Body.Ready && after.Body.Ready {
 			p.require(read.Number >= before.Body.FinalNumber, "%s: balance of number %d from a ready node that had reported %d",
 				a.describeCall(read.Call), read.Number, before.Body.FinalNumber)

@@ -324,5 +324,5 @@ func (f *fixture) addAccountRead(timeMS int64) {
 	}
 	value, number := f.ledger.root.getAccount(key), len(f.headers)-1
 	f.Accounts = append(f.Accounts, AccountRead{createCall(0, "account", timeMS), address, f.certificates[number], true, value.balance, value.nonce,
-		uint64(number), slices.Concat(address[:], []byte{0}, encodeBytes(slices.Concat([]byte{byte(len(packed))}, packed, data))), false})
+		uint64(number), slices.Concat(address[:], []byte{0}, encodeBytes(slices.Concat([]byte{byte(len(packed))}, packed, data))), false, false, false})
 }

@@ -51,6 +51,9 @@ func (p *Parameters) computeMaxLagMS() int64 { return int64(p.BlockIntervalMS) +
 // computeStaleMS returns the time after a block is final from which no node is ready without a later one.
 func (p *Parameters) computeStaleMS() int64 { return p.computeMaxLagMS() + p.computeStallMS() }
 
+// computeMaxHeadAgeMS returns the age of docs/http-api.md above which a read needs allow_stale.
+func (p *Parameters) computeMaxHeadAgeMS() int64 { return int64(p.BlockIntervalMS) + 3000 }
+
 // computeProgressMS returns the time in which a working quorum must make a block and a list. No promise bounds that time.
 func (p *Parameters) computeProgressMS() int64 { return 2 * p.computeStallMS() }
 

@@ -146,9 +146,10 @@ var doctoredRecords = []struct {
 		f.Statuses[len(f.Statuses)-1].Route = "GET /readyz"
 	}},
 	{"no_stale_read_as_current", "has had number 6 for 5001 ms", func(f *fixture) { f.addStatus(1, 26_002, 6) }},
-	{"no_stale_read_as_current", "although number 5 was final", func(f *fixture) {
-		f.Accounts[0].Call, f.Accounts[0].Number = createCall(3, "account", 12_100), 4-uint64(max(f.PipelineDepth, 1))
+	{"no_stale_read_as_current", "current balance of number 6, which was final 4001 ms earlier", func(f *fixture) {
+		f.Accounts[0].Call = createCall(3, "account", 25_002)
 	}},
+	{"no_stale_read_as_current", "without allow_stale", func(f *fixture) { f.Accounts[0].IsStale = true }},
 	{"errors_are_explicit", "Retry-After: false", func(f *fixture) { f.Calls[0].HasRetryAfter = false }},
 	{"errors_are_explicit", "status 500", func(f *fixture) { f.Calls[0] = Call{Status: 500, Code: "internal"} }},
 	{"errors_are_explicit", "status 202", func(f *fixture) { f.Calls[0] = Call{Status: 202, ExpectedCode: "invalid_transfer"} }},

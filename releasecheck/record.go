@@ -132,6 +132,8 @@ type AccountRead struct {
 	Proof                  []byte
 	// IsProofOnly is set if the answer has no Exists, Balance and Nonce.
 	IsProofOnly bool
+	// AllowsStale is set if the request had allow_stale, and IsStale if the answer had stale.
+	AllowsStale, IsStale bool
 }
 
 // ReportedTransfer is what a history or a light client says about one transfer. Each source sets only some fields.

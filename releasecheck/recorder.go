@@ -30,6 +30,8 @@ type recorder struct {
 	readOnlyURL string
 	// finalNumber is the highest number that any node has claimed.
 	finalNumber atomic.Uint64
+	// accountReadCount selects the reads with allow_stale.
+	accountReadCount atomic.Uint64
 
 	mutex      sync.Mutex // guards the fields below
 	record     *Record

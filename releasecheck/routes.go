@@ -95,17 +95,22 @@ func (r *recorder) fetchVotes(ctx context.Context, node int, height uint64) Call
 
 func (r *recorder) fetchAccount(ctx context.Context, node int, address Hash) (nonce uint64, ok bool) {
 	var body struct {
-		Exists             bool
+		Exists, Stale      bool
 		Balance            uint64 `json:",string"`
 		Nonce              uint64 `json:",string"`
 		Number             uint64
 		Certificate, Proof []byte
 	}
-	call, ok := r.sendRequest(ctx, request{node: node, route: "/v1/accounts/", suffix: address.String()}, &body)
+	// Every other read allows a stale answer, so that both forms meet each fault.
+	allowsStale, suffix := r.accountReadCount.Add(1)%2 == 0, address.String()
+	if allowsStale {
+		suffix += "?allow_stale=true"
+	}
+	call, ok := r.sendRequest(ctx, request{node: node, route: "/v1/accounts/", suffix: suffix}, &body)
 	if ok {
 		r.updateRecord(func(record *Record) {
 			record.Accounts = append(record.Accounts, AccountRead{call, address, r.addCertificate(call, body.Number, body.Certificate),
-				body.Exists, body.Balance, body.Nonce, body.Number, body.Proof, false})
+				body.Exists, body.Balance, body.Nonce, body.Number, body.Proof, false, allowsStale, body.Stale})
 		})
 	}
 	return body.Nonce, ok

@@ -41,6 +41,7 @@ func (r *recorder) fetchHistory(ctx context.Context, random *rand.Rand, address 
 			LastNumber   uint64 `json:"last_number"`
 			AccountProof []byte `json:"account_proof"`
 			NextCursor   string `json:"next_cursor"`
+			Stale        bool
 		}
 		call, ok := r.sendRequest(ctx, request{node: node, route: "/v1/accounts/", suffix: address.String() + "/transactions?" + query.Encode()}, &body)
 		if !ok {
@@ -56,7 +57,7 @@ func (r *recorder) fetchHistory(ctx context.Context, random *rand.Rand, address 
 			if !query.Has("cursor") {
 				read.Call, read.LastNumber = call, body.LastNumber
 				record.Accounts = append(record.Accounts, AccountRead{Call: call, Address: address, Certificate: digests[body.LastNumber],
-					Number: body.LastNumber, Proof: body.AccountProof, IsProofOnly: true})
+					Number: body.LastNumber, Proof: body.AccountProof, IsProofOnly: true, IsStale: body.Stale})
 			}
 		})
 		if body.NextCursor == "" || body.NextCursor == query.Get("cursor") {

@@ -9,7 +9,7 @@ import (
 // watchAlarms exports the gateway's own alarm, and starts to follow those of its upstreams.
 func (g *Gateway) watchAlarms() {
 	g.node.AddGauge("halted", "1 after an alarm or a storage failure has stopped the gateway.", func() float64 {
-		if strings.HasPrefix(*g.staleReason.Load(), "alarm: ") {
+		if strings.HasPrefix(*g.lagReason.Load(), "alarm: ") {
 			return 1
 		}
 		return 0

@@ -21,7 +21,6 @@ func (g *Gateway) handleCertificate(certificate *protocol.Certificate, isNewHead
 		g.Feed.Publish(&wire.Final{Certificate: *certificate})
 		g.observer.HandleCertificate(certificate)
 	}
-	// Reads must count as stale before the monitor takes the new head as the end of a pause.
 	g.publishStatus()
 	g.health.ObserveHead(&certificate.Header)
 }

@@ -38,7 +38,7 @@ const (
 	// pollInterval is the time between two requests for the latest certificate and records, which reveal a lagging feed.
 	pollInterval = 500 * time.Millisecond
 	// maxStaleDuration is how long subscribers wait on a gateway that is not current, before their watches end and they fail over.
-	maxStaleDuration = 3 * time.Second
+	maxStaleDuration = time.Second
 )
 
 var _ service.Producer = (*Gateway)(nil)
@@ -71,6 +71,7 @@ type Gateway struct {
 	tracker    *finality.Tracker
 	gossip     *gossip.Gossip
 	health     *health.Monitor
+	age        *query.AgeGuard
 	observer   *participation.Observer
 	backlog    *blocksync.Backlog
 	syncer     *blocksync.Syncer
@@ -79,13 +80,10 @@ type Gateway struct {
 	lists      *liststore.Store
 
 	isCommitting bool
-	startNumber  uint64
 	goingFee     atomic.Uint64
 	goingFeeHops atomic.Int32
-	// staleReason tells why the head may not be the latest final block, or is empty.
-	staleReason atomic.Pointer[string]
-	// confirmationTime is the value of Loop.Elapsed at which a producer or hosts last confirmed a head.
-	confirmationTime atomic.Int64
+	// lagReason tells why the gateway does not follow the chain, or is empty.
+	lagReason atomic.Pointer[string]
 	// nextPoll and releaseDeadline are uptimes.
 	nextPoll, releaseDeadline time.Duration
 }
@@ -100,7 +98,7 @@ func New(options Options) (*Gateway, error) {
 	if store.Archive {
 		options.Records.RetainAllCertificates()
 	}
-	g, head := &Gateway{Service: &query.Service{Chain: chain}, options: options}, store.GetHead
+	g, head := &Gateway{Service: &query.Service{Chain: chain}, options: options, age: query.NewAgeGuard(chain, options.Loop)}, store.GetHead
 	if g.Ledger, err = ledger.Open(store, options.Records, nil); err != nil {
 		return nil, err
 	}
@@ -114,7 +112,7 @@ func New(options Options) (*Gateway, error) {
 		return nil, err
 	}
 	g.maintainer = ledger.NewMaintainer(node, g.Ledger)
-	g.maintainer.KeepsSnapshots, g.startNumber = true, head().Header.Number
+	g.maintainer.KeepsSnapshots = true
 	g.executor = executor{Environment: node, ledger: g.Ledger, head: &head().Header, onTimely: upstreams.ReportTimelyBlock, onExecuted: g.handleExecutedBlock}
 	// Without the shuffle, gateways that start together would all download their snapshots from the first upstream.
 	sources := upstreams.ListPeers()
@@ -127,15 +125,14 @@ func New(options Options) (*Gateway, error) {
 		Chain: chain, Self: node.Self, Loop: options.Loop, Network: upstreams, Records: options.Records, Random: node.Random, Logger: node.Logger,
 		OnFraud: func(proof *protocol.FraudProof) { g.tracker.HandleFraud(proof.Header) }, OnFatal: g.fail,
 	})
-	// A gateway cannot tell which nodes reach each other, so it names none as missing.
+	// A gateway cannot tell which nodes reach each other, so it has no IsReachable.
 	g.health = health.NewMonitor(health.Options{
-		Chain: chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
-		IsReachable: func(wire.Peer) bool { return true }, MaxClockLag: math.MaxInt64,
-	}, g.startNumber)
+		Chain: chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics, MaxClockLag: math.MaxInt64,
+	}, head().Header.Number)
 	g.observer = participation.NewObserver(node, nil)
-	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkCurrent})
+	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkFollowing})
 	g.IsPending, g.CheckCurrent = g.Forwarder.IsPending, g.checkCurrent
-	g.staleReason.Store(new("starting"))
+	g.lagReason.Store(new("starting"))
 	g.tracker, err = finality.Open(finality.Options{
 		Chain: chain, Loop: options.Loop, Network: upstreams, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
 		OnCertificate: g.handleCertificate, OnVoid: func(*protocol.VoidCertificate) {}, OnAlarm: func(string) { g.halt() }, OnFatal: g.fail,

@@ -107,7 +107,6 @@ func TestSealedBlocksAreExecutedEarlyAndServedOnlyOnceFinal(t *testing.T) {
 	f.deliver(f.second, newFinal(child), newFinal(parent))
 	f.requireHead(child)
 	<-changed.Done()
-	f.receiveStatus(api.Status{ChainID: network.Chain.ID, Role: api.RoleProducer, FinalNumber: child.Header.Number, Ready: true})
 	account, err := f.GetAccount(testchain.GetAddress(1))
 	f.check(err)
 	if slot, err := network.Chain.VerifyAccountProof(&child.Header, &account.Proof); err != nil || slot.Balance != protocol.TestAccountBalance+10 {
@@ -145,7 +144,8 @@ func TestGatewayThatIsBehindServesNoBalanceAndReleasesSubscribers(t *testing.T) 
 	f := newFixture(t)
 	changed, stop := f.WatchAccount(testchain.GetAddress(1))
 	defer stop()
-	f.deliver(f.first, newFinal(network.BuildBlock(f.head)))
+	// A gateway rebuilds an empty block from its certificate alone.
+	f.deliver(f.first, newFinal(network.BuildBlock(f.head, network.NewTransfer(2, 3, 5, 0))))
 	f.scheduler.RunFor(2 * maxStaleDuration)
 	<-changed.Done()
 	_, err := f.GetAccount(testchain.GetAddress(1))

@@ -2,32 +2,30 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	// headSlack is how long after the next block is due a head counts as the latest without a confirmation of its number.
-	headSlack = 500 * time.Millisecond
-	// maxGoingFeeHops ends a going fee that only circulates among gateways.
-	maxGoingFeeHops = 16
-)
+// maxGoingFeeHops ends a going fee that only circulates among gateways.
+const maxGoingFeeHops = 16
 
 func (g *Gateway) publishStatus() {
 	head := &g.Ledger.Store.GetHead().Header
-	reason := g.findStaleReason(head)
-	g.staleReason.Store(&reason)
+	reason := g.findLagReason(head)
+	g.lagReason.Store(&reason)
+	g.age.ObserveHead(head)
 	g.health.SetRoleState(health.RoleState{Height: head.Height + 1, IsSealed: len(g.executor.executed) > 0, NotReadyReason: reason})
 }
 
-func (g *Gateway) findStaleReason(head *protocol.Header) string {
+func (g *Gateway) findLagReason(head *protocol.Header) string {
 	switch {
 	case g.node.Loop.IsClosed():
 		return "alarm: " + cmp.Or(g.tracker.GetAlarm(), "storage failure")
@@ -36,18 +34,15 @@ func (g *Gateway) findStaleReason(head *protocol.Header) string {
 	case g.executor.scope == nil:
 		return "waiting for a snapshot of the state"
 	}
-	// Balances stay provable during a halt, as long as the gateway can tell a halt from its own isolation.
-	hasJustArrived := head.Number > g.startNumber && g.health.GetTimeSinceHead() < g.Chain.BlockInterval()+headSlack
-	if age, isConfirmed := g.options.Upstreams.ConfirmHead(head.Number, hasJustArrived); isConfirmed {
-		g.confirmationTime.Store(int64(g.options.Loop.Elapsed() - age))
-		return ""
-	}
-	return fmt.Sprintf("no upstream confirms that number %d is the latest", head.Number)
+	return ""
 }
 
-// checkCurrent fails if the head may not be the latest final block.
-func (g *Gateway) checkCurrent() error {
-	if reason := cmp.Or(*g.staleReason.Load(), g.health.GetPauseReason()); reason != "" {
+// checkCurrent implements query.Service.CheckCurrent.
+func (g *Gateway) checkCurrent() error { return cmp.Or(g.checkFollowing(), g.age.CheckAge()) }
+
+// checkFollowing ignores the head's age, so that the producers decide about transfers during a halt.
+func (g *Gateway) checkFollowing() error {
+	if reason := *g.lagReason.Load(); reason != "" {
 		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
 	return nil
@@ -58,10 +53,9 @@ func (g *Gateway) GetStatus() api.Status {
 	status := g.health.GetStatus(&g.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.FirstNumber = g.options.Settings.Name, api.RoleGateway, g.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	status.GoingFeeHops = cmp.Or(int(g.goingFeeHops.Load()), maxGoingFeeHops+1)
-	if status.Ready || g.checkCurrent() == nil {
-		confirmationTime := time.Duration(g.confirmationTime.Load())
-		age := g.options.Loop.Elapsed() - confirmationTime
-		status.ConfirmationAgeMS = new(uint32(age.Milliseconds()))
+	// Serving reads is all that a gateway does.
+	if stale, isStale := errors.AsType[*service.StaleError](g.CheckCurrent()); isStale {
+		status.Ready, status.Detail = false, health.JoinReasons(status.Detail, stale.Refusal.Message)
 	}
 	return status
 }

@@ -1,45 +1,62 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
-func TestNewHeadNeedsACurrentUpstreamNearIt(t *testing.T) {
-	for _, test := range []struct {
-		number            uint64
-		isReady, expected bool
-	}{{1, true, true}, {3, true, true}, {4, true, false}, {1, false, false}} {
-		f := newFixture(t)
-		block := network.BuildBlock(f.head)
-		f.deliver(f.first, newBody(block), newFinal(block))
-		if f.checkCurrent() == nil {
-			t.Error("a new head counts as the latest, although no upstream answers")
-		}
-		f.receiveStatus(api.Status{ChainID: network.Chain.ID, Role: api.RoleGateway, FinalNumber: test.number, Ready: test.isReady})
-		if err := f.checkCurrent(); (err == nil) != test.expected {
-			t.Errorf("behind the upstream %+v, a read at number 2 gives the error %v", test, err)
-		}
+// No upstream of the fixture answers, as on a gateway that is cut off.
+func TestGatewayServesAHeadUntilItIsTooOld(t *testing.T) {
+	maxAge := network.Chain.BlockInterval() + 3*time.Second
+	for name, test := range map[string]struct{ ageAtArrival, expectedLifetime time.Duration }{
+		"a new block":                {0, maxAge},
+		"a slow certificate":         {1500 * time.Millisecond, maxAge - 1500*time.Millisecond},
+		"an upstream that lags":      {time.Minute, 0},
+		"a clock that is far behind": {-time.Hour, maxAge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			block, startTime := network.BuildBlock(f.head), f.scheduler.Elapsed()
+			f.options.Loop.(*looptest.Loop).ClockOffset = time.UnixMilli(int64(block.Header.TimestampMS)).Sub(f.scheduler.Now()) + test.ageAtArrival
+			f.deliver(f.first, newBody(block), newFinal(block))
+			changed, stop := f.WatchAccount(testchain.GetAddress(1))
+			defer stop()
+			f.scheduler.RunUntil(time.Minute, func() bool { return f.CheckCurrent() != nil })
+			if lifetime := f.scheduler.Elapsed() - startTime; (lifetime - test.expectedLifetime).Abs() > 100*time.Millisecond {
+				t.Errorf("reads succeed for %s, expected %s", lifetime, test.expectedLifetime)
+			}
+			for range 60 {
+				if account, err := f.GetAccount(testchain.GetAddress(1)); !service.IsStale(err) || account.Certificate.Header != block.Header || f.GetStatus().Ready {
+					t.Fatalf("a read gives the error %v and the status is %+v, expected a stale result and no readiness", err, f.GetStatus())
+				}
+				f.scheduler.RunFor(time.Second)
+			}
+			if changed.Err() == nil {
+				t.Error("a subscriber still waits")
+			}
+		})
 	}
 }
 
-// Without the age in the status, gateways that list each other would renew one confirmation without end.
-func TestStatusPassesOnTheAgeOfTheConfirmation(t *testing.T) {
-	const upstreamAgeMS = 3000
+func TestRefusalWaitsOnlyForABlockThatIsJustOverdue(t *testing.T) {
 	f := newFixture(t)
+	f.scheduler.RunUntil(time.Minute, func() bool { return service.IsStale(f.CheckCurrent()) })
+	first, _ := errors.AsType[*service.StaleError](f.CheckCurrent())
+	f.scheduler.RunFor(2 * time.Second)
+	last, _ := errors.AsType[*service.StaleError](f.CheckCurrent())
+	if first.WaitTimeout < 1900*time.Millisecond || last.WaitTimeout > 0 {
+		t.Errorf("WaitTimeout is %s and then %s, expected 2s and then none", first.WaitTimeout, last.WaitTimeout)
+	}
 	block := network.BuildBlock(f.head)
 	f.deliver(f.first, newBody(block), newFinal(block))
-	f.receiveStatus(api.Status{ChainID: network.Chain.ID, Role: api.RoleGateway, FinalNumber: block.Header.Number, Ready: true, ConfirmationAgeMS: new(uint32(upstreamAgeMS))})
-	f.check(f.checkCurrent())
-	if ageMS := f.GetStatus().ConfirmationAgeMS; ageMS == nil {
-		t.Error("the status has no confirmation age")
-	} else if *ageMS < upstreamAgeMS {
-		t.Errorf("the confirmation age is %d ms, expected at least the upstream's %d", *ageMS, upstreamAgeMS)
-	}
-	f.scheduler.RunFor(time.Second)
-	if status, err := f.GetStatus(), f.checkCurrent(); err == nil || status.Ready || status.ConfirmationAgeMS != nil {
-		t.Errorf("once the next block is overdue, a read gives the error %v and the status is %+v, expected a refusal and no confirmation age", err, status)
+	select {
+	case <-first.NextHead:
+	default:
+		t.Error("NextHead is open after the next head")
 	}
 }

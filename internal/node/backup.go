@@ -86,8 +86,8 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger, checkCurrent func
 		durablefile.Replace(p.directory.GetPath(backupURLFileName), durablefile.Private, url)
 }
 
-// BackUpState writes the final state of a running producer to outputDirectory. If the producer cannot confirm that
-// this state is the latest, it fails after writing it, since that may be the only copy.
+// BackUpState writes the final state of a running producer to outputDirectory. If the producer is behind, or is
+// isolated, it fails after writing it, since that may be the only copy.
 func BackUpState(ctx context.Context, configuration *config.Config, outputDirectory string) (summary genesis.StateSummary, err error) {
 	_, chain, err := genesis.Load(configuration.GenesisFile)
 	if err != nil {

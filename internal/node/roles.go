@@ -77,7 +77,7 @@ func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMach
 	if err != nil {
 		return nil, httpserver.Options{}, err
 	}
-	p.serveBackups, err = p.openBackupServer(machine.Ledger, machine.CheckCurrent)
+	p.serveBackups, err = p.openBackupServer(machine.Ledger, machine.CheckBackup)
 	return machine, httpserver.Options{
 		Node: applyWrapper[service.Producer](p.hooks.WrapProducerService, machine), AnswerGateway: machine.AnswerGateway, Feed: &machine.Feed,
 	}, err

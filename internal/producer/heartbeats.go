@@ -12,8 +12,8 @@ const repairDelay = 150 * time.Millisecond
 func (p *Producer) newHeartbeat() *wire.Heartbeat {
 	heartbeat := &wire.Heartbeat{
 		FinalNumber: p.Ledger.Store.GetHead().Header.Number, Height: p.getBase().Height, LateProducers: p.liveness.GetLateProducers(),
-		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()), MayBeSealed: p.mayNextBlockBeSealed(), Missing: p.server.ListMissingBlocks(),
-		MayLackCertificate: p.getBase().IsResumedAfterPrecommit, ReferenceMS: p.clock.GetLocalReference(),
+		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()), Missing: p.server.ListMissingBlocks(),
+		ReferenceMS: p.clock.GetLocalReference(),
 	}
 	for _, session := range p.sessions {
 		if session.IsSealed() {

@@ -15,7 +15,7 @@ const (
 )
 
 // This file tells which hosts are running. Votes show that, except in a stall, where a host may have nothing to vote on.
-// There the producer sends a clock query to each silent host whose state matters to operators or to reads.
+// There the producer sends a clock query to each silent host whose state matters to operators.
 
 // isSealOverdue holds before finality counts as stalled, so that the first report of the stall has the answers.
 // A producer that starts with a stored alarm has a closed loop and no session.
@@ -30,28 +30,16 @@ func (p *Producer) hasMissedVote(host wire.Peer) bool {
 
 // isHeardWithin reports whether host is reachable, and its last message is at most maxAge old.
 func (p *Producer) isHeardWithin(host wire.Peer, maxAge time.Duration) bool {
-	lastHeard, exists := p.lastHeard[host]
-	return exists && p.node.Uptime-lastHeard <= maxAge && p.node.IsReachable(host)
-}
-
-// isPoolQuorumHeard reports that this producer would get the votes on a sealed block, or its certificate.
-func (p *Producer) isPoolQuorumHeard() bool {
-	checkerCount := 0
-	for index, host := range p.node.Hosts {
-		if p.isHeardWithin(host, p.Chain.BlockInterval()+maxProbeAge) {
-			checkerCount += int(p.Chain.Hosts[index].CheckerCount)
-		}
-	}
-	return checkerCount >= p.Chain.PoolQuorum()
+	lastMessageTime, exists := p.lastHeard[host]
+	return exists && p.node.Uptime-lastMessageTime <= maxAge && p.node.IsReachable(host)
 }
 
 func (p *Producer) probeHostsIfDue() {
-	isSealOverdue, needsPoolQuorum := p.isSealOverdue(), !p.isHeadRecent() && p.needsPoolQuorum()
-	if !isSealOverdue && !needsPoolQuorum || !p.node.IsTimerDue(&p.nextProbe, probeInterval) {
+	if !p.isSealOverdue() || !p.node.IsTimerDue(&p.nextProbe, probeInterval) {
 		return
 	}
 	p.node.Network.Send(&wire.ClockQuery{}, slices.DeleteFunc(slices.Clone(p.node.Hosts), func(host wire.Peer) bool {
-		isNeeded := needsPoolQuorum || isSealOverdue && (p.hasMissedVote(host) || p.certifier.IsAbsent(host))
+		isNeeded := p.hasMissedVote(host) || p.certifier.IsAbsent(host)
 		return !isNeeded || p.isHeardWithin(host, probeInterval)
 	})...)
 }

@@ -184,18 +184,19 @@ func TestIsolatedProducerServesNoStaleRead(t *testing.T) {
 	n.startAll()
 	n.links.Partition([]wire.Peer{0}, append(wire.ListProducers(n.Chain)[1:], wire.ListHosts(n.Chain)...))
 	n.waitForBlocks(2, 4*time.Second)
-	_, err := n.nodes[0].producer.GetAccount(testchain.GetAddress(0))
-	n.checkErrorCode(err, api.CodeNotReady)
 	n.runFor(time.Second)
-	_, err = n.submitOne(0, n.NewTransfer(0, 1, 1, 0))
+	_, err := n.submitOne(0, n.NewTransfer(0, 1, 1, 0))
 	n.checkErrorCode(err, api.CodeNotReady)
+	n.requireAgeRule(t)
 	n.links.Heal()
 	n.waitUntilReady(0, time.Second)
 
 	n.nodes[0].loop.Pause()
 	n.waitForBlocks(2, 4*time.Second)
-	n.nodes[0].loop.Resume()
 	pausedNumber := n.getFinalNumber()
+	n.runFor(maxHeadAge)
+	n.checkErrorCode(n.readBalance(0), api.CodeNotReady)
+	n.nodes[0].loop.Resume()
 	n.waitUntil(time.Second, "a read after the pause", func() bool {
 		account, err := n.nodes[0].producer.GetAccount(testchain.GetAddress(0))
 		if err == nil && account.Certificate.Header.Number < pausedNumber {

@@ -2,23 +2,25 @@ package producer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/ledger/query"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 )
 
 const (
-	// headSlack is how long after the next block is due a head counts as the latest without other producers' heartbeats.
-	headSlack = 500 * time.Millisecond
-	// maxAdmissionLag is how long after its head was last current a producer admits transfers. The mempool holds a
+	// maxAdmissionLag is how long after it last followed the chain a producer admits transfers. The mempool holds a
 	// transfer until its nonce is next.
 	maxAdmissionLag = time.Second
+	// maxReadyLag is the time whose blocks a ready producer may lack, by the others' heartbeats.
+	maxReadyLag = 750 * time.Millisecond
 	// isolationTimeout is the time without heartbeats of a quorum after which a producer counts as cut off.
 	isolationTimeout = 2 * time.Second
 )
@@ -33,29 +35,30 @@ var errStalled = api.NewError(api.CodeNotReady, stalledReason)
 // status tells other goroutines whether the producer may serve reads and admit transfers.
 type status struct {
 	*health.Monitor
+	age      *query.AgeGuard
 	loop     eventloop.Loop
 	snapshot atomic.Pointer[statusSnapshot]
-	// haltReason and firstCurrentNumber belong to the loop.
+	// haltReason belongs to the loop.
 	haltReason string
-	// firstCurrentNumber follows the last head that lacked confirmations. The certificate of a later block does not make that head current.
-	firstCurrentNumber uint64
 }
 
 // statusSnapshot is immutable.
 type statusSnapshot struct {
-	// staleReason tells why the head may not be the latest final block, or is empty.
-	staleReason string
-	// admissionDeadline is the value of Loop.Elapsed until which transfers are admitted despite a stale head.
+	// lagReason tells why the producer does not follow the chain, or is empty.
+	lagReason string
+	// isIsolated is set while the producers that this one does not hear are enough to seal blocks.
+	isIsolated bool
+	// admissionDeadline is the value of Loop.Elapsed until which transfers are admitted despite a lagReason or a pause.
 	admissionDeadline time.Duration
 	leader            *int
 	hasHalted         bool
-	// refusalReason tells why the producer refuses transfers although its head is current, or is empty.
+	// refusalReason tells why the producer refuses transfers although it follows the chain, or is empty.
 	refusalReason string
 }
 
 func newStatus(node *environment.Environment, monitor *health.Monitor) *status {
-	s := &status{Monitor: monitor, loop: node.Loop}
-	s.snapshot.Store(&statusSnapshot{staleReason: "starting"})
+	s := &status{Monitor: monitor, age: query.NewAgeGuard(node.Chain, node.Loop), loop: node.Loop}
+	s.snapshot.Store(&statusSnapshot{lagReason: "starting"})
 	node.AddGauge("finality_age_seconds", "Time since this producer learned a final block.", func() float64 { return s.GetTimeSinceHead().Seconds() })
 	node.AddGauge("halted", "1 after an alarm or a storage failure has stopped all signing.", func() float64 {
 		if s.snapshot.Load().hasHalted {
@@ -66,17 +69,17 @@ func newStatus(node *environment.Environment, monitor *health.Monitor) *status {
 	return s
 }
 
-// checkCurrent fails if the head may not be the latest final block.
+// checkCurrent implements query.Service.CheckCurrent.
 func (s *status) checkCurrent() error {
-	if reason := cmp.Or(s.snapshot.Load().staleReason, s.GetPauseReason()); reason != "" {
+	if reason := s.snapshot.Load().lagReason; reason != "" {
 		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
-	return nil
+	return s.age.CheckAge()
 }
 
 func (s *status) checkAdmission() error {
-	if err := s.checkCurrent(); err != nil && s.loop.Elapsed() >= s.snapshot.Load().admissionDeadline {
-		return err
+	if reason := cmp.Or(s.snapshot.Load().lagReason, s.GetPauseReason()); reason != "" && s.loop.Elapsed() >= s.snapshot.Load().admissionDeadline {
+		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
 	if s.IsStalled() {
 		return errStalled
@@ -87,45 +90,17 @@ func (s *status) checkAdmission() error {
 	return nil
 }
 
-// countVoters counts the voting producers whose heartbeat matches, and this one if it votes and isSelfMatch is set.
-// A producer that abstains has lost its disk or is behind, so its number excludes no later block.
-func (p *Producer) countVoters(isSelfMatch bool, isMatch func(*wire.Heartbeat) bool) int {
-	count := p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting && isMatch(heartbeat) })
-	if isSelfMatch && p.guard.WillVote(p.getBase()) {
-		count++
+// CheckBackup fails if the producer is behind, or if the chain can have continued without it. It ignores the head's age,
+// because a halt is when operators need a backup, and a restore tolerates one that lacks the blocks in flight.
+func (p *Producer) CheckBackup() error {
+	if snapshot := p.status.snapshot.Load(); snapshot.lagReason != "" || snapshot.isIsolated {
+		return errors.New(cmp.Or(snapshot.lagReason, "this producer hears from too few others"))
 	}
-	return count
+	return nil
 }
 
-// countConfirmations counts the voting producers that know no outcome after the served head, and those of them that
-// exclude a seal there too.
-func (p *Producer) countConfirmations() (count, unsealedCount int) {
-	isNotAhead := func(heartbeat *wire.Heartbeat) bool {
-		return heartbeat.FinalNumber <= p.Ledger.Store.GetHead().Header.Number && heartbeat.Height <= p.getBase().Height
-	}
-	return p.countVoters(true, isNotAhead),
-		p.countVoters(!p.mayNextBlockBeSealed(), func(heartbeat *wire.Heartbeat) bool { return isNotAhead(heartbeat) && !heartbeat.MayBeSealed })
-}
-
-func (p *Producer) mayNextBlockBeSealed() bool {
-	return p.backlog.GetHighestNumber() > p.Ledger.Store.GetHead().Header.Number || p.getBase().MayBeSealed()
-}
-
-// needsPoolQuorum reports that enough producers confirm the head, but one that is not heard, or has restarted, may have
-// certified the next block. Over a third of the producers can exclude that, because the remaining ones are too few for a seal.
-func (p *Producer) needsPoolQuorum() bool {
-	count, unsealedCount := p.countConfirmations()
-	mayLackCertificate := p.getBase().IsResumedAfterPrecommit || p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.MayLackCertificate }) > 0
-	return unsealedCount <= p.node.GetFaultLimit() && p.node.GetFaultLimit() < count && (count < len(p.Chain.Producers) || mayLackCertificate)
-}
-
-// isHeadRecent is false for a head from the disk, whose age is unknown.
-func (p *Producer) isHeadRecent() bool {
-	return p.backlog.GetHighestNumber() > p.startCertificate.Header.Number && p.status.GetTimeSinceHead() < p.Chain.BlockInterval()+headSlack
-}
-
-// isCutOff reports that this producer hears no quorum of producers, or reaches no pool quorum of hosts.
-func (p *Producer) isCutOff() bool {
+// isPartitioned reports that this producer hears no quorum of producers, or reaches no pool quorum of hosts.
+func (p *Producer) isPartitioned() bool {
 	checkerCount := 0
 	for index, host := range p.node.Hosts {
 		if p.node.IsReachable(host) {
@@ -135,37 +110,23 @@ func (p *Producer) isCutOff() bool {
 	return p.liveness.CountHeardWithin(isolationTimeout) < p.Chain.ProducerQuorum() || checkerCount < p.Chain.PoolQuorum()
 }
 
-func (p *Producer) findStaleReason() string {
-	head := &p.Ledger.Store.GetHead().Header
-	isOutdated := head.Number < min(p.status.firstCurrentNumber, p.backlog.GetHighestNumber())
-	switch {
+func (p *Producer) findLagReason() string {
+	switch head := &p.Ledger.Store.GetHead().Header; {
 	case p.status.haltReason != "":
 		return p.status.haltReason
 	case p.backlog.IsStale(head) || !p.getBase().IsOpen():
-		return p.syncer.DescribeCatchUp(head.Number, p.isCutOff)
-	case p.guard.IsSynchronized() && p.isHeadRecent() && !isOutdated && p.countVoters(true, func(*wire.Heartbeat) bool { return true }) > 0:
-		return ""
-	case p.backlog.GetNextNumber() > head.Number+1 && !p.isHeadRecent():
-		return fmt.Sprintf("number %d is final, and this producer's disk has not finished writing it", head.Number+1)
-	}
-	switch count, _ := p.countConfirmations(); {
-	case count <= p.node.GetFaultLimit():
-		p.status.firstCurrentNumber = head.Number + 1
-		return fmt.Sprintf("too few producers confirm that number %d is the latest", head.Number)
-	case !p.guard.IsSynchronized():
-		return "waiting for a quorum of producers"
-	case p.needsPoolQuorum() && !p.isPoolQuorumHeard():
-		return fmt.Sprintf("number %d may be sealed, and the producers and hosts that this producer does not hear may have made it final", head.Number+1)
+		return p.syncer.DescribeCatchUp(head.Number, p.isPartitioned)
 	}
 	return ""
 }
 
 func (p *Producer) publishStatus() {
-	snapshot := &statusSnapshot{staleReason: p.findStaleReason(), hasHalted: p.node.Loop.IsClosed(), refusalReason: p.findExclusionReason()}
+	snapshot := &statusSnapshot{lagReason: p.findLagReason(), hasHalted: p.node.Loop.IsClosed(), refusalReason: p.findExclusionReason()}
+	snapshot.isIsolated = 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting }) <= p.node.GetFaultLimit()
 	if p.status.IsHeadOld(&p.Ledger.Store.GetHead().Header) {
 		snapshot.refusalReason = stalledReason
 	}
-	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.staleReason, p.findNotReadyReason())}
+	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.lagReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
 		state.IsDecided = p.getBase().Height > state.Height
 		if state.IsSealed = p.getBase().IsSealed(); p.backlog.IsEmpty() && p.status.IsStalled() {
@@ -173,10 +134,11 @@ func (p *Producer) publishStatus() {
 		}
 		snapshot.leader, snapshot.admissionDeadline = new(int(p.getBase().GetLeader())), p.status.snapshot.Load().admissionDeadline
 	}
-	if snapshot.staleReason == "" && p.status.GetPauseReason() == "" {
+	if snapshot.lagReason == "" && p.status.GetPauseReason() == "" {
 		snapshot.admissionDeadline = p.node.Loop.Elapsed() + maxAdmissionLag
 	}
 	p.status.snapshot.Store(snapshot)
+	p.status.age.ObserveHead(&p.Ledger.Store.GetHead().Header)
 	p.status.SetRoleState(state)
 }
 
@@ -197,19 +159,31 @@ func (p *Producer) findStallCause() string {
 	return base.Blocks.DescribeMissingBody()
 }
 
-// findNotReadyReason covers a producer that serves current reads, but is not a full member yet.
+// findNotReadyReason covers a producer that follows the chain, but is not a full member yet.
 func (p *Producer) findNotReadyReason() string {
 	switch missing := cmp.Or(p.syncer.DescribeMissingHistory(), p.gossip.GetNotReadyReason()); {
 	case missing != "":
 		return missing
-	case !p.guard.IsFinished():
+	case p.guard.IsSynchronized() && !p.guard.IsFinished():
 		return fmt.Sprintf("not voting up to height %d, at which it may have voted before it restarted", p.agreement.Log.NonVotingHeight)
 	}
-	return p.findExclusionReason()
+	return cmp.Or(p.findExclusionReason(), p.findPartitionReason())
+}
+
+// findPartitionReason covers the first 2 s of a partition, and its end, where heartbeats arrive before certificates.
+func (p *Producer) findPartitionReason() string {
+	maxNumber := p.Ledger.Store.GetHead().Header.Number + p.Chain.CountBlocks(maxReadyLag)
+	if 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= maxNumber }) <= p.node.GetFaultLimit() {
+		return fmt.Sprintf("most other producers are silent, or beyond number %d", maxNumber)
+	}
+	return ""
 }
 
 // findExclusionReason tells why this producer takes no part in ordering, so that another gives receipts sooner, or returns "".
 func (p *Producer) findExclusionReason() string {
+	if !p.guard.IsSynchronized() {
+		return "waiting for a quorum of producers"
+	}
 	if count := p.liveness.CountHeardWithin(isolationTimeout); count < p.Chain.ProducerQuorum() {
 		return fmt.Sprintf("this producer hears from %d of %d producers, itself included, and needs %d", count, len(p.Chain.Producers), p.Chain.ProducerQuorum())
 	}

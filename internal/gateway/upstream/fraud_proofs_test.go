@@ -25,7 +25,7 @@ func TestFraudProofIsForwardedOnceAndWaitsForNoSlowUpstream(t *testing.T) {
 		}
 	})
 	for _, node := range set.nodes {
-		node.storeStatus(t.Context(), &api.Status{Role: api.RoleGateway, Ready: true}, 0)
+		node.status.Store(&api.Status{Role: api.RoleGateway, Ready: true})
 	}
 	proof := &protocol.FraudProof{IsSealed: true}
 	if isFailing.Store(true); set.ForwardFraudProof(proof) {

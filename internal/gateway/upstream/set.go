@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -43,9 +42,6 @@ type Node struct {
 	status atomic.Pointer[api.Status]
 	// sentNumber is the number of the last certificate that the node sent, if that is newer than its status.
 	sentNumber atomic.Uint64
-	// confirmation and isSource are from the node's last answer.
-	confirmation atomic.Pointer[confirmation]
-	isSource     atomic.Bool
 	// missing is the node's latest list of the blocks that it lacks, or nil.
 	missing  atomic.Pointer[[]wire.BlockRange]
 	requests chan wire.Message
@@ -72,8 +68,6 @@ type Set struct {
 	handler wire.Handler
 	// hasFetchedBlock is set by ReportFetchedBlock, and cleared by runFeeds.
 	hasFetchedBlock atomic.Bool
-	// hostsNeededTime is the last time at which the gateway needed a confirmation that no source supplied.
-	hostsNeededTime atomic.Pointer[time.Time]
 	// download is replaced by each request for a snapshot, which cancels the chunk requests of the last one.
 	download atomic.Pointer[downloadScope]
 	// takenProofs holds the time at which an upstream last took each fraud proof.
@@ -85,7 +79,6 @@ func NewSet(options Options) *Set {
 	s, httpClient := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}, client.NewHTTPClient()
 	httpClient.Transport = gatewayTransport{httpClient.Transport}
 	s.download.Store(newDownloadScope())
-	s.hostsNeededTime.Store(&time.Time{})
 	s.takenProofs = verification.NewCache[wire.RecordKey, time.Time](takenProofCount)
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
@@ -116,11 +109,8 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 		if err == nil && status.ChainID != s.Chain.ID {
 			status, err = nil, fmt.Errorf("it serves chain %s, expected %s", status.ChainID, s.Chain.ID)
 		}
-		if status != nil && status.ConfirmationAgeMS != nil {
-			// Without the time in transit, which the round trip bounds, a confirmation would hardly age in a cycle of gateways.
-			*status.ConfirmationAgeMS = uint32(min(int64(*status.ConfirmationAgeMS)+time.Since(startTime).Milliseconds(), math.MaxUint32))
-		}
-		node.storeStatus(ctx, status, sentNumber)
+		node.status.Store(status)
+		node.sentNumber.CompareAndSwap(sentNumber, 0) // The status is newer, and lower if the node has lost its disk.
 		if err != nil && !isFailing && ctx.Err() == nil {
 			s.Logger.Warn("an upstream does not answer", "upstream", node.URL, "error", err)
 		}
@@ -129,17 +119,11 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 			s.Send(&wire.Heartbeat{}, node.peer)
 		}
 		isFailing = err != nil
-		s.waitForNextPoll(ctx, startTime, !isFailing && status.Role == api.RoleChecker)
-	}
-}
-
-// waitForNextPoll counts from the start of the last poll, so that a slow link adds no pause between two confirmations.
-func (s *Set) waitForNextPoll(ctx context.Context, startTime time.Time, isHost bool) {
-	for delay := sourcePollInterval - time.Since(startTime); ctx.Err() == nil; delay = sourcePollInterval {
-		timing.Sleep(ctx, delay)
-		if !isHost || time.Since(startTime) >= hostPollInterval || s.hostsNeededTime.Load().After(startTime) {
-			return
+		interval := sourcePollInterval
+		if !isFailing && status.Role == api.RoleChecker {
+			interval = hostPollInterval
 		}
+		timing.Sleep(ctx, interval-time.Since(startTime))
 	}
 }
 
@@ -184,7 +168,7 @@ func (s *Set) GetClaim(peer wire.Peer) *wire.Heartbeat {
 	if status == nil || status.Role == api.RoleChecker {
 		return nil
 	}
-	claim := &wire.Heartbeat{FinalNumber: node.getClaimedNumber(status), Missing: []wire.BlockRange{{Last: max(status.FirstNumber, 1) - 1}}}
+	claim := &wire.Heartbeat{FinalNumber: max(status.FinalNumber, node.sentNumber.Load()), Missing: []wire.BlockRange{{Last: max(status.FirstNumber, 1) - 1}}}
 	// The status has only the end of the newest missing range, but it is polled more often.
 	if missing := node.missing.Load(); missing != nil && (*missing)[len(*missing)-1].Last == claim.Missing[0].Last {
 		claim.Missing = *missing

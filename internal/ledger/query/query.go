@@ -26,7 +26,7 @@ type Service struct {
 	Ledger *ledger.Ledger
 	// IsPending reports whether a transfer awaits a block.
 	IsPending func(id protocol.Hash) bool
-	// CheckCurrent fails if the head may not be the latest final block.
+	// CheckCurrent fails if the node has stopped after an alarm, or knows that it is behind. Otherwise it is AgeGuard.CheckAge.
 	CheckCurrent func() error
 
 	service.Waiters
@@ -82,8 +82,9 @@ func (s *Service) mayHaveExecuted(transfer *protocol.Transfer) bool {
 
 // GetAccount implements service.Node.
 func (s *Service) GetAccount(address protocol.Address) (service.Account, error) {
-	if err := s.CheckCurrent(); err != nil {
-		return service.Account{}, err
+	ageErr := s.CheckCurrent()
+	if ageErr != nil && !service.IsStale(ageErr) {
+		return service.Account{}, ageErr
 	}
 	var account service.Account
 	hasState := s.Ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
@@ -93,7 +94,7 @@ func (s *Service) GetAccount(address protocol.Address) (service.Account, error) 
 	if !hasState {
 		return account, api.NewError(api.CodeNotReady, "the node is loading a snapshot")
 	}
-	return account, nil
+	return account, ageErr
 }
 
 // GetBlock implements service.Producer.
@@ -142,12 +143,18 @@ func (s *Service) ListAccountTransactions(query service.HistoryQuery) (page serv
 	if err != nil {
 		return service.History{}, err
 	}
-	if query.After != nil && query.Cursor == "" {
-		account, err := s.GetAccount(query.Address)
-		if err != nil {
-			return service.History{}, err
+	// The later pages are of blocks that the first one has fixed, so their age is irrelevant.
+	var ageErr error
+	if query.Cursor == "" {
+		var account service.Account
+		if query.After == nil {
+			ageErr = s.CheckCurrent()
+		} else if account, ageErr = s.GetAccount(query.Address); account.Certificate != nil {
+			page.Account, end = &account, blockstore.Position{Number: account.Certificate.Header.Number + 1}
 		}
-		page.Account, end = &account, blockstore.Position{Number: account.Certificate.Header.Number + 1}
+		if ageErr != nil && !service.IsStale(ageErr) {
+			return service.History{}, ageErr
+		}
 	}
 	found, firstNumber, err := s.Ledger.Store.ListAccountTransactions(query.Address, after, end, limit+1)
 	if err != nil {
@@ -160,13 +167,13 @@ func (s *Service) ListAccountTransactions(query service.HistoryQuery) (page serv
 	for _, transaction := range found {
 		page.Transactions = append(page.Transactions, newServiceTransaction(transaction))
 	}
-	return page, nil
+	return page, ageErr
 }
 
-// parseCursor returns the position before which a page starts. It fails if the head may not have reached that position.
+// parseCursor returns the position before which a page starts. It fails if the head has not reached that position.
 func (s *Service) parseCursor(cursor string) (end blockstore.Position, err error) {
 	if cursor == "" {
-		return blockstore.End, s.CheckCurrent()
+		return blockstore.End, nil
 	}
 	if _, err := fmt.Sscanf(cursor, cursorFormat, &end.Number, &end.Index); err != nil || cursor != fmt.Sprintf(cursorFormat, end.Number, end.Index) {
 		return end, api.NewError(api.CodeBadRequest, "cursor %q is not the next_cursor of a page", cursor)

@@ -49,6 +49,7 @@ type Options struct {
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// IsReachable runs on the loop, and reports whether another node is connected and, as far as the role knows, voting.
+	// It is nil if the role cannot tell. The monitor then names no missing node, and exports no reachability.
 	IsReachable func(wire.Peer) bool
 	// MaxClockLag is how far ahead of the node's clock the role accepts a timestamp.
 	MaxClockLag time.Duration
@@ -112,6 +113,9 @@ func NewMonitor(options Options, startNumber uint64) *Monitor {
 	addGauge("finality_age_seconds", "Monotonic time since the latest final block arrived, plus its delay if it arrived late.", func() float64 {
 		return m.age.getAge(options.Loop.Elapsed()).Seconds()
 	})
+	if options.IsReachable == nil {
+		return m
+	}
 	addGauge("reachable_stake_ratio", "Share of the stake that this node reaches, its own included. Finality needs more than 2/3.", func() float64 {
 		return float64(m.reachability.hosts.weight) / float64(m.getEpoch().CheckerCount)
 	})
@@ -156,7 +160,7 @@ func (m *Monitor) tick() {
 	m.options.Loop.After(tickInterval, m.tick)
 	// Only the loop writes the guarded fields, so it reads them without the mutex.
 	now, reachability := m.options.Loop.Elapsed(), m.reachability
-	if now >= m.nextReachabilityTime {
+	if now >= m.nextReachabilityTime && m.options.IsReachable != nil {
 		m.nextReachabilityTime, reachability = now+reachabilityInterval, countReachablePeers(&m.options, m.getEpoch())
 	}
 	// A paused peer's connection can outlast the stall timeout, so the first log line may not have named it.

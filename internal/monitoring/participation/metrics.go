@@ -18,7 +18,10 @@ const (
 	minHealthyVotedRatio, maxHealthyExtraDelayMS = 0.75, 500
 )
 
-var lateHostsDescription = prometheus.NewDesc("bucketchain_participation_claimed_late_hosts", "Producers' claim: count of absent or late hosts, with or without their own series.", nil, nil)
+var (
+	lateHostsDescription       = prometheus.NewDesc("bucketchain_participation_claimed_late_hosts", "Producers' claim: count of absent or late hosts, with or without their own series.", nil, nil)
+	responsiveStakeDescription = prometheus.NewDesc("bucketchain_participation_claimed_responsive_stake_ratio", "Producers' claim: share of the stake that is neither disconnected nor overdue. Finality needs more than 2/3.", nil, nil)
+)
 
 // NewCollector returns the metrics of every producer, and of up to maxHostCount hosts that producers claim to be absent or late.
 func NewCollector(getView func() api.Participation, maxHostCount int) prometheus.Collector {
@@ -31,7 +34,11 @@ func NewCollector(getView func() api.Participation, maxHostCount int) prometheus
 		}
 		view, flagValues := getView(), map[bool]*float64{false: new(0.0), true: new(1.0)}
 		hosts := listLateHosts(view.Hosts)
-		output <- prometheus.MustNewConstMetric(lateHostsDescription, prometheus.GaugeValue, float64(len(hosts)))
+		// Without a producer's report, a count of 0 would pass for a healthy network.
+		if ratio := computeResponsiveStakeRatio(view.Hosts); ratio != nil {
+			output <- prometheus.MustNewConstMetric(lateHostsDescription, prometheus.GaugeValue, float64(len(hosts)))
+			output <- prometheus.MustNewConstMetric(responsiveStakeDescription, prometheus.GaugeValue, *ratio)
+		}
 		for _, host := range hosts[:min(len(hosts), maxHostCount)] {
 			addGauge("host", host.Name, "signed_ratio", "Share of the host's first-draw votes that are in recent certificates.", host.SignedRatio, 1)
 			addGauge("host", host.Name, "claimed_voted_ratio", "Producers' claim: share of recent sealed blocks on which the host voted.", host.Claim.VotedRatio, 1)
@@ -46,6 +53,20 @@ func NewCollector(getView func() api.Participation, maxHostCount int) prometheus
 			}
 		}
 	})
+}
+
+// computeResponsiveStakeRatio returns nil if no host has a claim.
+func computeResponsiveStakeRatio(hosts []api.HostParticipation) *float64 {
+	var responsiveCount, claimedCount uint64
+	for _, host := range hosts {
+		if host.Claim == nil {
+			continue
+		}
+		if claimedCount += uint64(host.CheckerCount); !host.Claim.IsUnresponsive {
+			responsiveCount += uint64(host.CheckerCount)
+		}
+	}
+	return divideCounts(responsiveCount, claimedCount)
 }
 
 // listLateHosts returns the hosts that producers claim to be absent or late, the worst first.

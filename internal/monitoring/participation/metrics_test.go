@@ -16,7 +16,7 @@ func newHealthyView() api.Participation {
 	var view api.Participation
 	for index := range 992 {
 		view.Hosts = append(view.Hosts, api.HostParticipation{
-			Name: fmt.Sprint("host-", index), SignedRatio: new(float64(index%8) / 10),
+			Name: fmt.Sprint("host-", index), CheckerCount: 1, SignedRatio: new(float64(index%8) / 10),
 			Claim: &api.HostClaim{VotedRatio: new(0.95), VoteDelayMS: new(float64(1000 + index%300))},
 		})
 	}
@@ -44,8 +44,19 @@ func listSeries(t *testing.T, view api.Participation, maxHostCount int) (series 
 }
 
 func TestHealthyHostsHaveNoSeries(t *testing.T) {
-	if series := listSeries(t, newHealthyView(), MaxExportedHostCount); !slices.Equal(series, []string{"claimed_late_hosts 0"}) {
-		t.Errorf("the series are %q, expected only the count of late hosts", series)
+	if series := listSeries(t, newHealthyView(), MaxExportedHostCount); !slices.Equal(series, []string{"claimed_late_hosts 0", "claimed_responsive_stake_ratio 1"}) {
+		t.Errorf("the series are %q, expected only the two totals", series)
+	}
+}
+
+func TestTotalsWeighTheStakeAndNeedAReport(t *testing.T) {
+	view := api.Participation{Hosts: []api.HostParticipation{{Name: "a", CheckerCount: 1}, {Name: "b", CheckerCount: 3}}}
+	if series := listSeries(t, view, 0); len(series) != 0 {
+		t.Errorf("the series are %q without a report, expected none", series)
+	}
+	view.Hosts[0].Claim, view.Hosts[1].Claim = &api.HostClaim{}, &api.HostClaim{IsUnresponsive: true}
+	if series := listSeries(t, view, 0); !slices.Equal(series, []string{"claimed_late_hosts 1", "claimed_responsive_stake_ratio 0.25"}) {
+		t.Errorf("the series are %q, expected one late host with three quarters of the stake", series)
 	}
 }
 
@@ -59,7 +70,7 @@ func TestOnlyTheWorstHostsHaveSeries(t *testing.T) {
 	for _, expected := range []string{
 		"claimed_late_hosts 303", "host_claimed_vote_delay_seconds host-400 4", "host_claimed_voted_ratio host-600 0.1", "host_claimed_unresponsive host-900 1",
 	} {
-		if !slices.Contains(series, expected) || len(series) != 1+3*4 {
+		if !slices.Contains(series, expected) || len(series) != 2+3*4 {
 			t.Errorf("the series are %q, expected four for each of three hosts and %q", series, expected)
 		}
 	}

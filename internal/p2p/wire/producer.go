@@ -37,10 +37,6 @@ type Heartbeat struct {
 	Height uint64
 	// IsVoting is false while the sender catches up or abstains at Height, so that its rounds can be skipped.
 	IsVoting bool
-	// MayBeSealed reports that the sender knows a seal or an outcome above FinalNumber, or may have contributed to a seal there.
-	MayBeSealed bool
-	// MayLackCertificate reports that the sender precommitted at Height before its start, so it may have sent and lost a certificate.
-	MayLackCertificate bool
 	// ReferenceMS is the Unix time that final timestamps or hosts have confirmed to the sender.
 	ReferenceMS int64
 	// SealCount is the count of open instances, from Height on, whose seal the sender has.

@@ -154,14 +154,6 @@ func (l *Log) Close() error {
 	return l.file.Close()
 }
 
-// hasPrecommit reports whether the log has a precommit for a header of the instance. One precedes every seal share.
-func (l *Log) hasPrecommit(instanceID protocol.InstanceID) bool {
-	return slices.ContainsFunc(l.records, func(record *logRecord) bool {
-		last := &record.Messages[len(record.Messages)-1]
-		return record.InstanceID == instanceID && ordering.Step(last.Step) == ordering.Precommit && last.HeaderHash != protocol.Hash{}
-	})
-}
-
 func (l *Log) listMessages(instanceID protocol.InstanceID) (messages []ordering.Message) {
 	for _, record := range l.records {
 		if record.InstanceID == instanceID {

@@ -54,8 +54,6 @@ type Session struct {
 	Blocks *proposal.Candidates
 	// DueUptime is when the instance's block is due.
 	DueUptime time.Duration
-	// IsResumedAfterPrecommit reports that this producer precommitted a header of the instance before its start.
-	IsResumedAfterPrecommit bool
 
 	options *Options
 	machine *ordering.Machine
@@ -99,7 +97,7 @@ func NewSession(instance *instance.Instance, options *Options, dueDelay time.Dur
 	s.Loop.After(dueDelay, s.BuildIfReady)
 	config := ordering.Config{Height: s.Height, ProducerCount: len(s.Chain.Producers), Self: int(s.Self), Passive: true}
 	machine, actions := ordering.Start(config, options.Log.listMessages(s.ID))
-	s.machine, s.IsResumedAfterPrecommit = machine, options.Log.hasPrecommit(s.ID)
+	s.machine = machine
 	s.executeActions(actions)
 	s.Blocks.LoadStored()
 	return s
@@ -173,9 +171,6 @@ func (s *Session) IsSealed() bool { return s.isSealed }
 
 // HasReleasedShare reports whether the instance is open, and a seal may contain this producer's share.
 func (s *Session) HasReleasedShare() bool { return s.IsOpen() && s.sealer.HasReleasedShare() }
-
-// MayBeSealed reports whether the seal is known, or may contain a share of this producer, also from before a restart.
-func (s *Session) MayBeSealed() bool { return s.isSealed || s.options.Log.hasPrecommit(s.ID) }
 
 // HandleMessage takes another producer's message for this instance.
 func (s *Session) HandleMessage(sender wire.Peer, message wire.Message) {

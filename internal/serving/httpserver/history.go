@@ -58,41 +58,44 @@ func (s *Server) listAccountTransactions(writer http.ResponseWriter, request *ht
 }
 
 // readFirstPage answers a query with After. With mayWait, it returns no answer in place of a complete, empty page.
+// A stale page never waits, so that its client can ask another node.
 func (s *Server) readFirstPage(request *http.Request, query service.HistoryQuery, mayWait bool) (response, error) {
 	var page service.History
 	small := query
 	small.Limit = min(query.Limit, smallPageLimit)
-	if err := s.lookups.run(request.Context(), func() (err error) {
+	isStale, err := acceptStaleRead(request, s.lookups.run(request.Context(), func() (err error) {
 		page, err = s.producer.ListAccountTransactions(small)
 		return err
-	}); err != nil {
+	}))
+	if err != nil {
 		return response{}, err
 	}
 	switch lastNumber := page.Account.Certificate.Header.Number; {
-	case mayWait && len(page.Transactions) == 0 && page.FirstNumber-1 <= *query.After:
+	case mayWait && !isStale && len(page.Transactions) == 0 && page.FirstNumber-1 <= *query.After:
 		return response{}, nil
 	case lastNumber < *query.After:
 		return response{}, api.NewError(api.CodeNotReady, "after is %d, above this node's latest number %d", *query.After, lastNumber)
 	case page.NextCursor != "" && query.Limit > small.Limit:
 		return s.readLargePage(request, query)
 	}
-	return s.encodeHistory(&page)
+	return s.encodeHistory(&page, isStale)
 }
 
 func (s *Server) readLargePage(request *http.Request, query service.HistoryQuery) (answer response, _ error) {
 	err := s.runBulkRead(request, func() error {
 		page, err := s.producer.ListAccountTransactions(query)
+		isStale, err := acceptStaleRead(request, err)
 		if err == nil {
-			answer, err = s.encodeHistory(&page)
+			answer, err = s.encodeHistory(&page, isStale)
 		}
 		return err
 	})
 	return answer, err
 }
 
-func (s *Server) encodeHistory(page *service.History) (response, error) {
+func (s *Server) encodeHistory(page *service.History, isStale bool) (response, error) {
 	list := s.newResultList(len(page.Transactions))
-	list.NextCursor, list.FirstNumber = page.NextCursor, page.FirstNumber
+	list.NextCursor, list.FirstNumber, list.IsStale = page.NextCursor, page.FirstNumber, isStale
 	for index, transaction := range page.Transactions {
 		list.Results[index].ID = transaction.Proof.Transfer.ComputeID(s.options.Chain.ID)
 		list.setResult(index, transaction)

@@ -16,18 +16,19 @@ import (
 var pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
 
 var parameterDescriptions = map[string]string{
-	"number":  "A block number.",
-	"height":  "A height.",
-	"id":      "A transaction ID in hex.",
-	"address": "An address in bech32m or hex.",
-	"wait":    "\"final\" delays the response until every result is final or the timeout elapses.",
-	"timeout": "The longest wait, such as 500ms. The default is 10s and the maximum 30s.",
-	"cursor":  "The next_cursor of the previous page.",
-	"limit":   "The most elements in a page, from 1 to 1000. The default is 100.",
-	"order":   "\"newest\" returns a single page of the newest records, newest first.",
-	"format":  "\"binary\" returns the canonical encoding of a block, and \"json\" the genesis with its hosts.",
-	"from":    "The first block number.",
-	"after":   "The block number or event ID to resume after. For events, the Last-Event-ID header overrides it, and 0 replays every retained event.",
+	"number":      "A block number.",
+	"height":      "A height.",
+	"id":          "A transaction ID in hex.",
+	"address":     "An address in bech32m or hex.",
+	"wait":        "\"final\" delays the response until every result is final or the timeout elapses.",
+	"timeout":     "The longest wait, such as 500ms. The default is 10s and the maximum 30s.",
+	"cursor":      "The next_cursor of the previous page.",
+	"limit":       "The most elements in a page, from 1 to 1000. The default is 100.",
+	"order":       "\"newest\" returns a single page of the newest records, newest first.",
+	"format":      "\"binary\" returns the canonical encoding of a block, and \"json\" the genesis with its hosts.",
+	"allow_stale": "\"true\" accepts an answer of a block that is older than one block interval plus 3 s, as during a halt.",
+	"from":        "The first block number.",
+	"after":       "The block number or event ID to resume after. For events, the Last-Event-ID header overrides it, and 0 replays every retained event.",
 }
 
 func (s *Server) getOpenAPI(http.ResponseWriter, *http.Request) (response, error) {

@@ -49,10 +49,10 @@ func (s *Server) listRoutes() []route {
 		{pattern: "GET /v1/transactions/{id}/trace", operation: "get_trace", summary: "When the node received and answered a transfer, and the stages of its block",
 			handle: s.getTrace, pool: s.bulkReads, output: api.Trace{}},
 		{pattern: "GET /v1/accounts/{address}", operation: "get_account", summary: "An account with its proof",
-			handle: s.getAccount, pool: s.lookups, output: api.Account{}},
+			handle: s.getAccount, pool: s.lookups, query: []string{"allow_stale"}, output: api.Account{}},
 		{pattern: "GET /v1/accounts/{address}/transactions", operation: "list_account_transactions", role: api.RoleProducer,
 			summary: "An account's final transactions with their proofs, newest first",
-			handle:  s.listAccountTransactions, query: []string{"cursor", "limit", "after", "wait", "timeout"}, output: api.TransactionList{}},
+			handle:  s.listAccountTransactions, query: []string{"cursor", "limit", "after", "wait", "timeout", "allow_stale"}, output: api.TransactionList{}},
 		{pattern: "GET /v1/blocks/{number}", operation: "get_block", summary: "A final block", role: api.RoleProducer,
 			handle: s.getBlock, pool: s.bulkReads, query: []string{"format"}, output: api.Block{}, otherContentType: contentTypeBinary},
 		{pattern: "GET /v1/votes/{height}", operation: "get_votes", summary: "The signed votes that the node sent or received at a height",
@@ -136,7 +136,7 @@ func (s *Server) serveRoute(route route) http.HandlerFunc {
 		answer, err := response{}, error(errTooManyRequests)
 		if s.requests.TryAcquire(1) {
 			defer s.requests.Release(1)
-			answer, err = s.callHandler(&route, writer, request)
+			answer, err = s.callWithHeadWait(&route, writer, request)
 		}
 		if answer.isParked {
 			return

@@ -59,7 +59,7 @@ type Node interface {
 	GetParticipation() api.Participation
 	// GetTransaction prefers an executed or failed result to a skipped one.
 	GetTransaction(id protocol.Hash) (Transaction, error)
-	// GetAccount fails with api.CodeNotReady while the node is behind.
+	// GetAccount fails with api.CodeNotReady while the node is behind, and returns a *StaleError with the account of an old head.
 	GetAccount(address protocol.Address) (Account, error)
 	// SubmitFraudProof verifies, stores and floods proof.
 	SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error)

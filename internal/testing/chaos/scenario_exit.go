@@ -117,12 +117,12 @@ func (r *Run) leaveVanishedProducers(ctx context.Context) error {
 	return errors.Join(err, sendErr, next.Stop(), applyToNodes(r.Network.StartNode, stopped)(ctx), r.waitForGateway(ctx, 0))
 }
 
-// readSampledAccounts returns proved accounts of connected phones.
+// readSampledAccounts returns proved accounts of connected phones, also during a halt.
 func readSampledAccounts(ctx context.Context, chain *protocol.Chain, url string) (accounts []trie.Account, _ error) {
 	verifier := client.NewVerifier(chain, nil)
 	for index := range uint64(sampledAccountCount) {
 		address := protocol.DeriveTestAccountKey(reservedAccountCount + index).PublicKey().Address()
-		answer, err := client.NewEndpoint(url, nil).GetAccount(ctx, address)
+		answer, err := client.NewEndpoint(url, nil).GetAccountAllowingStale(ctx, address)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
@@ -75,11 +76,16 @@ func (o *observer) checkReceipt(n *node, id protocol.Hash) protocol.Result {
 	return result
 }
 
-// checkAccount: an account proof verifies and matches the naive ledger. It returns the answer, or nil if n gives none.
+// checkAccount: an account proof verifies and matches the naive ledger, and a producer marks one of an old block as stale.
+// It returns the answer, or nil if n gives none.
 func (o *observer) checkAccount(n *node, address protocol.Address) *service.Account {
 	answer, err := n.process.GetAccount(address)
-	if err != nil {
+	if err != nil && !service.IsStale(err) {
 		return nil
+	}
+	age := n.process.loop.Now().Sub(time.UnixMilli(int64(answer.Certificate.Header.TimestampMS)))
+	if err == nil && n.isProducer() && age > o.chain.BlockInterval()+3*time.Second {
+		o.reportViolation(PromiseReceipts, "%s serves number %d as current, although it is %s old", n.name, answer.Certificate.Header.Number, age)
 	}
 	final := o.findCertifiedBlock(n, answer.Certificate)
 	if final == nil {

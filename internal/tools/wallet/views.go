@@ -87,6 +87,9 @@ func (v *BalanceView) WriteText(writer io.Writer) {
 		writeField(writer, "account", "does not exist until it receives a transfer")
 	}
 	writeField(writer, "final block", "%d at %s", v.Number, v.BlockTime.Format(time.RFC3339))
+	if v.IsStale {
+		writeField(writer, "stale", "this block is %s old on this machine's clock, and later ones may exist", max(time.Since(v.BlockTime), 0).Round(time.Second))
+	}
 }
 
 // HistoryView is the printed form of an account's verified transactions, newest first.
@@ -98,12 +101,14 @@ type HistoryView struct {
 	IsTruncated  bool              `json:"truncated"`
 	// HasPredecessor is set on a successor chain.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
+	// IsStale is set if no endpoint has a recent block.
+	IsStale bool `json:"stale,omitempty"`
 }
 
 // NewHistoryView returns the view of page.
 func NewHistoryView(address protocol.Address, page *client.PaymentPage) *HistoryView {
 	view := &HistoryView{Address: address.String(), FirstNumber: page.FirstNumber, IsTruncated: page.IsTruncated(), Transactions: []TransactionView{}, NextCursor: page.NextCursor}
-	view.HasPredecessor = page.HasPredecessor
+	view.HasPredecessor, view.IsStale = page.HasPredecessor, page.IsStale
 	for _, receipt := range page.Receipts {
 		view.Transactions = append(view.Transactions, NewTransactionView(receipt))
 	}
@@ -123,6 +128,9 @@ func (v *HistoryView) WriteText(writer io.Writer) {
 			fmt.Fprintf(writer, "  %q", transaction.Memo)
 		}
 		fmt.Fprintln(writer)
+	}
+	if v.IsStale {
+		fmt.Fprintln(writer, "No endpoint has a recent block, so newer transactions may exist.")
 	}
 	if v.NextCursor != "" {
 		fmt.Fprintf(writer, "Older ones: --cursor %q\n", v.NextCursor)

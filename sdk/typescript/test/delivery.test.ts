@@ -89,9 +89,9 @@ test('the password and query of a URL go into requests and never into errors', a
   const client = await network.openClient({ producerUrls: [' HTTP://user:secret%2F@producer0.invalid/?token=secret\n'], fetch: recordRequest });
   await client.listPayments(REQUEST.recipient);
   assert.deepEqual(requests[0], ['http://producer0.invalid/v1/genesis?token=secret', `Basic ${btoa('user:secret/')}`]);
-  assert.match(String(requests[1]), /transactions\?limit=20&cursor=&token=secret,Basic/);
+  assert.match(String(requests[1]), /transactions\?limit=20&cursor=&allow_stale=true&token=secret,Basic/);
   const isRedacted = (error: Error) => /producer(0|Urls\[0\])/.test(error.message) && !error.message.includes('secret');
-  for (const behavior of [() => buildRefusal(500, 'internal'), () => Promise.reject(new Error('cannot fetch http://producer0.invalid/v1?token=secret'))]) {
+  for (const behavior of [() => buildRefusal(500, 'internal'), () => Promise.reject(new Error('cannot fetch http://producer0.invalid/v1?allow_stale=true&token=secret'))]) {
     network.setProducerBehavior(behavior);
     await assert.rejects(client.getAccount(REQUEST.recipient), isRedacted);
   }

@@ -5,7 +5,7 @@ import { Liveness } from '../src/client/liveness.ts';
 import { MemoryStorage, OldTimestampError } from '../src/index.ts';
 import { createOrders } from './support/manual-network.ts';
 import { buildRefusal, buildTransactionList, MockNetwork } from './support/mock-network.ts';
-import { getTestAddress, TestChain } from './support/test-chain.ts';
+import { getTestAddress, TestChain, type TestBlock } from './support/test-chain.ts';
 import { openWallet, REQUEST } from './support/wallets.ts';
 
 const SENDER = getTestAddress(0);
@@ -129,4 +129,43 @@ test('the old block 0 of a new chain is no current balance, and a payment is sig
   await assert.rejects(wallet.getAccount(), (error) => error instanceof OldTimestampError && error.account.number === 0n);
   network.isHalted = false;
   assert.equal((await wallet.send(REQUEST)).state, 'final');
+});
+
+/** Makes the named producers treat `block` as their head, and as too old. */
+function serveStale(network: MockNetwork, block: TestBlock, ...names: string[]): void {
+  for (const name of names) {
+    network.behaviors[name] = async ({ path, query }) => {
+      if (!path.startsWith('/v1/accounts')) return buildRefusal(503, 'not_ready');
+      if (query.get('allow_stale') !== 'true') return buildRefusal(503, 'not_ready');
+      const answer = path.endsWith('/transactions') ? network.buildHistoryAnswer(SENDER, query, undefined, block) : network.buildAccountAnswer(block, SENDER);
+      return Response.json({ ...((await answer.json()) as object), stale: true });
+    };
+  }
+}
+
+// The last block has the device's time, as on a clock that is behind by the halt's length.
+test('reads in a halt are marked, even on a clock that is behind', async () => {
+  const network = new MockNetwork();
+  await (await openWallet(network)).send(REQUEST);
+  const client = await network.openClient();
+  network.isHalted = true;
+  serveStale(network, network.latestBlock, 'producer0', 'producer1');
+  await assert.rejects(client.getAccount(SENDER), (error) => error instanceof OldTimestampError && error.account.nonce === 1n && Number.isFinite(error.ageMs));
+  const { receipts, isStale } = await client.listPayments(SENDER);
+  assert.deepEqual([receipts.length, isStale], [1, true]);
+});
+
+test('a stale answer yields to any later block, and pays no order twice', async () => {
+  const network = new MockNetwork();
+  const oldBlock = network.addBlock();
+  await (await openWallet(network)).send(REQUEST);
+  serveStale(network, oldBlock, 'producer0');
+  for (let index = 0; index < 8; index++) {
+    assert.equal((await (await network.openClient()).getAccount(SENDER)).nonce, 1n);
+    assert.equal((await (await network.openClient()).listPayments(SENDER)).receipts.length, 1);
+    assert.equal((await (await openWallet(network)).send(REQUEST)).transfer?.nonce, 0n);
+  }
+  assert.equal(network.listReceipts().length, 1);
+  serveStale(network, oldBlock, 'producer1');
+  await assert.rejects((await network.openClient()).getAccount(SENDER), (error) => !(error instanceof OldTimestampError));
 });

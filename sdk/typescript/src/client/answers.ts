@@ -34,7 +34,9 @@ export async function verifyTransactionAnswer(verifier: Verifier, json: unknown,
 
 /** Returns the account that `endpoint` proves, or throws `stale` if that is of a block before `minNumber`. */
 export async function readAccount(verifier: Verifier, endpoint: Endpoint, address: Address, minNumber: bigint, options?: RequestOptions): Promise<VerifiedAccount> {
-  return verifyAccountAnswer(verifier, await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}`, options), address, minNumber);
+  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}?allow_stale=true`, options);
+  const account = await verifyAccountAnswer(verifier, json, address, minNumber);
+  return getField(json, 'stale') === true ? { ...account, isStale: true } : account;
 }
 
 /** Verifies the `proof` and `certificate` properties of an answer, as `readAccount` does. */

@@ -23,6 +23,8 @@ export interface HistoryPage {
   isTruncated: boolean;
   /** This is the last page of a successor chain, whose endpoints do not have the predecessor's transfers. */
   hasPredecessor: boolean;
+  /** The endpoint's latest block is old, as in a halt, so the first page may lack later transfers. */
+  isStale: boolean;
 }
 
 /** A page as one endpoint serves it. */
@@ -31,6 +33,8 @@ export type EndpointPage = Omit<HistoryPage, 'hasPredecessor'>;
 interface PageRequest extends RequestOptions {
   cursor: string;
   limit: number;
+  /** A search for a nonce's transfer never sets it, because it concludes from what a page lacks. */
+  allowStale?: boolean;
   /** Selects the transfers to verify and return. Each other block saves a pairing. */
   isSelected?: (transfer: UnsignedTransfer) => boolean;
   /** Receives the verified position of the last transaction of a page that has a next one, which must not be empty. */
@@ -62,8 +66,8 @@ export async function retryLaterPage<T>(requestPage: () => Promise<T>, signal: A
 }
 
 /** Reads and verifies one page of the transactions of `address`. It yields to the event loop between blocks. */
-export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, address: Address, { cursor, limit, isSelected = () => true, onLastPosition, ...options }: PageRequest): Promise<EndpointPage> {
-  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}/transactions?limit=${limit}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS });
+export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, address: Address, { cursor, limit, allowStale, isSelected = () => true, onLastPosition, ...options }: PageRequest): Promise<EndpointPage> {
+  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}/transactions?limit=${limit}&cursor=${encodeURIComponent(cursor)}${allowStale ? '&allow_stale=true' : ''}`, { ...options, ...PAGE_REQUEST_OPTIONS });
   const [page, nextCursor] = [decodeTransactionList(json, limit), readNextCursor(json)];
   const receipts: VerifiedReceipt[] = [];
   // A listed transfer may be skipped in several blocks, but has at most one other result.
@@ -86,5 +90,5 @@ export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, ad
   }
   const numberField = getField(json, 'first_number');
   const firstNumber = Number.isSafeInteger(numberField) ? BigInt(numberField as number) : undefined;
-  return { receipts, nextCursor, firstNumber, isTruncated: nextCursor === undefined && (firstNumber ?? Infinity) > 1n };
+  return { receipts, nextCursor, firstNumber, isTruncated: nextCursor === undefined && (firstNumber ?? Infinity) > 1n, isStale: getField(json, 'stale') === true };
 }

@@ -188,14 +188,15 @@ export class LightClient {
   /** Returns an account as of the newest block that any endpoint proves, whatever its timestamp. Payments, statements and watches work with any clock. */
   async readLatestAccount(address: Address, signal?: AbortSignal): Promise<VerifiedAccount> {
     // A checker proves an account only as of the last transfer that it listed.
+    let newest: VerifiedAccount | undefined;
     const readFromProducers = (minNumber: bigint) => this.requestUntilFresh([this.producers], async (endpoint, options) => {
       const answer = await readAccount(this.verifier, endpoint, address, minNumber, options);
       requireValid(!answer.proof.afterBucket, 'the account proof is of the state after a bucket, expected the state after a block');
-      return answer;
-    }, { signal });
+      return (newest = newest && newest.number > answer.number ? newest : answer);
+    }, { isSufficient: ({ isStale }) => !isStale, signal });
     await this.verifier.synchronize();
     const account = await readFromProducers(this.latestHeader.number);
-    if (this.liveness.hasRecentTimestamp(account.block.header)) return account;
+    if (!account.isStale && this.liveness.hasRecentTimestamp(account.block.header)) return account;
     const { number } = (await this.getLatestBlock(signal)).header;
     return account.number >= number ? account : readFromProducers(number);
   }
@@ -217,10 +218,11 @@ export class LightClient {
     requireCondition(Number.isInteger(limit) && limit >= 1 && limit <= MAX_HISTORY_PAGE_LENGTH, 'invalid_argument', `limit must be 1 to ${MAX_HISTORY_PAGE_LENGTH}, got ${limit}`);
     let best: EndpointPage | undefined;
     const result = await this.requestAny([this.producers], async (endpoint, options) => {
-      const page = await readHistoryPage(this.verifier, endpoint, canonicalAddress, { ...options, cursor, limit });
+      const page = await readHistoryPage(this.verifier, endpoint, canonicalAddress, { ...options, cursor, limit, allowStale: true });
+      if (best && best.isStale !== page.isStale) return (best = page.isStale ? best : page);
       const isBetter = !best || !page.isTruncated || page.receipts.length > best.receipts.length || (page.receipts.length === best.receipts.length && (page.firstNumber ?? Infinity) < (best.firstNumber ?? Infinity));
       return (best = isBetter ? page : (best ?? page));
-    }, { isSufficient: ({ isTruncated }) => !isTruncated, hedgeTimer: this.historyTimer, needsEveryEndpoint: true, signal });
+    }, { isSufficient: ({ isTruncated, isStale }) => !isTruncated && !isStale, hedgeTimer: this.historyTimer, needsEveryEndpoint: true, signal });
     const hasPredecessor = result.nextCursor === undefined && isSuccessor(this);
     return { ...result, isTruncated: result.isTruncated || hasPredecessor, hasPredecessor };
   }

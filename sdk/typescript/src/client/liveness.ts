@@ -5,14 +5,17 @@ import type { Header, Parameters } from '../protocol/structures.ts';
 /** How long a measured difference between the chain's clock and the device's is used. */
 const CLOCK_OFFSET_LIFETIME_MS = 60_000;
 
-/** The newest state that any endpoint proves is old on the device's clock. */
+/** The newest state that any endpoint proves is old on the device's clock, or on that endpoint's. */
 export class OldTimestampError extends BucketchainError {
   /** Verified, but possibly outdated. */
   readonly account: VerifiedAccount;
+  /** The age of the account's block on the device's clock. */
+  readonly ageMs: number;
 
   constructor(account: VerifiedAccount, ageMs: number) {
-    super('stale', `block ${account.number}, the newest that any endpoint proves, is ${ageMs} ms old on the device's clock: the chain has halted, every endpoint lags, or that clock is ahead`);
+    super('stale', `block ${account.number}, the newest that any endpoint proves, is ${ageMs} ms old on the device's clock: the chain has halted, every endpoint lags, or a clock is wrong`);
     this.account = account;
+    this.ageMs = ageMs;
   }
 }
 
@@ -60,7 +63,7 @@ export class Liveness {
   async requireCurrentAccount(read: () => Promise<VerifiedAccount>): Promise<VerifiedAccount> {
     const [callTimeMs, account] = [Date.now(), await read()];
     const ageMs = callTimeMs - Number(account.block.header.timestampMs);
-    if (ageMs > this.maxAccountAgeMs) throw new OldTimestampError(account, ageMs);
+    if (account.isStale === true || ageMs > this.maxAccountAgeMs) throw new OldTimestampError(account, ageMs);
     return account;
   }
 

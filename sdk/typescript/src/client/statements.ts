@@ -47,7 +47,7 @@ export interface ServedStatement extends Pick<History, 'head'> {
 
 /** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
 export async function readHistory({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, maxNumber, waitMs, ...options }: StatementRequest): Promise<History> {
-  const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&limit=${MAX_HISTORY_PAGE_LENGTH}`;
+  const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&allow_stale=true&limit=${MAX_HISTORY_PAGE_LENGTH}`;
   let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
   const getElapsedMs = startStopwatch();
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));

@@ -29,6 +29,8 @@ export interface VerifiedAccount extends Account {
   /** The last block whose transactions are all reflected. It is below `block`'s number if the proof is of a bucket's state. */
   readonly number: bigint;
   readonly proof: AccountProof;
+  /** The endpoint states that the block is too old, as in a halt. */
+  readonly isStale?: boolean;
 }
 
 /** Verifies that a descriptor is at index `bucket` in the block of `header`, and returns it. */

@@ -40,7 +40,7 @@ export async function runAfterReceipt<T>(wallet: Wallet, isNewKey: boolean, oper
 
 /** Returns a `fetch` that refuses reads of an account's state, so that a wallet signs without a balance. */
 export function refuseAccountReads(fetchUrl: typeof fetch): typeof fetch {
-  return (input, init) => (/\/v1\/accounts\/\w+$/.test(input as string) ? Promise.resolve(buildRefusal(429, 'overloaded')) : fetchUrl(input, init));
+  return (input, init) => (/\/v1\/accounts\/\w+(\?|$)/.test(input as string) ? Promise.resolve(buildRefusal(429, 'overloaded')) : fetchUrl(input, init));
 }
 
 export function copyStorage({ items }: MemoryStorage): MemoryStorage {

@@ -1,0 +1,63 @@
+# One age rule replaces head confirmation
+
+## The problem
+
+A node served a balance only if it took its head for the latest final block. While blocks arrived on time that was a timer. Once one was overdue, a producer counted heartbeats that excluded a seal, probed hosts for a pool quorum,
+and a gateway collected aged confirmations from producers, other gateways or a third of the stake. Seven journal entries each corrected one case
+([stale-head-confirmations.md](stale-head-confirmations.md), [head-confirmed-below-a-seal.md](head-confirmed-below-a-seal.md), [ready-host-confirms-an-overdue-head.md](ready-host-confirms-an-overdue-head.md),
+[old-certificate-after-partition.md](old-certificate-after-partition.md), [hung-disk-serves-old-head.md](hung-disk-serves-old-head.md), [confirmation-without-an-age.md](confirmation-without-an-age.md),
+[chained-gateways-in-a-halt.md](chained-gateways-in-a-halt.md)). Two cases stayed open in which a node served the previous block for a whole partition.
+
+They could not be closed. Take a sealed block whose votes have left, and cut the network. Whether the other side has completed the certificate or has crashed, this side receives the same messages.
+A node that serves "the latest block" in the halt also serves it in the partition.
+
+## The rule
+
+A producer or gateway refuses a read whose head is older than one block interval plus 3 s, unless the request has `allow_stale=true`; the answer then has `stale`.
+The age is the greater of the wall clock minus the timestamp, and the monotonic time since the node began to serve that head. Hosts had no confirmation to delete: they prove an account only as of a listed transfer.
+
+| Option for the age | Result |
+|---|---|
+| Timestamp only | `max_clock_drift_ms` is 60 s, so one leader with a fast clock, or a slow clock on the node, extends the limit by as much |
+| Arrival only | A gateway behind an upstream that replays old blocks never refuses |
+| The monitor's estimate, which discards a steady lag | The same, after 3 s. It remains for readiness and admission, which must work with any clock |
+| The greater of the first two (chosen) | Only a lagging upstream together with a clock that is behind defeats it. A clock that is ahead by the margin refuses strict reads |
+
+## The margin
+
+These figures are derived, not measured. With interval I and a time F from timestamp to certificate, a head is F old when it arrives, and max(I, F) + F old when it is replaced at depth 1.
+
+| Chain | Age at arrival | Age at replacement | Limit |
+|---|---|---|---|
+| I = 1 s, F = 0.15 s | 0.15 s | 1.15 s | 4 s |
+| I = 1 s, F = 1.5 s | 1.5 s | 3 s | 4 s |
+| I = 15 ms, F = 1.5 s | 1.5 s | 3 s | 3.015 s |
+| The same with a leader change (450 ms and a round) | 1.5 s | About 4 s | The read waits 1 s |
+| I = 5 s, F = 1.5 s | 1.5 s | 6.5 s | 8 s |
+
+The old 500 ms would refuse every read in rows 2 to 5, and 2 s would delay two thirds of those in row 3. A strict read waits for the next head until the old one is 2 s past the limit.
+The deadline follows the head's age and not the request's start, so in a long halt a refusal is immediate and holds no waiter.
+
+## Clients
+
+Both clients send `allow_stale` on the first request and treat a marked answer as inferior: they ask the other producers, then the hosts for a later certificate, and only then return it with `ErrHalted` or `OldTimestampError`.
+A strict request followed by a second pass would double the requests of every phone in a halt. The mark also tells a client whose clock is behind about a halt, which was an open bug.
+
+A stale account may set a nonce. That is as safe as before, since any endpoint could always serve an old proof: a nonce executes once, and expiry needs a proof at or above the expiry number.
+Two reads conclude from absence, and stay strict: the history search for a nonce's transfer, and a transaction lookup.
+
+## What still uses heartbeats
+
+- **`producer backup`** must succeed in a halt and fail on a producer that the chain has left behind. It ignores the age, and fails if it hears at most a third of the voting producers. Otherwise the others cannot seal, so the backup
+  lacks at most the blocks in flight, which a restore fetches from the hosts. A flag was rejected, because an hourly job would set it and lose the check.
+- **Readiness.** I first deleted every use, and the `partition` scenario failed with `ready_but_stale_answers = 2`: its cut lasts about 2 s, which is also the time in which a producer notices its isolation.
+  I guessed that heartbeats had arrived before the certificates at the heal, covered only that, and it failed again. A producer is now ready only while over a third of the producers, itself included, are heard and at most 750 ms of blocks ahead.
+  Reads do not depend on it.
+
+## Costs
+
+- A node that has just been cut off serves the previous block for up to 3 s after the next was due. It was 0.5 s in the simple case, about 3 s in others, and unbounded in two.
+- A stale subscription is answered at once, so that a watch leaves a gateway that is cut off. In a halt, watches therefore poll at their retry backoff and not every 25 s.
+- With an interval above about 3 s, a leader whose clock is far behind stamps its block 1 ms after the parent, and strict reads are refused for part of that block. Clamping timestamps to the reference time would fix that, and changes a consensus input, so it was left out.
+
+`TestGatewayThatIsBehindServesNoBalanceAndReleasesSubscribers` turned out to have passed only because no upstream confirmed its head: the gateway rebuilt the empty block and was never behind. Its block now has a transfer.
