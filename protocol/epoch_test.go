@@ -1,0 +1,65 @@
+package protocol_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const secondEpochFirstNumber = 3
+
+// newTwoEpochNetworks returns the keys of both epochs of one chain. The epochs share no key.
+func newTwoEpochNetworks(t *testing.T) (chain *protocol.Chain, networks [2]*testchain.Network) {
+	for index := range networks {
+		options := testchain.NewOptions()
+		options.Name = fmt.Sprint("epoch-", index)
+		networks[index] = testchain.New(options)
+	}
+	next := *networks[1].Chain.GetGenesisEpoch()
+	next.FirstNumber = secondEpochFirstNumber
+	chain, err := networks[0].Chain.WithEpoch(next)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := chain.WithEpoch(next); err == nil {
+		t.Error("two epochs have the same first number")
+	}
+	networks[0].Chain, networks[1].Chain = chain, chain
+	return chain, networks
+}
+
+func TestValuesVerifyOnlyWithTheKeysOfTheirEpoch(t *testing.T) {
+	chain, networks := newTwoEpochNetworks(t)
+	parent := networks[0].GenesisBlock
+	for number := uint64(1); number <= secondEpochFirstNumber+1; number++ {
+		expectedIndex := min(number/secondEpochFirstNumber, 1)
+		for index, network := range networks {
+			block := network.BuildBlock(parent)
+			// The header of this block names a number of the other epoch.
+			misnumbered := block.Header
+			misnumbered.Number = (1 - expectedIndex) * secondEpochFirstNumber
+			context, err := chain.NewBlockContext(&misnumbered, &parent.Header, block.Context.Named, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, fraudErr := chain.VerifyFraudProof(protocol.NewFraudProof(context, network.Seal(misnumbered).Seal, &block.Buckets[0]))
+			proposal := network.ProposeList(number-1, 0, network.NewTransfer(0, 1, 1, 0))
+			other := network.ProposeList(number-1, 0, network.NewTransfer(0, 1, 2, 0))
+			for name, err := range map[string]error{
+				"certificate":    chain.VerifyCertificate(block.Certificate),
+				"fraud proof":    fraudErr,
+				"list proposal":  chain.VerifyListProposal(&proposal),
+				"certified list": chain.VerifyCertifiedList(network.CertifyList(proposal)),
+				"inclusion list": chain.VerifyInclusionList(network.ConfirmList(proposal)),
+				"double list":    chain.VerifyEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleList, Lists: [2]protocol.ListProposal{proposal, other}}),
+			} {
+				if (err == nil) != (uint64(index) == expectedIndex) {
+					t.Errorf("%s for number %d with the keys of epoch %d: error is %v", name, number, index, err)
+				}
+			}
+		}
+		parent = networks[expectedIndex].BuildBlock(parent)
+	}
+}
