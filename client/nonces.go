@@ -114,14 +114,14 @@ func (s *Sender) recordProof(certificate *protocol.Certificate) {
 func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, error) {
 	c, minimumNumber := s.client, s.client.getLatestNumber()
 	s.mutex.Lock()
-	probe := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: c.chain.MinFee, Nonce: math.MaxUint64, Expiry: s.computeExpiry(0)}
+	probe := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: c.chain.GetLatestEpoch().MinFee, Nonce: math.MaxUint64, Expiry: s.computeExpiry(0)}
 	s.mutex.Unlock()
 	// A host would answer a repeated probe with the state of its first listing.
 	probe.Memo = rand.Text()
 	id := probe.Sign(c.chain.ID, s.key)
 	hosts := c.endpoints.sampleEndpoints(api.RoleChecker)
 	// The deadline of a list is at most this far away.
-	listingTime := (protocol.ListDeadlineOffset+1)*c.chain.BlockInterval() + c.getListTimeout()
+	listingTime := (protocol.ListDeadlineOffset+1)*c.chain.GetLatestEpoch().BlockInterval() + c.getListTimeout()
 	account, err := hedgeRequests(ctx, c, hosts[:min(len(hosts), 2*inclusionHostCount)], listingTime/inclusionHostCount, listingTime+requestTimeout,
 		func(ctx context.Context, host *Endpoint) (*Account, error) {
 			if _, err := c.requestList(ctx, host, &probe, s.getFunds(), listingTime); err != nil {

@@ -64,7 +64,9 @@ func (g *Gateway) GetStatus() api.Status {
 func (g *Gateway) GetParticipation() api.Participation { return g.observer.GetParticipation() }
 
 // GetGoingFee implements service.Producer.
-func (g *Gateway) GetGoingFee() uint64 { return max(g.goingFee.Load(), g.Chain.MinFee) }
+func (g *Gateway) GetGoingFee() uint64 {
+	return max(g.goingFee.Load(), g.node.GetCurrentEpoch().MinFee)
+}
 
 func (g *Gateway) updateGoingFee() {
 	fee, hopCount := selectGoingFee(g.options.Upstreams.ListStatuses)

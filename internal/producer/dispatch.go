@@ -32,14 +32,14 @@ func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
 	case *wire.SealAnswer:
 		p.handleSealAnswer(sender, message)
 	default:
-		if !p.syncer.HandleMessage(sender, message) && !p.server.HandleMessage(sender, message) && sender.IsProducer(p.Chain) {
+		if !p.syncer.HandleMessage(sender, message) && !p.server.HandleMessage(sender, message) && p.node.Directory.IsProducer(sender) {
 			p.handleProducerMessage(sender, message)
 		}
 	}
 }
 
 func (p *Producer) handleSealAnswer(sender wire.Peer, answer *wire.SealAnswer) {
-	if sender.IsProducer(p.Chain) {
+	if p.node.Directory.IsProducer(sender) {
 		return
 	}
 	if sealed := p.guard.HandleSealAnswer(sender, answer); sealed != nil {
@@ -87,7 +87,7 @@ func (p *Producer) HandleConnect(peer wire.Peer) {
 	p.tracker.SendEvidence(peer)
 	switch {
 	case p.node.Loop.IsClosed():
-	case peer.IsProducer(p.Chain):
+	case p.node.Directory.IsProducer(peer):
 		p.liveness.SetConnected(peer, true)
 		p.admission.HandleConnect(peer)
 		p.node.Network.Send(p.newHeartbeat(), peer)
@@ -108,7 +108,7 @@ func (p *Producer) HandleConnect(peer wire.Peer) {
 
 // HandleDisconnect implements wire.Handler.
 func (p *Producer) HandleDisconnect(peer wire.Peer) {
-	if !peer.IsProducer(p.Chain) {
+	if !p.node.Directory.IsProducer(peer) {
 		p.certifier.SetConnected(peer, false)
 		return
 	}

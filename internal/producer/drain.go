@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 )
 
@@ -36,15 +37,7 @@ func (p *Producer) Drain(onDone func()) {
 // areQuorumsConnected reports whether enough producers and stake are connected to seal and certify a block.
 // A leaf counts even without a direct link, because its votes arrive through its uplinks.
 func (p *Producer) areQuorumsConnected() bool {
-	epoch, producerCount, checkerCount := p.node.GetCurrentEpoch(), 1, 0
-	for _, peer := range epoch.ListPeers() {
-		switch {
-		case peer == p.node.Self || !p.node.IsReachable(peer):
-		case epoch.IsProducer(peer):
-			producerCount++
-		default:
-			checkerCount += epoch.GetStake(peer)
-		}
-	}
-	return producerCount >= epoch.ProducerQuorum() && checkerCount >= epoch.PoolQuorum()
+	epoch := p.node.GetCurrentEpoch()
+	unreachable := slices.DeleteFunc(slices.Clone(epoch.ProducerPeers), func(peer wire.Peer) bool { return peer == p.node.Self || p.node.IsReachable(peer) })
+	return len(unreachable) <= epoch.GetFaultLimit() && epoch.SumStake(p.node.IsReachable) >= epoch.PoolQuorum()
 }

@@ -1,7 +1,6 @@
 package producer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
@@ -38,14 +37,16 @@ func (p *Producer) probeHostsIfDue() {
 	if !p.isSealOverdue() || !p.node.IsTimerDue(&p.nextProbe, probeInterval) {
 		return
 	}
-	p.node.Network.Send(&wire.ClockQuery{}, slices.DeleteFunc(slices.Clone(p.node.Hosts), func(host wire.Peer) bool {
+	epoch := p.node.GetCurrentEpoch()
+	p.node.Broadcast(epoch, &wire.ClockQuery{}, func(index int) bool {
+		host := epoch.HostPeers[index]
 		isNeeded := p.hasMissedVote(host) || p.certifier.IsAbsent(host)
-		return !isNeeded || p.isHeardWithin(host, probeInterval)
-	})...)
+		return isNeeded && !p.isHeardWithin(host, probeInterval)
+	})
 }
 
 func (p *Producer) hasAnsweredProbe(peer wire.Peer) bool {
-	return !peer.IsProducer(p.Chain) && p.isHeardWithin(peer, maxProbeAge) && p.isSealOverdue()
+	return !p.node.Directory.IsProducer(peer) && p.isHeardWithin(peer, maxProbeAge) && p.isSealOverdue()
 }
 
 // isAbsent reports whether a producer is suspected, or a host is disconnected or overdue with a vote.
@@ -55,7 +56,7 @@ func (p *Producer) isAbsent(peer wire.Peer) bool {
 
 // isReachable implements health.Options.IsReachable. A producer that catches up is reachable.
 func (p *Producer) isReachable(peer wire.Peer) bool {
-	if peer.IsProducer(p.Chain) {
+	if p.node.Directory.IsProducer(peer) {
 		return p.liveness.GetHeartbeat(peer) != nil
 	}
 	return !p.hasMissedVote(peer) || p.hasAnsweredProbe(peer)

@@ -101,13 +101,8 @@ func (p *Producer) CheckBackup() error {
 
 // isPartitioned reports that this producer hears no quorum of producers, or reaches no pool quorum of hosts.
 func (p *Producer) isPartitioned() bool {
-	checkerCount := 0
-	for index, host := range p.node.Hosts {
-		if p.node.IsReachable(host) {
-			checkerCount += int(p.Chain.Hosts[index].CheckerCount)
-		}
-	}
-	return p.liveness.CountHeardWithin(isolationTimeout) < p.Chain.ProducerQuorum() || checkerCount < p.Chain.PoolQuorum()
+	epoch := p.node.GetCurrentEpoch()
+	return p.liveness.CountHeardWithin(isolationTimeout) < epoch.ProducerQuorum() || epoch.SumStake(p.node.IsReachable) < epoch.PoolQuorum()
 }
 
 func (p *Producer) findLagReason() string {
@@ -122,7 +117,7 @@ func (p *Producer) findLagReason() string {
 
 func (p *Producer) publishStatus() {
 	snapshot := &statusSnapshot{lagReason: p.findLagReason(), hasHalted: p.node.Loop.IsClosed(), refusalReason: p.findExclusionReason()}
-	snapshot.isIsolated = 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting }) <= p.node.GetFaultLimit()
+	snapshot.isIsolated = 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting }) <= p.node.GetCurrentEpoch().GetFaultLimit()
 	if p.status.IsHeadOld(&p.Ledger.Store.GetHead().Header) {
 		snapshot.refusalReason = stalledReason
 	}
@@ -132,7 +127,7 @@ func (p *Producer) publishStatus() {
 		if state.IsSealed = p.getBase().IsSealed(); p.backlog.IsEmpty() && p.status.IsStalled() {
 			state.NotReadyReason = health.JoinReasons(state.NotReadyReason, p.findStallCause())
 		}
-		snapshot.leader, snapshot.admissionDeadline = new(int(p.getBase().GetLeader())), p.status.snapshot.Load().admissionDeadline
+		snapshot.leader, snapshot.admissionDeadline = new(p.getBase().Epoch.GetProducerIndex(p.getBase().GetLeader())), p.status.snapshot.Load().admissionDeadline
 	}
 	if snapshot.lagReason == "" && p.status.GetPauseReason() == "" {
 		snapshot.admissionDeadline = p.node.Loop.Elapsed() + maxAdmissionLag
@@ -152,9 +147,9 @@ func (p *Producer) findStallCause() string {
 	if p.options.Records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: base.Height}) != nil {
 		return fmt.Sprintf("height %d has two sealed headers, and each host signs only one", base.Height)
 	}
-	if timestamp := time.UnixMilli(int64(sealed.Header.TimestampMS)); timestamp.After(p.node.Loop.Now().Add(p.Chain.MaxClockDrift())) {
+	if timestamp := time.UnixMilli(int64(sealed.Header.TimestampMS)); timestamp.After(p.node.Loop.Now().Add(p.node.GetCurrentEpoch().MaxClockDrift())) {
 		return fmt.Sprintf("the sealed header has the timestamp %s, so either this producer's clock is behind, or earlier clocks were ahead and hosts vote only within %s of that time",
-			timestamp.UTC().Format(time.RFC3339), p.Chain.MaxClockDrift())
+			timestamp.UTC().Format(time.RFC3339), p.node.GetCurrentEpoch().MaxClockDrift())
 	}
 	return base.Blocks.DescribeMissingBody()
 }
@@ -172,8 +167,8 @@ func (p *Producer) findNotReadyReason() string {
 
 // findPartitionReason covers the first 2 s of a partition, and its end, where heartbeats arrive before certificates.
 func (p *Producer) findPartitionReason() string {
-	maxNumber := p.Ledger.Store.GetHead().Header.Number + p.Chain.CountBlocks(maxReadyLag)
-	if 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= maxNumber }) <= p.node.GetFaultLimit() {
+	maxNumber := p.Ledger.Store.GetHead().Header.Number + p.node.GetCurrentEpoch().CountBlocks(maxReadyLag)
+	if 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= maxNumber }) <= p.node.GetCurrentEpoch().GetFaultLimit() {
 		return fmt.Sprintf("most other producers are silent, or beyond number %d", maxNumber)
 	}
 	return ""
@@ -184,8 +179,8 @@ func (p *Producer) findExclusionReason() string {
 	if !p.guard.IsSynchronized() {
 		return "waiting for a quorum of producers"
 	}
-	if count := p.liveness.CountHeardWithin(isolationTimeout); count < p.Chain.ProducerQuorum() {
-		return fmt.Sprintf("this producer hears from %d of %d producers, itself included, and needs %d", count, len(p.Chain.Producers), p.Chain.ProducerQuorum())
+	if count := p.liveness.CountHeardWithin(isolationTimeout); count < p.node.GetCurrentEpoch().ProducerQuorum() {
+		return fmt.Sprintf("this producer hears from %d of %d producers, itself included, and needs %d", count, len(p.node.GetCurrentEpoch().Producers), p.node.GetCurrentEpoch().ProducerQuorum())
 	}
 	if p.liveness.IsTooSlow() {
 		return tooSlowReason
@@ -196,7 +191,7 @@ func (p *Producer) findExclusionReason() string {
 // GetStatus implements service.Node.
 func (p *Producer) GetStatus() api.Status {
 	status := p.status.GetStatus(&p.Ledger.Store.GetHead().Header)
-	status.Name, status.Role, status.Leader = p.Chain.Producers[p.options.Index].Name, api.RoleProducer, p.status.snapshot.Load().leader
+	status.Name, status.Role, status.Leader = p.node.Directory.GetMember(p.node.Self).Name, api.RoleProducer, p.status.snapshot.Load().leader
 	status.FirstNumber = p.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	return status
 }

@@ -51,7 +51,9 @@ func (s *Set) endOldestFeed(startTimes map[*Node]time.Time) {
 	}
 }
 
-func (s *Set) getFeedTimeout() time.Duration { return feedTimeout + 3*s.Chain.BlockInterval() }
+func (s *Set) getFeedTimeout() time.Duration {
+	return feedTimeout + 3*s.Chain.GetLatestEpoch().BlockInterval()
+}
 
 // runFeeds keeps feedCount feeds open until ctx is cancelled. Each new one is from the source that has waited longest.
 //

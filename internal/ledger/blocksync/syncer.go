@@ -130,7 +130,7 @@ func NewSyncer(options Options) *Syncer {
 		requestedChunks:    options.NewCounter("requested_snapshot_chunks", "Requests for a chunk of a snapshot, repeated ones included."),
 		installedSnapshots: options.NewCounter("installed_snapshots", "Snapshots that were downloaded to catch up."),
 	}
-	s.sources = sources{Options: &s.Options, states: map[wire.Peer]sourceState{}}
+	s.sources = sources{Options: &s.Options, current: options.Sources[0], states: map[wire.Peer]sourceState{}}
 	s.Rebuilder = &Rebuilder{Environment: options.Environment, onFinalBlock: s.Advance}
 	s.gapRebuilder.Rebuilder = Rebuilder{Environment: options.Environment, onFinalBlock: func() {}}
 	return s

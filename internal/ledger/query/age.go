@@ -38,7 +38,7 @@ type servedHead struct {
 
 // NewAgeGuard returns a guard that refuses every read until ObserveHead is called.
 func NewAgeGuard(chain *protocol.Chain, loop eventloop.Loop) *AgeGuard {
-	g := &AgeGuard{maxAge: chain.BlockInterval() + headAgeMargin, loop: loop}
+	g := &AgeGuard{maxAge: chain.GetLatestEpoch().BlockInterval() + headAgeMargin, loop: loop}
 	g.head.Store(&servedHead{next: make(chan struct{})})
 	return g
 }

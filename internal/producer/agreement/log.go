@@ -97,7 +97,8 @@ func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem
 // isForeignRecord checks the record's last message. That is this producer's, unless the record is a decision's quorum.
 func (l *Log) isForeignRecord(record *logRecord) bool {
 	last := &record.Messages[len(record.Messages)-1]
-	return len(record.Messages) == 1 && wire.Peer(last.Signer) != l.environment.Self || !isAuthentic(l.environment.Chain, record.InstanceID, last)
+	epoch := l.environment.GetCurrentEpoch()
+	return len(record.Messages) == 1 && int(last.Signer) != epoch.GetProducerIndex(l.environment.Self) || !isAuthentic(l.environment.Chain, epoch.Epoch, record.InstanceID, last)
 }
 
 func (l *Log) discard(cause error) error {
@@ -180,7 +181,7 @@ func (l *Log) flush() {
 		l.size += len(encoded)
 	}
 	// A log without records would lose its first height and NonVotingHeight.
-	isReplaced := l.size > maxLogSize-int(l.environment.Self)<<13 && len(l.records) > 0
+	isReplaced := l.size > maxLogSize-l.environment.GetCurrentEpoch().GetProducerIndex(l.environment.Self)<<13 && len(l.records) > 0
 	if isReplaced {
 		l.size, encodings = 0, nil
 		for _, record := range l.records {

@@ -56,7 +56,7 @@ func TestLogOfTheFirstReleaseKeepsItsLastInstance(t *testing.T) {
 		instanceID := protocol.InstanceID{Height: log.GetLastHeight()}
 		var steps []ordering.Step
 		for _, message := range encodeOrderingMessages(log.listMessages(instanceID)...) {
-			if isAuthentic(chain, instanceID, &message) {
+			if isAuthentic(chain, chain.GetGenesisEpoch(), instanceID, &message) {
 				steps = append(steps, ordering.Step(message.Step))
 			}
 		}

@@ -36,6 +36,6 @@ func decodeOrderingMessages(encoded []wire.OrderingMessage) []ordering.Message {
 	return messages
 }
 
-func isAuthentic(chain *protocol.Chain, instanceID protocol.InstanceID, message *wire.OrderingMessage) bool {
-	return int(message.Signer) < len(chain.Producers) && chain.Producers[message.Signer].NodeKey.Verify(BuildOrderingMessage(chain, instanceID, message), message.Signature)
+func isAuthentic(chain *protocol.Chain, epoch *protocol.Epoch, instanceID protocol.InstanceID, message *wire.OrderingMessage) bool {
+	return int(message.Signer) < len(epoch.Producers) && epoch.Producers[message.Signer].NodeKey.Verify(BuildOrderingMessage(chain, instanceID, message), message.Signature)
 }

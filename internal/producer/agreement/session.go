@@ -75,14 +75,14 @@ type Session struct {
 	isSealed   bool
 
 	// signatureCounts holds the count of each producer's signatures that were verified since the last tick.
-	signatureCounts []int
+	signatureCounts map[wire.Peer]int
 	nextResend      time.Duration
 }
 
 // NewSession resumes an instance from the log, with the block due after dueDelay. The session follows the others and
 // signs nothing until Activate. No callback of options runs within the call.
 func NewSession(instance *instance.Instance, options *Options, dueDelay time.Duration) *Session {
-	s := &Session{Instance: instance, options: options, buildRound: ordering.NoRound, signatureCounts: make([]int, len(instance.Chain.Producers))}
+	s := &Session{Instance: instance, options: options, buildRound: ordering.NoRound, signatureCounts: map[wire.Peer]int{}}
 	s.Blocks = proposal.New(instance, options.Proposals, proposal.Events{
 		OnHeader:   s.completeSeal,
 		OnValid:    options.OnValid,
@@ -95,7 +95,7 @@ func NewSession(instance *instance.Instance, options *Options, dueDelay time.Dur
 	})
 	s.DueUptime, s.dueTime, s.nextResend = s.Uptime+dueDelay, s.Loop.Elapsed()+dueDelay, s.Uptime+dueDelay+resendInterval
 	s.Loop.After(dueDelay, s.BuildIfReady)
-	config := ordering.Config{Height: s.Height, ProducerCount: len(s.Chain.Producers), Self: int(s.Self), Passive: true}
+	config := ordering.Config{Height: s.Height, ProducerCount: len(s.Epoch.Producers), Self: s.GetOwnIndex(), Passive: true}
 	machine, actions := ordering.Start(config, options.Log.listMessages(s.ID))
 	s.machine = machine
 	s.executeActions(actions)
@@ -149,7 +149,7 @@ func (s *Session) Activate() {
 func (s *Session) GetRound() int32 { return s.machine.Round() }
 
 // GetLeader returns the leader of the current round.
-func (s *Session) GetLeader() wire.Peer { return wire.Peer(s.machine.Leader()) }
+func (s *Session) GetLeader() wire.Peer { return s.Epoch.ProducerPeers[s.machine.Leader()] }
 
 // SetSealed takes the instance's first verified seal, from any source.
 func (s *Session) SetSealed(sealed *protocol.SealedHeader) {
@@ -162,7 +162,7 @@ func (s *Session) SetSealed(sealed *protocol.SealedHeader) {
 		lastRound = s.decision.Round
 	}
 	for round := range lastRound + 1 {
-		s.options.Recorder.RecordTurn(ordering.GetLeader(s.Height, round, len(s.Chain.Producers)), round < lastRound)
+		s.options.Recorder.RecordTurn(ordering.GetLeader(s.Height, round, len(s.Epoch.Producers)), round < lastRound)
 	}
 }
 
@@ -215,9 +215,9 @@ func (s *Session) handleOrdering(sender wire.Peer, received *wire.Ordering) {
 		for _, message := range messages {
 			if !s.machine.IsUseful(message) {
 				deferred = append(deferred, message)
-			} else if s.signatureCounts[sender]++; s.signatureCounts[sender] > signaturesPerProducer*len(s.Chain.Producers) {
+			} else if s.signatureCounts[sender]++; s.signatureCounts[sender] > signaturesPerProducer*len(s.Epoch.Producers) {
 				break
-			} else if isAuthentic(s.Chain, s.ID, &encodeOrderingMessages(message)[0]) {
+			} else if isAuthentic(s.Chain, s.Epoch.Epoch, s.ID, &encodeOrderingMessages(message)[0]) {
 				verified = append(verified, message)
 			} else {
 				s.ReportInvalidMessage(sender, fmt.Errorf("%w: ordering signature of producer %d", protocol.ErrInvalid, message.Signer))
