@@ -18,7 +18,7 @@ var recoveryBugs = []scriptedBug{
 		"internal/checker/voting/votes.go", "\ts.reopenBallots()\n", "",
 	}}},
 	{"dishonest_stake_proves_freshness", "checker", freshHeadTestName, []patch{{
-		freshnessPath, ">= 2*g.Chain.PoolQuorum()-int(g.Chain.CheckerCount)", "> 0",
+		freshnessPath, ">= 2*g.epoch.PoolQuorum()-int(g.epoch.CheckerCount)", "> 0",
 	}}},
 	{"earlier_votes_prove_freshness", "checker", freshHeadTestName, []patch{{
 		freshnessPath, "answer.SignedHeight >= ", "answer.SignedHeight > ",
@@ -36,6 +36,6 @@ var recoveryBugs = []scriptedBug{
 		"internal/checker/recovery/limit.go", "len(missing) > wire.MaxAnswerLimitCount", "false",
 	}}},
 	{"ready_without_copies_of_the_last_number", "checker", "TestLeafIsNotReadyUntilAPoolQuorumStoresItsLastNumber", []patch{{
-		"internal/checker/recovery/limit.go", "g.limitCopies.stake+len(g.Signer.ListCheckers()) >= g.Chain.PoolQuorum()", "true",
+		"internal/checker/recovery/limit.go", "g.limitCopies.holders.HasQuorum()", "true",
 	}}},
 }

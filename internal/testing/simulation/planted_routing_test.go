@@ -3,7 +3,7 @@ package simulation
 // routingBugs must be caught by the seeds with leaves.
 var routingBugs = []plantedBug{
 	{"envelope_not_verified", []Promise{PromiseRouting}, []patch{{
-		"internal/p2p/router/envelope.go", "!getNodeKey(chain, origin).Verify(", "false && !getNodeKey(chain, origin).Verify(",
+		"internal/p2p/router/envelope.go", "!member.Key.Verify(", "false && !member.Key.Verify(",
 	}}},
 	{"recipient_not_signed", []Promise{PromiseRouting}, []patch{{"internal/p2p/router/envelope.go", "if !signed.IsMulticast {", "if false {"}}},
 }

@@ -47,7 +47,7 @@ var plantedBugs = []plantedBug{
 	}}},
 	{"no_pool_quorum", []Promise{PromiseQuorums, PromiseSingleChain}, []patch{{
 		"protocol/certificate.go",
-		"poolSigners, err := certificate.Signers.checkQuorum(int(c.CheckerCount))",
+		"poolSigners, err := certificate.Signers.checkQuorum(int(e.CheckerCount))",
 		"poolSigners, err := certificate.Signers.Indexes(), error(nil)",
 	}}},
 	{"seal_share_with_every_precommit", []Promise{PromiseSingleSeal}, []patch{{
@@ -69,7 +69,7 @@ var plantedBugs = []plantedBug{
 		"internal/checker/recovery/guard.go", "bool { return !answer.IsRecovering }", "bool { return true }",
 	}}},
 	{"recovery_waits_for_withheld_answers", []Promise{PromiseProgress}, []patch{{
-		"internal/checker/recovery/guard.go", "g.queryRoundCount > maxQueryRoundCount", "false",
+		"internal/checker/recovery/guard.go", "g.queries.GetRoundCount() > maxQueryRoundCount", "false",
 	}}},
 	{"any_parent_certificate_accepted", []Promise{PromiseInclusion}, []patch{{
 		"internal/checker/blocks/inputs.go", "verified := t.Finality.FindCertificate(header.ParentCertificateHash);",
