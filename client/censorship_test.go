@@ -110,7 +110,7 @@ func TestFalseInclusionListsAreRejected(t *testing.T) {
 			*list = *f.ConfirmList(f.ProposeList(1, 0, f.NewTransfer(3, 4, 1, 0)))
 		},
 		"no quorum": func(f *fixture, list *protocol.InclusionList) {
-			list.Quorum = f.SignQuorum(f.Chain.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), f.ListCheckers()[:f.Chain.PoolQuorum()-1])
+			list.Quorum = f.SignQuorum(f.Chain.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), f.ListCheckers()[:f.Chain.GetGenesisEpoch().PoolQuorum()-1])
 		},
 		"acknowledgements": func(f *fixture, list *protocol.InclusionList) { list.Quorum = f.CertifyList(list.Proposal).Quorum },
 	} {

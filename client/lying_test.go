@@ -34,7 +34,7 @@ func TestFalseBalancesAreRejectedAndAnHonestProducerIsFound(t *testing.T) {
 		},
 		"sealed but not certified": func(f *fixture, answer *api.Account) {
 			block := f.BuildEditedBlock(f.GetLatestBlock(), mint)
-			block.Certificate = f.Certify(block.Sealed, nil, f.ListCheckers()[:f.Chain.PoolQuorum()-1])
+			block.Certificate = f.Certify(block.Sealed, nil, f.ListCheckers()[:f.Chain.GetGenesisEpoch().PoolQuorum()-1])
 			setAccountProof(answer, block, address)
 		},
 		"another chain": func(_ *fixture, answer *api.Account) {

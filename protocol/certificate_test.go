@@ -22,7 +22,7 @@ var getFullNetwork = sync.OnceValues(func() (*testchain.Network, *protocol.Seale
 
 func TestFullSizeQuorumsAreExact(t *testing.T) {
 	network, sealed := getFullNetwork()
-	committee, all := network.Chain.NewCommittees(sealed.Seed()).Draw(0).Committee(57), network.ListCheckers()
+	committee, all := network.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed()).Draw(0).Committee(57), network.ListCheckers()
 	var everyBackup []protocol.Backup
 	for bucket := range uint32(100) {
 		everyBackup = append(everyBackup, testchain.NewBackup(bucket, 1, 200, 200))
@@ -76,11 +76,11 @@ func TestSummedKeySignatureEqualsTheAggregate(t *testing.T) {
 	message, checkers := []byte("message"), []uint32{3, 9, 40}
 	var points []protocol.Point
 	for _, checker := range checkers {
-		point, err := f.Chain.Scheme.DecodeSignature(f.PoolKeys.Sign(message, []uint32{checker}))
+		point, err := f.Chain.GetGenesisEpoch().Scheme.DecodeSignature(f.PoolKeys.Sign(message, []uint32{checker}))
 		requireNoError(t, err)
 		points = append(points, point)
 	}
-	if f.Chain.Scheme.EncodeSignature(f.Chain.Scheme.Aggregate(points)) != f.PoolKeys.Sign(message, checkers) {
+	if f.Chain.GetGenesisEpoch().Scheme.EncodeSignature(f.Chain.GetGenesisEpoch().Scheme.Aggregate(points)) != f.PoolKeys.Sign(message, checkers) {
 		t.Fatal("the signature of the summed key differs from the aggregate")
 	}
 }
@@ -92,16 +92,16 @@ func TestEveryQuorumOfSharesGivesOneSealAndFewerGiveNone(t *testing.T) {
 	var shares []protocol.SealShare
 	for producer, key := range network.SealKeys {
 		shares = append(shares, protocol.SealShare{Producer: producer, Signature: key.Sign(message)})
-		if !network.Chain.Scheme.VerifySealShare(message, shares[producer]) {
+		if !network.Chain.GetGenesisEpoch().Scheme.VerifySealShare(message, shares[producer]) {
 			t.Fatalf("share %d does not verify", producer)
 		}
 	}
 	for first := range shares {
 		for second := range first {
 			quorum := slices.DeleteFunc(slices.Clone(shares), func(share protocol.SealShare) bool { return share.Producer == first || share.Producer == second })
-			seal, err := network.Chain.Scheme.CombineSealShares(quorum)
+			seal, err := network.Chain.GetGenesisEpoch().Scheme.CombineSealShares(quorum)
 			requireNoError(t, err)
-			partial, err := network.Chain.Scheme.CombineSealShares(quorum[1:])
+			partial, err := network.Chain.GetGenesisEpoch().Scheme.CombineSealShares(quorum[1:])
 			requireNoError(t, err)
 			if seal != sealed.Seal || partial == sealed.Seal {
 				t.Fatalf("without producers %d and %d, 6 shares give another seal or 5 give the seal", first, second)
@@ -143,7 +143,7 @@ func BenchmarkBlock(b *testing.B) {
 					}
 				}
 			} else { // The fewest signers, without long runs.
-				draw := chain.NewCommittees(sealed.Seed()).Draw(0)
+				draw := chain.GetGenesisEpoch().NewCommittees(sealed.Seed()).Draw(0)
 				for bucket := range uint32(100) {
 					signers = append(signers, draw.Committee(bucket)[:134]...)
 				}
@@ -161,8 +161,8 @@ func BenchmarkBlock(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
 				certificate := certificates[index%blockCount]
 				sealed := certificate.SealedHeader()
-				timeStep("seal", func() { requireNoError(b, chain.VerifySeal(sealed)) })
-				timeStep("draw", func() { chain.NewCommittees(sealed.Seed()).Draw(0) })
+				timeStep("seal", func() { requireNoError(b, chain.GetGenesisEpoch().VerifySeal(sealed)) })
+				timeStep("draw", func() { chain.GetGenesisEpoch().NewCommittees(sealed.Seed()).Draw(0) })
 				timeStep("vote", func() { network.Vote(sealed, nil, 0, ownCheckers) })
 				timeStep("certificate", func() { requireNoError(b, chain.VerifyCertificate(certificate)) })
 			}
@@ -182,7 +182,7 @@ func BenchmarkCombineSealShares(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for b.Loop() {
 		random.Shuffle(len(shares), func(i, j int) { shares[i], shares[j] = shares[j], shares[i] })
-		_, err := network.Chain.Scheme.CombineSealShares(shares[:network.Chain.ProducerQuorum()])
+		_, err := network.Chain.GetGenesisEpoch().Scheme.CombineSealShares(shares[:network.Chain.GetGenesisEpoch().ProducerQuorum()])
 		requireNoError(b, err)
 	}
 }

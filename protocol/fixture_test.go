@@ -58,7 +58,7 @@ func excludeMembers(network *testchain.Network, committee []uint32, count int) [
 // buildBackedCertificate returns a valid certificate of the first block whose buckets 1 and 3 have backups.
 func (f *fixture) buildBackedCertificate() *protocol.Certificate {
 	sealed := f.blocks[1].Sealed
-	committee := f.Chain.NewCommittees(sealed.Seed()).Draw(0).Committee(1)
+	committee := f.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed()).Draw(0).Committee(1)
 	return f.Certify(sealed, nil, excludeMembers(f.Network, committee, 8), testchain.NewBackup(1, 2, 9, 12), testchain.NewBackup(3, 63, 12, 12))
 }
 

@@ -45,7 +45,7 @@ func (f *fixture) buildFraudCases() []fraudCase {
 		}
 	}})
 	unparsable := build(testchain.Edits{PayloadBytes: func(_ int, payload []byte) []byte { return append(payload, 0) }})
-	oversized := editDescriptor(func(d *protocol.Descriptor) { d.PayloadSize = f.Chain.MaxPayloadSize + 1 })
+	oversized := editDescriptor(func(d *protocol.Descriptor) { d.PayloadSize = f.Chain.GetGenesisEpoch().MaxPayloadSize + 1 })
 	oversized.Buckets[3].Payload = nil
 	wrongRoot := editDescriptor(func(d *protocol.Descriptor) { d.StateRoot[0] ^= 1 })
 	freeTransfer := f.transfers[6]

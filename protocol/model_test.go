@@ -127,7 +127,7 @@ func TestDrawPartitionsThePool(t *testing.T) {
 		checkerCount := rapid.Uint32Range(1, 300).Draw(t, "checker count")
 		bucketCount := rapid.Uint32Range(1, checkerCount).Draw(t, "bucket count")
 		seed := protocol.Hash{rapid.Byte().Draw(t, "seed")}
-		draw := newUnsignedChain(checkerCount, bucketCount).NewCommittees(seed).Draw(rapid.Uint32Range(0, 63).Draw(t, "draw"))
+		draw := newUnsignedChain(checkerCount, bucketCount).GetGenesisEpoch().NewCommittees(seed).Draw(rapid.Uint32Range(0, 63).Draw(t, "draw"))
 		var memberCount uint32
 		for bucket := range bucketCount {
 			committee := draw.Committee(bucket)
@@ -151,7 +151,7 @@ func TestShuffleIsUniformOverPermutations(t *testing.T) {
 	const expectedCount, criticalValue = 1000, 49.7 // chi-squared with 23 degrees of freedom at p = 0.001
 	chain, counts := newUnsignedChain(4, 1), map[[4]uint32]float64{}
 	for index := range 24 * expectedCount {
-		counts[[4]uint32(chain.NewCommittees(protocol.Hash{byte(index), byte(index >> 8)}).Draw(0).Committee(0))]++
+		counts[[4]uint32(chain.GetGenesisEpoch().NewCommittees(protocol.Hash{byte(index), byte(index >> 8)}).Draw(0).Committee(0))]++
 	}
 	var statistic float64
 	for _, count := range counts {
@@ -169,9 +169,9 @@ func TestBatchAndSingleVerificationAgree(t *testing.T) {
 	invalidKey.Sender = protocol.PublicKey{2}
 	transfers := []protocol.Transfer{f.NewTransfer(0, 1, 1, 0), f.buildSmallOrderTransfer(), forged, invalidKey}
 	for size := range len(transfers) + 1 {
-		_, errs := f.Chain.VerifyTransfers(transfers[:size])
+		_, errs := f.Chain.GetGenesisEpoch().VerifyTransfers(transfers[:size])
 		for index, err := range errs {
-			_, single := f.Chain.VerifyTransfers(transfers[index : index+1])
+			_, single := f.Chain.GetGenesisEpoch().VerifyTransfers(transfers[index : index+1])
 			if expected := index < 2; (err == nil) != expected || (single[0] == nil) != expected {
 				t.Errorf("transfer %d of %d: batch error %v and single error %v, expected valid=%t", index, size, err, single[0], expected)
 			}

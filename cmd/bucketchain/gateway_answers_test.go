@@ -48,10 +48,10 @@ func TestGatewaysThatListEachOtherGiveTheProducersAnswersAndAnExportThatAddsUp(t
 	}
 
 	// The nonce gap keeps these two pending.
-	submit(client.NewEndpoint(manifest.Nodes[0].APIURL, nil), 0, encodeTransfer(1, 1, 1, chain.MinFee), encodeTransfer(2, 1, 1, chain.MinFee))
-	final := encodeTransfer(0, 0, protocol.TestAccountBalance-3-chain.MinFee, chain.MinFee)
+	submit(client.NewEndpoint(manifest.Nodes[0].APIURL, nil), 0, encodeTransfer(1, 1, 1, chain.GetGenesisEpoch().MinFee), encodeTransfer(2, 1, 1, chain.GetGenesisEpoch().MinFee))
+	final := encodeTransfer(0, 0, protocol.TestAccountBalance-3-chain.GetGenesisEpoch().MinFee, chain.GetGenesisEpoch().MinFee)
 	waitUntil(t, "the payment is final", func() bool { return submit(gateway, time.Second, final).Results[0].Status == api.StatusExecuted })
-	for _, result := range submit(gateway, 0, final, encodeTransfer(1, 1, 2, chain.MinFee), encodeTransfer(2, 1, 2, chain.MinFee)).Results[1:] {
+	for _, result := range submit(gateway, 0, final, encodeTransfer(1, 1, 2, chain.GetGenesisEpoch().MinFee), encodeTransfer(2, 1, 2, chain.GetGenesisEpoch().MinFee)).Results[1:] {
 		if result.Error == nil || result.Error.Code != api.CodeNonceConflict {
 			t.Errorf("a conflicting transfer has the status %s and the error %v, expected nonce_conflict", result.Status, result.Error)
 		}
@@ -78,7 +78,7 @@ func TestGatewaysThatListEachOtherGiveTheProducersAnswersAndAnExportThatAddsUp(t
 		requireSuccess(t, err)
 		paidTotal += paidFee
 	}
-	if paidTotal != chain.MinFee+3 || paidTotal != chain.TotalSupply-summary.TotalBalance {
-		t.Errorf("the rows %q have paid %d, and the supply fell by %d, expected %d", rows, paidTotal, chain.TotalSupply-summary.TotalBalance, chain.MinFee+3)
+	if paidTotal != chain.GetGenesisEpoch().MinFee+3 || paidTotal != chain.TotalSupply-summary.TotalBalance {
+		t.Errorf("the rows %q have paid %d, and the supply fell by %d, expected %d", rows, paidTotal, chain.TotalSupply-summary.TotalBalance, chain.GetGenesisEpoch().MinFee+3)
 	}
 }

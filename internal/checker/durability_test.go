@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -16,7 +17,7 @@ import (
 func (n *scriptedNetwork) cutPowerAtVote(block *testchain.Block) {
 	n.isDropped = func(sent envelope) bool {
 		if vote, isVote := sent.message.(*wire.Vote); isVote && vote.Vote.HeaderHash == block.Header.Hash() && sent.receiver == 0 {
-			host := n.hosts[sent.sender.HostIndex(n.Chain)]
+			host := n.hosts[positions.GetHostIndex(n.Chain, sent.sender)]
 			host.loop.Post(func() { n.crashHosts(host) })
 		}
 		return false
@@ -40,9 +41,9 @@ func TestVotedBucketsSurviveAPowerLoss(t *testing.T) {
 		n.checkVoteCount(block, 1, n.hosts...)
 		requests := map[*hostMachine]*wire.StoredBucketsRequest{}
 		for _, host := range n.hosts {
-			requests[host] = &wire.StoredBucketsRequest{Height: block.Header.Height, HeaderHash: block.Header.Hash(), Buckets: protocol.NewBitmap(int(n.Chain.BucketCount))}
+			requests[host] = &wire.StoredBucketsRequest{Height: block.Header.Height, HeaderHash: block.Header.Hash(), Buckets: protocol.NewBitmap(int(n.Chain.GetGenesisEpoch().BucketCount))}
 			for _, checker := range n.listVotes(host, block)[0].Checkers {
-				bucket, _ := n.Chain.NewCommittees(block.Sealed.Seed()).Draw(0).Locate(checker)
+				bucket, _ := n.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed()).Draw(0).Locate(checker)
 				requests[host].Buckets.Set(bucket)
 			}
 		}
@@ -75,11 +76,11 @@ func TestListsOfASignedSetSurviveAPowerLoss(t *testing.T) {
 	runAtEachDepth(t, func(t *testing.T) {
 		n := newScriptedNetwork(t, nil)
 		proposal := n.ProposeList(1, 0, n.NewTransfer(10, 11, 5, 0))
-		for !n.Chain.IsListAllowed(proposal.Slot, n.head.Header.Number+1) {
+		for !n.Chain.GetGenesisEpoch().IsListAllowed(proposal.Slot, n.head.Header.Number+1) {
 			n.advanceAtHonestPace(1)
 		}
 		n.send(0, &wire.CertifiedList{List: *n.CertifyList(proposal)})
-		n.scheduler.RunFor(n.Chain.BlockInterval())
+		n.scheduler.RunFor(n.Chain.GetGenesisEpoch().BlockInterval())
 		block := n.buildValidBlock()
 		n.SetLists(block, proposal)
 		n.cutPowerAtVote(block)

@@ -26,13 +26,13 @@ func (n *scriptedNetwork) restoreQuorum(blockCount int) (proposal protocol.ListP
 	n.startHosts(restored...)
 	n.scheduler.RunFor(3 * time.Second)
 	n.finalize(n.head)
-	n.scheduler.RunFor(2 * n.Chain.BlockInterval()) // the vote hold
+	n.scheduler.RunFor(2 * n.Chain.GetGenesisEpoch().BlockInterval()) // the vote hold
 	return proposal, restored, intact
 }
 
 // countBlocksBeforeLastVote returns the count of blocks between number 1 and the last vote that meets the deadline of anchor 1.
 func (n *scriptedNetwork) countBlocksBeforeLastVote() int {
-	return int(n.Chain.GetListVoteNumber(1)) - 2
+	return int(n.Chain.GetGenesisEpoch().GetListVoteNumber(1)) - 2
 }
 
 func (n *scriptedNetwork) checkListIsEnforced(proposal protocol.ListProposal, hosts ...*hostMachine) {

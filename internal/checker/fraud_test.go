@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -21,9 +22,9 @@ func (n *scriptedNetwork) checkVoidVotes(block *testchain.Block, isExpected bool
 		if len(votes) > 0 != isExpected {
 			n.t.Fatalf("%s sent %d void votes", host.GetStatus().Name, len(votes))
 		}
-		first, end := n.Chain.CheckerRange(host.peer.HostIndex(n.Chain))
+		first, end := n.Chain.GetGenesisEpoch().CheckerRange(positions.GetHostIndex(n.Chain, host.peer))
 		for _, vote := range votes {
-			n.check(n.Chain.VerifyCheckerSignature(vote.Signature, protocol.SignerGroup{Message: message, Checkers: n.ListCheckers()[first:end]}))
+			n.check(n.Chain.GetGenesisEpoch().VerifyCheckerSignature(vote.Signature, protocol.SignerGroup{Message: message, Checkers: n.ListCheckers()[first:end]}))
 		}
 	}
 }
@@ -33,14 +34,14 @@ func TestInvalidBucketIsProvenAndVoidedAndTheChainContinues(t *testing.T) {
 	invalid := n.buildInvalidBlock()
 	n.announce(invalid)
 	n.checkVoidVotes(invalid, true, n.hosts...)
-	draw := n.Chain.NewCommittees(invalid.Sealed.Seed()).Draw(0)
+	draw := n.Chain.GetGenesisEpoch().NewCommittees(invalid.Sealed.Seed()).Draw(0)
 	for _, host := range n.hosts {
 		if host.records.FindSealedFraudProof(invalid.Header.Hash()) == nil {
 			t.Errorf("%s has no fraud proof", host.GetStatus().Name)
 		}
 		for _, vote := range n.listVotes(host, invalid) {
 			for _, checker := range vote.Checkers {
-				if bucket, _ := draw.Locate(checker); bucket == n.Chain.BucketCount-1 {
+				if bucket, _ := draw.Locate(checker); bucket == n.Chain.GetGenesisEpoch().BucketCount-1 {
 					t.Errorf("checker %d voted for the invalid bucket", checker)
 				}
 			}
@@ -63,7 +64,7 @@ func TestInvalidBucketIsProvenAndVoidedAndTheChainContinues(t *testing.T) {
 func TestProofAloneVoidsAHeaderThatTheHostNeverSaw(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	invalid := n.buildInvalidBlock()
-	_, err := n.hosts[0].SubmitFraudProof(invalid.BuildFraudProof(int(n.Chain.BucketCount) - 1))
+	_, err := n.hosts[0].SubmitFraudProof(invalid.BuildFraudProof(int(n.Chain.GetGenesisEpoch().BucketCount) - 1))
 	n.check(err)
 	n.scheduler.RunFor(settleTime)
 	n.checkVoidVotes(invalid, true, n.hosts...)
@@ -107,7 +108,7 @@ func TestBrokenStakeAssumptionStopsSigningForGood(t *testing.T) {
 	for name, breakAssumption := range map[string]func(*scriptedNetwork){
 		"proof against a final header": func(n *scriptedNetwork) {
 			n.finalize(n.buildInvalidBlock())
-			n.send(0, gossip.NewFraudProofMessage(n.head.BuildFraudProof(int(n.Chain.BucketCount)-1)), n.hosts[0])
+			n.send(0, gossip.NewFraudProofMessage(n.head.BuildFraudProof(int(n.Chain.GetGenesisEpoch().BucketCount)-1)), n.hosts[0])
 		},
 		"certificate of a proven fraud": func(n *scriptedNetwork) {
 			invalid := n.buildInvalidBlock()
@@ -153,7 +154,7 @@ func TestAlarmInTheSigningRecordOrTheDatabaseAloneStillHolds(t *testing.T) {
 	n.scheduler.RunFor(settleTime)
 	n.crashHosts(n.hosts...)
 	withoutDatabase.database, withoutRecord.fileSystem = storage.NewMemoryDatabase(), oldDisk
-	n.isDropped = func(entry envelope) bool { return !entry.sender.IsProducer(n.Chain) }
+	n.isDropped = func(entry envelope) bool { return !positions.IsProducer(n.Chain, entry.sender) }
 	n.startHosts(n.hosts[:2]...)
 	n.advance(1)
 	for _, host := range n.hosts[:2] {

@@ -38,7 +38,7 @@ func startFullNetwork(t *testing.T, policy proposal.Policy, edit func(*testchain
 
 func startNodes(hosts *network, policy proposal.Policy) *fullNetwork {
 	n := &fullNetwork{network: hosts, policy: policy}
-	for range n.Chain.Producers {
+	for range n.Chain.GetGenesisEpoch().Producers {
 		node := &producerMachine{}
 		node.replaceDisk()
 		n.check(agreement.CreateLog(node.fileSystem))
@@ -92,7 +92,7 @@ func (p *censorPolicy) GetBlockInterval(chain *protocol.Chain) time.Duration {
 	if p.isRushing {
 		return 0
 	}
-	return chain.BlockInterval()
+	return chain.GetGenesisEpoch().BlockInterval()
 }
 
 func (p *censorPolicy) IsListHonored(*protocol.ListProposal) bool { return !p.ignoresLists }

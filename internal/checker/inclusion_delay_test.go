@@ -20,7 +20,7 @@ func TestNextSlotListsATransferWhoseOpenSlotFails(t *testing.T) {
 		}
 		startTime := n.scheduler.Elapsed()
 		n.obtainList(host, n.NewTransfer(5, 6, 7, 0), nil)
-		if delay, maxDelay := n.scheduler.Elapsed()-startTime, 400*time.Millisecond+n.Chain.GetDueDelay(); delay > maxDelay {
+		if delay, maxDelay := n.scheduler.Elapsed()-startTime, 400*time.Millisecond+n.Chain.GetGenesisEpoch().GetDueDelay(); delay > maxDelay {
 			t.Fatalf("the list took %s, expected at most %s", delay, maxDelay)
 		}
 	})

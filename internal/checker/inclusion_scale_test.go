@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -25,7 +26,7 @@ func (n *fullNetwork) chargeAuthors(packetCost time.Duration) {
 		var hash protocol.Hash
 		switch message := message.(type) {
 		case *wire.ListProposal:
-			if sender != n.hosts[n.Chain.FindHost(message.Proposal.Author)].peer {
+			if sender != n.hosts[n.Chain.GetGenesisEpoch().FindHost(message.Proposal.Author)].peer {
 				return false
 			}
 			hash = message.Proposal.Hash()
@@ -38,11 +39,11 @@ func (n *fullNetwork) chargeAuthors(packetCost time.Duration) {
 		case *wire.ListConfirmed:
 			hash = message.ProposalHash
 		}
-		if hash == (protocol.Hash{}) || sender.IsProducer(n.Chain) || receiver.IsProducer(n.Chain) {
+		if hash == (protocol.Hash{}) || positions.IsProducer(n.Chain, sender) || positions.IsProducer(n.Chain, receiver) {
 			return true
 		}
-		if sender.HostIndex(n.Chain)%10 < 7 {
-			now, host := n.scheduler.Elapsed(), n.hosts[receiver.HostIndex(n.Chain)]
+		if positions.GetHostIndex(n.Chain, sender)%10 < 7 {
+			now, host := n.scheduler.Elapsed(), n.hosts[positions.GetHostIndex(n.Chain, receiver)]
 			busyUntil[hash] = max(busyUntil[hash], now) + hostsPerSimulatedHost*packetCost
 			n.scheduler.After(busyUntil[hash]-now+n.links.MaxDelay, func() { host.loop.Post(func() { host.HandleMessage(sender, message) }) })
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -76,7 +77,7 @@ func TestCensoredTransferIsListedAndLandsByItsDeadline(t *testing.T) {
 		withholdCertificates := func(n *fullNetwork) {
 			n.isDropped = func(entry envelope) bool {
 				_, isFinal := entry.message.(*wire.Final)
-				return isFinal && entry.sender.IsProducer(n.Chain) && !entry.receiver.IsProducer(n.Chain)
+				return isFinal && positions.IsProducer(n.Chain, entry.sender) && !positions.IsProducer(n.Chain, entry.receiver)
 			}
 		}
 		for name, test := range map[string]struct {
@@ -91,13 +92,13 @@ func TestCensoredTransferIsListedAndLandsByItsDeadline(t *testing.T) {
 			"rushed, 80 ms round trip":      {isRushing: true, intervalMS: 1000, addFaults: func(n *fullNetwork) { n.links.MinDelay, n.links.MaxDelay = 40*time.Millisecond, 42*time.Millisecond }},
 			"2% loss":                       {intervalMS: 1000, addFaults: func(n *fullNetwork) { n.links.LossRate = 0.02 }},
 			"rushed, host cut off from producers": {isRushing: true, intervalMS: 1000, addFaults: func(n *fullNetwork) {
-				n.links.Partition(wire.ListProducers(n.Chain), []wire.Peer{n.hosts[0].peer})
+				n.links.Partition(positions.ListProducers(n.Chain), []wire.Peer{n.hosts[0].peer})
 			}},
 			"rushed, 30% of stake ignores lists": {isRushing: true, intervalMS: 1000, addFaults: func(n *fullNetwork) {
 				n.isDropped = func(entry envelope) bool {
 					switch entry.message.(type) {
 					case *wire.ListForward, *wire.ListProposal, *wire.CertifiedList, *wire.ConfirmationRequest, *wire.ReceiptQuery, *wire.ListDemand:
-						return entry.receiver >= n.hosts[7].peer && !entry.sender.IsProducer(n.Chain)
+						return entry.receiver >= n.hosts[7].peer && !positions.IsProducer(n.Chain, entry.sender)
 					}
 					return false
 				}
@@ -131,7 +132,7 @@ func TestIgnoredListHaltsFinalityUntilProducersComply(t *testing.T) {
 		firstSlot := n.hosts[0].GetStatus().FinalNumber
 		list := n.obtainList(n.hosts[0], transfer, nil)
 		n.scheduler.RunFor(10 * time.Second)
-		if number := n.getFinalNumber(); number >= n.Chain.GetListVoteNumber(list.Anchor) || number+1 < n.Chain.GetListVoteNumber(firstSlot) || n.hosts[0].GetStatus().Ready {
+		if number := n.getFinalNumber(); number >= n.Chain.GetGenesisEpoch().GetListVoteNumber(list.Anchor) || number+1 < n.Chain.GetGenesisEpoch().GetListVoteNumber(firstSlot) || n.hosts[0].GetStatus().Ready {
 			t.Fatalf("number %d is final with a list of anchor %d; status %+v", number, list.Anchor, n.hosts[0].GetStatus())
 		}
 		// Lists need no producer, so they are still issued during the halt.
@@ -255,7 +256,7 @@ func TestSubmissionWithBadInputIsRefused(t *testing.T) {
 func TestUnusedListsCostNoMessageAndNoHold(t *testing.T) {
 	runAtEachDepth(t, func(t *testing.T) {
 		n := newFullNetwork(t, nil, func(options *testchain.Options) { options.BlockIntervalMS = 100 })
-		n.links.Partition(wire.ListProducers(n.Chain), wire.ListHosts(n.Chain))
+		n.links.Partition(positions.ListProducers(n.Chain), positions.ListHosts(n.Chain))
 		n.scheduler.RunFor(2 * time.Second)
 		n.links.Heal()
 		n.waitForBlocks(10, 3*time.Second)

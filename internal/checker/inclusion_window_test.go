@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -111,10 +112,10 @@ func TestHostRequiresAnUnresolvedListInEveryVoteOfItsWindow(t *testing.T) {
 			n := newScriptedNetwork(t, nil)
 			slot, confirmers := n.head.Header.Number, n.hosts[:3]
 			n.requestConfirmations(n.ProposeList(slot, 0, n.NewTransfer(10, 11, 5, 0)), slot, confirmers...)
-			for number := slot + 1; number <= n.Chain.GetLastListVoteNumber(slot)+1; number++ {
-				n.scheduler.RunFor(n.Chain.BlockInterval())
+			for number := slot + 1; number <= n.Chain.GetGenesisEpoch().GetLastListVoteNumber(slot)+1; number++ {
+				n.scheduler.RunFor(n.Chain.GetGenesisEpoch().BlockInterval())
 				block, expectedCount := n.buildValidBlock(), 1
-				if n.Chain.IsListAllowed(slot, number) {
+				if n.Chain.GetGenesisEpoch().IsListAllowed(slot, number) {
 					expectedCount = 0
 				}
 				n.announce(block)
@@ -132,7 +133,7 @@ func TestVoidedHeaderReleasesNoList(t *testing.T) {
 	proposal := n.ProposeList(1, 0, n.NewTransfer(10, 11, 5, 0))
 	n.requestConfirmations(proposal, 2)
 	n.advanceAtHonestPace(1)
-	n.scheduler.RunFor(n.Chain.BlockInterval())
+	n.scheduler.RunFor(n.Chain.GetGenesisEpoch().BlockInterval())
 	// Number 4 has a certificate with the list and one without it.
 	n.SetLists(n.head, proposal)
 	invalid := n.buildInvalidBlock()
@@ -190,10 +191,10 @@ func TestDeferredRequestsExpireDuringAHalt(t *testing.T) {
 func TestListHasTimeToBecomeDueAfterItsSlotCloses(t *testing.T) {
 	n := newScriptedNetwork(t, useDepth1)
 	n.advanceAtHonestPace(3)
-	n.scheduler.RunFor(2 * n.Chain.BlockInterval())
-	n.hosts[9].endpoint.Send(&wire.ListDemand{}, wire.ListHosts(n.Chain)...)
+	n.scheduler.RunFor(2 * n.Chain.GetGenesisEpoch().BlockInterval())
+	n.hosts[9].endpoint.Send(&wire.ListDemand{}, positions.ListHosts(n.Chain)...)
 	slot, closeTime := n.head.Header.Number, n.scheduler.Elapsed()
-	for range n.Chain.GetListWindow() {
+	for range n.Chain.GetGenesisEpoch().GetListWindow() {
 		n.finalize(n.buildValidBlock())
 	}
 	rushed := n.buildValidBlock()

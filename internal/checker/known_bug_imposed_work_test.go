@@ -8,15 +8,16 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // A demand is what a host with a censored transfer sends (journal/imposed-work.md).
 func TestKnownBugDemandWithoutATransferHoldsVotesAfterAStall(t *testing.T) {
 	n := newFullNetwork(t, nil, nil)
-	n.repeatAction(func() { n.hosts[9].endpoint.Send(&wire.ListDemand{}, wire.ListHosts(n.Chain)...) })
+	n.repeatAction(func() { n.hosts[9].endpoint.Send(&wire.ListDemand{}, positions.ListHosts(n.Chain)...) })
 	n.waitForBlocks(4, 8*time.Second)
-	n.links.Partition(wire.ListProducers(n.Chain), wire.ListHosts(n.Chain))
+	n.links.Partition(positions.ListProducers(n.Chain), positions.ListHosts(n.Chain))
 	n.scheduler.RunFor(3 * time.Second)
 	n.links.Heal()
 	n.waitForBlocks(5, 8*time.Second)

@@ -27,7 +27,7 @@ func TestKnownBugLeafWhoseUnpinnedUplinksDropEnvelopesSlowsFinality(t *testing.T
 	start := n.scheduler.Elapsed()
 	n.waitForBlocks(3, 40*time.Second)
 	var violation error
-	if duration := n.scheduler.Elapsed() - start; duration > 6*n.Chain.BlockInterval() {
+	if duration := n.scheduler.Elapsed() - start; duration > 6*n.Chain.GetGenesisEpoch().BlockInterval() {
 		violation = fmt.Errorf("3 blocks took %s of simulated time", duration)
 	}
 	knownbug.ExpectFailure(t, violation)

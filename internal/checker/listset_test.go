@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -23,27 +24,27 @@ func (n *scriptedNetwork) requestConfirmations(proposal protocol.ListProposal, a
 		hosts = n.hosts
 	}
 	n.send(0, &wire.CertifiedList{List: *n.CertifyList(proposal)}, hosts...)
-	author := n.hosts[n.Chain.FindHost(proposal.Author)].peer
+	author := n.hosts[n.Chain.GetGenesisEpoch().FindHost(proposal.Author)].peer
 	for _, host := range hosts {
 		host.loop.Post(func() {
 			host.HandleMessage(author, &wire.ConfirmationRequest{ProposalHash: proposal.Hash(), Anchor: anchor})
 		})
 	}
-	n.scheduler.RunFor(n.Chain.GetDueDelay() + 50*time.Millisecond)
+	n.scheduler.RunFor(n.Chain.GetGenesisEpoch().GetDueDelay() + 50*time.Millisecond)
 }
 
 func useVersion1(options *testchain.Options) { options.PipelineDepth = 0 }
 
 func (n *scriptedNetwork) advanceAtHonestPace(count int) {
 	for range count {
-		n.scheduler.RunFor(n.Chain.BlockInterval() - settleTime)
+		n.scheduler.RunFor(n.Chain.GetGenesisEpoch().BlockInterval() - settleTime)
 		n.advance(1)
 	}
 }
 
 // countSignatures returns the count of hosts, other than the author's, that signed for proposal.
 func (n *scriptedNetwork) countSignatures(proposal *protocol.ListProposal, isConfirmation bool) int {
-	count, author := 0, wire.GetHostPeer(n.Chain, n.Chain.FindHost(proposal.Author))
+	count, author := 0, positions.GetHostPeer(n.Chain, n.Chain.GetGenesisEpoch().FindHost(proposal.Author))
 	for _, host := range n.hosts {
 		if slices.ContainsFunc(listSent[wire.ListSignature](n.network, host, author), func(signature *wire.ListSignature) bool {
 			return signature.ProposalHash == proposal.Hash() && signature.IsConfirmation == isConfirmation
@@ -121,7 +122,7 @@ func TestHoldDelaysRushedBlocksOnlyWhileListsAreInUse(t *testing.T) {
 	n.checkVoteCount(n.advance(3), 1, n.hosts...)
 	anchor, anchorTime := n.head.Header.Number, n.scheduler.Elapsed()
 	n.finalize(n.buildValidBlock())
-	n.hosts[9].endpoint.Send(&wire.ListDemand{}, wire.ListHosts(n.Chain)...)
+	n.hosts[9].endpoint.Send(&wire.ListDemand{}, positions.ListHosts(n.Chain)...)
 	n.scheduler.RunFor(10 * time.Millisecond)
 	rushed := n.buildValidBlock()
 	n.announce(rushed, n.hosts[:9]...)
@@ -149,9 +150,9 @@ func TestHostAcknowledgesOneValidProposalPerAuthorAndReportsADoubleList(t *testi
 	forged := n.NewTransfer(10, 11, 5, 0)
 	forged.Amount++
 	invalid, early := n.ProposeList(1, 1, forged), n.ProposeList(2, 0, n.NewTransfer(10, 11, 5, 0))
-	author := n.hosts[n.Chain.FindHost(first.Author)]
+	author := n.hosts[n.Chain.GetGenesisEpoch().FindHost(first.Author)]
 	for _, proposal := range []protocol.ListProposal{first, second, early, invalid} {
-		author.endpoint.Send(&wire.ListProposal{Proposal: proposal}, wire.ListHosts(n.Chain)...)
+		author.endpoint.Send(&wire.ListProposal{Proposal: proposal}, positions.ListHosts(n.Chain)...)
 		n.scheduler.RunFor(100 * time.Millisecond)
 	}
 	counts := []int{n.countSignatures(&first, false), n.countSignatures(&second, false), n.countSignatures(&early, false), n.countSignatures(&invalid, false)}
@@ -172,7 +173,7 @@ func TestAlwaysHoldDelaysHonestBlocksAfterAStall(t *testing.T) {
 	n.startHosts(n.hosts...)
 	n.waitForBlocks(4, 8*time.Second)
 	before := n.getMetric(n.hosts[0], "hold_seconds_total")
-	n.links.Partition(wire.ListProducers(n.Chain), wire.ListHosts(n.Chain))
+	n.links.Partition(positions.ListProducers(n.Chain), positions.ListHosts(n.Chain))
 	n.scheduler.RunFor(3 * time.Second)
 	n.links.Heal()
 	n.waitForBlocks(5, 8*time.Second)

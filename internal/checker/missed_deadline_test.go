@@ -14,7 +14,7 @@ import (
 // It returns a check of a host's alarm about it.
 func (n *scriptedNetwork) deliverInclusionList() (deadline uint64, hasAlarm func(*hostMachine) bool) {
 	slot, host := n.advance(1).Header.Number, n.hosts[0]
-	list := n.ConfirmListAt(n.confirmList(slot), slot+min(1, n.Chain.GetListWindow()-1))
+	list := n.ConfirmListAt(n.confirmList(slot), slot+min(1, n.Chain.GetGenesisEpoch().GetListWindow()-1))
 	host.loop.Post(func() {
 		host.HandleMessage(n.hosts[1].peer, &wire.ListConfirmed{ProposalHash: list.Proposal.Hash(), Quorum: list.Quorum, Anchor: list.Anchor})
 	})
@@ -67,7 +67,7 @@ func (n *scriptedNetwork) stopWitnessAcrossTheDeadline(advance func()) (hasAlarm
 	n.check(n.hosts[0].database.Sync())
 	n.crashHosts(n.hosts[0])
 	advance()
-	for n.head.Header.Number < deadline+n.Chain.GetListWindow()+2 {
+	for n.head.Header.Number < deadline+n.Chain.GetGenesisEpoch().GetListWindow()+2 {
 		n.finalize(n.buildValidBlock())
 	}
 	n.startHosts(n.hosts[0])
@@ -77,7 +77,7 @@ func (n *scriptedNetwork) stopWitnessAcrossTheDeadline(advance func()) (hasAlarm
 
 // buildBlockWithOtherList returns the first block whose list set may hold a list of slot, with that of its second author.
 func (n *scriptedNetwork) buildBlockWithOtherList(slot uint64) *testchain.Block {
-	for n.head.Header.Number+1 < n.Chain.GetListVoteNumber(slot) {
+	for n.head.Header.Number+1 < n.Chain.GetGenesisEpoch().GetListVoteNumber(slot) {
 		n.finalize(n.buildValidBlock())
 	}
 	block := n.buildValidBlock()

@@ -22,6 +22,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -100,9 +101,9 @@ func newNetwork(t *testing.T, edit func(*testchain.Options)) *network {
 		return n.isDropped == nil || !n.isDropped(envelope{sender, receiver, message})
 	}
 	for index := range options.HostCount {
-		host := &hostMachine{peer: wire.GetHostPeer(n.Chain, index)}
+		host := &hostMachine{peer: positions.GetHostPeer(n.Chain, index)}
 		host.replaceDisk()
-		n.check(signer.CreateRecord(host.fileSystem, n.Chain.ID, n.Chain.Hosts[index].NodeKey))
+		n.check(signer.CreateRecord(host.fileSystem, n.Chain.ID, n.Chain.GetGenesisEpoch().Hosts[index].NodeKey))
 		n.hosts = append(n.hosts, host)
 	}
 	return n
@@ -150,7 +151,7 @@ func (m *machine) attachHandler(handler wire.Handler) {
 func (n *network) startHosts(hosts ...*hostMachine) {
 	for _, host := range hosts {
 		logger, random := n.boot(&host.machine, host.peer)
-		index := host.peer.HostIndex(n.Chain)
+		index := positions.GetHostIndex(n.Chain, host.peer)
 		host.scheme, host.registry = &countingScheme{Scheme: n.Chain.GetGenesisEpoch().Scheme}, prometheus.NewRegistry()
 		chain := n.Chain.WrapSchemes(func(protocol.Scheme) protocol.Scheme { return host.scheme })
 		var err error

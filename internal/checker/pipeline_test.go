@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -100,7 +101,7 @@ func TestManyUndecidedHeadersArePassedOnABoundedNumberOfTimes(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	forwardCount, limit := 0, headerCount*fanout*len(n.hosts)
 	n.isDropped = func(entry envelope) bool {
-		if _, isHeader := entry.message.(*wire.SealedBlock); isHeader && !entry.sender.IsProducer(n.Chain) {
+		if _, isHeader := entry.message.(*wire.SealedBlock); isHeader && !positions.IsProducer(n.Chain, entry.sender) {
 			forwardCount++
 		}
 		return forwardCount > limit

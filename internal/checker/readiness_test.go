@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -21,7 +22,7 @@ func TestHostThatReachesNoProducerIsNotReady(t *testing.T) {
 	n := newFullNetwork(t, nil, useSmallHosts)
 	host := n.hosts[0]
 	setBlocked := func(isBlocked bool) {
-		for _, producer := range wire.ListProducers(n.Chain) {
+		for _, producer := range positions.ListProducers(n.Chain) {
 			n.links.SetBlocked(producer, host.peer, isBlocked)
 			n.links.SetBlocked(host.peer, producer, isBlocked)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -65,7 +66,7 @@ func TestUnprovenOrReplayedAnswersDoNotCount(t *testing.T) {
 			n.isDropped = func(entry envelope) bool {
 				query, isQuery := entry.message.(*wire.RecoveryQuery)
 				if isQuery && (isForging || entry.receiver >= n.hosts[8].peer) {
-					n.hosts[entry.receiver.HostIndex(n.Chain)].endpoint.Send(forge(query), entry.sender)
+					n.hosts[positions.GetHostIndex(n.Chain, entry.receiver)].endpoint.Send(forge(query), entry.sender)
 					return true
 				}
 				return false
@@ -189,7 +190,7 @@ func TestOperatorRecordEndsTheHaltAfterAThirdOfStakeIsWiped(t *testing.T) {
 func TestHostLearnsFinalityFromHostsWhenProducersIgnoreIt(t *testing.T) {
 	n := newFullNetwork(t, nil, nil)
 	host := n.hosts[0]
-	n.links.Partition(wire.ListProducers(n.Chain), []wire.Peer{host.peer})
+	n.links.Partition(positions.ListProducers(n.Chain), []wire.Peer{host.peer})
 	n.waitForBlocks(protocol.ListDeadlineOffset, 6*time.Second)
 	number := n.getFinalNumber()
 	n.waitUntil(2*time.Second, "the certificate", func() bool { return host.GetStatus().FinalNumber >= number })

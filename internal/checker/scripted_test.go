@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -38,7 +39,7 @@ type scriptedNetwork struct {
 func newScriptedNetwork(t *testing.T, edit func(*testchain.Options)) *scriptedNetwork {
 	t.Parallel()
 	n := &scriptedNetwork{network: newNetwork(t, edit)}
-	for _, peer := range wire.ListProducers(n.Chain) {
+	for _, peer := range positions.ListProducers(n.Chain) {
 		producer := &scriptedProducer{}
 		producer.replaceDisk()
 		_, random := n.boot(&producer.machine, peer)
@@ -61,7 +62,7 @@ func newScriptedNetwork(t *testing.T, edit func(*testchain.Options)) *scriptedNe
 // buildBlock returns a child of head with a transfer in every bucket. Different amounts give different blocks.
 func (n *scriptedNetwork) buildBlock(amount uint64, edits testchain.Edits) *testchain.Block {
 	var transfers []protocol.Transfer
-	for sender := range uint64(n.Chain.BucketCount) {
+	for sender := range uint64(n.Chain.GetGenesisEpoch().BucketCount) {
 		transfers = append(transfers, n.NewTransfer(sender, sender+1, amount, n.head.Header.Number))
 	}
 	return n.BuildEditedBlock(n.head, edits, slices.Concat(n.Chain.MergeLists(n.head.Lists), transfers)...)
@@ -74,7 +75,7 @@ func (n *scriptedNetwork) buildValidBlock() *testchain.Block {
 // buildInvalidBlock returns a child of head whose last bucket mints money.
 func (n *scriptedNetwork) buildInvalidBlock() *testchain.Block {
 	return n.buildBlock(1, testchain.Edits{Accounts: func(bucket int, accounts testchain.Accounts) {
-		if key := testchain.GetAddress(0).TrieKey(); bucket == int(n.Chain.BucketCount)-1 {
+		if key := testchain.GetAddress(0).TrieKey(); bucket == int(n.Chain.GetGenesisEpoch().BucketCount)-1 {
 			account := accounts[key]
 			account.Balance++
 			accounts[key] = account
@@ -97,7 +98,7 @@ func (n *scriptedNetwork) request(block *testchain.Block, message *wire.SealedBl
 	for index, producer := range n.producers {
 		n.send(index, message, hosts...)
 		producer.distributor.Prepare(&block.Header, &block.Context.Parent, block.Buckets)
-		producer.distributor.Distribute(block.Header.Hash(), n.Chain.NewCommittees(block.Sealed.Seed()))
+		producer.distributor.Distribute(block.Header.Hash(), n.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed()))
 	}
 	n.scheduler.RunFor(settleTime)
 }
@@ -130,7 +131,7 @@ func (n *scriptedNetwork) listVotes(host *hostMachine, block *testchain.Block) [
 	for _, message := range listSent[wire.Vote](n.network, host, 0) {
 		isRepeat := slices.ContainsFunc(votes, func(vote protocol.Vote) bool { return vote.Signature == message.Vote.Signature })
 		if message.Vote.HeaderHash == block.Header.Hash() && !isRepeat {
-			n.check(n.Chain.VerifyVote(block.Sealed, &message.Vote))
+			n.check(n.Chain.GetGenesisEpoch().VerifyVote(block.Sealed, &message.Vote))
 			votes = append(votes, message.Vote)
 		}
 	}

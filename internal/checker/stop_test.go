@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // testLastNumber leaves time for several recoveries.
@@ -16,7 +17,7 @@ const testLastNumber = 24
 func (n *network) signStopStatements(hosts ...*hostMachine) {
 	n.crashHosts(hosts...)
 	for _, host := range hosts {
-		_, err := signer.RecordLastNumber(host.fileSystem, n.Chain, host.peer.HostIndex(n.Chain), 0, new(uint64(testLastNumber)))
+		_, err := signer.RecordLastNumber(host.fileSystem, n.Chain, positions.GetHostIndex(n.Chain, host.peer), 0, new(uint64(testLastNumber)))
 		n.check(err)
 	}
 }
@@ -49,7 +50,7 @@ func TestEmptyDiskRestoresTheLastNumberFromPeers(t *testing.T) {
 			if answer, isAnswer := entry.message.(*wire.RecoveryAnswer); isAnswer && answer.ReceiverLimit != nil && entry.sender != holder.peer {
 				stripped := *answer
 				stripped.ReceiverLimit = nil
-				n.hosts[entry.sender.HostIndex(n.Chain)].endpoint.Send(&stripped, entry.receiver)
+				n.hosts[positions.GetHostIndex(n.Chain, entry.sender)].endpoint.Send(&stripped, entry.receiver)
 				return true
 			}
 			return false

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -28,7 +29,7 @@ func TestOneHostCannotKeepEveryHostSigningSurveyAnswers(t *testing.T) {
 		t.Fatalf("a host signed %d survey answers after every host had recovered", count)
 	}
 	n.repeatAction(func() {
-		dishonest.network.Send(&wire.SurveyRequest{}, append(wire.ListProducers(n.Chain), n.hosts[0].peer)...)
+		dishonest.network.Send(&wire.SurveyRequest{}, append(positions.ListProducers(n.Chain), n.hosts[0].peer)...)
 	})
 	countAnswers()
 	if count := countAnswers(); count >= 3 {

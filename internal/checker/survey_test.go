@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -19,7 +20,7 @@ func newLeafNetwork(t *testing.T, meshHosts ...int) (n *network, stoppedHosts []
 	n = newNetwork(t, func(options *testchain.Options) { options.HostCount, options.BucketCount = 20, 1 })
 	meshHosts = append([]int{0}, meshHosts...)
 	hasAddress := func(peer wire.Peer) bool {
-		return peer.IsProducer(n.Chain) || slices.Contains(meshHosts, peer.HostIndex(n.Chain))
+		return positions.IsProducer(n.Chain, peer) || slices.Contains(meshHosts, positions.GetHostIndex(n.Chain, peer))
 	}
 	n.overlay = membership.NewOverlay(n.Chain, hasAddress, []wire.Peer{n.hosts[meshHosts[len(meshHosts)-1]].peer})
 	n.links.HasLink = func(first, second wire.Peer) bool {
@@ -137,7 +138,7 @@ func TestUnpinnedHostCoordinatesWhileTheOtherMeshHostsFloodAndForwardNothing(t *
 	n.startHosts(slices.Concat(n.hosts, dishonestHosts)...)
 	n.repeatAction(func() {
 		for _, host := range dishonestHosts {
-			host.network.Send(&wire.SurveyQuery{UnixSecond: survey.GetUnixSecond(n.scheduler.Now())}, wire.ListHosts(n.Chain)...)
+			host.network.Send(&wire.SurveyQuery{UnixSecond: survey.GetUnixSecond(n.scheduler.Now())}, positions.ListHosts(n.Chain)...)
 		}
 	})
 	n.waitUntilRecovered(20*time.Second, n.hosts...)
@@ -157,7 +158,9 @@ func TestMassRestartAndRequestFloodStartOneRoundPerTierAndSecond(t *testing.T) {
 	n, _ := newLeafNetwork(t, 1, 2, 3, 4, 5, 6, 7)
 	// 65% of the stake never recovers, so every host keeps requesting.
 	n.startHosts(n.hosts[:13]...)
-	n.repeatAction(func() { n.hosts[12].network.Send(&wire.SurveyRequest{}, wire.ListHosts(n.Chain)[:meshHostCount]...) })
+	n.repeatAction(func() {
+		n.hosts[12].network.Send(&wire.SurveyRequest{}, positions.ListHosts(n.Chain)[:meshHostCount]...)
+	})
 	n.scheduler.RunFor(secondCount*survey.RoundInterval - time.Millisecond)
 	roundCount := 0.0
 	for _, host := range n.hosts[:meshHostCount] {

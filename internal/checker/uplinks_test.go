@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // getRoutedEnvelope returns the envelope of either priority that entry holds, or nil.
@@ -45,7 +46,7 @@ func TestNoProducerMessageTakesThePinnedPathWithoutFaults(t *testing.T) {
 	n.waitForBlocks(12, 15*time.Second)
 	for _, entry := range n.sent {
 		routed := getRoutedEnvelope(entry)
-		if routed != nil && routed.UplinkIndex == membership.UplinkCount-1 && (wire.Peer(routed.Origin).IsProducer(n.Chain) || entry.receiver.IsProducer(n.Chain)) {
+		if routed != nil && routed.UplinkIndex == membership.UplinkCount-1 && (positions.IsProducer(n.Chain, wire.Peer(routed.Origin)) || positions.IsProducer(n.Chain, entry.receiver)) {
 			message, _ := wire.Decode(routed.Payload)
 			t.Fatalf("a %T of node %d took the pinned host's path", message, routed.Origin)
 		}

@@ -117,7 +117,7 @@ func TestHostRefusesAHeaderThatBreaksTheSigningRule(t *testing.T) {
 func TestLateBucketGivesAPartialVoteAndThenACumulativeOne(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	block, host := n.buildValidBlock(), n.hosts[0]
-	draw := n.Chain.NewCommittees(block.Sealed.Seed()).Draw(0)
+	draw := n.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed()).Draw(0)
 	lateBucket, _ := draw.Locate(0)
 	isLate := func(shard wire.Shard) bool { return shard.Bucket == lateBucket }
 	n.isDropped = func(entry envelope) bool {
@@ -151,7 +151,7 @@ func TestLateBucketGivesAPartialVoteAndThenACumulativeOne(t *testing.T) {
 func TestBackupRequestBeforeAnotherProducersHeaderIsAnswered(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	block, host := n.buildValidBlock(), n.hosts[0]
-	bucket, _ := n.Chain.NewCommittees(block.Sealed.Seed()).Draw(1).Locate(0)
+	bucket, _ := n.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed()).Draw(1).Locate(0)
 	n.isDropped = func(e envelope) bool {
 		_, isHeader := e.message.(*wire.SealedBlock)
 		return isHeader && e.sender == 3
@@ -167,11 +167,11 @@ func TestBackupRequestBeforeAnotherProducersHeaderIsAnswered(t *testing.T) {
 func TestSpamFromTwoProducersLeavesTheOthersTheirBackupVotes(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	block, host := n.buildValidBlock(), n.hosts[0]
-	committees := n.Chain.NewCommittees(block.Sealed.Seed())
+	committees := n.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed())
 	newRequest := func(draws ...uint32) *wire.BackupRequest {
 		request := &wire.BackupRequest{Height: block.Header.Height, HeaderHash: block.Header.Hash()}
 		for _, draw := range draws {
-			for bucket := range n.Chain.BucketCount {
+			for bucket := range n.Chain.GetGenesisEpoch().BucketCount {
 				request.Committees = append(request.Committees, wire.Committee{Draw: draw, Bucket: bucket})
 			}
 		}
@@ -235,8 +235,8 @@ func TestHostServesBucketsAndSealsAfterARestart(t *testing.T) {
 	n.check(host.database.Sync())
 	n.crashHosts(n.hosts...)
 	n.startHosts(host)
-	bucket, _ := n.Chain.NewCommittees(final.Sealed.Seed()).Draw(0).Locate(0)
-	requested := protocol.NewBitmap(int(n.Chain.BucketCount))
+	bucket, _ := n.Chain.GetGenesisEpoch().NewCommittees(final.Sealed.Seed()).Draw(0).Locate(0)
+	requested := protocol.NewBitmap(int(n.Chain.GetGenesisEpoch().BucketCount))
 	requested.Set(bucket)
 	n.send(0, &wire.StoredBucketsRequest{Height: final.Header.Height, HeaderHash: final.Header.Hash(), Buckets: requested}, host)
 	n.send(0, &wire.SealQuery{Nonce: 7}, host)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -13,7 +14,7 @@ import (
 func wipeHostWithoutAnswers(t *testing.T) (*fullNetwork, *hostMachine) {
 	n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.CheckerCount, options.BucketCount = 30, 1 })
 	n.isDropped = func(entry envelope) bool {
-		return entry.sender >= n.hosts[7].peer && !entry.receiver.IsProducer(n.Chain)
+		return entry.sender >= n.hosts[7].peer && !positions.IsProducer(n.Chain, entry.receiver)
 	}
 	n.obtainList(n.hosts[1], n.NewTransfer(0, 1, 1, 0), nil)
 	n.wipeHosts(n.hosts[0])
@@ -48,7 +49,7 @@ func (n *scriptedNetwork) wipeHostWithSixAnswers() *hostMachine {
 	n.isDropped = func(entry envelope) bool {
 		query, isQuery := entry.message.(*wire.RecoveryQuery)
 		if isQuery && entry.receiver >= n.hosts[4].peer && entry.receiver < n.hosts[7].peer {
-			n.hosts[entry.receiver.HostIndex(n.Chain)].endpoint.Send(&wire.RecoveryAnswer{Nonce: query.Nonce}, entry.sender)
+			n.hosts[positions.GetHostIndex(n.Chain, entry.receiver)].endpoint.Send(&wire.RecoveryAnswer{Nonce: query.Nonce}, entry.sender)
 		}
 		return isQuery && entry.receiver >= n.hosts[4].peer
 	}
@@ -75,7 +76,7 @@ func TestWipedHostSignsOnlyListsAboveAHeaderThatNamesLaterVotes(t *testing.T) {
 		for _, expected := range []bool{false, true} {
 			// The host counts the confirmations that reach an author on another host.
 			proposal := n.ProposeList(n.head.Header.Number, 0, n.NewTransfer(10, 11, 5, 0))
-			for index := 1; n.Chain.FindHost(proposal.Author) == 0; index++ {
+			for index := 1; n.Chain.GetGenesisEpoch().FindHost(proposal.Author) == 0; index++ {
 				proposal = n.ProposeList(proposal.Slot, index, proposal.Transfers...)
 			}
 			n.requestConfirmations(proposal, proposal.Slot, host)

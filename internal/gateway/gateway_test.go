@@ -225,14 +225,14 @@ func TestInvalidSealedBlockDelaysNoLaterBlock(t *testing.T) {
 func TestFullBlockWithListedTransfersIsTakenFromAFeed(t *testing.T) {
 	f := newFixture(t)
 	body := newBody(network.BuildBlock(network.BuildBlock(f.head)))
-	body.Transfers = make([]protocol.Transfer, network.Chain.MaxBlockTransactions+1)
+	body.Transfers = make([]protocol.Transfer, network.Chain.GetGenesisEpoch().MaxBlockTransactions+1)
 	if f.deliver(f.first, body); !f.executor.hasBody(body.Sealed.Header.Hash()) {
 		t.Error("the body was dropped")
 	}
 }
 
 func TestGatewayWithoutAStateRefusesNoTransferForGood(t *testing.T) {
-	f, transfer := newFixture(t), protocol.Transfer{Amount: 1, Fee: network.Chain.MinFee, Expiry: 1}
+	f, transfer := newFixture(t), protocol.Transfer{Amount: 1, Fee: network.Chain.GetGenesisEpoch().MinFee, Expiry: 1}
 	transfer.Sign(network.Chain.ID, protocol.DeriveTestAccountKey(0))
 	f.Ledger.GetState().Release()
 	if _, errs := f.SubmitTransfers([]protocol.Transfer{transfer}); client.GetErrorCode(errs[0]) != api.CodeNotReady {

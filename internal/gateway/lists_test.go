@@ -54,7 +54,7 @@ func TestGatewayStoresAndServesTheListsThatItsHeadNames(t *testing.T) {
 		t.Fatalf("a restart loads %d lists from the block store, expected the named one", len(reopened.GetLists()))
 	}
 
-	later := network.ProposeList(network.Chain.GetLastListVoteNumber(0)+network.Chain.GetDepth()+1, 0, network.NewTransfer(1, 2, 5, 0))
+	later := network.ProposeList(network.Chain.GetGenesisEpoch().GetLastListVoteNumber(0)+network.Chain.GetDepth()+1, 0, network.NewTransfer(1, 2, 5, 0))
 	f.deliver(f.second, &wire.StoredLists{Lists: []protocol.CertifiedList{*network.CertifyList(later)}})
 	stored, err := f.Ledger.Store.GetLists()
 	if f.check(err); len(stored) != 1 || stored[0].Proposal.Hash() != later.Hash() {

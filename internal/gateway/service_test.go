@@ -12,7 +12,7 @@ import (
 
 // No upstream of the fixture answers, as on a gateway that is cut off.
 func TestGatewayServesAHeadUntilItIsTooOld(t *testing.T) {
-	maxAge := network.Chain.BlockInterval() + 3*time.Second
+	maxAge := network.Chain.GetGenesisEpoch().BlockInterval() + 3*time.Second
 	for name, test := range map[string]struct{ ageAtArrival, expectedLifetime time.Duration }{
 		"a new block":                {0, maxAge},
 		"a slow certificate":         {1500 * time.Millisecond, maxAge - 1500*time.Millisecond},

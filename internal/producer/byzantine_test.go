@@ -12,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -158,7 +159,7 @@ func TestForgedAndMalformedMessagesChangeNothing(t *testing.T) {
 			&wire.ProposalPayloadRequest{}, &wire.ProposalBodyRequest{}, &wire.Blocks{}, &wire.BlocksRequest{Count: 1 << 31},
 			&wire.SnapshotRequest{}, &wire.SnapshotChunkRequest{Number: 1, Index: 1 << 31}, &wire.SnapshotManifest{}, &wire.SnapshotChunk{},
 		} {
-			n.nodes[sender].endpoint.Send(message, wire.ListProducers(n.Chain)...)
+			n.nodes[sender].endpoint.Send(message, positions.ListProducers(n.Chain)...)
 		}
 	}
 	n.waitForReceipts(1, n.submit(0, 3), 2*time.Second)
@@ -179,7 +180,7 @@ func TestSealedInvalidBlockIsVoided(t *testing.T) {
 	if status := n.nodes[0].producer.GetStatus(); status.FinalNumber != 2 || status.FinalHeight != 3 {
 		t.Errorf("status is %+v, expected number 2 at height 3", status)
 	}
-	if void, err := n.nodes[0].records.GetVoidCertificate(2); err != nil || void == nil || n.Chain.VerifyVoidCertificate(void) != nil {
+	if void, err := n.nodes[0].records.GetVoidCertificate(2); err != nil || void == nil || n.Chain.GetGenesisEpoch().VerifyVoidCertificate(void) != nil {
 		t.Errorf("height 2 has no valid void certificate: %v", err)
 	}
 }
@@ -283,7 +284,7 @@ func TestVotesAreRequestedAgainWithMissingList(t *testing.T) {
 	// Producers learn the list only from the hosts' answers to a vote request.
 	isHidden := true
 	dropMessages(n, func(_, receiver wire.Peer, _ *wire.CertifiedList) bool {
-		return isHidden && receiver.IsProducer(n.Chain)
+		return isHidden && positions.IsProducer(n.Chain, receiver)
 	})
 	id, deadline := n.list(n.newTransfer(0, 1, 5))
 	lastNumber := deadline - n.Chain.GetDepth() - 1
@@ -316,7 +317,7 @@ func TestFloodingHostCostsAtMostOneVerification(t *testing.T) {
 			n := newNetwork(t, 1, nil)
 			n.startAll()
 			n.runFor(100 * time.Millisecond)
-			verificationCount := &n.Chain.Scheme.(*cachingScheme).verificationCount
+			verificationCount := &n.Chain.GetGenesisEpoch().Scheme.(*cachingScheme).verificationCount
 			initialCount := verificationCount.Load()
 			for index := range byte(20) {
 				n.nodes[1].endpoint.Send(newMessage(n, index), 0)

@@ -10,7 +10,7 @@ import (
 func TestStatusNamesTheMissingClockAnswersAfterALongHalt(t *testing.T) {
 	n := startIdleNetwork(t)
 	n.crash(0, 1, 2, 3, 6, 7)
-	n.runFor(2 * n.Chain.MaxClockDrift())
+	n.runFor(2 * n.Chain.GetGenesisEpoch().MaxClockDrift())
 	n.start(0)
 	n.start(1)
 	n.runFor(10 * time.Second)

@@ -69,7 +69,7 @@ func TestOneFalseClockAnswerDoesNotMoveTimestamps(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := startIdleNetwork(t)
 			n.crash(0, 1, 2, 3)
-			n.runFor(2 * n.Chain.MaxClockDrift())
+			n.runFor(2 * n.Chain.GetGenesisEpoch().MaxClockDrift())
 			setClockOffset(n.getProducers(), c.offset)
 			dropMessages(n, func(sender, receiver wire.Peer, answer *wire.ClockAnswer) bool {
 				isReplaced := sender == 4 && answer.UnixMS != c.answerMS
@@ -113,7 +113,7 @@ func TestOrdinaryBlocksNeedNoClockAnswer(t *testing.T) {
 		t.Errorf("producer %d queries a clock", sender)
 		return true
 	})
-	n.runFor(n.Chain.MaxClockDrift() * 2 / 3)
+	n.runFor(n.Chain.GetGenesisEpoch().MaxClockDrift() * 2 / 3)
 	n.restartProducers()
 	n.checkTimestamps(0)
 }
@@ -121,7 +121,7 @@ func TestOrdinaryBlocksNeedNoClockAnswer(t *testing.T) {
 func TestFinalityResumesWhenHostsReturnAfterTheProducers(t *testing.T) {
 	n := startIdleNetwork(t)
 	n.crash(0, 1, 2, 3, 6, 7)
-	n.runFor(2 * n.Chain.MaxClockDrift())
+	n.runFor(2 * n.Chain.GetGenesisEpoch().MaxClockDrift())
 	n.restartProducers()
 	n.runFor(10 * time.Second)
 	n.start(6)
@@ -143,7 +143,7 @@ func TestRestartedProducerWithoutAPoolQuorumTakesTheOthersTime(t *testing.T) {
 	n := startIdleNetwork(t)
 	n.cutLinks([]wire.Peer{0}, []wire.Peer{4})
 	n.crash(0, 3, 7)
-	n.runFor(2 * n.Chain.MaxClockDrift())
+	n.runFor(2 * n.Chain.GetGenesisEpoch().MaxClockDrift())
 	n.start(0)
 	n.waitForBlocks(6, 40*time.Second)
 	if age := n.scheduler.Now().Sub(time.UnixMilli(int64(n.nodes[1].records.GetLatestCertificate().Header.TimestampMS))); age > 5*time.Second {
@@ -155,7 +155,7 @@ func TestFinalityResumesWhileOneProducerReachesAPoolQuorum(t *testing.T) {
 	n := startIdleNetwork(t)
 	n.crash(0, 1, 2, 3)
 	n.cutLinks([]wire.Peer{0, 1, 2}, []wire.Peer{4, 5})
-	n.runFor(2 * n.Chain.MaxClockDrift())
+	n.runFor(2 * n.Chain.GetGenesisEpoch().MaxClockDrift())
 	n.restartProducers()
 	n.waitForBlocks(3, 40*time.Second)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -35,7 +36,7 @@ func TestEarlierVotesDoNotHideADoubleVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 4, func(options *testchain.Options) { options.CheckerCount, options.BucketCount = 12, 1 })
 			n.start(0)
-			producer, host := n.nodes[0], wire.GetHostPeer(n.Chain, 0)
+			producer, host := n.nodes[0], positions.GetHostPeer(n.Chain, 0)
 			deliver := func(sender wire.Peer, message wire.Message) {
 				producer.loop.Post(func() { producer.producer.HandleMessage(sender, message) })
 				n.runFor(20 * time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 func (n *network) createHostRecord(index int) {
@@ -14,7 +15,7 @@ func (n *network) createHostRecord(index int) {
 }
 
 func (n *network) startHost(index int, endpoint *wiretest.Endpoint, random *rand.Rand) {
-	machine, hostIndex := n.nodes[index], wire.Peer(index).HostIndex(n.Chain)
+	machine, hostIndex := n.nodes[index], positions.GetHostIndex(n.Chain, wire.Peer(index))
 	var err error
 	machine.host, err = checker.New(checker.Options{
 		Chain: n.Chain, Index: hostIndex, Keys: n.HostKeys[hostIndex], Loop: machine.loop, Network: endpoint,

@@ -26,7 +26,7 @@ func TestKnownBugIgnoredBlockRequestDelaysALaggingProducer(t *testing.T) {
 	start := n.scheduler.Elapsed()
 	n.waitUntil(5*time.Second, "the missing blocks", func() bool { return n.nodes[0].producer.GetStatus().FinalNumber >= number })
 	var violation error
-	if delay := n.scheduler.Elapsed() - start; delay > n.Chain.BlockInterval()/2 {
+	if delay := n.scheduler.Elapsed() - start; delay > n.Chain.GetGenesisEpoch().BlockInterval()/2 {
 		violation = fmt.Errorf("the blocks took %s of simulated time, although two other producers have them", delay)
 	}
 	knownbug.ExpectFailure(t, violation)

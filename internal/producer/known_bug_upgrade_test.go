@@ -26,7 +26,7 @@ func stallAtAListDeadline(t *testing.T) *network {
 
 // removeHostInputs leaves the databases of stopped hosts as release 0.2.0 did, without the keys of bucketstore.Inputs.
 func (n *network) removeHostInputs() {
-	for _, host := range n.nodes[len(n.Chain.Producers):] {
+	for _, host := range n.nodes[len(n.Chain.GetGenesisEpoch().Producers):] {
 		n.check(host.database.Write(storage.Entry{Key: []byte{'c', 1, 'i'}, End: []byte{'c', 1, 'j'}}))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -188,7 +189,7 @@ func TestTwoProducersThatRequestNoVotesDelayNoBlock(t *testing.T) {
 	n.waitForBlocks(2, 3*time.Second)
 	requestCount := 0
 	dropMessages(n, func(sender, receiver wire.Peer, _ *wire.SealedBlock) bool {
-		if sender.IsProducer(n.Chain) && !receiver.IsProducer(n.Chain) {
+		if positions.IsProducer(n.Chain, sender) && !positions.IsProducer(n.Chain, receiver) {
 			requestCount++
 		}
 		return sender == 3 || sender == 4
@@ -197,10 +198,10 @@ func TestTwoProducersThatRequestNoVotesDelayNoBlock(t *testing.T) {
 	n.waitForBlocks(4, 5*time.Second)
 	n.checkGaps(first, 950*time.Millisecond, 1050*time.Millisecond)
 	n.runFor(500 * time.Millisecond)
-	if expected := 4 * 3 * len(n.Chain.Hosts); requestCount != expected {
+	if expected := 4 * 3 * len(n.Chain.GetGenesisEpoch().Hosts); requestCount != expected {
 		t.Errorf("producers sent %d vote requests, expected %d, three per host and block", requestCount, expected)
 	}
-	for host, machine := range n.nodes[len(n.Chain.Producers):] {
+	for host, machine := range n.nodes[len(n.Chain.GetGenesisEpoch().Producers):] {
 		votes, err := machine.records.GetVotes(first)
 		if n.check(err); len(votes) != 1 {
 			t.Errorf("host %d has the votes %+v at height %d, expected its own", host, votes, first)

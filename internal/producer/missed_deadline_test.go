@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 func TestEvidenceOfAMissedDeadlineHaltsProducer(t *testing.T) {
@@ -16,7 +17,7 @@ func TestEvidenceOfAMissedDeadlineHaltsProducer(t *testing.T) {
 		last = n.BuildBlock(last)
 	}
 	producer := n.nodes[0].producer
-	producer.HandleMessage(wire.GetHostPeer(n.Chain, 0), &wire.MissedDeadline{List: *list, Certificate: *last.Certificate, ListSets: []wire.ResolvedSet{{}}})
+	producer.HandleMessage(positions.GetHostPeer(n.Chain, 0), &wire.MissedDeadline{List: *list, Certificate: *last.Certificate, ListSets: []wire.ResolvedSet{{}}})
 	n.runFor(time.Second)
 	if status := producer.GetStatus(); status.Ready || !strings.Contains(status.Detail, list.Proposal.Hash().String()) {
 		t.Errorf("status is %+v, expected an alarm", status)
@@ -31,7 +32,7 @@ func TestProducerWithAStoredAlarmKeepsRunningWhileHostsSendMessages(t *testing.T
 	n.start(0)
 	n.start(4)
 	for range 20 {
-		n.nodes[0].producer.HandleMessage(wire.GetHostPeer(n.Chain, 0), &wire.FinalRequest{})
+		n.nodes[0].producer.HandleMessage(positions.GetHostPeer(n.Chain, 0), &wire.FinalRequest{})
 		n.runFor(500 * time.Millisecond)
 	}
 	if status := n.nodes[0].producer.GetStatus(); !strings.HasPrefix(status.Detail, "alarm") {

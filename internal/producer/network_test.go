@@ -89,7 +89,7 @@ func (n *network) check(err error) {
 	}
 }
 
-func (n *network) getProducers() []*node { return n.nodes[:len(n.Chain.Producers)] }
+func (n *network) getProducers() []*node { return n.nodes[:len(n.Chain.GetGenesisEpoch().Producers)] }
 
 // startAll starts every node and waits for the first block.
 func (n *network) startAll() {
@@ -122,7 +122,7 @@ func (n *network) start(index int) {
 	machine.records, err = records.Open(machine.database, n.Chain, records.NewArchiveRetention())
 	n.check(err)
 	random := rand.New(rand.NewPCG(n.scheduler.Random().Uint64(), 0))
-	if index >= len(n.Chain.Producers) {
+	if index >= len(n.Chain.GetGenesisEpoch().Producers) {
 		n.startHost(index, endpoint, random)
 		return
 	}

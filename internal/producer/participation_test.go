@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -12,7 +13,7 @@ func TestHostNamesALateHostAndAStoppedProducerDespiteAFalseReport(t *testing.T) 
 	n := newNetwork(t, 7, nil)
 	const lateHost, stoppedProducer, lyingProducer = 1, 2, 3
 	n.links.ExtraDelay = func(sender, _ wire.Peer, message wire.Message) time.Duration {
-		if _, isVote := message.(*wire.Vote); isVote && sender == wire.GetHostPeer(n.Chain, lateHost) {
+		if _, isVote := message.(*wire.Vote); isVote && sender == positions.GetHostPeer(n.Chain, lateHost) {
 			return 500 * time.Millisecond
 		}
 		return 0
@@ -30,7 +31,7 @@ func TestHostNamesALateHostAndAStoppedProducerDespiteAFalseReport(t *testing.T) 
 	n.startAll()
 	n.crash(stoppedProducer)
 	n.runFor(20 * time.Second)
-	view := n.nodes[wire.GetHostPeer(n.Chain, 0)].host.GetParticipation()
+	view := n.nodes[positions.GetHostPeer(n.Chain, 0)].host.GetParticipation()
 	for index, host := range view.Hosts {
 		if claim := host.Claim; *claim.VoteDelayMS > 400 != (index == lateHost) || *claim.VotedRatio < 0.8 || index == 0 && *host.SignedRatio <= *view.Hosts[lateHost].SignedRatio {
 			t.Errorf("host %d signed %v, voted on %v and took %v ms", index, *host.SignedRatio, *claim.VotedRatio, *claim.VoteDelayMS)
@@ -47,7 +48,7 @@ func TestVotesThatArriveManyShortBlocksLateAreCounted(t *testing.T) {
 	n := newNetwork(t, 4, func(options *testchain.Options) { options.BlockIntervalMS = 100 })
 	const distantHost, delayMS = 1, 700
 	n.links.ExtraDelay = func(sender, _ wire.Peer, message wire.Message) time.Duration {
-		if _, isVote := message.(*wire.Vote); isVote && sender == wire.GetHostPeer(n.Chain, distantHost) {
+		if _, isVote := message.(*wire.Vote); isVote && sender == positions.GetHostPeer(n.Chain, distantHost) {
 			return delayMS * time.Millisecond
 		}
 		return 0
@@ -62,9 +63,9 @@ func TestVotesThatArriveManyShortBlocksLateAreCounted(t *testing.T) {
 
 func TestHostsThatWaitForTheParentAreNotLate(t *testing.T) {
 	n := newNetwork(t, 4, nil)
-	lateCount := len(n.Chain.Hosts) / 2
+	lateCount := len(n.Chain.GetGenesisEpoch().Hosts) / 2
 	n.links.ExtraDelay = func(sender, _ wire.Peer, message wire.Message) time.Duration {
-		if _, isVote := message.(*wire.Vote); isVote && sender.HostIndex(n.Chain) < lateCount {
+		if _, isVote := message.(*wire.Vote); isVote && positions.GetHostIndex(n.Chain, sender) < lateCount {
 			return 3 * time.Second
 		}
 		return 0
@@ -83,10 +84,10 @@ func TestConnectedHostsThatHaltTheChainAreUnresponsive(t *testing.T) {
 	n := newNetwork(t, 4, nil)
 	n.startAll()
 	n.waitForBlocks(2, 5*time.Second)
-	silentCount := len(n.Chain.Hosts) / 2
+	silentCount := len(n.Chain.GetGenesisEpoch().Hosts) / 2
 	n.links.Filter = func(sender, _ wire.Peer, message wire.Message) bool {
 		_, isVote := message.(*wire.Vote)
-		return !isVote || sender.HostIndex(n.Chain) >= silentCount
+		return !isVote || positions.GetHostIndex(n.Chain, sender) >= silentCount
 	}
 	n.runFor(15 * time.Second)
 	for index, host := range n.nodes[0].producer.GetParticipation().Hosts {

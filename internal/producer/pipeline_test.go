@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer/ordering"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -21,7 +22,7 @@ func useDepth2(options *testchain.Options) { options.PipelineDepth, options.Bloc
 func (n *network) recordSeals() map[uint64]protocol.Header {
 	headers := map[uint64]protocol.Header{}
 	dropMessages(n, func(sender, _ wire.Peer, message *wire.SealedBlock) bool {
-		if sender.IsProducer(n.Chain) {
+		if positions.IsProducer(n.Chain, sender) {
 			headers[message.Sealed.Header.Height] = message.Sealed.Header
 		}
 		return false

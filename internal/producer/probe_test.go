@@ -17,7 +17,7 @@ func TestHaltWithoutASealNamesOnlyHostsThatAreStillMissing(t *testing.T) {
 				t.Helper()
 				n.runFor(8 * time.Second)
 				detail := n.nodes[0].producer.GetStatus().Detail
-				if !strings.Contains(detail, "has no sealed header") || strings.Contains(detail, n.Chain.Hosts[3].Name) != isNamed {
+				if !strings.Contains(detail, "has no sealed header") || strings.Contains(detail, n.Chain.GetGenesisEpoch().Hosts[3].Name) != isNamed {
 					t.Fatalf("detail is %q, expected a halt without a seal in which naming host 3 is %t", detail, isNamed)
 				}
 			}

@@ -15,7 +15,7 @@ var seedCount = flag.Uint64("seeds", 6, "count of random fault schedules")
 
 // injectRandomFault applies one fault, and returns the function that ends it.
 func (n *network) injectRandomFault(random *rand.Rand) (undo func()) {
-	indexes := random.Perm(len(n.Chain.Producers))
+	indexes := random.Perm(len(n.Chain.GetGenesisEpoch().Producers))
 	restart := func(restarted []int) func() {
 		return func() {
 			for _, index := range restarted {

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // setIsolated blocks or restores the links between producer 0 and the other producers.
 func (n *network) setIsolated(isIsolated bool) {
-	for _, other := range wire.ListProducers(n.Chain)[1:] {
+	for _, other := range positions.ListProducers(n.Chain)[1:] {
 		n.links.SetBlocked(0, other, isIsolated)
 		n.links.SetBlocked(other, 0, isIsolated)
 	}
@@ -49,7 +49,7 @@ func TestProducerThatRestartsDuringAHaltAdmitsNoTransfer(t *testing.T) {
 			n.runFor(200 * time.Millisecond)
 			n.crash(0)
 			n.waitForBlocks(missedBlockCount, 10*time.Second)
-			for index := len(n.Chain.Producers); index < len(n.nodes); index++ {
+			for index := len(n.Chain.GetGenesisEpoch().Producers); index < len(n.nodes); index++ {
 				n.crash(index)
 			}
 			n.runFor(10 * time.Second)

@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -76,7 +77,7 @@ func TestTransferBecomesReceiptAndRecipientSpendsIt(t *testing.T) {
 	n.runFor(time.Second)
 	votes, err := n.nodes[0].records.GetVotes(account.Certificate.Header.Height)
 	n.check(err)
-	if len(votes) != 1 || len(votes[0].Votes) < len(n.Chain.Hosts) || votes[0].Roots[n.Chain.BucketCount-1] != account.Certificate.Header.StateRoot {
+	if len(votes) != 1 || len(votes[0].Votes) < len(n.Chain.GetGenesisEpoch().Hosts) || votes[0].Roots[n.Chain.GetGenesisEpoch().BucketCount-1] != account.Certificate.Header.StateRoot {
 		t.Errorf("recorded votes are %+v, expected every host's with the bucket roots", votes)
 	}
 	if stages := n.nodes[0].records.ListTimings(2)[0].StagesMS; len(stages) != 6 || stages[api.StageCommit] < stages[api.StageSeal] {
@@ -182,7 +183,7 @@ func TestAcceptedTransferSurvivesItsProducer(t *testing.T) {
 func TestIsolatedProducerServesNoStaleRead(t *testing.T) {
 	n := newNetwork(t, 4, nil)
 	n.startAll()
-	n.links.Partition([]wire.Peer{0}, append(wire.ListProducers(n.Chain)[1:], wire.ListHosts(n.Chain)...))
+	n.links.Partition([]wire.Peer{0}, append(positions.ListProducers(n.Chain)[1:], positions.ListHosts(n.Chain)...))
 	n.waitForBlocks(2, 4*time.Second)
 	n.runFor(time.Second)
 	_, err := n.submitOne(0, n.NewTransfer(0, 1, 1, 0))

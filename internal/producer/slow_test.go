@@ -41,7 +41,7 @@ func TestSlowProducerNeitherLeadsNorAdmitsUntilItRecovers(t *testing.T) {
 				n.runFor(3 * time.Second)
 				firstNumber := n.getFinalNumber()
 				n.runFor(5 * time.Second)
-				n.checkGaps(firstNumber, n.Chain.BlockInterval()-30*time.Millisecond, n.Chain.BlockInterval()+30*time.Millisecond)
+				n.checkGaps(firstNumber, n.Chain.GetGenesisEpoch().BlockInterval()-30*time.Millisecond, n.Chain.GetGenesisEpoch().BlockInterval()+30*time.Millisecond)
 				_, err := n.submitOne(3, n.NewTransfer(9, 1, 1, 0))
 				n.checkErrorCode(err, api.CodeNotReady)
 				isSlow = false

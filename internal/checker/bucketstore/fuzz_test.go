@@ -30,7 +30,7 @@ func FuzzDamagedValueLeavesOtherBucketsReadable(f *testing.F) {
 		requireSuccess(t, database.Write(storage.Entry{Key: keys[keyIndex], Value: value}))
 		store, err := bucketstore.Open(network.Chain, database, limits)
 		requireSuccess(t, err)
-		otherBucket := uint32(keyIndex+1) % network.Chain.BucketCount
+		otherBucket := uint32(keyIndex+1) % network.Chain.GetGenesisEpoch().BucketCount
 		if data, err := store.Get(bucketstore.Key{Height: 1, HeaderHash: block.Header.Hash(), Bucket: otherBucket}); data == nil {
 			t.Fatalf("bucket %d is missing, error %v", otherBucket, err)
 		}

@@ -12,7 +12,7 @@ import (
 func TestInputsStayUntilTheLastBlockThatNeedsThemHasAFinalChild(t *testing.T) {
 	network, database := testchain.New(testchain.NewOptions()), storage.NewMemoryDatabase()
 	chain, block := network.Chain, network.BuildBlock(network.GenesisBlock)
-	lastListNumber := chain.GetLastListVoteNumber(1) + chain.GetDepth()
+	lastListNumber := chain.GetGenesisEpoch().GetLastListVoteNumber(1) + chain.GetDepth()
 	for finalNumber := uint64(1); finalNumber <= lastListNumber+2; finalNumber++ {
 		store, err := bucketstore.Open(chain, database, bucketstore.Limits{})
 		requireSuccess(t, err)

@@ -66,7 +66,7 @@ func TestOnlyListedBucketsEvictListedOnes(t *testing.T) {
 	}
 	expectCached(listing, 0, false)
 	expectCached(head, 0, true)
-	expectCached(head, network.Chain.BucketCount-1, true)
+	expectCached(head, network.Chain.GetGenesisEpoch().BucketCount-1, true)
 }
 
 func TestDiskUseStaysBoundedAcrossRestarts(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -62,9 +63,9 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{number: 5, testChain: testchain.New(options), scheduler: looptest.NewScheduler(1)}
 	chain, fileSystem := f.testChain.Chain, storage.NewMemoryFileSystem()
 	e := environment.New(f.scheduler.NewLoop(), environment.Options{
-		Chain: chain, Self: wire.GetHostPeer(chain, 0), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
+		Chain: chain, Self: positions.GetHostPeer(chain, 0), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
 	})
-	createErr := signer.CreateRecord(fileSystem, chain.ID, chain.Hosts[0].NodeKey)
+	createErr := signer.CreateRecord(fileSystem, chain.ID, chain.GetGenesisEpoch().Hosts[0].NodeKey)
 	keys, err := signer.Open(signer.Options{Chain: chain, Loop: e.Loop, FileSystem: fileSystem})
 	if err := errors.Join(createErr, err); err != nil {
 		t.Fatal(err)

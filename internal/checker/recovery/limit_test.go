@@ -12,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -33,7 +34,7 @@ func (f *limitFixture) Send(message wire.Message, peers ...wire.Peer) {
 func (f *limitFixture) newGuard(t *testing.T, host int) *recovery.Guard {
 	chain := f.testChain.Chain
 	e := environment.New(f.scheduler.NewLoop(), environment.Options{
-		Chain: chain, Self: wire.GetHostPeer(chain, host), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
+		Chain: chain, Self: positions.GetHostPeer(chain, host), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
 	})
 	keys, err := signer.Open(signer.Options{Chain: chain, Host: host, Keys: f.testChain.HostKeys[host], Loop: e.Loop, FileSystem: storage.NewMemoryFileSystem(), Logger: e.Logger})
 	if err != nil {

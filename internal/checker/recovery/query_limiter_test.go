@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -17,7 +18,7 @@ func TestFloodingCoordinatorsNeitherExceedTheTotalRateNorStarveAnHonestOne(t *te
 	options := testchain.NewOptions()
 	options.HostCount, options.CheckerCount = meshHostCount+1, 120
 	chain, scheduler := testchain.New(options).Chain, looptest.NewScheduler(1)
-	leaf := wire.GetHostPeer(chain, meshHostCount)
+	leaf := positions.GetHostPeer(chain, meshHostCount)
 	e := environment.New(scheduler.NewLoop(), environment.Options{
 		Chain: chain, Self: leaf, Overlay: membership.NewOverlay(chain, func(peer wire.Peer) bool { return peer < leaf }, nil),
 	})

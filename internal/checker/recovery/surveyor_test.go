@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -22,7 +23,7 @@ type surveyFixture struct {
 func newSurveyFixture(t *testing.T) *surveyFixture {
 	f := newFixture(t)
 	g := f.guard
-	f.timeSinceHead, g.Overlay = time.Minute, membership.NewOverlay(g.Chain, func(peer wire.Peer) bool { return peer.IsProducer(g.Chain) }, nil)
+	f.timeSinceHead, g.Overlay = time.Minute, membership.NewOverlay(g.Chain, func(peer wire.Peer) bool { return positions.IsProducer(g.Chain, peer) }, nil)
 	return &surveyFixture{f, recovery.NewSurveyor(g, recovery.SurveyorOptions{NewBudget: budget.NewFactory(g.Loop, g.NewCounter("refused", "")), OnAnswers: g.Advance})}
 }
 
@@ -34,11 +35,11 @@ func (f *surveyFixture) receiveGroup(hosts []wire.Peer, claims wire.RecoveryAnsw
 
 func (f *surveyFixture) deliverGroup(coordinator wire.Peer, hosts []wire.Peer, claims wire.RecoveryAnswer, sharedLists ...wire.ListReference) {
 	chain := f.guard.Chain
-	group := wire.SurveyGroup{Claims: claims, Hosts: protocol.NewBitmap(len(chain.Hosts))}
+	group := wire.SurveyGroup{Claims: claims, Hosts: protocol.NewBitmap(len(chain.GetGenesisEpoch().Hosts))}
 	var checkers []uint32
 	for _, peer := range hosts {
-		group.Hosts.Set(uint32(peer.HostIndex(chain)))
-		checkers = chain.GetGenesisEpoch().AppendCheckers(checkers, peer.HostIndex(chain))
+		group.Hosts.Set(uint32(positions.GetHostIndex(chain, peer)))
+		checkers = chain.GetGenesisEpoch().AppendCheckers(checkers, positions.GetHostIndex(chain, peer))
 	}
 	message := chain.BuildSurveyMessage(protocol.HashSurveyNonce(0, f.nonce), survey.HashClaims(&claims, sharedLists))
 	group.Signature = f.testChain.SignQuorum(message, checkers).Signature

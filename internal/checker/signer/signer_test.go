@@ -75,7 +75,7 @@ func newHarness(t failer) *harness { return newHarnessAtDepth(t, 0) }
 func newHarnessAtDepth(t failer, pipelineDepth int) *harness {
 	h := &harness{chainFixture: getFixtures()[pipelineDepth], t: t, scheduler: looptest.NewScheduler(1), fileSystem: storage.NewMemoryFileSystem()}
 	h.options = signer.Options{Chain: h.Chain, Keys: zeroKeys{}, OnFatal: func(err error) { h.fatalErr = err }}
-	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.Hosts[0].NodeKey))
+	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
 	h.restart()
 	return h
 }
@@ -297,7 +297,7 @@ func (h *harness) signWithRealKeys(signPerChecker bool) (vote protocol.Vote) {
 func TestSummedKeyGivesTheAggregateOfOneSignaturePerChecker(t *testing.T) {
 	h := newHarness(t)
 	summed, aggregated := h.signWithRealKeys(false), h.signWithRealKeys(true)
-	h.check(h.Chain.VerifyVote(h.blocks[1][0].Sealed, &summed))
+	h.check(h.Chain.GetGenesisEpoch().VerifyVote(h.blocks[1][0].Sealed, &summed))
 	if summed.Signature != aggregated.Signature {
 		t.Fatal("the signatures differ")
 	}

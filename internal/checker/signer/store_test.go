@@ -86,7 +86,7 @@ func TestRecordOfAnotherChainOrHostOrVersionIsRefused(t *testing.T) {
 func TestStartWithAWrongGenesisDoesNotBindANewRecord(t *testing.T) {
 	h, wrongChain := newHarness(t), *getFixtures()[0].Chain
 	h.fileSystem = storage.NewMemoryFileSystem()
-	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.Hosts[0].NodeKey))
+	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
 	wrongChain.ID[0]++
 	h.options.Chain = &wrongChain
 	h.check(h.open())

@@ -23,7 +23,7 @@ func (o *observer) HandleFraud(data *protocol.BucketData, _ *protocol.FraudError
 func TestOwnBucketGoesFirstAndThenTheMostRequestedBackups(t *testing.T) {
 	network, scheduler, events := testchain.New(testchain.NewOptions()), looptest.NewScheduler(1), &observer{}
 	block := network.BuildBlock(network.GenesisBlock)
-	committees := network.Chain.NewCommittees(block.Sealed.Seed())
+	committees := network.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed())
 	own, _ := committees.Draw(0).Locate(0)
 	// offsets holds the distance of each verified bucket from own.
 	var offsets []uint32

@@ -18,6 +18,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -39,7 +40,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	network, scheduler, stub := testchain.New(testchain.NewOptions()), looptest.NewScheduler(1), &stubs{}
 	chain, fail := network.Chain, func(err error) { t.Fatal(err) }
 	e := environment.New(scheduler.NewLoop(), environment.Options{
-		Chain: chain, Self: wire.GetHostPeer(chain, 0), Network: stub, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), Fail: fail,
+		Chain: chain, Self: positions.GetHostPeer(chain, 0), Network: stub, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), Fail: fail,
 	})
 	keys, signerErr := signer.Open(signer.Options{Chain: chain, Keys: network.HostKeys[0], Loop: e.Loop, FileSystem: storage.NewMemoryFileSystem(), OnFatal: fail})
 	store, storeErr := records.Open(storage.NewMemoryDatabase(), chain, records.NewArchiveRetention())
@@ -54,7 +55,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 		IsDecided: func(uint64) bool { return false },
 		MaySign:   func(*protocol.Header) bool { return true }, GetHoldDelay: func(uint64) time.Duration { return 0 },
 		Verification: verification.Options{
-			Loop: e.Loop, BucketCount: chain.BucketCount, Checkers: keys.ListCheckers(),
+			Loop: e.Loop, BucketCount: chain.GetGenesisEpoch().BucketCount, Checkers: keys.ListCheckers(),
 			Fetch: func(header *protocol.Header, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 				e.Loop.Post(func() { done(&built[header.Height-1].Buckets[bucket]) })
 			},
@@ -68,7 +69,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	var opened []*blocks.Block
 	for _, source := range built {
 		block := &blocks.Block{
-			Sealed: source.Sealed, Hash: source.Header.Hash(), Committees: chain.NewCommittees(source.Sealed.Seed()), Context: source.Context, RecordStage: func(string) {},
+			Sealed: source.Sealed, Hash: source.Header.Hash(), Committees: chain.GetGenesisEpoch().NewCommittees(source.Sealed.Seed()), Context: source.Context, RecordStage: func(string) {},
 		}
 		opened = append(opened, block)
 		voter.OpenBlock(block)
@@ -80,7 +81,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 		}
 		block.Justification = &signer.Block{Sealed: block.Sealed, Parent: block.Context.Named}
 		voter.AdvanceBlock(block)
-		if scheduler.RunFor(time.Second); len(stub.votes) != index+1 || chain.VerifyVote(block.Sealed, &stub.votes[index].Vote) != nil {
+		if scheduler.RunFor(time.Second); len(stub.votes) != index+1 || chain.GetGenesisEpoch().VerifyVote(block.Sealed, &stub.votes[index].Vote) != nil {
 			t.Fatalf("height %d has no valid vote among %+v", block.GetHeight(), stub.votes)
 		}
 	}

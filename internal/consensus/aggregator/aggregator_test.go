@@ -191,7 +191,7 @@ func TestCollectorAndAggregatorMatchTheNaiveModel(t *testing.T) {
 		message := f.chain.BuildVoteMessage(f.config.Sealed.Header.Hash(), f.config.Committees.Seed, protocol.ListSet{}.Hash(), 0)
 		quorumCount := 0
 		collector := NewCollector(f.verifier, message, func(quorum protocol.QuorumSignature) {
-			if quorumCount++; f.chain.VerifyQuorumSignature(message, &quorum) != nil || quorumCount > 1 {
+			if quorumCount++; f.chain.GetGenesisEpoch().VerifyQuorumSignature(message, &quorum) != nil || quorumCount > 1 {
 				r.Fatal("invalid or second quorum signature")
 			}
 		})
@@ -229,7 +229,7 @@ func TestCollectorAndAggregatorMatchTheNaiveModel(t *testing.T) {
 		if _, err := f.chain.TallyCertificate(&model); err == nil && f.certificate == nil {
 			r.Fatal("no certificate although the correct hosts suffice")
 		}
-		if len(model.Signers.Indexes()) >= f.chain.PoolQuorum() && quorumCount == 0 {
+		if len(model.Signers.Indexes()) >= f.chain.GetGenesisEpoch().PoolQuorum() && quorumCount == 0 {
 			r.Fatal("no quorum signature although the correct hosts suffice")
 		}
 		if slices.ContainsFunc(correctHosts, f.verifier.IsSuspect) {

@@ -66,7 +66,7 @@ func findPointOutsideSubgroup(scheme protocol.Scheme) protocol.Point {
 
 func TestRealBisectionYieldsOnlyValidBatchesAndRejectsOnlyInvalidVotes(t *testing.T) {
 	block, random := makeBLSBlock(t, 9, 1, 1), rand.New(rand.NewPCG(1, 2))
-	scheme := block.chain.Scheme
+	scheme := block.chain.GetGenesisEpoch().Scheme
 	message := block.chain.BuildVoteMessage(block.sealed.Header.Hash(), block.sealed.Seed(), protocol.ListSet{}.Hash(), 0)
 	// Each offset has its negation, so that errors also cancel out, within the subgroup and outside it.
 	var offsets []protocol.Point

@@ -65,7 +65,7 @@ func makeBLSBlock(t testing.TB, hostCount, checkersPerHost, bucketCount int) *bl
 	})
 	hints := map[protocol.Signature][]byte{}
 	for _, vote := range votes {
-		hints[vote.Signature] = chain.Scheme.ComputeHint(vote.Signature)
+		hints[vote.Signature] = chain.GetGenesisEpoch().Scheme.ComputeHint(vote.Signature)
 	}
 	return &blsBlock{chain, sealed, votes, hints}
 }
@@ -73,7 +73,7 @@ func makeBLSBlock(t testing.TB, hostCount, checkersPerHost, bucketCount int) *bl
 // corruptVotes gives up to 30% of the hosts another host's signature, which decodes but does not verify.
 // Every bucket keeps a quorum, so no backup is needed.
 func (b *blsBlock) corruptVotes() *blsBlock {
-	draw, votes := b.chain.NewCommittees(b.sealed.Seed()).Draw(0), slices.Clone(b.votes)
+	draw, votes := b.chain.GetGenesisEpoch().NewCommittees(b.sealed.Seed()).Draw(0), slices.Clone(b.votes)
 	for index, vote := range b.votes {
 		_, position := draw.Locate(vote.Checkers[0])
 		if isSingle := len(vote.Checkers) == 1; isSingle && position%10 < 3 || !isSingle && position%9 < 2 {
@@ -93,7 +93,7 @@ func (b *blsBlock) aggregate(t testing.TB, verifier *Verifier, arrivalTime time.
 	var completeTime time.Time
 	loop.Post(func() {
 		aggregator = New(Config{
-			Verifier: verifier, Responsiveness: NewResponsiveness(len(b.votes)), Sealed: b.sealed, Committees: b.chain.NewCommittees(b.sealed.Seed()),
+			Verifier: verifier, Responsiveness: NewResponsiveness(len(b.votes)), Sealed: b.sealed, Committees: b.chain.GetGenesisEpoch().NewCommittees(b.sealed.Seed()),
 			OnCertificate: func(result *protocol.Certificate) {
 				certificate, total, tail = result, time.Since(start), time.Since(completeTime)
 				aggregator.Stop()
@@ -106,7 +106,7 @@ func (b *blsBlock) aggregate(t testing.TB, verifier *Verifier, arrivalTime time.
 	for index, vote := range b.votes {
 		time.Sleep(arrivalTime*time.Duration(index)/time.Duration(len(b.votes)) - time.Since(start))
 		loop.Post(func() {
-			if err := aggregator.AddVote(b.chain.FindHost(vote.Checkers[0]), vote, b.hints[vote.Signature]); err != nil {
+			if err := aggregator.AddVote(b.chain.GetGenesisEpoch().FindHost(vote.Checkers[0]), vote, b.hints[vote.Signature]); err != nil {
 				t.Error(err)
 			}
 			if completeTime.IsZero() && !aggregator.isStopped && aggregator.tallies[0].isComplete(getClaimed) {

@@ -90,7 +90,7 @@ func makeSpec(checkerCount, bucketCount int) protocol.Spec {
 }
 
 func listCheckers(chain *protocol.Chain, host int) (checkers []uint32) {
-	for checker, end := chain.CheckerRange(host); checker < end; checker++ {
+	for checker, end := chain.GetGenesisEpoch().CheckerRange(host); checker < end; checker++ {
 		checkers = append(checkers, checker)
 	}
 	return checkers
@@ -132,7 +132,7 @@ func (f *fixture) sealBlock() {
 	f.certificate = nil
 	f.config = Config{
 		Verifier: f.verifier, Responsiveness: f.responsiveness, DisablePrediction: f.disablePrediction,
-		Sealed: sealed, Committees: f.chain.NewCommittees(sealed.Seed()),
+		Sealed: sealed, Committees: f.chain.GetGenesisEpoch().NewCommittees(sealed.Seed()),
 		OnCertificate: func(certificate *protocol.Certificate) {
 			if err := f.chain.VerifyCertificate(certificate); err != nil || f.certificate != nil {
 				f.t.Fatalf("invalid or second certificate: %v", err)
@@ -162,10 +162,10 @@ func (f *fixture) makeCompleteVote(host int) *protocol.Vote {
 
 // makeBackupVotes returns the vote of each host in the committee, indexed by host.
 func (f *fixture) makeBackupVotes(request wire.Committee) []*protocol.Vote {
-	votes := make([]*protocol.Vote, len(f.chain.Hosts))
+	votes := make([]*protocol.Vote, len(f.chain.GetGenesisEpoch().Hosts))
 	draw := f.config.Committees.Draw(request.Draw)
 	for _, member := range draw.Committee(request.Bucket) {
-		if host := f.chain.FindHost(member); votes[host] == nil {
+		if host := f.chain.GetGenesisEpoch().FindHost(member); votes[host] == nil {
 			var checkers []uint32
 			for _, checker := range listCheckers(f.chain, host) {
 				if bucket, _ := draw.Locate(checker); bucket == request.Bucket {
@@ -179,7 +179,7 @@ func (f *fixture) makeBackupVotes(request wire.Committee) []*protocol.Vote {
 }
 
 func (f *fixture) addVote(vote *protocol.Vote) {
-	if err := f.aggregator.AddVote(f.chain.FindHost(vote.Checkers[0]), vote, nil); err != nil {
+	if err := f.aggregator.AddVote(f.chain.GetGenesisEpoch().FindHost(vote.Checkers[0]), vote, nil); err != nil {
 		f.t.Fatal(err)
 	}
 }

@@ -40,7 +40,7 @@ func isFaultyHost(host int) bool { return host%10 < 3 }
 func (f *fixture) runBlock(fault hostFault) (outcome blockOutcome) {
 	f.sealBlock()
 	aggregator, start := f.aggregator, f.scheduler.Elapsed()
-	isStalled := make([]bool, len(f.chain.Hosts))
+	isStalled := make([]bool, len(f.chain.GetGenesisEpoch().Hosts))
 	for host := 0; fault == faultSilentWithStalls && host < len(isStalled); host++ {
 		isStalled[host] = f.scheduler.Random().IntN(100) == 0
 	}
@@ -82,7 +82,7 @@ func (f *fixture) runBlock(fault hostFault) (outcome blockOutcome) {
 			}
 		}
 	}
-	for host := range f.chain.Hosts {
+	for host := range f.chain.GetGenesisEpoch().Hosts {
 		f.responsiveness.SetConnected(host, fault != faultDisconnected || !isFaultyHost(host))
 		send(host, f.makeCompleteVote(host))
 	}
@@ -105,7 +105,7 @@ func (f *fixture) withholdWhereDecisive(vote *protocol.Vote) *protocol.Vote {
 		bucket, _ := draw.Locate(checker)
 		correctCount := 0
 		for _, member := range draw.Committee(bucket) {
-			if !isFaultyHost(int(member / f.chain.Hosts[0].CheckerCount)) {
+			if !isFaultyHost(int(member / f.chain.GetGenesisEpoch().Hosts[0].CheckerCount)) {
 				correctCount++
 			}
 		}
@@ -318,7 +318,7 @@ func TestHostIsOverdueOnlyAfterAPoolQuorumHasVoted(t *testing.T) {
 	f.sealBlock()
 	f.aggregator.AddListSet(nil)
 	for host := range 8 {
-		if isOverdue, expected := f.aggregator.IsOverdue(8), host*20 >= f.chain.PoolQuorum(); isOverdue != expected {
+		if isOverdue, expected := f.aggregator.IsOverdue(8), host*20 >= f.chain.GetGenesisEpoch().PoolQuorum(); isOverdue != expected {
 			t.Errorf("after %d votes, IsOverdue = %t, expected %t", host, isOverdue, expected)
 		}
 		f.addVote(f.makeCompleteVote(host))

@@ -75,7 +75,7 @@ func TestEvidenceOfAMissedDeadlineRaisesADurableAlarmAndIsPassedOn(t *testing.T)
 }
 
 func TestFalseEvidenceOfAMissedDeadlineHasNoEffect(t *testing.T) {
-	resolvingSet, minority := protocol.NewListSet(omittedProposal.Hash()), network.ListCheckers()[:protocol.Quorum(int(network.Chain.CheckerCount))-1]
+	resolvingSet, minority := protocol.NewListSet(omittedProposal.Hash()), network.ListCheckers()[:protocol.Quorum(int(network.Chain.GetGenesisEpoch().CheckerCount))-1]
 	ignoring := buildEvidence(firstResolvingNumber, otherSet)
 	for name, alter := range map[string]func(*wire.MissedDeadline){
 		"resolved at the first number": func(*wire.MissedDeadline) {},

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -17,9 +18,9 @@ func TestGenesisMembersKeepTheirHandlesAndOthersFollow(t *testing.T) {
 		t.Fatal(err)
 	}
 	for expectedPeer, member := range map[wire.Peer]Member{
-		1:                          {chain.Producers[1].NodeKey, RoleProducer, chain.Producers[1].Name},
-		wire.GetHostPeer(chain, 2): {chain.Hosts[2].NodeKey, RoleHost, chain.Hosts[2].Name},
-		wire.GetHostPeer(chain, len(chain.Hosts)): added,
+		1:                               {chain.GetGenesisEpoch().Producers[1].NodeKey, RoleProducer, chain.GetGenesisEpoch().Producers[1].Name},
+		positions.GetHostPeer(chain, 2): {chain.GetGenesisEpoch().Hosts[2].NodeKey, RoleHost, chain.GetGenesisEpoch().Hosts[2].Name},
+		positions.GetHostPeer(chain, len(chain.GetGenesisEpoch().Hosts)): added,
 	} {
 		if peer, exists := directory.FindPeer(member.Key); !exists || peer != expectedPeer || directory.GetMember(peer) != member {
 			t.Errorf("%s has the handle %d (exists: %v), expected %d", member.Name, peer, exists, expectedPeer)

@@ -27,7 +27,7 @@ func (f *fixture) countRounds(duration time.Duration, answer wire.RecoveryAnswer
 func TestServedRequesterIsDelayedUnlessItIsNeeded(t *testing.T) {
 	f := newFixture(t)
 	f.isFinalityLive = true
-	rotation := time.Duration(len(f.Chain.Producers)) * time.Second
+	rotation := time.Duration(len(f.Chain.GetGenesisEpoch().Producers)) * time.Second
 	requireRounds := func(name string, count, minCount, maxCount int) {
 		t.Helper()
 		if count < minCount || count > maxCount {

@@ -14,7 +14,7 @@ func (f *fixture) checkRoundsOfServedRequesters(selectRequester func(rotation in
 	const rotationCount = 4
 	count := 0
 	for rotation := range rotationCount {
-		count += f.countRounds(time.Duration(len(f.Chain.Producers))*time.Second, wire.RecoveryAnswer{}, selectRequester(rotation))
+		count += f.countRounds(time.Duration(len(f.Chain.GetGenesisEpoch().Producers))*time.Second, wire.RecoveryAnswer{}, selectRequester(rotation))
 	}
 	if count < rotationCount {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 const pinnedHostCount = 3
@@ -21,27 +22,27 @@ func (f *fixture) newSchedule(meshHostCount int) *survey.Schedule {
 func TestMembersOfATierGetEqualSharesOfTheSeconds(t *testing.T) {
 	const meshHostCount, secondCount = 43, 12000
 	f, secondCounts := newFixture(t), map[wire.Peer]int{}
-	schedule, hosts := f.newSchedule(meshHostCount), wire.ListHosts(f.Chain)
+	schedule, hosts := f.newSchedule(meshHostCount), positions.ListHosts(f.Chain)
 	for unixSecond := range uint64(secondCount) {
 		for _, coordinator := range schedule.ListCoordinators(unixSecond) {
 			secondCounts[coordinator]++
 		}
 	}
-	for _, tier := range [][]wire.Peer{wire.ListProducers(f.Chain), hosts[:pinnedHostCount], hosts[pinnedHostCount:meshHostCount]} {
+	for _, tier := range [][]wire.Peer{positions.ListProducers(f.Chain), hosts[:pinnedHostCount], hosts[pinnedHostCount:meshHostCount]} {
 		for _, peer := range tier {
 			if expected := secondCount / len(tier); secondCounts[peer] < expected*3/4 || secondCounts[peer] > expected*5/4 {
 				t.Errorf("peer %d coordinates %d seconds, expected about %d", peer, secondCounts[peer], expected)
 			}
 		}
 	}
-	if expected := len(f.Chain.Producers) + meshHostCount; len(secondCounts) != expected {
+	if expected := len(f.Chain.GetGenesisEpoch().Producers) + meshHostCount; len(secondCounts) != expected {
 		t.Errorf("%d peers coordinate, expected %d", len(secondCounts), expected)
 	}
 }
 
 func TestAddedMeshHostChangesOnlyItsOwnUnixSeconds(t *testing.T) {
 	f := newFixture(t)
-	before, after, added := f.newSchedule(20), f.newSchedule(21), wire.GetHostPeer(f.Chain, 20)
+	before, after, added := f.newSchedule(20), f.newSchedule(21), positions.GetHostPeer(f.Chain, 20)
 	for unixSecond := range uint64(1000) {
 		if !after.IsCoordinator(added, unixSecond) && !slices.Equal(before.ListCoordinators(unixSecond), after.ListCoordinators(unixSecond)) {
 			t.Fatalf("the coordinators of second %d changed from %v to %v", unixSecond, before.ListCoordinators(unixSecond), after.ListCoordinators(unixSecond))

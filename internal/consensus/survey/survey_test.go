@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -49,7 +50,7 @@ func buildFixture(t testing.TB) *fixture {
 	f := &fixture{Network: testchain.New(options), t: t, scheduler: looptest.NewScheduler(1), hostLists: map[protocol.Hash]*protocol.CertifiedList{}}
 	e := environment.New(f.scheduler.NewLoop(), environment.Options{
 		Chain: f.Chain, Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
-		Overlay: membership.NewOverlay(f.Chain, func(peer wire.Peer) bool { return peer.IsProducer(f.Chain) }, nil),
+		Overlay: membership.NewOverlay(f.Chain, func(peer wire.Peer) bool { return positions.IsProducer(f.Chain, peer) }, nil),
 	})
 	f.coordinator = survey.NewCoordinator(survey.Options{Environment: e, Finality: f, Lists: f, WorkerCount: 2})
 	return f
@@ -81,7 +82,7 @@ func (*fixture) IsConnected(wire.Peer) bool { return false }
 func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 	if query, isQuery := message.(*wire.SurveyQuery); isQuery {
 		f.queries = append(f.queries, query)
-	} else if peers[0].HostIndex(f.Chain) == requester {
+	} else if positions.GetHostIndex(f.Chain, peers[0]) == requester {
 		decoded, err := wire.Decode(wire.Encode(message))
 		if err != nil {
 			f.t.Fatal(err)
@@ -91,7 +92,7 @@ func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 }
 
 func (f *fixture) deliverMessage(host int, message wire.Message) {
-	f.coordinator.HandleMessage(wire.GetHostPeer(f.Chain, host), message)
+	f.coordinator.HandleMessage(positions.GetHostPeer(f.Chain, host), message)
 }
 
 func (f *fixture) signAnswer(host int, answer wire.RecoveryAnswer) *wire.SurveyAnswer {
@@ -145,8 +146,8 @@ func TestRequestsAreBatchedUntilTheNextScheduledSecond(t *testing.T) {
 		f.deliverMessage(host, &wire.SurveyRequest{Nonce: nonce})
 	}
 	f.waitForQueries(2)
-	if distance := f.queries[1].UnixSecond - f.queries[0].UnixSecond; distance != uint64(len(f.Chain.Producers)) {
-		t.Fatalf("the rounds of one of %d producers are %d epochs apart", len(f.Chain.Producers), distance)
+	if distance := f.queries[1].UnixSecond - f.queries[0].UnixSecond; distance != uint64(len(f.Chain.GetGenesisEpoch().Producers)) {
+		t.Fatalf("the rounds of one of %d producers are %d epochs apart", len(f.Chain.GetGenesisEpoch().Producers), distance)
 	}
 	// The answers arrive 0, 2, 4 and 6 s after the second round's start, and it ends after 5 s.
 	for host := range 4 {

@@ -51,7 +51,7 @@ func TestLayout1ValuesAreServedInEveryCombinationWithCurrentOnes(t *testing.T) {
 func TestReceiptReadsDescriptorsOnlyForASmallBucket(t *testing.T) {
 	for bucketSize, expectedReadCount := range map[int]int{minProofTransferCount - 1: 3, minProofTransferCount: 2} {
 		f := newFixture(t, 1, nil)
-		f.commit(bucketSize * int(f.config.Chain.BucketCount))
+		f.commit(bucketSize * int(f.config.Chain.GetGenesisEpoch().BucketCount))
 		f.open()
 		database := &readCountingDatabase{Database: f.database}
 		f.store.tables = tables{database}

@@ -94,7 +94,7 @@ func (f *fixture) execute(transferCount int) (Final, *state.ChangeSet) {
 	}
 	execution, err := f.accounts.Execute(state.Block{
 		Number: parent.Header.Number + 1, Transfers: transfers, IDs: protocol.ComputeTransferIDs(chain.ID, transfers),
-		EndIndexes: state.CutBuckets(transferCount, int(chain.BucketCount)),
+		EndIndexes: state.CutBuckets(transferCount, int(chain.GetGenesisEpoch().BucketCount)),
 	})
 	f.check(err)
 	header := chain.NewHeader(&parent.Header, parent, parent.Header.Height+1+f.random.Uint64N(2), f.random.Uint64(), execution.Descriptors)

@@ -21,7 +21,7 @@ func buildBlock(transferCount uint64) *testchain.Block {
 }
 
 func TestBlockIsRebuiltFromItsBucketsWithTransfers(t *testing.T) {
-	for transferCount := range uint64(network.Chain.BucketCount + 2) {
+	for transferCount := range uint64(network.Chain.GetGenesisEpoch().BucketCount + 2) {
 		block, r := buildBlock(transferCount), &rebuild{}
 		r.setCertificate(network.Chain, block.Certificate)
 		for _, data := range block.Buckets {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestExtendedRetentionCoversTheMinimumAge(t *testing.T) {
-	countBlocks := func(age time.Duration) int64 { return int64(network.Chain.CountBlocks(age)) }
+	countBlocks := func(age time.Duration) int64 { return int64(network.Chain.GetGenesisEpoch().CountBlocks(age)) }
 	for _, test := range []struct {
 		count, expectedCount int64
 		minAge               time.Duration

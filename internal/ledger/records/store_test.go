@@ -114,7 +114,7 @@ func TestPruningBoundsTheDatabase(t *testing.T) {
 	database, retention := storage.NewMemoryDatabase(), NewDefaultRetention()
 	retention.CertificateCount, retention.VoteHeightCount, retention.InclusionListSize = 20, 10, 5*minCharge
 	store := requireValue(Open(database, network.Chain, retention))
-	lastNumber := 20 * network.Chain.CountBlocks(pruneInterval)
+	lastNumber := 20 * network.Chain.GetGenesisEpoch().CountBlocks(pruneInterval)
 	for number := uint64(1); number <= lastNumber; number++ {
 		requireSuccess(store.PutVotes(newCertificate(number).SealedHeader(), nil, []protocol.Vote{{Checkers: []uint32{1}}}))
 		requireSuccess(store.PutVoidCertificate(&protocol.VoidCertificate{Height: number}))

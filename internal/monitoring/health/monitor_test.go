@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -161,12 +162,12 @@ func TestStallNamesTheMissingNodesInTheDetailAndTheLog(t *testing.T) {
 	f := newFixture(time.Second, 0)
 	f.runChain(2*time.Second, time.Second)
 	f.RunFor(5500 * time.Millisecond)
-	f.missing = append(wire.ListHosts(testChain)[1:], 3)
+	f.missing = append(positions.ListHosts(testChain)[1:], 3)
 	f.SetRoleState(health.RoleState{Height: 3, IsSealed: true})
 	f.RunFor(6 * time.Second)
 	for _, expected := range []string{
-		"height 3 is sealed and lacks votes", "3 of 4 producers are reachable and 3 are needed (missing: " + testChain.Producers[3].Name + ")",
-		"12 of 120 checkers are reachable and 81 are needed (missing: " + testChain.Hosts[1].Name, " and 1 more)",
+		"height 3 is sealed and lacks votes", "3 of 4 producers are reachable and 3 are needed (missing: " + testChain.GetGenesisEpoch().Producers[3].Name + ")",
+		"12 of 120 checkers are reachable and 81 are needed (missing: " + testChain.GetGenesisEpoch().Hosts[1].Name, " and 1 more)",
 	} {
 		if detail := f.getStatus().Detail; !strings.Contains(detail, expected) || strings.Count(f.log.String(), expected) != 1 {
 			t.Errorf("expected %q in the detail %q and once in the log %q", expected, detail, &f.log)

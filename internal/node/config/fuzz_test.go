@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -29,7 +30,7 @@ func FuzzValidConfigurationRoundTrips(f *testing.F) {
 
 func FuzzAddressBookGivesEveryUplinkAnAddress(f *testing.F) {
 	chain := testchain.New(testchain.NewOptions()).Chain
-	members, seed := membership.ListGenesisMembers(chain), fmt.Sprintf("pinned = [%q]\n[peers]\n", chain.Hosts[0].Name)
+	members, seed := membership.ListGenesisMembers(chain), fmt.Sprintf("pinned = [%q]\n[peers]\n", chain.GetGenesisEpoch().Hosts[0].Name)
 	for _, member := range members[:len(members)-1] {
 		seed += fmt.Sprintf("%q = 'node.example:7400'\n", member.Name)
 	}
@@ -43,7 +44,7 @@ func FuzzAddressBookGivesEveryUplinkAnAddress(f *testing.F) {
 			return
 		}
 		addresses, overlay := book.Resolve(membership.NewChainDirectory(chain))
-		for _, host := range wire.ListHosts(chain) {
+		for _, host := range positions.ListHosts(chain) {
 			if overlay.IsLeaf(host) && slices.ContainsFunc(overlay.GetUplinks(host)[:], func(uplink wire.Peer) bool { return CheckMeshAddress(addresses[members[uplink].Key]) != nil }) {
 				t.Fatalf("an uplink of %s has no valid address", members[host].Name)
 			}

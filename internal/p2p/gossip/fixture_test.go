@@ -59,12 +59,12 @@ type cluster struct {
 // newCluster starts at least 10 nodes. The hosts beyond those of keys have no checker.
 func newCluster(t testing.TB, seed uint64, nodeCount int) *cluster {
 	c := &cluster{t: t, scheduler: looptest.NewScheduler(seed), nodes: make([]*testNode, nodeCount)}
-	c.scheme = &countingScheme{Scheme: keys.Chain.Scheme, results: map[string]bool{}}
-	hosts := make([]protocol.Host, nodeCount-len(keys.Chain.Producers))
+	c.scheme = &countingScheme{Scheme: keys.Chain.GetGenesisEpoch().Scheme, results: map[string]bool{}}
+	hosts := make([]protocol.Host, nodeCount-len(keys.Chain.GetGenesisEpoch().Producers))
 	for index := range hosts {
 		hosts[index].NodeKey = protocol.PublicKey{byte(index), byte(index >> 8)}
 	}
-	copy(hosts, keys.Chain.Hosts)
+	copy(hosts, keys.Chain.GetGenesisEpoch().Hosts)
 	c.chain, c.network = protocol.NewChain(keys.Chain.Spec, hosts, c.scheme), wiretest.NewNetwork(c.scheduler, nodeCount)
 	c.network.UseCodec = nodeCount < 100
 	for peer := range wire.Peer(nodeCount) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 type spreadScenario struct {
@@ -30,7 +31,7 @@ func measureSpread(t testing.TB, seed uint64, scenario spreadScenario) (time.Dur
 		node.loop.Stop()
 		if scenario.fault == "offers" {
 			notice := &wire.GossipNotice{Offers: []wire.GossipOffer{{Key: record.Key, Size: uint32(len(record.Data))}}}
-			node.endpoint.Send(notice, slices.Concat(wire.ListProducers(c.chain), wire.ListHosts(c.chain))...)
+			node.endpoint.Send(notice, slices.Concat(positions.ListProducers(c.chain), positions.ListHosts(c.chain))...)
 		}
 	}
 	// Each uplink carries 1 Gbit/s, and each verification and sync takes 5 ms plus 25 ms per MB.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -27,8 +28,8 @@ func TestLeafPullsFromOtherProducersOnlyOnceItsOwnHaveFailed(t *testing.T) {
 		cluster, links := newCluster(t, newClusterOptions()), &leafLinks{connectedCount: connectedCount}
 		chain := cluster.chain
 		leaf := NewReceiver(Options{
-			Chain: chain, Self: wire.GetHostPeer(chain, 0), Loop: cluster.scheduler.NewLoop(), Network: links, Random: cluster.scheduler.Random(),
-			Overlay: membership.NewOverlay(withNodeKeys(chain), func(peer wire.Peer) bool { return peer.IsProducer(chain) }, nil),
+			Chain: chain, Self: positions.GetHostPeer(chain, 0), Loop: cluster.scheduler.NewLoop(), Network: links, Random: cluster.scheduler.Random(),
+			Overlay: membership.NewOverlay(withNodeKeys(chain), func(peer wire.Peer) bool { return positions.IsProducer(chain, peer) }, nil),
 		})
 		cluster.createBlock()
 		leaf.Fetch(&cluster.header, 0, func(wire.Peer) bool { return true }, func(*protocol.BucketData) {})

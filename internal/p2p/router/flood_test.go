@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -118,7 +119,7 @@ func TestManyOriginsCannotFillAnHonestUplinksQueue(t *testing.T) {
 	options.HostCount = 10 * flooderCount / 3 // The flooders have 30% of the stake.
 	options.CheckerCount = uint32(options.HostCount)
 	keys, scheduler := testchain.New(options), looptest.NewScheduler(1)
-	hosts := wire.ListHosts(keys.Chain)
+	hosts := positions.ListHosts(keys.Chain)
 	uplink, victim, honest, flooders := hosts[0], hosts[1], hosts[2], hosts[3:3+flooderCount]
 	overlay := membership.NewOverlay(keys.Chain, func(peer wire.Peer) bool { return peer <= uplink }, nil)
 	network, nodes := wiretest.NewNetwork(scheduler, options.ProducerCount+options.HostCount), map[wire.Peer]*testNode{}

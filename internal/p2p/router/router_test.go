@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
@@ -50,7 +51,7 @@ func newCluster() *cluster {
 	options.ProducerCount, options.HostCount = int(firstHost), peerCount-int(firstHost)
 	c := &cluster{scheduler: looptest.NewScheduler(1), keys: testchain.New(options)}
 	c.overlay = membership.NewOverlay(c.keys.Chain, func(peer wire.Peer) bool { return peer < firstLeaf }, []wire.Peer{pinnedHost})
-	c.peers = append(wire.ListProducers(c.keys.Chain), wire.ListHosts(c.keys.Chain)...)
+	c.peers = append(positions.ListProducers(c.keys.Chain), positions.ListHosts(c.keys.Chain)...)
 	c.Network = wiretest.NewNetwork(c.scheduler, peerCount)
 	c.UseCodec, c.HasLink = true, func(first, second wire.Peer) bool {
 		return max(first, second) < firstLeaf || slices.Contains(c.overlay.GetUplinks(max(first, second))[:], min(first, second))

@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -25,9 +26,9 @@ func (h recordingHandler) HandleMessage(_ wire.Peer, message wire.Message) { h <
 func TestNetworkDeliversMessagesAndDisconnectsOnMalformedBytes(t *testing.T) {
 	fixture := testchain.New(testchain.NewOptions())
 	chain := fixture.Chain
-	peers := []wire.Peer{1, wire.GetHostPeer(chain, 2)}
+	peers := []wire.Peer{1, positions.GetHostPeer(chain, 2)}
 	listeners := []net.Listener{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}
-	addresses := map[protocol.PublicKey]string{chain.Producers[1].NodeKey: listeners[0].Addr().String(), chain.Hosts[2].NodeKey: listeners[1].Addr().String()}
+	addresses := map[protocol.PublicKey]string{chain.GetGenesisEpoch().Producers[1].NodeKey: listeners[0].Addr().String(), chain.GetGenesisEpoch().Hosts[2].NodeKey: listeners[1].Addr().String()}
 	directory, _ := membership.NewDirectory(membership.ListGenesisMembers(chain))
 	var networks []*Network
 	var handlers []recordingHandler

@@ -99,7 +99,7 @@ func TestReadsReturnVerifiableData(t *testing.T) {
 	account := requireValue(f.GetAccount(ctx, testchain.GetAddress(0)))
 	firstPage := requireValue(f.ListAccountTransactions(ctx, testchain.GetAddress(1), "", 1))
 	secondPage := requireValue(f.ListAccountTransactions(ctx, testchain.GetAddress(1), firstPage.NextCursor, 1))
-	bucket, _ := network.Chain.NewCommittees(block.Sealed.Seed()).Draw(2).Locate(7)
+	bucket, _ := network.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed()).Draw(2).Locate(7)
 	voted := requireValue(f.GetVotes(ctx, 1)).Blocks[0].Votes[0].Buckets[0]
 	for name, isCorrect := range map[string]bool{
 		"receipt":     requireValue(network.Chain.VerifyReceipt(&receipt)) == paymentID,

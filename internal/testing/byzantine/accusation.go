@@ -5,6 +5,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -32,10 +33,10 @@ func newAccusationHooks(b *instance) hooks {
 		if !ok || block.Sealed.Header.Height <= accused.Height {
 			return false
 		}
-		header, committees := &block.Sealed.Header, b.Chain.NewCommittees(block.Sealed.Seed())
+		header, committees := &block.Sealed.Header, b.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed())
 		parent := accused
 		accused = header
-		b.SendVoidVote(header, wire.ListProducers(b.Chain)...)
+		b.SendVoidVote(header, positions.ListProducers(b.Chain)...)
 		bucket, _ := committees.Draw(0).Locate(checkers[0])
 		receiver.Release(header.Height)
 		receiver.Fetch(header, bucket, b.Network.IsConnected, func(data *protocol.BucketData) {
@@ -45,7 +46,7 @@ func newAccusationHooks(b *instance) hooks {
 				proof.Parent, proof.Named = parent, *named
 			}
 			b.countAct()
-			b.Network.Send(gossip.NewFraudProofMessage(proof), append(wire.ListProducers(b.Chain), wire.ListHosts(b.Chain)...)...)
+			b.Network.Send(gossip.NewFraudProofMessage(proof), append(positions.ListProducers(b.Chain), positions.ListHosts(b.Chain)...)...)
 		})
 		return false
 	}}

@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -31,7 +32,7 @@ func init() {
 		{JunkLists, "fills each of its lists with the largest transfers from unfunded keys", (*author).proposeJunkList},
 	} {
 		register(entry.name, api.RoleChecker, entry.summary, func(b *instance) hooks {
-			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1), hosts: wire.ListHosts(b.Chain), checkers: listCheckers(b.Chain, b.Self)}
+			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1), hosts: positions.ListHosts(b.Chain), checkers: listCheckers(b.Chain, b.Self)}
 			return hooks{receive: a.receiveMessage, tick: func() { a.proposeForNewSlot(entry.propose) }}
 		})
 	}
@@ -41,7 +42,7 @@ func init() {
 func NewJunkTransfer(chain *protocol.Chain, keyIndex uint64) protocol.Transfer {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], keyIndex)
-	transfer := protocol.Transfer{Recipient: seed, Amount: 1, Fee: chain.MinFee, Expiry: math.MaxUint64, Memo: string(make([]byte, protocol.MaxMemoSize))}
+	transfer := protocol.Transfer{Recipient: seed, Amount: 1, Fee: chain.GetGenesisEpoch().MinFee, Expiry: math.MaxUint64, Memo: string(make([]byte, protocol.MaxMemoSize))}
 	transfer.Sign(chain.ID, protocol.NewPrivateKey(seed))
 	return transfer
 }
@@ -68,8 +69,8 @@ func (a *author) receiveMessage(sender wire.Peer, message wire.Message) bool {
 		return true
 	case *wire.ListSignature:
 		index := slices.IndexFunc(a.collections, func(c collection) bool { return c.hash == message.ProposalHash })
-		if index >= 0 && !message.IsConfirmation && !sender.IsProducer(a.Chain) {
-			a.collections[index].collector.AddHostSignature(sender.HostIndex(a.Chain), message.Signature)
+		if index >= 0 && !message.IsConfirmation && !positions.IsProducer(a.Chain, sender) {
+			a.collections[index].collector.AddHostSignature(positions.GetHostIndex(a.Chain, sender), message.Signature)
 		}
 		return index >= 0
 	}
@@ -102,7 +103,7 @@ func (a *author) newProposal(slot uint64, checker, transferCount uint32, onCerti
 		a.recordEvent(slot, "certified")
 		onCertified(&wire.CertifiedList{List: protocol.CertifiedList{Proposal: proposal.Proposal, Quorum: quorum}})
 	})
-	collector.AddHostSignature(a.Self.HostIndex(a.Chain), a.signMessage(message))
+	collector.AddHostSignature(positions.GetHostIndex(a.Chain, a.Self), a.signMessage(message))
 	if a.collections = append(a.collections, collection{hash, collector}); len(a.collections) > 2*protocol.MaxListAuthorCount {
 		a.collections[0].collector.Close()
 		a.collections = a.collections[1:]
@@ -120,8 +121,8 @@ func (a *author) proposeSplitList(slot uint64, checker uint32) {
 
 func (a *author) proposeLateList(slot uint64, checker uint32) {
 	// A list no longer becomes due at a host that has voted on the number after the slot plus the window.
-	interval := a.Chain.BlockInterval()
-	start := a.Loop.Now().Add(time.Duration(a.Chain.GetListWindow()) * interval)
+	interval := a.Chain.GetGenesisEpoch().BlockInterval()
+	start := a.Loop.Now().Add(time.Duration(a.Chain.GetGenesisEpoch().GetListWindow()) * interval)
 	a.Network.Send(a.newProposal(slot, checker, 1, func(list *wire.CertifiedList) {
 		for _, host := range a.hosts {
 			delay := start.Add(interval/2 + time.Duration(a.Random.Int64N(int64(interval)))).Sub(a.Loop.Now())
@@ -143,7 +144,7 @@ func (a *author) proposeConflictingLists(slot uint64, checker uint32) {
 }
 
 func (a *author) proposeJunkList(slot uint64, checker uint32) {
-	a.Network.Send(a.newProposal(slot, checker, uint32(a.Chain.GetListLengthLimit()), func(list *wire.CertifiedList) {
-		a.Network.Send(list, append(wire.ListProducers(a.Chain), a.hosts...)...)
+	a.Network.Send(a.newProposal(slot, checker, uint32(a.Chain.GetGenesisEpoch().GetListLengthLimit()), func(list *wire.CertifiedList) {
+		a.Network.Send(list, append(positions.ListProducers(a.Chain), a.hosts...)...)
 	}), a.hosts...)
 }

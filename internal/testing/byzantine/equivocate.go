@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -73,11 +74,11 @@ func (e *equivocator) keepBuckets(input proposal.BlockInput, execution *state.Ex
 
 // isShown reports whether peer is shown the twin, or else the original.
 func (e *equivocator) isShown(peer wire.Peer, isTwin bool) bool {
-	honestIndex := peer.HostIndex(e.Chain)
+	honestIndex := positions.GetHostIndex(e.Chain, peer)
 	if peer >= e.dishonestHosts.End {
 		honestIndex -= int(e.dishonestHosts.End - e.dishonestHosts.First)
 	}
-	return e.hasCrossed || peer.IsProducer(e.Chain) || e.dishonestHosts.Contains(peer) || (honestIndex%e.twinStride == 1) == isTwin
+	return e.hasCrossed || positions.IsProducer(e.Chain, peer) || e.dishonestHosts.Contains(peer) || (honestIndex%e.twinStride == 1) == isTwin
 }
 
 func (e *equivocator) sendMessage(message wire.Message, peers []wire.Peer, send sendFunc) {
@@ -109,7 +110,7 @@ func (e *equivocator) releaseTwinShare(original *wire.SealedBlock) {
 	e.original = original
 	header := buildTwinHeader(original.Sealed.Header)
 	share := &wire.SealShare{Height: header.Height | twinShareFlag, HeaderHash: header.Hash(), Signature: e.SealKey.Sign(e.Chain.BuildSealMessage(header.Hash()))}
-	e.Network.Send(share, wire.ListProducers(e.Chain)...)
+	e.Network.Send(share, positions.ListProducers(e.Chain)...)
 	e.receiveMessage(e.Self, share)
 }
 
@@ -120,7 +121,7 @@ func (e *equivocator) receiveMessage(sender wire.Peer, message wire.Message) boo
 			return false
 		}
 		e.shares = append(e.shares, protocol.SealShare{Producer: int(sender), Signature: message.Signature})
-		if e.original != nil && e.twin == nil && len(e.shares) >= e.Chain.ProducerQuorum() {
+		if e.original != nil && e.twin == nil && len(e.shares) >= e.Chain.GetGenesisEpoch().ProducerQuorum() {
 			e.publishTwin()
 		}
 		return true
@@ -131,7 +132,7 @@ func (e *equivocator) receiveMessage(sender wire.Peer, message wire.Message) boo
 }
 
 func (e *equivocator) publishTwin() {
-	seal, err := e.Chain.Scheme.CombineSealShares(e.shares[:e.Chain.ProducerQuorum()])
+	seal, err := e.Chain.GetGenesisEpoch().Scheme.CombineSealShares(e.shares[:e.Chain.GetGenesisEpoch().ProducerQuorum()])
 	if err != nil {
 		panic(err) // the shares are this behavior's own
 	}
@@ -140,7 +141,7 @@ func (e *equivocator) publishTwin() {
 	e.twin, e.nextRequestTime = &twin, e.Loop.Now().Add(crossoverDelay)
 	e.recordEvent(twin.Sealed.Header.Height, "")
 	// The state machine tallies the votes for a second seal, so it builds the twin's certificate if it can.
-	e.injector.handler.HandleMessage((e.Self+1)%wire.Peer(len(e.Chain.Producers)), e.twin)
+	e.injector.handler.HandleMessage((e.Self+1)%wire.Peer(len(e.Chain.GetGenesisEpoch().Producers)), e.twin)
 	e.requestTwinVotes()
 	for _, sendOriginal := range e.held {
 		sendOriginal()
@@ -148,11 +149,11 @@ func (e *equivocator) publishTwin() {
 }
 
 func (e *equivocator) requestTwinVotes() {
-	header, committees := &e.twin.Sealed.Header, e.Chain.NewCommittees(e.twin.Sealed.Seed())
-	hosts := filterPeers(wire.ListHosts(e.Chain), func(peer wire.Peer) bool { return e.isShown(peer, true) })
+	header, committees := &e.twin.Sealed.Header, e.Chain.GetGenesisEpoch().NewCommittees(e.twin.Sealed.Seed())
+	hosts := filterPeers(positions.ListHosts(e.Chain), func(peer wire.Peer) bool { return e.isShown(peer, true) })
 	request := &wire.BackupRequest{Height: header.Height, HeaderHash: header.Hash(), ListSet: e.twin.ListSet}
-	for draw := uint32(1); draw < min(twinDrawCount, e.Chain.MaxDraws); draw++ {
-		for bucket := range e.Chain.BucketCount {
+	for draw := uint32(1); draw < min(twinDrawCount, e.Chain.GetGenesisEpoch().MaxDraws); draw++ {
+		for bucket := range e.Chain.GetGenesisEpoch().BucketCount {
 			request.Committees = append(request.Committees, wire.Committee{Draw: draw, Bucket: bucket})
 		}
 	}
@@ -171,6 +172,6 @@ func (e *equivocator) requestAllVotes() {
 	if now := e.Loop.Now(); e.twin != nil && !now.Before(e.nextRequestTime) {
 		e.hasCrossed, e.nextRequestTime = true, now.Add(crossoverDelay)
 		e.requestTwinVotes()
-		e.Network.Send(e.original, wire.ListHosts(e.Chain)...)
+		e.Network.Send(e.original, positions.ListHosts(e.Chain)...)
 	}
 }

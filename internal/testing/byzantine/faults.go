@@ -13,6 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -69,7 +70,7 @@ func ListDefinitions() []Definition {
 
 // GetRole returns the role of peer.
 func GetRole(chain *protocol.Chain, peer wire.Peer) api.Role {
-	if peer.IsProducer(chain) {
+	if positions.IsProducer(chain, peer) {
 		return api.RoleProducer
 	}
 	return api.RoleChecker
@@ -90,7 +91,7 @@ func (f *Faults) Validate(chain *protocol.Chain, self wire.Peer) error {
 		}
 	}
 	for _, link := range f.Links {
-		if err := link.validate(len(chain.Producers) + len(chain.Hosts)); err != nil {
+		if err := link.validate(len(chain.GetGenesisEpoch().Producers) + len(chain.GetGenesisEpoch().Hosts)); err != nil {
 			return err
 		}
 	}

@@ -50,7 +50,7 @@ var Forgeries = []Forgery{
 		},
 	},
 	{Name: "theft", Kind: protocol.FraudTransfer, editSelection: func(chain *protocol.Chain, listed, _ []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
-		unsigned := protocol.Transfer{Sender: protocol.DeriveTestAccountKey(TheftAccount).PublicKey(), Amount: 1, Fee: chain.MinFee, Expiry: math.MaxUint64}
+		unsigned := protocol.Transfer{Sender: protocol.DeriveTestAccountKey(TheftAccount).PublicKey(), Amount: 1, Fee: chain.GetGenesisEpoch().MinFee, Expiry: math.MaxUint64}
 		return listed, []*mempool.Entry{mempool.NewEntry(chain.ID, unsigned)}
 	}},
 	{Name: "wrong-root", Kind: protocol.FraudStateRoot, editBlock: (*forgedBlock).corruptStateRoot},
@@ -87,7 +87,9 @@ var Forgeries = []Forgery{
 func NewForgeryHooks(chain *protocol.Chain, onProposal func(height uint64, name string), selectForgery func(height uint64, parent *protocol.Header, isOwn bool) *Forgery) PolicyHooks {
 	return PolicyHooks{
 		// A broken root join needs transfers in several buckets.
-		cutBuckets: func(transferCount int) []uint32 { return state.CutBuckets(transferCount, int(chain.BucketCount)) },
+		cutBuckets: func(transferCount int) []uint32 {
+			return state.CutBuckets(transferCount, int(chain.GetGenesisEpoch().BucketCount))
+		},
 		EditSelection: func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
 			if forgery := selectForgery(height, parent, true); forgery != nil {
 				return forgery.EditSelection(chain, listed, pending)

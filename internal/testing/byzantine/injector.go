@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -91,7 +92,7 @@ func (i *Injector) EditProducerOptions(options *producer.Options) {
 // EditCheckerOptions attaches the injector to a host.
 func (i *Injector) EditCheckerOptions(options *checker.Options) {
 	i.attach(node{
-		Signer: Signer{options.Chain, wire.GetHostPeer(options.Chain, options.Index), options.Network, options.Keys}, Loop: options.Loop,
+		Signer: Signer{options.Chain, positions.GetHostPeer(options.Chain, options.Index), options.Network, options.Keys}, Loop: options.Loop,
 		Records: options.Records, Random: options.Random, Logger: options.Logger,
 	})
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
@@ -101,7 +102,7 @@ func (i *Injector) EditCheckerOptions(options *checker.Options) {
 func (i *Injector) attach(parts node) {
 	i.node, i.network = parts, parts.Network
 	i.node.Network = linkNetwork{i}
-	i.connections = make([]connection, len(parts.Chain.Producers)+len(parts.Chain.Hosts))
+	i.connections = make([]connection, len(parts.Chain.GetGenesisEpoch().Producers)+len(parts.Chain.GetGenesisEpoch().Hosts))
 	i.storeFaults(i.options.Faults)
 }
 

@@ -35,12 +35,12 @@ func init() {
 // GetForgeryNumber returns the number that InvalidBucket attacks with Forgeries[index].
 // The last forgery also applies to every later number.
 func GetForgeryNumber(chain *protocol.Chain, fromNumber uint64, index int) uint64 {
-	return fromNumber + forgerySpacing*chain.CountBlocks(time.Second)*uint64(index)
+	return fromNumber + forgerySpacing*chain.GetGenesisEpoch().CountBlocks(time.Second)*uint64(index)
 }
 
 func newInvalidBucketHooks(b *instance) hooks {
 	var sealedHeight uint64
-	spacing := forgerySpacing * b.Chain.CountBlocks(time.Second)
+	spacing := forgerySpacing * b.Chain.GetGenesisEpoch().CountBlocks(time.Second)
 	return hooks{
 		PolicyHooks: NewForgeryHooks(b.Chain, b.recordEvent, func(height uint64, parent *protocol.Header, _ bool) *Forgery {
 			offset, last := parent.Number+1-b.FromNumber, uint64(len(Forgeries)-1)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -47,7 +48,7 @@ func newConflictingProposalHooks(b *instance) hooks {
 		instanceID := b.Chain.GetInstanceID(&body.Header)
 		twinProposal.HeaderHash = twinBody.Header.Hash()
 		twinProposal.Signature = b.NodeKey.Sign(b.Chain.BuildProposalMessage(instanceID, uint32(proposal.Round), proposal.ValidRound, twinProposal.HeaderHash))
-		peers := filterPeers(wire.ListProducers(b.Chain), isShownTwin)
+		peers := filterPeers(positions.ListProducers(b.Chain), isShownTwin)
 		b.recordEvent(instanceID.Height, "")
 		b.Network.Send(&wire.Ordering{Height: instanceID.Height, ParentHash: instanceID.ParentHash, Messages: []wire.OrderingMessage{twinProposal}}, peers...)
 		b.Network.Send(&twinBody, peers...)
@@ -74,7 +75,7 @@ func newConflictingProposalHooks(b *instance) hooks {
 
 func newSpamHooks(b *instance) hooks {
 	var latest *wire.SealedBlock
-	hosts := wire.ListHosts(b.Chain)
+	hosts := positions.ListHosts(b.Chain)
 	sendRequests := func() {
 		if latest == nil {
 			return
@@ -85,8 +86,8 @@ func newSpamHooks(b *instance) hooks {
 		}
 		request := &wire.BackupRequest{Height: header.Height, HeaderHash: header.Hash(), ListSet: latest.ListSet}
 		for range spamCommitteeCount {
-			draw := min(1+b.Random.Uint32N(b.Chain.MaxDraws), b.Chain.MaxDraws-1)
-			request.Committees = append(request.Committees, wire.Committee{Draw: draw, Bucket: b.Random.Uint32N(b.Chain.BucketCount)})
+			draw := min(1+b.Random.Uint32N(b.Chain.GetGenesisEpoch().MaxDraws), b.Chain.GetGenesisEpoch().MaxDraws-1)
+			request.Committees = append(request.Committees, wire.Committee{Draw: draw, Bucket: b.Random.Uint32N(b.Chain.GetGenesisEpoch().BucketCount)})
 		}
 		b.countAct()
 		b.Network.Send(&block, hosts...)

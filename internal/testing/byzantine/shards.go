@@ -29,15 +29,15 @@ func isShardsMessage(message wire.Message) bool {
 }
 
 // GetTargetBucket returns the bucket that WithholdData withholds.
-func GetTargetBucket(chain *protocol.Chain) uint32 { return chain.BucketCount / 2 }
+func GetTargetBucket(chain *protocol.Chain) uint32 { return chain.GetGenesisEpoch().BucketCount / 2 }
 
 func newWithholdHooks(b *instance) hooks {
 	var releaseTime time.Time
 	// An empty bucket cannot be withheld, so the target gets at least one transfer.
 	cutBuckets := func(transferCount int) []uint32 {
 		reservedCount := min(transferCount, 1)
-		endIndexes := state.CutBuckets(transferCount-reservedCount, int(b.Chain.BucketCount))
-		for bucket := GetTargetBucket(b.Chain); bucket < b.Chain.BucketCount; bucket++ {
+		endIndexes := state.CutBuckets(transferCount-reservedCount, int(b.Chain.GetGenesisEpoch().BucketCount))
+		for bucket := GetTargetBucket(b.Chain); bucket < b.Chain.GetGenesisEpoch().BucketCount; bucket++ {
 			endIndexes[bucket] += uint32(reservedCount)
 		}
 		return endIndexes

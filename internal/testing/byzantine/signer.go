@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -17,7 +18,7 @@ type Signer struct {
 
 // listCheckers returns the pool indexes of the checkers of host.
 func listCheckers(chain *protocol.Chain, host wire.Peer) (checkers []uint32) {
-	for checker, end := chain.CheckerRange(host.HostIndex(chain)); checker < end; checker++ {
+	for checker, end := chain.GetGenesisEpoch().CheckerRange(positions.GetHostIndex(chain, host)); checker < end; checker++ {
 		checkers = append(checkers, checker)
 	}
 	return checkers
@@ -70,5 +71,5 @@ func (s *Signer) NewListProposal(slot uint64, author uint32, transfers ...protoc
 
 // GetCheckerPeer returns the host that runs checker.
 func GetCheckerPeer(chain *protocol.Chain, checker uint32) wire.Peer {
-	return wire.GetHostPeer(chain, chain.FindHost(checker))
+	return positions.GetHostPeer(chain, chain.GetGenesisEpoch().FindHost(checker))
 }

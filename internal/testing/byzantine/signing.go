@@ -5,6 +5,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -68,7 +69,7 @@ func newSignAnythingHooks(b *instance) hooks {
 func (s *blindSigner) receiveMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.SealedBlock:
-		if sender.IsProducer(s.Chain) {
+		if positions.IsProducer(s.Chain, sender) {
 			s.sendVote(sender, s.addBlock(&message.Sealed), message.ListSet, wire.Committee{})
 		}
 	case *wire.BackupRequest:
@@ -93,7 +94,7 @@ func (s *blindSigner) findBlock(hash protocol.Hash) *blindBlock {
 func (s *blindSigner) addBlock(sealed *protocol.SealedHeader) *blindBlock {
 	block := s.findBlock(sealed.Header.Hash())
 	if block == nil {
-		block = &blindBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: s.Chain.NewCommittees(sealed.Seed()), votes: map[voteKey]*wire.Vote{}}
+		block = &blindBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: s.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed()), votes: map[voteKey]*wire.Vote{}}
 		s.blocks = append(s.blocks[max(0, len(s.blocks)+1-rememberedHeaderCount):], block)
 	}
 	return block
@@ -107,6 +108,6 @@ func (s *blindSigner) sendVote(requester wire.Peer, block *blindBlock, listSet p
 	} else if vote := s.NewVote(&block.sealed.Header, block.committees, listSet, committee); vote != nil {
 		block.votes[key] = vote
 		s.countAct()
-		s.Network.Send(vote, wire.ListProducers(s.Chain)...)
+		s.Network.Send(vote, positions.ListProducers(s.Chain)...)
 	}
 }

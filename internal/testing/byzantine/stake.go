@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -19,17 +20,17 @@ func (r PeerRange) Contains(peer wire.Peer) bool { return peer >= r.First && pee
 
 // CountMeshHosts returns the count of a test network's mesh hosts, which precede its leaves.
 func CountMeshHosts(chain *protocol.Chain) int {
-	return sort.Search(len(chain.Hosts), func(index int) bool { return genesis.IsLeafName(chain.Hosts[index].Name) })
+	return sort.Search(len(chain.GetGenesisEpoch().Hosts), func(index int) bool { return genesis.IsLeafName(chain.GetGenesisEpoch().Hosts[index].Name) })
 }
 
 // GetDishonestHosts returns consecutive hosts with as much stake as fits in DishonestPercent. They start at host 0, or on a
 // network with leaves at the last meshPercent percent of the mesh hosts. The pinned host, which is the first, then stays honest.
 func GetDishonestHosts(chain *protocol.Chain, meshPercent int) PeerRange {
 	firstHost := 0
-	if meshCount := CountMeshHosts(chain); meshCount < len(chain.Hosts) {
+	if meshCount := CountMeshHosts(chain); meshCount < len(chain.GetGenesisEpoch().Hosts) {
 		firstHost = meshCount - meshCount*meshPercent/100
 	}
-	firstChecker, _ := chain.CheckerRange(firstHost)
-	endHost := chain.FindHost(min(firstChecker+chain.CheckerCount*DishonestPercent/100, chain.CheckerCount-1))
-	return PeerRange{wire.GetHostPeer(chain, firstHost), wire.GetHostPeer(chain, endHost)}
+	firstChecker, _ := chain.GetGenesisEpoch().CheckerRange(firstHost)
+	endHost := chain.GetGenesisEpoch().FindHost(min(firstChecker+chain.GetGenesisEpoch().CheckerCount*DishonestPercent/100, chain.GetGenesisEpoch().CheckerCount-1))
+	return PeerRange{positions.GetHostPeer(chain, firstHost), positions.GetHostPeer(chain, endHost)}
 }

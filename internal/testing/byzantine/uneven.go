@@ -44,9 +44,9 @@ func newCutHooks(b *instance, getSize func(bucket int) int) hooks {
 	var transferSize atomic.Int64
 	transferSize.Store(initialTransferSize)
 	cutBuckets := func(transferCount int) []uint32 {
-		counts, small := make([]int, b.Chain.BucketCount), []int{}
+		counts, small := make([]int, b.Chain.GetGenesisEpoch().BucketCount), []int{}
 		for bucket := range counts {
-			counts[bucket] = min(transferCount, min(getSize(bucket), int(b.Chain.MaxPayloadSize)*15/16)/int(transferSize.Load()))
+			counts[bucket] = min(transferCount, min(getSize(bucket), int(b.Chain.GetGenesisEpoch().MaxPayloadSize)*15/16)/int(transferSize.Load()))
 			if transferCount -= counts[bucket]; getSize(bucket) == 0 {
 				small = append(small, bucket)
 			}

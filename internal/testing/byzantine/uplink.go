@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -61,9 +62,9 @@ func init() {
 		register(fault.Name, "", fault.summary, newUplinkHooks((*Uplink).IsForwarded, fault.Forward))
 	}
 	register(DropHostEnvelopes, api.RoleProducer, "forwards no envelope from a host to a host", newUplinkHooks(func(u *Uplink, message wire.Message) bool {
-		return u.IsForwarded(message) && !wire.Peer(getEnvelope(message).Origin).IsProducer(u.Chain)
+		return u.IsForwarded(message) && !positions.IsProducer(u.Chain, wire.Peer(getEnvelope(message).Origin))
 	}, func(u *Uplink, message wire.Message, peers []wire.Peer) {
-		u.Links.Send(message, filterPeers(peers, func(peer wire.Peer) bool { return peer.IsProducer(u.Chain) })...)
+		u.Links.Send(message, filterPeers(peers, func(peer wire.Peer) bool { return positions.IsProducer(u.Chain, peer) })...)
 	}))
 	register(FloodVotes, api.RoleChecker, "sends each copy of its votes on every link", newUplinkHooks(func(u *Uplink, message wire.Message) bool {
 		return !u.IsForwarded(message) && hasType[*wire.Vote](DecodePayload(message))
@@ -141,7 +142,7 @@ func (u *Uplink) IsForwarded(message wire.Message) bool {
 }
 
 func (u *Uplink) listConnectedPeers() []wire.Peer {
-	return filterPeers(append(wire.ListProducers(u.Chain), wire.ListHosts(u.Chain)...), u.Links.IsConnected)
+	return filterPeers(append(positions.ListProducers(u.Chain), positions.ListHosts(u.Chain)...), u.Links.IsConnected)
 }
 
 // sendDelayedCopies sends one copy after a random delay below each of maxDelays.
@@ -155,7 +156,7 @@ func (u *Uplink) corruptEnvelope(message wire.Message, peers []wire.Peer) {
 	message = editEnvelope(message, func(envelope *wire.Envelope) {
 		switch variant := u.Random.IntN(4); {
 		case variant == 0:
-			envelope.Origin = (envelope.Origin + 1) % uint32(len(u.Chain.Producers)+len(u.Chain.Hosts))
+			envelope.Origin = (envelope.Origin + 1) % uint32(len(u.Chain.GetGenesisEpoch().Producers)+len(u.Chain.GetGenesisEpoch().Hosts))
 		case variant == 1:
 			envelope.Sequence += 1 << 62
 		case variant == 2 && !envelope.IsMulticast:

@@ -19,6 +19,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -94,7 +95,7 @@ func (f *nodeFlags) runNode(ctx context.Context, role api.Role, configuration *c
 	}
 	chain, self := member.Chain, wire.Peer(member.Index)
 	if role == api.RoleChecker {
-		self = wire.GetHostPeer(chain, member.Index)
+		self = positions.GetHostPeer(chain, member.Index)
 	}
 	if !chain.IsTestNetwork {
 		return fmt.Errorf("chain %q is not a test network, and faults are injected into no other", chain.Name)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 const (
@@ -176,7 +177,7 @@ func (r *Run) waitUntilReady(ctx context.Context, start checkpoint) (staleCount 
 			if err != nil {
 				return !r.Network.IsRunning(int(peer))
 			}
-			if status.Ready && peer.IsProducer(r.Chain) && status.FinalNumber+r.Chain.CountBlocks(time.Second) < start.number {
+			if status.Ready && positions.IsProducer(r.Chain, peer) && status.FinalNumber+r.Chain.GetGenesisEpoch().CountBlocks(time.Second) < start.number {
 				count.Add(1)
 			}
 			detail = status.Detail

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/cli"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
@@ -101,17 +102,17 @@ func TestDishonestScenariosHaveValidBehaviorsAndTheStatedSizes(t *testing.T) {
 			if err := faults.Validate(chain, peer); err != nil {
 				t.Errorf("%s: %v", name, err)
 			}
-			if peer.IsProducer(chain) {
+			if positions.IsProducer(chain, peer) {
 				producerCount += min(1, len(faults.Behaviors))
 				continue
 			}
-			host := chain.Hosts[peer.HostIndex(chain)]
+			host := chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(chain, peer)]
 			checkerCount += min(1, len(faults.Behaviors)) * int(host.CheckerCount)
-			if 2*host.CheckerCount >= chain.BucketCount {
-				t.Fatalf("%s: a host with %d checkers can see half of %d buckets", name, host.CheckerCount, chain.BucketCount)
+			if 2*host.CheckerCount >= chain.GetGenesisEpoch().BucketCount {
+				t.Fatalf("%s: a host with %d checkers can see half of %d buckets", name, host.CheckerCount, chain.GetGenesisEpoch().BucketCount)
 			}
 		}
-		if producerCount != expected[0] || 100*checkerCount != expected[1]*int(chain.CheckerCount) {
+		if producerCount != expected[0] || 100*checkerCount != expected[1]*int(chain.GetGenesisEpoch().CheckerCount) {
 			t.Errorf("%s: %d producers and %d checkers are dishonest, expected %d and %d%%", name, producerCount, checkerCount, expected[0], expected[1])
 		}
 	}
@@ -125,7 +126,7 @@ func TestLeafScenariosHaveTheStatedDishonestShares(t *testing.T) {
 			t.Fatal(err)
 		}
 		nodes := nodeSet{Chain: protocol.NewChain(network.Genesis.Spec, network.Genesis.Hosts, nil), scenario: scenarios[name]}
-		hosts := wire.ListHosts(nodes.Chain)
+		hosts := positions.ListHosts(nodes.Chain)
 		dishonest := slices.DeleteFunc(slices.Clone(hosts), nodes.IsHonest)
 		meshCount := len(dishonest) - countMatches(dishonest, nodes.isLeaf)
 		if 100*len(dishonest) != 30*len(hosts) || 100*meshCount != expectedMeshPercent*size.HostCount || nodes.GetName(dishonest[0]) == genesis.PinnedHostName {

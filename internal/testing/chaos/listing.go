@@ -21,7 +21,7 @@ type listedTransfer struct {
 
 // signPayment returns a payment to the merchant that never expires.
 func (r *Run) signPayment(key protocol.PrivateKey, nonce uint64) (transfer *protocol.Transfer, id protocol.Hash) {
-	transfer = &protocol.Transfer{Recipient: getMerchant(), Amount: 1, Fee: r.Chain.MinFee, Nonce: nonce, Expiry: math.MaxUint64}
+	transfer = &protocol.Transfer{Recipient: getMerchant(), Amount: 1, Fee: r.Chain.GetGenesisEpoch().MinFee, Nonce: nonce, Expiry: math.MaxUint64}
 	return transfer, transfer.Sign(r.Chain.ID, key)
 }
 

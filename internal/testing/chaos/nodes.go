@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -42,7 +43,7 @@ func (n *nodeSet) IsHonest(peer wire.Peer) bool {
 }
 
 func (n *nodeSet) isLeaf(peer wire.Peer) bool {
-	return peer.HostIndex(n.Chain) >= byzantine.CountMeshHosts(n.Chain)
+	return positions.GetHostIndex(n.Chain, peer) >= byzantine.CountMeshHosts(n.Chain)
 }
 
 // ListNodes returns the nodes with a known endpoint for which isIncluded returns true.
@@ -61,12 +62,12 @@ func (n *nodeSet) listAllNodes() []wire.Peer {
 
 // ListProducers is ListNodes for the producers.
 func (n *nodeSet) ListProducers() []wire.Peer {
-	return n.ListNodes(func(peer wire.Peer) bool { return peer.IsProducer(n.Chain) })
+	return n.ListNodes(func(peer wire.Peer) bool { return positions.IsProducer(n.Chain, peer) })
 }
 
 // ListHonestHosts is ListNodes for the honest hosts.
 func (n *nodeSet) ListHonestHosts() []wire.Peer {
-	return n.ListNodes(func(peer wire.Peer) bool { return !peer.IsProducer(n.Chain) && n.IsHonest(peer) })
+	return n.ListNodes(func(peer wire.Peer) bool { return !positions.IsProducer(n.Chain, peer) && n.IsHonest(peer) })
 }
 
 // ListDishonestNodes is ListNodes for the nodes that have a behavior.

@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -97,7 +98,7 @@ func (o *Observer) handleEvent(peer wire.Peer, event client.Event, arrival time.
 	case api.EventCertificate:
 		return o.addCertificate(body.Certificate, arrival)
 	case api.EventFraudProof:
-		if !peer.IsProducer(o.run.Chain) {
+		if !positions.IsProducer(o.run.Chain, peer) {
 			return o.addFraudProof(peer, body.Proof, arrival)
 		}
 	case api.EventEvidence:
@@ -173,7 +174,7 @@ func (o *Observer) addEvidence(peer wire.Peer, encoded []byte) error {
 		return err
 	}
 	// Votes go to producers only, so no host can detect a double vote.
-	if peer.IsProducer(o.run.Chain) && evidence.Kind != protocol.EvidenceDoubleVote {
+	if positions.IsProducer(o.run.Chain, peer) && evidence.Kind != protocol.EvidenceDoubleVote {
 		return nil
 	}
 	o.verifyOnce(string(encoded), func() bool {
@@ -216,7 +217,7 @@ func (o *Observer) WaitForNumber(ctx context.Context, number uint64) (*FinalBloc
 // WaitForBlocks returns the latest block after count further ones. With a block interval below 1 s, it waits at least count seconds.
 func (o *Observer) WaitForBlocks(ctx context.Context, count uint64) (*FinalBlock, error) {
 	number := o.GetLatestNumber() + count
-	if o.run.Chain.BlockInterval() < time.Second {
+	if o.run.Chain.GetGenesisEpoch().BlockInterval() < time.Second {
 		timing.Sleep(ctx, time.Duration(count)*time.Second)
 	}
 	return o.WaitForNumber(ctx, max(number, o.GetLatestNumber()))

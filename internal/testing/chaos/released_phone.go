@@ -44,10 +44,10 @@ func (r *Run) deliverFromPhone(ctx context.Context, phone *bench.Phone) (final *
 	var once sync.Once
 	p := &releasedPhone{
 		Phone: phone, run: r, id: phone.Transfer.ComputeID(r.Chain.ID), encoded: protocol.Encode(&phone.Transfer),
-		waitTimeout: r.Chain.BlockInterval()*3/2 + releasedHedgeDelay,
+		waitTimeout: r.Chain.GetGenesisEpoch().BlockInterval()*3/2 + releasedHedgeDelay,
 		finish:      func(receipt *client.Receipt) { once.Do(func() { final = receipt; cancel() }) },
 	}
-	fallback, startFallback := context.WithTimeout(ctx, r.Chain.BlockInterval()+500*time.Millisecond)
+	fallback, startFallback := context.WithTimeout(ctx, r.Chain.GetGenesisEpoch().BlockInterval()+500*time.Millisecond)
 	defer startFallback()
 	var workers sync.WaitGroup
 	workers.Go(func() { p.submitToProducers(ctx, startFallback) })
@@ -132,7 +132,7 @@ func (p *releasedPhone) submitToHosts(ctx context.Context, hosts []*client.Endpo
 }
 
 func (p *releasedPhone) requestList(ctx context.Context, host *client.Endpoint) (*protocol.InclusionList, error) {
-	waitTimeout := time.Second + p.run.Chain.BlockInterval()
+	waitTimeout := time.Second + p.run.Chain.GetGenesisEpoch().BlockInterval()
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout+2*releasedHedgeDelay)
 	defer cancel()
 	answer, err := host.SubmitForInclusion(ctx, &api.InclusionRequest{Transaction: p.encoded}, waitTimeout)

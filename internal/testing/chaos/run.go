@@ -13,6 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/audit"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
@@ -135,7 +136,7 @@ func (r *Run) buildAuditOptions(historyPath string) audit.Options {
 	if r.Network != nil {
 		options.AccountsPath = filepath.Join(r.Directory, genesis.AccountsFileName)
 	}
-	for host, peer := range wire.ListHosts(r.Chain) {
+	for host, peer := range positions.ListHosts(r.Chain) {
 		if !r.IsHonest(peer) {
 			options.DishonestHosts = append(options.DishonestHosts, host)
 		}
@@ -207,7 +208,7 @@ func executeScenario(ctx context.Context, r *Run) error {
 			return fmt.Errorf("number %d was final when the load started, too late for --from-number %d", latest.Header.Number, r.FromNumber)
 		}
 	} else {
-		r.FromNumber = latest.Header.Number + leadBlockCount*r.Chain.CountBlocks(time.Second)
+		r.FromNumber = latest.Header.Number + leadBlockCount*r.Chain.GetGenesisEpoch().CountBlocks(time.Second)
 		err := runForEach(r.ListDishonestNodes(), func(peer wire.Peer) error {
 			return r.SetFaults(ctx, byzantine.Faults{Behaviors: r.scenario.listBehaviors(r.Chain, peer, r.FromNumber)}, peer)
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -121,7 +122,7 @@ func listInstructions(fromNumber uint64, names ...string) (instructions []byzant
 func assignCollusion(chain *protocol.Chain, peer wire.Peer, fromNumber uint64, producerBehaviors ...byzantine.Instruction) []byzantine.Instruction {
 	hideFraud := byzantine.Instruction{Name: byzantine.HideFraud, FromNumber: fromNumber}
 	switch {
-	case peer.IsProducer(chain):
+	case positions.IsProducer(chain, peer):
 		return append(producerBehaviors, hideFraud)
 	case isDishonestHost(chain, peer):
 		return []byzantine.Instruction{{Name: byzantine.SignAnything, FromNumber: fromNumber}, hideFraud}

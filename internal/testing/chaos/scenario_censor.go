@@ -53,7 +53,7 @@ func executeCensor(ctx context.Context, r *Run) error {
 	if err != nil {
 		return err
 	}
-	r.ExpectWithin("rushed_block_interval", last.Time.Sub(r.Observer.ListBlocks(r.FromNumber)[0].Time)/rushBlockCount, max(r.Chain.BlockInterval(), time.Second)*3/4)
+	r.ExpectWithin("rushed_block_interval", last.Time.Sub(r.Observer.ListBlocks(r.FromNumber)[0].Time)/rushBlockCount, max(r.Chain.GetGenesisEpoch().BlockInterval(), time.Second)*3/4)
 	r.ExpectCount("producers_that_serve_censored_reads", countMatches(r.ListProducers(), func(peer wire.Peer) bool {
 		_, err := r.GetEndpoint(peer).GetAccount(ctx, wallets[0].Address())
 		return err == nil

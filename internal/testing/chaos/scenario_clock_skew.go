@@ -27,7 +27,7 @@ func getTimestampLead(block *FinalBlock) time.Duration {
 
 func executeClockSkew(ctx context.Context, r *Run) error {
 	// Two clocks with opposite small offsets differ by less than producers allow, which is half of the drift.
-	small, large := r.Chain.MaxClockDrift()/6, 60*r.Chain.MaxClockDrift()
+	small, large := r.Chain.GetGenesisEpoch().MaxClockDrift()/6, 60*r.Chain.GetGenesisEpoch().MaxClockDrift()
 	err := executeWithVictims(func(r *Run, v *victims) []episode {
 		half := (len(v.toleratedProducers) + 1) / 2
 		return []episode{

@@ -72,7 +72,7 @@ func executeRestartAll(ctx context.Context, r *Run) error {
 			return err
 		}
 		timestamp := time.UnixMilli(int64(block.Header.TimestampMS))
-		return Sleep(ctx, time.Until(timestamp.Add(r.Chain.BlockInterval()+time.Duration(fraction*float64(block.Time.Sub(timestamp))))))
+		return Sleep(ctx, time.Until(timestamp.Add(r.Chain.GetGenesisEpoch().BlockInterval()+time.Duration(fraction*float64(block.Time.Sub(timestamp))))))
 	}, withinBlock.inject)
 	return r.runEpisodes(ctx,
 		episode{name: "kill_between_blocks", faults: []fault{betweenBlocks}, haltsFinality: true},

@@ -163,7 +163,7 @@ func (r *Run) useForeignOrderingLog(ctx context.Context) error {
 	source := other.GetManifest().Nodes[0]
 	if err := errors.Join(WaitUntil(ctx, "the other chain to be longer", func() bool {
 		status, err := client.NewEndpoint(source.APIURL, nil).GetStatus(ctx)
-		return err == nil && status.FinalNumber > r.Observer.GetLatestNumber()+10*r.Chain.CountBlocks(time.Second)
+		return err == nil && status.FinalNumber > r.Observer.GetLatestNumber()+10*r.Chain.GetGenesisEpoch().CountBlocks(time.Second)
 	}), other.Stop()); err != nil {
 		return err
 	}

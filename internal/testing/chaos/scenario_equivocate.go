@@ -55,7 +55,7 @@ func executeEquivocate(ctx context.Context, r *Run) error {
 		}
 		heights = append(heights, parent.Header.Height+1)
 	}
-	err := Sleep(ctx, r.Chain.BlockInterval()+crossoverWait)
+	err := Sleep(ctx, r.Chain.GetGenesisEpoch().BlockInterval()+crossoverWait)
 	if err == nil && r.Network != nil {
 		err = runForEach(r.ListHonestHosts()[:min(restartedHostCount, len(r.ListHonestHosts()))], func(peer wire.Peer) error {
 			return errors.Join(r.Network.KillNode(int(peer)), r.Network.StartNode(int(peer)))

@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
@@ -67,7 +68,7 @@ func (r *Run) followRefusingProducers(ctx context.Context) error {
 		}
 	}
 	r.ExpectCount("refusal.proved_balance_count", provedCount, sampledAccountCount)
-	r.ExpectAtMost("refusal.balance_lag_blocks", maxLag, float64(1+r.Chain.CountBlocks(time.Second/2)))
+	r.ExpectAtMost("refusal.balance_lag_blocks", maxLag, float64(1+r.Chain.GetGenesisEpoch().CountBlocks(time.Second/2)))
 	endTime := time.Now()
 	r.deferCheck(func() {
 		outcomes := r.listLoadOutcomes(refusalTime, endTime)
@@ -75,7 +76,7 @@ func (r *Run) followRefusingProducers(ctx context.Context) error {
 		r.Measure("refusal.receipt_p99_ms", r.computeP99MS(outcomes))
 	})
 	metrics, err := bench.ReadMetrics(ctx, client.NewEndpoint(r.gatewayURLs[0], nil))
-	r.ExpectAtLeast("refusal.rebuilt_block_count", metrics["bucketchain_gateway_rebuilt_blocks_total"], float64(r.Chain.CountBlocks(gatewayDowntime)))
+	r.ExpectAtLeast("refusal.rebuilt_block_count", metrics["bucketchain_gateway_rebuilt_blocks_total"], float64(r.Chain.GetGenesisEpoch().CountBlocks(gatewayDowntime)))
 	return cmp.Or(err, Sleep(ctx, 2*time.Second))
 }
 
@@ -150,12 +151,12 @@ func startSuccessor(ctx context.Context, r *Run, stateDirectory string) (*devnet
 		newKeys := []string{"keys", "new", "--role", string(r.getNode(int(peer)).Role), "--name", r.GetName(peer), "--dir", nodeDirectory,
 			"--address", devnet.FormatLoopbackAddress(1 + int(peer)), // The devnet assigns the ports.
 			"--set", "genesis_file=../" + genesis.FileName, "--set", "accounts_file=../" + genesis.AccountsFileName, "--set", "peers_file=../" + config.PeersFileName}
-		if peer.IsProducer(r.Chain) {
+		if positions.IsProducer(r.Chain, peer) {
 			commands = append(commands, newKeys)
 			deals = append(deals, []string{"dkg", "deal", "--keys", keysPath, "--public", public})
 			finishes = append(finishes, []string{"dkg", "finish", "--keys", keysPath, "--public", public})
 		} else {
-			commands = append(commands, append(newKeys, "--checkers", fmt.Sprint(r.Chain.Hosts[peer.HostIndex(r.Chain)].CheckerCount)),
+			commands = append(commands, append(newKeys, "--checkers", fmt.Sprint(r.Chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(r.Chain, peer)].CheckerCount)),
 				[]string{"checker", "record", "stop", "--config", r.getConfigPath(peer), "--dir", statements, "--permanently"})
 		}
 	}

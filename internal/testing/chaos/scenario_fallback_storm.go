@@ -65,7 +65,7 @@ func (r *Run) runStorms(ctx context.Context, storms ...storm) error {
 	}
 	healthyTime := time.Now().Add(settlingTime)
 	r.deferCheck(func() {
-		r.ExpectAtMost("healthy.receipt_p99_ms", measureP99MS(healthyTime), float64(r.Chain.BlockIntervalMS+maxHealthyExcessMS))
+		r.ExpectAtMost("healthy.receipt_p99_ms", measureP99MS(healthyTime), float64(r.Chain.GetGenesisEpoch().BlockIntervalMS+maxHealthyExcessMS))
 	})
 	err := Sleep(ctx, 2*settlingTime+measurementDuration)
 	for _, next := range storms {

@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -32,7 +33,7 @@ func init() {
 				return nil
 			}
 			for _, group := range hostFaults {
-				instructions = append(instructions, byzantine.Instruction{Name: group[peer.HostIndex(chain)%len(group)], FromNumber: fromNumber})
+				instructions = append(instructions, byzantine.Instruction{Name: group[positions.GetHostIndex(chain, peer)%len(group)], FromNumber: fromNumber})
 			}
 			return instructions
 		},
@@ -50,7 +51,7 @@ func evaluateFaultyCheckers(r *Run, result *Result) {
 }
 
 func expectBlocksWithoutDishonestVotes(ctx context.Context, r *Run) error {
-	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+faultyCheckerBlockCount*r.Chain.CountBlocks(time.Second)); err != nil {
+	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+faultyCheckerBlockCount*r.Chain.GetGenesisEpoch().CountBlocks(time.Second)); err != nil {
 		return err
 	}
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber-1), maxBlockGap)

@@ -20,13 +20,13 @@ func init() {
 	registerScenario(&Scenario{
 		Name: "faulty-producers", Summary: "two consecutive leaders propose invalid blocks, equivocate, stall and spam vote requests", SupportsRemote: true,
 		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
-			if int(peer) >= len(chain.Producers)-chain.ProducerQuorum() {
+			if int(peer) >= len(chain.GetGenesisEpoch().Producers)-chain.GetGenesisEpoch().ProducerQuorum() {
 				return nil
 			}
 			// The spam comes first, so that it sees the sealed headers that Stall drops.
 			instructions := []byzantine.Instruction{{Name: byzantine.SpamVoteRequests, FromNumber: fromNumber}}
 			for _, name := range leaderFaults {
-				untilNumber := fromNumber + uint64(len(chain.Producers))
+				untilNumber := fromNumber + uint64(len(chain.GetGenesisEpoch().Producers))
 				instructions = append(instructions, byzantine.Instruction{Name: name, FromNumber: fromNumber, UntilNumber: untilNumber})
 				fromNumber = untilNumber
 			}
@@ -42,7 +42,7 @@ func init() {
 }
 
 func executeFaultyProducers(ctx context.Context, r *Run) error {
-	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+uint64(len(leaderFaults)*len(r.Chain.Producers))); err != nil {
+	if _, err := r.Observer.WaitForNumber(ctx, r.FromNumber+uint64(len(leaderFaults)*len(r.Chain.GetGenesisEpoch().Producers))); err != nil {
 		return err
 	}
 	r.ExpectWithin("max_block_gap", r.Observer.ComputeMaxGap(r.FromNumber-1), maxBlockGap)
@@ -57,7 +57,7 @@ func executeFaultyProducers(ctx context.Context, r *Run) error {
 			err = errors.Join(err, r.verifyProofOffline(ctx, proof.FraudProof))
 		}
 	}
-	r.ExpectCount("producers_with_served_fraud_proof", len(accused), len(r.Chain.Producers)-r.Chain.ProducerQuorum())
+	r.ExpectCount("producers_with_served_fraud_proof", len(accused), len(r.Chain.GetGenesisEpoch().Producers)-r.Chain.GetGenesisEpoch().ProducerQuorum())
 	r.ExpectCount("proofs_against_honest_producers", framedCount, 0)
 	if r.Network != nil {
 		report, reportErr := r.CollectReports(ctx, r.ListDishonestNodes()...)

@@ -72,6 +72,6 @@ func executeFeeFlood(ctx context.Context, r *Run) error {
 	r.ExpectCount("wallets.receipt_count", payments.acceptedCount, len(all))
 	r.Measure("wallets.receipt_p50_ms", histogram.Summarize().P50)
 	// A wallet waits for the block in progress and then for its own.
-	r.ExpectAtMost("wallets.receipt_p99_ms", histogram.Summarize().P99, float64((maxBlockGap + r.Chain.BlockInterval()).Milliseconds()))
+	r.ExpectAtMost("wallets.receipt_p99_ms", histogram.Summarize().P99, float64((maxBlockGap + r.Chain.GetGenesisEpoch().BlockInterval()).Milliseconds()))
 	return nil
 }

@@ -63,7 +63,7 @@ func executeGatewayFaults(ctx context.Context, r *Run) error {
 	}
 	floodTime, firstNumber := time.Now(), r.Observer.GetLatestNumber()
 	floodAsGateways(ctx, r)
-	r.ExpectWithin("flood.max_block_gap", r.Observer.ComputeMaxGap(firstNumber), r.Chain.BlockInterval()+time.Second)
+	r.ExpectWithin("flood.max_block_gap", r.Observer.ComputeMaxGap(firstNumber), r.Chain.GetGenesisEpoch().BlockInterval()+time.Second)
 	killTime := time.Now()
 	r.deferCheck(func() {
 		healthyMS := r.computeP99MS(r.listLoadOutcomes(healthyTime, floodTime))

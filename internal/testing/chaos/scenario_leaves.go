@@ -8,6 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -65,7 +66,7 @@ func executeFaultyMeshHosts(ctx context.Context, r *Run) error {
 // assignMeshCollusion leaves only the honest mesh hosts as a path between leaves. Producers still forward votes and blocks.
 func assignMeshCollusion(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 	switch {
-	case peer.IsProducer(chain):
+	case positions.IsProducer(chain, peer):
 		forge := byzantine.Instruction{
 			Name: byzantine.InvalidBucket, FromNumber: fromNumber, UntilNumber: byzantine.GetForgeryNumber(chain, fromNumber, pinnedHostForgeryCount),
 		}
@@ -87,7 +88,7 @@ func executePinnedHost(ctx context.Context, r *Run) error {
 	for index := range numbers {
 		numbers[index] = byzantine.GetForgeryNumber(r.Chain, r.FromNumber, index)
 	}
-	if _, err := r.Observer.WaitForNumber(ctx, slices.Max(numbers)+r.Chain.CountBlocks(time.Second)); err != nil {
+	if _, err := r.Observer.WaitForNumber(ctx, slices.Max(numbers)+r.Chain.GetGenesisEpoch().CountBlocks(time.Second)); err != nil {
 		return err
 	}
 	traces, err := r.sendFromEach(ctx, wallets)

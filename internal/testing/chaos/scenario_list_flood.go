@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -48,7 +49,7 @@ func init() {
 		},
 		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
 			switch {
-			case peer.IsProducer(chain):
+			case positions.IsProducer(chain, peer):
 				return []byzantine.Instruction{{Name: byzantine.Censor, FromNumber: fromNumber}}
 			case isDishonestHost(chain, peer):
 				return []byzantine.Instruction{{Name: byzantine.JunkLists, FromNumber: fromNumber}}
@@ -119,11 +120,11 @@ func expectFullBlocks(ctx context.Context, r *Run, firstNumber uint64) error {
 	}
 	blockCount := float64(max(1, len(blocks)-1))
 	// In one period, which is a block or the blocks of a second, each of list_author_count authors proposes.
-	periodCount := blockCount / float64(r.Chain.CountBlocks(time.Second))
-	r.ExpectAtLeast("lists_per_period", float64(len(lists))/periodCount, 0.9*float64(r.Chain.ListAuthorCount))
+	periodCount := blockCount / float64(r.Chain.GetGenesisEpoch().CountBlocks(time.Second))
+	r.ExpectAtLeast("lists_per_period", float64(len(lists))/periodCount, 0.9*float64(r.Chain.GetGenesisEpoch().ListAuthorCount))
 	// Lists overlap, because a transfer goes to several authors.
-	r.ExpectAtLeast("distinct_junk_per_period", float64(len(junk))/periodCount, 0.4*float64(r.Chain.ListAuthorCount)*float64(r.Chain.GetListLengthLimit()))
-	r.ExpectAtLeast("load_per_block", otherCount/blockCount, 0.9*float64(r.Chain.MaxBlockTransactions))
+	r.ExpectAtLeast("distinct_junk_per_period", float64(len(junk))/periodCount, 0.4*float64(r.Chain.GetGenesisEpoch().ListAuthorCount)*float64(r.Chain.GetGenesisEpoch().GetListLengthLimit()))
+	r.ExpectAtLeast("load_per_block", otherCount/blockCount, 0.9*float64(r.Chain.GetGenesisEpoch().MaxBlockTransactions))
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -27,7 +28,7 @@ func init() {
 		Name: "list-load", Summary: "10 censored transfers a second go through lists, which must not delay the other receipts",
 		SupportsRemote: true, Prepare: fundCensoredKeys(byzantine.CensoredKeyCount),
 		AssignBehaviors: func(chain *protocol.Chain, peer wire.Peer, fromNumber uint64) []byzantine.Instruction {
-			if !peer.IsProducer(chain) {
+			if !positions.IsProducer(chain, peer) {
 				return nil
 			}
 			return []byzantine.Instruction{{Name: byzantine.Censor, FromNumber: fromNumber}}

@@ -69,7 +69,7 @@ func executeStoppedStake(ctx context.Context, r *Run) error {
 		name: "tolerated_hosts", faults: []fault{r.newKillFault(v.toleratedHosts...)},
 		maxGap: maxBlockGap, whileFaulty: r.awaitBlock("a certificate with a backup committee", hasBackups),
 	}
-	if r.Chain.MaxDraws == 1 {
+	if r.Chain.GetGenesisEpoch().MaxDraws == 1 {
 		// Blocks are final until the first committee of some bucket lacks a quorum.
 		tolerated.haltsFinality, tolerated.whileFaulty = true, nil
 		tolerated.faults[0].inject = chainSteps(tolerated.faults[0].inject, func(ctx context.Context) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // minRandomEpisodeCount episodes run, and more until --duration has passed.
@@ -44,7 +45,7 @@ func drawEpisode(r *Run, name string) episode {
 	producers, otherProducers, lacksProducers := drawNodes(r, r.ListProducers())
 	hosts, otherHosts, lacksHosts := drawNodes(r, r.ListHonestHosts())
 	e := episode{name: name, haltsFinality: lacksProducers || lacksHosts, faults: []fault{
-		newClockFault(r, -time.Duration(r.Random.Int64N(int64(r.Chain.MaxClockDrift()/6))), otherProducers[0]),
+		newClockFault(r, -time.Duration(r.Random.Int64N(int64(r.Chain.GetGenesisEpoch().MaxClockDrift()/6))), otherProducers[0]),
 		r.newLinkFault(byzantine.LinkFault{Delay: time.Duration(1+r.Random.IntN(100)) * time.Millisecond, LossRate: 0.02}, otherHosts[0]),
 	}}
 	// A host may exchange no message during a halt.
@@ -57,12 +58,12 @@ func drawEpisode(r *Run, name string) episode {
 			fault fault
 		}
 		choices := []choice{{"kill", r.newKillFault(peer)}, {"pause", r.newPauseFault(peer)}}
-		if !e.haltsFinality || peer.IsProducer(r.Chain) {
+		if !e.haltsFinality || positions.IsProducer(r.Chain, peer) {
 			choices = append(choices, choice{"disconnect", r.newLinkFault(byzantine.LinkFault{Disconnect: true}, peer)},
 				choice{"drop outbound", r.newLinkFault(byzantine.LinkFault{Direction: byzantine.Outbound, LossRate: 1}, peer)})
 		}
 		// Hosts without records need a pool quorum of others to recover.
-		if !lacksHosts || peer.IsProducer(r.Chain) {
+		if !lacksHosts || positions.IsProducer(r.Chain, peer) {
 			choices = append(choices, choice{"empty disk", r.newDiskFault(r.removeData, peer)})
 		}
 		// A node may write nothing during a halt.

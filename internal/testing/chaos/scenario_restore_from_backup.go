@@ -37,7 +37,7 @@ func (r *Run) waitForSeededMoment(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return Sleep(ctx, time.Duration(r.Random.Int64N(int64(r.Chain.BlockInterval()))))
+	return Sleep(ctx, time.Duration(r.Random.Int64N(int64(r.Chain.GetGenesisEpoch().BlockInterval()))))
 }
 
 // executeRestoreFromBackup does not expect a further block, because the last kill may lose one that is sealed and has no vote.

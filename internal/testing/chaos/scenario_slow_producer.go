@@ -44,7 +44,7 @@ func init() {
 }
 
 func executeSlowProducer(ctx context.Context, r *Run) error {
-	victim := r.ListProducers()[r.Random.IntN(len(r.Chain.Producers))]
+	victim := r.ListProducers()[r.Random.IntN(len(r.Chain.GetGenesisEpoch().Producers))]
 	names := []string{"dead", "delayed", "stuttering"}
 	faults := []fault{
 		r.newKillFault(victim),
@@ -55,7 +55,7 @@ func executeSlowProducer(ctx context.Context, r *Run) error {
 	for index, name := range names {
 		var healTime time.Time
 		next := episode{name: name, faults: faults[index : index+1], whileFaulty: func(ctx context.Context, start checkpoint) error {
-			startTimes[index], healTime = start.time, start.time.Add(detectionTime+windowCount*windowDuration+r.Chain.BlockInterval())
+			startTimes[index], healTime = start.time, start.time.Add(detectionTime+windowCount*windowDuration+r.Chain.GetGenesisEpoch().BlockInterval())
 			return Sleep(ctx, time.Until(healTime))
 		}}
 		if err := r.runEpisodes(ctx, next); err != nil {
@@ -71,7 +71,7 @@ func executeSlowProducer(ctx context.Context, r *Run) error {
 		r.Measure("dead.receipt_p99_ms", deadP99MS)
 		// Each phone starts at a random producer. If at most this share of all phones is late, then at most 1% of the
 		// slow producer's own are.
-		lateShare := 0.01 / float64(len(r.Chain.Producers))
+		lateShare := 0.01 / float64(len(r.Chain.GetGenesisEpoch().Producers))
 		for index, startTime := range startTimes[1:] {
 			name := names[1+index]
 			r.Measure(name+".first_7_s.receipt_p99_ms", r.computeP99MS(r.listLoadOutcomes(startTime, startTime.Add(detectionTime))))
@@ -116,7 +116,7 @@ func (r *Run) waitForReturn(ctx context.Context, producer wire.Peer) error {
 			return false
 		}
 		count, err := r.fetchMetric(ctx, admittedTransfersMetric, producer)
-		return err == nil && count-firstCount >= r.Load.Rate/2/float64(len(r.Chain.Producers))
+		return err == nil && count-firstCount >= r.Load.Rate/2/float64(len(r.Chain.GetGenesisEpoch().Producers))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // victims are the groups of splitNodes for both roles. With the default sizes they have 2 and 3 of 8 producers,
@@ -31,10 +32,12 @@ func (r *Run) selectVictims(ctx context.Context) (v victims, err error) {
 // splitNodes returns the most nodes, from the start of candidates, without which their role keeps a quorum, and
 // those with one more, without which it has none. The candidates have one role.
 func (n *nodeSet) splitNodes(candidates []wire.Peer) (tolerated, blocking []wire.Peer) {
-	spare := int(n.Chain.CheckerCount) - n.Chain.PoolQuorum()
-	getWeight := func(peer wire.Peer) int { return int(n.Chain.Hosts[peer.HostIndex(n.Chain)].CheckerCount) }
-	if candidates[0].IsProducer(n.Chain) {
-		spare, getWeight = len(n.Chain.Producers)-n.Chain.ProducerQuorum(), func(wire.Peer) int { return 1 }
+	spare := int(n.Chain.GetGenesisEpoch().CheckerCount) - n.Chain.GetGenesisEpoch().PoolQuorum()
+	getWeight := func(peer wire.Peer) int {
+		return int(n.Chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(n.Chain, peer)].CheckerCount)
+	}
+	if positions.IsProducer(n.Chain, candidates[0]) {
+		spare, getWeight = len(n.Chain.GetGenesisEpoch().Producers)-n.Chain.GetGenesisEpoch().ProducerQuorum(), func(wire.Peer) int { return 1 }
 	}
 	count := 0
 	for ; getWeight(candidates[count]) <= spare; count++ {

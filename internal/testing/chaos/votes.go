@@ -34,10 +34,10 @@ func (r *Run) fetchSignedBuckets(ctx context.Context, height uint64) (signed []s
 			if err := protocol.Decode(block.SealedHeader, &sealed); err != nil {
 				return err
 			}
-			committees := r.Chain.NewCommittees(sealed.Seed())
+			committees := r.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed())
 			for _, encoded := range block.Votes {
 				var vote protocol.Vote
-				if isKnown[string(encoded.Vote)] || protocol.Decode(encoded.Vote, &vote) != nil || r.Chain.VerifyVote(&sealed, &vote) != nil {
+				if isKnown[string(encoded.Vote)] || protocol.Decode(encoded.Vote, &vote) != nil || r.Chain.GetGenesisEpoch().VerifyVote(&sealed, &vote) != nil {
 					continue
 				}
 				isKnown[string(encoded.Vote)] = true

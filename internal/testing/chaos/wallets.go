@@ -12,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -41,7 +42,7 @@ type paymentTrace struct {
 func (r *Run) openWallet(ctx context.Context, key protocol.PrivateKey, isKeyUnused bool, hosts ...wire.Peer) (*wallet, error) {
 	configuration := client.Config{GenesisHash: r.Chain.ID, Store: &client.MemoryStore{}, OnCertificate: r.History.RecordCertificate}
 	for _, peer := range r.ListNodes(func(peer wire.Peer) bool {
-		return peer.IsProducer(r.Chain) || len(hosts) == 0 || slices.Contains(hosts, peer)
+		return positions.IsProducer(r.Chain, peer) || len(hosts) == 0 || slices.Contains(hosts, peer)
 	}) {
 		configuration.Endpoints = append(configuration.Endpoints, r.GetEndpoint(peer).URL)
 	}
@@ -151,7 +152,7 @@ func (r *Run) sendFromEach(ctx context.Context, wallets []*wallet) ([]paymentTra
 	traces := make([]paymentTrace, len(wallets))
 	return traces, runForEach(wallets, func(w *wallet) (err error) {
 		index := slices.Index(wallets, w)
-		if err = Sleep(ctx, max(r.Chain.BlockInterval(), time.Second)*time.Duration(index)/time.Duration(len(wallets))); err == nil {
+		if err = Sleep(ctx, max(r.Chain.GetGenesisEpoch().BlockInterval(), time.Second)*time.Duration(index)/time.Duration(len(wallets))); err == nil {
 			traces[index], err = w.sendPayment(ctx, getMerchant(), 1)
 		}
 		return err

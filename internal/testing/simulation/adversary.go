@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -54,7 +55,7 @@ func startAdversary(s *simulation) *adversary {
 	if s.Mode == modeEquivocating {
 		a.attackRate = choose(s.random, 0.1, 0.25, 0.6)
 	}
-	for _, peer := range wire.ListProducers(s.chain) {
+	for _, peer := range positions.ListProducers(s.chain) {
 		var p *port
 		p = s.attachPort(peer, messageHandler(func(sender wire.Peer, message wire.Message) { a.handleMessage(p, sender, message) }))
 		a.ports = append(a.ports, p)
@@ -100,16 +101,16 @@ func (a *adversary) sendOffer(o *offer) {
 	if o.sendCount > 8 && a.drawChance(0.6) {
 		return
 	}
-	if o.sendCount > 1 && a.chain.MaxDraws > 1 {
-		o.nextDraw = o.nextDraw%(a.chain.MaxDraws-1) + 1
-		for bucket := range a.chain.BucketCount {
+	if o.sendCount > 1 && a.chain.GetGenesisEpoch().MaxDraws > 1 {
+		o.nextDraw = o.nextDraw%(a.chain.GetGenesisEpoch().MaxDraws-1) + 1
+		for bucket := range a.chain.GetGenesisEpoch().BucketCount {
 			if _, hasQuorum := a.observer.findQuorumDraw(o.block, set.Hash(), bucket); !hasQuorum {
 				request.ListSet, request.Committees = set, append(request.Committees, wire.Committee{Draw: o.nextDraw, Bucket: bucket})
 			}
 		}
 	}
-	receivers := slices.DeleteFunc(wire.ListHosts(a.chain), func(host wire.Peer) bool {
-		return a.IsHostDishonest[host.HostIndex(a.chain)] || !a.isVisible(o, host)
+	receivers := slices.DeleteFunc(positions.ListHosts(a.chain), func(host wire.Peer) bool {
+		return a.IsHostDishonest[positions.GetHostIndex(a.chain, host)] || !a.isVisible(o, host)
 	})
 	p.Send(o.newMessage(set), receivers...)
 	if o.sendCount == 1 {
@@ -128,17 +129,17 @@ func (o *offer) newMessage(set protocol.ListSet) *wire.SealedBlock {
 func (a *adversary) chooseListSet(o *offer) protocol.ListSet {
 	isCensoring := a.scheduler.Elapsed() < o.complyTime && a.isAttacking()
 	// In version 2 a list is allowed long before it is required, and one early resolution would keep its promise.
-	if a.chain.GetVersion() > 1 && a.censors && a.isAttacking() && o.sendCount < 3 {
+	if a.chain.GetGenesisEpoch().GetVersion() > 1 && a.censors && a.isAttacking() && o.sendCount < 3 {
 		return nil
 	}
 	var hashes []protocol.Hash
 	for _, l := range a.observer.certifiedLists {
-		isDue := a.chain.IsListAllowed(l.proposal.Slot, o.getHeader().Number)
+		isDue := a.chain.GetGenesisEpoch().IsListAllowed(l.proposal.Slot, o.getHeader().Number)
 		if isDue && (!isCensoring || a.drawChance(0.2)) || isCensoring && a.drawChance(0.02) && len(hashes) == 0 {
 			hashes = append(hashes, l.hash)
 		}
 	}
-	return protocol.NewListSet(hashes[:min(len(hashes), a.chain.GetListSetLimit())]...)
+	return protocol.NewListSet(hashes[:min(len(hashes), a.chain.GetGenesisEpoch().GetListSetLimit())]...)
 }
 
 // sendBuckets sends the manifest and whole buckets.

@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -47,8 +48,8 @@ func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
 		}
 	}
 	a.positions = append(a.positions, next)
-	receivers := slices.DeleteFunc(wire.ListHosts(a.chain), a.isRewound)
-	delay := a.chain.BlockInterval()
+	receivers := slices.DeleteFunc(positions.ListHosts(a.chain), a.isRewound)
+	delay := a.chain.GetGenesisEpoch().BlockInterval()
 	if a.isDrawingAttacks() {
 		receivers = filterPeers(receivers, a.drawPeerSet(choose(a.random, 0, 0.5, 1, 1, 1)))
 		if a.rushes {
@@ -132,7 +133,7 @@ func (a *adversary) attackRestart(target *position) {
 	victim := choose(a.random, a.nodes...)
 	offerToVictim := func() {
 		if o := a.sealChild(target, nil); o != nil {
-			o.audience[victim.peer], o.revealTime = true, a.scheduler.Elapsed()+time.Second+2*a.chain.BlockInterval()
+			o.audience[victim.peer], o.revealTime = true, a.scheduler.Elapsed()+time.Second+2*a.chain.GetGenesisEpoch().BlockInterval()
 		}
 	}
 	offerToVictim()
@@ -213,7 +214,7 @@ func (a *adversary) seal(target *position, named *protocol.Certificate, skipCoun
 	for _, entry := range slices.Concat(forgery.EditSelection(a.chain, a.newEntries(listed), a.newEntries(a.selectPending(target, listed)))) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}
-	input.Number, input.EndIndexes = number, state.CutBuckets(len(input.Transfers), int(a.chain.BucketCount))
+	input.Number, input.EndIndexes = number, state.CutBuckets(len(input.Transfers), int(a.chain.GetGenesisEpoch().BucketCount))
 	execution, err := forgery.ExecuteBlock(input)
 	assertSuccess(err)
 	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.TimestampMS) + uint64(target.sealCount)

@@ -54,7 +54,7 @@ func (o *observer) assembleCertificate(b *block, set protocol.ListSet) *protocol
 	message := o.buildVoteMessage(b, setHash, 0)
 	certificate := &protocol.Certificate{Header: b.sealed.Header, Seal: b.sealed.Seal, ListSet: set, Signers: o.getSigners(message)}
 	groups := []protocol.SignerGroup{{Message: message, Checkers: certificate.Signers.Indexes()}}
-	for bucket := range o.chain.BucketCount {
+	for bucket := range o.chain.GetGenesisEpoch().BucketCount {
 		draw, exists := o.findQuorumDraw(b, setHash, bucket)
 		if !exists {
 			return nil
@@ -82,7 +82,7 @@ func (o *observer) assembleCertificate(b *block, set protocol.ListSet) *protocol
 func (o *observer) assembleQuorumSignature(message []byte) *protocol.QuorumSignature {
 	signers := o.getSigners(message)
 	quorum := &protocol.QuorumSignature{Signers: signers, Signature: encodeScalar(o.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: signers.Indexes()}))}
-	if o.chain.VerifyQuorumSignature(message, quorum) != nil {
+	if o.chain.GetGenesisEpoch().VerifyQuorumSignature(message, quorum) != nil {
 		return nil
 	}
 	return quorum

@@ -6,6 +6,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -22,13 +23,13 @@ func startDishonestHosts(s *simulation) *dishonestHosts {
 	d := &dishonestHosts{simulation: s}
 	for host, isDishonest := range s.IsHostDishonest {
 		if isDishonest {
-			signer := &byzantine.Signer{Chain: s.chain, Self: wire.GetHostPeer(s.chain, host), CheckerKeys: d}
+			signer := &byzantine.Signer{Chain: s.chain, Self: positions.GetHostPeer(s.chain, host), CheckerKeys: d}
 			signer.Network = s.attachPort(signer.Self, messageHandler(func(sender wire.Peer, message wire.Message) { d.handleMessage(signer, sender, message) }))
 			d.signers = append(d.signers, signer)
 		}
 	}
 	if s.ListRate > 0 {
-		s.repeat(s.chain.BlockInterval()/2, d.proposeLists)
+		s.repeat(s.chain.GetGenesisEpoch().BlockInterval()/2, d.proposeLists)
 	}
 	return d
 }
@@ -64,7 +65,7 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 	}
 	switch m := message.(type) {
 	case *wire.SealedBlock:
-		if b := d.observer.blocks[m.Sealed.Header.Hash()]; sender.IsProducer(d.chain) && !d.hasAdversary() {
+		if b := d.observer.blocks[m.Sealed.Header.Hash()]; positions.IsProducer(d.chain, sender) && !d.hasAdversary() {
 			d.sendVote(signer, sender, b, m.ListSet, wire.Committee{})
 			if d.observer.findFault(b) != nil || d.drawChance(0.1) {
 				signer.SendVoidVote(b.getHeader(), sender)
@@ -77,7 +78,7 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 	case *wire.RecoveryQuery:
 		signer.Network.Send(d.forgeAnswer(m.Nonce), sender)
 	case *wire.SurveyQuery:
-		answer, checkers := d.forgeAnswer(0), d.chain.GetGenesisEpoch().AppendCheckers(nil, signer.Self.HostIndex(d.chain))
+		answer, checkers := d.forgeAnswer(0), d.chain.GetGenesisEpoch().AppendCheckers(nil, positions.GetHostIndex(d.chain, signer.Self))
 		signature := d.Sign(d.chain.BuildSurveyMessage(m.Root, survey.HashClaims(answer, m.SharedLists)), checkers)
 		signer.Network.Send(&wire.SurveyAnswer{RoundID: m.RoundID, Answer: *answer, Signature: signature}, sender)
 	case *wire.ClockQuery:
@@ -93,7 +94,7 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 func (d *dishonestHosts) sendVote(signer *byzantine.Signer, producer wire.Peer, b *block, set protocol.ListSet, target wire.Committee) {
 	o := d.observer
 	var capturedBuckets []uint32
-	for bucket := range d.chain.BucketCount {
+	for bucket := range d.chain.GetGenesisEpoch().BucketCount {
 		if o.findFault(b) != nil && o.isCaptured(o.getCommittees(b).Draw(target.Draw).Committee(bucket)) {
 			capturedBuckets = append(capturedBuckets, bucket)
 		}
@@ -116,9 +117,9 @@ func (d *dishonestHosts) proposeLists() {
 		if signer == nil || d.drawChance(0.5) {
 			continue
 		}
-		for _, delay := range []time.Duration{0, d.scheduler.DrawDuration(0, choose(d.random, 0, 2*d.chain.BlockInterval()))} {
+		for _, delay := range []time.Duration{0, d.scheduler.DrawDuration(0, choose(d.random, 0, 2*d.chain.GetGenesisEpoch().BlockInterval()))} {
 			proposal := signer.NewListProposal(slot, author, d.workload.drawTransfer())
-			receivers := filterPeers(wire.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.6, 1)))
+			receivers := filterPeers(positions.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.6, 1)))
 			d.scheduler.After(delay, func() { signer.Network.Send(proposal, receivers...) })
 		}
 	}
@@ -130,24 +131,24 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 	if len(d.signers) == 0 || !d.observer.dishonestCheckers.Has(l.proposal.Author) && d.drawChance(0.7) {
 		return
 	}
-	if author := d.findSigner(l.proposal.Author); author != nil && d.chain.GetVersion() > 1 && (d.script != nil || d.drawChance(0.5)) {
+	if author := d.findSigner(l.proposal.Author); author != nil && d.chain.GetGenesisEpoch().GetVersion() > 1 && (d.script != nil || d.drawChance(0.5)) {
 		d.staggerFirstAnchors(author, l)
 		return
 	}
 	for range 1 + d.random.IntN(2) {
-		receivers := filterPeers(wire.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.3, 0.6, 1)))
-		d.scheduler.After(d.scheduler.DrawDuration(0, choose(d.random, 0, 4*d.chain.BlockInterval())), func() {
+		receivers := filterPeers(positions.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.3, 0.6, 1)))
+		d.scheduler.After(d.scheduler.DrawDuration(0, choose(d.random, 0, 4*d.chain.GetGenesisEpoch().BlockInterval())), func() {
 			d.signers[0].Network.Send(&wire.CertifiedList{List: *l.certified}, receivers...)
 		})
 	}
 	author := d.findSigner(l.proposal.Author)
 	for count := 0; author != nil && count < 4; count++ {
-		d.scheduler.After(d.chain.GetDueDelay()+d.scheduler.DrawDuration(0, choose[time.Duration](d.random, 1, 5)*d.chain.BlockInterval()), func() {
+		d.scheduler.After(d.chain.GetGenesisEpoch().GetDueDelay()+d.scheduler.DrawDuration(0, choose[time.Duration](d.random, 1, 5)*d.chain.GetGenesisEpoch().BlockInterval()), func() {
 			anchor := max(d.observer.getFinalNumber()+choose[uint64](d.random, 0, 1, 2, 3, 4, 10), l.proposal.Slot+4) - 4
 			if d.chain.CheckAnchor(l.proposal.Slot, anchor) != nil {
 				anchor = l.proposal.Slot
 			}
-			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: anchor}, wire.ListHosts(d.chain)...)
+			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: anchor}, positions.ListHosts(d.chain)...)
 		})
 	}
 }
@@ -155,7 +156,7 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 // staggerFirstAnchors shows l to another group of hosts at each number of its window, so that no first anchor is shared by
 // enough stake to refuse a block. It requests confirmations for the window's last anchor.
 func (d *dishonestHosts) staggerFirstAnchors(author *byzantine.Signer, l *list) {
-	hosts, window := wire.ListHosts(d.chain), d.chain.GetListWindow()
+	hosts, window := positions.ListHosts(d.chain), d.chain.GetGenesisEpoch().GetListWindow()
 	lastAnchor := l.proposal.Slot + window - 1
 	var poll func()
 	poll = func() {
@@ -170,7 +171,7 @@ func (d *dishonestHosts) staggerFirstAnchors(author *byzantine.Signer, l *list) 
 		}
 		d.countIf(l.isBinding, counterStaggeredList)
 		if number <= lastAnchor+1 && !l.isBinding {
-			d.scheduler.After(d.chain.BlockInterval()/2, poll)
+			d.scheduler.After(d.chain.GetGenesisEpoch().BlockInterval()/2, poll)
 		}
 	}
 	poll()

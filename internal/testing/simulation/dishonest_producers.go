@@ -61,7 +61,7 @@ func (s *simulation) startTwins(peer wire.Peer) {
 		network := &twinPort{port: shared, receivers: s.drawPeerSet(0.6)}
 		s.repeat(2*time.Second, func() { network.receivers = s.drawPeerSet(choose(s.random, 0, 0.5, 0.5, 1)) })
 		twin := s.newNode(peer, newDishonestPolicy(s, false))
-		twin.clockOffset = s.scheduler.DrawDuration(0, choose(s.random, 50*time.Millisecond, s.chain.MaxClockDrift()))
+		twin.clockOffset = s.scheduler.DrawDuration(0, choose(s.random, 50*time.Millisecond, s.chain.GetGenesisEpoch().MaxClockDrift()))
 		if p := twin.newProcess(network); p != nil {
 			twins = append(twins, p)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // faultKinds holds each fault's injection. A fault ends by itself after a seeded duration, or at healing.
@@ -77,7 +78,7 @@ func (s *simulation) heal() {
 			n.crash(true)
 		}
 		n.start()
-		n.setClockOffset(n.clockOffset % (s.chain.MaxClockDrift() / 20))
+		n.setClockOffset(n.clockOffset % (s.chain.GetGenesisEpoch().MaxClockDrift() / 20))
 		if n.process != nil {
 			n.process.loop.MaxWorkDelay, n.process.loop.stallRate = s.MaxWorkDelay, 0
 			n.process.loop.Resume()
@@ -131,7 +132,7 @@ func (s *simulation) injectPartition() {
 	side, isOneWay := s.drawPeerSet(choose(s.random, 0.2, 0.5)), s.drawChance(0.4)
 	if isProducerSide := s.drawChance(0.5); s.drawChance(0.2) {
 		for peer := range side {
-			side[peer] = wire.Peer(peer).IsProducer(s.chain) == isProducerSide
+			side[peer] = positions.IsProducer(s.chain, wire.Peer(peer)) == isProducerSide
 		}
 	}
 	setBlocked := func(isBlocked bool) {
@@ -167,7 +168,7 @@ func (s *simulation) injectSlowWork() {
 }
 
 func (s *simulation) injectClockSkew() {
-	limit := 3 * s.chain.MaxClockDrift() / 2
+	limit := 3 * s.chain.GetGenesisEpoch().MaxClockDrift() / 2
 	n := choose(s.random, s.nodes...)
 	n.setClockOffset(s.scheduler.DrawDuration(-limit, limit))
 	s.writeTrace("%s has clock offset %v", n.name, n.clockOffset)
@@ -221,7 +222,7 @@ func (s *simulation) mayLoseDisk(n *node) bool {
 	if n.isProducer() {
 		return s.MayProducerLoseDisk[n.peer]
 	}
-	return s.MayHostLoseRecord[n.peer.HostIndex(s.chain)]
+	return s.MayHostLoseRecord[positions.GetHostIndex(s.chain, n.peer)]
 }
 
 func (s *simulation) injectEmptyDisks() {

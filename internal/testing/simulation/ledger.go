@@ -82,7 +82,7 @@ func (o *observer) replayBlock(header *protocol.Header) (testchain.Accounts, err
 		return nil, errors.New("the header names the certificate of a wrong block")
 	case header.Height <= parent.getHeader().Height || header.TimestampMS <= parent.getHeader().TimestampMS:
 		return nil, errors.New("the height or the timestamp is not above the parent's")
-	case count < len(listed) || count > len(listed)+int(o.chain.MaxBlockTransactions):
+	case count < len(listed) || count > len(listed)+int(o.chain.GetGenesisEpoch().MaxBlockTransactions):
 		return nil, fmt.Errorf("%d transactions with %d listed", count, len(listed))
 	}
 	accounts, start := maps.Clone(parent.accounts), 0

@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 var mutationSeedCountFlag = flag.Uint64("mutation-seeds", 12, "the count of seeds that TestMutatedMessagesStopNoNode runs")
@@ -32,7 +33,7 @@ func (m *mutator) deliverMutation(sender, receiver wire.Peer, message wire.Messa
 	for _, n := range m.nodes {
 		if p := n.process; n.peer == receiver && sender != receiver && p != nil {
 			if mutated := wiretest.MutateMessage(m.random, message, 1+m.random.IntN(3)); mutated != nil {
-				m.delivered[delivery{reflect.TypeOf(message).Elem(), sender.IsProducer(m.chain), n.isProducer()}] = true
+				m.delivered[delivery{reflect.TypeOf(message).Elem(), positions.IsProducer(m.chain, sender), n.isProducer()}] = true
 				p.loop.Post(func() { p.HandleMessage(sender, mutated) })
 			}
 		}

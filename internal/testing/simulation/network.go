@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // linkRule impairs the messages from senders to receivers without closing a connection.
@@ -46,7 +47,7 @@ func (s *simulation) startNetwork() {
 
 func (s *simulation) isHiddenSeal(sender wire.Peer, message wire.Message) bool {
 	_, isSeal := message.(*wire.SealedBlock)
-	return isSeal && s.HidesSeals && !s.isHealed && !sender.IsProducer(s.chain)
+	return isSeal && s.HidesSeals && !s.isHealed && !positions.IsProducer(s.chain, sender)
 }
 
 func (s *simulation) isDelivered(sender, receiver wire.Peer, message wire.Message) bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -106,7 +107,7 @@ func (s *simulation) startNodes() {
 	}
 	for index, isDishonest := range s.IsHostDishonest {
 		if !isDishonest {
-			s.nodes = append(s.nodes, s.newNode(wire.GetHostPeer(s.chain, index), nil))
+			s.nodes = append(s.nodes, s.newNode(positions.GetHostPeer(s.chain, index), nil))
 		}
 	}
 	for _, n := range s.nodes {
@@ -126,13 +127,13 @@ func (s *simulation) newNode(peer wire.Peer, policy proposal.Policy) *node {
 }
 
 func (s *simulation) getPeerName(peer wire.Peer) string {
-	if peer.IsProducer(s.chain) {
-		return s.chain.Producers[peer].Name
+	if positions.IsProducer(s.chain, peer) {
+		return s.chain.GetGenesisEpoch().Producers[peer].Name
 	}
-	return s.chain.Hosts[peer.HostIndex(s.chain)].Name
+	return s.chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(s.chain, peer)].Name
 }
 
-func (n *node) isProducer() bool { return n.peer.IsProducer(n.simulation.chain) }
+func (n *node) isProducer() bool { return positions.IsProducer(n.simulation.chain, n.peer) }
 
 // isResponsive reports whether the node's service would answer a client.
 func (n *node) isResponsive() bool { return n.process != nil && !n.process.loop.IsPaused() }
@@ -173,7 +174,7 @@ func (n *node) newStateMachine(p *process, network wire.Network) (stateMachine, 
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	onFatal := func(err error) { n.handleFatalError(p, err) }
 	if !n.isProducer() {
-		host := n.peer.HostIndex(s.chain)
+		host := positions.GetHostIndex(s.chain, n.peer)
 		return checker.New(checker.Options{
 			Chain: s.chain, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: s.overlay, FileSystem: n.disk.files,
 			Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),

@@ -92,14 +92,14 @@ type list struct {
 
 func newObserver(s *simulation) *observer {
 	o := &observer{
-		simulation: s, dishonestCheckers: protocol.NewBitmap(int(s.chain.CheckerCount)), signers: map[string]protocol.Bitmap{},
+		simulation: s, dishonestCheckers: protocol.NewBitmap(int(s.chain.GetGenesisEpoch().CheckerCount)), signers: map[string]protocol.Bitmap{},
 		blocks: map[protocol.Hash]*block{}, bodies: map[protocol.Hash]*body{}, certificates: map[protocol.Hash]*protocol.Certificate{},
 		listSets: map[protocol.Hash]protocol.ListSet{}, lists: map[protocol.Hash]*list{}, voids: map[uint64]*protocol.VoidCertificate{},
 		checkedCertificates: map[protocol.Hash]bool{}, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{},
 		participations: map[signerInstance]*participation{}, allowedReceivers: map[sentMessage]uint64{},
 	}
-	for checker := range s.chain.CheckerCount {
-		if s.IsHostDishonest[s.chain.FindHost(checker)] {
+	for checker := range s.chain.GetGenesisEpoch().CheckerCount {
+		if s.IsHostDishonest[s.chain.GetGenesisEpoch().FindHost(checker)] {
 			o.dishonestCheckers.Set(checker)
 		}
 	}
@@ -127,7 +127,7 @@ func (o *observer) addHeader(header *protocol.Header) *block {
 
 func (o *observer) getCommittees(b *block) *protocol.Committees {
 	if b.committees == nil {
-		b.committees = o.chain.NewCommittees(b.sealed.Seed())
+		b.committees = o.chain.GetGenesisEpoch().NewCommittees(b.sealed.Seed())
 	}
 	return b.committees
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // newOverlay returns nil if the scenario has no leaves.
@@ -17,10 +18,10 @@ func (s *simulation) newOverlay() *membership.Overlay {
 	}
 	var pinnedHosts []wire.Peer
 	if s.PinsFirstMeshHost {
-		pinnedHosts = []wire.Peer{wire.GetHostPeer(s.chain, s.MeshHosts[0])}
+		pinnedHosts = []wire.Peer{positions.GetHostPeer(s.chain, s.MeshHosts[0])}
 	}
 	return membership.NewOverlay(s.chain, func(peer wire.Peer) bool {
-		return peer.IsProducer(s.chain) || slices.Contains(s.MeshHosts, peer.HostIndex(s.chain))
+		return positions.IsProducer(s.chain, peer) || slices.Contains(s.MeshHosts, positions.GetHostIndex(s.chain, peer))
 	}, pinnedHosts)
 }
 
@@ -47,8 +48,8 @@ func (p *port) startRouter(loop eventloop.Loop, handler wire.Handler) wire.Handl
 
 // getUplinkRole reports whether peer mishandles envelopes, and whether it continues after healing.
 func (s *simulation) getUplinkRole(peer wire.Peer) (isDishonest, isPermanent bool) {
-	if !peer.IsProducer(s.chain) {
-		return s.IsHostDishonest[peer.HostIndex(s.chain)], s.WithholdsAfterHealing
+	if !positions.IsProducer(s.chain, peer) {
+		return s.IsHostDishonest[positions.GetHostIndex(s.chain, peer)], s.WithholdsAfterHealing
 	}
 	return s.IsProducerDishonest[peer] || s.Mode == modeColluding, s.Mode == modeHonestQuorum
 }

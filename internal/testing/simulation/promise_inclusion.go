@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -47,10 +48,10 @@ func (o *observer) isForgottenBeyondAssumption(l *list) bool {
 	stake := len(o.dishonestCheckers.Indexes())
 	for _, n := range o.nodes {
 		if slices.Contains(n.forgottenLists, l.hash) {
-			stake += int(o.chain.Hosts[n.peer.HostIndex(o.chain)].CheckerCount)
+			stake += int(o.chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(o.chain, n.peer)].CheckerCount)
 		}
 	}
-	return stake >= 2*o.chain.PoolQuorum()-int(o.chain.CheckerCount)
+	return stake >= 2*o.chain.GetGenesisEpoch().PoolQuorum()-int(o.chain.GetGenesisEpoch().CheckerCount)
 }
 
 // recordForgottenLists notes the lists that the host n has confirmed and that the signing record on restored lacks.

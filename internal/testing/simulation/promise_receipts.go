@@ -84,7 +84,7 @@ func (o *observer) checkAccount(n *node, address protocol.Address) *service.Acco
 		return nil
 	}
 	age := n.process.loop.Now().Sub(time.UnixMilli(int64(answer.Certificate.Header.TimestampMS)))
-	if err == nil && n.isProducer() && age > o.chain.BlockInterval()+3*time.Second {
+	if err == nil && n.isProducer() && age > o.chain.GetGenesisEpoch().BlockInterval()+3*time.Second {
 		o.reportViolation(PromiseReceipts, "%s serves number %d as current, although it is %s old", n.name, answer.Certificate.Header.Number, age)
 	}
 	final := o.findCertifiedBlock(n, answer.Certificate)

@@ -106,7 +106,7 @@ func (o *observer) checkAbstention(signer *node, instanceID protocol.InstanceID)
 // isDecided reports whether signer can have a precommit quorum of b. Its own vote may be only in its log.
 func (o *observer) isDecided(signer *node, b *block) (isDecided bool) {
 	for round, signers := range b.precommitSigners {
-		if bits.OnesCount64(signers|1<<signer.peer) >= o.chain.ProducerQuorum() {
+		if bits.OnesCount64(signers|1<<signer.peer) >= o.chain.GetGenesisEpoch().ProducerQuorum() {
 			isDecided, b.isFromLaterRound = true, b.isFromLaterRound || round > 0
 		}
 	}
@@ -115,7 +115,7 @@ func (o *observer) isDecided(signer *node, b *block) (isDecided bool) {
 
 // checkShareQuorum checks that a share is computed only after a decision or a prevote quorum of round 0.
 func (o *observer) checkShareQuorum(signer *node, b *block) {
-	if !o.isDecided(signer, b) && bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) < o.chain.ProducerQuorum() {
+	if !o.isDecided(signer, b) && bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) < o.chain.GetGenesisEpoch().ProducerQuorum() {
 		o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s at height %d before a quorum precommitted it, or prevoted it in round 0", signer.name, b.hash, b.getHeader().Height)
 	}
 	o.countIf(b.isFromLaterRound, counterLaterRound)
@@ -133,7 +133,7 @@ func (o *observer) hasLoggedLock(producer *node, b *block) bool {
 		precommits := slices.DeleteFunc(record.Messages, func(message wire.OrderingMessage) bool {
 			return ordering.Step(message.Step) != ordering.Precommit || message.HeaderHash != b.hash
 		})
-		return len(precommits) >= o.chain.ProducerQuorum() || len(precommits) == 1 && precommits[0].Round == 0
+		return len(precommits) >= o.chain.GetGenesisEpoch().ProducerQuorum() || len(precommits) == 1 && precommits[0].Round == 0
 	})
 }
 
@@ -156,7 +156,7 @@ func (o *observer) observeSealShare(signer *node, b *block) {
 			b.shareSigners |= 1 << producer
 		}
 	}
-	if bits.OnesCount64(b.shareSigners) >= o.chain.ProducerQuorum() {
+	if bits.OnesCount64(b.shareSigners) >= o.chain.GetGenesisEpoch().ProducerQuorum() {
 		o.markSealed(b)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 const (
@@ -85,7 +86,7 @@ func (s *simulation) injectCensoredList() {
 		slot := s.observer.getFinalNumber()
 		for _, author := range s.chain.SampleAuthors(slot) {
 			if signer := s.dishonestHosts.findSigner(author); signer != nil && slot >= firstAttackedNumber {
-				signer.Network.Send(signer.NewListProposal(slot, author, s.workload.drawTransfer()), wire.ListHosts(s.chain)...)
+				signer.Network.Send(signer.NewListProposal(slot, author, s.workload.drawTransfer()), positions.ListHosts(s.chain)...)
 				return true
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 var counterListWithoutRecord = newCounter("list_confirmed_without_signing_record")
@@ -23,16 +24,16 @@ func (s *simulation) injectWithheldAnswers() {
 	if !s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= firstAttackedNumber }) {
 		return
 	}
-	getStake := func(peer wire.Peer) int { return int(s.CheckerCounts[peer.HostIndex(s.chain)]) }
+	getStake := func(peer wire.Peer) int { return int(s.CheckerCounts[positions.GetHostIndex(s.chain, peer)]) }
 	honest := slices.DeleteFunc(slices.Clone(s.nodes), (*node).isProducer)
 	wiped := slices.MinFunc(honest, func(left, right *node) int { return cmp.Compare(getStake(left.peer), getStake(right.peer)) })
-	isSilent, answeringStake := make([]bool, s.getPeerCount()), int(s.chain.CheckerCount)-getStake(wiped.peer)
-	if answeringStake < s.chain.PoolQuorum() {
+	isSilent, answeringStake := make([]bool, s.getPeerCount()), int(s.chain.GetGenesisEpoch().CheckerCount)-getStake(wiped.peer)
+	if answeringStake < s.chain.GetGenesisEpoch().PoolQuorum() {
 		return
 	}
 	for _, isDishonest := range []bool{true, false} {
-		for host, peer := range wire.ListHosts(s.chain) {
-			if s.IsHostDishonest[host] == isDishonest && peer != wiped.peer && answeringStake >= s.chain.PoolQuorum() {
+		for host, peer := range positions.ListHosts(s.chain) {
+			if s.IsHostDishonest[host] == isDishonest && peer != wiped.peer && answeringStake >= s.chain.GetGenesisEpoch().PoolQuorum() {
 				isSilent[peer], answeringStake = true, answeringStake-getStake(peer)
 			}
 		}

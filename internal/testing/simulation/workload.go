@@ -51,7 +51,7 @@ func (w *workload) signTransfer(sender int, transfer protocol.Transfer) protocol
 func (w *workload) drawTransfer() protocol.Transfer {
 	sender, head := w.random.IntN(workloadAccountCount), w.observer.getHead()
 	transfer := protocol.Transfer{
-		Recipient: getAddress(w.random.IntN(workloadAccountCount)), Fee: w.chain.MinFee + w.random.Uint64N(2),
+		Recipient: getAddress(w.random.IntN(workloadAccountCount)), Fee: w.chain.GetGenesisEpoch().MinFee + w.random.Uint64N(2),
 		Amount: 1 + w.random.Uint64N(choose[uint64](w.random, 100, 100, 100, 10*genesisBalance)),
 		Nonce:  head.accounts[getAddress(sender).TrieKey()].Nonce + choose[uint64](w.random, 0, 0, 0, 0, 1),
 		Expiry: choose(w.random, math.MaxUint64, math.MaxUint64, head.getHeader().Number+w.random.Uint64N(5)),
@@ -118,12 +118,12 @@ func (w *workload) readNodes() {
 // transfer's. There is no third transfer, and no second one after a read that should have returned the receipt.
 func (w *workload) startProbe(account int, isProducer bool, isFinal *bool) {
 	signProbe := func(nonce uint64) protocol.Transfer {
-		return w.signTransfer(account, protocol.Transfer{Recipient: getAddress(1), Amount: 1, Fee: w.chain.MinFee, Nonce: nonce, Expiry: math.MaxUint64})
+		return w.signTransfer(account, protocol.Transfer{Recipient: getAddress(1), Amount: 1, Fee: w.chain.GetGenesisEpoch().MinFee, Nonce: nonce, Expiry: math.MaxUint64})
 	}
 	transfer, target := signProbe(0), w.chooseNode(isProducer)
 	mayRepeat := isProducer
 	// The reads must be closer than the shortest retention, which is 3 blocks.
-	w.repeat(min(probeRetryGap, w.chain.BlockInterval()*2/5), func() {
+	w.repeat(min(probeRetryGap, w.chain.GetGenesisEpoch().BlockInterval()*2/5), func() {
 		id := transfer.ComputeID(w.chain.ID)
 		if !slices.Contains(w.submissions, submission{target, id}) {
 			w.submit(target, transfer)

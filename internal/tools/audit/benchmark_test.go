@@ -24,7 +24,7 @@ func BenchmarkThousandNodes(b *testing.B) {
 	}
 	checkers, votes := large.ListCheckers(), make([]protocol.Vote, sizes.HostCount)
 	for host := range votes {
-		first, end := large.Chain.CheckerRange(host)
+		first, end := large.Chain.GetGenesisEpoch().CheckerRange(host)
 		votes[host].Checkers = checkers[first:end]
 	}
 	options := Options{Chain: large.Chain}

@@ -101,9 +101,9 @@ func TestFollowNamesEachKindOfMisconductAndRemembersIt(t *testing.T) {
 		misbehave     func(*fixture)
 	}{
 		{"double_seal", producerQuorum, addEvidence(protocol.EvidenceDoubleSeal)},
-		{"double_vote", network.Chain.Hosts[0].Name, addEvidence(protocol.EvidenceDoubleVote)},
+		{"double_vote", network.Chain.GetGenesisEpoch().Hosts[0].Name, addEvidence(protocol.EvidenceDoubleVote)},
 		{findingInvalidSeal, producerQuorum, func(f *fixture) { f.addFraudProof(firstHost, second) }},
-		{findingInvalidProposal, network.Chain.Producers[2].Name, func(f *fixture) {
+		{findingInvalidProposal, network.Chain.GetGenesisEpoch().Producers[2].Name, func(f *fixture) {
 			proof := second.BuildFraudProof(0)
 			proof.IsSealed, proof.Proposer = false, network.Propose(2, &second.Header)
 			_, err := f.nodes[firstHost].SubmitFraudProof(proof)

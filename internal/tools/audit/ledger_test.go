@@ -22,7 +22,7 @@ func TestLedgerAgreesWithTheNodesExecution(t *testing.T) {
 		}
 		for range 6 {
 			transfer := protocol.Transfer{Amount: amounts.Draw(t, "amount"), Fee: amounts.Draw(t, "fee"), Nonce: nonces.Draw(t, "nonce"), Expiry: amounts.Draw(t, "expiry")}
-			if network.Chain.CheckTransferFields(&transfer) != nil {
+			if network.Chain.GetGenesisEpoch().CheckTransferFields(&transfer) != nil {
 				continue
 			}
 			sender, recipient := rapid.ByteMax(2).Draw(t, "sender"), rapid.ByteMax(2).Draw(t, "recipient")

@@ -14,7 +14,7 @@ import (
 
 // buildAccusations returns encoded accusations of a block's last bucket, which mints money, and of its valid first one.
 func buildAccusations(network *testchain.Network) (valid, invalid []byte) {
-	lastBucket := int(network.Chain.BucketCount) - 1
+	lastBucket := int(network.Chain.GetGenesisEpoch().BucketCount) - 1
 	var transfers []protocol.Transfer
 	for sender := range uint64(lastBucket + 1) {
 		transfers = append(transfers, network.NewTransfer(sender, 9, 1, 0))

@@ -13,7 +13,7 @@ func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
 	chain := protocol.NewChain(protocol.Spec{Parameters: protocol.Parameters{CheckerCount: 100}}, []protocol.Host{{CheckerCount: 60}, {CheckerCount: 6}, {CheckerCount: 1}, {CheckerCount: 33}}, nil)
 	earlier, start, fork, later := &protocol.Header{Number: 4}, &protocol.Header{Number: 5}, &protocol.Header{Number: 5, Height: 6}, &protocol.Header{Number: 6}
 	type statements = []*VerifiedStatement
-	a, b, c, d := &chain.Hosts[0], &chain.Hosts[1], &chain.Hosts[2], &chain.Hosts[3]
+	a, b, c, d := &chain.GetGenesisEpoch().Hosts[0], &chain.GetGenesisEpoch().Hosts[1], &chain.GetGenesisEpoch().Hosts[2], &chain.GetGenesisEpoch().Hosts[3]
 	quorum := statements{{a, 5, start, nil}, {b, 5, earlier, nil}, {c, 4, earlier, nil}}
 	for name, test := range map[string]struct {
 		statements statements
@@ -46,7 +46,7 @@ func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
 	grandchild := &protocol.Header{Number: 7, ParentHash: child.Hash()}
 	sibling := &protocol.Header{Number: 6, Height: 1, ParentHash: start.Hash()}
 	for invalid, expected := range map[*protocol.Header]error{child: ErrUnproven, sibling: ErrReverts, grandchild: ErrReverts, nil: ErrReverts} {
-		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{&chain.Hosts[0], 7, grandchild, nil}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
+		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{&chain.GetGenesisEpoch().Hosts[0], 7, grandchild, nil}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, expected) {
 			t.Errorf("with the invalid header %v the error is %v, expected %v", invalid, err, expected)
 		}
@@ -74,7 +74,7 @@ func TestOnlyDescendantsOfTheInvalidBlockMayBeReverted(t *testing.T) {
 	} {
 		evidence := Evidence{Chain: chain, OwnFinal: test.ownFinal, HasOwnAlarm: true, OwnInvalid: invalid}
 		for _, final := range test.finals {
-			evidence.Statements = append(evidence.Statements, &VerifiedStatement{&chain.Hosts[0], final.Number, final, nil})
+			evidence.Statements = append(evidence.Statements, &VerifiedStatement{&chain.GetGenesisEpoch().Hosts[0], final.Number, final, nil})
 		}
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
@@ -89,7 +89,7 @@ func TestEditedStatementIsRefused(t *testing.T) {
 		"unchanged":   func(*Statement) {},
 		"last number": func(s *Statement) { s.LastNumber-- },
 		"certificate": func(s *Statement) { s.Certificate = protocol.Encode(chain.GenesisCertificate()) },
-		"host":        func(s *Statement) { s.HostName = chain.Hosts[1].Name },
+		"host":        func(s *Statement) { s.HostName = chain.GetGenesisEpoch().Hosts[1].Name },
 		"chain":       func(s *Statement) { s.ChainID[0]++ },
 	} {
 		statement, directory := SignStatement(chain, 0, network.PoolKeys, 2, latest), t.TempDir()

@@ -19,7 +19,7 @@ func FuzzLoadStatementAcceptsOnlyTheSignedValues(f *testing.F) {
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if statement, err := loadStatement(path, chain); err == nil && (statement.Host != &chain.Hosts[0] || statement.LastNumber != 2 || *statement.Final != latest.Header) {
+		if statement, err := loadStatement(path, chain); err == nil && (statement.Host != &chain.GetGenesisEpoch().Hosts[0] || statement.LastNumber != 2 || *statement.Final != latest.Header) {
 			t.Errorf("accepted %+v", statement)
 		}
 	})
