@@ -1,7 +1,6 @@
 package protocol_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
@@ -10,28 +9,11 @@ import (
 
 const secondEpochFirstNumber = 3
 
-// newTwoEpochNetworks returns the keys of both epochs of one chain. The epochs share no key.
-func newTwoEpochNetworks(t *testing.T) (chain *protocol.Chain, networks [2]*testchain.Network) {
-	for index := range networks {
-		options := testchain.NewOptions()
-		options.Name = fmt.Sprint("epoch-", index)
-		networks[index] = testchain.New(options)
-	}
-	next := *networks[1].Chain.GetGenesisEpoch()
-	next.FirstNumber = secondEpochFirstNumber
-	chain, err := networks[0].Chain.WithEpoch(next)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := chain.WithEpoch(next); err == nil {
+func TestValuesVerifyOnlyWithTheKeysOfTheirEpoch(t *testing.T) {
+	chain, networks := testchain.NewTwoEpochs(secondEpochFirstNumber)
+	if _, err := chain.WithEpoch(*chain.GetLatestEpoch()); err == nil {
 		t.Error("two epochs have the same first number")
 	}
-	networks[0].Chain, networks[1].Chain = chain, chain
-	return chain, networks
-}
-
-func TestValuesVerifyOnlyWithTheKeysOfTheirEpoch(t *testing.T) {
-	chain, networks := newTwoEpochNetworks(t)
 	parent := networks[0].GenesisBlock
 	for number := uint64(1); number <= secondEpochFirstNumber+1; number++ {
 		expectedIndex := min(number/secondEpochFirstNumber, 1)

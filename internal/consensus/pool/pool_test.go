@@ -133,3 +133,25 @@ func TestSignaturesCountOnlyValidHostsOfTheEpoch(t *testing.T) {
 		t.Errorf("quorums are %v, expected one valid quorum without host 0", quorums)
 	}
 }
+
+func TestOneVerifierCollectsInTwoEpochs(t *testing.T) {
+	chain, networks := testchain.NewTwoEpochs(10)
+	directory, scheduler, message := membership.NewChainDirectory(chain), looptest.NewScheduler(1), []byte("message")
+	verifier := aggregator.NewVerifier(scheduler.NewLoop(), chain, 1)
+	epochs, validCount := []*membership.Epoch{directory.GetEpoch(9), directory.GetEpoch(10)}, 0
+	for _, epoch := range epochs {
+		tally := NewSignatures(epoch, verifier, message, func(quorum protocol.QuorumSignature) {
+			if epoch.VerifyQuorumSignature(message, &quorum) == nil {
+				validCount++
+			}
+		})
+		for index, signers := range epochs {
+			for host, peer := range signers.HostPeers {
+				tally.AddSignature(peer, networks[index].HostKeys[host].Sign(message, signers.AppendCheckers(nil, host)))
+			}
+		}
+	}
+	if scheduler.RunFor(time.Second); validCount != len(epochs) {
+		t.Errorf("%d of %d epochs have a valid quorum", validCount, len(epochs))
+	}
+}

@@ -54,6 +54,21 @@ func New(options Options) *Network {
 	return newNetwork(options, accounts, nil)
 }
 
+// NewTwoEpochs returns the keys of each epoch of one chain, whose second epoch starts at firstNumber. The epochs have
+// equal sizes and share no key.
+func NewTwoEpochs(firstNumber uint64) (chain *protocol.Chain, networks [2]*Network) {
+	for index := range networks {
+		options := NewOptions()
+		options.Name = fmt.Sprint("epoch-", index)
+		networks[index] = New(options)
+	}
+	next := *networks[1].Chain.GetGenesisEpoch()
+	next.FirstNumber = firstNumber
+	chain = requireValue(networks[0].Chain.WithEpoch(next))
+	networks[0].Chain, networks[1].Chain = chain, chain
+	return chain, networks
+}
+
 // NewSuccessor returns a network that starts from the state after a final block.
 func NewSuccessor(options Options, last *Block) *Network {
 	return newNetwork(options, last.Accounts, last.Certificate)
