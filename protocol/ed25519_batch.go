@@ -26,11 +26,11 @@ type batchEquation interface {
 // batchVerifier verifies signatures with one implementation of batchEquation. An equation only ever accepts: each
 // rejection is the library's, so a defect of an implementation cannot cause a false fraud proof.
 type batchVerifier struct {
-	// minBatchSize is the count of signatures from which the equation is faster than single verification.
-	minBatchSize int
 	// groupSizes are the descending sizes of the groups in which a failed range is checked again.
 	groupSizes []int
-	equations  sync.Pool
+	// decodesWithLibrary means that an invalid encoding needs no confirmation.
+	decodesWithLibrary bool
+	equations          sync.Pool
 }
 
 // fastestVerifier is the verifier for this processor.
@@ -46,20 +46,30 @@ func (v *batchVerifier) verify(chainID Hash, transfers []*Transfer, ids []Hash) 
 	batchCount := (len(transfers) + maxSignatureBatchSize - 1) / maxSignatureBatchSize
 	for index := range batchCount {
 		start, end := index*len(transfers)/batchCount, (index+1)*len(transfers)/batchCount
-		if end-start >= v.minBatchSize {
-			equation := v.equations.Get().(batchEquation)
-			equation.decode(chainID, transfers[start:end], ids[start:end])
-			acceptRange(equation, 0, end-start, v.groupSizes, isValid[start:end])
-			v.equations.Put(equation)
-		}
-	}
-	for index, transfer := range transfers {
-		// Verify checks S only after it has decompressed the key, and 15 of 16 random signatures fail that check.
-		if !isValid[index] && scalar.ScMinimalVartime(transfer.Signature[32:]) {
-			isValid[index] = transfer.Sender.Verify(buildTransferMessage(chainID, ids[index]), transfer.Signature)
-		}
+		v.verifyBatch(chainID, transfers[start:end], ids[start:end], isValid[start:end])
 	}
 	return isValid
+}
+
+func (v *batchVerifier) verifyBatch(chainID Hash, transfers []*Transfer, ids []Hash, isValid []bool) {
+	verifySingle := func(index int) bool {
+		// Verify checks S only after it has decompressed the key, and 15 of 16 random signatures fail that check.
+		transfer := transfers[index]
+		return scalar.ScMinimalVartime(transfer.Signature[32:]) && transfer.Sender.Verify(buildTransferMessage(chainID, ids[index]), transfer.Signature)
+	}
+	if len(transfers) == 1 { // Each equation is faster from two signatures.
+		isValid[0] = verifySingle(0)
+		return
+	}
+	equation := v.equations.Get().(batchEquation)
+	defer v.equations.Put(equation)
+	equation.decode(chainID, transfers, ids)
+	acceptRange(equation, 0, len(transfers), v.groupSizes, isValid)
+	for index := range transfers {
+		if !isValid[index] && (equation.isDecoded(index) || !v.decodesWithLibrary) {
+			isValid[index] = verifySingle(index)
+		}
+	}
 }
 
 // acceptRange sets isValid for the decoded signatures of the range if its equation holds, and otherwise tries its groups.

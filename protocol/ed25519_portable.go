@@ -16,7 +16,7 @@ const coefficientSize = 16
 
 // portableVerifier runs on every processor. A second level of groups would cost more than it saves.
 var portableVerifier = &batchVerifier{
-	minBatchSize: 2, groupSizes: []int{32},
+	groupSizes: []int{32}, decodesWithLibrary: true,
 	equations: sync.Pool{New: func() any { return &portableEquation{keyIndexes: map[PublicKey]int{}} }},
 }
 

@@ -10,8 +10,8 @@ import (
 
 // vectorVerifier needs AVX-512 IFMA. Its group sizes are multiples of its 8 lanes.
 var vectorVerifier = &batchVerifier{
-	minBatchSize: 2, groupSizes: []int{128, 16},
-	equations: sync.Pool{New: func() any { return &vectorEquation{} }},
+	groupSizes: []int{128, 16},
+	equations:  sync.Pool{New: func() any { return &vectorEquation{} }},
 }
 
 func selectVerifier() *batchVerifier {
