@@ -14,12 +14,11 @@ type Partial struct {
 	terminals []terminal
 	runs      []branchRun // in ascending order of output
 	// runOrder holds the indexes of runs by descending end, and activeRuns the runs that cover the current depth.
-	runOrder     []int32
-	activeRuns   []branchRun
-	runJobs      []branchJob
-	leftSiblings []siblingPosition // scratch memory of readPath
-	plan         HashPlan
-	root         HashIndex
+	runOrder   []int32
+	activeRuns []branchRun
+	runJobs    []branchJob
+	plan       HashPlan
+	root       HashIndex
 	// levelCount is the greatest depth of a terminal.
 	levelCount int
 }
@@ -98,15 +97,17 @@ func (p *Partial) Open(root Hash, keys []Key, proof []byte) error {
 
 // readSubtree returns the first node at or below depth that is not a branch with an empty sibling.
 func (p *Partial) readSubtree(reader *proofReader, start, end, depth int) subtree {
+	tag := reader.readTag()
 	switch {
-	case start == end:
-		if position := reader.readSiblings(1); position != 0 {
-			return subtree{p.plan.AddHash(reader.getSibling(position, depth)), depth}
-		}
+	case start == end && !tag:
 		return subtree{EmptyIndex, depth}
-	case start+1 == end:
-		return p.readPath(reader, start, depth)
-	case !reader.readTag():
+	case start == end:
+		hash := reader.readHash()
+		if *hash == (Hash{}) {
+			reader.fail("sibling at depth %d has an explicit zero hash", depth)
+		}
+		return subtree{p.plan.AddHash(hash), depth}
+	case !tag:
 		return subtree{p.readTerminal(reader, start, end, depth), depth}
 	case depth == KeyBits:
 		reader.fail("branch at depth %d", depth)
@@ -122,30 +123,6 @@ func (p *Partial) readSubtree(reader *proofReader, start, end, depth int) subtre
 		return left
 	}
 	return subtree{p.plan.AddBranch(depth, p.addRun(left, start, depth+1), p.addRun(right, split, depth+1)), depth}
-}
-
-// readPath is readSubtree for one key, below which most of a proof's branches are. A key's bits are random, so they
-// select indexes here, where a jump would be mispredicted at every second branch.
-func (p *Partial) readPath(reader *proofReader, keyIndex, startDepth int) subtree {
-	key, depth := &p.keys[keyIndex], startDepth
-	p.leftSiblings = p.leftSiblings[:0]
-	for ; reader.readTag(); depth++ {
-		if depth == KeyBits {
-			reader.fail("branch at depth %d", depth)
-			return subtree{EmptyIndex, depth}
-		}
-		p.leftSiblings = append(p.leftSiblings, reader.readSiblings(key.GetBit(depth)))
-	}
-	node := subtree{p.readTerminal(reader, keyIndex, keyIndex+1, depth), depth}
-	for depth--; depth >= startDepth; depth-- {
-		bit := key.GetBit(depth)
-		if position := p.leftSiblings[depth-startDepth] | reader.readSiblings(1-bit); position != 0 {
-			var children [2]HashIndex
-			children[bit], children[1-bit] = p.addRun(node, keyIndex, depth+1), p.plan.AddHash(reader.getSibling(position, depth+1))
-			node = subtree{p.plan.AddBranch(depth, children[0], children[1]), depth}
-		}
-	}
-	return node
 }
 
 // addRun returns the hash at depth of the node that readSubtree returned for keys from keyIndex.

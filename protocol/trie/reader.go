@@ -14,12 +14,11 @@ type proofReader struct {
 	tags     []byte
 	tagCount int // tags read so far
 	data     []byte
-	proof    []byte // data is its suffix
 	err      error
 }
 
 func newProofReader(proof []byte) proofReader {
-	reader := proofReader{data: proof, proof: proof}
+	reader := proofReader{data: proof}
 	tagByteCount := reader.readUvarint()
 	if tagByteCount > uint64(len(reader.data)) {
 		reader.fail("tag_byte_count %d exceeds the remaining %d bytes", tagByteCount, len(reader.data))
@@ -54,35 +53,6 @@ func (r *proofReader) readHash() *Hash {
 	}
 	hash := (*Hash)(r.data)
 	r.data = r.data[len(hash):]
-	return hash
-}
-
-// siblingPosition is the count of bytes from a sibling's hash to the end of the proof, or 0 for an empty sibling.
-type siblingPosition int
-
-// readSiblings reads count siblings, which is 0 or 1. Away from the proof's end, no jump depends on count.
-func (r *proofReader) readSiblings(count int) siblingPosition {
-	index, position := r.tagCount, len(r.data)
-	if index>>3 >= len(r.tags) || position < len(Hash{}) {
-		if count == 0 || !r.readTag() {
-			return 0
-		}
-		if r.readHash(); r.err != nil {
-			return 0
-		}
-		return siblingPosition(position)
-	}
-	hashCount := int(r.tags[index>>3]>>(7-index&7)) & count
-	r.tagCount, r.data = index+count, r.data[hashCount*len(Hash{}):]
-	return siblingPosition(position & -hashCount)
-}
-
-// getSibling returns the hash of a sibling at depth that is not empty.
-func (r *proofReader) getSibling(position siblingPosition, depth int) *Hash {
-	hash := (*Hash)(r.proof[len(r.proof)-int(position):])
-	if binary.LittleEndian.Uint64(hash[:]) == 0 && *hash == (Hash{}) {
-		r.fail("sibling at depth %d has an explicit zero hash", depth)
-	}
 	return hash
 }
 
