@@ -59,3 +59,37 @@ and of p with both signs, S + j·l, repeated keys, cancelling pairs, each positi
 
 Twelve mutations each failed a test: S unchecked, a fixed seed, equal coefficients, undecodable points kept or accepted (3), cofactor 4, a
 dropped accumulator, the wrong sign of x, 18 for 19 in the canonical form, and two dropped carries in the scalar code.
+
+Fuzzing found nothing: 11,591 batches in 2 minutes, and 30 s each of the field (201,378 inputs), scalar (178,830) and decompression (27,646) targets.
+The `protocol` tests pass with `purego`. The small-order, edge-encoding and vector tests pass on an emulated arm64, and a batch verifies on an emulated Broadwell.
+
+## Figures
+
+`go test ./protocol -run '^$' -bench alidSignatures -cpu 1 -benchtime 50ms`, with `GODEBUG=cpu.avx512f=off` for the portable rows. Distinct senders, one core of a
+busy Zen 5 virtual machine whose speed varied by over 1.5 times. Each cell has the best and the worst of four alternating runs, in µs per signature.
+
+| Batch size | 1 | 2 | 8 | 50 | 128 | 256 | 512 | 2,048 |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 46, 55 | 44, 55 | 28, 36 | 24, 32 | 15, 23 | 14, 20 | 15, 19 | 12.6, 17.8 |
+| Portable | 45, 62 | 47, 58 | 27, 35 | 25, 33 | 23, 27 | 14, 22 | 13, 19 | 12.2, 17.9 |
+| Vector | 35, 54 | 30, 44 | 8.8, 12.2 | 3.7, 5.4 | 2.8, 3.6 | 2.4, 4.2 | 2.1, 3.5 | **2.0, 2.4** |
+
+One signature takes the same code in all rows, and the vector equation wins from two. Its fixed cost is about 55 µs, mostly 255 doublings that no lane can share.
+The floor is 0.85 µs: 4,340 IFMA instructions at 0.18 ns, and SHA-512. The rest is carries, transposes and scalar arithmetic.
+
+| Invalid in a batch of 2,048 | One | One in 128 | One in 16 | All | All, S ≥ l | All, R is no point |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 26, 43 | 35, 53 | 59, 92 | 71, 170 | 2.9, 6.3 | 5.3, 8.9 |
+| Portable | 26, 39 | 42, 50 | 78, 89 | 77, 126 | 4.5, 6.9 | 7.5, 22 |
+| Vector | 5.2, 8.9 | 15, 21 | 44, 67 | 43, 78 | 1.9, 3.0 | **11, 15** |
+
+The worst case is cheaper than before. Only undecodable points cost more, because the library confirms each rejection. That is still a quarter of the worst case.
+The portable path does the same curve operations as 0.3.0, so its differences are noise.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| One term for each distinct key, and the key cache | They would save 6% and 20% of the keys' work at the load generator's skew, and need a scatter into lanes |
+| Locating invalid signatures with the vector equation alone | It would be faster when many are invalid, and would let vector code reject |
+| AVX2 or NEON kernels | About 7 µs by a field multiplication's cost. Hosts without IFMA stay at 13 |
