@@ -77,6 +77,9 @@ type Header struct {
 	TransactionCount      uint32        `json:"transaction_count"`
 	DescriptorRoot        protocol.Hash `json:"descriptor_root"`
 	ResolvedListsHash     protocol.Hash `json:"resolved_lists_hash"`
+	// These fields are zero in the protocol versions that nodes run.
+	IsVersion3    bool          `json:"-"`
+	NextEpochHash protocol.Hash `json:"-"`
 }
 
 // Descriptor is the JSON form of protocol.Descriptor, and converts to it.

@@ -23,12 +23,20 @@ func (b Bitmap) Indexes() []uint32 {
 	return indexes
 }
 
+// listMembers returns the members if the bitmap is canonical for size indexes.
+func (b Bitmap) listMembers(size int) ([]uint32, error) {
+	if len(b) != (size+7)/8 || size%8 != 0 && b[len(b)-1]>>(size%8) != 0 {
+		return nil, newInvalidError("bitmap of %d bytes is not canonical for %d indexes", len(b), size)
+	}
+	return b.Indexes(), nil
+}
+
 // checkQuorum returns the members if the bitmap is canonical for size indexes and holds a quorum of them.
 func (b Bitmap) checkQuorum(size int) ([]uint32, error) {
-	if len(b) != (size+7)/8 || size%8 != 0 && b[len(b)-1]>>(size%8) != 0 {
-		return nil, newInvalidError("signer bitmap of %d bytes is not canonical for %d checkers", len(b), size)
+	indexes, err := b.listMembers(size)
+	if err != nil {
+		return nil, err
 	}
-	indexes := b.Indexes()
 	if len(indexes) < Quorum(size) {
 		return nil, newInvalidError("%d of %d checkers signed, quorum is %d", len(indexes), size, Quorum(size))
 	}

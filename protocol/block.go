@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 // Block is a block without its multiproofs, which anyone who has the parent's state can recompute.
 type Block struct {
 	Header      Header
@@ -7,12 +9,14 @@ type Block struct {
 	Transfers   []Transfer
 	// Results is parallel to Transfers.
 	Results []Result
+	// PaidFees is as in Payload.
+	PaidFees []uint64
 }
 
 func (b *Block) transcode(c *codec) {
 	b.Header.transcode(c)
 	codeList(c, &b.Descriptors, MaxBucketCount, descriptorSize, (*Descriptor).transcode)
-	c.codeTransactions(&b.Transfers, &b.Results)
+	c.codeTransactions(&b.Transfers, &b.Results, &b.PaidFees)
 }
 
 // CheckBlockCommitment checks that the header commits to the descriptors, the transfer IDs and the results,
@@ -25,11 +29,15 @@ func (c *Chain) CheckBlockCommitment(block *Block) ([]Hash, error) {
 	if len(block.Transfers) != int(header.TransactionCount) || len(block.Results) != len(block.Transfers) {
 		return nil, newInvalidError("number %d has %d transactions, received %d", header.Number, header.TransactionCount, len(block.Transfers))
 	}
+	epoch := c.GetEpoch(header.Number)
+	if err := cmp.Or(epoch.checkHeaderVersion(header), epoch.checkTransactionFormat(block.Transfers, block.Results, block.PaidFees)); err != nil {
+		return nil, err
+	}
 	ids := ComputeTransferIDs(c.ID, block.Transfers)
 	var start uint32
 	for bucket, descriptor := range block.Descriptors {
 		end := descriptor.EndIndex
-		if end < start || end > header.TransactionCount || NewResultTree(ids[start:end], block.Results[start:end]).Root() != descriptor.ResultRoot {
+		if end < start || end > header.TransactionCount || block.computeResultRoot(ids, start, end) != descriptor.ResultRoot {
 			return nil, newInvalidError("transactions are not those of bucket %d of number %d", bucket, header.Number)
 		}
 		start = end
@@ -38,4 +46,12 @@ func (c *Chain) CheckBlockCommitment(block *Block) ([]Hash, error) {
 		return nil, newInvalidError("buckets of number %d end at index %d of %d", header.Number, start, header.TransactionCount)
 	}
 	return ids, nil
+}
+
+func (b *Block) computeResultRoot(ids []Hash, start, end uint32) Hash {
+	paidFees := b.PaidFees
+	if paidFees != nil {
+		paidFees = paidFees[start:end]
+	}
+	return NewResultTreeWithFees(ids[start:end], b.Results[start:end], paidFees).Root()
 }

@@ -67,29 +67,30 @@ func (e *Epoch) isDescriptorCommitted(header *Header, bucket uint32, proof *Desc
 type Payload struct {
 	Transfers []Transfer
 	// Results is parallel to Transfers.
-	Results    []Result
+	Results []Result
+	// PaidFees is parallel to Transfers, with the fee that each failed one paid and otherwise 0.
+	// It is nil in versions 1 and 2, and may be nil if no transfer failed.
+	PaidFees   []uint64
 	Multiproof []byte
 }
 
 func (p *Payload) transcode(c *codec) {
-	c.codeTransactions(&p.Transfers, &p.Results)
+	c.codeTransactions(&p.Transfers, &p.Results, &p.PaidFees)
 	c.codeBytes(&p.Multiproof, math.MaxInt32)
 }
 
 // codeTransactions transcodes a list of transfers, then one result for each.
-func (c *codec) codeTransactions(transfers *[]Transfer, results *[]Result) {
+func (c *codec) codeTransactions(transfers *[]Transfer, results *[]Result, paidFees *[]uint64) {
 	codeList(c, transfers, math.MaxInt32, MinTransferSize+1, (*Transfer).transcode)
 	if c.isDecoding && len(*transfers) > 0 {
 		*results = make([]Result, len(*transfers))
 	}
-	for index := range *results {
-		(*results)[index].transcode(c)
-	}
+	c.codeResults(*results, paidFees)
 }
 
 // Encode returns the canonical bytes, like the function Encode, in one allocation.
 func (p *Payload) Encode() []byte {
-	size := 8 + len(p.Results) + len(p.Multiproof)
+	size := 8 + len(p.Results) + 8*len(p.PaidFees) + len(p.Multiproof)
 	for index := range p.Transfers {
 		size += p.Transfers[index].Size()
 	}

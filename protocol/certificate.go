@@ -93,6 +93,9 @@ func (c *Chain) verifyCertificate(certificate *Certificate, runChecks func(verif
 	if certificate.Header.Number == 0 && certificate.Hash() == c.GenesisCertificate().Hash() {
 		return nil
 	}
+	if err := checkCertifiedEpoch(c, &certificate.Header); err != nil {
+		return err
+	}
 	epoch := c.GetEpoch(certificate.Header.Number)
 	_, groups, err := epoch.countSigners(certificate)
 	if err == nil {

@@ -29,7 +29,7 @@ func NewChain(spec Spec, hosts []Host, scheme Scheme) *Chain {
 // WithEpoch returns a copy of the chain in which next follows the latest epoch. It sets next.Index.
 // The caller has verified that the chain announced next.
 func (c *Chain) WithEpoch(next Epoch) (*Chain, error) {
-	if latest := c.GetLatestEpoch(); next.FirstNumber <= latest.FirstNumber || next.PipelineDepth != latest.PipelineDepth {
+	if latest := c.GetLatestEpoch(); next.FirstNumber <= latest.FirstNumber || next.GetDepth() != latest.GetDepth() {
 		return nil, newInvalidError("epoch has first_number %d and pipeline_depth %d, expected above %d and %d",
 			next.FirstNumber, next.PipelineDepth, latest.FirstNumber, latest.PipelineDepth)
 	}

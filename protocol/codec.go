@@ -147,14 +147,6 @@ func (c *codec) codeBool(value *bool) {
 	}
 }
 
-func (c *codec) codeVersion() {
-	version := uint8(Version)
-	c.codeUint8(&version)
-	if version != Version {
-		c.fail("version is %d, expected %d", version, Version)
-	}
-}
-
 // codeCount transcodes a length prefix. A decoded count is at most limit, and its elements of at least
 // minimumSize bytes fit in the remaining input, which bounds allocation by the input size.
 func (c *codec) codeCount(count, limit, minimumSize int) int {
@@ -198,6 +190,20 @@ func codeList[T any](c *codec, list *[]T, limit, minimumSize int, codeElement fu
 	}
 	for index := 0; index < count && c.err == nil; index++ {
 		codeElement(&(*list)[index], c)
+	}
+}
+
+// codeOptional transcodes a boolean, then the value unless it is nil.
+func codeOptional[T any](c *codec, value **T, codeValue func(*T, *codec)) {
+	isPresent := *value != nil
+	c.codeBool(&isPresent)
+	if c.isDecoding {
+		if *value = nil; isPresent {
+			*value = new(T)
+		}
+	}
+	if isPresent {
+		codeValue(*value, c)
 	}
 }
 

@@ -9,17 +9,25 @@ type Epoch struct {
 	// FirstNumber is 0 in the genesis epoch. The epoch ends before the next one's.
 	FirstNumber uint64
 	Parameters
+	// RegistryHash is the hash that headers name: that of Record, or else of the checker keys.
 	RegistryHash Hash
 	Producers    []Producer
 	// Hosts is empty for a chain that was opened from a LightGenesis.
 	Hosts []Host
 	// Scheme is bound to the epoch's checker keys and seal keys.
 	Scheme Scheme
+	// Record and Configuration are nil before version 3.
+	Record        *EpochRecord
+	Configuration *Configuration
 
 	// chain supplies the signed messages and the rules that no epoch changes. It may lack later epochs.
 	chain *Chain
 	// checkerEnds holds the pool index after each host's last checker.
 	checkerEnds []uint32
+	// pool is nil unless the chain was opened from a genesis.
+	pool *pool
+	// payouts is empty unless the epoch came from an EpochState.
+	payouts Payouts
 }
 
 // ProducerQuorum returns the count of producers that decides and seals a block.

@@ -34,17 +34,14 @@ func (r Result) String() string {
 	return fmt.Sprintf("result(%d)", uint8(r))
 }
 
-func (r *Result) transcode(c *codec) {
-	c.codeUint8((*uint8)(r))
-	if *r < ResultExecuted || *r > ResultSkipped {
-		c.fail("result is %d, expected 1 to 3", uint8(*r))
-	}
+func isSkipped(transfer *Transfer, number uint64, sender *trie.Slot) bool {
+	return !sender.Exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64
 }
 
-// ApplyTransfer executes a transfer that passed the stateless checks, in the block with the given number.
+// ApplyTransfer executes a transfer that passed the stateless checks, in the block with the given number of version 1 or 2.
 // For a transfer to oneself, sender and recipient must be the same pointer.
 func ApplyTransfer(transfer *Transfer, number uint64, sender, recipient *trie.Slot) Result {
-	if !sender.Exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64 {
+	if isSkipped(transfer, number, sender) {
 		return ResultSkipped
 	}
 	sender.Nonce++

@@ -14,6 +14,8 @@ type FraudProof struct {
 	Named  Certificate
 	Lists  []ListProposal
 	Data   BucketData
+	// Payouts is empty unless Header is an epoch's first. It is encoded only in version 3.
+	Payouts Payouts
 }
 
 func (p *FraudProof) transcode(c *codec) {
@@ -46,6 +48,9 @@ func (p *FraudProof) transcode(c *codec) {
 	p.Named.transcode(c)
 	codeList(c, &p.Lists, MaxListSetSize, 16+len(Signature{}), (*ListProposal).transcode)
 	p.Data.transcode(c)
+	if p.Header.IsVersion3 {
+		p.Payouts.transcode(c)
+	}
 }
 
 // NewFraudProof returns the proof against a sealed block.
@@ -57,7 +62,7 @@ func NewFraudProof(block *BlockContext, seal Signature, data *BucketData) *Fraud
 
 // NewProposalFraudProof returns the proof against a block that one producer proposed.
 func NewProposalFraudProof(block *BlockContext, proposer ProposerSignature, data *BucketData) *FraudProof {
-	proof := &FraudProof{Header: block.Header, Proposer: proposer, Named: *block.Named, Lists: block.Lists, Data: *data}
+	proof := &FraudProof{Header: block.Header, Proposer: proposer, Named: *block.Named, Lists: block.Lists, Data: *data, Payouts: block.payouts}
 	if block.Epoch.GetDepth() > 1 {
 		proof.Parent = &block.Parent
 	}
@@ -70,7 +75,7 @@ func (c *Chain) VerifyFraudProof(proof *FraudProof) (*FraudError, error) {
 	if proof.Parent != nil && c.GetDepth() == 1 {
 		return nil, newInvalidError("the proof has a parent header, but the pipeline depth is 1")
 	}
-	block, err := c.NewBlockContext(&proof.Header, proof.Parent, &proof.Named, proof.Lists)
+	block, err := newBlockContext(c, &proof.Header, proof.Parent, &proof.Named, proof.Lists, &proof.Payouts)
 	if err != nil {
 		return nil, err
 	}

@@ -43,6 +43,12 @@ const (
 	tagHosts
 	tagSurveyNonce
 	tagSurveyClaims
+	tagTreasury
+	tagDepositMarker
+	tagEpochRecord
+	tagBondTable
+	tagPayouts
+	tagConfiguration
 )
 
 // hashTagged returns SHA-256(tag || parts...).

@@ -12,16 +12,31 @@ type Header struct {
 	ParentHash  Hash
 	// ParentCertificateHash names a certificate of the block that Chain.GetNamedBlockHash gives.
 	ParentCertificateHash Hash
-	RegistryHash          Hash
-	StateRoot             Hash
-	TransactionCount      uint32
-	DescriptorRoot        Hash
+	// RegistryHash is Epoch.RegistryHash, which version 3 calls epoch_hash.
+	RegistryHash     Hash
+	StateRoot        Hash
+	TransactionCount uint32
+	DescriptorRoot   Hash
 	// ResolvedListsHash is the hash of the list set in the named certificate.
 	ResolvedListsHash Hash
+	// IsVersion3 selects the encoding that has NextEpochHash. Versions 1 and 2 share the other.
+	IsVersion3 bool
+	// NextEpochHash is zero until a header announces the next EpochRecord. The epoch's later headers repeat it.
+	NextEpochHash Hash
 }
 
 func (h *Header) transcode(c *codec) {
-	c.codeVersion()
+	version := uint8(Version)
+	if h.IsVersion3 {
+		version = Version3
+	}
+	c.codeUint8(&version)
+	if version != Version && version != Version3 {
+		c.fail("version is %d, expected %d or %d", version, Version, Version3)
+	}
+	if c.isDecoding {
+		h.IsVersion3 = version == Version3
+	}
 	h.ChainID.transcode(c)
 	c.codeUint64(&h.Height)
 	c.codeUint64(&h.Number)
@@ -33,6 +48,9 @@ func (h *Header) transcode(c *codec) {
 	c.codeUint32(&h.TransactionCount)
 	h.DescriptorRoot.transcode(c)
 	h.ResolvedListsHash.transcode(c)
+	if h.IsVersion3 {
+		h.NextEpochHash.transcode(c)
+	}
 }
 
 // Hash returns the block's identity.
@@ -68,7 +86,7 @@ func (c *Chain) GetNamedBlockHash(parent *Header) Hash {
 
 // NewHeader returns the header of a child of parent with the given descriptors, one per bucket.
 func (c *Chain) NewHeader(parent *Header, named *Certificate, height, timestampMS uint64, descriptors []Descriptor) Header {
-	last := &descriptors[len(descriptors)-1]
+	last, epoch := &descriptors[len(descriptors)-1], c.GetChildEpoch(parent)
 	return Header{
 		ChainID:               c.ID,
 		Height:                height,
@@ -76,12 +94,22 @@ func (c *Chain) NewHeader(parent *Header, named *Certificate, height, timestampM
 		TimestampMS:           timestampMS,
 		ParentHash:            parent.Hash(),
 		ParentCertificateHash: named.Hash(),
-		RegistryHash:          c.GetChildEpoch(parent).RegistryHash,
+		RegistryHash:          epoch.RegistryHash,
+		IsVersion3:            epoch.isVersion3,
+		NextEpochHash:         epoch.getAnnouncedHash(parent),
 		StateRoot:             last.StateRoot,
 		TransactionCount:      last.EndIndex,
 		DescriptorRoot:        NewDescriptorTree(descriptors).Root(),
 		ResolvedListsHash:     named.ListSet.Hash(),
 	}
+}
+
+// getAnnouncedHash returns the NextEpochHash that a child of parent must repeat, or zero. e is the child's epoch.
+func (e *Epoch) getAnnouncedHash(parent *Header) Hash {
+	if parent.Number < e.FirstNumber {
+		return Hash{}
+	}
+	return parent.NextEpochHash
 }
 
 // SealedHeader is a header with the producers' threshold signature. A seal alone makes nothing final.
@@ -100,6 +128,9 @@ func (s *SealedHeader) Seed() Hash { return hashTagged(tagSeed, s.Seal[:]) }
 
 // VerifySeal checks the producers' threshold signature.
 func (e *Epoch) VerifySeal(sealed *SealedHeader) error {
+	if err := e.checkHeaderVersion(&sealed.Header); err != nil {
+		return err
+	}
 	if !e.Scheme.VerifySeal(e.chain.BuildSealMessage(sealed.Header.Hash()), sealed.Seal) {
 		return newInvalidError("seal at height %d is not the producers' signature for chain %s", sealed.Header.Height, e.chain.ID)
 	}
@@ -128,6 +159,9 @@ func (p *ProposerSignature) transcode(c *codec) {
 
 // VerifyProposerSignature checks that the named producer proposed header. It does not check that it led the round.
 func (e *Epoch) VerifyProposerSignature(header *Header, proposer *ProposerSignature) error {
+	if err := e.checkHeaderVersion(header); err != nil {
+		return err
+	}
 	if int(proposer.Producer) >= len(e.Producers) {
 		return newInvalidError("producer index %d is not below the producer count %d", proposer.Producer, len(e.Producers))
 	}

@@ -35,7 +35,9 @@ func (g *LightGenesis) open(hosts []Host) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewChain(g.Spec, hosts, scheme), nil
+	chain := NewChain(g.Spec, hosts, scheme)
+	chain.GetGenesisEpoch().pool = newGenesisPool(g.CheckerKeys)
+	return chain, nil
 }
 
 // VerifySuccession checks that g starts from the state of a final block of predecessor that is not older than

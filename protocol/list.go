@@ -55,6 +55,9 @@ func (e *Epoch) verifyAuthorSignature(proposal *ListProposal) error {
 	if proposal.Author >= e.CheckerCount {
 		return newInvalidError("author %d is not below checker_count %d", proposal.Author, e.CheckerCount)
 	}
+	if err := e.checkKindsExist(proposal.Transfers); err != nil {
+		return err
+	}
 	author := SignerGroup{Message: e.chain.BuildListMessage(proposal), Checkers: []uint32{proposal.Author}}
 	return e.VerifyCheckerSignature(proposal.Signature, author)
 }
@@ -72,7 +75,14 @@ func (l *CertifiedList) transcode(c *codec) {
 
 // VerifyCertifiedList checks the acknowledgements. Their honest signers have verified the proposal.
 func (c *Chain) VerifyCertifiedList(list *CertifiedList) error {
-	return c.GetListEpoch(list.Proposal.Slot).VerifyQuorumSignature(c.BuildAcknowledgementMessage(list.Proposal.Hash()), &list.Quorum)
+	return c.GetListEpoch(list.Proposal.Slot).verifyListQuorum(&list.Proposal, c.BuildAcknowledgementMessage(list.Proposal.Hash()), &list.Quorum)
+}
+
+func (e *Epoch) verifyListQuorum(proposal *ListProposal, message []byte, quorum *QuorumSignature) error {
+	if err := e.checkKindsExist(proposal.Transfers); err != nil {
+		return err
+	}
+	return e.VerifyQuorumSignature(message, quorum)
 }
 
 // InclusionList is a proposal with a pool quorum of confirmations. Its transactions are in a final block
@@ -106,12 +116,13 @@ func (c *Chain) VerifyInclusionList(list *InclusionList) error {
 	if err := c.CheckAnchor(list.Proposal.Slot, list.Anchor); err != nil {
 		return err
 	}
-	return c.GetListEpoch(list.Proposal.Slot).VerifyQuorumSignature(c.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), &list.Quorum)
+	return c.GetListEpoch(list.Proposal.Slot).verifyListQuorum(&list.Proposal, c.BuildConfirmationMessage(list.Proposal.Hash(), list.Anchor), &list.Quorum)
 }
 
 // CheckAnchor checks that a list of slot can have anchor.
 func (c *Chain) CheckAnchor(slot, anchor uint64) error {
-	epoch := c.GetListEpoch(slot)
+	// The last slot of version 1 may have had confirmations before a migration, so it keeps their rule.
+	epoch := c.GetEpoch(slot)
 	if anchor < slot || anchor > slot && epoch.GetVersion() == 1 {
 		return newInvalidError("a list of slot %d cannot have anchor %d in version %d", slot, anchor, epoch.GetVersion())
 	}
@@ -159,7 +170,7 @@ func (c *Chain) MergeLists(lists []ListProposal) []Transfer {
 			bytes.Compare(a.transfer.Sender[:], b.transfer.Sender[:]),
 			cmp.Compare(a.transfer.Nonce, b.transfer.Nonce),
 			compareHashes(a.id, b.id),
-			bytes.Compare(a.transfer.Signature[:], b.transfer.Signature[:]))
+			compareSignatures(a.transfer, b.transfer))
 	})
 	var merged []Transfer
 	for _, unique := range slices.CompactFunc(entries, func(a, b entry) bool { return a.id == b.id }) {

@@ -27,6 +27,41 @@ func buildTransferMessage(chainID, transferID Hash) []byte {
 	return BuildMessage("transfer", chainID, transferID[:])
 }
 
+func buildSponsorMessage(chainID, transferID Hash) []byte {
+	return BuildMessage("sponsor", chainID, transferID[:])
+}
+
+func buildDepositMessage(chainID Hash, owner PublicKey, deposit *Deposit) []byte {
+	return BuildMessage("deposit", chainID, owner[:], deposit.NodeKey[:], deposit.CheckerKey[:])
+}
+
+func buildExitMessage(chainID Hash, bondID uint64) []byte {
+	return BuildMessage("exit", chainID, encodeUint64(bondID))
+}
+
+func buildHeartbeatMessage(chainID Hash, bond *Bond) []byte {
+	return BuildMessage("heartbeat", chainID, encodeUint64(bond.ID), encodeUint64(bond.SuspectedEpoch))
+}
+
+// BuildApprovalMessage returns what a checker signs once it has checked the update that gives the next epoch.
+func BuildApprovalMessage(chainID, nextEpochHash Hash) []byte {
+	return BuildMessage("approve", chainID, nextEpochHash[:])
+}
+
+// BuildConfigurationMessage returns what checkers sign, and new producers with their seal shares, to adopt a Configuration.
+func BuildConfigurationMessage(chainID, configurationHash Hash) []byte {
+	return BuildMessage("configure", chainID, configurationHash[:])
+}
+
+// BuildVersionedMessage is BuildMessage for the purposes "ordering vote", "void", "stop" and "limit", which get the suffix
+// " v3" in version 3. They bind no header that a verifier sees, so a signature from before the migration would count after it.
+func (e *Epoch) BuildVersionedMessage(purpose string, fields ...[]byte) []byte {
+	if e.isVersion3 {
+		purpose += " v3"
+	}
+	return BuildMessage(purpose, e.chain.ID, fields...)
+}
+
 func (c *Chain) encodeInstanceID(instance InstanceID) []byte {
 	if c.GetDepth() == 1 {
 		return encodeUint64(instance.Height)
@@ -41,7 +76,7 @@ func (c *Chain) BuildProposalMessage(instance InstanceID, round uint32, validRou
 
 // BuildOrderingVoteMessage returns what a producer signs with its node key. step is 2 for a prevote and 3 for a precommit.
 func (c *Chain) BuildOrderingVoteMessage(instance InstanceID, round uint32, step uint8, headerHash Hash) []byte {
-	return BuildMessage("ordering vote", c.ID, c.encodeInstanceID(instance), encodeUint32(round), []byte{step}, headerHash[:])
+	return c.GetLatestEpoch().BuildVersionedMessage("ordering vote", c.encodeInstanceID(instance), encodeUint32(round), []byte{step}, headerHash[:])
 }
 
 // BuildSealMessage returns what a producer signs with its seal share.
@@ -56,7 +91,11 @@ func (c *Chain) BuildVoteMessage(headerHash, seed, listSetHash Hash, draw uint32
 
 // BuildVoidMessage returns what a checker signs after it has verified a fraud proof against the header.
 func (c *Chain) BuildVoidMessage(height uint64, headerHash, parentHash Hash) []byte {
-	return BuildMessage("void", c.ID, encodeUint64(height), headerHash[:], parentHash[:])
+	return c.GetLatestEpoch().buildVoidMessage(height, headerHash, parentHash)
+}
+
+func (e *Epoch) buildVoidMessage(height uint64, headerHash, parentHash Hash) []byte {
+	return e.BuildVersionedMessage("void", encodeUint64(height), headerHash[:], parentHash[:])
 }
 
 // BuildListMessage returns what an author signs. It ignores proposal.Signature.
@@ -74,7 +113,7 @@ func (c *Chain) BuildAcknowledgementMessage(proposalHash Hash) []byte {
 
 // BuildConfirmationMessage returns what a checker signs once it will enforce a certified proposal by the deadline of anchor.
 func (c *Chain) BuildConfirmationMessage(proposalHash Hash, anchor uint64) []byte {
-	if c.GetVersion() == 1 {
+	if c.GetEpoch(anchor).GetVersion() == 1 {
 		return BuildMessage("confirm", c.ID, proposalHash[:])
 	}
 	return BuildMessage("confirm", c.ID, proposalHash[:], encodeUint64(anchor))

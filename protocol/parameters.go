@@ -13,6 +13,8 @@ const (
 	MaxListAuthorCount        = 16
 	MaxListTransactionsLimit  = 64
 	MaxPipelineDepth          = 2
+
+	MaxVersion3BlockTransactionsLimit = 1 << 19
 )
 
 // transactionSizeBudget is the payload space reserved for one transaction: the largest transfer and two trie
@@ -35,6 +37,8 @@ type Parameters struct {
 	MinFee               uint64 `json:"min_fee,string"`
 	// PipelineDepth is the count of blocks that may be in flight. It is 0 in a spec of version 1, which allows one.
 	PipelineDepth uint32 `json:"pipeline_depth,omitzero"`
+	// isVersion3 is set in an epoch that has an EpochRecord. No genesis can set it.
+	isVersion3 bool
 }
 
 // NewDefaultParameters returns the parameters of a full-scale network.
@@ -54,8 +58,14 @@ func NewDefaultParameters() Parameters {
 }
 
 func (p *Parameters) transcode(c *codec) {
+	c.codeUint32(&p.CheckerCount)
+	p.transcodeLimits(c)
+}
+
+// transcodeLimits transcodes the parameters that a Configuration can change.
+func (p *Parameters) transcodeLimits(c *codec) {
 	for _, field := range []*uint32{
-		&p.CheckerCount, &p.BucketCount, &p.MaxDraws, &p.BlockIntervalMS, &p.MaxClockDriftMS,
+		&p.BucketCount, &p.MaxDraws, &p.BlockIntervalMS, &p.MaxClockDriftMS,
 		&p.MaxBlockTransactions, &p.MaxPayloadSize, &p.ListAuthorCount, &p.MaxListTransactions,
 	} {
 		c.codeUint32(field)
@@ -68,8 +78,13 @@ func (p *Parameters) CountBlocks(duration time.Duration) uint64 {
 	return uint64((duration + p.BlockInterval() - 1) / p.BlockInterval())
 }
 
-// GetVersion returns the version of the spec, which is that of the chain's rules.
-func (p *Parameters) GetVersion() uint8 { return 1 + uint8(min(p.PipelineDepth, 1)) }
+// GetVersion returns the version of the rules.
+func (p *Parameters) GetVersion() uint8 {
+	if p.isVersion3 {
+		return Version3
+	}
+	return 1 + uint8(min(p.PipelineDepth, 1))
+}
 
 // GetDepth returns the distance from a header's number to that of the certificate that it names.
 func (p *Parameters) GetDepth() uint64 { return uint64(max(p.PipelineDepth, 1)) }
@@ -88,11 +103,25 @@ func (p *Parameters) MaxClockDrift() time.Duration {
 func (p *Parameters) PoolQuorum() int { return Quorum(int(p.CheckerCount)) }
 
 // BucketCapacity returns a transaction count that always fits in one payload.
-func (p *Parameters) BucketCapacity() int { return int(p.MaxPayloadSize / transactionSizeBudget) }
+func (p *Parameters) BucketCapacity() int {
+	return int(p.MaxPayloadSize / p.getTransactionSizeBudget())
+}
+
+// getTransactionSizeBudget allows four trie paths in version 3, for a sponsor or a deposit marker and the treasury.
+func (p *Parameters) getTransactionSizeBudget() uint32 {
+	if p.isVersion3 {
+		return 2 * transactionSizeBudget
+	}
+	return transactionSizeBudget
+}
 
 // Validate checks every parameter's range, and that the largest listed prefix fits in a block.
 func (p *Parameters) Validate() error {
 	const dayMS = 24 * 60 * 60 * 1000
+	transactionLimit := uint32(MaxBlockTransactionsLimit)
+	if p.isVersion3 {
+		transactionLimit = MaxVersion3BlockTransactionsLimit
+	}
 	for _, parameter := range []struct {
 		name                    string
 		value, minimum, maximum uint32
@@ -102,8 +131,8 @@ func (p *Parameters) Validate() error {
 		{"max_draws", p.MaxDraws, 1, MaxDrawsLimit},
 		{"block_interval_ms", p.BlockIntervalMS, 10, dayMS},
 		{"max_clock_drift_ms", p.MaxClockDriftMS, 1, dayMS},
-		{"max_block_transactions", p.MaxBlockTransactions, 1, MaxBlockTransactionsLimit},
-		{"max_payload_size", p.MaxPayloadSize, transactionSizeBudget, MaxPayloadSizeLimit},
+		{"max_block_transactions", p.MaxBlockTransactions, 1, transactionLimit},
+		{"max_payload_size", p.MaxPayloadSize, p.getTransactionSizeBudget(), MaxPayloadSizeLimit},
 		{"list_author_count", p.ListAuthorCount, 1, MaxListAuthorCount},
 		{"max_list_transactions", p.MaxListTransactions, 1, MaxListTransactionsLimit},
 		{"pipeline_depth", uint32(p.GetDepth()), 1, MaxPipelineDepth},

@@ -7,10 +7,13 @@ const maxAccountProofSize = 16 << 10
 
 // TransactionProof proves a transaction and its result under one header.
 type TransactionProof struct {
-	// Transfer has a zero Signature, which neither its ID nor this encoding covers.
+	// Transfer has zero signatures, which neither its ID nor this encoding covers.
 	Transfer Transfer
 	Result   Result
-	Bucket   uint32
+	// HasPaidFee is set for a failed result of version 3. PaidFee is then what the sender or its sponsor paid.
+	HasPaidFee bool
+	PaidFee    uint64
+	Bucket     uint32
 	// Index is the position in the bucket.
 	Index      uint32
 	Path       []Hash
@@ -19,7 +22,7 @@ type TransactionProof struct {
 
 func (p *TransactionProof) transcode(c *codec) {
 	p.Transfer.transcodeUnsigned(c)
-	p.Result.transcode(c)
+	c.codeResult(&p.Result, &p.HasPaidFee, &p.PaidFee)
 	c.codeUint32(&p.Bucket)
 	c.codeUint32(&p.Index)
 	c.codeHashes(&p.Path, maxMerkleDepth)
@@ -27,16 +30,27 @@ func (p *TransactionProof) transcode(c *codec) {
 }
 
 // NewTransactionProof returns the proof of the transaction at index in bucket. results is the bucket's NewResultTree.
+// For a failed result of version 3, the caller sets HasPaidFee and PaidFee.
 func NewTransactionProof(bucket uint32, descriptor DescriptorProof, results *MerkleTree, index int, transfer Transfer, result Result) TransactionProof {
-	transfer.Signature = Ed25519Signature{}
+	transfer.RemoveSignatures()
 	return TransactionProof{Transfer: transfer, Result: result, Bucket: bucket, Index: uint32(index), Path: results.Path(index), Descriptor: descriptor}
 }
 
 // VerifyTransactionProof checks proof under a header that the caller knows to be final, and returns the transfer's ID.
 func (c *Chain) VerifyTransactionProof(header *Header, proof *TransactionProof) (Hash, error) {
 	id, descriptor := proof.Transfer.ComputeID(c.ID), &proof.Descriptor.Descriptor
-	if !c.GetEpoch(header.Number).isDescriptorCommitted(header, proof.Bucket, &proof.Descriptor) ||
-		!VerifyMerklePath(descriptor.ResultRoot, hashResult(id, proof.Result), proof.Index, descriptor.TransactionCount, proof.Path) {
+	epoch, leaf := c.GetEpoch(header.Number), hashResult(id, proof.Result)
+	if err := epoch.checkKindExists(&proof.Transfer); err != nil {
+		return Hash{}, err
+	}
+	if proof.HasPaidFee != (epoch.isVersion3 && proof.Result == ResultFailed) {
+		return Hash{}, newInvalidError("result %s does not have the encoding of protocol version %d", proof.Result, epoch.GetVersion())
+	}
+	if proof.HasPaidFee {
+		leaf = hashResultWithFee(id, proof.Result, proof.PaidFee)
+	}
+	if !epoch.isDescriptorCommitted(header, proof.Bucket, &proof.Descriptor) ||
+		!VerifyMerklePath(descriptor.ResultRoot, leaf, proof.Index, descriptor.TransactionCount, proof.Path) {
 		return Hash{}, newInvalidError("transaction %s with result %s is not in bucket %d of number %d", id, proof.Result, proof.Bucket, header.Number)
 	}
 	return id, nil
@@ -56,6 +70,10 @@ func (r *Receipt) transcode(c *codec) {
 // VerifyReceipt checks the certificate and the proof, and returns the transfer's ID.
 // Money moved only if Proof.Result is ResultExecuted.
 func (c *Chain) VerifyReceipt(receipt *Receipt) (Hash, error) {
+	// The proof's rules depend on the epoch, so ErrUnknownEpoch must take precedence.
+	if err := checkCertifiedEpoch(c, &receipt.Certificate.Header); err != nil {
+		return Hash{}, err
+	}
 	id, err := c.VerifyTransactionProof(&receipt.Certificate.Header, &receipt.Proof)
 	if err != nil {
 		return Hash{}, err

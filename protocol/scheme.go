@@ -83,22 +83,36 @@ func (k *BLSCheckerKeys) Sign(message []byte, checkers []uint32) Signature {
 }
 
 type blsScheme struct {
-	registry  *bls.Registry
+	// registry is a *bls.Registry, or a *pool that loads one on demand.
+	registry interface {
+		SumKeys(indexes []uint32) *bls.PublicKey
+	}
 	sealKey   *bls.PublicKey
 	shareKeys []*bls.PublicKey
 }
 
 func newBLSScheme(spec *Spec, checkerKeys []byte) (*blsScheme, error) {
-	scheme := &blsScheme{shareKeys: make([]*bls.PublicKey, len(spec.Producers))}
-	var err error
-	if scheme.registry, err = bls.ParseRegistry(checkerKeys); err != nil {
+	registry, err := bls.ParseRegistry(checkerKeys)
+	if err != nil {
 		return nil, newInvalidError("checker keys: %v", err)
 	}
-	if scheme.sealKey, err = bls.ParsePublicKey(spec.SealKey[:]); err != nil {
+	scheme, err := newSealScheme(spec.SealKey, spec.Producers)
+	if err != nil {
+		return nil, err
+	}
+	scheme.registry = registry
+	return scheme, nil
+}
+
+// newSealScheme returns a scheme that still lacks its registry.
+func newSealScheme(sealKey BLSKey, producers []Producer) (*blsScheme, error) {
+	scheme := &blsScheme{shareKeys: make([]*bls.PublicKey, len(producers))}
+	var err error
+	if scheme.sealKey, err = bls.ParsePublicKey(sealKey[:]); err != nil {
 		return nil, newInvalidError("seal key: %v", err)
 	}
-	for index := range spec.Producers {
-		if scheme.shareKeys[index], err = bls.ParsePublicKey(spec.Producers[index].SealShareKey[:]); err != nil {
+	for index := range producers {
+		if scheme.shareKeys[index], err = bls.ParsePublicKey(producers[index].SealShareKey[:]); err != nil {
 			return nil, newInvalidError("seal share key of producer %d: %v", index, err)
 		}
 	}

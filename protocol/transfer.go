@@ -14,7 +14,8 @@ const (
 	MaxTransferSize = MinTransferSize + MaxMemoSize
 )
 
-// Transfer moves Amount from the sender's account to Recipient and burns Fee. Values are comparable with ==.
+// Transfer moves Amount from the sender's account to Recipient. Versions 1 and 2 burn Fee, and version 3 pays it to
+// the treasury. Values are comparable with ==.
 // The chain ID is part of its ID and its signed message, and is not encoded.
 type Transfer struct {
 	Sender    PublicKey
@@ -28,6 +29,9 @@ type Transfer struct {
 	// Memo is up to MaxMemoSize arbitrary bytes.
 	Memo      string
 	Signature Ed25519Signature
+	// extension is empty in an ordinary transfer. Otherwise it holds the kind, the kind's fields and its additional
+	// signatures. One string keeps the value small and comparable.
+	extension string
 }
 
 func (t *Transfer) transcodeUnsigned(c *codec) {
@@ -37,18 +41,25 @@ func (t *Transfer) transcodeUnsigned(c *codec) {
 	c.codeUint64(&t.Fee)
 	c.codeUint64(&t.Nonce)
 	c.codeUint64(&t.Expiry)
-	c.codeString(&t.Memo, MaxMemoSize)
+	if t.extension != "" || c.isDecoding && len(c.data) > 0 && c.data[0] != byte(KindOrdinary) {
+		t.transcodeKind(c)
+	} else {
+		c.codeString(&t.Memo, MaxMemoSize)
+	}
 }
 
 func (t *Transfer) transcode(c *codec) {
 	t.transcodeUnsigned(c)
 	c.codeFixed(t.Signature[:])
+	if t.extension != "" {
+		t.transcodeAdditionalSignatures(c)
+	}
 }
 
 // Size returns the size of the canonical encoding.
-func (t *Transfer) Size() int { return MinTransferSize + len(t.Memo) }
+func (t *Transfer) Size() int { return MinTransferSize + len(t.Memo) + max(len(t.extension)-1, 0) }
 
-// ComputeID returns the hash of chainID and every field but the signature.
+// ComputeID returns the hash of chainID and every field but the signatures.
 func (t *Transfer) ComputeID(chainID Hash) Hash {
 	e := getEncoder()
 	defer e.release()
@@ -85,7 +96,7 @@ func computeIDs(chainID Hash, count int, getTransfer func(index int) *Transfer) 
 	return ids
 }
 
-// CheckTransferFields makes the stateless checks other than the signature's.
+// CheckTransferFields makes the stateless checks other than the signatures'.
 func (e *Epoch) CheckTransferFields(transfer *Transfer) error {
 	switch {
 	case len(transfer.Memo) > MaxMemoSize:
@@ -96,6 +107,8 @@ func (e *Epoch) CheckTransferFields(transfer *Transfer) error {
 		return newInvalidError("fee %d is below min_fee %d", transfer.Fee, e.MinFee)
 	case transfer.Amount > math.MaxUint64-transfer.Fee:
 		return newInvalidError("amount %d plus fee %d overflows 64 bits", transfer.Amount, transfer.Fee)
+	case transfer.extension != "":
+		return e.checkKind(transfer)
 	}
 	return nil
 }
@@ -112,6 +125,9 @@ func (e *Epoch) verifyTransfers(transfers []*Transfer) ([]Hash, []error) {
 		errs[index] = e.CheckTransferFields(transfers[index])
 		if errs[index] == nil && !isSigned {
 			errs[index] = newInvalidError("signature is not the sender's for chain %s", e.chain.ID)
+		}
+		if errs[index] == nil && transfers[index].extension != "" {
+			errs[index] = transfers[index].verifySponsor(e.chain.ID, ids[index])
 		}
 	}
 	return ids, errs

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -19,7 +20,9 @@ type BlockContext struct {
 	// Lists are the proposals of Named.ListSet, in its order.
 	Lists []ListProposal
 	// Listed are the transactions that the block must begin with.
-	Listed      []Transfer
+	Listed []Transfer
+	// payouts are the first of Listed.
+	payouts     Payouts
 	chain       *Chain
 	headerFraud error
 }
@@ -27,6 +30,11 @@ type BlockContext struct {
 // NewBlockContext binds the shared inputs to header. It returns ErrUncommitted if header does not commit to them.
 // At pipeline depth 1 it ignores parent, because the named certificate holds that header.
 func (c *Chain) NewBlockContext(header, parent *Header, named *Certificate, lists []ListProposal) (*BlockContext, error) {
+	return newBlockContext(c, header, parent, named, lists, nil)
+}
+
+// newBlockContext takes the payouts from the epoch if provenPayouts is nil.
+func newBlockContext(c *Chain, header, parent *Header, named *Certificate, lists []ListProposal, provenPayouts *Payouts) (*BlockContext, error) {
 	if c.GetDepth() == 1 {
 		parent = &named.Header
 	} else if parent == nil || parent.Hash() != header.ParentHash {
@@ -44,19 +52,55 @@ func (c *Chain) NewBlockContext(header, parent *Header, named *Certificate, list
 		}
 	}
 	block := &BlockContext{Header: *header, HeaderHash: header.Hash(), Parent: *parent, Epoch: c.GetChildEpoch(parent), Named: named, Lists: lists, chain: c}
-	block.Listed = c.MergeLists(lists)
+	if err := block.checkVersions(); err != nil {
+		return nil, err
+	}
+	if err := block.setPayouts(provenPayouts); err != nil {
+		return nil, err
+	}
+	if block.Listed = c.MergeLists(lists); len(block.payouts) > 0 {
+		block.Listed = append(block.payouts.ListTransfers(parent.Number+1), block.Listed...)
+	}
 	block.headerFraud = block.checkHeader()
 	return block, nil
+}
+
+// checkVersions refuses inputs that a verifier of the epoch's version cannot decode, so that they prove no fraud.
+func (b *BlockContext) checkVersions() error {
+	err := b.Epoch.checkHeaderVersion(&b.Header)
+	if !b.Epoch.isVersion3 {
+		err = cmp.Or(err, b.Epoch.checkHeaderVersion(&b.Parent), b.Epoch.checkHeaderVersion(&b.Named.Header))
+		for index := range b.Lists {
+			err = cmp.Or(err, b.Epoch.checkKindsExist(b.Lists[index].Transfers))
+		}
+	}
+	return err
+}
+
+// setPayouts requires the epoch's payouts for its first block, and none for any other.
+func (b *BlockContext) setPayouts(provenPayouts *Payouts) error {
+	isFirstBlock := b.Epoch.isVersion3 && b.Parent.Number+1 == b.Epoch.FirstNumber
+	if provenPayouts != nil {
+		b.payouts = *provenPayouts
+	} else if isFirstBlock {
+		b.payouts = b.Epoch.payouts
+	}
+	if isFirstBlock && b.payouts.Hash() != b.Epoch.Record.PayoutsHash || !isFirstBlock && len(b.payouts) > 0 {
+		return fmt.Errorf("%w: payouts of number %d", ErrUncommitted, b.Parent.Number+1)
+	}
+	return nil
 }
 
 // HeaderFraud returns the *FraudError that every bucket has because of the header alone, or nil.
 func (b *BlockContext) HeaderFraud() error { return b.headerFraud }
 
 func (b *BlockContext) checkHeader() error {
-	header, parent := &b.Header, &b.Parent
+	header, parent, announcedHash := &b.Header, &b.Parent, b.Epoch.getAnnouncedHash(&b.Parent)
 	switch count := uint64(header.TransactionCount); {
 	case header.ChainID != b.chain.ID || header.RegistryHash != b.Epoch.RegistryHash:
 		return newFraudError(FraudHeader, "chain ID %s or registry hash %s is not this chain's", header.ChainID, header.RegistryHash)
+	case announcedHash != Hash{} && header.NextEpochHash != announcedHash:
+		return newFraudError(FraudHeader, "next epoch hash %s is not the parent's %s", header.NextEpochHash, announcedHash)
 	case header.ParentHash != parent.Hash():
 		return newFraudError(FraudHeader, "parent hash %s is not the header of the named certificate", header.ParentHash)
 	case b.Named.Header.Hash() != b.chain.GetNamedBlockHash(parent):
@@ -167,6 +211,9 @@ func (b *BlockContext) decodeBucket(data *BucketData) (*Payload, error) {
 	if err := DecodeAliased(data.Payload, &payload); err != nil {
 		return nil, newFraudError(FraudUnparsable, "%v", err)
 	}
+	if err := epoch.checkTransactionFormat(payload.Transfers, payload.Results, payload.PaidFees); err != nil {
+		return nil, newFraudError(FraudUnparsable, "%v", err)
+	}
 	if len(payload.Transfers) != int(descriptor.TransactionCount) {
 		return nil, newFraudError(FraudJoin, "payload has %d transactions, its descriptor %d", len(payload.Transfers), descriptor.TransactionCount)
 	}
@@ -180,21 +227,22 @@ func (b *BlockContext) decodeBucket(data *BucketData) (*Payload, error) {
 
 // executeBucket makes the remaining checks. ids and transferErrs are the outcome of the payload's stateless checks.
 func (b *BlockContext) executeBucket(data *BucketData, payload *Payload, ids []Hash, transferErrs []error) error {
+	descriptor := &data.Current.Descriptor
+	previous, listed := b.getStart(data)
 	for index, err := range transferErrs {
-		if err != nil {
+		// A payout fails the stateless checks. decodeBucket has compared those at the start of the block with the epoch's.
+		if err != nil && uint64(previous.EndIndex)+uint64(index) >= uint64(len(b.payouts)) {
 			return newFraudError(FraudTransfer, "transaction %d: %v", index, err)
 		}
 	}
-	descriptor := &data.Current.Descriptor
-	previous, listed := b.getStart(data)
-	stateRoot, err := executePayload(payload, b.Header.Number, previous.StateRoot, len(listed))
+	stateRoot, err := b.executePayload(payload, ids, previous.StateRoot, len(listed))
 	if err != nil {
 		return err
 	}
 	if stateRoot != descriptor.StateRoot {
 		return newFraudError(FraudStateRoot, "execution gives state root %s, the descriptor has %s", stateRoot, descriptor.StateRoot)
 	}
-	if resultRoot := NewResultTree(ids, payload.Results).Root(); resultRoot != descriptor.ResultRoot {
+	if resultRoot := NewResultTreeWithFees(ids, payload.Results, payload.PaidFees).Root(); resultRoot != descriptor.ResultRoot {
 		return newFraudError(FraudResultRoot, "transactions give result root %s, the descriptor has %s", resultRoot, descriptor.ResultRoot)
 	}
 	return nil
@@ -217,18 +265,20 @@ var partialPool = sync.Pool{New: func() any { return &trie.Partial{} }}
 
 // executePayload checks each claimed result and returns the state root after the payload.
 // The first listedCount transactions may be skipped.
-func executePayload(payload *Payload, number uint64, stateRoot Hash, listedCount int) (Hash, error) {
-	touched := GetTouchedKeys(payload.Transfers)
+func (b *BlockContext) executePayload(payload *Payload, ids []Hash, stateRoot Hash, listedCount int) (Hash, error) {
+	plan := b.Epoch.NewExecutionPlan(payload.Transfers, ids)
 	state := partialPool.Get().(*trie.Partial)
 	defer partialPool.Put(state)
-	if err := state.Open(stateRoot, touched.Keys, payload.Multiproof); err != nil {
+	if err := state.Open(stateRoot, plan.Keys, payload.Multiproof); err != nil {
 		return Hash{}, newFraudError(FraudMultiproof, "against state root %s: %v", stateRoot, err)
 	}
-	for index := range payload.Transfers {
-		sender, recipient := &state.Slots[touched.SenderIndexes[index]], &state.Slots[touched.RecipientIndexes[index]]
-		result := ApplyTransfer(&payload.Transfers[index], number, sender, recipient)
+	results, paidFees := plan.Execute(state.Slots, b.Header.Number)
+	for index, result := range results {
 		if result != payload.Results[index] {
 			return Hash{}, newFraudError(FraudResult, "transaction %d is %s, the payload claims %s", index, result, payload.Results[index])
+		}
+		if result == ResultFailed && paidFees != nil && paidFees[index] != payload.PaidFees[index] {
+			return Hash{}, newFraudError(FraudResult, "transaction %d pays a fee of %d, the payload claims %d", index, paidFees[index], payload.PaidFees[index])
 		}
 		if result == ResultSkipped && index >= listedCount {
 			return Hash{}, newFraudError(FraudResult, "transaction %d is skipped but not listed", index)

@@ -63,7 +63,7 @@ func (v *VoidCertificate) transcode(c *codec) {
 
 // VerifyVoidCertificate checks the pool quorum of void votes. e is the epoch of a child of the void's parent.
 func (e *Epoch) VerifyVoidCertificate(void *VoidCertificate) error {
-	if err := e.VerifyQuorumSignature(e.chain.BuildVoidMessage(void.Height, void.HeaderHash, void.ParentHash), &void.Quorum); err != nil {
+	if err := e.VerifyQuorumSignature(e.buildVoidMessage(void.Height, void.HeaderHash, void.ParentHash), &void.Quorum); err != nil {
 		return fmt.Errorf("void certificate of height %d: %w", void.Height, err)
 	}
 	return nil

@@ -91,6 +91,9 @@ func refineSchema(schema *huma.Schema, structType reflect.Type) {
 	schema.AdditionalProperties = nil
 	for field := range structType.Fields() {
 		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if name == "-" {
+			continue
+		}
 		property, fieldType := schema.Properties[name], field.Type
 		if property.Items != nil {
 			property, fieldType = property.Items, fieldType.Elem()
