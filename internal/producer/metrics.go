@@ -13,7 +13,7 @@ import (
 
 // metrics holds the metrics of finished instances. Each component registers its own.
 type metrics struct {
-	checkerCount                                       int
+	chain                                              *protocol.Chain
 	finalTransactions, rounds, voidedHeights, backups  prometheus.Counter
 	missedVotes, unresponsiveHosts, suspectedProducers prometheus.Gauge
 	finalityTime                                       prometheus.Histogram
@@ -21,7 +21,7 @@ type metrics struct {
 
 func newMetrics(node *environment.Environment) *metrics {
 	return &metrics{
-		checkerCount:       int(node.Chain.CheckerCount),
+		chain:              node.Chain,
 		finalTransactions:  node.NewCounter("final_transactions", "Transactions in committed blocks."),
 		rounds:             node.NewCounter("ordering_rounds", "Ordering rounds of finished heights. A height without a leader change has one."),
 		voidedHeights:      node.NewCounter("voided_heights", "Heights that a void certificate skipped."),
@@ -40,7 +40,7 @@ func newMetrics(node *environment.Environment) *metrics {
 func (m *metrics) observeFinal(certificate *protocol.Certificate, startTime, certificateTime time.Time) {
 	m.backups.Add(float64(len(certificate.Backups)))
 	m.finalTransactions.Add(float64(certificate.Header.TransactionCount))
-	missedCount := m.checkerCount
+	missedCount := int(m.chain.GetEpoch(certificate.Header.Number).CheckerCount)
 	for _, signers := range certificate.Signers {
 		missedCount -= bits.OnesCount8(signers)
 	}

@@ -77,7 +77,7 @@ func (o *Overlay) pinDefaultHosts(d *Directory) {
 	}
 	for class, hosts := range classes {
 		if len(hosts) > 0 {
-			pinned := o.rankPeers(0, hosts)[0]
+			pinned := o.rankPeers(d.GetGenesisEpoch().ListPeers()[0], hosts)[0]
 			o.pinnedHosts, o.seeds[pinned] = append(o.pinnedHosts, pinned), computeSeed(d.chain, []byte{byte(class)})
 		}
 	}

@@ -33,14 +33,15 @@ func GetFraudProofKey(proof *protocol.FraudProof) wire.RecordKey {
 // GetEvidenceKey returns the key of evidence: its height or slot, and the host of its first guilty checker.
 func GetEvidenceKey(chain *protocol.Chain, evidence *protocol.Evidence) wire.RecordKey {
 	key := wire.RecordKey{Kind: wire.KindDoubleSeal, Height: evidence.Headers[0].Header.Height}
+	epoch := chain.GetEpoch(evidence.Headers[0].Header.Number)
 	switch evidence.Kind {
 	case protocol.EvidenceDoubleVote:
 		key.Kind = wire.KindDoubleVote
 	case protocol.EvidenceDoubleList:
-		key.Kind, key.Height = wire.KindDoubleList, evidence.Lists[0].Slot
+		key.Kind, key.Height, epoch = wire.KindDoubleList, evidence.Lists[0].Slot, chain.GetListEpoch(evidence.Lists[0].Slot)
 	}
 	if guilty := evidence.GuiltyCheckers(); len(guilty) > 0 {
-		key.Signer = uint32(chain.FindHost(guilty[0]))
+		key.Signer = uint32(epoch.FindHost(guilty[0]))
 	}
 	return key
 }
