@@ -22,6 +22,7 @@ func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bo
 	if isNewHead {
 		h.environment.SetFinalNumber(header.Number)
 		h.health.ObserveHead(header)
+		h.relay.Homes.HandleHead(certificate)
 		h.observer.HandleCertificate(certificate)
 		h.voter.HandleFinal(header.Number)
 		h.closeDecidedBlocks()

@@ -121,7 +121,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		Chain: e.Chain, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
 		IsReachable: h.observer.IsReachable, MaxClockLag: e.Chain.MaxClockDrift(),
 	}, finalNumber)
-	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
+	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
 		OnFraud: func(proof *protocol.FraudProof) {
@@ -211,6 +211,7 @@ func (h *Host) Close() error { return h.signer.Close() }
 
 func (h *Host) tick() {
 	h.environment.Loop.After(tickInterval, h.tick)
+	h.relay.Homes.Tick()
 	h.recovery.Tick()
 	h.surveyor.Tick()
 	h.voter.Tick()
@@ -297,6 +298,7 @@ func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
 
 // HandleConnect implements wire.Handler.
 func (h *Host) HandleConnect(peer wire.Peer) {
+	h.relay.Homes.HandleConnect(peer)
 	h.gossip.HandleConnect(peer)
 	h.finality.SendEvidence(peer)
 	if peer.IsProducer(h.options.Chain) {
@@ -307,4 +309,4 @@ func (h *Host) HandleConnect(peer wire.Peer) {
 }
 
 // HandleDisconnect implements wire.Handler.
-func (h *Host) HandleDisconnect(wire.Peer) {}
+func (h *Host) HandleDisconnect(peer wire.Peer) { h.relay.Homes.HandleDisconnect(peer) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer/liveness"
+	"github.com/sitarapay/bucketchain/internal/producer/certification"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -16,8 +16,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// pollHostCount is the count of hosts that one poll asks.
 	pollHostCount = 3
-	// hostsPerAnnouncer is the count of hosts for which one more producer helps to announce a certificate.
-	hostsPerAnnouncer = 128
+	// sentHashCount exceeds the count of certificates that can be sent between two requests to send one.
+	sentHashCount = 8
 	// startQueryCount is the count of hosts that are asked for their latest certificate when they first connect.
 	startQueryCount = 4
 )
@@ -25,13 +25,20 @@ const (
 // announcer exchanges certificates with the hosts.
 type announcer struct {
 	*environment.Environment
-	liveness *liveness.Table
+	certifier *certification.Certifier
 	// announced is the last certificate that this producer announced as a leader.
 	announced *protocol.Certificate
 	// latestNumbers holds the number of each producer's latest announcement, so that none is passed on twice.
-	latestNumbers [protocol.MaxProducerCount]uint64
-	nextPoll      time.Duration
-	queryCount    int
+	latestNumbers map[wire.Peer]uint64
+	// sentHashes holds the latest certificates that were sent to the hosts, and sentNumber their highest number.
+	sentHashes []protocol.Hash
+	sentNumber uint64
+	nextPoll   time.Duration
+	queryCount int
+}
+
+func newAnnouncer(node *environment.Environment, certifier *certification.Certifier) *announcer {
+	return &announcer{Environment: node, certifier: certifier, latestNumbers: map[wire.Peer]uint64{}}
 }
 
 // announce spreads the certificate that this producer's next header will name, so that every node verifies it before
@@ -40,21 +47,23 @@ func (a *announcer) announce(certificate *protocol.Certificate) {
 	if a.announced != certificate && certificate.Header.Number > 0 {
 		a.announced = certificate
 		a.Network.Send(&wire.Announcement{Certificate: *certificate}, a.Producers...)
-		a.sendToHosts(a.Self, certificate)
+		a.sendToHosts(certificate)
 	}
 }
 
-// sendToHosts sends leader's certificate to this producer's share of the hosts. The running producers from leader on
-// divide them.
-func (a *announcer) sendToHosts(leader wire.Peer, certificate *protocol.Certificate) {
-	senders, producerCount := []wire.Peer{leader}, wire.Peer(len(a.Chain.Producers))
-	for next := (leader + 1) % producerCount; next != leader && len(senders)*hostsPerAnnouncer < len(a.Hosts); next = (next + 1) % producerCount {
-		if !a.liveness.IsSuspected(next) {
-			senders = append(senders, next)
-		}
+// sendToHosts sends a verified certificate, once, to the hosts whose home is this producer.
+func (a *announcer) sendToHosts(certificate *protocol.Certificate) {
+	if hash, number := certificate.Hash(), certificate.Header.Number; !slices.Contains(a.sentHashes, hash) {
+		a.sentHashes, a.sentNumber = append(a.sentHashes[max(0, len(a.sentHashes)+1-sentHashCount):], hash), max(a.sentNumber, number)
+		a.Network.Send(&wire.Final{Certificate: *certificate}, a.certifier.ListOwnHosts(number+1, 1)...)
 	}
-	if rank := slices.Index(senders, a.Self); rank >= 0 {
-		a.Network.Send(&wire.Final{Certificate: *certificate}, a.FilterHosts(func(host int) bool { return host%len(senders) == rank })...)
+}
+
+// sendParent sends the certificate, which may be nil, of a block whose child is sealed, unless the hosts have one.
+// No vote on the child can precede it, so waiting for the leader's would cost more than the hosts' second verification.
+func (a *announcer) sendParent(certificate *protocol.Certificate) {
+	if certificate != nil && certificate.Header.Number > a.sentNumber {
+		a.sendToHosts(certificate)
 	}
 }
 

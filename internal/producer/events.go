@@ -28,7 +28,7 @@ func (p *Producer) handleAnnouncement(leader wire.Peer, certificate *protocol.Ce
 	}
 	p.announcer.latestNumbers[leader] = number
 	p.node.Verify(leader, verification.ComputeKey(certificate), func() error { return p.Chain.VerifyCertificate(certificate) }, func() {
-		p.announcer.sendToHosts(leader, certificate)
+		p.announcer.sendToHosts(certificate)
 		p.tracker.AcceptCertificate(certificate, nil)
 	})
 }
@@ -64,6 +64,9 @@ func (p *Producer) handleCertificate(certificate *protocol.Certificate, isNewHea
 		p.certifier.Stop(session.Instance)
 		if isNewHead && p.predictAnnouncer(certificate) == p.node.Self {
 			defer p.announcer.announce(certificate)
+		}
+		if last := p.sessions[len(p.sessions)-1]; last.ParentHash == certificate.Header.Hash() && last.IsSealed() {
+			p.announcer.sendParent(certificate)
 		}
 	}
 	p.advancePipeline()
@@ -113,6 +116,7 @@ func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
 	if !session.IsSealed() {
 		session.SetSealed(sealed)
 	}
+	p.announcer.sendParent(p.backlog.Get(session.Parent.Number))
 	p.certifier.AddSeal(sealed, session.Instance)
 	p.certifier.AttachNamed(sealed.Header.Hash(), p.backlog.Get(session.GetNamedNumber()))
 	if block := session.Blocks.GetValid(sealed.Header.Hash()); block != nil {

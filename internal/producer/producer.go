@@ -81,7 +81,7 @@ type Producer struct {
 	startCertificate *protocol.Certificate
 	// early holds the producers' messages of later heights.
 	early     *instance.EarlyMessages
-	announcer announcer
+	announcer *announcer
 	// nextHeartbeat and nextProbe are uptimes, like each producer's element of nextRepairs.
 	nextHeartbeat, nextProbe time.Duration
 	nextRepairs              []time.Duration
@@ -150,7 +150,7 @@ func (p *Producer) createFollower() (err error) {
 	} else if previous != nil {
 		p.backlog.Add(previous)
 	}
-	p.announcer, p.clock = announcer{Environment: node, liveness: p.liveness}, chaintime.New(node, p.liveness, &head.Header)
+	p.clock = chaintime.New(node, p.liveness, &head.Header)
 	p.maintainer, p.server = ledger.NewMaintainer(node, p.Ledger), blocksync.NewServer(node, p.Ledger)
 	p.syncer = blocksync.NewSyncer(blocksync.Options{
 		Environment: node, Ledger: p.Ledger, Backlog: p.backlog,
@@ -195,6 +195,7 @@ func (p *Producer) createProposer() (err error) {
 		DisableBackupPrediction: settings.DisableBackupPrediction, Relay: settings.Relay, GetListSet: p.lists.GetListSet,
 		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
 	})
+	p.announcer = newAnnouncer(node, p.certifier)
 	void, err := p.Ledger.Store.GetVoid()
 	if err != nil {
 		return err

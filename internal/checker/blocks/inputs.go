@@ -21,7 +21,7 @@ const (
 // HandleAnnouncement keeps a producer's unverified certificate, in case a header names it.
 func (t *Table) HandleAnnouncement(sender wire.Peer, certificate *protocol.Certificate) {
 	if sender.IsProducer(t.Chain) && certificate.Header.Number+t.Chain.GetDepth() > t.Finality.GetHead().Header.Number {
-		t.announced[sender] = certificate
+		t.announced[sender][certificate.Header.Number%protocol.MaxPipelineDepth] = certificate
 		t.Advance()
 	}
 }
@@ -41,7 +41,8 @@ func (t *Table) resolveInputs(block *Block) {
 			block.Justification = &signer.Block{Sealed: block.Sealed, Parent: parent, Void: void, ResolvedLists: verified.ListSet}
 		}
 	}
-	for _, announced := range t.announced {
+	for _, certificates := range t.announced {
+		announced := certificates[(header.Number-t.Chain.GetDepth())%protocol.MaxPipelineDepth]
 		if block.named == nil && announced != nil && announced.Header.Number+t.Chain.GetDepth() == header.Number && announced.Hash() == header.ParentCertificateHash {
 			block.named = announced
 		}

@@ -60,15 +60,15 @@ type Table struct {
 	Options
 	// blocks is in order of arrival.
 	blocks []*Block
-	// announced holds each producer's latest unverified certificate, which the next header may name.
-	announced []*protocol.Certificate
+	// announced holds each producer's latest unverified certificate for each of the next headers, which may name it.
+	announced [][protocol.MaxPipelineDepth]*protocol.Certificate
 	// finalityDelay is the time from the seal of the latest final block to its certificate.
 	finalityDelay time.Duration
 }
 
 // NewTable returns an empty table.
 func NewTable(options Options) *Table {
-	return &Table{Options: options, announced: make([]*protocol.Certificate, len(options.Producers))}
+	return &Table{Options: options, announced: make([][protocol.MaxPipelineDepth]*protocol.Certificate, len(options.Producers))}
 }
 
 func (t *Table) findBlock(hash protocol.Hash) *Block {

@@ -23,6 +23,7 @@ type regime struct {
 	hostCount, transferCount, intervalMS int
 	// The zero values stand for 3 ms, 1 Gbit/s without loss, and the count that bucketTransfersFlag gives.
 	roundTripMS, homeMbit, bucketCount int
+	isRegional                         bool
 }
 
 var regimes = []regime{
@@ -39,6 +40,9 @@ var regimes = []regime{
 	{name: "990-hosts-20Mbit", hostCount: 990, transferCount: 5000, intervalMS: 1000, roundTripMS: 50, homeMbit: 20},
 	{name: "990-hosts-rtt80", hostCount: 990, transferCount: 1000, intervalMS: 200, roundTripMS: 80},
 	{name: "990-hosts-large", hostCount: 990, transferCount: 50_000, intervalMS: 1000, bucketCount: 10},
+	{name: "992-regional-20000", hostCount: 992, transferCount: 2000, intervalMS: 100, isRegional: true},
+	{name: "992-regional-50000", hostCount: 992, transferCount: 5000, intervalMS: 100, isRegional: true},
+	{name: "992-regional-200000", hostCount: 992, transferCount: 40_000, intervalMS: 200, isRegional: true},
 }
 
 var faultKinds = []struct {
@@ -80,6 +84,10 @@ func BenchmarkRegimes(b *testing.B) {
 				b.ReportMetric(durations[blockCount/2], "median-ms")
 				b.ReportMetric(durations[blockCount-1], "worst-ms")
 				b.ReportMetric(c.getProducerRatio(), "producer-ratio")
+				for name, machines := range map[string][]*machine{"producer": c.machines[:c.producerCount], "host": hosts} {
+					busiest := slices.MaxFunc(machines, func(first, second *machine) int { return first.sentSize - second.sentSize })
+					b.ReportMetric(float64(busiest.sentSize)*8/1000/float64(blockCount*r.intervalMS), "max-"+name+"-Mbit/s")
+				}
 				b.ReportMetric(c.getHostRatio(), "host-ratio")
 				b.ReportMetric(sumMachines(hosts, func(m *machine) int { return m.receivedCount })/divisor, "messages/host")
 				b.ReportMetric(sumMachines(hosts, func(m *machine) int { return int(m.networkCPUTime) })/divisor/1e6, "cpu-ms/host")
@@ -94,6 +102,9 @@ func (r regime) createCluster(t testing.TB) (c *testCluster, transferCount int) 
 	options := newClusterOptions()
 	options.hostCount, options.checkersPerHost, options.bucketCount, options.settings.UploadMbit = r.hostCount, 20, 100, *uploadMbitFlag
 	options.interval, options.roundTrip = time.Duration(r.intervalMS)*time.Millisecond, time.Duration(cmp.Or(r.roundTripMS, 3))*time.Millisecond
+	if r.isRegional {
+		options.siteRoundTripsMS = regionalRoundTripsMS
+	}
 	if r.homeMbit > 0 {
 		options.hostMbit, options.packetLossRate = r.homeMbit, 0.01
 	}
@@ -193,7 +204,11 @@ func (c *testCluster) startHost(host int, targets []wire.Committee, transferCoun
 		}
 		addJob(certificateCost)
 	}
-	c.scheduler.After(c.roundTrip/2, func() { m.enqueue(&m.downlink, 0, func() { m.compute(sealCost, handleSeal) }) })
+	headerDelay := time.Hour
+	for producer := range wire.Peer(c.producerCount) {
+		headerDelay = min(headerDelay, c.getRoundTrip(producer, m.self)/2)
+	}
+	c.scheduler.After(headerDelay, func() { m.enqueue(&m.downlink, 0, func() { m.compute(sealCost, handleSeal) }) })
 }
 
 type discardingNetwork struct{}

@@ -19,8 +19,10 @@ type clusterOptions struct {
 	producerCount, hostCount, checkersPerHost, bucketCount int
 	settings                                               Settings
 	roundTrip, interval                                    time.Duration
-	hostMbit                                               int
-	packetLossRate                                         float64
+	// siteRoundTripsMS, if set, replaces roundTrip. Producers and hosts are divided among the sites in ranges, but the last has no producer.
+	siteRoundTripsMS [][]int
+	hostMbit         int
+	packetLossRate   float64
 	// isProcessorFree leaves only the network's delays.
 	isProcessorFree bool
 	// getPayloadSize returns 0 for an empty bucket.
@@ -37,6 +39,9 @@ func newClusterOptions() clusterOptions {
 
 // layoutSettings gives each kind of layout with newClusterOptions.
 var layoutSettings = map[string]Settings{"shards": {UploadMbit: 1}, "relayed": {UploadMbit: 12}, "direct": {UploadMbit: 150}}
+
+// regionalRoundTripsMS holds the round trips between five cities of one region.
+var regionalRoundTripsMS = [][]int{{3, 24, 13, 23, 43}, {24, 3, 25, 36, 63}, {13, 25, 3, 12, 72}, {23, 36, 12, 3, 67}, {43, 63, 72, 67, 3}}
 
 type testCluster struct {
 	clusterOptions
@@ -67,6 +72,12 @@ func newCluster(t testing.TB, options clusterOptions) *testCluster {
 	spec.Producers = slices.Grow(spec.Producers, options.producerCount)[:options.producerCount]
 	spec.CheckerCount, spec.BucketCount = uint32(options.hostCount*options.checkersPerHost), uint32(options.bucketCount)
 	hosts := slices.Repeat([]protocol.Host{{CheckerCount: uint32(options.checkersPerHost)}}, options.hostCount)
+	for index := range hosts {
+		hosts[index].NodeKey = protocol.PublicKey{0, byte(index), byte(index >> 8)}
+	}
+	for index := range spec.Producers {
+		spec.Producers[index].NodeKey = protocol.PublicKey{1, byte(index)}
+	}
 	peerCount, scheduler := options.producerCount+options.hostCount, looptest.NewScheduler(options.seed)
 	c := &testCluster{
 		clusterOptions: options, t: t, chain: protocol.NewChain(spec, hosts, nil), scheduler: scheduler,
@@ -86,8 +97,33 @@ func newCluster(t testing.TB, options clusterOptions) *testCluster {
 		c.machines = append(c.machines, m)
 		m.Attach(loop, m)
 	}
+	if options.siteRoundTripsMS != nil {
+		c.tickSelectors()
+	}
 	scheduler.RunFor(time.Second)
 	return c
+}
+
+func (c *testCluster) tickSelectors() {
+	c.scheduler.After(100*time.Millisecond, c.tickSelectors)
+	for _, receiver := range c.receivers {
+		receiver.Homes.Tick()
+	}
+}
+
+func (c *testCluster) getSite(peer wire.Peer) int {
+	if int(peer) < c.producerCount {
+		return int(peer) * (len(c.siteRoundTripsMS) - 1) / c.producerCount
+	}
+	// The last site has half as many hosts as each other.
+	return (int(peer) - c.producerCount) * (2*len(c.siteRoundTripsMS) - 1) / c.hostCount / 2
+}
+
+func (c *testCluster) getRoundTrip(first, second wire.Peer) time.Duration {
+	if c.siteRoundTripsMS == nil {
+		return c.roundTrip
+	}
+	return time.Duration(c.siteRoundTripsMS[c.getSite(first)][c.getSite(second)]) * time.Millisecond
 }
 
 // createBlock makes the next block, with random payloads. Nodes keep its parent, as they do in the product.
@@ -291,6 +327,11 @@ func sumMachines(machines []*machine, getValue func(*machine) int) (sum float64)
 // getProducerRatio returns the bytes of shards that the producers sent per payload byte.
 func (c *testCluster) getProducerRatio() float64 {
 	return sumMachines(c.machines[:c.producerCount], func(m *machine) int { return m.sentShardSize }) / float64(c.payloadSize)
+}
+
+// getBudgetRatio returns the producers' budget for one block of a second per payload byte.
+func (c *testCluster) getBudgetRatio() float64 {
+	return float64(c.producerCount) * c.settings.getUploadRate() * maxBudgetTime.Seconds() / float64(c.payloadSize)
 }
 
 // getHostRatio returns the bytes that the hosts received per byte that they needed.

@@ -6,36 +6,65 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/homes"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// bucketsPerJob is the count of buckets that one goroutine cuts into shards.
-const bucketsPerJob = 8
+const (
+	// bucketsPerJob is the count of buckets that one goroutine cuts into shards.
+	bucketsPerJob = 8
+	// ordersPerProducer is the count of pool.sourceOrders that start with each producer.
+	ordersPerProducer = 32
+)
 
 // Distributor is a producer's side of the relay.
 type Distributor struct {
 	Options
-	topology
+	homes        *homes.Table
 	settings     Settings
 	isResponsive func(wire.Peer) bool
-	// checkerHosts holds each checker's host. A look-up is several times faster than Chain.FindHost.
-	checkerHosts []uint32
-	isLeaf       []bool           // Indexed by host.
-	blocks       []*outgoingBlock // In the order of their addition.
+	// pool is that of the last prepared block, or nil.
+	pool   *pool
+	blocks []*outgoingBlock // In the order of their addition.
 
-	// pullBudgets is indexed by host.
+	// pullBudgets is indexed by peer.
 	pullBudgets      []*rate.Limiter
 	resentShardCount uint64
 }
 
+// pool holds the constant tables of one epoch.
+type pool struct {
+	*membership.Epoch
+	topology
+	// checkerHosts holds each checker's host. A look-up is several times faster than Epoch.FindHost.
+	checkerHosts []uint32
+	isLeaf       []bool // Indexed by host.
+	// sourceOrders holds the orders in which producers become the sources of consecutive shards. So a bucket that has few
+	// sources loses only some shards with one of them, which its other relays then supply.
+	sourceOrders []homes.Ranking
+}
+
+func newPool(epoch *membership.Epoch, overlay *membership.Overlay) *pool {
+	p := &pool{Epoch: epoch, topology: newTopology(epoch.Epoch)}
+	for index, host := range epoch.Hosts {
+		p.checkerHosts = append(p.checkerHosts, slices.Repeat([]uint32{uint32(index)}, int(host.CheckerCount))...)
+		p.isLeaf = append(p.isLeaf, overlay.IsLeaf(epoch.HostPeers[index]))
+	}
+	for seed := range ordersPerProducer * len(epoch.Producers) {
+		p.sourceOrders = append(p.sourceOrders, homes.NewDefaultRanking(seed, len(epoch.Producers)))
+	}
+	return p
+}
+
 type outgoingBlock struct {
+	*pool
 	hash   protocol.Hash
 	height uint64
-	// manifest and sources are nil while the block is being prepared, and constant afterwards.
-	manifest *wire.Manifest
-	sources  []source
+	// preparedBlock is zero while the block is being prepared, and constant afterwards.
+	preparedBlock
 	// committees is nil until the block is sealed.
 	committees      *protocol.Committees
 	isFirstDrawSent bool
@@ -44,6 +73,14 @@ type outgoingBlock struct {
 	sentBackupCount int
 	// noticeCounts holds the count of backups that each other producer has added.
 	noticeCounts []int
+}
+
+// preparedBlock is a block that is cut into shards.
+type preparedBlock struct {
+	manifest *wire.Manifest
+	sources  []source
+	// size is the total of the relayed payloads, and copyCount the copies of them that all producers can afford.
+	size, copyCount int
 }
 
 // source is one bucket. It has no shards if the manifest implies its payload.
@@ -59,11 +96,10 @@ type source struct {
 // whether a connected peer is believed to be working: such a host may be a relay, and such a producer is expected to
 // send its own part. If it is nil, every connected peer is.
 func NewDistributor(options Options, settings Settings, isResponsive func(wire.Peer) bool) *Distributor {
-	d := &Distributor{Options: options, topology: newTopology(options.Chain), settings: settings, isResponsive: isResponsive}
-	for index, host := range d.Chain.Hosts {
-		d.checkerHosts = append(d.checkerHosts, slices.Repeat([]uint32{uint32(index)}, int(host.CheckerCount))...)
-		d.isLeaf = append(d.isLeaf, d.Overlay.IsLeaf(wire.GetHostPeer(d.Chain, index)))
-		d.pullBudgets = append(d.pullBudgets, newPullBudget(d.hostCount))
+	options.Directory = options.Directory.Bind(options.Chain)
+	d := &Distributor{Options: options, homes: homes.NewTable(options.Directory, options.Network), settings: settings, isResponsive: isResponsive}
+	for range d.Directory.CountMembers() {
+		d.pullBudgets = append(d.pullBudgets, newPullBudget(len(d.Directory.ListHosts())))
 	}
 	return d
 }
@@ -80,43 +116,47 @@ func (d *Distributor) Prepare(header, parent *protocol.Header, buckets []protoco
 		index := max(0, slices.IndexFunc(d.blocks, func(block *outgoingBlock) bool { return block.committees == nil }))
 		d.blocks = slices.Delete(d.blocks, index, index+1)
 	}
-	block := &outgoingBlock{hash: hash, height: header.Height, noticeCounts: make([]int, len(d.Chain.Producers))}
+	if epoch := d.Directory.GetEpoch(header.Number); d.pool == nil || d.pool.Epoch != epoch {
+		d.pool = newPool(epoch, d.Overlay)
+	}
+	block := &outgoingBlock{pool: d.pool, hash: hash, height: header.Height, noticeCounts: make([]int, len(d.pool.Producers))}
 	d.blocks = append(d.blocks, block)
 	budgetTime := min(max(time.Duration(header.TimestampMS-parent.TimestampMS)*time.Millisecond, minBudgetTime), maxBudgetTime)
-	budget := len(d.Chain.Producers) * int(d.settings.getUploadRate()*budgetTime.Seconds())
+	budget := len(block.Producers) * int(d.settings.getUploadRate()*budgetTime.Seconds())
 	d.Loop.Go(func() func() {
-		manifest, sources := d.createSources(buckets, budget)
+		prepared := block.cutBlock(buckets, budget)
 		return func() {
-			block.manifest, block.sources = manifest, sources
+			block.preparedBlock = prepared
 			d.sendUnsent(block)
 		}
 	})
 }
 
-// createSources reads only constant fields of d.
-func (d *Distributor) createSources(buckets []protocol.BucketData, budget int) (*wire.Manifest, []source) {
+// cutBlock cuts buckets into shards, for a budget of bytes that all producers should send.
+func (p *pool) cutBlock(buckets []protocol.BucketData, budget int) preparedBlock {
 	sources, blockSize := make([]source, len(buckets)), 0
 	var relayed []*source
 	for index := range buckets {
 		sources[index].data = &buckets[index]
-		if _, isImplied := findImpliedPayload(d.Chain, &buckets[index].Current.Descriptor); !isImplied {
+		if _, isImplied := findImpliedPayload(p.Epoch.Epoch, &buckets[index].Current.Descriptor); !isImplied {
 			relayed, blockSize = append(relayed, &sources[index]), blockSize+len(buckets[index].Payload)
 		}
 	}
 	parallel.RunEach(len(relayed), bucketsPerJob, func(index int) {
 		bucket := relayed[index]
-		chosen := d.chooseLayout(len(bucket.data.Payload), blockSize, budget)
+		chosen := p.chooseLayout(len(bucket.data.Payload), blockSize, budget)
 		if bucket.copyCount, bucket.shards = chosen.copyCount, cutShards(bucket.data, chosen.shardCount); chosen.shardCount > 1 {
 			bucket.root, _ = computeRoot(&bucket.shards[0])
 		}
 	})
-	manifest := NewManifest(buckets)
+	manifest, copyCount := NewManifest(buckets), countCopies(blockSize, budget)
+	manifest.HasRemoteSources = copyCount < len(p.Producers)
 	if slices.ContainsFunc(relayed, func(bucket *source) bool { return len(bucket.shards) > 1 }) {
 		for _, bucket := range manifest.Listed.Indexes() {
 			manifest.Roots = append(manifest.Roots, sources[bucket].root)
 		}
 	}
-	return manifest, sources
+	return preparedBlock{manifest, sources, blockSize, copyCount}
 }
 
 // Distribute sends this producer's part of a prepared, sealed block to the committees of draw 0 and to backups, and
@@ -129,7 +169,7 @@ func (d *Distributor) Distribute(headerHash protocol.Hash, committees *protocol.
 	}
 	block.committees = committees
 	if added := block.addBackups(backups); len(added) > 0 {
-		d.Network.Send(&wire.BackupNotice{HeaderHash: headerHash, Committees: added}, wire.ListProducers(d.Chain)...)
+		d.Network.Send(&wire.BackupNotice{HeaderHash: headerHash, Committees: added}, block.ProducerPeers...)
 	}
 	d.sendUnsent(block)
 }
@@ -145,10 +185,10 @@ func (b *outgoingBlock) addBackups(committees []wire.Committee) (added []wire.Co
 }
 
 // handleNotice serves up to one draw's count of committees for each other producer.
-func (d *Distributor) handleNotice(block *outgoingBlock, producer wire.Peer, committees []wire.Committee) {
-	committees = committees[:min(len(committees), int(d.Chain.BucketCount)-block.noticeCounts[producer])]
+func (d *Distributor) handleNotice(block *outgoingBlock, producer int, committees []wire.Committee) {
+	committees = committees[:min(len(committees), int(block.BucketCount)-block.noticeCounts[producer])]
 	if !slices.ContainsFunc(committees, func(committee wire.Committee) bool {
-		return committee.Draw == 0 || committee.Draw >= d.Chain.MaxDraws || committee.Bucket >= d.Chain.BucketCount
+		return committee.Draw == 0 || committee.Draw >= block.MaxDraws || committee.Bucket >= block.BucketCount
 	}) {
 		block.noticeCounts[producer] += len(block.addBackups(committees))
 		d.sendUnsent(block)
@@ -157,16 +197,16 @@ func (d *Distributor) handleNotice(block *outgoingBlock, producer wire.Peer, com
 
 func (d *Distributor) sendUnsent(block *outgoingBlock) {
 	isFirst, backups := !block.isFirstDrawSent, block.backups[block.sentBackupCount:]
-	if block.sources == nil || block.committees == nil || !isFirst && len(backups) == 0 {
+	if !block.IsProducer(d.Self) || block.sources == nil || block.committees == nil || !isFirst && len(backups) == 0 {
 		return
 	}
 	block.isFirstDrawSent, block.sentBackupCount = true, len(block.backups)
 	current := d.newPush(block)
 	d.Loop.Go(func() func() {
-		if isFirst {
+		if current.findOwnHosts(); isFirst {
 			current.planFirstDraw()
 		}
-		current.planBackups(backups)
+		current.planCommittees(backups)
 		current.sendDeliveries(&d.Options)
 		return nil
 	})
@@ -181,17 +221,38 @@ func (d *Distributor) Release(height uint64) {
 func (d *Distributor) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.ShardPull:
-		if block := d.findBlock(message.HeaderHash); block != nil && block.sources != nil && !sender.IsProducer(d.Chain) {
+		if block := d.findBlock(message.HeaderHash); block != nil && block.sources != nil && block.IsHost(sender) {
 			d.handlePull(block, sender, message)
 		}
+	case *wire.HomeProbe:
+		d.homes.HandleProbe(sender, message)
 	case *wire.BackupNotice:
-		if block := d.findBlock(message.HeaderHash); block != nil && sender.IsProducer(d.Chain) {
-			d.handleNotice(block, sender, message.Committees)
+		if block := d.findBlock(message.HeaderHash); block != nil && block.IsProducer(sender) {
+			d.handleNotice(block, block.GetProducerIndex(sender), message.Committees)
 		}
 	default:
 		return false
 	}
 	return true
+}
+
+// ListOwnHosts returns the hosts of a block number that rank this producer among their first count working ones.
+func (d *Distributor) ListOwnHosts(number uint64, count int) []wire.Peer {
+	epoch := d.Directory.GetEpoch(number)
+	return d.homes.ListHosts(epoch, d.Self, count, d.findWorkingProducers(epoch))
+}
+
+func (d *Distributor) isWorking(peer wire.Peer) bool {
+	return peer == d.Self || d.Network.IsConnected(peer) && (d.isResponsive == nil || d.isResponsive(peer))
+}
+
+func (d *Distributor) findWorkingProducers(epoch *membership.Epoch) (working homes.ProducerSet) {
+	for index, peer := range epoch.ProducerPeers {
+		if d.isWorking(peer) {
+			working |= 1 << index
+		}
+	}
+	return working
 }
 
 // GetResentShardCount returns the count of shards that hosts have pulled, once for each host.

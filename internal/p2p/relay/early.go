@@ -20,9 +20,9 @@ const (
 
 // chargeMemory charges size to sender, and reports whether that is within the sender's share.
 func (r *Receiver) chargeMemory(sender wire.Peer, size int) bool {
-	limit := max(minHeldSize, maxHeldSize/len(r.Chain.Hosts))
-	if sender.IsProducer(r.Chain) {
-		limit = maxHeldSize / len(r.Chain.Producers)
+	limit := max(minHeldSize, maxHeldSize/len(r.Directory.ListHosts()))
+	if r.Directory.IsProducer(sender) {
+		limit = maxHeldSize / len(r.Directory.ListProducers())
 	}
 	if r.heldSizes[sender]+size > limit {
 		r.statistics.RejectedShards++

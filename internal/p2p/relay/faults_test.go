@@ -83,8 +83,8 @@ func TestProducerThatIsFirstWithFalseRootsDelaysOnlyItsOwnHosts(t *testing.T) {
 	cluster := newCluster(t, newClusterOptions())
 	cluster.createBlock()
 	forged := &wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: NewManifest(cluster.buckets), IsRepair: true}
-	for host, receiver := range cluster.receivers {
-		if findAssignedProducer(cluster.chain, host) != 0 {
+	for _, receiver := range cluster.receivers {
+		if receiver.Homes.GetHome() != 0 {
 			receiver.HandleMessage(0, forged)
 		}
 	}
@@ -107,7 +107,7 @@ func TestLossyNetworkDelivers(t *testing.T) {
 	})
 }
 
-// startSingleFetch returns a cluster in which one host has the manifest from producer 1, which is assigned to it, and has called Fetch for bucket 0, and 8 shards of that.
+// startSingleFetch returns a cluster in which one host has the manifest from producer 1, which is its home, and has called Fetch for bucket 0, and 8 shards of that.
 func startSingleFetch(t testing.TB, payloadSize int) (*testCluster, *Receiver, []wire.Shard) {
 	options := newClusterOptions()
 	options.producerCount, options.hostCount, options.checkersPerHost = 2, 40, 15
@@ -116,8 +116,9 @@ func startSingleFetch(t testing.TB, payloadSize int) (*testCluster, *Receiver, [
 	cluster.createBlock()
 	receiver, manifest, shards := cluster.receivers[0], NewManifest(cluster.buckets), cutShards(&cluster.buckets[0], 8)
 	root, _ := computeRoot(&shards[0])
-	manifest.Roots, receiver.assignedProducer = []protocol.Hash{root}, 1
+	manifest.Roots = []protocol.Hash{root}
 	cluster.newFetch(0, wire.Committee{}, func() {})()
+	receiver.blocks[0].home = 1
 	receiver.HandleMessage(1, &wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: manifest})
 	return cluster, receiver, shards
 }

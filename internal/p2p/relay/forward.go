@@ -9,20 +9,21 @@ const maxServedCount = 4
 
 // forwardShard sends shard to its recipients, and removes them from it. It reports whether sender may ask for that.
 func (r *Receiver) forwardShard(block *incomingBlock, current *fetch, sender wire.Peer, shard *wire.Shard) bool {
-	if !sender.IsProducer(r.Chain) {
+	producer := block.epoch.GetProducerIndex(sender)
+	if producer < 0 {
 		return false
 	}
 	var recipients []wire.Peer
-	for host := range r.hostCount {
+	for host, peer := range block.epoch.HostPeers {
 		if shard.Recipients.Has(uint32(host)) {
-			recipients = append(recipients, wire.GetHostPeer(r.Chain, host))
+			recipients = append(recipients, peer)
 		}
 	}
 	size := (len(shard.Data) + shardOverhead) * max(len(recipients), 1)
-	if size > block.forwardQuotas[sender] {
+	if size > block.forwardQuotas[producer] {
 		return false
 	}
-	block.forwardQuotas[sender], shard.Recipients = block.forwardQuotas[sender]-size, nil
+	block.forwardQuotas[producer], shard.Recipients = block.forwardQuotas[producer]-size, nil
 	sendShards(r.Network, wire.Shards{HeaderHash: block.hash}, []wire.Shard{*shard}, recipients...)
 	if shard.Count > 1 {
 		if current.allowances == nil {

@@ -32,7 +32,7 @@ func (r *Receiver) HandleMessage(sender wire.Peer, message wire.Message) bool {
 			}
 		}
 	default:
-		return false
+		return r.Homes.HandleMessage(sender, message)
 	}
 	return true
 }
@@ -43,10 +43,11 @@ func (r *Receiver) handleShards(message *arrival) {
 		r.addEarly(*message)
 		return
 	} else if block.isReleased {
+		block.hasHomeManifest = block.hasHomeManifest || sender == block.home && message.Manifest != nil
 		return
 	}
-	// Any producer can be first with false roots, so the assigned producer's manifest replaces another's.
-	isManifestNeeded := block.descriptorList == nil && sender.IsProducer(r.Chain) || sender == r.assignedProducer && sender != block.manifestSender
+	// Any producer can be first with false roots, so the home's manifest replaces another's.
+	isManifestNeeded := block.descriptorList == nil && block.epoch.IsProducer(sender) || sender == block.home && sender != block.manifestSender
 	if isManifestNeeded && message.Manifest != nil && r.acceptManifest(block, message) {
 		defer r.updateBlock(block)
 	}
@@ -64,7 +65,7 @@ func (r *Receiver) handleShards(message *arrival) {
 // handleShard returns false if the shard may fit the roots of a manifest that is still to come.
 func (r *Receiver) handleShard(block *incomingBlock, current *fetch, message *arrival, shard wire.Shard) bool {
 	if !block.isShardValid(&shard) {
-		if block.manifestSender != r.assignedProducer {
+		if block.manifestSender != block.home {
 			return false
 		}
 		r.statistics.RejectedShards++
@@ -73,25 +74,30 @@ func (r *Receiver) handleShard(block *incomingBlock, current *fetch, message *ar
 	if shard.Recipients != nil && !r.forwardShard(block, current, message.sender, &shard) {
 		r.statistics.RejectedShards++
 	} else if current.result == nil && r.collectShard(block, current, message.sender, &shard) {
-		r.recordProgress(&block.progress, current, message, min(len(shard.Data), current.missingSize))
+		gain := min(len(shard.Data), current.missingSize)
+		r.recordProgress(&block.progress, current, message, gain)
+		r.recordDelivery(block, message, gain)
 	}
 	return true
 }
 
 // acceptManifest reports whether the header commits to the message's manifest, and applies it if so.
 func (r *Receiver) acceptManifest(block *incomingBlock, message *arrival) bool {
-	list := openManifest(r.Chain, &block.header, message.Manifest)
+	list := openManifest(block.epoch.Epoch, &block.header, message.Manifest)
 	if list == nil {
 		return false
 	}
-	block.descriptorList = list
+	block.descriptorList, block.hasHomeManifest = list, message.sender == block.home
+	if block.progress.remoteDelay = 0; message.Manifest.HasRemoteSources {
+		block.progress.remoteDelay = r.Homes.GetQuorumRoundTrip()
+	}
 	blockSize, largestSize := 0, 0
 	for bucket := range block.descriptors {
-		size := getRelayedSize(r.Chain, &block.descriptors[bucket])
+		size := getRelayedSize(block.epoch.Epoch, &block.descriptors[bucket])
 		blockSize, largestSize = blockSize+size, max(largestSize, size)
 	}
-	block.forwardQuotas = slices.Repeat([]int{forwardQuotaFactor * max(r.getShareSize(blockSize), largestSize)}, len(r.Chain.Producers))
-	block.progress.size = r.getMeanSize(blockSize)
+	block.forwardQuotas = slices.Repeat([]int{forwardQuotaFactor * max(block.getShareSize(blockSize), largestSize)}, len(block.epoch.Producers))
+	block.progress.size = block.getMeanSize(blockSize)
 	block.manifestSender, block.progress.latency = message.sender, block.manifestPulls.getLatency(message)
 	for _, current := range block.fetches {
 		if current.isOverdue = message.IsRepair && block.manifestPulls.pullCount > 0; current.root != list.roots[current.bucket] {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -20,21 +19,23 @@ const (
 	maxWholeGroupSize = 8
 	// minShareSize is the upload below which spreading it over more relays costs more in messages than it saves.
 	minShareSize = 256 << 10
+	// maxBudgetFactor bounds the multiple of its budget that a producer sends if it is the home of many hosts.
+	maxBudgetFactor = 3
 )
 
-// topology holds the means that follow from a chain's hosts.
+// topology holds the means that follow from an epoch's hosts.
 type topology struct {
 	hostCount int
 	// committeeSize is the mean count of distinct hosts in a committee.
 	committeeSize int
 }
 
-func newTopology(chain *protocol.Chain) topology {
+func newTopology(epoch *protocol.Epoch) topology {
 	size := 0.0
-	for _, host := range chain.Hosts {
-		size += 1 - math.Pow(1-1/float64(chain.BucketCount), float64(host.CheckerCount))
+	for _, host := range epoch.Hosts {
+		size += 1 - math.Pow(1-1/float64(epoch.BucketCount), float64(host.CheckerCount))
 	}
-	return topology{hostCount: len(chain.Hosts), committeeSize: max(1, int(math.Round(size)))}
+	return topology{hostCount: len(epoch.Hosts), committeeSize: max(1, int(math.Round(size)))}
 }
 
 // getMeanSize returns the bytes that a host receives, on average, of payloads with blockSize bytes in total.
@@ -48,11 +49,14 @@ func (t topology) getShareSize(blockSize int) int {
 // layout is how one bucket travels. Producers send copyCount copies of each of its shardCount shards.
 type layout struct{ copyCount, shardCount int }
 
-// chooseLayout returns the count of copies that comes closest to budget, the bytes that all producers should send of the block,
+// countCopies returns the count of copies of a block that comes closest to budget, the bytes that all producers should send.
+func countCopies(blockSize, budget int) int { return max((budget+blockSize/2)/max(blockSize, 1), 1) }
+
+// chooseLayout returns the count of copies that budget allows,
 // and then the fewest shards with which no relay exceeds its share. A group has a relay for each shard.
 func (t topology) chooseLayout(size, blockSize, budget int) layout {
 	shardCount := max(divideRoundingUp(size, targetShardSize), 1)
-	copyCount := max(min((budget+blockSize/2)/max(blockSize, 1), t.committeeSize/shardCount), 1)
+	copyCount := max(min(countCopies(blockSize, budget), t.committeeSize/shardCount), 1)
 	uploadSize := size * (t.committeeSize - copyCount) / copyCount
 	shardCount = max(shardCount, divideRoundingUp(uploadSize, t.getShareSize(blockSize)))
 	if t.committeeSize/copyCount > maxWholeGroupSize {
@@ -61,20 +65,13 @@ func (t topology) chooseLayout(size, blockSize, budget int) layout {
 	return layout{copyCount, min(shardCount, t.committeeSize/copyCount, math.MaxUint8)}
 }
 
-// splitGroups cuts hosts into consecutive groups, of which a committee of the mean size has copyCount.
-func (t topology) splitGroups(hosts []int, copyCount int) [][]int {
-	groups := make([][]int, min(max((len(hosts)*copyCount+t.committeeSize/2)/t.committeeSize, 1), len(hosts)))
+// splitGroups cuts hosts into at most maxCount consecutive groups, of which a committee of the mean size has copyCount.
+func (t topology) splitGroups(hosts []int, copyCount, maxCount int) [][]int {
+	groups := make([][]int, min(max((len(hosts)*copyCount+t.committeeSize/2)/t.committeeSize, 1), len(hosts), maxCount))
 	for index := range groups {
 		groups[index] = hosts[len(hosts)*index/len(groups) : len(hosts)*(index+1)/len(groups)]
 	}
 	return groups
-}
-
-// findAssignedProducer returns the producer that serves host, unless it has failed. Each producer has a range of hosts.
-// A group is a range too, so a producer that fails unnoticed delays few hosts beyond its own. The ranges are constant,
-// so that a rising load waits for TCP's slow start on one link of a host, not on each (journal/transport.md).
-func findAssignedProducer(chain *protocol.Chain, host int) wire.Peer {
-	return wire.Peer(host * len(chain.Producers) / len(chain.Hosts))
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

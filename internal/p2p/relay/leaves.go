@@ -15,18 +15,13 @@ type multicast struct {
 	leaves []int
 }
 
-// planLeaves adds the shards that this producer sends to a committee's leaves. The producers that serve a group's
-// members divide its shards.
-func (p *push) planLeaves(bucket *source, leaves []int) {
-	for _, group := range p.splitGroups(leaves, bucket.copyCount) {
-		for index := range bucket.shards {
-			switch member := group[hashShardIndex(bucket.data.Bucket, index)%len(group)]; {
-			case !p.isServed[member]:
-			case len(group) == 1:
-				p.addRoute(&bucket.shards[index], member, group)
-			default:
-				p.multicasts = append(p.multicasts, multicast{&bucket.shards[index], group})
-			}
+// planLeaves adds shard for each group of leaves.
+func (p *push) planLeaves(shard *wire.Shard, groups [][]int) {
+	for _, group := range groups {
+		if len(group) == 1 {
+			p.addRoute(shard, group[0], group)
+		} else {
+			p.multicasts = append(p.multicasts, multicast{shard, group})
 		}
 	}
 }
@@ -36,7 +31,7 @@ func (p *push) sendToLeaves(options *Options) {
 	listPeers := func(hosts []int) []wire.Peer {
 		peers := make([]wire.Peer, len(hosts))
 		for index, host := range hosts {
-			peers[index] = wire.GetHostPeer(options.Chain, host)
+			peers[index] = p.HostPeers[host]
 		}
 		return peers
 	}

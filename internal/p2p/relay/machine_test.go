@@ -106,9 +106,10 @@ func (m *machine) Send(message wire.Message, peers ...wire.Peer) {
 
 func (m *machine) sendPacket(target *machine, size int, done func()) {
 	c := m.cluster
-	delay := c.roundTrip/2 + m.extraDelay + c.scheduler.DrawDuration(0, c.roundTrip/8)
+	roundTrip := c.getRoundTrip(m.self, target.self)
+	delay := roundTrip/2 + m.extraDelay + c.scheduler.DrawDuration(0, roundTrip/8)
 	if c.scheduler.Random().Float64() < c.packetLossRate {
-		delay += retransmissionTimeout + c.roundTrip
+		delay += retransmissionTimeout + roundTrip
 	}
 	receive := func() {
 		target.enqueue(&target.downlink, target.getLinkTime(size), func() { target.processPacket(size, done) })

@@ -12,16 +12,16 @@ var (
 
 // findImpliedPayload returns the protocol.BucketData.Payload of a bucket that needs no shard, because its descriptor
 // determines it. Such a bucket is verified like any other, so a forged one yields a fraud proof.
-func findImpliedPayload(chain *protocol.Chain, descriptor *protocol.Descriptor) (payload []byte, isImplied bool) {
+func findImpliedPayload(epoch *protocol.Epoch, descriptor *protocol.Descriptor) (payload []byte, isImplied bool) {
 	if descriptor.PayloadSize == uint32(len(emptyPayload)) && descriptor.PayloadHash == emptyPayloadHash {
 		return emptyPayload, true
 	}
-	return nil, descriptor.PayloadSize > chain.MaxPayloadSize
+	return nil, descriptor.PayloadSize > epoch.MaxPayloadSize
 }
 
 // getRelayedSize returns the total size of a bucket's shards.
-func getRelayedSize(chain *protocol.Chain, descriptor *protocol.Descriptor) int {
-	if _, isImplied := findImpliedPayload(chain, descriptor); isImplied {
+func getRelayedSize(epoch *protocol.Epoch, descriptor *protocol.Descriptor) int {
+	if _, isImplied := findImpliedPayload(epoch, descriptor); isImplied {
 		return 0
 	}
 	return int(descriptor.PayloadSize)
@@ -48,9 +48,9 @@ type descriptorList struct {
 }
 
 // openManifest returns nil unless header commits to manifest.
-func openManifest(chain *protocol.Chain, header *protocol.Header, manifest *wire.Manifest) *descriptorList {
-	descriptors, roots, index := make([]protocol.Descriptor, chain.BucketCount), make([]protocol.Hash, chain.BucketCount), 0
-	for bucket := range chain.BucketCount {
+func openManifest(epoch *protocol.Epoch, header *protocol.Header, manifest *wire.Manifest) *descriptorList {
+	descriptors, roots, index := make([]protocol.Descriptor, epoch.BucketCount), make([]protocol.Hash, epoch.BucketCount), 0
+	for bucket := range epoch.BucketCount {
 		if manifest.Listed.Has(bucket) && index < len(manifest.Descriptors) {
 			if descriptors[bucket] = manifest.Descriptors[index]; index < len(manifest.Roots) {
 				roots[bucket] = manifest.Roots[index]

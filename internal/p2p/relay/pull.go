@@ -71,10 +71,8 @@ func (r *Receiver) checkTimeouts(block *incomingBlock) {
 // pullManifest asks one more producer than may be faulty.
 func (r *Receiver) pullManifest(block *incomingBlock, now, timeout time.Duration) (nextDeadline time.Duration) {
 	if block.manifestPulls.startPullIfDue(now, timeout) {
-		producers := wire.ListProducers(r.Chain)
-		count := len(producers) - protocol.Quorum(len(producers)) + 1
 		pulls := pullList{}
-		for _, producer := range wire.SamplePeers(r.newProducerFilter(&block.manifestPulls), r.Random, producers, count) {
+		for _, producer := range wire.SamplePeers(r.newProducerFilter(&block.manifestPulls), r.Random, block.epoch.ProducerPeers, block.epoch.GetFaultLimit()+1) {
 			pulls[producer] = nil
 		}
 		r.sendPulls(block, pulls)
@@ -107,7 +105,7 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 
 // isRoutedPull reports whether this node is a leaf whose own producers are down or have not answered.
 func (r *Receiver) isRoutedPull(state *pullState) bool {
-	return r.Overlay.IsLeaf(r.Self) && (state.pullCount > membership.ProducerUplinkCount || !slices.ContainsFunc(wire.ListProducers(r.Chain), r.Network.IsConnected))
+	return r.Overlay.IsLeaf(r.Self) && (state.pullCount > membership.ProducerUplinkCount || !slices.ContainsFunc(r.Directory.ListProducers(), r.Network.IsConnected))
 }
 
 // newProducerFilter accepts the connected producers, or all for a routed pull.
@@ -120,8 +118,8 @@ func (r *Receiver) newProducerFilter(state *pullState) func(wire.Peer) bool {
 
 // selectProducer returns the eligible source that is offset positions after the manifest's sender, which has the block.
 func (r *Receiver) selectProducer(block *incomingBlock, current *fetch, offset int) wire.Peer {
-	producers, isEligible := wire.ListProducers(r.Chain), r.newProducerFilter(&current.pullState)
-	producers = slices.DeleteFunc(slices.Concat(producers[block.manifestSender:], producers[:block.manifestSender]), func(peer wire.Peer) bool {
+	producers, first, isEligible := block.epoch.ProducerPeers, max(block.epoch.GetProducerIndex(block.manifestSender), 0), r.newProducerFilter(&current.pullState)
+	producers = slices.DeleteFunc(slices.Concat(producers[first:], producers[:first]), func(peer wire.Peer) bool {
 		return !isEligible(peer) || !current.isSource(peer)
 	})
 	if len(producers) == 0 {
@@ -160,7 +158,7 @@ func (l pullList) addShard(peer wire.Peer, current *fetch, index int) {
 
 func (r *Receiver) sendPulls(block *incomingBlock, pulls pullList) {
 	for _, peer := range slices.Sorted(maps.Keys(pulls)) {
-		if peer.IsProducer(r.Chain) {
+		if r.Directory.IsProducer(peer) {
 			r.statistics.ProducerPulls++
 		} else {
 			r.statistics.PeerPulls++

@@ -2,25 +2,36 @@ package relay
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/homes"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// remoteRelayPenalty is the load, in shares, up to which the preferred relays take all routes.
+const remoteRelayPenalty = 2
+
 // push is the first transmission of a block's buckets to some of its committees. It runs outside the loop.
 //
-// Producers do not coordinate. All of them compute the same relays from the block alone, and each serves the hosts
-// that are assigned to it. So a producer's view of which nodes work changes only what it sends itself.
+// Producers do not coordinate. A shard has as many sources among them as they can afford copies, and a host gets it
+// from the source that it ranks highest. Each source chooses the relays among its own recipients.
 type push struct {
 	block      *outgoingBlock
 	committees *protocol.Committees
-	// checkerHosts holds each checker's host. isLeaf, isWorking and isServed are indexed by host.
-	checkerHosts                []uint32
-	isLeaf, isWorking, isServed []bool
-	topology
-	// loads holds the bytes that each host forwards.
+	*pool
+	// self is this producer's index.
+	self             int
+	workingProducers homes.ProducerSet
+	// subscriptions and isWorking are indexed by host.
+	subscriptions []homes.Subscription
+	isWorking     []bool
+	// ownHosts holds the hosts whose first working producer is this one.
+	ownHosts []int
+	// loads holds the bytes that each host forwards, plus the penalty of one that is no preferred relay.
 	loads      []int
 	deliveries []delivery
 	multicasts []multicast
@@ -33,28 +44,42 @@ type delivery struct {
 	routed, own []wire.Shard
 }
 
-// newPush divides the hosts of a failed producer among the others.
 func (d *Distributor) newPush(block *outgoingBlock) *push {
 	p := &push{
-		block: block, committees: block.committees, checkerHosts: d.checkerHosts, isLeaf: d.isLeaf,
-		isWorking: make([]bool, d.hostCount), isServed: make([]bool, d.hostCount),
-		topology: d.topology, loads: make([]int, d.hostCount), deliveries: make([]delivery, d.hostCount),
+		block: block, committees: block.committees, pool: block.pool, self: block.GetProducerIndex(d.Self),
+		workingProducers: d.findWorkingProducers(block.Epoch), subscriptions: d.homes.CopySubscriptions(block.Epoch),
+		isWorking: make([]bool, block.hostCount), deliveries: make([]delivery, block.hostCount),
 	}
-	isWorking := func(peer wire.Peer) bool {
-		return peer == d.Self || d.Network.IsConnected(peer) && (d.isResponsive == nil || d.isResponsive(peer))
-	}
-	producers := slices.DeleteFunc(wire.ListProducers(d.Chain), func(peer wire.Peer) bool { return !isWorking(peer) })
-	for host := range d.hostCount {
-		producer := findAssignedProducer(d.Chain, host)
-		if !slices.Contains(producers, producer) {
-			producer = producers[host*len(d.Chain.Producers)%d.hostCount*len(producers)/d.hostCount]
-		}
-		p.isWorking[host], p.isServed[host] = isWorking(wire.GetHostPeer(d.Chain, host)), producer == d.Self
+	for host, peer := range block.HostPeers {
+		p.isWorking[host] = d.isWorking(peer)
 	}
 	return p
 }
 
-// planFirstDraw adds the manifest for every host, and each bucket for its committee of draw 0.
+// findOwnHosts sets ownHosts, and prefers them as relays unless they are clearly farther than their median. A near
+// relay adds little to any recipient's path, and producers that prefer different hosts do not overload the same ones.
+func (p *push) findOwnHosts() {
+	var roundTrips []time.Duration
+	for host, subscription := range p.subscriptions {
+		if subscription.Ranking.FindFirst(p.workingProducers) != p.self {
+			continue
+		}
+		if p.ownHosts = append(p.ownHosts, host); p.isWorking[host] && !p.isLeaf[host] {
+			roundTrips = append(roundTrips, subscription.RoundTrip)
+		}
+	}
+	p.loads = slices.Repeat([]int{remoteRelayPenalty * p.getShareSize(p.block.size)}, p.hostCount)
+	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+		median := roundTrips[(len(roundTrips)-1)/2]
+		for _, host := range p.ownHosts {
+			if p.subscriptions[host].RoundTrip <= median+2*homes.GetTolerance(median) {
+				p.loads[host] = 0
+			}
+		}
+	}
+}
+
+// planFirstDraw adds the manifest for the own hosts, and each bucket for its committee of draw 0.
 func (p *push) planFirstDraw() {
 	targets := make([]wire.Committee, len(p.block.sources))
 	for bucket := range targets {
@@ -64,95 +89,86 @@ func (p *push) planFirstDraw() {
 	slices.SortStableFunc(targets, func(first, second wire.Committee) int {
 		return cmp.Compare(len(p.block.sources[second.Bucket].data.Payload), len(p.block.sources[first.Bucket].data.Payload))
 	})
-	p.planCommittees(targets...)
-	for host, isServed := range p.isServed {
-		p.deliveries[host].hasManifest = isServed
+	p.planCommittees(targets)
+	for _, host := range p.ownHosts {
+		p.deliveries[host].hasManifest = true
 	}
 }
 
-// planBackups plans each committee by itself, because producers may request different ones.
-func (p *push) planBackups(targets []wire.Committee) {
-	for _, target := range targets {
-		clear(p.loads)
-		p.planCommittees(target)
-	}
-}
-
-// planCommittees adds the routes of the relays that this producer serves. It replaces those that do not work only
-// after the common plan is complete.
-func (p *push) planCommittees(targets ...wire.Committee) {
-	var replacements []func()
+// planCommittees adds the routes to the hosts for which this producer is the source.
+func (p *push) planCommittees(targets []wire.Committee) {
+	sourceCount := min(p.block.copyCount, len(p.Producers))
+	maxGroupCount := maxBudgetFactor * p.block.copyCount / sourceCount
 	for _, target := range targets {
 		bucket := &p.block.sources[target.Bucket]
 		if len(bucket.shards) == 0 {
 			continue
 		}
-		meshHosts, leaves := p.listNewHosts(target)
-		p.planLeaves(bucket, leaves)
-		for _, group := range p.splitGroups(meshHosts, bucket.copyCount) {
-			for index := range bucket.shards {
-				shard := &bucket.shards[index]
-				switch relay := p.chooseRelay(group, hashShardIndex(target.Bucket, index), len(shard.Data)*(len(group)-1)); {
-				case !p.isServed[relay]:
-				case p.isWorking[relay]:
-					p.addRoute(shard, relay, group)
-				default:
-					replacements = append(replacements, func() { p.replaceRelay(shard, relay, group) })
-				}
+		members := p.listNewHosts(target)
+		for index := range bucket.shards {
+			shard := &bucket.shards[index]
+			order := p.sourceOrders[(int(target.Bucket)*len(bucket.shards)+index)%len(p.sourceOrders)]
+			meshHosts, leaves := p.filterRecipients(members, order, sourceCount)
+			p.planLeaves(shard, p.splitGroups(leaves, bucket.copyCount, maxGroupCount))
+			for _, group := range p.splitGroups(meshHosts, bucket.copyCount, maxGroupCount) {
+				p.addRoute(shard, p.chooseRelay(group, hashShardIndex(target.Bucket, index), len(shard.Data)*(len(group)-1)), group)
 			}
 		}
 	}
-	for _, replace := range replacements {
-		replace()
-	}
 }
 
-// hashShardIndex returns a pseudorandom index, so that the shards of a bucket come from different producers.
+// hashShardIndex returns a pseudorandom index, because hosts with adjacent indexes often fail together.
 func hashShardIndex(bucket uint32, shardIndex int) int {
 	return int(rand.NewPCG(uint64(bucket), uint64(shardIndex)).Uint64() >> 33)
 }
 
-func (p *push) replaceRelay(shard *wire.Shard, relay int, group []int) {
-	// Breaking ties by the failed relay keeps the producers from all choosing the same host.
-	if candidates := slices.DeleteFunc(slices.Clone(group), func(host int) bool { return !p.isWorking[host] }); len(candidates) > 0 {
-		relay = p.chooseRelay(candidates, relay, len(shard.Data)*(len(group)-1))
-	}
-	p.addRoute(shard, relay, group)
-}
-
 // listNewHosts returns the distinct hosts of a committee, in ascending order. Those of a backup
 // committee that have the bucket from draw 0 are left out.
-func (p *push) listNewHosts(committee wire.Committee) (meshHosts, leaves []int) {
+func (p *push) listNewHosts(committee wire.Committee) []int {
 	checkers, isListed := p.committees.Draw(committee.Draw).Committee(committee.Bucket), protocol.NewBitmap(p.hostCount)
 	if committee.Draw > 0 {
 		for _, checker := range p.committees.Draw(0).Committee(committee.Bucket) {
 			isListed.Set(p.checkerHosts[checker])
 		}
 	}
-	meshHosts = make([]int, 0, min(len(checkers), p.hostCount))
+	hosts := make([]int, 0, min(len(checkers), p.hostCount))
 	for _, checker := range checkers {
-		host := p.checkerHosts[checker]
-		switch {
-		case isListed.Has(host):
-		case p.isLeaf[host]:
-			leaves = append(leaves, int(host))
-		default:
-			meshHosts = append(meshHosts, int(host))
+		if host := p.checkerHosts[checker]; !isListed.Has(host) {
+			isListed.Set(host)
+			hosts = append(hosts, int(host))
 		}
-		isListed.Set(host)
 	}
-	slices.Sort(meshHosts)
-	slices.Sort(leaves)
+	slices.Sort(hosts)
+	return hosts
+}
+
+// filterRecipients returns the hosts that rank this producer highest of a shard's sources, which are the first
+// sourceCount working producers of order. It adds those that would without any failure, so that a false suspicion leaves no gap.
+func (p *push) filterRecipients(hosts []int, order homes.Ranking, sourceCount int) (meshHosts, leaves []int) {
+	usualSources, workingSources := order.TakeFirst(sourceCount, math.MaxUint64), order.TakeFirst(sourceCount, p.workingProducers)
+	if !workingSources.Has(uint8(p.self)) {
+		return nil, nil
+	}
+	for _, host := range hosts {
+		switch ranking := p.subscriptions[host].Ranking; {
+		case ranking.FindFirst(workingSources) != p.self && ranking.FindFirst(usualSources) != p.self:
+		case p.isLeaf[host]:
+			leaves = append(leaves, host)
+		default:
+			meshHosts = append(meshHosts, host)
+		}
+	}
 	return meshHosts, leaves
 }
 
-// chooseRelay adds uploadSize to the least loaded candidate, and returns it. Ties go to the first from the index start on.
-func (p *push) chooseRelay(candidates []int, start, uploadSize int) int {
-	start %= len(candidates)
-	relay := candidates[start]
-	for _, part := range [][]int{candidates[start:], candidates[:start]} {
+// chooseRelay adds uploadSize to the least loaded working host of group, and returns it. Ties go to the first from the
+// index start on.
+func (p *push) chooseRelay(group []int, start, uploadSize int) int {
+	start %= len(group)
+	relay := group[start]
+	for _, part := range [][]int{group[start:], group[:start]} {
 		for _, host := range part {
-			if p.loads[host] < p.loads[relay] {
+			if p.isWorking[host] && (!p.isWorking[relay] || p.loads[host] < p.loads[relay]) {
 				relay = host
 			}
 		}
@@ -190,7 +206,7 @@ func (p *push) sendDeliveries(options *Options) {
 			if target.hasManifest {
 				template.Manifest = p.block.manifest
 			}
-			sendShards(options.Network, template, append(target.routed, target.own...), wire.GetHostPeer(options.Chain, host))
+			sendShards(options.Network, template, append(target.routed, target.own...), p.HostPeers[host])
 		}
 	}
 }

@@ -3,6 +3,8 @@ package relay
 import (
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/homes"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -10,19 +12,24 @@ import (
 // Receiver is a host's side of the relay. Its times are values of Loop.Elapsed.
 type Receiver struct {
 	Options
-	topology
+	// topology is that of epoch, to which the last opened block belongs.
+	topology topology
+	epoch    *membership.Epoch
+	// Homes ranks the producers. The Receiver passes it the messages and reports the misses of buckets.
+	Homes      *homes.Selector
 	statistics Statistics
 	blocks     []*incomingBlock // In the order of their addition.
 	early      map[protocol.Hash]*earlyMessages
 	// heldSizes holds the memory that each sender's early messages occupy.
-	heldSizes        []int
-	history          latencyHistory
-	assignedProducer wire.Peer
+	heldSizes []int
+	history   latencyHistory
 }
 
 type incomingBlock struct {
 	hash   protocol.Hash
 	header protocol.Header
+	epoch  *membership.Epoch
+	topology
 	// fetches is in the order of the Fetch calls. A released block stays listed so that its late shards are dropped.
 	fetches    []*fetch
 	isReleased bool
@@ -30,6 +37,7 @@ type incomingBlock struct {
 	*descriptorList
 	manifestPulls  pullState
 	manifestSender wire.Peer
+	homeDelivery
 	// isUpdatePosted is set while new fetches wait for updateBlock.
 	isUpdatePosted bool
 	progress       progress
@@ -55,19 +63,23 @@ type fetch struct {
 
 // NewReceiver returns a host's side of the relay.
 func NewReceiver(options Options) *Receiver {
+	options.Directory = options.Directory.Bind(options.Chain)
 	return &Receiver{
-		Options: options, topology: newTopology(options.Chain), early: map[protocol.Hash]*earlyMessages{},
-		heldSizes:        make([]int, len(options.Chain.Producers)+len(options.Chain.Hosts)),
-		assignedProducer: findAssignedProducer(options.Chain, options.Self.HostIndex(options.Chain)),
+		Options: options, early: map[protocol.Hash]*earlyMessages{},
+		heldSizes: make([]int, options.Directory.CountMembers()),
+		Homes: homes.NewSelector(homes.Options{
+			Directory: options.Directory, Self: options.Self, Loop: options.Loop, Network: options.Network, Random: options.Random,
+			IsLeaf: options.Overlay.IsLeaf(options.Self),
+		}),
 	}
 }
 
-// Fetch obtains a bucket below the chain's bucket count, and forwards the shards that producers route through this host.
+// Fetch obtains a bucket below the epoch's bucket count, and forwards the shards that producers route through this host.
 // The caller must have verified the header's seal, and should call Fetch for each of the host's committees at once,
 // even if it will not vote. The isSource of a bucket's first call selects the producers from which it may be pulled.
 //
 // Unless the block is released first, callback runs once, in a later loop event, with data that passes
-// Chain.CheckBucketCommitment and must not be modified. Fetch retries without a time limit.
+// Epoch.CheckBucketCommitment and must not be modified. Fetch retries without a time limit.
 func (r *Receiver) Fetch(header *protocol.Header, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData)) {
 	block := r.openBlock(header)
 	current := block.findFetch(bucket)
@@ -95,9 +107,13 @@ func (r *Receiver) openBlock(header *protocol.Header) *incomingBlock {
 		r.releaseBlock(r.blocks[index])
 		r.blocks = slices.Delete(r.blocks, index, index+1)
 	}
-	block := &incomingBlock{hash: header.Hash(), header: *header, cancelTimer: func() {}}
-	block.manifestPulls.startTime, block.progress.size = r.Loop.Elapsed(), r.getMeanSize(int(header.TransactionCount)*assumedTransactionSize)
+	if epoch := r.Directory.GetEpoch(header.Number); epoch != r.epoch {
+		r.epoch, r.topology = epoch, newTopology(epoch.Epoch)
+	}
+	block := &incomingBlock{hash: header.Hash(), header: *header, epoch: r.epoch, topology: r.topology, cancelTimer: func() {}}
+	block.manifestPulls.startTime, block.progress.size = r.Loop.Elapsed(), block.getMeanSize(int(header.TransactionCount)*assumedTransactionSize)
 	r.blocks = append(r.blocks, block)
+	r.expectManifest(block)
 	return block
 }
 
@@ -122,10 +138,10 @@ func (r *Receiver) sizeFetches(block *incomingBlock) {
 			continue
 		}
 		descriptor := &block.descriptors[current.bucket]
-		current.isSized, current.missingSize = true, getRelayedSize(r.Chain, descriptor)
+		current.isSized, current.missingSize = true, getRelayedSize(block.epoch.Epoch, descriptor)
 		current.root = block.roots[current.bucket]
 		block.progress.addExpected(current.missingSize)
-		if payload, isImplied := findImpliedPayload(r.Chain, descriptor); isImplied {
+		if payload, isImplied := findImpliedPayload(block.epoch.Epoch, descriptor); isImplied {
 			current.result = block.newBucketData(current.bucket, payload)
 		}
 	}
@@ -153,6 +169,7 @@ func (r *Receiver) Release(height uint64) {
 
 func (r *Receiver) releaseBlock(block *incomingBlock) {
 	block.cancelTimer()
+	r.checkPushedSize(block)
 	// A host that is too slow to finish its blocks must learn that, or its pulls would slow it further.
 	if p := &block.progress; !p.isMeasured && p.missingSize > 0 {
 		p.latency = r.Loop.Elapsed() - block.manifestPulls.startTime

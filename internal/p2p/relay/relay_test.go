@@ -61,8 +61,7 @@ func TestEveryNetworkSizeAndLayoutDeliversEachByteOnce(t *testing.T) {
 				cluster.runBlock()
 				cluster.requireNoPulls()
 				cluster.requireHostRatio(1.06)
-				budget := float64(options.producerCount) * options.settings.getUploadRate() * maxBudgetTime.Seconds()
-				cluster.requireProducerRatio(1.05 * max(budget/float64(cluster.payloadSize)+0.5, 1))
+				cluster.requireProducerRatio(1.05 * max(cluster.getBudgetRatio()+0.5, 1))
 			})
 		}
 	})
@@ -130,7 +129,8 @@ func TestRelaysForwardSimilarAmounts(t *testing.T) {
 	hosts := cluster.machines[cluster.producerCount:]
 	mean := int(sumMachines(hosts, func(m *machine) int { return m.sentSize })) / len(hosts)
 	for _, m := range hosts {
-		if m.sentSize > 2*mean {
+		// Producers choose independently, so a host may get two routes. One is the mean, give or take the committee's size.
+		if m.sentSize > 2*mean*11/10 {
 			t.Errorf("peer %d forwarded %d bytes, and the mean is %d", m.self, m.sentSize, mean)
 		}
 	}
@@ -149,7 +149,7 @@ func TestLargeBucketsLeaveForwardingQuotaForSmallOnes(t *testing.T) {
 		cluster := newCluster(t, options)
 		cluster.runBlock()
 		cluster.requireNoPulls()
-		cluster.requireProducerRatio(3)
+		cluster.requireProducerRatio(cluster.getBudgetRatio())
 	}
 }
 
@@ -176,6 +176,11 @@ func TestUnresponsiveHostsAreNotChosenAsRelays(t *testing.T) {
 			}
 		}
 		cluster.runBlock()
+		for _, receiver := range cluster.receivers {
+			if !cluster.distributors[receiver.Homes.GetHome()].isResponsive(receiver.Self) {
+				receiver.statistics = Statistics{} // Its group may have no responsive host.
+			}
+		}
 		cluster.requireNoPulls()
 	})
 }

@@ -21,20 +21,20 @@ func newPullBudget(hostCount int) *rate.Limiter {
 }
 
 // chargePull reports whether host is free of debt, and charges size to it if so.
-func (d *Distributor) chargePull(host, size int) bool {
+func (d *Distributor) chargePull(host wire.Peer, size int) bool {
 	now, budget := d.Loop.Now(), d.pullBudgets[host]
 	return budget.TokensAt(now) >= maxPullDebt && budget.AllowN(now, size)
 }
 
 func (d *Distributor) handlePull(block *outgoingBlock, requester wire.Peer, pull *wire.ShardPull) {
-	host, answer := requester.HostIndex(d.Chain), wire.Shards{HeaderHash: block.hash, IsRepair: true}
-	if len(pull.Buckets) == 0 && d.chargePull(host, shardOverhead+descriptorCost*len(block.manifest.Descriptors)) {
+	answer := wire.Shards{HeaderHash: block.hash, IsRepair: true}
+	if len(pull.Buckets) == 0 && d.chargePull(requester, shardOverhead+descriptorCost*len(block.manifest.Descriptors)) {
 		answer.Manifest = block.manifest
 	}
 	var shards []wire.Shard
 	for index := range pull.Buckets {
 		requested, size := block.listShards(&pull.Buckets[index])
-		if !d.chargePull(host, size) {
+		if !d.chargePull(requester, size) {
 			break
 		}
 		shards = append(shards, requested...)

@@ -1,10 +1,11 @@
 // Package relay distributes each bucket's payload from the producers to the hosts of its committees.
 //
-// Every host gets the block's descriptors, from which it constructs the empty buckets (manifest.go). Each other bucket
-// is cut into shards, and its committee into as many groups as the producers can afford copies (layout.go). For each
-// shard, a producer sends one host of each group a copy to forward (push.go). Small blocks thus travel whole and
-// directly, medium ones whole through relays, and large ones in shards. Nothing is redundant. A host pulls an overdue
-// shard (timeout.go, pull.go) through the relay of another one (forward.go), or from a producer (repair.go).
+// Every host gets the block's descriptors from its home producer (package homes), and constructs the empty buckets from
+// them (manifest.go). Each other bucket is cut into shards, and its committee into as many groups as the producers can
+// afford copies (layout.go). For each shard, the group's producer sends one of its hosts a copy to forward (push.go).
+// Small blocks thus travel whole and directly, medium ones whole through relays, and large ones in shards. Nothing is
+// redundant. A host pulls an overdue shard (timeout.go, pull.go) through the relay of another one (forward.go), or from
+// a producer (repair.go), and reports a home that fails it (misses.go).
 //
 // All methods must be called on the node's event loop.
 package relay
@@ -46,11 +47,13 @@ func (s Settings) getUploadRate() float64 { return float64(s.UploadMbit) * 1e6 /
 
 // Options holds the dependencies of a Distributor or a Receiver.
 type Options struct {
-	Chain   *protocol.Chain
-	Self    wire.Peer
-	Loop    eventloop.Loop
-	Network wire.Network
-	Random  *rand.Rand
+	Chain *protocol.Chain
+	// Directory assigns the handles. If it is nil, they are the genesis positions.
+	Directory *membership.Directory
+	Self      wire.Peer
+	Loop      eventloop.Loop
+	Network   wire.Network
+	Random    *rand.Rand
 	// Overlay is nil without leaves.
 	Overlay *membership.Overlay
 }

@@ -32,6 +32,8 @@ type progress struct {
 	// latency is the highest of any shard until forwardedSize reaches missingSize. Then isMeasured is set.
 	latency    time.Duration
 	isMeasured bool
+	// remoteDelay is how much later than the others the shards of a distant producer may arrive.
+	remoteDelay time.Duration
 }
 
 func (p *progress) addExpected(size int) {
@@ -45,7 +47,7 @@ func (r *Receiver) recordProgress(p *progress, current *fetch, message *arrival,
 	if p.isMeasured {
 		return
 	}
-	if !message.sender.IsProducer(r.Chain) {
+	if !r.Directory.IsProducer(message.sender) {
 		p.forwardedSize += gain
 	}
 	if p.latency = max(p.latency, current.getLatency(message)); p.forwardedSize >= p.missingSize {
@@ -75,5 +77,5 @@ func (h latencyHistory) computeTimeout(p *progress) time.Duration {
 		slices.Sort(predictions)
 		latency = min(max(float64(p.latency), latest, predictions[len(h)/2]), limit)
 	}
-	return time.Duration(timeoutFactor * latency)
+	return max(time.Duration(timeoutFactor*latency), time.Duration(latency)+p.remoteDelay)
 }

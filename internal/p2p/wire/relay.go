@@ -9,6 +9,8 @@ func init() {
 	register[Shards](20, Bulk, bucketMessageSize)
 	register[ShardPull](21, Urgent, mediumMessageSize)
 	register[BackupNotice](22, Urgent, mediumMessageSize)
+	register[HomeProbe](23, Urgent, smallMessageSize)
+	register[HomeAnswer](24, Urgent, smallMessageSize)
 }
 
 // Shards carries parts of one block's payloads, from a producer or a host to a host.
@@ -29,6 +31,8 @@ type Manifest struct {
 	Descriptors []protocol.Descriptor
 	// Roots is parallel to Descriptors, or empty if no bucket has several shards. Each authenticates a bucket's shards.
 	Roots []protocol.Hash
+	// HasRemoteSources tells that some buckets come from other producers than the sender.
+	HasRemoteSources bool
 }
 
 // MaxShardCount is the largest length of a ShardList.
@@ -69,4 +73,20 @@ type BucketPull struct {
 type BackupNotice struct {
 	HeaderHash protocol.Hash
 	Committees []Committee
+}
+
+// HomeProbe states which producers a host prefers, and asks the receiving producer for a HomeAnswer unless Nonce is 0.
+type HomeProbe struct {
+	Nonce uint64
+	// Number is a block number of the epoch to which Ranking refers.
+	Number uint64
+	// Ranking holds each producer's index once. The first is the host's home.
+	Ranking []uint8
+	// RoundTripUS is the host's measurement for the receiver, or 0 if it has none.
+	RoundTripUS uint32
+}
+
+// HomeAnswer repeats the nonce of a HomeProbe.
+type HomeAnswer struct {
+	Nonce uint64
 }

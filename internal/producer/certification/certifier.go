@@ -95,7 +95,7 @@ func New(options Options) *Certifier {
 		slowestBucket:  options.NewGauge("slowest_bucket_seconds", "Time from the seal until the last bucket had a verified quorum, in the last own certificate."),
 	}
 	c.distributor = relay.NewDistributor(relay.Options{
-		Chain: c.Chain, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Overlay: c.Overlay,
+		Chain: c.Chain, Directory: c.Directory, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Overlay: c.Overlay,
 	}, c.Relay, c.IsResponsive)
 	for _, peer := range c.Hosts {
 		c.SetConnected(peer, c.Network.IsConnected(peer))

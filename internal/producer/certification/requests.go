@@ -52,11 +52,17 @@ func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 	block.repeatInterval = min(max(2*c.votingTime, minRepeatInterval), maxRepeatInterval)
 	block.nextRepeat, block.nextListSet = c.Uptime+block.repeatInterval, c.Uptime+min(listSetInterval<<(len(block.listSets)-1), maxRepeatInterval)
 	// Hosts send each vote to every producer, so for the usual, empty set one honest producer's request is enough.
-	isShared, producerCount := len(listSet) == 0, len(c.Chain.Producers)
-	c.Network.Send(block.newMessage(false), c.FilterHosts(func(host int) bool {
-		return !isShared || (host+producerCount-int(c.Self))%producerCount <= c.GetFaultLimit()
-	})...)
+	number, hosts := block.sealed.Header.Number, c.Hosts
+	if len(listSet) == 0 {
+		hosts = c.ListOwnHosts(number, c.Directory.GetEpoch(number).GetFaultLimit()+1)
+	}
+	c.Network.Send(block.newMessage(false), hosts...)
 	c.requestBackups(block, listSet, block.aggregator.PredictBackups(listSet))
+}
+
+// ListOwnHosts returns the hosts of a block number that rank this producer among their first count working ones.
+func (c *Certifier) ListOwnHosts(number uint64, count int) []wire.Peer {
+	return c.distributor.ListOwnHosts(number, count)
 }
 
 // AttachBlock takes an executed block. It relays the buckets if votes on the block were requested.
