@@ -67,12 +67,20 @@ func (q *sendQueue) isEmpty() bool {
 	return len(q.control) == 0 && q.sizes == [priorityCount]int{} && q.envelopes.isEmpty()
 }
 
-// popBatch appends chunks to batch, in priority order, until it reaches batchSize or the queue is empty.
-func (q *sendQueue) popBatch(batch []byte) []byte {
+// getPriority returns the priority of the next frame.
+func (q *sendQueue) getPriority() wire.Priority {
+	if q.sizes[wire.Urgent] > 0 {
+		return wire.Urgent
+	}
+	return wire.Bulk
+}
+
+// popBatch appends chunks to batch, in priority order up to lastPriority, until it reaches batchSize or none is left.
+func (q *sendQueue) popBatch(batch []byte, lastPriority wire.Priority) []byte {
 	batch, q.control = append(batch, q.control...), q.control[:0]
 	q.releaseEnvelopes()
 	bulkSize := q.sizes[wire.Bulk]
-	for priority, frames := range q.frames {
+	for priority, frames := range q.frames[:lastPriority+1] {
 		for len(frames) > 0 && len(batch) < batchSize {
 			if frame := frames[0]; len(frame) > maxChunkSize {
 				batch = appendChunk(batch, chunkUrgentPart+chunkKind(priority), frame[:maxChunkSize])

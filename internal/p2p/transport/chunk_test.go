@@ -21,11 +21,11 @@ func TestInterleavedFramesReassembleInOrderPerPriority(t *testing.T) {
 			queue.pushFrame(priority, frame)
 			sent[priority] = append(sent[priority], frame)
 			if rapid.Bool().Draw(t, "write") {
-				stream = append(stream, queue.popBatch(nil)...)
+				stream = append(stream, queue.popBatch(nil, wire.Bulk)...)
 			}
 		}
 		for queue.sizes != [priorityCount]int{} {
-			stream = append(stream, queue.popBatch(nil)...)
+			stream = append(stream, queue.popBatch(nil, wire.Bulk)...)
 		}
 		reader := createChunkReader(stream)
 		for kind, body, err := reader.readChunk(); err == nil; kind, body, err = reader.readChunk() {
@@ -44,9 +44,9 @@ func TestInterleavedFramesReassembleInOrderPerPriority(t *testing.T) {
 func TestUrgentFrameOvertakesStartedBulkFrame(t *testing.T) {
 	var queue sendQueue
 	queue.pushFrame(wire.Bulk, make([]byte, 4<<20))
-	queue.popBatch(nil)
+	queue.popBatch(nil, wire.Bulk)
 	queue.pushFrame(wire.Urgent, []byte("vote"))
-	if !bytes.HasPrefix(queue.popBatch(nil), appendChunk(nil, chunkUrgentEnd, []byte("vote"))) {
+	if !bytes.HasPrefix(queue.popBatch(nil, wire.Bulk), appendChunk(nil, chunkUrgentEnd, []byte("vote"))) {
 		t.Fatal("the next batch does not start with the urgent frame")
 	}
 }

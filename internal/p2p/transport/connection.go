@@ -54,6 +54,7 @@ type connection struct {
 	probeReplies chan [ed25519.SignatureSize]byte
 
 	writeDeadline lazyDeadline // Only the current writer accesses it.
+	turn          turn
 
 	mutex          sync.Mutex
 	queue          sendQueue
@@ -99,6 +100,9 @@ func (c *connection) sendKeepalive() {
 func (c *connection) enqueue(priority wire.Priority, frame []byte) bool {
 	c.mutex.Lock()
 	isQueued := c.closeCause == nil && c.queue.pushFrame(priority, frame)
+	if priority == wire.Urgent && c.isWriting && !c.isProducer {
+		c.mesh.hostWriters.promoteWrite(c)
+	}
 	c.wakeWriter()
 	c.mutex.Unlock()
 	if !isQueued && priority == wire.Urgent {
@@ -129,23 +133,35 @@ func (c *connection) wakeWriter() {
 	}
 	c.isWriting = true
 	if !c.isProducer {
-		c.mesh.hostWriters.scheduleWrite(c)
+		c.mesh.hostWriters.scheduleWrite(c, c.queue.getPriority())
 		return
 	}
 	go func() {
 		for hasMore := true; hasMore; {
-			hasMore = c.writeBatch(nil)
+			hasMore = c.writeBatch(false, nil)
 		}
 	}()
 }
 
+// scheduleWrite returns the connection to Mesh.hostWriters. It holds c.mutex, so that no urgent frame misses its promotion.
+func (c *connection) scheduleWrite() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.mesh.hostWriters.scheduleWrite(c, c.queue.getPriority())
+}
+
 // writeBatch writes the next batch, and calls onBlock, if not nil, before it waits for the peer. If it reports more data,
-// the caller remains the connection's writer and must call it again.
-func (c *connection) writeBatch(onBlock func()) (hasMore bool) {
+// the caller remains the connection's writer and must call it again. With isBulkDeferred, it leaves out bulk frames that
+// would cost more than the further system call.
+func (c *connection) writeBatch(isBulkDeferred bool, onBlock func()) (hasMore bool) {
 	buffer, now := batchBuffers.Get().(*batchBuffer), time.Now()
 	defer batchBuffers.Put(buffer)
 	c.mutex.Lock()
-	batch := c.queue.popBatch(buffer.plaintext[:0])
+	lastPriority := wire.Bulk
+	if isBulkDeferred && c.queue.sizes[wire.Bulk] > recordSize {
+		lastPriority = wire.Urgent
+	}
+	batch := c.queue.popBatch(buffer.plaintext[:0], lastPriority)
 	isLast := c.isFlushing && c.queue.isEmpty()
 	c.lastWriteAt = now
 	c.mutex.Unlock()

@@ -27,7 +27,7 @@ func TestManyOriginsCannotDisplaceEnvelopesOnASlowLink(t *testing.T) {
 	sendFlood()
 	var sent []byte
 	for len(sent) < maxPrecedingSize {
-		sent = append(sent, slow.queue.popBatch(nil)...)
+		sent = append(sent, slow.queue.popBatch(nil, wire.Bulk)...)
 	}
 	for _, payload := range [][]byte{urgent, bulk} {
 		if !bytes.Contains(sent, payload) {
@@ -36,7 +36,7 @@ func TestManyOriginsCannotDisplaceEnvelopesOnASlowLink(t *testing.T) {
 	}
 	totalSize := len(sent)
 	for !slow.queue.isEmpty() {
-		batch := slow.queue.popBatch(nil)
+		batch := slow.queue.popBatch(nil, wire.Bulk)
 		if totalSize += len(batch); len(batch) == 0 {
 			t.Fatal("a queue that is not empty gave an empty batch")
 		}

@@ -165,3 +165,32 @@ func BenchmarkHostRound(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkCertificateBehindShards sends 128 KB of shards to each of 124 hosts, and then a certificate to as many
+// other hosts. It reports the time until the last of their votes. Run it with GOMAXPROCS=2.
+func BenchmarkCertificateBehindShards(b *testing.B) {
+	const hostCount = 124
+	var start time.Time
+	var voteTimes []time.Duration
+	var hosts []wire.Peer
+	for host := range wire.Peer(2 * hostCount) {
+		hosts = append(hosts, 2+host)
+	}
+	roundEnds, messageCount, voteCount := make(chan struct{}, 1), 0, 0
+	network := startScaleNetwork(b, 2, func(_ wire.Peer, message wire.Message) {
+		if _, isVote := message.(*wire.Vote); isVote {
+			if voteCount++; voteCount%hostCount == 0 {
+				voteTimes = append(voteTimes, time.Since(start))
+			}
+		}
+		if messageCount++; messageCount%len(hosts) == 0 {
+			roundEnds <- struct{}{}
+		}
+	})
+	runRounds(b, network, roundEnds, func() {
+		start = time.Now()
+		network.Send(&wire.Shards{Shards: []wire.Shard{{Data: make([]byte, 128<<10)}}}, hosts[:hostCount]...)
+		network.Send(&wire.Final{Certificate: protocol.Certificate{Signers: protocol.NewBitmap(20_000)}}, hosts[hostCount:]...)
+	})
+	reportPercentile(b, voteTimes, 50, "votes")
+}
