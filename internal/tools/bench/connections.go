@@ -102,7 +102,7 @@ func (b *connectionBudget) sendRequest(request *http.Request) (*http.Response, e
 	if err := b.acquireSlot(ctx); err != nil {
 		return nil, err
 	}
-	connection, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
+	connection, err := (&net.Dialer{KeepAlive: -1, Control: allowAllPorts}).DialContext(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
 	if err != nil {
 		<-b.slots
 		return nil, err

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package bench
+
+import "syscall"
+
+func allowAllPorts(string, string, syscall.RawConn) error { return nil }
