@@ -22,6 +22,8 @@ const (
 	cacheEntryCount  = 128
 	// bulkSubmissionSize transfers take about 15 ms to verify.
 	bulkSubmissionSize = 512
+	// maxGatewayBatchInterval bounds the wait of a submission to a gateway for others, which is 1% of the block interval.
+	maxGatewayBatchInterval = 10 * time.Millisecond
 	// transfersPerWaiter is the count of a batch's transfers that counts as one waiter.
 	transfersPerWaiter = 32
 	// accusationPauseFactor times the duration of a submitted fraud proof's verification passes before the next one starts.

@@ -1,25 +1,48 @@
 package httpserver
 
 import (
+	"bytes"
+	"container/list"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/api"
 )
 
-const connectionRefusal = "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nRetry-After: 1\r\nConnection: close\r\n\r\n" +
-	`{"code":"overloaded","message":"max_connections, or this client's share of it, is reached"}`
+var (
+	limitRefusal = encodeRefusal(api.NewError(api.CodeOverloaded, "max_connections, or this client's share of it, is reached"))
+	delayRefusal = encodeRefusal(errQueueDelay)
+	// probePrefixes start the requests that are served whatever the queueing delay, so that overload does not look like a failure.
+	probePrefixes = []string{"GET /healthz", "GET /readyz", "GET /metrics", "GET /v1/status"}
+)
 
-// limitedListener applies allowed_clients and max_connections, and returns a connection only once its first byte has arrived. Until then
-// the connection is idle. net/http would start read_timeout_ms at once, and so cut off a request on a connection that
+// encodeRefusal returns a whole HTTP/1.1 response.
+func encodeRefusal(refusal *api.Error) []byte {
+	body, _ := json.Marshal(refusal) // Strings and integers always encode.
+	return fmt.Appendf(nil, "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nContent-Length: %d\r\nRetry-After: %d\r\nConnection: close\r\n\r\n%s",
+		len(body), refusal.GetRetryDelay()/time.Second, body)
+}
+
+// limitedListener applies allowed_clients, max_connections and the arrival queue, and returns a connection only once its
+// first byte has arrived. Until then the connection is idle. net/http would start read_timeout_ms at once, and so cut off a request on a connection that
 // a client's pool opened in advance.
 type limitedListener struct {
 	net.Listener
-	connections *fairSemaphore
+	connections  *fairSemaphore
+	arrivals     *arrivalQueue
+	idle         idleConnections
+	refusalCount prometheus.Counter
 	// allowedClients is empty to allow all.
 	allowedClients []netip.Prefix
 	// isPlaintext allows an HTTP response to a refused connection.
@@ -35,8 +58,12 @@ type acceptResult struct {
 	err        error
 }
 
-func newLimitedListener(listener net.Listener, connections *fairSemaphore, allowedClients []netip.Prefix, isPlaintext bool) *limitedListener {
-	l := &limitedListener{Listener: listener, connections: connections, allowedClients: allowedClients, isPlaintext: isPlaintext, ready: make(chan acceptResult)}
+func (s *Server) newLimitedListener(listener net.Listener) *limitedListener {
+	l := &limitedListener{
+		Listener: listener, connections: s.connections, arrivals: s.arrivals, refusalCount: s.refusedConnections,
+		isPlaintext: s.tlsConfig == nil, ready: make(chan acceptResult),
+	}
+	l.allowedClients, _ = s.options.Settings.parseAllowedClients() // New has validated them
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptConnections()
 	return l
@@ -54,15 +81,58 @@ func (l *limitedListener) acceptConnections() {
 			continue
 		}
 		client := identifyClient(connection.RemoteAddr().String())
-		if l.connections.tryAcquire(client, 1) {
-			go l.waitForData(&limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.connections.release(client, 1) })})
+		hasSlot := l.connections.tryAcquire(client, 1)
+		for !hasSlot && l.idle.closeOldest() {
+			hasSlot = l.connections.tryAcquire(client, 1)
+		}
+		if !hasSlot {
+			readAvailable(connection)
+			l.refuseConnection(connection, limitRefusal)
 			continue
 		}
-		if l.isPlaintext {
-			_, _ = io.WriteString(connection, connectionRefusal)
+		limited := &limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.connections.release(client, 1) })}
+		if l.arrivals.tryStart() {
+			go l.waitForData(limited)
+		} else {
+			l.arrivals.push(func(isStarted bool) { l.resolveConnection(limited, isStarted) })
 		}
-		_ = connection.Close()
 	}
+}
+
+// resolveConnection serves or refuses a connection that leaves the arrival queue.
+func (l *limitedListener) resolveConnection(connection *limitedConnection, isStarted bool) {
+	if !isStarted {
+		connection.prefix = readAvailable(connection.Conn)
+		isStarted = slices.ContainsFunc(probePrefixes, func(prefix string) bool { return bytes.HasPrefix(connection.prefix, []byte(prefix)) })
+	}
+	if isStarted {
+		go l.waitForData(connection)
+	} else {
+		l.refuseConnection(connection, delayRefusal)
+	}
+}
+
+// refuseConnection only closes a TLS connection, whose handshake would cost more than the request.
+func (l *limitedListener) refuseConnection(connection net.Conn, refusal []byte) {
+	l.refusalCount.Inc()
+	if l.isPlaintext {
+		_, _ = connection.Write(refusal) // It fits the empty send buffer.
+	}
+	_ = connection.Close()
+}
+
+// readAvailable returns up to a small request's bytes without waiting. Closing a connection with unread data would reset it.
+func readAvailable(connection net.Conn) (data []byte) {
+	if socket, ok := connection.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				var buffer [2048]byte
+				count, _ := syscall.Read(int(descriptor), buffer[:])
+				data = bytes.Clone(buffer[:max(count, 0)])
+			})
+		}
+	}
+	return data
 }
 
 func (l *limitedListener) isAllowed(remoteAddress net.Addr) bool {
@@ -71,11 +141,20 @@ func (l *limitedListener) isAllowed(remoteAddress net.Addr) bool {
 }
 
 func (l *limitedListener) waitForData(connection *limitedConnection) {
-	stop := context.AfterFunc(l.ctx, func() { _ = connection.Close() })
-	defer stop()
-	connection.prefix = make([]byte, 1)
-	_ = connection.SetReadDeadline(time.Now().Add(idleTimeout)) // it fails only on a closed connection, as the read then does
-	if _, err := io.ReadFull(connection.Conn, connection.prefix); err != nil || !l.deliver(acceptResult{connection: connection}) {
+	var err error
+	if len(connection.prefix) == 0 {
+		connection.prefix = readAvailable(connection.Conn)
+	}
+	if len(connection.prefix) == 0 {
+		stop := context.AfterFunc(l.ctx, func() { _ = connection.Close() })
+		defer stop()
+		connection.prefix = make([]byte, 1)
+		_ = connection.SetReadDeadline(time.Now().Add(idleTimeout)) // it fails only on a closed connection, as the read then does
+		l.idle.setIdle(connection, true)
+		_, err = io.ReadFull(connection.Conn, connection.prefix)
+		l.idle.setIdle(connection, false)
+	}
+	if err != nil || !l.deliver(acceptResult{connection: connection}) {
 		_ = connection.Close()
 	}
 }
@@ -109,6 +188,9 @@ type limitedConnection struct {
 	net.Conn
 	prefix  []byte
 	release func()
+	// idleElement and idleTime belong to idleConnections.
+	idleElement *list.Element
+	idleTime    time.Time
 }
 
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
@@ -116,7 +198,9 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 		return c.Conn.Read(buffer)
 	}
 	count := copy(buffer, c.prefix)
-	c.prefix = c.prefix[count:]
+	if c.prefix = c.prefix[count:]; len(c.prefix) == 0 {
+		c.prefix = nil
+	}
 	return count, nil
 }
 

@@ -67,6 +67,8 @@ type Server struct {
 	syncs       workerPool
 	syncClients [256]workerPool
 	parking     parkingListener
+	arrivals    *arrivalQueue
+	stalled     *stallQueue
 	// requests also bounds HTTP/2 streams, which the connection limit does not.
 	requests                                            *semaphore.Weighted
 	connections, waiters, subscriptions, streams, feeds *fairSemaphore
@@ -78,6 +80,7 @@ type Server struct {
 	encodeGenesis, encodeGenesisJSON func() []byte
 	encodeAddressBook                func() (response, error)
 	requestCounts, receiptCounts     *prometheus.CounterVec
+	refusedConnections               prometheus.Counter
 	timelyTraces, otherTraces        traceRing
 	// stopping is closed when shutdown begins, which releases waiters and event streams.
 	stopping chan struct{}
@@ -98,6 +101,7 @@ func New(options Options) (*Server, error) {
 	workerCount, lookupCount, bulkCount := settings.getWorkerCounts(options.ForwardTransfers != nil)
 	s := &Server{
 		options:          options,
+		arrivals:         newArrivalQueue(),
 		lookups:          make(workerPool, lookupCount),
 		bulkReads:        make(workerPool, bulkCount),
 		verifications:    make(workerPool, workerCount),
@@ -119,6 +123,7 @@ func New(options Options) (*Server, error) {
 		encodeAddressBook: sync.OnceValues(func() (response, error) { return newJSONResponse(http.StatusOK, options.AddressBook) }),
 		stopping:          make(chan struct{}),
 	}
+	s.stalled = &stallQueue{getStatus: options.Node.GetStatus, arrivals: s.arrivals}
 	s.producer, _ = options.Node.(service.Producer)
 	s.checker, _ = options.Node.(service.Checker)
 	if s.producer != nil {
@@ -126,6 +131,9 @@ func New(options Options) (*Server, error) {
 		s.submissions = &service.SubmissionQueue{
 			SubmitBatch: s.producer.SubmitTransfers, BulkSize: bulkSubmissionSize,
 			MaxWorkerCount: max(min(workerCount, 2), workerCount/2), MaxTransferCount: settings.MaxQueuedTransfers,
+		}
+		if options.ForwardTransfers != nil { // Phones then share signature batches and upstream requests.
+			s.submissions.Interval = min(options.Chain.BlockInterval()/100, maxGatewayBatchInterval)
 		}
 	}
 	for index := range s.syncClients {
@@ -147,14 +155,20 @@ func New(options Options) (*Server, error) {
 	if err := s.registerMetrics(); err != nil {
 		return nil, err
 	}
-	s.Handler = s.buildHandler()
+	s.Handler = s.delayTransfers(s.buildHandler())
 	return s, nil
 }
 
 // Serve serves listener, over TLS if configured, until ctx ends. It then answers every waiting request, and returns
 // nil once no handler uses the node or the records any more. It closes listener, and may be called once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	if s.checker != nil {
+		listener = yieldingListener{listener}
+	}
+	limited := s.newLimitedListener(listener)
 	server := &http.Server{
+		ConnContext:    addReuseFlag,
+		ConnState:      limited.idle.trackState,
 		Handler:        s.Handler,
 		MaxHeaderBytes: maxHeaderSize,
 		ReadTimeout:    time.Duration(s.options.Settings.ReadTimeoutMS) * time.Millisecond,
@@ -162,12 +176,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
-	allowedClients, _ := s.options.Settings.parseAllowedClients() // New has validated them
-	if s.checker != nil {
-		listener = yieldingListener{listener}
-	}
-	listener = newLimitedListener(listener, s.connections, allowedClients, s.tlsConfig == nil)
-	if s.tlsConfig != nil {
+	if listener = limited; s.tlsConfig != nil {
 		listener = tls.NewListener(listener, s.tlsConfig)
 	}
 	s.parking.start(listener, s.stopping)
@@ -197,7 +206,11 @@ func (s *Server) registerMetrics() error {
 		Name: "bucketchain_http_receipts_total", Help: "Receipts that answered a submission. A late one took over a block interval plus 1 s.",
 	}, []string{"late"})
 	s.receiptCounts.WithLabelValues("true") // A rate needs a first sample of 0.
+	s.refusedConnections = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "bucketchain_http_refused_connections_total", Help: "Connections that were refused for their queueing delay or for max_connections.",
+	})
 	connections := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_http_connections", Help: "Open HTTP connections."},
 		func() float64 { return float64(s.connections.getUsed()) })
-	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(s.receiptCounts), s.options.Metrics.Register(connections))
+	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(s.receiptCounts),
+		s.options.Metrics.Register(s.refusedConnections), s.options.Metrics.Register(connections))
 }

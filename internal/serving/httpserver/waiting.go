@@ -3,6 +3,7 @@ package httpserver
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net/http"
 	"time"
 
@@ -28,6 +29,36 @@ func (s *Server) waitForSignal(request *http.Request, timeout time.Duration, wei
 	}
 	defer s.waiters.release(client, weight)
 	return s.blockRequest(request, timeout, signal), nil
+}
+
+// parseMaxBlocks returns the count of final blocks that ends a submission's wait.
+func parseMaxBlocks(request *http.Request) (uint64, error) {
+	count, err := parseQueryUint(request, "max_blocks", math.MaxUint32)
+	return min(count, math.MaxUint32), err
+}
+
+// waitWithinBlocks is waitForSignal that also ends once max_blocks blocks have become final. A client can then choose
+// a timeout that outlasts a stall, and still learn soon that blocks pass its transfer by.
+func (s *Server) waitWithinBlocks(request *http.Request, timeout time.Duration, weight int64, signal <-chan struct{}) {
+	blockCount, _ := parseMaxBlocks(request) // waitForResumption has validated it
+	getNumber := func() uint64 { return s.options.Records.GetLatestCertificate().Header.Number }
+	deadline, lastNumber, interval := time.Now().Add(timeout), getNumber()+blockCount, s.options.Chain.BlockInterval()
+	for number := getNumber(); number < lastNumber && time.Now().Before(deadline); number = getNumber() {
+		step := time.Duration(min(lastNumber-number, uint64(timeout/interval)+1)) * interval
+		if isSignalled, err := s.waitForSignal(request, min(step, time.Until(deadline)), weight, signal); isSignalled || err != nil || s.isAbandoned(request) {
+			return
+		}
+	}
+}
+
+// isAbandoned reports whether the client has left or the server stops.
+func (s *Server) isAbandoned(request *http.Request) bool {
+	select {
+	case <-s.stopping:
+		return true
+	default:
+		return request.Context().Err() != nil
+	}
 }
 
 // blockRequest is waitForSignal without a limit.
@@ -83,7 +114,7 @@ func (s *Server) waitForResults(request *http.Request, timeout time.Duration, li
 			watch.SetResult(position, transaction)
 		}
 	}
-	_, _ = s.waitForSignal(request, timeout, int64(len(ids)+transfersPerWaiter-1)/transfersPerWaiter, watch.Done())
+	s.waitWithinBlocks(request, timeout, int64(len(ids)+transfersPerWaiter-1)/transfersPerWaiter, watch.Done())
 	isComplete = true
 	for position, transaction := range watch.Stop() {
 		if transaction.Proof == nil {

@@ -25,7 +25,7 @@ type submission struct {
 type SubmissionQueue struct {
 	// SubmitBatch has the contract of Producer.SubmitTransfers.
 	SubmitBatch func([]protocol.Transfer) ([]protocol.Hash, []error)
-	// Interval, if not 0, delays each batch until a multiple of it, so that requests merge while workers are free.
+	// Interval, if not 0, delays a batch that is not full until a multiple of it, so that requests merge while workers are free.
 	Interval                         time.Duration
 	MaxWorkerCount, MaxTransferCount int
 	// BulkSize, if not 0, bounds a merged batch of large requests. It also applies to small requests while they have that
@@ -98,11 +98,13 @@ func (q *SubmissionQueue) runWorker() {
 
 // takeBatch removes the oldest requests of one size class. An empty result ends the calling worker.
 func (q *SubmissionQueue) takeBatch() (batch []*submission) {
-	if q.Interval > 0 {
-		time.Sleep(time.Until(time.Now().Truncate(q.Interval).Add(q.Interval)))
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.Interval > 0 && q.transferCount > 0 && q.transferCount < MaxPriorityBatchSize {
+		q.mutex.Unlock()
+		time.Sleep(time.Until(time.Now().Truncate(q.Interval).Add(q.Interval)))
+		q.mutex.Lock()
+	}
 	queue := &q.small
 	if len(q.small) == 0 || q.isLargeNext && len(q.large) > 0 {
 		queue = &q.large
