@@ -130,7 +130,7 @@ func New(options Options) (*Gateway, error) {
 		Chain: chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics, MaxClockLag: math.MaxInt64,
 	}, head().Header.Number)
 	g.observer = participation.NewObserver(node, nil)
-	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkFollowing})
+	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkAdmission})
 	g.IsPending, g.CheckCurrent = g.Forwarder.IsPending, g.checkCurrent
 	g.lagReason.Store(new("starting"))
 	g.tracker, err = finality.Open(finality.Options{

@@ -17,6 +17,8 @@ import (
 // maxGoingFeeHops ends a going fee that only circulates among gateways.
 const maxGoingFeeHops = 16
 
+var errStalled = api.NewError(api.CodeNotReady, "finality is stalled")
+
 func (g *Gateway) publishStatus() {
 	head := &g.Ledger.Store.GetHead().Header
 	reason := g.findLagReason(head)
@@ -46,6 +48,14 @@ func (g *Gateway) checkFollowing() error {
 		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
 	return nil
+}
+
+// checkAdmission refuses during a stall, as every upstream would after a signature check and a request.
+func (g *Gateway) checkAdmission() error {
+	if err := g.checkFollowing(); err != nil || !g.health.IsStalled() {
+		return err
+	}
+	return errStalled
 }
 
 // GetStatus implements service.Node.

@@ -52,12 +52,13 @@ type Forwarder struct {
 	queue   service.SubmissionQueue
 	pending *lru.Cache[protocol.Hash, *pendingTransfer]
 
-	forwardedTransfers, forwardedBatches prometheus.Counter
+	verifiedTransfers, forwardedTransfers, forwardedBatches prometheus.Counter
 }
 
 type pendingTransfer struct {
 	sender        protocol.Address
 	nonce, expiry uint64
+	signature     protocol.Ed25519Signature
 	// attempt is the latest one, or nil.
 	attempt atomic.Pointer[forwardAttempt]
 }
@@ -84,6 +85,7 @@ func (a *forwardAttempt) isOlderThan(now, age time.Duration) bool {
 func NewForwarder(options Options) *Forwarder {
 	f := &Forwarder{
 		Options: options, pending: verification.NewCache[protocol.Hash, *pendingTransfer](maxPendingCount),
+		verifiedTransfers:  options.NewCounter("verified_transfers", "Submitted transfers whose signature was checked before forwarding."),
 		forwardedTransfers: options.NewCounter("forwarded_transfers", "Transfers that were sent upstream."),
 		forwardedBatches:   options.NewCounter("forwarded_batches", "Batches in which transfers were sent upstream."),
 	}
@@ -92,14 +94,15 @@ func NewForwarder(options Options) *Forwarder {
 }
 
 // SubmitTransfers implements service.Producer. It only checks the transfers, so ForwardTransfers must follow.
+// It verifies the signature only of a transfer that it would forward for the first time.
 func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
-	ids, errs := f.Chain.VerifyTransfers(transfers)
+	ids, errs := protocol.ComputeTransferIDs(f.Chain.ID, transfers), make([]error, len(transfers))
 	store, refusal := f.Ledger.Store, f.CheckReady()
 	head, accounts := f.readAccounts(listSenders(transfers)...)
+	var unverified []protocol.Transfer
+	var indexes []int
 	for index := range transfers {
 		switch transfer := &transfers[index]; {
-		case errs[index] != nil:
-			errs[index] = api.NewError(api.CodeInvalidTransfer, "%v", errs[index])
 		case accounts == nil:
 			errs[index] = errNoState
 		case transfer.Nonce < accounts[index].Nonce:
@@ -108,6 +111,18 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 			errs[index] = query.ExplainStaleTransfer(store, transfer, ids[index], api.CodeExpired, fmt.Errorf("expiry is %d, and number %d is final", transfer.Expiry, head))
 		case refusal != nil:
 			errs[index] = refusal
+		default:
+			// The ID does not cover the signature.
+			if entry, exists := f.pending.Peek(ids[index]); !exists || entry.signature != transfer.Signature {
+				unverified, indexes = append(unverified, *transfer), append(indexes, index)
+			}
+		}
+	}
+	f.verifiedTransfers.Add(float64(len(unverified)))
+	_, failures := f.Chain.VerifyTransfers(unverified)
+	for position, err := range failures {
+		if err != nil {
+			errs[indexes[position]] = api.NewError(api.CodeInvalidTransfer, "%v", err)
 		}
 	}
 	return ids, errs
@@ -160,7 +175,7 @@ func (f *Forwarder) ForwardTransfers(transfers []protocol.Transfer, ids []protoc
 		if errs[index] == nil && accounts == nil {
 			errs[index] = errNoState
 		}
-		entry := &pendingTransfer{sender: senders[index], nonce: transfers[index].Nonce, expiry: transfers[index].Expiry}
+		entry := &pendingTransfer{sender: senders[index], nonce: transfers[index].Nonce, expiry: transfers[index].Expiry, signature: transfers[index].Signature}
 		if errs[index] != nil || !entry.isIncludable(head, accounts[index]) {
 			continue
 		}
