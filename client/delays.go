@@ -67,10 +67,18 @@ type backoff struct{ step, limit time.Duration }
 // sleep waits 0.5 to 1.5 steps, and at least the Retry-After of err, which may be nil.
 func (b *backoff) sleep(ctx context.Context, err error) {
 	step := min(b.step, b.limit)
-	minimum := step / 2
-	if failure, ok := errors.AsType[*ResponseError](err); ok {
-		minimum = max(minimum, min(failure.RetryAfter, b.limit))
-	}
 	b.step = 2 * step
-	timing.Sleep(ctx, minimum+rand.N(step+1))
+	timing.Sleep(ctx, max(step/2, min(getRetryAfter(err), b.limit))+rand.N(step+1))
+}
+
+// getRetryAfter returns the delay that a server's refusal in err asks for, or 0.
+func getRetryAfter(err error) time.Duration {
+	failure, ok := errors.AsType[*ResponseError](err)
+	switch {
+	case !ok:
+		return 0
+	case failure.Body.RetryAfterMS > 0:
+		return failure.Body.GetRetryDelay()
+	}
+	return failure.RetryAfter
 }

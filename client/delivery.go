@@ -48,13 +48,15 @@ type delivery struct {
 	// onPoll is called after each request for the latest block. It returns the highest nonce that is worth listing.
 	onPoll func() (maxNonce uint64)
 	// onAlarm receives an error that wraps ErrDeadlineMissed, and must end every transfer's scope.
-	onAlarm func(error)
-	tasks   sync.WaitGroup
+	onAlarm  func(error)
+	requests openRequests
+	tasks    sync.WaitGroup
 }
 
 // run returns when the scope of every transfer has ended. No request outlives it.
 func (d *delivery) run() {
 	ctx, cancel := context.WithCancel(context.Background())
+	d.requests.changes = make(chan struct{}, 1)
 	d.tasks.Go(func() { d.submitToProducers(ctx) })
 	d.tasks.Go(func() { d.watchChain(ctx) })
 	for _, outgoing := range d.transfers {

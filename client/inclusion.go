@@ -53,9 +53,25 @@ func (d *delivery) watchChain(ctx context.Context) {
 		timing.Sleep(ctx, d.inclusionDelay)
 	}
 	polls := backoff{minRetryDelay, min(maxRetryDelay, c.config.HaltTimeout/2)}
-	for pollIndex, polledNumber := 0, uint64(0); ctx.Err() == nil; pollIndex++ {
+	waitForPoll := func() {
+		if remaining := time.Until(listTime); remaining > 0 && remaining < polls.step {
+			timing.Sleep(ctx, remaining)
+		} else {
+			polls.sleep(ctx, nil)
+		}
+	}
+	for pollIndex, polledNumber, isHostTurn := 0, uint64(0), false; ctx.Err() == nil; pollIndex++ {
+		// Polls alternate between producers and hosts. A producer that holds the request answers it when it has news,
+		// so it is not polled during a stall or the wait after one. An overloaded one is polled only if a host was not enough.
+		isHolding, isOverloaded := d.requests.getProducerState()
+		isHostTurn = pollIndex == 0 && isOverloaded || pollIndex > 0 && !isHostTurn
+		isStalled := polledNumber <= startNumber && listTime.IsZero() || time.Until(listTime) > 0
+		if pollIndex > 0 && !isHostTurn && (isHolding && isStalled || isOverloaded && !listTime.IsZero() && len(unlisted) == 0) {
+			waitForPoll()
+			continue
+		}
 		d.checkDeadline(ctx, polledNumber) // A timely receipt has had one backoff step to arrive.
-		if (pollIndex > 0 || !d.isCensored) && c.pollLatestCertificate(ctx, pollIndex%2 == 1) == nil {
+		if (pollIndex > 0 || !d.isCensored) && c.pollLatestCertificate(ctx, isHostTurn) == nil {
 			startNumber = min(startNumber, c.getLatestNumber())
 		}
 		latest, maxNonce := c.getLatestNumber(), d.onPoll()
@@ -67,6 +83,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 			timing.Sleep(ctx, min(lateness, minRetryDelay))
 		}
 		if !listTime.IsZero() && time.Since(listTime) >= 0 {
+			d.requests.update(func() { d.requests.isPassedBy = true })
 			unlisted = slices.DeleteFunc(unlisted, func(outgoing *outgoingTransfer) bool {
 				isDue := outgoing.transfer.Nonce <= maxNonce
 				if isDue {
@@ -75,11 +92,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 				return isDue
 			})
 		}
-		if remaining := time.Until(listTime); remaining > 0 && remaining < polls.step {
-			timing.Sleep(ctx, remaining)
-		} else {
-			polls.sleep(ctx, nil)
-		}
+		waitForPoll()
 	}
 }
 
@@ -96,7 +109,11 @@ func (d *delivery) submitToCheckers(outgoing *outgoingTransfer) {
 					d.client.endpoints.recordFailure(hosts[index])
 					outgoing.onError(err, false)
 				}
-				retries.sleep(outgoing.scope, nil)
+				// not_ready only means that the host is still working on the list.
+				if GetErrorCode(err) != api.CodeOverloaded {
+					err = nil
+				}
+				retries.sleep(outgoing.scope, err)
 				if index += workerCount; index >= len(hosts) {
 					index = worker
 				}

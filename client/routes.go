@@ -61,8 +61,13 @@ func (e *Endpoint) GetLatestCertificate(ctx context.Context) (*api.Certificate, 
 // SubmitTransactions calls POST /v1/transactions with up to api.MaxBatchSize encoded transfers.
 // A positive waitTimeout makes the server wait that long for final results.
 func (e *Endpoint) SubmitTransactions(ctx context.Context, transfers [][]byte, waitTimeout time.Duration) (*api.TransactionList, error) {
+	return e.postTransactions(ctx, transfers, formatWaitQuery(waitTimeout))
+}
+
+// postTransactions calls POST /v1/transactions with query.
+func (e *Endpoint) postTransactions(ctx context.Context, transfers [][]byte, query string) (*api.TransactionList, error) {
 	sizeLimit := min(int64(len(transfers))*maxItemSize, maxPageSize)
-	return requestJSON[api.TransactionList](ctx, e, "/v1/transactions"+formatWaitQuery(waitTimeout), &api.SubmitRequest{Transactions: transfers}, sizeLimit)
+	return requestJSON[api.TransactionList](ctx, e, "/v1/transactions"+query, &api.SubmitRequest{Transactions: transfers}, sizeLimit)
 }
 
 // GetTransaction calls GET /v1/transactions/{id}. A positive waitTimeout makes the server wait that long for a final result.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http/httptrace"
 	"slices"
 	"time"
@@ -11,29 +12,42 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maxServerWait is the longest wait that a server accepts.
-const maxServerWait = 30 * time.Second
+const (
+	// maxServerWait is the longest wait that a server accepts.
+	maxServerWait = 30 * time.Second
+	// stallWaitTimeout is how long a node holds a submission while no block becomes final. It is below common proxy timeouts.
+	stallWaitTimeout = 14 * time.Second
+)
 
 var errUnacknowledged = errors.New("the producer has not acknowledged the request")
 
-// getWaitTimeout returns how long one node may hold a request for a receipt.
+// getWaitTimeout returns how long one node may hold a request for a receipt while blocks become final.
 func (c *Client) getWaitTimeout() time.Duration {
 	return min(2*c.receiptTimer.GetDelay()+2*time.Second, maxServerWait)
 }
 
 // submitToProducers resends the same signed bytes to one producer after another. A producer that does not work is
 // replaced at once. Two that work and give no receipt indicate a slow chain, so each further request waits for a backoff step.
+// After two refusals with not_ready, a request waits at its producer for the end of the stall.
 func (d *delivery) submitToProducers(ctx context.Context) {
-	retries, answerCount := backoff{minRetryDelay, maxRetryDelay}, 0
+	retries, answerCount, notReadyCount := backoff{minRetryDelay, maxRetryDelay}, 0, 0
 	for attemptCount := 0; ctx.Err() == nil; {
 		producers := d.client.endpoints.listEndpoints(api.RoleProducer)
 		if len(producers) == 0 {
 			reportFailure(d.transfers, ErrNoEndpoint)
 			return
 		}
-		for index, producer := range producers {
+		firstAttemptCount, needsBackoff := attemptCount, false
+		var err error
+		for _, producer := range producers {
+			if !d.requests.isAllowed(producer) {
+				continue
+			}
 			attemptCount++
-			err := d.attemptSubmission(ctx, producer, attemptCount, answerCount)
+			err = d.attemptSubmission(ctx, producer, attemptCount, answerCount, notReadyCount >= min(maxHeldCount, len(producers)))
+			if GetErrorCode(err) == api.CodeNotReady {
+				notReadyCount++
+			}
 			if len(d.listOpenTransfers()) == 0 {
 				return
 			}
@@ -42,30 +56,40 @@ func (d *delivery) submitToProducers(ctx context.Context) {
 			if hasAnswered {
 				answerCount++
 			}
-			if hasAnswered && answerCount > 1 || index == len(producers)-1 {
+			if needsBackoff = !hasAnswered || answerCount == 1; !needsBackoff {
 				retries.sleep(ctx, err)
 			}
+		}
+		if attemptCount == firstAttemptCount {
+			d.requests.waitForChange(ctx)
+		} else if needsBackoff {
+			retries.sleep(ctx, err)
 		}
 	}
 }
 
 // attemptSubmission returns when the request ends or is overdue. An overdue request continues. The server's
 // "100 Continue" reveals a paused producer after one round trip, long before a receipt is due.
-func (d *delivery) attemptSubmission(ctx context.Context, producer *Endpoint, attemptCount, answerCount int) error {
-	c, startTime := d.client, time.Now()
+func (d *delivery) attemptSubmission(ctx context.Context, producer *Endpoint, attemptCount, answerCount int, waitsForStall bool) error {
+	c, startTime, open := d.client, time.Now(), &d.requests
+	request := open.addRequest(producer, startTime.Add(c.getWaitTimeout()))
 	connected, acknowledged, result := make(chan struct{}, 1), make(chan struct{}, 1), make(chan error, 1)
 	trace := &httptrace.ClientTrace{
-		ConnectDone:          func(_, _ string, _ error) { sendSignal(connected) },
-		GotConn:              func(httptrace.GotConnInfo) { sendSignal(connected) },
-		GotFirstResponseByte: func() { sendSignal(acknowledged) },
-		Got100Continue:       func() { c.answerTimer.Observe(time.Since(startTime)) },
+		ConnectDone: func(_, _ string, _ error) { sendSignal(connected) },
+		GotConn:     func(httptrace.GotConnInfo) { sendSignal(connected) },
+		GotFirstResponseByte: func() {
+			open.update(func() { request.isHeld = !request.hasEnded })
+			sendSignal(acknowledged)
+		},
+		Got100Continue: func() { c.answerTimer.Observe(time.Since(startTime)) },
 	}
 	d.tasks.Go(func() {
-		err := c.submitTransfers(httptrace.WithClientTrace(ctx, trace), producer, d.listOpenTransfers())
+		err := c.submitTransfers(httptrace.WithClientTrace(ctx, trace), producer, d.listOpenTransfers(), waitsForStall)
 		// A transfer that another producer has accepted is final sooner than a new one.
-		if err == nil && answerCount == 0 {
+		if err == nil && answerCount == 0 && time.Now().Before(request.dueTime) {
 			c.receiptTimer.Observe(time.Since(startTime))
 		}
+		open.endRequest(request, err)
 		result <- err
 	})
 	answerDelay, overdueError := c.answerTimer.GetDelay()*time.Duration(min(attemptCount, 8)), errUnacknowledged
@@ -93,7 +117,7 @@ func sendSignal(channel chan<- struct{}) {
 }
 
 // submitTransfers passes each transfer its receipt or error. It returns nil only if all have a receipt.
-func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transfers []*outgoingTransfer) error {
+func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transfers []*outgoingTransfer, waitsForStall bool) error {
 	if len(transfers) == 0 {
 		return context.Canceled
 	}
@@ -102,10 +126,14 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 		ids[index], encoded[index] = outgoing.id, protocol.Encode(&outgoing.transfer)
 	}
 	waitTimeout := c.getWaitTimeout()
-	ctx, cancel := context.WithTimeout(ctx, waitTimeout+requestTimeout)
+	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.chain.BlockInterval()+1)
+	if waitsForStall {
+		query += "&stall=wait"
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(waitTimeout, stallWaitTimeout)+requestTimeout)
 	defer cancel()
 	var receipts []*Receipt
-	list, err := producer.SubmitTransactions(ctx, encoded, waitTimeout)
+	list, err := producer.postTransactions(ctx, encoded, query)
 	if err == nil {
 		receipts, err = c.verifier.VerifySubmission(ids, list)
 		err = producer.wrapError(err)
