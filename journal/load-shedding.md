@@ -1,0 +1,67 @@
+# Shedding phones by queueing delay
+
+**Problem.** A gateway limited connections and waiters, not delay. With one core and about four times its capacity it gave 311 receipts a
+second, against a peak of 2,650. Late phones resubmitted and polled on every backoff step, so a 10 s stall left a p99 of 7.6 s from 10 to 20 s after it.
+
+## The server
+
+| Option | Verdict |
+|---|---|
+| A limit on requests in progress | Not built. A slow client holds a slot without using a core, and a waiter uses none until its block is final |
+| The kernel's accept queue | Not built. It costs nothing, but an overflow drops SYNs, so a phone learns neither a cause nor a retry time |
+| The count of runnable goroutines | Chosen. It is the work that waits for a core, whatever made it. A block that wakes 3,000 waiters closes the queue until they are answered, with no rule about waiters |
+| Last in, first out | Not built. Below capacity, the oldest arrival would wait for the whole busy period, and be refused |
+| A fixed timeout | Not built. Answering a block's waiters takes about half a second near capacity, and in an overload every admitted phone would wait that long |
+| 750 ms, or 50 ms once the queue has not drained for 1.5 s | Chosen |
+
+A connection waits in the queue before it has a goroutine, and its refusal is one read, one write and a close. A transfer on a reused
+connection waits in the same queue before its body is parsed.
+
+A halted producer must refuse new transfers. A long poll of the latest certificate would have let a refused phone wait on one request,
+but wakes every phone at once and needs a third request for the transfer. With `stall=wait` the retry itself waits, unparsed, and the server releases such
+retries only while no new arrival is queued. `max_blocks` lets a wait outlast a stall and still end soon when blocks pass the transfer by.
+
+A gateway verified each retry again, and in a stall forwarded each new transfer to every upstream to learn the refusal. With 2,400 phones a second it also made
+about 500 batches a second, of 5 transfers each. It now collects transfers for 1% of the block interval.
+
+## The clients
+
+A delivery sends no second request to a producer that holds one, and none at all while two do, until verified blocks have passed the transfer by.
+Polls were not replaced by a long poll: an endpoint that holds one looks like a halt, so a censor could delay the list by the poll's timeout.
+Hosts are polled at the same times as before or earlier. Only polls of a producer that holds the request, or is overloaded, are omitted.
+
+## Measurements
+
+AMD EPYC virtual machine, 4 producers, 2 hosts, 2,000 checkers, 1 s blocks, `bench --phones --sender-skew 0 --max-retry-rate 20000`. Every process had a limit of
+20,000 open files. Figures are single runs. "Shared" runs had 30 to 70 runnable threads of other work on the 32 cores, so they show large differences only.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| The queue and single verification alone, old phones, shared | 4,000/s on one core | 1,518 receipts/s | 1,522 |
+| Also held requests and longer batches, idle machine | 5,000/s on one core | 1,365 receipts/s | 2,118 |
+| Longer batches and the vector verifier, shared | 2,400/s on one core | 96 to 98% of the core | 82 to 92% |
+| The stall refusal on the gateway alone, shared | 2,400/s in a stall | 1,500 to 2,200 transfers forwarded a second | 0 |
+| The generator's ports, with the stall refusal, shared | 9,000/s on one core | 742 receipts/s, sent up to 14 s late on the idle machine | 1,825, at most 0.4 s late at p99 |
+
+| A 10 s stall, all changes, shared | Receipt p99 |
+|---|---|
+| 5,000/s on four cores, sent 4 to 14 s after it | 1,335 ms |
+| The same with phones that resubmit every 1.5 s whatever the answer (a scratch policy) | 1,130 ms |
+| 2,400/s on one core, sent 10 to 20 s after it | 5,898 ms, against a target of 1,500 |
+
+## Wrong guesses
+
+- That the gateway caused the whole collapse. The queue alone gained nothing, because the generator had collapsed too: `perf` showed 54% of its time in
+  `__inet_hash_connect`. Linux tries every even port before an odd one, so above 14,000 connections to one server each `connect` searched them all.
+  The gateway sent 21,000 receipts in a run in which the generator recorded 9,500.
+- That a profile would show a large item. Under overload 40% of the gateway's time is in the kernel, of which writes are 10%, and closes and accepts about 6% each. Context switches
+  and `sysmon` take about 10%, with `GOMAXPROCS=4` on one core. Allocation takes 9%, stack growth 4%, and signatures and account reads together under 5%.
+- That an overloaded producer never needs a poll. Hosts may lag, and a test found it. It is now polled if a host's answer was not enough.
+
+## What stands in the way
+
+- **One core after a stall.** 24,000 phones accumulate, and a core that serves about 3,400 a second has 1,000 to spare. Held requests would halve their cost, but neither the
+  generator nor the gateway can hold 24,000 connections with 20,000 files. The generator suspended 22,000 phones, which came back as new ones and asked for lists.
+- **90% of the peak in an overload.** By the profile, a refusal costs about 45 µs of system calls against 300 µs for a phone, and a refused phone returns about three times. At three times the capacity, first refusals alone
+  take 30% of the core, and at ten times more than all of it. Raw `accept4` would save about a third of that. More needs a refusal in the kernel, which has no cause or retry time, or a proxy in front.
+- **Lists.** A refused phone sees blocks pass it by, and asks three hosts for a list, as a censored one must. Each host then used 1.6 cores, and shed the rest.
