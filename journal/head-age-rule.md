@@ -32,10 +32,12 @@ These figures are derived, not measured. With interval I and a time F from times
 | I = 1 s, F = 0.15 s | 0.15 s | 1.15 s | 4 s |
 | I = 1 s, F = 1.5 s | 1.5 s | 3 s | 4 s |
 | I = 15 ms, F = 1.5 s | 1.5 s | 3 s | 3.015 s |
-| The same with a leader change (450 ms and a round) | 1.5 s | About 4 s | The read waits 1 s |
 | I = 5 s, F = 1.5 s | 1.5 s | 6.5 s | 8 s |
 
-The old 500 ms would refuse every read in rows 2 to 5, and 2 s would delay two thirds of those in row 3. A strict read waits for the next head until the old one is 2 s past the limit.
+The old 500 ms would refuse reads in rows 2 to 4 for part of each block, and 2 s would delay two thirds of those in row 3. A strict read waits for the next head until the old one is 4 s past the limit.
+I first chose 2 s, guessing that a leader change adds 1 s. `TestSlowFinalityAndLeaderChangesFailNoRead` (simulated time, 4 producers, 300 ms for each message, one producer paused) refuted that: heads reached an interval plus 5.2 s,
+and reads failed at every interval. Waiting longer adds no staleness, and with 4 s none fails; 4% to 19% of the reads wait. On real processes over loopback (4 producers, intervals of 15 ms, 1 s and 5 s, 22 s each, one producer
+paused for the last 12 s), a gateway refused none of about 7,600 reads. That kernel lacks `netem`, so slow links were only simulated.
 The deadline follows the head's age and not the request's start, so in a long halt a refusal is immediate and holds no waiter.
 
 ## Clients

@@ -47,10 +47,10 @@ func TestRefusalWaitsOnlyForABlockThatIsJustOverdue(t *testing.T) {
 	f := newFixture(t)
 	f.scheduler.RunUntil(time.Minute, func() bool { return service.IsStale(f.CheckCurrent()) })
 	first, _ := errors.AsType[*service.StaleError](f.CheckCurrent())
-	f.scheduler.RunFor(2 * time.Second)
+	f.scheduler.RunFor(4 * time.Second)
 	last, _ := errors.AsType[*service.StaleError](f.CheckCurrent())
-	if first.WaitTimeout < 1900*time.Millisecond || last.WaitTimeout > 0 {
-		t.Errorf("WaitTimeout is %s and then %s, expected 2s and then none", first.WaitTimeout, last.WaitTimeout)
+	if first.WaitTimeout < 3900*time.Millisecond || last.WaitTimeout > 0 {
+		t.Errorf("WaitTimeout is %s and then %s, expected 4s and then none", first.WaitTimeout, last.WaitTimeout)
 	}
 	block := network.BuildBlock(f.head)
 	f.deliver(f.first, newBody(block), newFinal(block))

@@ -1,6 +1,7 @@
 package producer_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -107,12 +108,28 @@ func TestHeadAgeAloneDecidesReadsInHaltsAndPartitions(t *testing.T) {
 	}
 }
 
-func TestLeaderChangeRefusesNoRead(t *testing.T) {
-	n := startIdleNetwork(t)
-	n.nodes[1].loop.Pause()
-	for range 300 {
-		n.runFor(50 * time.Millisecond)
-		n.check(n.readBalance(0))
+// Each message takes 300 ms, so a certificate follows its timestamp by about 1.5 s.
+func TestSlowFinalityAndLeaderChangesFailNoRead(t *testing.T) {
+	for _, interval := range []time.Duration{15 * time.Millisecond, time.Second, 5 * time.Second} {
+		t.Run(interval.String(), func(t *testing.T) {
+			n := newNetwork(t, 4, func(options *testchain.Options) { options.BlockIntervalMS = uint32(interval.Milliseconds()) })
+			n.startAll()
+			n.links.MinDelay, n.links.MaxDelay = 300*time.Millisecond, 302*time.Millisecond
+			waitCount := 0
+			for step := range 1200 {
+				if n.runFor(50 * time.Millisecond); step == 600 {
+					n.nodes[1].loop.Pause()
+				}
+				// The HTTP server waits while WaitTimeout is positive.
+				err := n.readBalance(0)
+				if stale, isStale := errors.AsType[*service.StaleError](err); isStale && stale.WaitTimeout > 0 {
+					waitCount++
+				} else if err != nil {
+					t.Errorf("step %d: %v", step, err)
+				}
+			}
+			t.Logf("%d of 1200 reads wait; %d blocks", waitCount, n.getFinalNumber())
+		})
 	}
 }
 

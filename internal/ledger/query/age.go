@@ -14,8 +14,8 @@ import (
 const (
 	// headAgeMargin is twice the time from a timestamp to its certificate on a loaded chain across regions.
 	headAgeMargin = 3 * time.Second
-	// maxHeadWait is how long after a head has become stale a read waits for the next one, as during leader changes.
-	maxHeadWait = 2 * time.Second
+	// maxHeadWait is how long after a head has become stale a read waits for the next one, as during a leader change on such a chain.
+	maxHeadWait = 4 * time.Second
 )
 
 // AgeGuard refuses reads whose head is older than one block interval plus headAgeMargin. A node cannot tell a halt from
