@@ -42,6 +42,18 @@ var (
 	ErrExpired = errors.New("the transfer has expired")
 )
 
+// NonceGapError is the case of ErrFull in which only the sender's next nonce could be admitted.
+type NonceGapError struct {
+	// ExpectedNonce follows the sender's final and executable transfers.
+	ExpectedNonce uint64
+}
+
+func (e NonceGapError) Error() string {
+	return fmt.Sprintf("the mempool admits only the sender's next nonce, which is %d", e.ExpectedNonce)
+}
+
+func (NonceGapError) Unwrap() error { return ErrFull }
+
 // Admit passes the entries that the pool would accept to verify, so that overload and duplicates cost no verification,
 // and adds those for which verify returns nil. It returns one error or nil for each entry. Forward exactly the local
 // entries with a nil error.
@@ -90,7 +102,7 @@ func (p *Pool) checkEntries(entries []*Entry, accounts []trie.Slot, origin Origi
 			sender = queue.getUsage(accounts[i])
 		}
 		// A transfer that closes a gap is exempt, because the transfers behind it are already verified.
-		if _, next := queue.findNonce(transfer.Nonce + 1); origin == Forwarded || next != nil && sender.canAppend(transfer) {
+		if origin == Forwarded || sender.canAppend(transfer) && queue.hasNonce(transfer.Nonce+1) {
 			applied = backlog{limit: p.config.MaxTransferCount}
 		}
 		if errs[i] = p.checkNonce(entry, queue, accounts[i]); errs[i] == nil {
@@ -101,14 +113,13 @@ func (p *Pool) checkEntries(entries []*Entry, accounts []trie.Slot, origin Origi
 			used.countByOrigin[origin]++
 			used.checkedCount++
 			sender.appendTransfer(transfer)
+			sender.appendWaiting(queue)
 		case errs[i] == nil:
 			used.countByOrigin[origin]++
 			used.waitingCount++
 			if sender.waitingCount++; !sender.canPay(transfer) {
 				used.unfundedCount++
 			}
-		case errors.Is(errs[i], ErrAlreadyPending) && sender.canAppend(transfer):
-			sender.appendTransfer(transfer)
 		}
 		projected[entry.Sender] = sender
 	}
@@ -134,6 +145,17 @@ func listSenders(entries []*Entry) []protocol.Address {
 func (p *Pool) prefetchIndexes(count int, getEntry func(i int) *Entry) {
 	p.byID.prefetchKeys(count, func(i int) protocol.Hash { return getEntry(i).ID })
 	p.byShortID.prefetchKeys(count, func(i int) uint64 { return getEntry(i).ShortID })
+	p.prefetchRecipientCounters(count, getEntry)
+}
+
+// prefetchRecipientCounters is like index.prefetchKeys.
+//
+//go:noinline
+func (p *Pool) prefetchRecipientCounters(count int, getEntry func(i int) *Entry) (sum int32) {
+	for i := range count {
+		sum += *p.getRecipientCounter(getEntry(i).Transfer.Recipient)
+	}
+	return sum
 }
 
 // addEntries adds the entries whose element of errs is nil, or sets that element. It ignores the backlog limit, so that

@@ -2,8 +2,16 @@ package mempool
 
 import "github.com/sitarapay/bucketchain/protocol/trie"
 
-// reserveDivisor relates each reserve to the backlog limit.
-const reserveDivisor = 16
+const (
+	// reserveDivisor relates each reserve to the backlog limit.
+	reserveDivisor = 16
+	// maxNonceGap bounds how far a local transfer may be ahead of its sender's next nonce. Each transfer that fills the
+	// gap moves the waiting ones in their array.
+	maxNonceGap = 8192
+	// Local transfers may wait for an earlier nonce in a sixteenth of the backlog limit, and at least minGapAreaSize.
+	// That covers the reordering among producers.
+	minGapAreaSize = 4096
+)
 
 // usage holds the counts that are charged against the pool's limits.
 type usage struct {
@@ -38,6 +46,14 @@ func (q *senderQueue) getUsage(account trie.Slot) senderUsage {
 	return senderUsage{r, len(q.entries) - index}
 }
 
+// appendWaiting extends the run over the transfers of queue that its last transfer has made executable.
+func (s *senderUsage) appendWaiting(queue *senderQueue) {
+	for _, next := queue.findNonce(s.Nonce); next != nil && s.canAppend(&next.Transfer); _, next = queue.findNonce(s.Nonce) {
+		s.appendTransfer(&next.Transfer)
+		s.waitingCount--
+	}
+}
+
 // backlog bounds the executable and incoming transfers by limit, which is at most Config.MaxTransferCount.
 type backlog struct {
 	limit, incomingCount int
@@ -51,8 +67,11 @@ func (p *Pool) SetBacklog(limit, incomingCount int) {
 	p.incomingCount.Store(int64(incomingCount))
 }
 
+// GetBacklogLimit returns the limit that SetBacklog has applied.
+func (p *Pool) GetBacklogLimit() int { return int(p.backlogLimit.Load()) }
+
 func (p *Pool) getBacklog() backlog {
-	return backlog{limit: int(p.backlogLimit.Load()), incomingCount: int(p.incomingCount.Load())}
+	return backlog{limit: p.GetBacklogLimit(), incomingCount: int(p.incomingCount.Load())}
 }
 
 // checkCapacity returns the refusal of an entry that does not fit, or nil. Cheaper executable transfers do not count.
@@ -67,17 +86,26 @@ func (p *Pool) checkCapacity(entry *Entry, origin Origin, sender *senderUsage, u
 		// The sender's waiting transfers do not count, so they never prevent it from filling their gap.
 		return checkShare(sender.length, freeCount)
 	}
+	// Under overload the missing nonce or credit may have been refused, and this transfer would wait in vain. Gaps
+	// outlast the overload that made them, and then they fill their own area.
+	if isOverloaded := freeCount < 1 || fee < p.overloadFee; origin != Forwarded {
+		freeGapCount := max(p.GetBacklogLimit()/reserveDivisor, minGapAreaSize) - (used.waitingCount - used.unfundedCount)
+		switch {
+		case transfer.Nonce <= sender.Nonce:
+			if isOverloaded {
+				return ErrUnfunded
+			}
+		case isOverloaded || transfer.Nonce-sender.Nonce > maxNonceGap || checkShare(sender.waitingCount, freeGapCount) != nil:
+			return NonceGapError{ExpectedNonce: sender.Nonce}
+		}
+	}
 	if err := checkShare(sender.length+sender.waitingCount, freeCount); err != nil {
 		return err
 	}
 	// The sender may have a receipt that this producer has not seen yet, so one that cannot pay can wait too. Such
-	// senders get only half of the waiting area, unless a pending transfer funds them. So do those below the going fee.
+	// senders get only half of the waiting area, unless a pending transfer funds them.
 	switch {
-	case sender.canPay(transfer):
-		if fee < p.lastGoingFee {
-			waitingCapacity /= 2
-		}
-	case used.unfundedCount < waitingCapacity/2 || *p.getRecipientCounter(entry.Sender) > 0:
+	case sender.canPay(transfer) || used.unfundedCount < waitingCapacity/2 || *p.getRecipientCounter(entry.Sender) > 0:
 	case sender.Exists:
 		return ErrUnfunded
 	default:

@@ -48,10 +48,12 @@ func (h *feeHistogram) countAhead(fee uint64) (count int) {
 func (p *Pool) GetGoingFee() uint64 { return p.goingFee.Load() }
 
 // computeGoingFee returns the lowest fee that leaves a quarter of the backlog limit free.
-func (p *Pool) computeGoingFee() uint64 {
-	remainingCount := p.getBacklog().limit * 3 / 4
+func (p *Pool) computeGoingFee() uint64 { return p.findFee(p.getBacklog().limit * 3 / 4) }
+
+// findFee returns the lowest fee that has at most aheadCount executable transfers ahead of it.
+func (p *Pool) findFee(aheadCount int) uint64 {
 	for _, bin := range p.executableCounts {
-		if remainingCount -= bin.count; remainingCount < 0 {
+		if aheadCount -= bin.count; aheadCount < 0 {
 			return bin.level + min(getFeeStep(bin.level), math.MaxUint64-bin.level)
 		}
 	}

@@ -29,7 +29,8 @@ const (
 // that block. Call it for every block, in order. Select does not need to wait for it.
 func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	p.mutex.Lock()
-	p.head, p.lastGoingFee = head, p.computeGoingFee()
+	applied := p.getBacklog()
+	p.head, p.lastGoingFee, p.overloadFee = head, p.computeGoingFee(), p.findFee(applied.limit*7/8-applied.incomingCount)
 	p.goingFee.Store(p.lastGoingFee)
 	// A credit changes nothing for a sender that can pay, and Add reads the account again.
 	needsRecipients := p.unfundedCount > 0

@@ -3,6 +3,7 @@ package mempool
 import (
 	"errors"
 	"flag"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -124,8 +125,38 @@ func (m *poolModel) addTransfers(t *rapid.T) {
 	}
 }
 
+// listDependents is the naive model of the transfers that the credits of the covered ones among chosen add to a block.
+func listDependents(parent *chain, pending []*Entry, listed []protocol.Transfer, chosen []*Entry) (added []*Entry) {
+	accounts := maps.Clone(parent.accounts)
+	for _, transfer := range listed {
+		if address := transfer.Sender.Address(); transfer.Nonce == accounts[address].Nonce && transfer.Expiry > parent.number {
+			account := accounts[address]
+			account.Nonce, account.Balance = account.Nonce+1, account.Balance-min(account.Balance, transfer.Amount+transfer.Fee)
+			accounts[address] = account
+		}
+	}
+	for {
+		index := slices.IndexFunc(pending, func(entry *Entry) bool {
+			account, transfer := accounts[entry.Sender], &entry.Transfer
+			return transfer.Nonce == account.Nonce && transfer.Expiry > parent.number && transfer.Amount+transfer.Fee <= account.Balance
+		})
+		if index < 0 {
+			return added
+		}
+		entry := pending[index]
+		sender := accounts[entry.Sender]
+		sender.Nonce, sender.Balance = sender.Nonce+1, sender.Balance-entry.Transfer.Amount-entry.Transfer.Fee
+		accounts[entry.Sender] = sender
+		recipient := accounts[entry.Transfer.Recipient]
+		recipient.Balance += entry.Transfer.Amount
+		if accounts[entry.Transfer.Recipient] = recipient; !slices.Contains(chosen, entry) {
+			added = append(added, entry)
+		}
+	}
+}
+
 // checkSelection compares selected with a greedy choice from available, one transfer at a time.
-func (m *poolModel) checkSelection(t *rapid.T, available map[protocol.Address][]*Entry, selected []*Entry, limit int) {
+func (m *poolModel) checkSelection(t *rapid.T, available map[protocol.Address][]*Entry, selected []*Entry, limit int) (chosen []*Entry) {
 	counts := map[protocol.Address]int{}
 	for index := 0; ; index++ {
 		var best *Entry
@@ -146,11 +177,9 @@ func (m *poolModel) checkSelection(t *rapid.T, available map[protocol.Address][]
 			}
 		}
 		if best == nil || index == limit {
-			if len(selected) != index {
-				t.Fatalf("selected %d transfers, expected %d", len(selected), index)
-			}
-			return
+			return chosen
 		}
+		chosen = append(chosen, best)
 		if counts[best.Sender]++; !slices.Contains(selected, best) {
 			t.Fatalf("transfer %+v is not selected, expected it as choice %d of %d", best.Transfer, index, limit)
 		}
@@ -160,17 +189,24 @@ func (m *poolModel) checkSelection(t *rapid.T, available map[protocol.Address][]
 // buildBlocks selects a chain of blocks that are not final, finalizes some of them and discards the others.
 func (m *poolModel) buildBlocks(t *rapid.T) {
 	parent, finalRuns := m.clone(), listExecutable(m.chain, m.pending, nil)
+	// A sender whose first transfer only lacks an earlier nonce is left out.
+	eligible := slices.DeleteFunc(slices.Clone(m.pending), func(entry *Entry) bool {
+		account, first := m.accounts[entry.Sender], entry
+		for _, other := range m.pending {
+			if other.Sender == entry.Sender && other.Transfer.Nonce < first.Transfer.Nonce {
+				first = other
+			}
+		}
+		return finalRuns[entry.Sender] == nil && account.Exists && first.Transfer.Fee <= account.Balance
+	})
 	blocks := make([][]protocol.Transfer, rapid.IntRange(1, 3).Draw(t, "depth"))
 	for index := range blocks {
 		listed, limit := rapid.SliceOfN(rapid.Custom(m.drawTransfer), 0, 3).Draw(t, "listed"), rapid.IntRange(0, 12).Draw(t, "limit")
-		available := listExecutable(parent, m.pending, listed)
-		for sender := range available {
-			if finalRuns[sender] == nil {
-				delete(available, sender)
-			}
-		}
 		selected := m.pool.Select(parent, parent.number+1, limit, listed)
-		m.checkSelection(t, available, selected, limit)
+		chosen := m.checkSelection(t, listExecutable(parent, eligible, listed), selected, limit)
+		if expected := min(limit, len(chosen)+len(listDependents(parent, eligible, listed, chosen))); len(selected) != expected {
+			t.Fatalf("selected %d transfers, expected %d", len(selected), expected)
+		}
 		parent.apply(listed)
 		blocks[index] = listed
 		for _, entry := range selected {

@@ -66,6 +66,52 @@ func TestTransferThatClosesAGapIsExemptFromTheBacklogLimit(t *testing.T) {
 	requireError(t, errs[1], nil)
 }
 
+func TestOneRequestClosesEveryGapOfASender(t *testing.T) {
+	c := newChain(NewConfig(100), 1000)
+	var missing []*Entry
+	for nonce := uint64(0); nonce < 40; nonce += 2 {
+		requireError(t, c.submit(makeTransfer(0, 1, nonce+1)), nil)
+		missing = append(missing, makeEntry(makeTransfer(0, 1, nonce)))
+	}
+	for sender := 1; c.submit(makeTransfer(sender, 0, 7)) == nil; {
+		sender++
+	}
+	c.admit(Local, missing...)
+	requireCount(t, "executable transfers", c.pool.GetStats().ExecutableCount, 40)
+}
+
+func TestOverloadAdmitsOnlyTheNextNoncesAndNamesTheExpectedOne(t *testing.T) {
+	c := newChain(NewConfig(1000), 1000)
+	c.pool.SetBacklog(200, 0)
+	c.admitSenders(Local, 2, 500)
+	c.finalize(t, 100)
+	newEntry := func(nonce, fee uint64) *Entry { return makeEntry(makePayment(0, 1, nonce, 1, fee)) }
+	errs, verifiedCount := c.admit(Local, newEntry(0, 0), newEntry(1, 0), newEntry(3, 0), makeEntry(makeTransfer(5000, 0, 0)))
+	requireCount(t, "verified transfers", verifiedCount, 2)
+	requireError(t, errs[2], NonceGapError{ExpectedNonce: 2})
+	requireError(t, errs[3], ErrUnfunded)
+	// Another producer has admitted the missing nonce, and a higher fee is ahead of the overload.
+	_, verifiedCount = c.admit(Forwarded, newEntry(3, 0))
+	requireCount(t, "forwarded transfers", verifiedCount, 1)
+	_, verifiedCount = c.admit(Local, makeEntry(makePayment(1, 0, 1, 1, 1)))
+	requireCount(t, "transfers with a higher fee", verifiedCount, 1)
+	c.finalize(t, 200)
+	errs, _ = c.admit(Local, newEntry(5, 0), newEntry(3+maxNonceGap, 0))
+	requireError(t, errs[0], nil)
+	requireError(t, errs[1], NonceGapError{ExpectedNonce: 2})
+}
+
+func TestGapsThatOutlastAnOverloadStrandFewTransfers(t *testing.T) {
+	c := newChain(NewConfig(10*minGapAreaSize), 2*minGapAreaSize)
+	c.pool.SetBacklog(4*minGapAreaSize, 0)
+	var err error
+	for sender := range 2 * minGapAreaSize {
+		err = c.submit(makeTransfer(sender, 0, 1))
+	}
+	requireError(t, err, NonceGapError{ExpectedNonce: 0})
+	requireCount(t, "waiting transfers", c.pool.GetStats().WaitingCount, minGapAreaSize)
+}
+
 func TestRunInOneBatchNeedsNoWaitingArea(t *testing.T) {
 	c := newChain(NewConfig(100), 1000)
 	for sender := 1; c.submit(makeTransfer(sender, 0, 7)) == nil; {

@@ -67,8 +67,9 @@ type Pool struct {
 	nextSequence    uint64
 	// evictionIndex is the index in summaries at which evictCheapest resumes its search.
 	evictionIndex int
-	// lastGoingFee is the going fee just before the last Finalize, when the pool was fullest.
-	lastGoingFee uint64
+	// lastGoingFee and overloadFee are from just before the last Finalize, when the pool was fullest. Fees below
+	// overloadFee had less than an eighth of the backlog limit free.
+	lastGoingFee, overloadFee uint64
 
 	usage
 	executableCounts           feeHistogram

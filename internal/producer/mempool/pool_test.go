@@ -72,10 +72,11 @@ func TestHotSenderFillsABlockAndStarvesNobody(t *testing.T) {
 	const blockSize = 1000
 	c := newChain(NewConfig(blockSize), 500)
 	var err error
-	for nonce := range uint64(100_000) {
+	for nonce := range uint64(5000) {
 		err = c.submit(makeTransfer(0, 1, nonce))
 	}
 	requireError(t, err, ErrSenderLimit)
+	requireError(t, c.submit(makeTransfer(0, 1, 100_000)), NonceGapError{ExpectedNonce: 2000})
 	if count := len(c.selectNext(blockSize)); count != blockSize {
 		t.Fatalf("the hot sender fills %d of %d", count, blockSize)
 	}
@@ -104,6 +105,17 @@ func TestAdmittedRunIsFinalPromptlyUnderOverloadByManySenders(t *testing.T) {
 	if nonce := c.accounts[getAddress(0)].Nonce; nonce != blockSize {
 		t.Fatalf("%d of %d transfers are final after 4 blocks", nonce, blockSize)
 	}
+}
+
+func TestBusySenderDoesNotYieldToLaterSenders(t *testing.T) {
+	const blockSize, runLength = 160, 10
+	c := newChain(NewConfig(blockSize), 1000)
+	c.admitSenders(Local, 1, blockSize-runLength)
+	for nonce := range uint64(runLength) {
+		requireError(t, c.submit(makeTransfer(0, 1, nonce)), nil)
+	}
+	c.admitSenders(Local, 500, blockSize)
+	requireCount(t, "transfers of the busy sender", countBySender(c.finalize(t, blockSize), 0), runLength)
 }
 
 func TestEveryKindOfNonceGapCloses(t *testing.T) {
@@ -142,11 +154,17 @@ func TestChainOfNewAccountsExecutesWhenSubmittedInReverse(t *testing.T) {
 	for sender := 3; sender >= 0; sender-- {
 		requireError(t, c.submit(makeTransfer(sender, sender+1, 0)), nil)
 	}
-	for sender := range 4 {
-		if block := c.finalize(t, 100); len(block) != 1 || countBySender(block, sender) != 1 {
-			t.Fatalf("block %d has %d transfers, expected the one of sender %d", c.number, len(block), sender)
-		}
-	}
+	requireCount(t, "transfers in a block of 3", len(c.selectNext(3)), 3)
+	requireCount(t, "transfers in the first block", len(c.finalize(t, 100)), 4)
+	requireCount(t, "units of the last recipient", int(c.accounts[getAddress(4)].Balance), 1)
+}
+
+func TestSenderThatAnUncommittedParentFundsIsSelected(t *testing.T) {
+	c := newChain(NewConfig(100), 1)
+	requireError(t, c.submit(makeTransfer(1, 2, 0)), nil)
+	parent := c.clone()
+	parent.apply([]protocol.Transfer{makeTransfer(0, 1, 0)})
+	requireCount(t, "transfers on the parent", len(c.pool.Select(parent, 2, 100, nil)), 1)
 }
 
 func TestJunkLeavesRoomForOthersAndIsEvicted(t *testing.T) {

@@ -28,6 +28,10 @@ func (r *run) canAppend(transfer *protocol.Transfer) bool {
 	return transfer.Nonce == r.Nonce && r.canPay(transfer)
 }
 
+func (r *run) canCover(transfer *protocol.Transfer) bool {
+	return r.canAppend(transfer) && transfer.Amount+transfer.Fee <= r.Balance
+}
+
 // appendTransfer reports whether the balance covers both the amount and the fee.
 func (r *run) appendTransfer(transfer *protocol.Transfer) (isCovered bool) {
 	cost := transfer.Amount + transfer.Fee
@@ -105,6 +109,11 @@ func (q *senderQueue) findNonce(nonce uint64) (int, *Entry) {
 		return index, nil
 	}
 	return index, q.entries[index].Entry
+}
+
+func (q *senderQueue) hasNonce(nonce uint64) bool {
+	_, entry := q.findNonce(nonce)
+	return entry != nil
 }
 
 // isOlderThan compares two final states of one account. While the nonce is unchanged, the balance can only rise.
