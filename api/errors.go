@@ -84,6 +84,7 @@ const (
 	CauseNonceGap    RefusalCause = "nonce_gap"    // the transfer would wait for an earlier nonce
 	CauseUnfunded    RefusalCause = "unfunded"     // the transfer would wait for the funds for its fee
 	CauseSenderShare RefusalCause = "sender_share" // the sender has its share of the mempool
+	CauseDropped     RefusalCause = "dropped"      // the transfer was admitted, and has left the mempool without a result
 	CauseQueue       RefusalCause = "queue"        // the node cannot process requests as fast as they arrive
 )
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
+
+var errDropped = api.NewError(api.CodeOverloaded, "the transfer has left the mempool: it expired, waited too long, or yielded to a higher fee").WithCause(api.CauseDropped, time.Second)
 
 // resultList builds an api.TransactionList.
 type resultList struct {
@@ -126,17 +129,20 @@ func (s *Server) admitTransfers(request *http.Request) (list *resultList, err er
 	return list, err
 }
 
-// needsResultList reports whether the first result's error cannot stand for every result. A gateway's batch mixes the
-// transfers of its clients, each of which needs its own terminal refusal.
-func needsResultList(request *http.Request, results []api.TransactionResult) bool {
-	isFromGateway := request.Header.Get(feed.GatewayHeader) != ""
+// needsResultList reports whether the first result's error cannot stand for every result. With needsEachCode it stands
+// only for retryable refusals of its own code: a gateway's batch mixes the transfers of its clients.
+func needsResultList(results []api.TransactionResult, needsEachCode bool) bool {
 	return slices.ContainsFunc(results, func(result api.TransactionResult) bool {
-		return result.Error == nil || isFromGateway && (!result.Error.IsRetryable() || result.Error.Code != results[0].Error.Code)
+		return result.Error == nil || needsEachCode && (!result.Error.IsRetryable() || result.Error.Code != results[0].Error.Code)
 	})
 }
 
 func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Request) (response, error) {
 	timeout, err := parseWaitTimeout(request)
+	if err != nil {
+		return response{}, err
+	}
+	isStreamed, err := parseQueryFlag(request, "stream", "true")
 	if err != nil {
 		return response{}, err
 	}
@@ -151,18 +157,38 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		return response{}, err
 	}
 	defer s.traceResults(startTime, list.Results...)
-	if !needsResultList(request, list.Results) {
+	if !needsResultList(list.Results, isStreamed || request.Header.Get(feed.GatewayHeader) != "") {
 		return response{}, list.Results[0].Error
+	}
+	if isStreamed {
+		s.streamResults(writer, request, timeout, list)
+		return response{}, nil
 	}
 	if slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error != nil && result.Error.IsRetryable() }) {
 		writer.Header().Set("Retry-After", "1")
 		// Accepted transfers may wait for the nonce of a refused one, which only the client's retry supplies.
 		timeout = 0
 	}
-	if s.waitForResults(request, timeout, list) {
+	if s.waitForAdmitted(request, timeout, list) {
 		return newJSONResponse(http.StatusOK, list.TransactionList)
 	}
 	return newJSONResponse(http.StatusAccepted, list.TransactionList)
+}
+
+// waitForAdmitted is waitForResults that refuses a transfer which a producer has dropped during the wait.
+func (s *Server) waitForAdmitted(request *http.Request, timeout time.Duration, list *resultList) (isComplete bool) {
+	if !slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error == nil }) || s.waitForResults(request, timeout, list) {
+		return true
+	}
+	for index := 0; index < len(list.Results) && timeout > 0 && s.options.ForwardTransfers == nil && request.Context().Err() == nil; index++ {
+		if result := &list.Results[index]; result.Status == api.StatusPending {
+			_, err := s.producer.GetTransaction(result.ID)
+			if failure, isFailure := errors.AsType[*api.Error](err); isFailure && failure.Code == api.CodeNotFound {
+				result.Status, result.Error = api.StatusRefused, errDropped
+			}
+		}
+	}
+	return false
 }
 
 func (s *Server) getTransaction(_ http.ResponseWriter, request *http.Request) (response, error) {

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrQueueFull is the refusal of a SubmissionQueue.
-var ErrQueueFull = api.NewError(api.CodeOverloaded, "max_queued_transfers is reached")
+var ErrQueueFull = api.NewError(api.CodeOverloaded, "max_queued_transfers is reached").WithCause(api.CauseQueue, 250*time.Millisecond)
 
 type submission struct {
 	transfers []protocol.Transfer

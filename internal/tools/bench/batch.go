@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -16,8 +17,6 @@ import (
 )
 
 const (
-	// maxLateCount bounds the transfers that are still resent after their timeout.
-	maxLateCount = 1 << 22
 	// refusalLimit is the count of producers whose permanent refusals end a transfer, unless fewer are known.
 	refusalLimit = 3
 	// defaultRetryDelay applies to a temporary refusal without a Retry-After header.
@@ -25,8 +24,6 @@ const (
 	// maxBackoffFactor bounds the growth of retry delays, and maxRepeatedWait that of waits.
 	maxBackoffFactor = 4
 	maxRepeatedWait  = 10 * time.Second
-	// latePollInterval is the time between the requests for pending transfers after their timeout.
-	latePollInterval = maxBackoffFactor * defaultRetryDelay
 	// responseMargin is how long a response may take beyond the server's wait.
 	responseMargin = 3 * time.Second
 )
@@ -38,70 +35,112 @@ type openTransfer struct {
 	refusal api.ErrorCode
 	// refusers holds each producer that refused the transfer permanently.
 	refusers []*node
-	// mayBePending is set once a producer has accepted the transfer, or has not answered. Such a transfer joins no resend
-	// queue, in which it would wait until its receipt has left the producers' memory.
+	// mayBePending is set once a producer has accepted the transfer, or has not answered. A pending transfer joins no
+	// resend queue, in which it would wait until its receipt has left the producers' memory.
 	mayBePending bool
+	// isCounted is set once the transfer counts as refused or timed out. It is still resent, because every later
+	// transfer of its sender waits for its nonce. Until then it holds one count of runner.uncounted.
+	isCounted bool
+	// isBlocked marks a transfer whose resend lacked an earlier nonce.
+	isBlocked bool
 }
 
 // batch resends the same signed bytes until each transfer has a receipt or is in a resendQueue. It belongs to one goroutine.
 type batch struct {
 	*runner
 	transfers []openTransfer
-	// isLate is set once the transfers are counted as refused or timed out. They are still resent, because
-	// every later transfer of their senders waits for their nonces.
-	isLate bool
-	// isProbe makes the next request measure admission, by not waiting for the receipts.
+	// isProbe makes the next request measure admission.
 	isProbe bool
-	// isResend marks the request of a resendQueue, which does not wait either. keepsProducer makes it follow the
-	// previous one to the same producer, so that it cannot overtake the earlier nonces.
+	// isResend marks a batch of a resendQueue. keepsProducer sends the next request to producer, if that is available.
 	isResend, keepsProducer bool
-	// queuedCount is the count of transfers that the batch has moved to the resend queues. wasQueued marks a batch that came from there.
-	queuedCount  int
-	wasQueued    bool
-	producer     *node
-	waitTimeout  time.Duration
-	backoffCount int
+	// onAdmission, if not nil, runs once, when the first request has its refusals or has failed.
+	onAdmission func()
+	producer    *node
+	// retryDelay is that of the last transfer that went to a resendQueue.
+	retryDelay, waitTimeout time.Duration
+	backoffCount            int
+	hasReceipts             bool
 }
 
-// runBatch calls onCounted once every transfer is counted, and returns when none needs a resend or ctx ends.
+// runBatch calls onCounted once it holds no uncounted transfer, and returns when none needs a resend or ctx ends.
 func (b *batch) runBatch(ctx context.Context, onCounted func()) {
-	if b.UsesPhones {
+	if count := len(b.transfers); b.UsesPhones {
 		b.sendFromPhones(ctx)
+		for index := range b.transfers {
+			b.transfers[index].isCounted = true
+		}
+		b.uncounted.Add(-count)
 	} else {
-		b.sendTogether(ctx)
+		b.recorder.recordSubmissions(b.transfers)
 	}
-	onCounted()
-	b.resendLate(ctx)
+	b.resendUntilDone(ctx, onCounted)
 }
 
-// resendLate resends transfers that are already counted.
-func (b *batch) resendLate(ctx context.Context) {
-	b.isLate = true
-	lateCount := int64(len(b.transfers))
-	if b.lateCount.Add(lateCount) <= maxLateCount {
-		b.resendUntilDone(ctx)
+// resendUntilDone is the part of runBatch that follows the first submission's record. onCounted may be nil.
+func (b *batch) resendUntilDone(ctx context.Context, onCounted func()) {
+	defer b.reportAdmission()
+	if deadline, hasUncounted := b.getLastDeadline(); hasUncounted {
+		timelyContext, cancel := context.WithDeadline(ctx, deadline)
+		startTime := time.Now()
+		if b.sendRequests(timelyContext); b.backoffCount == 0 && b.hasReceipts && timelyContext.Err() == nil {
+			b.receiptTimer.Observe(time.Since(startTime))
+		}
+		b.countTimeouts(timelyContext)
+		cancel()
 	}
-	b.lateCount.Add(-lateCount)
-}
-
-// sendTogether counts the outcome of every transfer, and keeps those that got no receipt.
-func (b *batch) sendTogether(ctx context.Context) {
-	b.recorder.recordSubmissions(b.transfers)
-	b.resendUntilTimeout(ctx)
-}
-
-func (b *batch) resendUntilTimeout(ctx context.Context) {
-	sendTime := b.recorder.startTime.Add(b.transfers[len(b.transfers)-1].offset)
-	ctx, cancel := context.WithDeadline(ctx, sendTime.Add(b.Timeout))
-	defer cancel()
-	b.resendUntilDone(ctx)
-	if b.backoffCount+b.queuedCount == 0 && !b.wasQueued && ctx.Err() == nil {
-		b.receiptTimer.Observe(time.Since(sendTime))
+	if onCounted != nil {
+		onCounted()
 	}
-	b.recorder.recordFailures(b.transfers)
+	b.waitTimeout = maxRepeatedWait
+	b.sendRequests(ctx)
 }
 
-func (b *batch) resendUntilDone(ctx context.Context) {
+// getLastDeadline returns the latest timeout of an uncounted transfer.
+func (b *batch) getLastDeadline() (_ time.Time, hasUncounted bool) {
+	var offset time.Duration
+	for index := range b.transfers {
+		if transfer := &b.transfers[index]; !transfer.isCounted {
+			offset, hasUncounted = max(offset, transfer.offset), true
+		}
+	}
+	return b.recorder.startTime.Add(offset + b.Timeout), hasUncounted
+}
+
+// getExpiredOffset returns the highest offset whose timeout has passed. Once ctx has ended, every timeout has.
+func (r *runner) getExpiredOffset(ctx context.Context) time.Duration {
+	if ctx.Err() != nil {
+		return math.MaxInt64
+	}
+	return time.Since(r.recorder.startTime) - r.Timeout
+}
+
+// countTimeouts counts the transfers whose timeout has passed.
+func (b *batch) countTimeouts(ctx context.Context) {
+	var expired []openTransfer
+	for index, maxOffset := 0, b.getExpiredOffset(ctx); index < len(b.transfers); index++ {
+		if transfer := &b.transfers[index]; !transfer.isCounted && transfer.offset <= maxOffset {
+			transfer.isCounted, expired = true, append(expired, *transfer)
+		}
+	}
+	b.countFailures(expired)
+}
+
+func (r *runner) countFailures(transfers []openTransfer) {
+	// Even uncounted.Add(0) can panic if it is concurrent with the last Done.
+	if len(transfers) > 0 {
+		r.recorder.recordFailures(transfers)
+		r.uncounted.Add(-len(transfers))
+	}
+}
+
+func (b *batch) reportAdmission() {
+	if onAdmission := b.onAdmission; onAdmission != nil {
+		b.onAdmission = nil
+		onAdmission()
+	}
+}
+
+func (b *batch) sendRequests(ctx context.Context) {
 	for len(b.transfers) > 0 && ctx.Err() == nil {
 		if delay := b.sendRequest(ctx); len(b.transfers) > 0 {
 			timing.Sleep(ctx, delay)
@@ -120,15 +159,14 @@ func (b *batch) sendRequest(ctx context.Context) time.Duration {
 			return statusInterval
 		}
 	}
+	b.keepsProducer = false
+	defer b.reportAdmission()
 	return b.submitTransfers(ctx)
 }
 
 // getWaitTimeout returns the server's wait. The first covers the usual time to a receipt and one more block.
 // After it the transfers go to another producer, with twice the wait.
 func (b *batch) getWaitTimeout() time.Duration {
-	if b.isProbe || b.isResend || b.isLate || b.backoffCount > 0 && b.transfers[0].refusal != "" {
-		return 0
-	}
 	first := b.receiptTimer.GetDelay() + b.Chain.BlockInterval() + b.answerTimer.GetDelay()
 	b.waitTimeout = min(max(first, min(2*b.waitTimeout, maxRepeatedWait)), 30*time.Second)
 	return b.waitTimeout
@@ -136,52 +174,44 @@ func (b *batch) getWaitTimeout() time.Duration {
 
 // submitTransfers makes one request, and returns the delay before the next.
 func (b *batch) submitTransfers(ctx context.Context) time.Duration {
-	ids, encodings := make([]protocol.Hash, len(b.transfers)), make([][]byte, len(b.transfers))
+	encodings := make([][]byte, len(b.transfers))
 	for index := range b.transfers {
-		ids[index], encodings[index] = b.transfers[index].id, b.transfers[index].encoded
+		encodings[index] = b.transfers[index].encoded
 	}
 	waitTimeout, sendTime, isProbe := b.getWaitTimeout(), time.Now(), b.isProbe
 	b.isProbe = false
-	ctx, cancel := b.producer.deriveContext(ctx, waitTimeout+responseMargin)
+	requestContext, cancel := b.producer.deriveContext(ctx, waitTimeout+responseMargin)
 	defer cancel()
-	list, err := b.producer.endpoint.SubmitTransactions(ctx, encodings, waitTimeout)
 	b.connections.requestCount.Add(1)
-	var receipts []*client.Receipt
+	list, err := b.producer.endpoint.StreamTransactions(requestContext, encodings, waitTimeout, func(refusals []*api.Error) {
+		if isProbe {
+			b.recorder.recordAdmission(time.Since(sendTime))
+		}
+		b.applyRefusals(refusals)
+		b.reportAdmission()
+	})
 	if err == nil {
-		receipts, err = b.verifier.VerifySubmission(ids, list)
+		err = b.applyResults(ctx, list)
 	}
-	if err != nil {
-		return b.handleFailure(err)
-	}
-	if isProbe {
-		b.recorder.recordAdmission(time.Since(sendTime))
-	}
-	isRefused, isQueued := b.applyResults(list.Results, receipts)
 	switch {
-	case isRefused:
+	case err != nil:
+		return b.handleFailure(err)
+	case slices.ContainsFunc(b.transfers, func(transfer openTransfer) bool { return transfer.refusal != "" }):
 		return b.computeBackoff(defaultRetryDelay) - time.Since(sendTime)
-	case b.isLate:
-		return latePollInterval
-	case waitTimeout == 0 || isQueued: // A producer does not wait after a temporary refusal.
-		return 0
 	}
 	// A server that does not wait, as for a skipped result, must not cause a busy loop.
 	return min(waitTimeout, defaultRetryDelay) - time.Since(sendTime)
 }
 
-// applyResults records and removes the finished transfers, and moves those that overload refused to the resend queues.
-// It reports whether a remaining one was refused, and whether it moved any.
-func (b *batch) applyResults(results []api.TransactionResult, receipts []*client.Receipt) (isRefused, isQueued bool) {
-	b.recorder.recordReceipts(b.transfers, receipts, b.isLate)
-	var remaining, refused, queued []openTransfer
-	refuserLimit := min(refusalLimit, len(b.nodes.listTargets()))
+// applyRefusals takes each transfer's refusal or nil. It moves the transfers that overload refused to the resend
+// queues, and counts and removes those that enough producers refused permanently.
+func (b *batch) applyRefusals(refusals []*api.Error) {
+	var refused []openTransfer
+	remaining, refuserLimit := b.transfers[:0], min(refusalLimit, len(b.nodes.listTargets()))
 	for index, transfer := range b.transfers {
-		if receipt := receipts[index]; receipt != nil && receipt.Proof.Result != protocol.ResultSkipped {
-			continue
-		}
-		transfer.refusal, transfer.mayBePending = "", transfer.mayBePending || results[index].Error == nil
-		if refusal := results[index].Error; refusal != nil {
-			transfer.refusal = refusal.Code
+		refusal := refusals[index]
+		if transfer.refusal, transfer.mayBePending = "", transfer.mayBePending || refusal == nil; refusal != nil {
+			transfer.refusal, transfer.isBlocked = refusal.Code, b.isResend && refusal.Cause == api.CauseNonceGap
 			// A conflicting transfer may be evicted, an unknown sender may yet be funded, and another producer may have a pruned receipt.
 			isPermanent := !refusal.IsRetryable() && refusal.Code != api.CodeNonceConflict && refusal.Code != api.CodeUnknownSender && refusal.Code != api.CodePruned
 			if isPermanent && !slices.Contains(transfer.refusers, b.producer) {
@@ -190,19 +220,65 @@ func (b *batch) applyResults(results []api.TransactionResult, receipts []*client
 		}
 		switch {
 		case len(transfer.refusers) >= refuserLimit:
-			refused = append(refused, transfer)
-		case !transfer.mayBePending && (transfer.refusal == api.CodeOverloaded || transfer.refusal == api.CodeSenderLimit):
-			queued, b.queuedCount = append(queued, transfer), b.queuedCount+1
+			if !transfer.isCounted {
+				refused = append(refused, transfer)
+			}
+		case transfer.needsResend(refusal):
+			b.retryDelay = min(refusal.GetRetryDelay(), maxRepeatedWait)
+			b.queueResend(transfer, b.retryDelay)
 		default:
-			remaining, isRefused = append(remaining, transfer), isRefused || transfer.refusal != ""
+			remaining = append(remaining, transfer)
 		}
 	}
-	if !b.isLate {
-		b.recorder.recordFailures(refused)
-	}
-	b.queueResends(queued, b.isLate)
+	b.countFailures(refused)
 	b.transfers = remaining
-	return isRefused, len(queued) > 0
+}
+
+// needsResend reports whether overload has caused refusal, which may be nil, and the transfer is not pending.
+func (t *openTransfer) needsResend(refusal *api.Error) bool {
+	if refusal == nil || refusal.Code != api.CodeOverloaded && refusal.Code != api.CodeSenderLimit {
+		return false
+	}
+	// Only the mempool's refusals follow a lookup of the transfer.
+	return !t.mayBePending || refusal.Cause != "" && refusal.Cause != api.CauseQueue
+}
+
+// applyResults verifies the results of the admitted transfers, and records and removes the finished ones.
+func (b *batch) applyResults(ctx context.Context, list *api.TransactionList) error {
+	ids := make([]protocol.Hash, 0, len(b.transfers))
+	for index := range b.transfers {
+		if b.transfers[index].refusal == "" {
+			ids = append(ids, b.transfers[index].id)
+		}
+	}
+	verified, err := b.verifier.VerifySubmission(ids, list)
+	if err != nil {
+		return err
+	}
+	b.countTimeouts(ctx)
+	receipts, results := make([]*client.Receipt, len(b.transfers)), list.Results
+	for index := range b.transfers {
+		if transfer := &b.transfers[index]; transfer.refusal == "" {
+			if results[0].Error != nil { // The producer has dropped the transfer.
+				transfer.refusal, transfer.mayBePending = results[0].Error.Code, false
+			}
+			receipts[index], verified, results = verified[0], verified[1:], results[1:]
+		}
+	}
+	b.recorder.recordReceipts(b.transfers, receipts, false)
+	remaining, finishedCount := b.transfers[:0], 0
+	for index, transfer := range b.transfers {
+		if receipt := receipts[index]; receipt == nil || receipt.Proof.Result == protocol.ResultSkipped {
+			remaining = append(remaining, transfer)
+		} else if !transfer.isCounted {
+			finishedCount++
+		}
+	}
+	if b.transfers = remaining; finishedCount > 0 {
+		b.hasReceipts = true
+		b.uncounted.Add(-finishedCount)
+	}
+	return nil
 }
 
 // handleFailure returns the delay after a failed request. Overload delays the transfers, because producers
@@ -228,11 +304,7 @@ func (b *batch) handleFailure(err error) time.Duration {
 		return 0
 	}
 	// Every transfer was refused, and the body holds the first one's reason.
-	results := make([]api.TransactionResult, len(b.transfers))
-	for index := range results {
-		results[index].Error = &failure.Body
-	}
-	b.applyResults(results, make([]*client.Receipt, len(results)))
+	b.applyRefusals(slices.Repeat([]*api.Error{&failure.Body}, len(b.transfers)))
 	return b.computeBackoff(retryDelay)
 }
 

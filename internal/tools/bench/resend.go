@@ -1,9 +1,8 @@
 package bench
 
 import (
-	"cmp"
-	"container/heap"
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -12,142 +11,168 @@ import (
 )
 
 const (
-	// resendQueueCount is the count of concurrent requests with transfers that overload has refused.
+	// resendQueueCount is the count of resends that can await their admission at once.
 	resendQueueCount = 16
-	// resendWindow bounds the offsets of the resent transfers that wait for their receipts together, with one timeout.
-	resendWindow = 100 * time.Millisecond
+	// resendWindow is the pause after a resend that emptied its queue, in which the next one fills.
+	resendWindow = 50 * time.Millisecond
+	// maxQueuedCount bounds the transfers of one queue that are resent after their timeout.
+	maxQueuedCount = 1 << 18
 )
 
-// transferHeap implements heap.Interface in the order of the plan.
-type transferHeap []openTransfer
-
-func (h *transferHeap) Len() int      { return len(*h) }
-func (h *transferHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *transferHeap) Push(item any) { *h = append(*h, item.(openTransfer)) }
-
-func (h *transferHeap) Less(i, j int) bool {
-	a, b := &(*h)[i], &(*h)[j]
-	return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.sequence, b.sequence)) < 0
-}
-
-func (h *transferHeap) Pop() any {
-	last := len(*h) - 1
-	item := (*h)[last]
-	(*h)[last], *h = openTransfer{}, (*h)[:last]
-	return item
-}
-
-// popWhile removes the oldest transfers while isTaken holds, up to maxCount.
-func (h *transferHeap) popWhile(maxCount int, isTaken func(*openTransfer) bool) (transfers []openTransfer) {
-	for len(*h) > 0 && len(transfers) < maxCount && isTaken(&(*h)[0]) {
-		transfers = append(transfers, heap.Pop(h).(openTransfer))
-	}
-	return transfers
-}
-
-// resendQueue holds some senders' transfers that overload has refused, and resends them oldest first in one request at
-// a time. Independent retries would grow with the backlog, and most would arrive before their sender's earlier nonces
-// (journal/overload.md). It is safe for concurrent use.
+// resendQueue holds some senders' transfers that overload has refused, and resends them in nonce order. Independent
+// retries would grow with the backlog, and most would arrive before their sender's earlier nonces (journal/overload.md).
+//
+// The sender with the oldest next transfer goes first, unless that is stale: under a lasting overload, stale transfers
+// would take the whole capacity and be final only after their timeout. The queue is safe for concurrent use.
 type resendQueue struct {
 	mutex sync.Mutex
-	// Each transfer in timely holds one count of runner.uncounted, and each in late one of runner.lateCount.
-	timely, late transferHeap
+	// bySender orders each sender's transfers by sequence.
+	bySender map[uint64]*minHeap[*queuedTransfer]
+	// heads and staleHeads rank the first transfers of the senders, and deadlines orders the uncounted transfers. All
+	// keep outdated items until they reach the top.
+	heads, staleHeads, deadlines minHeap[*queuedTransfer]
+	count                        int
 	// isRunning is set while a goroutine runs resendQueued.
 	isRunning bool
 }
 
-// queueResends takes over refused transfers. The caller holds a count of background, and of uncounted unless isLate.
-func (r *runner) queueResends(transfers []openTransfer, isLate bool) {
-	for _, transfer := range transfers {
-		queue := &r.resendQueues[transfer.sender/r.PartitionCount%resendQueueCount]
-		queue.mutex.Lock()
-		if !isLate {
-			r.uncounted.Add(1)
-			heap.Push(&queue.timely, transfer)
-		} else if r.lateCount.Add(1) <= maxLateCount {
-			heap.Push(&queue.late, transfer)
-		} else {
-			r.lateCount.Add(-1)
-		}
-		if !queue.isRunning {
-			queue.isRunning = true
-			r.background.Go(func() { r.resendQueued(r.backgroundContext, queue) })
-		}
-		queue.mutex.Unlock()
+type queuedTransfer struct {
+	openTransfer
+	isTaken bool
+}
+
+func (q *resendQueue) pushHead(transfer *queuedTransfer) {
+	if transfer.isBlocked {
+		q.staleHeads.pushValue(math.MaxInt64, transfer)
+	} else {
+		q.heads.pushValue(int64(transfer.offset), transfer)
 	}
 }
 
-// resendQueued returns once queue is empty. When most of a request is refused, it pauses and turns to another producer.
-func (r *runner) resendQueued(ctx context.Context, queue *resendQueue) {
-	var producer *node
-	for wasRefused := true; ; {
-		if wasRefused {
-			timing.Sleep(ctx, defaultRetryDelay+rand.N(defaultRetryDelay/2))
+// popHead returns the oldest head above staleOffset, or else the newest stale one, or nil.
+func (q *resendQueue) popHead(staleOffset time.Duration) *queuedTransfer {
+	for len(q.heads) > 0 {
+		head := q.heads.popItem().value
+		if head.offset > staleOffset {
+			return head
 		}
-		r.countTimeouts(ctx, queue)
-		transfers, isLate := queue.takeOldest(r.BatchSize, ctx.Err() != nil)
+		q.staleHeads.pushValue(-int64(head.offset), head)
+	}
+	if len(q.staleHeads) == 0 {
+		return nil
+	}
+	return q.staleHeads.popItem().value
+}
+
+// addTransfer reports whether the caller must start resendQueued.
+func (q *resendQueue) addTransfer(transfer *queuedTransfer) (needsStart bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if transfer.isCounted && q.count >= maxQueuedCount {
+		return false
+	}
+	if needsStart, q.isRunning = !q.isRunning, true; needsStart {
+		q.bySender = map[uint64]*minHeap[*queuedTransfer]{}
+	}
+	transfers := q.bySender[transfer.sender]
+	if transfers == nil {
+		transfers = new(minHeap[*queuedTransfer])
+		q.bySender[transfer.sender] = transfers
+	}
+	if transfers.pushValue(int64(transfer.sequence), transfer); (*transfers)[0].value == transfer {
+		q.pushHead(transfer)
+	}
+	if q.count++; !transfer.isCounted {
+		q.deadlines.pushValue(int64(transfer.offset), transfer)
+	}
+	return needsStart
+}
+
+// takeTransfers removes up to maxCount transfers. If it returns none, the queue has stopped running.
+func (q *resendQueue) takeTransfers(maxCount int, staleOffset time.Duration) (taken []openTransfer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(taken) < maxCount {
+		head := q.popHead(staleOffset)
+		if head == nil {
+			break
+		}
+		transfers := q.bySender[head.sender]
+		if head.isTaken || (*transfers)[0].value != head {
+			continue
+		}
+		for len(taken) < maxCount && len(*transfers) > 0 {
+			transfer := transfers.popItem().value
+			// After its timeout, a refused transfer matters only to its sender's later ones.
+			if transfer.isTaken, q.count = true, q.count-1; !transfer.isCounted || transfer.hasSuccessor {
+				taken = append(taken, transfer.openTransfer)
+			}
+		}
+		if len(*transfers) > 0 {
+			q.pushHead((*transfers)[0].value)
+		} else {
+			delete(q.bySender, head.sender)
+		}
+	}
+	if q.isRunning = len(taken) > 0; !q.isRunning {
+		q.deadlines = nil
+	}
+	return taken
+}
+
+// markExpired marks the uncounted transfers up to maxOffset as counted, and returns them.
+func (q *resendQueue) markExpired(maxOffset time.Duration) (expired []openTransfer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.deadlines) > 0 && q.deadlines[0].value.offset <= maxOffset {
+		if transfer := q.deadlines.popItem().value; !transfer.isTaken {
+			transfer.isCounted, expired = true, append(expired, transfer.openTransfer)
+		}
+	}
+	return expired
+}
+
+// queueResend takes over a refused transfer. The caller holds a count of background.
+func (r *runner) queueResend(transfer openTransfer, retryDelay time.Duration) {
+	queue := &r.resendQueues[transfer.sender/r.PartitionCount%resendQueueCount]
+	if queue.addTransfer(&queuedTransfer{openTransfer: transfer}) {
+		r.background.Go(func() { r.resendQueued(r.backgroundContext, queue, retryDelay) })
+	}
+}
+
+// resendQueued returns once queue is empty. Each request follows the previous one's admission at the same producer, so
+// that it cannot overtake earlier nonces. When most of one is refused, the next goes to another after the retry delay.
+func (r *runner) resendQueued(ctx context.Context, queue *resendQueue, retryDelay time.Duration) {
+	var producer *node
+	for {
+		if retryDelay > 0 {
+			timing.Sleep(ctx, retryDelay+rand.N(retryDelay/2+1))
+		}
+		r.countFailures(queue.markExpired(r.getExpiredOffset(ctx)))
+		if ctx.Err() != nil {
+			// A batch may have added transfers meanwhile.
+			transfers := queue.takeTransfers(math.MaxInt, 0)
+			if len(transfers) == 0 {
+				return
+			}
+			(&batch{runner: r, transfers: transfers}).countTimeouts(ctx)
+			continue
+		}
+		transfers := queue.takeTransfers(r.BatchSize, r.getExpiredOffset(ctx)+r.Timeout/2)
 		if len(transfers) == 0 {
 			return
 		}
-		request := &batch{runner: r, transfers: transfers, isLate: isLate, isResend: true, producer: producer, keepsProducer: !wasRefused}
-		request.sendRequest(ctx)
-		producer, wasRefused = request.producer, 2*request.queuedCount > len(transfers)
-		r.awaitReceipts(ctx, request)
-		if isLate {
-			r.lateCount.Add(-int64(len(transfers)))
-		} else {
-			r.uncounted.Add(-len(transfers))
+		admitted := make(chan struct{})
+		request := &batch{runner: r, transfers: transfers, producer: producer, isResend: true, keepsProducer: retryDelay == 0}
+		request.onAdmission = func() {
+			if producer, retryDelay = request.producer, 0; 2*len(request.transfers) < len(transfers) {
+				retryDelay = max(request.retryDelay, time.Millisecond)
+			}
+			close(admitted)
 		}
-	}
-}
-
-// countTimeouts counts the transfers of queue whose timeout has passed, or all once ctx has ended, and makes them late.
-func (r *runner) countTimeouts(ctx context.Context, queue *resendQueue) {
-	elapsed := time.Since(r.recorder.startTime)
-	queue.mutex.Lock()
-	expired := queue.timely.popWhile(len(queue.timely), func(transfer *openTransfer) bool { return ctx.Err() != nil || transfer.offset+r.Timeout <= elapsed })
-	queue.mutex.Unlock()
-	if len(expired) == 0 {
-		return // Even uncounted.Add(0) can panic if it is concurrent with the last Done.
-	}
-	r.recorder.recordFailures(expired)
-	r.queueResends(expired, true)
-	r.uncounted.Add(-len(expired))
-}
-
-// takeOldest removes up to maxCount transfers. If it returns none, the queue has stopped running.
-func (q *resendQueue) takeOldest(maxCount int, dropsLate bool) (transfers []openTransfer, isLate bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if dropsLate {
-		q.late = nil
-	}
-	source := &q.timely
-	if isLate = len(q.late) > 0; isLate {
-		source = &q.late
-	}
-	transfers = source.popWhile(maxCount, func(*openTransfer) bool { return true })
-	q.isRunning = len(transfers) > 0
-	return transfers, isLate
-}
-
-// awaitReceipts starts batches for the transfers that remain in request.
-func (r *runner) awaitReceipts(ctx context.Context, request *batch) {
-	for transfers := request.transfers; len(transfers) > 0; {
-		count := 1
-		for count < len(transfers) && (request.isLate || transfers[count].offset-transfers[0].offset <= resendWindow) {
-			count++
+		r.background.Go(func() { request.resendUntilDone(ctx, nil) })
+		if <-admitted; retryDelay == 0 && len(transfers) < r.BatchSize {
+			timing.Sleep(ctx, resendWindow)
 		}
-		next := &batch{runner: r, transfers: transfers[:count:count], isLate: request.isLate, wasQueued: true}
-		if transfers = transfers[count:]; next.isLate {
-			r.background.Go(func() { timing.Sleep(ctx, latePollInterval); next.resendLate(ctx) })
-			continue
-		}
-		r.uncounted.Add(1)
-		r.background.Go(func() {
-			next.resendUntilTimeout(ctx)
-			r.uncounted.Done()
-			next.resendLate(ctx)
-		})
 	}
 }

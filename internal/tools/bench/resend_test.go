@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"container/heap"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -22,23 +21,23 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-func TestResendQueueYieldsLateTransfersFirstAndEachInPlanOrder(t *testing.T) {
+func TestResendQueueYieldsStaleSendersLastAndEachInNonceOrder(t *testing.T) {
 	var queue resendQueue
-	for _, sequence := range []uint64{5, 1, 3, 6, 0, 2, 4} {
-		target := &queue.timely
-		if sequence < 2 {
-			target = &queue.late
-		}
-		heap.Push(target, openTransfer{signedTransfer: signedTransfer{offset: time.Duration(sequence / 2), sequence: sequence}})
+	// A transfer's offset is 10 times its sender plus its sequence.
+	for _, offset := range []uint64{12, 31, 1, 10, 20, 0, 30, 11, 40} {
+		transfer := signedTransfer{offset: time.Duration(offset), sender: offset / 10, sequence: offset % 10, hasSuccessor: offset != 1}
+		queue.addTransfer(&queuedTransfer{openTransfer: openTransfer{signedTransfer: transfer, isBlocked: offset == 40}})
 	}
-	for index, expected := range [][]uint64{{0, 1}, {2, 3, 4}, {5, 6}, nil} {
-		var sequences []uint64
-		transfers, isLate := queue.takeOldest(3, false)
-		for _, transfer := range transfers {
-			sequences = append(sequences, transfer.sequence)
+	if expired := queue.markExpired(10); len(expired) != 3 {
+		t.Fatalf("%d transfers expired, expected 3", len(expired))
+	}
+	for index, expected := range [][]time.Duration{{20, 30, 31, 10}, {11, 12, 0, 40}, nil} {
+		var offsets []time.Duration
+		for _, transfer := range queue.takeTransfers(4, 15) {
+			offsets = append(offsets, transfer.offset)
 		}
-		if !slices.Equal(sequences, expected) || isLate != (index == 0) || queue.isRunning != (expected != nil) {
-			t.Errorf("request %d has %v with isLate %t and isRunning %t, expected %v", index, sequences, isLate, queue.isRunning, expected)
+		if !slices.Equal(offsets, expected) || queue.isRunning != (expected != nil) {
+			t.Errorf("request %d has %d with isRunning %t, expected %d", index, offsets, queue.isRunning, expected)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -39,9 +38,8 @@ type runner struct {
 	nodes        nodeSet
 	requestSlots *semaphore.Weighted
 	connections  *connectionBudget
-	lateCount    atomic.Int64
 	resendQueues [resendQueueCount]resendQueue
-	// uncounted is positive while a sent transfer has no outcome.
+	// uncounted counts the sent transfers without an outcome.
 	uncounted sync.WaitGroup
 	// background holds the goroutines that end with backgroundContext.
 	background        sync.WaitGroup
@@ -205,8 +203,8 @@ func (r *runner) dispatchTransfers(ctx context.Context, chunks <-chan []signedTr
 			if next.isProbe {
 				probeOffset = offset + probeInterval
 			}
-			r.uncounted.Add(1)
-			r.background.Go(func() { next.runBatch(ctx, func() { slots.Release(1); r.uncounted.Done() }) })
+			r.uncounted.Add(len(transfers))
+			r.background.Go(func() { next.runBatch(ctx, func() { slots.Release(1) }) })
 		}
 		if ctx.Err() != nil {
 			break

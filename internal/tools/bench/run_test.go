@@ -87,9 +87,7 @@ func TestRepeatedRunsExecuteEveryTransfer(t *testing.T) {
 }
 
 func TestLoadFailsOverFromFaultyProducers(t *testing.T) {
-	dropResponse := func(_ http.ResponseWriter, request *http.Request, honest http.Handler) {
-		testapi.EditResponse(func(*api.TransactionList) { panic(http.ErrAbortHandler) })(nil, request, honest)
-	}
+	dropResponse := testapi.EditResults(func(*api.TransactionList) { panic(http.ErrAbortHandler) })
 	for name, behavior := range map[string]testapi.Behavior{
 		"paused":               testapi.Hang,
 		"silent on submission": restrictToSubmissions(testapi.Hang),
@@ -180,7 +178,7 @@ func TestWrongAnswersAreCountedAndNeverAccepted(t *testing.T) {
 			// Hosts would give phones the true receipts.
 			options.Endpoints = options.Endpoints[:len(network.Producers)]
 			options.Rate, options.Duration = 10, 200*time.Millisecond
-			testapi.SetBehavior(restrictToSubmissions(testapi.EditResponse(func(list *api.TransactionList) {
+			testapi.SetBehavior(restrictToSubmissions(testapi.EditResults(func(list *api.TransactionList) {
 				if len(list.Certificates) > 0 {
 					forge(list)
 				}

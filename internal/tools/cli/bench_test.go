@@ -24,7 +24,7 @@ func TestBenchMergeReproducesTheResultOfOneGenerator(t *testing.T) {
 
 func TestOneLyingProducerFailsBenchAndItsMerge(t *testing.T) {
 	f := newFixture(t)
-	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(list *api.TransactionList) {
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResults(func(list *api.TransactionList) {
 		if proof := list.Results[0].Proof; proof != nil {
 			proof[20] ^= 1
 		}
