@@ -1,6 +1,6 @@
 # Overload
 
-The sections up to "Open" describe 0.1. "One rule" replaces its limits.
+The sections up to "Open" describe 0.1. "One rule" replaces its limits, and [admission-by-delay.md](admission-by-delay.md) has the current rule.
 
 ## Problem
 

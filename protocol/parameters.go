@@ -49,7 +49,7 @@ func NewDefaultParameters() Parameters {
 		MaxDraws:             MaxDrawsLimit,
 		BlockIntervalMS:      1000,
 		MaxClockDriftMS:      60_000,
-		MaxBlockTransactions: 100_000,
+		MaxBlockTransactions: MaxBlockTransactionsLimit,
 		MaxPayloadSize:       MaxPayloadSizeLimit,
 		ListAuthorCount:      MaxListAuthorCount,
 		MaxListTransactions:  MaxListTransactionsLimit,

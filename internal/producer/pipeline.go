@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/admission"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 	"github.com/sitarapay/bucketchain/internal/producer/instance"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
@@ -83,6 +84,7 @@ func (p *Producer) advancePipeline() {
 	} else if void != nil && void.Height >= base.Height && void.ParentHash == base.ParentHash {
 		p.skipVoidHeight(void)
 	} else if block := base.Blocks.GetValidatedSealed(); block != nil && uint64(len(p.sessions)) < p.Chain.GetDepth() {
+		p.admission.HandleOrdered(len(block.Body.Transfers), getBlockTimes(base, block))
 		p.openSession(instance.New(p.node, &block.Body.Header, block.Changes, nil), block.StartTime)
 		p.handleNewSessions()
 	}
@@ -134,7 +136,7 @@ func (p *Producer) commit(blocks []ledger.FinalBlock, block *proposal.Valid, was
 			p.options.Records.PutTimings(base.GetTimings(header, block.IsOwn))
 			p.observer.HandleCertificate(certificate)
 		}
-		p.admission.HandleCommit(len(block.Body.Transfers), block.StartTime)
+		p.admission.HandleCommit(len(block.Body.Transfers), getBlockTimes(base, block))
 		p.maintainer.HandleCommit(blocks)
 		p.metrics.observeFinal(certificate, block.StartTime, base.GetStageTime(api.StageCertificate))
 		p.node.Logger.Debug("block is final", "number", header.Number, "height", header.Height, "transactions", header.TransactionCount)
@@ -144,6 +146,12 @@ func (p *Producer) commit(blocks []ledger.FinalBlock, block *proposal.Valid, was
 		p.openSession(instance.New(p.node, header, block.Changes, nil), block.StartTime)
 	}
 	p.handleNewSessions()
+}
+
+// getBlockTimes returns the stages that the block of session has passed.
+func getBlockTimes(session *agreement.Session, block *proposal.Valid) admission.BlockTimes {
+	ordered := slices.MaxFunc([]time.Time{session.GetStageTime(api.StageBuild), session.GetStageTime(api.StageSeal)}, time.Time.Compare)
+	return admission.BlockTimes{Start: block.StartTime, Ordered: ordered, Certified: session.GetStageTime(api.StageCertificate)}
 }
 
 func (p *Producer) handleOutcomeSynced() {

@@ -13,8 +13,8 @@ import (
 type Settings struct {
 	ledger.Settings
 
-	// MempoolTransfers is 0 for three full blocks, up to 180,000.
-	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks, up to 180000. Slow blocks lower the limit."`
+	// MempoolTransfers is 0 for three full blocks.
+	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks. Slow blocks lower the limit."`
 	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.
 	WorkerCount int `toml:"worker_count" comment:"The most concurrent signature verification jobs of one kind."`
 	// ProposeTimeoutMS is the longest wait for a small block after it is due. It must exceed a round trip and two disk syncs.

@@ -42,17 +42,14 @@ type Controller struct {
 	recipients []wire.Peer
 
 	lookups lookupBudget
-	// arrivalCount counts the submitted and forwarded transfers since lastTickTime.
-	arrivalCount atomic.Int64
-	lastTickTime time.Duration
+	// retryDelay is the time.Duration that refusals name.
+	retryDelay atomic.Int64
 
 	intake intake
 	// incomingCount is the last result of countIncomingTransfers.
 	incomingCount int
 	peers         []peerState
-	sizer         blockSizer
-	// lastBuildUptime is when the build of the last committed block started.
-	lastBuildUptime time.Duration
+	estimator     capacityEstimator
 	// retryLimit bounds the blocks from a proposal timeout until the next commit. It is 0 at other times.
 	retryLimit int
 
@@ -74,13 +71,13 @@ type peerState struct {
 
 // New returns a Controller with an empty mempool.
 func New(options Options) *Controller {
-	poolConfig := mempool.NewConfig(min(int(options.Chain.MaxBlockTransactions), assumedCapacity))
+	poolConfig := mempool.NewConfig(int(options.Chain.MaxBlockTransactions))
 	if options.MempoolTransfers > 0 {
 		poolConfig = mempool.NewConfig((options.MempoolTransfers + 2) / 3)
 	}
 	c := &Controller{
 		Options: options, Pool: mempool.New(poolConfig, options.Ledger, mempool.NewHead(&options.Ledger.Store.GetHead().Header)),
-		recipients: options.Producers, peers: make([]peerState, len(options.Chain.Producers)), sizer: newBlockSizer(options.Chain),
+		recipients: options.Producers, peers: make([]peerState, len(options.Chain.Producers)), estimator: newCapacityEstimator(&options.Chain.Parameters),
 		admittedTransfers: options.NewCounter("admitted_transfers", "Submitted transfers that entered the mempool."),
 		refusedTransfers:  options.NewCounter("refused_transfers", "Submitted transfers that were refused."),
 		droppedTransfers:  options.NewCounter("dropped_forwarded_transfers", "Forwarded transfers that were dropped before verification."),
@@ -93,7 +90,11 @@ func New(options Options) *Controller {
 	}
 	addGauge("executable", func() int { return c.Pool.GetStats().ExecutableCount })
 	addGauge("waiting", func() int { return c.Pool.GetStats().WaitingCount })
-	c.updateBacklog()
+	options.AddGauge("backlog_limit_transfers", "The pending transfers that can be final within the target delay.", func() float64 { return float64(c.Pool.GetBacklogLimit()) })
+	promauto.With(c.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "bucketchain_mempool_evicted_transfers_total", Help: "Admitted transfers that waited too long, or yielded to a higher fee.",
+	}, func() float64 { return float64(c.Pool.GetStats().EvictedCount) })
+	c.Tick()
 	return c
 }
 
@@ -103,41 +104,42 @@ func (c *Controller) HandleConnect(producer wire.Peer) { c.peers[producer].mayLa
 // GetGoingFee returns the lowest fee that is ahead of the congestion. It is safe for concurrent use.
 func (c *Controller) GetGoingFee() uint64 { return max(c.Chain.MinFee, c.Pool.GetGoingFee()) }
 
-// HandleCommit runs when a block of transferCount transfers is committed. startTime is the start of its build, or
-// zero. Under overload the next blocks shrink until they are on time, so that the mempool fills and refuses the excess.
-func (c *Controller) HandleCommit(transferCount int, startTime time.Time) {
-	c.retryLimit, c.lastBuildUptime = 0, c.Uptime
-	if !startTime.IsZero() {
-		duration := c.Loop.Now().Sub(startTime)
-		c.sizer.observeBlock(transferCount, duration)
-		c.lastBuildUptime -= duration
+// HandleOrdered runs before the child of a block in flight starts. times is as for HandleCommit.
+func (c *Controller) HandleOrdered(transferCount int, times BlockTimes) {
+	if !times.Start.IsZero() {
+		c.estimator.observeOrdering(transferCount, times.Ordered.Sub(times.Start))
 	}
-	c.updateBacklog()
 }
 
-// Tick updates the arrival rate, and raises the backlog limit during a stall.
+// HandleCommit runs when a block of transferCount transfers is committed. times.Start is zero if this producer did not follow it.
+func (c *Controller) HandleCommit(transferCount int, times BlockTimes) {
+	if c.retryLimit = 0; !times.Start.IsZero() {
+		c.estimator.observeBlock(transferCount, times, c.Loop.Now())
+	}
+	c.Tick()
+}
+
+// Tick updates the limit and the retry delay that other goroutines read.
 func (c *Controller) Tick() {
-	now := c.Loop.Elapsed()
-	c.sizer.observeArrivals(int(c.arrivalCount.Swap(0)), now-c.lastTickTime)
-	c.lastTickTime = now
+	c.retryDelay.Store(int64(c.estimator.getRetryDelay(c.Loop.Now())))
 	c.updateBacklog()
 }
 
 // GetBlockLimit returns the most transfers to select.
 func (c *Controller) GetBlockLimit() int {
-	return cmp.Or(c.retryLimit, c.sizer.getBlockLimit(c.Pool.GetExecutableCount()+c.incomingCount))
+	return min(cmp.Or(c.retryLimit, c.estimator.capacity), int(c.Chain.MaxBlockTransactions))
 }
 
 // EstimateBlockSize returns an upper bound on the transfers that delay an honest leader's block. Those beyond the block
 // limit count too, because selection ranks them and their verification competes with the block.
 func (c *Controller) EstimateBlockSize() int {
-	return min(c.Pool.GetExecutableCount()+c.incomingCount, c.sizer.maxLimit)
+	return min(c.Pool.GetExecutableCount()+c.incomingCount, int(c.Chain.MaxBlockTransactions))
 }
 
 // HandleProposalTimeout runs when a running leader proposed nothing valid in time. Under overload every
 // leader would otherwise propose a block that is too large to be executed in time, and no block would become final.
 func (c *Controller) HandleProposalTimeout() {
-	if size := min(c.Pool.GetExecutableCount(), c.GetBlockLimit()); size > minBlockLimit {
-		c.retryLimit = max(minBlockLimit, size/2)
+	if size := min(c.Pool.GetExecutableCount(), c.GetBlockLimit()); size > minCapacity {
+		c.retryLimit = max(minCapacity, size/2)
 	}
 }

@@ -66,7 +66,6 @@ func (c *Controller) HandleForwardedTransfers(sender wire.Peer, transfers []prot
 		return
 	}
 	peer.queuedTransfers += len(transfers)
-	c.arrivalCount.Add(int64(len(transfers)))
 	for batch := range slices.Chunk(transfers, intakeBatchSize) {
 		c.intake.queue = append(c.intake.queue, forwardedBatch{sender, batch})
 	}
@@ -80,7 +79,7 @@ func (c *Controller) updateBacklog() {
 		lengths[index] = c.peers[index].queuedTransfers
 	}
 	c.incomingCount = countIncomingTransfers(lengths, c.GetFaultLimit())
-	c.Pool.SetBacklog(c.sizer.getBacklogLimit(c.Uptime-c.lastBuildUptime), c.incomingCount)
+	c.Pool.SetBacklog(c.estimator.getBacklogLimit(), c.incomingCount)
 }
 
 // countIncomingTransfers sorts and sums the lengths of the producers' queues. The faultLimit longest count as

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"errors"
+	"strconv"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/query"
@@ -10,29 +12,29 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// The refusals of overload are shared, so that they cost no allocation.
-var (
-	errUnfunded    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrUnfunded)
-	errPoolFull    = api.NewError(api.CodeOverloaded, "%v", mempool.ErrFull)
-	errSenderLimit = api.NewError(api.CodeSenderLimit, "%v", mempool.ErrSenderLimit)
-	errLookupLimit = api.NewError(api.CodeOverloaded, "too many resubmitted transfers need a lookup in stored blocks")
-)
+// maxGapRetryDelay applies because a nonce gap can close without a commit.
+const maxGapRetryDelay = 200 * time.Millisecond
+
+var errLookupLimit = api.NewError(api.CodeOverloaded, "too many resubmitted transfers need a lookup in stored blocks").WithCause(api.CauseQueue, time.Second)
 
 // SubmitTransfers implements service.Producer.
 func (c *Controller) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	if refusal := c.CheckReady(); refusal != nil {
 		return c.refuseTransfers(transfers, refusal)
 	}
-	c.arrivalCount.Add(int64(len(transfers)))
 	origin := mempool.Local
 	if len(transfers) <= service.MaxPriorityBatchSize {
 		origin = mempool.Priority
 	}
 	entries, errs := c.admit(transfers, origin)
 	ids, admitted, refusedCount := make([]protocol.Hash, len(entries)), make([]protocol.Transfer, 0, len(entries)), 0
+	refusals := overloadRefusals{retryDelay: time.Duration(c.retryDelay.Load())}
 	for index, entry := range entries {
 		if ids[index] = entry.ID; errs[index] == nil {
 			admitted = append(admitted, entry.Transfer)
+		} else if refusal := refusals.convertError(errs[index]); refusal != nil {
+			errs[index] = refusal
+			refusedCount++
 		} else if errs[index] = c.explainRefusal(entry, errs[index]); errs[index] != nil {
 			refusedCount++
 		}
@@ -55,18 +57,43 @@ func (c *Controller) refuseTransfers(transfers []protocol.Transfer, refusal erro
 	return ids, errs
 }
 
-// explainRefusal turns an error of admit into an *api.Error, or into nil for a transfer that is pending or final.
+// overloadRefusals holds the refusals of one batch, whose transfers share them.
+type overloadRefusals struct {
+	retryDelay time.Duration
+	byCause    map[error]*api.Error
+}
+
+// convertError returns the refusal for an error of admit, or nil unless the mempool lacks space.
+func (r *overloadRefusals) convertError(err error) *api.Error {
+	if !errors.Is(err, mempool.ErrFull) && !errors.Is(err, mempool.ErrSenderLimit) {
+		return nil
+	}
+	if refusal := r.byCause[err]; refusal != nil {
+		return refusal
+	}
+	refusal := (&api.Error{Code: api.CodeOverloaded, Message: err.Error()}).WithCause(api.CauseBacklog, r.retryDelay)
+	switch gap, isGap := errors.AsType[mempool.NonceGapError](err); {
+	case isGap:
+		refusal = refusal.WithCause(api.CauseNonceGap, min(r.retryDelay, maxGapRetryDelay))
+		refusal.ExpectedNonce = strconv.FormatUint(gap.ExpectedNonce, 10)
+	case errors.Is(err, mempool.ErrUnfunded):
+		refusal.Cause = api.CauseUnfunded
+	case errors.Is(err, mempool.ErrSenderLimit):
+		refusal.Code, refusal.Cause = api.CodeSenderLimit, api.CauseSenderShare
+	}
+	if r.byCause == nil {
+		r.byCause = map[error]*api.Error{}
+	}
+	r.byCause[err] = refusal
+	return refusal
+}
+
+// explainRefusal turns any other error of admit into an *api.Error, or into nil for a transfer that is pending or final.
 func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 	code := api.CodeInvalidTransfer
 	switch {
 	case errors.Is(cause, mempool.ErrAlreadyPending):
 		return nil
-	case errors.Is(cause, mempool.ErrUnfunded):
-		return errUnfunded
-	case errors.Is(cause, mempool.ErrFull):
-		return errPoolFull
-	case errors.Is(cause, mempool.ErrSenderLimit):
-		return errSenderLimit
 	case errors.Is(cause, mempool.ErrUnknownSender):
 		code = api.CodeUnknownSender
 	case errors.Is(cause, mempool.ErrNonceConflict):

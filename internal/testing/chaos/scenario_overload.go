@@ -26,8 +26,8 @@ const (
 	minGoodput = 5000
 	// minOfferedShare is the share of the scheduled requests that must have an answer within their phase.
 	minOfferedShare = 0.95
-	// maxMempoolCount is the default capacity with the allowances for forwarded and local transfers.
-	maxMempoolCount       = 180_000 * (1 + 1./4 + 1./16)
+	// maxMempoolBlocks is the default capacity, in full blocks, with the allowances for forwarded and local transfers.
+	maxMempoolBlocks      = 3 * (1 + 1./4 + 1./16)
 	maxOverloadedMemoryMB = 2000
 	mempoolMetric         = "bucketchain_mempool_transfers"
 )
@@ -140,7 +140,7 @@ func (o *overload) runFloodPhase(ctx context.Context) error {
 	// Producers cannot tell the others from the flood, so they owe both a like share of what was offered.
 	otherCount := o.countLoadReceipts(start.time, endTime, func(outcome bench.TransferOutcome) bool { return outcome.EndTime.Before(endTime) })
 	o.ExpectAtLeast("flood.others_final_percent", 100*otherCount/(o.Load.Rate*floodDuration.Seconds()), 100*finalCount/offeredCount/2)
-	o.ExpectAtMost("flood.mempool_transfers", mempool.computeMaxGrowth(nil, producers), maxMempoolCount)
+	o.ExpectAtMost("flood.mempool_transfers", mempool.computeMaxGrowth(nil, producers), maxMempoolBlocks*float64(o.Chain.MaxBlockTransactions))
 	o.ExpectAtMost("flood.producer_memory_mb", max(earlier.computeMaxGrowth(nil, producers), later.computeMaxGrowth(nil, producers))/1e6, maxOverloadedMemoryMB)
 	o.Measure("flood.producer_memory_growth_in_last_third_mb", later.computeMaxGrowth(earlier, producers)/1e6)
 	return nil

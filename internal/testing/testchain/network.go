@@ -28,6 +28,7 @@ type Options struct {
 func NewOptions() Options {
 	parameters := protocol.NewDefaultParameters()
 	parameters.CheckerCount, parameters.BucketCount, parameters.PipelineDepth = 60, 4, 1
+	parameters.MaxBlockTransactions = 100_000 // The committed vectors have this value.
 	return Options{Name: "testchain", ProducerCount: 4, HostCount: 6, AccountCount: 20, Parameters: parameters}
 }
 

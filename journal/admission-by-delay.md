@@ -1,0 +1,73 @@
+# Admission by delay
+
+## Problem
+
+At full size the chain carried 17,100 receipts/s of 50,000 offered, with half of the producers' cores idle. One block of 50,908 took 1.8 s, and the next
+three were cut to 10,000. The old rule ([overload.md](overload.md)) sized a block by the sum of its stages, although two blocks overlap. It took the lower of two
+estimates, and a flood detector replaced the measurements by those of whatever small blocks came before. One sender's burst of 400,000 stopped at 58,000.
+
+## The rule
+
+The capacity is what the slowest stage handles in one period. A block holds one capacity, and the backlog `pipeline_depth` + 1. A block's stage time is
+F + n c with both unknown, so it gives a lower bound (F = 0) and an upper bound (F = 300 ms). The estimate moves only when a bound forces it.
+
+| Option | Outcome |
+|---|---|
+| Refuse while the oldest transfer is older than the target | By argument: a flood from idle gets the target times its own rate admitted |
+| A window of the delivered rate times the target, as in TCP | By computation: with 1 s blocks a step from 5,000/s to 100,000/s is refused for three blocks |
+| Take F from the fastest recent block | By computation: an empty block skips the relay, so 5,000 transfers extrapolate to 47,000/s where 116,000/s is right |
+| Floor: the highest of three lower bounds | On contended cores the backlog limit jumped between 72,000 and 161,000 while blocks carried 30,000/s. Certificates arrive in bunches, and the second looks fast |
+| Floor: their median | The model refused 12,000 transfers of a step to 100,000/s, because a raise came one block later |
+| **A lower bound counts only within its parent's upper bound** | Chosen. The model refuses none |
+| A fourth stage for the pipeline's slots, the time to the certificate over the depth | Dropped: the time between certificates already covers it, and one stall made two slow blocks |
+| Any slow block of 5,000 bounds the capacity | In the model, a 9 s stall at the nominal load then refused 1,050 transfers. A block now needs 7,500 |
+
+The assumed 80,000/s is a trade-off. No measurement within the first second tells a sustainable step from a flood. A slower network pays with one long block:
+`overload` had a gap of 2,704 ms against its bound of 3,000, with the portable verifier. After that run, a block's ordering time also began to bound its child.
+A faster network postpones part of its first two blocks. A stage whose fixed cost exceeds the period, as under a lasting fault, still drives the capacity to its floor.
+
+## Nonce gaps
+
+Wrong guess: that a nearly full backlog identifies overload well enough to refuse gaps. Once most busy senders have a refused nonce, the remaining traffic no longer fills the backlog.
+At 100,000/s offered, 134,000 transfers were then verified and left waiting. With an area of a sixteenth of the backlog limit, 7,000 to 15,000 wait.
+
+The first version of that was metastable. A stall of one producer filled the area, and `bench` retried a transfer whose request it had aborted only after 1 to 4 s,
+so its sender's gap stayed. A refusal by the mempool proves that the transfer is not pending there, so it now joins the ordered resends.
+
+Each transfer that fills a gap moves the sender's waiting ones in their array. The limit of 8,192 nonces ahead bounds that at about 450 KB.
+
+## Order within a block
+
+Max-min fairness put a busy sender's second transfer behind every other sender's first. Under overload only the quarter for the oldest served it, after up to 12 blocks, and a
+request waits for its last transfer. With the backlog bounded by delay, arrival order keeps the target for everyone. Only senders with over a sixteenth of a block still take turns.
+
+Selection now includes senders that wait for funds, and then follows the credits of the transfers that are certain to succeed. A credit from a transfer that may fail funds nothing.
+
+## Refusals in a stream
+
+A request that waits for its admitted transfers would report its refusals a target delay late, and they may be the nonces that others wait for. So the answer has two lines.
+It is a parameter, because clients of 0.3.0 rely on the immediate answer. The order of resends matters as much: strictly oldest first spends the capacity on
+transfers that have timed out, and newest first starves the busiest senders, whose gaps are the oldest. `bench` now takes the oldest within half of the timeout.
+
+A refusal still decodes and hashes its transfer, about 3 µs on one producer, because fee priority and idempotent retries need both. Only a full verification queue refuses a request unparsed.
+
+## Figures
+
+Single runs on a 32-core AMD EPYC virtual machine that ran nothing else. The hard cases have 4 producers and 2 hosts on 9 cores, a generator on 3, and 100 ms blocks; two ran side by side.
+"First" has the rule with the last floor, the gap area, the stream, dependent transfers and newest-first resends, which were not measured apart. "Second" adds arrival order,
+the resend order and the fix of the metastable gaps. It ran on another machine, with the portable verifier, so the columns do not isolate its gain.
+
+| Case | Before | First | Second |
+|---|---|---|---|
+| One sender, 400,000 in 2 s: receipts | 58,000 | 400,000, p99 12.2 s | |
+| 45,000 to 50,000/s for 20 s: in blocks per second; receipts within 10 s | 22,723; 216,982 | 29,183; 402,402 | 33,645; 628,614 |
+| 80,000 to 100,000/s | 22,548; 353,993 | 22,046; 331,211 | 31,682; 514,070 |
+| 200,000/s | 26,016; 373,215 | 33,684; 555,054 | |
+| `scripts/benchmark 60000`, 20 s and then 15 s: final per second; receipt p50 | 29,742; 15.9 s | 33,076; 5.0 s | 45,459; 4.4 s, with 3% idle |
+
+Chains of five dependent transfers with 1 s blocks have a p99 of 1,057 ms on contended cores, against 4,956 ms. Only the change of selection bears on that.
+
+## Serial cost
+
+`BenchmarkBlock` with 125,000 pending on 4 contended cores holds the exclusive lock for 2.0 µs a transfer, and 1.8 with the recipients' counters prefetched. The trie reads, 2 µs, are outside it.
+The event loop used 0.2 µs of CPU time a transfer at 60,000/s. Its earlier 3.0 µs was wall time on saturated cores. JSON decoding is 5 µs of the generator's 27, and about 1% of the whole network's cost, so it stays.
