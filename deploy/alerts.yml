@@ -49,6 +49,14 @@ groups:
         annotations:
           summary: "No {{ $labels.role }} reaches more than {{ $value | humanizePercentage }} of the stake."
           description: "Finality halts at two thirds."
+      - alert: BucketchainStakeUnresponsive
+        # A gateway or an audit reaches no host itself, and has only the producers' claims.
+        expr: quantile(0.5, bucketchain_participation_claimed_responsive_stake_ratio) < 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Producers claim that only {{ $value | humanizePercentage }} of the stake votes."
+          description: "Finality halts at two thirds. /v1/participation names the hosts."
       - alert: BucketchainDiskSpace
         expr: >-
           bucketchain_node_disk_available_bytes <= 0.1 * bucketchain_node_disk_size_bytes

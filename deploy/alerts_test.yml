@@ -16,6 +16,15 @@ tests:
       - expr: count by (alertname, role) (ALERTS{alertstate="firing"})
         eval_time: 13m
         exp_samples: [{labels: '{alertname="BucketchainStakeShrinking", role="producer"}', value: 1}]
+  - name: half of the stake stops, and only a gateway is scraped
+    interval: 1m
+    input_series:
+      - {series: 'bucketchain_participation_claimed_responsive_stake_ratio{instance="g"}', values: 1x9 0.5x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="BucketchainStakeUnresponsive"}', value: 1}]
   - name: one disk is steady, one is nearly full, and one fills in 4 hours
     interval: 1m
     input_series:

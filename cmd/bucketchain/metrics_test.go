@@ -58,20 +58,29 @@ func TestAlertsAndDashboardUseMetricsThatNodesExport(t *testing.T) {
 	isExported := map[string]bool{"bucketchain_audit_finding_timestamp_seconds": true, "bucketchain_audit_listed_payments": true}
 	// This has a sample only for a late host, which the tests of package participation cause.
 	isExported["bucketchain_participation_host_claimed_unresponsive"] = true
-	for _, url := range []string{auditURL, manifest.Nodes[0].APIURL, manifest.Nodes[len(manifest.Nodes)-2].APIURL, manifest.Nodes[len(manifest.Nodes)-1].APIURL} {
-		for line := range strings.Lines(waitForMetric(t, url, "bucketchain_participation_producer_claimed_missed_ratio")) {
-			if !strings.HasPrefix(line, "#") {
-				isExported[metricNamePattern.FindString(line)] = true
+	requireExported := func(text string, urls ...string) {
+		for _, url := range urls {
+			for line := range strings.Lines(waitForMetric(t, url, "bucketchain_participation_producer_claimed_missed_ratio")) {
+				if !strings.HasPrefix(line, "#") {
+					isExported[metricNamePattern.FindString(line)] = true
+				}
+			}
+		}
+		names := metricNamePattern.FindAllString(text, -1)
+		if len(names) == 0 || !json.Valid([]byte(dashboard)) {
+			t.Fatal("the files name no metric, or dashboard.json is not JSON")
+		}
+		for _, name := range names {
+			if !isExported[name] {
+				t.Errorf("none of %v exports %s", urls, name)
 			}
 		}
 	}
-	names := metricNamePattern.FindAllString(alerts+dashboard, -1)
-	if len(names) == 0 || !json.Valid([]byte(dashboard)) {
-		t.Fatal("the files name no metric, or dashboard.json is not JSON")
+	// A gateway and an audit fill every panel above the collapsed row.
+	openPanels, _, _ := strings.Cut(dashboard, `"collapsed": true`)
+	requireExported(openPanels, auditURL, manifest.Nodes[len(manifest.Nodes)-1].APIURL)
+	if isExported["bucketchain_node_reachable_stake_ratio"] || isExported["bucketchain_node_reachable_producers_ratio"] {
+		t.Error("the gateway exports a reachability that it cannot know")
 	}
-	for _, name := range names {
-		if !isExported[name] {
-			t.Errorf("no node exports %s", name)
-		}
-	}
+	requireExported(alerts+dashboard, manifest.Nodes[0].APIURL, manifest.Nodes[len(manifest.Nodes)-2].APIURL)
 }
