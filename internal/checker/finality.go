@@ -68,7 +68,7 @@ func (h *Host) handleAlarm(reason string) {
 
 // pollFinality asks for certificates that are overdue: a producer after a vote, and any node after a block interval.
 func (h *Host) pollFinality() {
-	e, isHeadOverdue := h.environment, h.health.GetTimeSinceHead() >= h.options.Chain.BlockInterval()+pollInterval
+	e, isHeadOverdue := h.environment, h.health.GetTimeSinceHead() >= h.environment.GetCurrentEpoch().BlockInterval()+pollInterval
 	if e.Loop.Elapsed() < h.nextPollTime || !isHeadOverdue && !h.voter.HasOverdueVote(pollInterval) {
 		return
 	}
@@ -95,7 +95,7 @@ func (h *Host) sendDecision(sender wire.Peer, header *protocol.Header) {
 	head := h.finality.GetHead()
 	// An announcement that was sent just before the certificate needs no answer.
 	isRecent := header.Height == head.Header.Height && h.health.GetTimeSinceHead() < pollInterval
-	if !sender.IsProducer(h.options.Chain) || !h.finality.IsDecided(header.Height) || isRecent || !h.replies.Allow(sender) {
+	if !h.environment.Directory.IsProducer(sender) || !h.finality.IsDecided(header.Height) || isRecent || !h.replies.Allow(sender) {
 		return
 	}
 	h.environment.Serve(sender, func() (wire.Message, error) {

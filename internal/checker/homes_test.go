@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // Producer 0 is the nearest to every host. It keeps ordering and answering probes.
@@ -17,7 +18,7 @@ func TestHostsLeaveAHomeThatWithholdsOneKindOfMessage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newFullNetwork(t, nil, nil)
 			n.links.ExtraDelay = func(sender, receiver wire.Peer, _ wire.Message) time.Duration {
-				if min(sender, receiver) != 0 && sender.IsProducer(n.Chain) != receiver.IsProducer(n.Chain) {
+				if min(sender, receiver) != 0 && positions.IsProducer(n.Chain, sender) != positions.IsProducer(n.Chain, receiver) {
 					return 8 * time.Millisecond
 				}
 				return 0
@@ -30,7 +31,7 @@ func TestHostsLeaveAHomeThatWithholdsOneKindOfMessage(t *testing.T) {
 				case *wire.ShardPull, *wire.FinalRequest, *wire.SealedBlockRequest:
 					pullCount++
 				case *wire.Shards, *wire.Final:
-					if isForHost := !receiver.IsProducer(n.Chain); isForHost && sender == 0 {
+					if isForHost := !positions.IsProducer(n.Chain, receiver); isForHost && sender == 0 {
 						homeCount++
 						return !isWithholding || !isWithheld(message)
 					} else if isForHost {

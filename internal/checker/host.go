@@ -72,8 +72,8 @@ func New(options Options) (*Host, error) {
 	if err := options.Settings.Validate(); err != nil {
 		return nil, err
 	}
-	if options.Index < 0 || options.Index >= len(options.Chain.Hosts) {
-		return nil, fmt.Errorf("host index %d is not below the host count %d", options.Index, len(options.Chain.Hosts))
+	if hostCount := len(options.Chain.GetGenesisEpoch().Hosts); options.Index < 0 || options.Index >= hostCount {
+		return nil, fmt.Errorf("host index %d is not below the host count %d", options.Index, hostCount)
 	}
 	h, chain, settings := &Host{options: options}, verification.CacheSeals(options.Chain), &options.Settings
 	directory := options.Directory.Bind(chain)
@@ -92,7 +92,7 @@ func New(options Options) (*Host, error) {
 		return nil, err
 	}
 	h.finality, err = finality.Open(finality.Options{
-		Chain: chain, Loop: e.Loop, Network: e.Network, Queue: e.Verifications, Database: options.Database, Records: options.Records, Logger: e.Logger,
+		Chain: chain, Directory: directory, Loop: e.Loop, Network: e.Network, Queue: e.Verifications, Database: options.Database, Records: options.Records, Logger: e.Logger,
 		OnCertificate: h.handleCertificate, OnVoid: h.handleVoid, OnSynced: h.handleSyncedHead, OnAlarm: h.handleAlarm, OnFatal: e.Fail,
 	})
 	if err != nil {
@@ -118,12 +118,12 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	h.replies = newBudget(repliesPerSecond, 2*repliesPerSecond)
 	h.observer = participation.NewObserver(e, nil)
 	h.health = health.NewMonitor(health.Options{
-		Chain: e.Chain, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
-		IsReachable: h.observer.IsReachable, MaxClockLag: e.Chain.MaxClockDrift(),
+		Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: h.options.Loop, Logger: e.Logger, Metrics: e.Metrics,
+		IsReachable: h.observer.IsReachable, MaxClockLag: e.GetCurrentEpoch().MaxClockDrift(),
 	}, finalNumber)
 	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
 	h.gossip = gossip.New(gossip.Options{
-		Chain: e.Chain, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
+		Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
 		OnFraud: func(proof *protocol.FraudProof) {
 			h.finality.HandleFraud(proof.Header)
 			h.blocks.HandleFraudProof(proof)
@@ -147,7 +147,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		IsDecided: h.finality.IsDecided, GetHoldDelay: h.lists.GetHoldDelay, PublishFraudProof: h.gossip.PublishFraudProof,
 		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) },
 		Verification: bucketverification.Options{
-			Loop: e.Loop, BucketCount: e.Chain.BucketCount, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.relay.Fetch,
+			Loop: e.Loop, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.relay.Fetch,
 			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
 				if len(result.IDs) > 0 {
 					store.Add(block, data, result)
@@ -185,7 +185,7 @@ func (h *Host) Start() {
 	// The database may lack these certificates. They are verified again, because a record can be imported.
 	if parent, void := h.signer.GetJustification(); parent != nil && h.options.Chain.VerifyCertificate(parent) == nil {
 		h.finality.AcceptCertificate(parent, nil)
-		if void != nil && h.options.Chain.VerifyVoidCertificate(void) == nil {
+		if void != nil && h.options.Chain.GetChildEpoch(&parent.Header).VerifyVoidCertificate(void) == nil {
 			h.finality.AcceptVoid(void)
 		}
 	}
@@ -285,7 +285,7 @@ func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
 	case *wire.SealQuery:
 		h.blocks.HandleSealQuery(sender, message)
 	case *wire.ClockQuery:
-		h.environment.Network.Send(&wire.ClockAnswer{UnixMS: h.environment.Loop.Now().UnixMilli()}, sender)
+		h.environment.SendAnswer(&wire.ClockAnswer{UnixMS: h.environment.Loop.Now().UnixMilli()}, sender)
 	case *wire.ReceiptQuery:
 		h.buckets.HandleReceiptQuery(sender, message)
 	case *wire.RecoveryQuery:
@@ -301,10 +301,10 @@ func (h *Host) HandleConnect(peer wire.Peer) {
 	h.relay.Homes.HandleConnect(peer)
 	h.gossip.HandleConnect(peer)
 	h.finality.SendEvidence(peer)
-	if peer.IsProducer(h.options.Chain) {
+	if h.environment.Directory.IsProducer(peer) {
 		h.voter.ResendSignatures(peer)
 	} else {
-		h.recovery.QueryHosts(peer)
+		h.recovery.HandleConnect(peer)
 	}
 }
 

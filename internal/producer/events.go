@@ -80,7 +80,7 @@ func (p *Producer) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock
 		p.tracker.HandleVoid(sender, message.Void)
 	}
 	if p.isEarly(p.Chain.GetInstanceID(&sealed.Header)) {
-		if sender.IsProducer(p.Chain) {
+		if p.node.Directory.IsProducer(sender) {
 			p.early.Add(sender, sealed.Header.Height, &wire.SealedBlock{Sealed: *sealed})
 		}
 		if message.Named != nil {
@@ -90,7 +90,7 @@ func (p *Producer) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock
 	}
 	p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
 	if p.certifier.IsSealNeeded(&sealed.Header) {
-		p.node.Verify(sender, verification.ComputeKey(sealed), func() error { return p.Chain.VerifySeal(sealed) }, func() {
+		p.node.Verify(sender, verification.ComputeKey(sealed), func() error { return p.Chain.GetEpoch(sealed.Header.Number).VerifySeal(sealed) }, func() {
 			p.acceptSeal(sealed)
 			p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
 		})

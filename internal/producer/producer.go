@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
@@ -95,8 +96,9 @@ type Producer struct {
 // New loads the producer's blocks, state and log from disk.
 func New(options Options) (*Producer, error) {
 	chain := verification.CacheSeals(options.Chain)
-	if options.Index < 0 || options.Index >= len(chain.Producers) || options.NodeKey.PublicKey() != chain.Producers[options.Index].NodeKey {
-		return nil, fmt.Errorf("node key is not that of producer %d of %d in the genesis", options.Index, len(chain.Producers))
+	producers := chain.GetGenesisEpoch().Producers
+	if options.Index < 0 || options.Index >= len(producers) || options.NodeKey.PublicKey() != producers[options.Index].NodeKey {
+		return nil, fmt.Errorf("node key is not that of producer %d of %d in the genesis", options.Index, len(producers))
 	}
 	if err := options.Settings.Validate(); err != nil {
 		return nil, err
@@ -108,13 +110,14 @@ func New(options Options) (*Producer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Producer{Service: &query.Service{Chain: chain, Ledger: chainLedger}, options: options, nextRepairs: make([]time.Duration, len(chain.Producers))}
+	p := &Producer{Service: &query.Service{Chain: chain, Ledger: chainLedger}, options: options}
 	directory := options.Directory.Bind(chain)
 	p.node = environment.New(options.Loop, environment.Options{
 		Chain: chain, Directory: directory, Self: directory.GetGenesisEpoch().ProducerPeers[options.Index], Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
-	p.early, p.lastHeard = instance.NewEarlyMessages(chain), map[wire.Peer]time.Duration{}
+	p.nextRepairs = make([]time.Duration, directory.CountMembers())
+	p.early, p.lastHeard = instance.NewEarlyMessages(p.node), map[wire.Peer]time.Duration{}
 	if err := p.createFollower(); err != nil {
 		return nil, err
 	}
@@ -122,7 +125,7 @@ func New(options Options) (*Producer, error) {
 		return nil, err
 	}
 	p.surveys = survey.NewCoordinator(survey.Options{
-		Environment: p.node, Finality: p.tracker, Lists: p.lists, Send: p.node.Network.Send, WorkerCount: options.Settings.WorkerCount,
+		Environment: p.node, Finality: p.tracker, Lists: p.lists, WorkerCount: options.Settings.WorkerCount,
 	})
 	p.status.SetRoleState(health.RoleState{Height: p.startInstance.Height})
 	if alarm := p.tracker.GetAlarm(); alarm != "" {
@@ -154,11 +157,11 @@ func (p *Producer) createFollower() (err error) {
 	p.maintainer, p.server = ledger.NewMaintainer(node, p.Ledger), blocksync.NewServer(node, p.Ledger)
 	p.syncer = blocksync.NewSyncer(blocksync.Options{
 		Environment: node, Ledger: p.Ledger, Backlog: p.backlog,
-		Sources: wire.ListProducers(p.Chain), GetName: func(peer wire.Peer) string { return p.Chain.Producers[peer].Name },
+		Sources: node.Directory.ListProducers(), GetName: func(peer wire.Peer) string { return node.Directory.GetMember(peer).Name },
 		Follower: follower{p}, GetClaim: p.liveness.GetHeartbeat, SnapshotDistance: options.Settings.SnapshotSyncDistance,
 	})
 	p.gossip = gossip.New(gossip.Options{
-		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Network: node.Network, Records: options.Records, Random: node.Random, Logger: node.Logger,
+		Chain: p.Chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Network: node.Network, Records: options.Records, Random: node.Random, Logger: node.Logger,
 		Overlay: node.Overlay, OnFraud: p.handleFraud, OnFatal: p.fail,
 	})
 	if p.startCertificate, err = options.Records.GetHighestCertificate(); err != nil {
@@ -166,14 +169,14 @@ func (p *Producer) createFollower() (err error) {
 	}
 	node.SetFinalNumber(max(head.Header.Number, p.startCertificate.Header.Number))
 	p.status = newStatus(node, health.NewMonitor(health.Options{
-		Chain: p.Chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
-		IsReachable: p.isReachable, MaxClockLag: p.Chain.MaxClockDrift() / 2,
+		Chain: p.Chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
+		IsReachable: p.isReachable, MaxClockLag: p.node.GetCurrentEpoch().MaxClockDrift() / 2,
 	}, max(head.Header.Number, p.startCertificate.Header.Number)))
 	p.recorder = participation.NewRecorder(node, p.isAbsent)
 	p.observer = participation.NewObserver(node, p.recorder.GetReport)
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
 	p.tracker, err = finality.Open(finality.Options{
-		Chain: p.Chain, Loop: options.Loop, Network: node.Network, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
+		Chain: p.Chain, Directory: node.Directory, Loop: options.Loop, Network: node.Network, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
 		OnCertificate: p.handleCertificate, OnVoid: func(*protocol.VoidCertificate) { p.advancePipeline() }, OnAlarm: p.handleAlarm, OnFatal: p.fail,
 	})
 	return err
@@ -215,7 +218,7 @@ func (p *Producer) createProposer() (err error) {
 		GetCertificate: func(number uint64) *protocol.Certificate {
 			return cmp.Or(p.backlog.Get(number), p.tracker.FindNumber(number))
 		},
-		Sealing: &sealing.Options{SealKey: options.SealKey, HasSentBadShare: make([]bool, len(p.Chain.Producers)), Halt: p.halt},
+		Sealing: &sealing.Options{SealKey: options.SealKey, HasSentBadShare: make([]bool, protocol.MaxProducerCount), Halt: p.halt},
 		Proposals: &proposal.Services{
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
 			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
@@ -246,7 +249,7 @@ func (p *Producer) Start() {
 }
 
 func (p *Producer) getTickInterval() time.Duration {
-	return min(max(p.Chain.BlockInterval()/4, minTickInterval), maxTickInterval)
+	return min(max(p.node.GetCurrentEpoch().BlockInterval()/4, minTickInterval), maxTickInterval)
 }
 
 func (p *Producer) tick() {
@@ -255,7 +258,8 @@ func (p *Producer) tick() {
 	if p.node.IsTimerDue(&p.nextHeartbeat, liveness.HeartbeatInterval) {
 		p.sendHeartbeat()
 		p.metrics.suspectedProducers.Set(float64(len(p.liveness.ListSuspected())))
-		p.metrics.unresponsiveHosts.Set(float64(len(p.node.FilterHosts(func(host int) bool { return p.isAbsent(p.node.Hosts[host]) }))))
+		absentHosts := slices.DeleteFunc(slices.Clone(p.node.GetCurrentEpoch().HostPeers), func(host wire.Peer) bool { return !p.isAbsent(host) })
+		p.metrics.unresponsiveHosts.Set(float64(len(absentHosts)))
 	}
 	if base := p.getBase(); base.IsOpen() {
 		p.liveness.Tick(base.Height, base.GetSizeAllowance())

@@ -4,14 +4,17 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Block is a header with a verified seal, and the inputs that verification and voting need. Each is set once.
 type Block struct {
-	Sealed     *protocol.SealedHeader
-	Hash       protocol.Hash
+	Sealed *protocol.SealedHeader
+	Hash   protocol.Hash
+	// Epoch is that of the header's number. A block whose parent's child is in another epoch gets neither Context nor Justification.
+	Epoch      *membership.Epoch
 	Committees *protocol.Committees
 	// Context is set once the parent header, the named certificate and its lists are known. Buckets can then be verified.
 	Context *protocol.BlockContext

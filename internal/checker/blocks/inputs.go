@@ -20,8 +20,8 @@ const (
 
 // HandleAnnouncement keeps a producer's unverified certificate, in case a header names it.
 func (t *Table) HandleAnnouncement(sender wire.Peer, certificate *protocol.Certificate) {
-	if sender.IsProducer(t.Chain) && certificate.Header.Number+t.Chain.GetDepth() > t.Finality.GetHead().Header.Number {
-		t.announced[sender][certificate.Header.Number%protocol.MaxPipelineDepth] = certificate
+	if producer := slices.Index(t.Producers, sender); producer >= 0 && certificate.Header.Number+t.Chain.GetDepth() > t.Finality.GetHead().Header.Number {
+		t.announced[producer][certificate.Header.Number%protocol.MaxPipelineDepth] = certificate
 		t.Advance()
 	}
 }
@@ -37,7 +37,7 @@ func (t *Table) resolveInputs(block *Block) {
 		if block.named = verified; t.Chain.GetDepth() == 1 {
 			parent = verified
 		}
-		if parent != nil && t.Chain.CheckSuccession(header, parent, void) == nil {
+		if parent != nil && t.Chain.CheckSuccession(header, parent, void) == nil && t.Directory.GetChildEpoch(&parent.Header) == block.Epoch {
 			block.Justification = &signer.Block{Sealed: block.Sealed, Parent: parent, Void: void, ResolvedLists: verified.ListSet}
 		}
 	}
@@ -60,9 +60,12 @@ func (t *Table) resolveInputs(block *Block) {
 	for index, hash := range block.named.ListSet {
 		proposals[index] = t.Lists.GetCertifiedList(hash).Proposal
 	}
-	var err error
-	if block.Context, err = t.Chain.NewBlockContext(header, parentHeader, block.named, proposals); err != nil {
+	context, err := t.Chain.NewBlockContext(header, parentHeader, block.named, proposals)
+	if err != nil {
 		panic(err) // All inputs were selected by their hashes.
+	}
+	if context.Epoch.Index == block.Epoch.Index {
+		block.Context = context
 	}
 }
 

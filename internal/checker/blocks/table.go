@@ -60,7 +60,7 @@ type Table struct {
 	Options
 	// blocks is in order of arrival.
 	blocks []*Block
-	// announced holds each producer's latest unverified certificate for each of the next headers, which may name it.
+	// announced is parallel to Producers, and holds each producer's latest unverified certificate for each of the next headers, which may name it.
 	announced [][protocol.MaxPipelineDepth]*protocol.Certificate
 	// finalityDelay is the time from the seal of the latest final block to its certificate.
 	finalityDelay time.Duration
@@ -103,7 +103,7 @@ func (t *Table) ListSealedHeaders() []*protocol.SealedHeader {
 
 // HandleSealedBlock opens the block of an unverified message.
 func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
-	sealed, named, isProducer := &message.Sealed, message.Named, sender.IsProducer(t.Chain)
+	sealed, named, isProducer := &message.Sealed, message.Named, t.Directory.IsProducer(sender)
 	if decidedHeight := t.Finality.GetDecidedHeight(); decidedHeight >= observedHeightCount && sealed.Header.Height <= decidedHeight-observedHeightCount {
 		return
 	}
@@ -114,7 +114,7 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 	if message.Void != nil {
 		t.Finality.HandleVoid(sender, message.Void)
 	}
-	t.Verify(sender, verification.ComputeKey(sealed), func() error { return t.Chain.VerifySeal(sealed) }, func() {
+	t.Verify(sender, verification.ComputeKey(sealed), func() error { return t.Chain.GetEpoch(sealed.Header.Number).VerifySeal(sealed) }, func() {
 		block := t.openBlock(sealed, sender)
 		if block == nil {
 			return
@@ -163,7 +163,7 @@ func (t *Table) HandleSealQuery(sender wire.Peer, query *wire.SealQuery) {
 			answer.Sealed = sealed
 		}
 	}
-	t.Network.Send(answer, sender)
+	t.SendAnswer(answer, sender)
 }
 
 // HandleFraudProof takes a verified, stored proof against a sealed header, which the table may lack.
@@ -196,7 +196,8 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 		oldest := t.blocks[slices.IndexFunc(t.blocks, func(block *Block) bool { return signed == nil || block.Sealed.Header != signed.Header })]
 		t.closeBlocks(func(block *Block) bool { return block == oldest })
 	}
-	block := &Block{Sealed: sealed, Hash: hash, Committees: t.Chain.NewCommittees(sealed.Seed()), source: source, openTime: t.Loop.Elapsed(), stagesMS: map[string]float64{}}
+	epoch := t.Directory.GetEpoch(sealed.Header.Number)
+	block := &Block{Sealed: sealed, Hash: hash, Epoch: epoch, Committees: epoch.NewCommittees(sealed.Seed()), source: source, openTime: t.Loop.Elapsed(), stagesMS: map[string]float64{}}
 	block.RecordStage = func(stage string) { t.recordStage(block, stage) }
 	t.blocks = append(t.blocks, block)
 	block.RecordStage(api.StageSeal)

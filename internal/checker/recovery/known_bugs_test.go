@@ -30,7 +30,7 @@ func TestKnownBugWipedHostKeepsTheHigherCopyOfALoweredLastNumber(t *testing.T) {
 	for _, holder := range holders {
 		for range 5 { // The host stops its queries once it counts the answer.
 			f.sent = nil
-			if wiped.QueryHosts(holder.Self); f.sent == nil {
+			if wiped.HandleConnect(holder.Self); f.sent == nil {
 				break
 			}
 			holder.HandleQuery(wiped.Self, f.sent.(*wire.RecoveryQuery))

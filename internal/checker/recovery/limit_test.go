@@ -58,7 +58,7 @@ func TestWipedHostRestoresMoreLimitsThanOneAnswerHolds(t *testing.T) {
 	answerCount := 0
 	for ; answerCount < 5; answerCount++ {
 		f.sent = nil
-		if wiped.QueryHosts(holder.Self); f.sent == nil {
+		if wiped.HandleConnect(holder.Self); f.sent == nil {
 			break
 		}
 		holder.HandleQuery(wiped.Self, f.sent.(*wire.RecoveryQuery))

@@ -25,8 +25,8 @@ func (g *Guard) Tick() {
 	g.sendLimit()
 }
 
-// QueryHosts queries a host that has connected.
-func (g *Guard) QueryHosts(peer wire.Peer) {
+// HandleConnect queries a host that has connected.
+func (g *Guard) HandleConnect(peer wire.Peer) {
 	if g.phase != phaseRecovered {
 		g.queries.ResendRequest(peer)
 	}

@@ -17,8 +17,7 @@ const maxBackupWorkerCount = 2
 
 // Options are the dependencies that all of a host's Verifiers share.
 type Options struct {
-	Loop        eventloop.Loop
-	BucketCount uint32
+	Loop eventloop.Loop
 	// Checkers holds the host's pool indexes in ascending order.
 	Checkers []uint32
 	// WorkerCount bounds the concurrent verifications of one block's draw 0 buckets. 0 is the same as 1.
@@ -69,12 +68,12 @@ type bucket struct {
 }
 
 // NewVerifier starts to fetch the draw 0 buckets of header.
-func NewVerifier(options *Options, header *protocol.Header, committees *protocol.Committees, observer Observer) *Verifier {
+func NewVerifier(options *Options, epoch *protocol.Epoch, header *protocol.Header, committees *protocol.Committees, observer Observer) *Verifier {
 	v := &Verifier{
 		options: options, header: header, committees: committees, observer: observer, members: map[uint32]map[uint32][]uint32{},
-		buckets: make([]*bucket, options.BucketCount), roots: make([]protocol.Hash, options.BucketCount),
+		buckets: make([]*bucket, epoch.BucketCount), roots: make([]protocol.Hash, epoch.BucketCount),
 	}
-	for index := range options.BucketCount {
+	for index := range epoch.BucketCount {
 		if committee := (wire.Committee{Bucket: index}); v.ListMembers(committee) != nil {
 			v.progress.NeededCount++
 			v.FetchBucket(committee)

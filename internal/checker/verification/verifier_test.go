@@ -28,14 +28,14 @@ func TestOwnBucketGoesFirstAndThenTheMostRequestedBackups(t *testing.T) {
 	// offsets holds the distance of each verified bucket from own.
 	var offsets []uint32
 	verifier := verification.NewVerifier(&verification.Options{
-		Loop: scheduler.NewLoop(), BucketCount: 4, Checkers: []uint32{0},
+		Loop: scheduler.NewLoop(), Checkers: []uint32{0},
 		Fetch: func(_ *protocol.Header, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 			done(&block.Buckets[bucket])
 		},
 		OnValid: func(_ *protocol.BlockContext, data *protocol.BucketData, _ protocol.BucketResult) {
 			offsets = append(offsets, (data.Bucket-own)%4)
 		},
-	}, &block.Header, committees, events)
+	}, network.Chain.GetGenesisEpoch(), &block.Header, committees, events)
 	for offset := range uint32(4) {
 		for producer := range wire.Peer(offset + 1) {
 			verifier.FetchBucket(wire.Committee{Draw: 1 + uint32(producer), Bucket: (own + offset) % 4})

@@ -35,7 +35,7 @@ func (s *session) handleBackupRequest(producer wire.Peer, request *wire.BackupRe
 
 // joinBackup starts the work for a committee that has checkers of this host. It charges only the budgets of the first producer that requests it.
 func (s *session) joinBackup(ballot *ballot, producer wire.Peer, committee wire.Committee) {
-	if committee.Draw == 0 || committee.Draw >= s.epoch.MaxDraws || committee.Bucket >= s.epoch.BucketCount {
+	if committee.Draw == 0 || committee.Draw >= s.block.Epoch.MaxDraws || committee.Bucket >= s.block.Epoch.BucketCount {
 		return
 	}
 	if _, isJoined := ballot.backups[committee]; !isJoined {

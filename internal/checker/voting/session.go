@@ -7,7 +7,6 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
-	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -15,15 +14,13 @@ import (
 // session is the host's work on one block. Its times are monotonic.
 type session struct {
 	*shared
-	block *blocks.Block
-	// epoch is that of the header's number. The host signs only if it is also the epoch of the parent's child.
-	epoch    *membership.Epoch
+	block    *blocks.Block
 	verifier *verification.Verifier
 	openTime time.Duration
 	// isVerified is set once every draw 0 bucket is valid.
 	isVerified bool
 
-	// requests holds each producer's ballots by its index in epoch, oldest first. Producers that ask for one list set share its ballot.
+	// requests holds each producer's ballots by its index in the block's epoch, oldest first. Producers that ask for one list set share its ballot.
 	requests [][]*ballot
 	// enforcedListCount is the signer's count at which the ballots were accepted.
 	enforcedListCount int
@@ -53,7 +50,7 @@ func (s *session) advance() {
 		s.verifier.Advance(s.block.Context)
 	}
 	switch {
-	case s.block.Justification == nil || s.Directory.GetChildEpoch(&s.block.Justification.Parent.Header) != s.epoch:
+	case s.block.Justification == nil:
 	case s.block.IsInvalid:
 		s.signVoidVote()
 	default:

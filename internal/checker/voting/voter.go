@@ -106,9 +106,8 @@ func (v *Voter) findSession(hash protocol.Hash) *session {
 
 // OpenBlock implements blocks.Worker.
 func (v *Voter) OpenBlock(block *blocks.Block) {
-	epoch := v.Directory.GetEpoch(block.Sealed.Header.Number)
-	s := &session{shared: v.shared, block: block, epoch: epoch, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(epoch.Producers))}
-	s.verifier = verification.NewVerifier(&v.Verification, &block.Sealed.Header, block.Committees, s)
+	s := &session{shared: v.shared, block: block, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(block.Epoch.Producers))}
+	s.verifier = verification.NewVerifier(&v.Verification, block.Epoch.Epoch, &block.Sealed.Header, block.Committees, s)
 	v.sessions = append(v.sessions, s)
 }
 
@@ -212,7 +211,7 @@ func (v *Voter) GetNotReadyReason(height uint64) string {
 		case !v.MaySign(&s.block.Sealed.Header):
 			return fmt.Sprintf("height %d has two sealed headers, and this host may have signed either before it restarted", height)
 		case s.isTimestampAhead():
-			return fmt.Sprintf("the timestamp at height %d is more than %s ahead of this host's clock", height, s.epoch.MaxClockDrift())
+			return fmt.Sprintf("the timestamp at height %d is more than %s ahead of this host's clock", height, s.block.Epoch.MaxClockDrift())
 		}
 	}
 	return ""

@@ -55,7 +55,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 		IsDecided: func(uint64) bool { return false },
 		MaySign:   func(*protocol.Header) bool { return true }, GetHoldDelay: func(uint64) time.Duration { return 0 },
 		Verification: verification.Options{
-			Loop: e.Loop, BucketCount: chain.GetGenesisEpoch().BucketCount, Checkers: keys.ListCheckers(),
+			Loop: e.Loop, Checkers: keys.ListCheckers(),
 			Fetch: func(header *protocol.Header, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 				e.Loop.Post(func() { done(&built[header.Height-1].Buckets[bucket]) })
 			},
@@ -69,6 +69,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	var opened []*blocks.Block
 	for _, source := range built {
 		block := &blocks.Block{
+			Epoch:  e.GetCurrentEpoch(),
 			Sealed: source.Sealed, Hash: source.Header.Hash(), Committees: chain.GetGenesisEpoch().NewCommittees(source.Sealed.Seed()), Context: source.Context, RecordStage: func(string) {},
 		}
 		opened = append(opened, block)

@@ -45,8 +45,8 @@ type voteBatch struct {
 
 // openBallot returns the ballot of set, or nil if set is malformed or the producer has asked for too many.
 func (s *session) openBallot(producer wire.Peer, set protocol.ListSet) *ballot {
-	producerIndex := s.epoch.GetProducerIndex(producer)
-	if producerIndex < 0 || s.epoch.CheckListSet(set) != nil {
+	producerIndex := s.block.Epoch.GetProducerIndex(producer)
+	if producerIndex < 0 || s.block.Epoch.CheckListSet(set) != nil {
 		return nil
 	}
 	var opened *ballot
@@ -72,10 +72,10 @@ func (s *session) openBallot(producer wire.Peer, set protocol.ListSet) *ballot {
 
 // resendSignatures repeats the void vote, or the draw 0 vote over the producer's latest list set.
 func (s *session) resendSignatures(producer wire.Peer) {
-	if !s.epoch.IsProducer(producer) {
+	if !s.block.Epoch.IsProducer(producer) {
 		return
 	}
-	ballots := s.requests[s.epoch.GetProducerIndex(producer)]
+	ballots := s.requests[s.block.Epoch.GetProducerIndex(producer)]
 	switch {
 	case s.voidVote != nil:
 		if s.Replies.Allow(producer) {
@@ -117,8 +117,8 @@ func (s *session) reopenBallots() {
 	s.enforcedListCount = count
 	for producer, ballots := range s.requests {
 		for _, ballot := range ballots {
-			if ballot.isAccepted = false; !slices.Contains(ballot.unanswered, s.epoch.ProducerPeers[producer]) {
-				ballot.unanswered = append(ballot.unanswered, s.epoch.ProducerPeers[producer])
+			if ballot.isAccepted = false; !slices.Contains(ballot.unanswered, s.block.Epoch.ProducerPeers[producer]) {
+				ballot.unanswered = append(ballot.unanswered, s.block.Epoch.ProducerPeers[producer])
 			}
 		}
 	}
@@ -151,7 +151,7 @@ func (s *session) reserveVote() bool {
 }
 
 func (s *session) isTimestampAhead() bool {
-	return s.block.Sealed.Header.TimestampMS > uint64(max(s.Loop.Now().Add(s.epoch.MaxClockDrift()).UnixMilli(), 0))
+	return s.block.Sealed.Header.TimestampMS > uint64(max(s.Loop.Now().Add(s.block.Epoch.MaxClockDrift()).UnixMilli(), 0))
 }
 
 // acceptListSet reports whether the host has every list of the set, all are within their window, and none that it
@@ -174,7 +174,7 @@ func (s *session) acceptListSet(ballot *ballot) bool {
 	}
 	ballot.unanswered = nil
 	ballot.isAccepted = len(unknown)+len(missing) == 0 && !slices.ContainsFunc(ballot.set, func(hash protocol.Hash) bool {
-		return !s.epoch.IsListAllowed(s.Lists.GetCertifiedList(hash).Proposal.Slot, number)
+		return !s.block.Epoch.IsListAllowed(s.Lists.GetCertifiedList(hash).Proposal.Slot, number)
 	})
 	return ballot.isAccepted
 }
@@ -225,10 +225,10 @@ func (s *session) signVote(ballot *ballot, batch *voteBatch, committee wire.Comm
 		if s.block.IsInvalid || s.Signer.GetAlarm() != "" {
 			return
 		}
-		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.epoch.Scheme.ComputeHint(vote.Signature)}
+		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.block.Epoch.Scheme.ComputeHint(vote.Signature)}
 		if batch.signed = append(batch.signed, message); len(batch.signed) == batch.startedCount {
 			for _, signed := range batch.signed {
-				s.SendAnswer(signed, s.epoch.ProducerPeers...)
+				s.SendAnswer(signed, s.block.Epoch.ProducerPeers...)
 				s.sentVotes.Inc()
 			}
 		}

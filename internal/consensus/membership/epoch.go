@@ -84,14 +84,5 @@ func (e *Epoch) SumStake(isIncluded func(wire.Peer) bool) (stake int) {
 	return stake
 }
 
-// NewHostFilter returns a predicate on host indexes that holds for peers, which must be hosts of the epoch.
-func (e *Epoch) NewHostFilter(peers []wire.Peer) func(host int) bool {
-	isIncluded := make([]bool, len(e.Hosts))
-	for _, peer := range peers {
-		isIncluded[e.GetHostIndex(peer)] = true
-	}
-	return func(host int) bool { return isIncluded[host] }
-}
-
 // FindCheckerPeer returns the host that runs checker, which must be below CheckerCount.
 func (e *Epoch) FindCheckerPeer(checker uint32) wire.Peer { return e.HostPeers[e.FindHost(checker)] }

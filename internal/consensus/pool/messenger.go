@@ -41,7 +41,12 @@ func (m *Messenger) Broadcast(epoch *membership.Epoch, message wire.Message, isI
 			peers = append(peers, peer)
 		}
 	}
-	m.SendOrDeliver(message, peers...)
+	m.BroadcastInOrder(message, peers)
+}
+
+// BroadcastInOrder is Broadcast to a list of members, of which the earlier ones get message first.
+func (m *Messenger) BroadcastInOrder(message wire.Message, members []wire.Peer) {
+	m.SendOrDeliver(message, members...)
 }
 
 // SendAnswer is a host's half of CollectQuorum: it sends a vote, signature or answer to the nodes that collect it.

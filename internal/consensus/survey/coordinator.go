@@ -34,8 +34,6 @@ type Options struct {
 	Finality    Finality
 	Lists       Lists
 	WorkerCount int
-	// Send is unused.
-	Send func(wire.Message, ...wire.Peer)
 }
 
 // Coordinator runs survey rounds for the hosts that request them. Its methods run on the loop.

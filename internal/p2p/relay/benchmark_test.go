@@ -134,15 +134,17 @@ func (c *testCluster) measureQuorumTime(transferCount int) time.Duration {
 			targets[host] = append(targets[host], target)
 		}
 		checkers := draw.Committee(target.Bucket)
-		working := slices.DeleteFunc(slices.Clone(checkers), func(checker uint32) bool { return c.isFaulty[c.producerCount+c.chain.FindHost(checker)] })
+		working := slices.DeleteFunc(slices.Clone(checkers), func(checker uint32) bool {
+			return c.isFaulty[c.producerCount+c.chain.GetGenesisEpoch().FindHost(checker)]
+		})
 		missingCounts[target.Bucket] = min(protocol.Quorum(len(checkers)), len(working)*9/10)
 	}
-	missingCounts[c.bucketCount] = c.chain.PoolQuorum()
+	missingCounts[c.bucketCount] = c.chain.GetGenesisEpoch().PoolQuorum()
 	start, isComplete := c.scheduler.Elapsed(), false
 	c.distributeBlock(c.distributors)
 	for host := range c.hostCount {
 		c.startHost(host, targets[host], transferCount, func(buckets []uint32) {
-			for checker, end := c.chain.CheckerRange(host); checker < end && !c.isFaulty[c.producerCount+host]; checker++ {
+			for checker, end := c.chain.GetGenesisEpoch().CheckerRange(host); checker < end && !c.isFaulty[c.producerCount+host]; checker++ {
 				if bucket, _ := draw.Locate(checker); slices.Contains(buckets, bucket) {
 					missingCounts[bucket]--
 					missingCounts[c.bucketCount]--

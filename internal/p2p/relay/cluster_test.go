@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -87,7 +88,7 @@ func newCluster(t testing.TB, options clusterOptions) *testCluster {
 	for peer := range wire.Peer(peerCount) {
 		m, loop := &machine{Endpoint: c.network.NewEndpoint(peer), cluster: c, self: peer, coreCount: 1, mbit: options.hostMbit}, scheduler.NewLoop()
 		nodeOptions := Options{Chain: c.chain, Self: peer, Loop: loop, Network: m, Random: scheduler.Random()}
-		if peer.IsProducer(c.chain) {
+		if positions.IsProducer(c.chain, peer) {
 			distributor := NewDistributor(nodeOptions, options.settings, nil)
 			c.distributors, m.handle, m.coreCount, m.mbit = append(c.distributors, distributor), distributor.HandleMessage, producerCoreCount, producerMbit
 		} else {
@@ -147,7 +148,7 @@ func (c *testCluster) createBlock() {
 		Height: c.parent.Height + 1, TimestampMS: c.parent.TimestampMS + uint64(c.interval.Milliseconds()),
 		TransactionCount: uint32(blockSize / assumedTransactionSize), DescriptorRoot: protocol.NewDescriptorTree(descriptors).Root(),
 	}
-	c.buckets, c.committees, c.payloadSize = protocol.NewBucketData(descriptors, payloads), c.chain.NewCommittees(c.header.Hash()), c.payloadSize+blockSize
+	c.buckets, c.committees, c.payloadSize = protocol.NewBucketData(descriptors, payloads), c.chain.GetGenesisEpoch().NewCommittees(c.header.Hash()), c.payloadSize+blockSize
 }
 
 func (c *testCluster) releaseBlocks(height uint64) {
@@ -160,7 +161,7 @@ func (c *testCluster) releaseBlocks(height uint64) {
 }
 
 func (c *testCluster) listDraw(draw uint32) (targets []wire.Committee) {
-	for bucket := range c.chain.BucketCount {
+	for bucket := range c.chain.GetGenesisEpoch().BucketCount {
 		targets = append(targets, wire.Committee{Draw: draw, Bucket: bucket})
 	}
 	return targets
@@ -169,7 +170,7 @@ func (c *testCluster) listDraw(draw uint32) (targets []wire.Committee) {
 // listHosts returns the indexes of a committee's distinct hosts.
 func (c *testCluster) listHosts(committee wire.Committee) (hosts []int) {
 	for _, checker := range c.committees.Draw(committee.Draw).Committee(committee.Bucket) {
-		hosts = append(hosts, c.chain.FindHost(checker))
+		hosts = append(hosts, c.chain.GetGenesisEpoch().FindHost(checker))
 	}
 	slices.Sort(hosts)
 	return slices.Compact(hosts)
@@ -259,7 +260,7 @@ func (c *testCluster) runBlocks(count int) (mean time.Duration) {
 // markFaultyHosts marks the given percentage of the hosts and returns them.
 func (c *testCluster) markFaultyHosts(percent int) (hosts []wire.Peer) {
 	for _, host := range c.scheduler.Random().Perm(c.hostCount)[:c.hostCount*percent/100] {
-		hosts = append(hosts, wire.GetHostPeer(c.chain, host))
+		hosts = append(hosts, positions.GetHostPeer(c.chain, host))
 		c.isFaulty[hosts[len(hosts)-1]] = true
 	}
 	return hosts

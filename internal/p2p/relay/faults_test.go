@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -155,7 +156,7 @@ func TestShardThatContradictsTheAssignedProducersManifestIsNotHeld(t *testing.T)
 
 func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 	cluster, receiver, shards := startSingleFetch(t, 20_000)
-	routed, recipient := shards[0], cluster.machines[wire.GetHostPeer(cluster.chain, 8)]
+	routed, recipient := shards[0], cluster.machines[positions.GetHostPeer(cluster.chain, 8)]
 	routed.Recipients = protocol.Bitmap{0, 0xff, 0, 0, 0, 0xff} // The last 8 hosts do not exist.
 	inflated := routed
 	inflated.Data = make([]byte, 100_000)
@@ -181,7 +182,7 @@ func TestRelayPullsAShardOnceAndServesOnlyItsRecipientsWithinTheirAllowance(t *t
 	source.shards, source.root = shards, receiver.blocks[0].fetches[0].root
 	for index := range 300 {
 		request := wire.BucketPull{Root: source.root, Indexes: protocol.Bitmap{1}}
-		receiver.HandleMessage(wire.GetHostPeer(cluster.chain, 1+index%3), &wire.ShardPull{HeaderHash: cluster.header.Hash(), Buckets: []wire.BucketPull{request}})
+		receiver.HandleMessage(positions.GetHostPeer(cluster.chain, 1+index%3), &wire.ShardPull{HeaderHash: cluster.header.Hash(), Buckets: []wire.BucketPull{request}})
 	}
 	cluster.scheduler.RunFor(50 * time.Millisecond)
 	hosts := cluster.machines[cluster.producerCount:]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/homes"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
 // newRegionalCluster returns five sites whose producers can afford a copy of a block each.
@@ -102,7 +103,7 @@ func TestLostRankingsCostOnlyPullsAndAreRepeatedAfterAMiss(t *testing.T) {
 	cluster.runBlock()
 	// Each producer believes that every host prefers the next one.
 	for index, distributor := range cluster.distributors {
-		for _, host := range wire.ListHosts(cluster.chain) {
+		for _, host := range positions.ListHosts(cluster.chain) {
 			distributor.HandleMessage(host, &wire.HomeProbe{Ranking: homes.NewDefaultRanking(index+1, cluster.producerCount)})
 		}
 	}
@@ -119,7 +120,7 @@ func TestHomeOfEveryHostSendsABoundedMultipleOfItsBudget(t *testing.T) {
 		options.settings.UploadMbit, options.isProcessorFree = uploadMbit, true
 		cluster := newCluster(t, options)
 		for _, distributor := range cluster.distributors {
-			for _, host := range wire.ListHosts(cluster.chain) {
+			for _, host := range positions.ListHosts(cluster.chain) {
 				distributor.HandleMessage(host, &wire.HomeProbe{Ranking: homes.NewDefaultRanking(0, cluster.producerCount)})
 			}
 		}

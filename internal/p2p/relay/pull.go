@@ -157,7 +157,7 @@ func (l pullList) addShard(peer wire.Peer, current *fetch, index int) {
 }
 
 func (r *Receiver) sendPulls(block *incomingBlock, pulls pullList) {
-	for _, peer := range slices.Sorted(maps.Keys(pulls)) {
+	for _, peer := range slices.SortedFunc(maps.Keys(pulls), func(left, right wire.Peer) int { return block.epoch.GetPosition(left) - block.epoch.GetPosition(right) }) {
 		if r.Directory.IsProducer(peer) {
 			r.statistics.ProducerPulls++
 		} else {

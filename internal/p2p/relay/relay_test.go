@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -110,7 +111,7 @@ func TestInvalidBucketsWithoutTransactionsAreDelivered(t *testing.T) {
 	cluster := newCluster(t, options)
 	cluster.editDescriptors = func(descriptors []protocol.Descriptor) {
 		descriptors[2].StateRoot[0], descriptors[4].EndIndex, descriptors[6].TransactionCount, descriptors[8].ResultRoot[0] = 1, 1, 1, 1
-		descriptors[10].PayloadSize = cluster.chain.MaxPayloadSize + 1
+		descriptors[10].PayloadSize = cluster.chain.GetGenesisEpoch().MaxPayloadSize + 1
 		descriptors[12].PayloadSize, descriptors[12].PayloadHash = 0, protocol.HashPayload(nil)
 	}
 	cluster.createBlock()
@@ -172,7 +173,7 @@ func TestUnresponsiveHostsAreNotChosenAsRelays(t *testing.T) {
 		for index, distributor := range cluster.distributors {
 			// Each producer is also wrong about another host.
 			distributor.isResponsive = func(peer wire.Peer) bool {
-				return !cluster.isFaulty[peer] && peer != wire.GetHostPeer(cluster.chain, 19*index)
+				return !cluster.isFaulty[peer] && peer != positions.GetHostPeer(cluster.chain, 19*index)
 			}
 		}
 		cluster.runBlock()
@@ -218,7 +219,7 @@ func TestWithheldBlockIsPulledAtBoundedRateUntilItAppears(t *testing.T) {
 		cluster := newCluster(t, newClusterOptions())
 		cluster.createBlock()
 		if hasManifest {
-			cluster.machines[0].Send(&wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: NewManifest(cluster.buckets)}, wire.ListHosts(cluster.chain)...)
+			cluster.machines[0].Send(&wire.Shards{HeaderHash: cluster.header.Hash(), Manifest: NewManifest(cluster.buckets)}, positions.ListHosts(cluster.chain)...)
 		}
 		cluster.startFetches(0, []wire.Committee{{Bucket: 2}})
 		fetchCount := cluster.pendingCount

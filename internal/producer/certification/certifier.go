@@ -13,6 +13,8 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/monitoring/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
@@ -51,6 +53,8 @@ type Options struct {
 // Certifier holds the sealed headers of the recent heights. Its methods run on the loop.
 type Certifier struct {
 	Options
+	// epoch is the current one at the start. responsiveness and Recorder use its host indexes.
+	epoch          *membership.Epoch
 	distributor    *relay.Distributor
 	verifier       *aggregator.Verifier
 	responsiveness *aggregator.Responsiveness
@@ -70,15 +74,17 @@ type Certifier struct {
 
 // sealedBlock is a verified sealed header with the votes for it.
 type sealedBlock struct {
-	sealed     *protocol.SealedHeader
-	hash       protocol.Hash
+	sealed *protocol.SealedHeader
+	hash   protocol.Hash
+	// epoch is that of the instance, or of the header's number if the instance had ended.
+	epoch      *membership.Epoch
 	committees *protocol.Committees
 	// uptime tells when this producer learned the seal.
 	uptime time.Duration
 	// instance is nil once the block's instance has ended. aggregator is nil if it had when the seal arrived.
 	instance   *instance.Instance
 	aggregator *aggregator.Aggregator
-	voidVotes  *aggregator.Collector
+	voidVotes  *pool.Signatures
 	// named is the certificate that the header names, and void that of the previous height. Either may be nil.
 	named *protocol.Certificate
 	void  *protocol.VoidCertificate
@@ -88,16 +94,17 @@ type sealedBlock struct {
 
 // New returns a Certifier without sealed headers.
 func New(options Options) *Certifier {
+	epoch := options.GetCurrentEpoch()
 	c := &Certifier{
-		Options: options, verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
-		responsiveness: aggregator.NewResponsiveness(len(options.Hosts)), early: instance.NewEarlyMessages(options.Chain),
+		Options: options, epoch: epoch, verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
+		responsiveness: aggregator.NewResponsiveness(len(epoch.Hosts)), early: instance.NewEarlyMessages(options.Environment),
 		backupRequests: options.NewCounter("backup_requests", "Backup committees that this producer requested."),
 		slowestBucket:  options.NewGauge("slowest_bucket_seconds", "Time from the seal until the last bucket had a verified quorum, in the last own certificate."),
 	}
 	c.distributor = relay.NewDistributor(relay.Options{
 		Chain: c.Chain, Directory: c.Directory, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Overlay: c.Overlay,
 	}, c.Relay, c.IsResponsive)
-	for _, peer := range c.Hosts {
+	for _, peer := range epoch.HostPeers {
 		c.SetConnected(peer, c.Network.IsConnected(peer))
 	}
 	promauto.With(c.Metrics).NewCounterFunc(prometheus.CounterOpts{
@@ -135,9 +142,8 @@ func (c *Certifier) Stop(ended *instance.Instance) {
 			continue
 		}
 		ended.MarkStageAt(api.StageVotes, block.votes.lastTime)
-		if block.aggregator.Stop(); block.voidVotes != nil {
-			block.voidVotes.Close()
-		}
+		block.aggregator.Stop()
+		block.voidVotes.Close()
 		block.instance = nil
 		c.writeVotes(block)
 	}
@@ -159,7 +165,11 @@ func (c *Certifier) IsSealNeeded(header *protocol.Header) bool {
 // AddSeal starts to collect the votes for a verified seal for which IsSealNeeded holds. open is its instance, or nil
 // if that has ended. Hosts are asked to vote on the first seal of an instance only.
 func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instance) {
-	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: c.Chain.NewCommittees(sealed.Seed()), uptime: c.Uptime, instance: open}
+	epoch := c.Directory.GetEpoch(sealed.Header.Number)
+	if open != nil {
+		epoch = open.Epoch
+	}
+	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), epoch: epoch, committees: epoch.NewCommittees(sealed.Seed()), uptime: c.Uptime, instance: open}
 	block.votes.nextWrite = c.Uptime + voteWriteInterval
 	c.sealedBlocks = append(c.sealedBlocks, block)
 	c.Gossip.ObserveSealedHeader(sealed)
@@ -173,7 +183,7 @@ func (c *Certifier) startAggregation(block *sealedBlock) {
 	open, startTime := block.instance, c.Loop.Now()
 	block.void = open.Void
 	block.aggregator = aggregator.New(aggregator.Config{
-		Verifier: c.verifier, Responsiveness: c.responsiveness, Sealed: block.sealed, Committees: block.committees,
+		Verifier: c.verifier.ForEpoch(block.epoch.Epoch), Responsiveness: c.responsiveness, Sealed: block.sealed, Committees: block.committees,
 		DisablePrediction: c.DisableBackupPrediction,
 		OnCertificate: func(certificate *protocol.Certificate) {
 			c.votingTime = c.Loop.Now().Sub(startTime)
@@ -223,7 +233,7 @@ func (c *Certifier) findRequested(open *instance.Instance) *sealedBlock {
 func (c *Certifier) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Vote, *wire.VoidVote:
-		if !sender.IsProducer(c.Chain) {
+		if !c.Directory.IsProducer(sender) {
 			c.handleHostMessage(sender, message)
 		}
 	case *wire.SealedBlockRequest:
@@ -248,7 +258,7 @@ func (c *Certifier) handleHostMessage(sender wire.Peer, message wire.Message) {
 
 // SetConnected records the state of the connection to a host. A leaf needs none, and is judged by its votes alone.
 func (c *Certifier) SetConnected(host wire.Peer, isConnected bool) {
-	c.responsiveness.SetConnected(host.HostIndex(c.Chain), isConnected || c.Overlay.IsLeaf(host))
+	c.responsiveness.SetConnected(c.epoch.GetHostIndex(host), isConnected || c.Overlay.IsLeaf(host))
 }
 
 // GetSealedBlock returns the message that announces the first seal of an open instance, or nil if this producer has
@@ -271,18 +281,18 @@ func (c *Certifier) Tick() {
 
 // IsAbsent reports, for operators, whether a producer is suspected, or a host is disconnected or overdue with a vote.
 func (c *Certifier) IsAbsent(peer wire.Peer) bool {
-	if peer.IsProducer(c.Chain) {
+	if c.Directory.IsProducer(peer) {
 		return c.Liveness.IsSuspected(peer)
 	}
-	return !c.IsReachable(peer) || c.Recorder.IsSilent(peer.HostIndex(c.Chain))
+	return !c.IsReachable(peer) || c.Recorder.IsSilent(c.epoch.GetHostIndex(peer))
 }
 
 // IsResponsive reports whether a producer or host is believed to be working.
 func (c *Certifier) IsResponsive(peer wire.Peer) bool {
-	if peer.IsProducer(c.Chain) {
+	if c.Directory.IsProducer(peer) {
 		return !c.Liveness.IsSuspected(peer)
 	}
-	host, block := peer.HostIndex(c.Chain), c.requested
+	host, block := c.epoch.GetHostIndex(peer), c.requested
 	// The backups of the block during which hosts fail must not be relayed through those hosts.
 	return c.responsiveness.IsResponsive(host) && (block == nil || block.instance == nil || !block.aggregator.IsOverdue(host))
 }

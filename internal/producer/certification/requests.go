@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -26,8 +27,10 @@ type voteRequest struct {
 	// isExecuted is set once this producer has the block's buckets.
 	isExecuted bool
 	// backups holds every requested backup committee, for a block that is executed after the request.
-	backups                                 []wire.Committee
-	repeatInterval, nextRepeat, nextListSet time.Duration
+	backups []wire.Committee
+	// repeats asks the hosts whose vote or void vote is missing.
+	repeats     *pool.Collection
+	nextListSet time.Duration
 }
 
 func (r *voteRequest) isRequested() bool { return len(r.listSets) > 0 }
@@ -49,15 +52,33 @@ func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 		block.aggregator.RemoveListSet(block.listSets[0])
 		block.listSets = block.listSets[1:]
 	}
-	block.repeatInterval = min(max(2*c.votingTime, minRepeatInterval), maxRepeatInterval)
-	block.nextRepeat, block.nextListSet = c.Uptime+block.repeatInterval, c.Uptime+min(listSetInterval<<(len(block.listSets)-1), maxRepeatInterval)
+	c.collectVotes(block)
+	block.nextListSet = c.Uptime + min(listSetInterval<<(len(block.listSets)-1), maxRepeatInterval)
 	// Hosts send each vote to every producer, so for the usual, empty set one honest producer's request is enough.
-	number, hosts := block.sealed.Header.Number, c.Hosts
+	hosts := block.epoch.HostPeers
 	if len(listSet) == 0 {
-		hosts = c.ListOwnHosts(number, c.Directory.GetEpoch(number).GetFaultLimit()+1)
+		hosts = c.ListOwnHosts(block.instance.GetNumber(), block.epoch.GetFaultLimit()+1)
 	}
-	c.Network.Send(block.newMessage(false), hosts...)
+	c.BroadcastInOrder(block.newMessage(false), hosts)
 	c.requestBackups(block, listSet, block.aggregator.PredictBackups(listSet))
+}
+
+// collectVotes restarts the repetitions of the block's request, which include the named certificate.
+func (c *Certifier) collectVotes(block *sealedBlock) {
+	delay, isFraud := min(max(2*c.votingTime, minRepeatInterval), maxRepeatInterval), false
+	block.repeats = c.CollectQuorum(pool.Query{
+		Epoch: block.epoch, StartTime: c.Uptime + delay, Backoff: pool.Backoff{Initial: 2 * delay, Max: maxRepeatInterval},
+		BuildRequest: func() wire.Message {
+			isFraud = c.Records.FindSealedFraudProof(block.hash) != nil
+			return block.newMessage(true)
+		},
+		IsMissing: func(host int) bool {
+			if isFraud {
+				return block.voidVotes.IsMissing(host)
+			}
+			return !block.aggregator.HasCompleteVote(block.getListSet(), host)
+		},
+	})
 }
 
 // ListOwnHosts returns the hosts of a block number that rank this producer among their first count working ones.
@@ -86,17 +107,17 @@ func (c *Certifier) requestBackups(block *sealedBlock, listSet protocol.ListSet,
 		return
 	}
 	message := &wire.BackupRequest{Height: block.sealed.Header.Height, HeaderHash: block.hash, ListSet: listSet, Committees: requests}
-	isMember := make([]bool, len(c.Hosts))
+	isMember := make([]bool, len(block.epoch.Hosts))
 	for _, committee := range requests {
 		if !slices.Contains(block.backups, committee) {
 			block.backups = append(block.backups, committee)
 		}
 		for _, checker := range block.committees.Draw(committee.Draw).Committee(committee.Bucket) {
-			isMember[c.Chain.FindHost(checker)] = true
+			isMember[block.epoch.FindHost(checker)] = true
 		}
 	}
 	c.backupRequests.Add(float64(len(requests)))
-	c.Network.Send(message, c.FilterHosts(func(host int) bool { return isMember[host] })...)
+	c.Broadcast(block.epoch, message, func(host int) bool { return isMember[host] })
 	if block.isExecuted {
 		c.distributor.Distribute(block.hash, block.committees, message.Committees...)
 	}
@@ -110,19 +131,8 @@ func (c *Certifier) repeatVoteRequestIfDue(block *sealedBlock) {
 	// Each set costs every host a signature, so a new list changes it only after a refusal or a timeout.
 	listSet, required := c.GetListSet(&block.sealed.Header, block.instance.Parent)
 	isMissing := func(hash protocol.Hash) bool { return !slices.Contains(block.getListSet(), hash) }
-	if c.Uptime >= block.nextListSet && slices.ContainsFunc(required, isMissing) || c.Uptime >= block.nextRepeat && slices.ContainsFunc(listSet, isMissing) {
+	if c.Uptime >= block.nextListSet && slices.ContainsFunc(required, isMissing) || block.repeats.IsDue(c.Uptime) && slices.ContainsFunc(listSet, isMissing) {
 		c.requestVotes(block, listSet)
 	}
-	if c.Uptime < block.nextRepeat {
-		return
-	}
-	block.repeatInterval = min(2*block.repeatInterval, maxRepeatInterval)
-	block.nextRepeat = c.Uptime + block.repeatInterval
-	isFraud := c.Records.FindSealedFraudProof(block.hash) != nil
-	c.Network.Send(block.newMessage(true), c.FilterHosts(func(host int) bool {
-		if isFraud {
-			return block.voidVotes == nil || !block.voidVotes.HasSignatureOf(host)
-		}
-		return !block.aggregator.HasCompleteVote(block.getListSet(), host)
-	})...)
+	block.repeats.Poll(c.Uptime)
 }

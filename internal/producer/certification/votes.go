@@ -1,11 +1,11 @@
 package certification
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -57,29 +57,28 @@ func (r *voteRecord) add(host, checkerCount int, vote *protocol.Vote) {
 }
 
 func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
-	host, vote := sender.HostIndex(c.Chain), &message.Vote
-	first, end := c.Chain.CheckerRange(host)
-	err := c.Chain.CheckVoteFields(vote)
-	if err == nil && (vote.Checkers[0] < first || vote.Checkers[len(vote.Checkers)-1] >= end) {
-		err = fmt.Errorf("%w: vote names checkers outside %d to %d", protocol.ErrInvalid, first, end-1)
+	epoch, vote := c.GetCurrentEpoch(), &message.Vote
+	if known := c.findSealedBlock(vote.HeaderHash); known != nil {
+		epoch = known.epoch
 	}
-	if err != nil {
+	host := epoch.GetHostIndex(sender)
+	if err := aggregator.CheckOwnership(epoch.Epoch, host, vote); err != nil {
 		c.ReportInvalidMessage(sender, err)
 		return
 	}
-	c.Recorder.RecordVote(host, message.Height)
+	c.Recorder.RecordVote(c.epoch.GetHostIndex(sender), message.Height)
 	block := c.findVotedBlock(sender, message.Height, vote.HeaderHash, message)
 	if block == nil {
 		return
 	}
 	block.votes.lastTime = c.Loop.Now()
-	block.votes.add(host, int(end-first), vote)
+	block.votes.add(host, epoch.GetStake(sender), vote)
 	// A vote counts only if it is compared with the host's votes for other headers.
 	if c.Gossip.ObserveVote(block.sealed, vote) {
 		c.countVote(sender, block, message)
 		return
 	}
-	c.Verify(sender, verification.ComputeKey(vote), func() error { return c.Chain.VerifyVote(block.sealed, vote) }, func() {
+	c.Verify(sender, verification.ComputeKey(vote), func() error { return epoch.VerifyVote(block.sealed, vote) }, func() {
 		c.Gossip.ObserveVerifiedVote(block.sealed, vote)
 		c.countVote(sender, block, message)
 	})
@@ -87,7 +86,7 @@ func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
 
 func (c *Certifier) countVote(sender wire.Peer, block *sealedBlock, message *wire.Vote) {
 	if block.aggregator != nil {
-		if err := block.aggregator.AddVote(sender.HostIndex(c.Chain), &message.Vote, message.Hint); err != nil {
+		if err := block.aggregator.AddVote(block.epoch.GetHostIndex(sender), &message.Vote, message.Hint); err != nil {
 			c.ReportInvalidMessage(sender, err)
 		}
 	}
@@ -132,9 +131,9 @@ func (c *Certifier) handleVoidVote(sender wire.Peer, vote *wire.VoidVote) {
 	header := &block.sealed.Header
 	if block.voidVotes == nil {
 		message := c.Chain.BuildVoidMessage(header.Height, block.hash, header.ParentHash)
-		block.voidVotes = aggregator.NewCollector(c.verifier, message, func(quorum protocol.QuorumSignature) {
+		block.voidVotes = pool.NewSignatures(block.epoch, c.verifier, message, func(quorum protocol.QuorumSignature) {
 			c.OnVoid(&protocol.VoidCertificate{Height: header.Height, HeaderHash: block.hash, ParentHash: header.ParentHash, Quorum: quorum})
 		})
 	}
-	block.voidVotes.AddHostSignature(sender.HostIndex(c.Chain), vote.Signature)
+	block.voidVotes.AddSignature(sender, vote.Signature)
 }

@@ -1,11 +1,12 @@
 package instance
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // maxEarlyMessages is the count of one producer's buffered messages: those of several rounds.
@@ -13,7 +14,7 @@ const maxEarlyMessages = 32
 
 // EarlyMessages buffers messages that arrived before their instance started, or before the seal that they refer to.
 type EarlyMessages struct {
-	chain    *protocol.Chain
+	node     *environment.Environment
 	bySender map[wire.Peer][]earlyMessage
 }
 
@@ -23,8 +24,8 @@ type earlyMessage struct {
 }
 
 // NewEarlyMessages returns an empty buffer.
-func NewEarlyMessages(chain *protocol.Chain) *EarlyMessages {
-	return &EarlyMessages{chain: chain, bySender: map[wire.Peer][]earlyMessage{}}
+func NewEarlyMessages(node *environment.Environment) *EarlyMessages {
+	return &EarlyMessages{node: node, bySender: map[wire.Peer][]earlyMessage{}}
 }
 
 // Add keeps the sender's latest messages, with at most one proposal body.
@@ -36,9 +37,8 @@ func (e *EarlyMessages) Add(sender wire.Peer, height uint64, message wire.Messag
 			return isOldBody
 		})
 	}
-	if !sender.IsProducer(e.chain) {
-		limit += int(min(e.chain.BucketCount, e.chain.Hosts[sender.HostIndex(e.chain)].CheckerCount))
-	}
+	epoch := e.node.GetCurrentEpoch()
+	limit += min(int(epoch.BucketCount), epoch.GetStake(sender))
 	e.bySender[sender] = append(slices.Delete(buffered, 0, max(0, len(buffered)+1-limit)), earlyMessage{height, message})
 }
 
@@ -51,7 +51,11 @@ func (e *EarlyMessages) Has(sender wire.Peer, height uint64) bool {
 func (e *EarlyMessages) Replay(handle func(wire.Peer, wire.Message)) {
 	buffered := e.bySender
 	e.bySender = map[wire.Peer][]earlyMessage{}
-	for _, sender := range slices.Sorted(maps.Keys(buffered)) {
+	epoch := e.node.GetCurrentEpoch()
+	compare := func(left, right wire.Peer) int {
+		return cmp.Or(cmp.Compare(epoch.GetPosition(left), epoch.GetPosition(right)), cmp.Compare(left, right))
+	}
+	for _, sender := range slices.SortedFunc(maps.Keys(buffered), compare) {
 		for _, early := range buffered[sender] {
 			handle(sender, early.message)
 		}

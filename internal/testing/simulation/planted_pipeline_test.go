@@ -60,8 +60,8 @@ var scriptedBugs = []scriptedBug{
 		"internal/checker/signer/votes.go", "if header.Height > recordedHeight {", "if false {",
 	}}},
 	{"seal_query_answered_with_highest_header", "checker", "TestSealQueryIsAnsweredForItsInstance", []patch{{
-		"internal/checker/blocks/table.go", "\tt.Network.Send(answer, sender)\n",
-		"if t.HasHeight(height+1) && !t.Finality.IsDecided(height) { answer.Sealed = nil }\nt.Network.Send(answer, sender)\n",
+		"internal/checker/blocks/table.go", "\tt.SendAnswer(answer, sender)\n",
+		"if t.HasHeight(height+1) && !t.Finality.IsDecided(height) { answer.Sealed = nil }\nt.SendAnswer(answer, sender)\n",
 	}}},
 	{"host_counts_headers_by_height", "checker", "TestDiscardedChildNeverBlocksItsHeight", []patch{{
 		"internal/checker/recovery/guard.go", "g.Chain.GetInstanceID(&other.Header) == g.Chain.GetInstanceID(header)", "other.Header.Height == header.Height",
