@@ -35,7 +35,7 @@ func NewHedgeTimer(initial, minimum time.Duration) *HedgeTimer {
 
 // NewHedgeTimers returns a wallet's timers for small answers and for receipts. minimum is Config.HedgeDelay, and may be 0.
 func NewHedgeTimers(chain *protocol.Chain, minimum time.Duration) (answer, receipt *HedgeTimer) {
-	interval := chain.BlockInterval()
+	interval := chain.GetLatestEpoch().BlockInterval()
 	minimum = cmp.Or(minimum, min(max(interval/8, minHedgeDelay), initialHedgeDelay))
 	return NewHedgeTimer(initialHedgeDelay, minimum), NewHedgeTimer(interval*3/2+initialHedgeDelay, max(interval*3/2, minimum))
 }

@@ -30,12 +30,12 @@ func (c *Client) getInclusionDelay() time.Duration {
 
 // getReceiptDelay returns the time within which a healthy chain gives a receipt.
 func (c *Client) getReceiptDelay() time.Duration {
-	return max(c.chain.BlockInterval()+finalityAllowance, min(c.receiptTimer.GetDelay(), maxRetryDelay))
+	return max(c.chain.GetLatestEpoch().BlockInterval()+finalityAllowance, min(c.receiptTimer.GetDelay(), maxRetryDelay))
 }
 
 // getListTimeout returns how long one host may take for a list before the next is asked. The first keeps trying.
 func (c *Client) getListTimeout() time.Duration {
-	return time.Second + max(c.chain.BlockInterval(), time.Second)
+	return time.Second + max(c.chain.GetLatestEpoch().BlockInterval(), time.Second)
 }
 
 // watchChain polls the latest block once the inclusion delay has passed, and lists the transfers when verified blocks
@@ -45,7 +45,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 	c, startTime, unlisted := d.client, time.Now(), slices.Clone(d.transfers)
 	// The chain may have advanced since the client last saw it, by up to one block per interval.
 	knownNumber := c.getLatestNumber()
-	startNumber := knownNumber + uint64(c.verifier.getTimeSinceAdvance()/c.chain.BlockInterval())
+	startNumber := knownNumber + uint64(c.verifier.getTimeSinceAdvance()/c.chain.GetLatestEpoch().BlockInterval())
 	var listTime time.Time
 	if d.isCensored {
 		listTime = startTime
@@ -78,7 +78,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 		polledNumber = c.getLatestNumber()
 		isBuiltLater := int64(c.GetLatestCertificate().Header.TimestampMS) > startTime.Add(submissionAllowance).UnixMilli()
 		if listTime.IsZero() && (latest > startNumber+c.chain.GetDepth() || latest > knownNumber && isBuiltLater) {
-			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.chain.BlockInterval() - finalityAllowance
+			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.chain.GetLatestEpoch().BlockInterval() - finalityAllowance
 			listTime = time.Now().Add(min(lateness, maxRecoveryDelay))
 			timing.Sleep(ctx, min(lateness, minRetryDelay))
 		}

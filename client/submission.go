@@ -126,7 +126,7 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 		ids[index], encoded[index] = outgoing.id, protocol.Encode(&outgoing.transfer)
 	}
 	waitTimeout := c.getWaitTimeout()
-	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.chain.BlockInterval()+1)
+	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.chain.GetLatestEpoch().BlockInterval()+1)
 	if waitsForStall {
 		query += "&stall=wait"
 	}

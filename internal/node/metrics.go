@@ -51,7 +51,7 @@ func (p *process) registerStatusMetrics(nodeService service.Node) {
 	}
 	addGauge("disk_available_bytes", "Free space on the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().AvailBytes) })
 	addGauge("disk_size_bytes", "Size of the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().TotalBytes) })
-	for role, peers := range map[api.Role][]wire.Peer{api.RoleProducer: wire.ListProducers(p.Chain), api.RoleChecker: wire.ListHosts(p.Chain)} {
+	for role, peers := range map[api.Role][]wire.Peer{api.RoleProducer: p.Directory.ListProducers(), api.RoleChecker: p.Directory.ListHosts()} {
 		addGauge("connected_peers", "Other nodes with an open connection.", prometheus.Labels{"peer_role": string(role)}, func() (count float64) {
 			for _, peer := range peers {
 				if p.network.IsConnected(peer) {

@@ -119,7 +119,7 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 		}
 	}
 	f.verifiedTransfers.Add(float64(len(unverified)))
-	_, failures := f.Chain.VerifyTransfers(unverified)
+	_, failures := f.GetCurrentEpoch().VerifyTransfers(unverified)
 	for position, err := range failures {
 		if err != nil {
 			errs[indexes[position]] = api.NewError(api.CodeInvalidTransfer, "%v", err)

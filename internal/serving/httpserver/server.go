@@ -118,7 +118,7 @@ func New(options Options) (*Server, error) {
 		responseMemory:   newFairSemaphore(responseMemorySize),
 		encodeGenesis:    sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
 		encodeGenesisJSON: sync.OnceValue(func() []byte {
-			return encodeGenesisJSON(options.Genesis, options.Chain.Hosts, options.PossessionProofs)
+			return encodeGenesisJSON(options.Genesis, options.Chain.GetGenesisEpoch().Hosts, options.PossessionProofs)
 		}),
 		encodeAddressBook: sync.OnceValues(func() (response, error) { return newJSONResponse(http.StatusOK, options.AddressBook) }),
 		stopping:          make(chan struct{}),
@@ -133,7 +133,7 @@ func New(options Options) (*Server, error) {
 			MaxWorkerCount: max(min(workerCount, 2), workerCount/2), MaxTransferCount: settings.MaxQueuedTransfers,
 		}
 		if options.ForwardTransfers != nil { // Phones then share signature batches and upstream requests.
-			s.submissions.Interval = min(options.Chain.BlockInterval()/100, maxGatewayBatchInterval)
+			s.submissions.Interval = min(options.Chain.GetGenesisEpoch().BlockInterval()/100, maxGatewayBatchInterval)
 		}
 	}
 	for index := range s.syncClients {

@@ -64,7 +64,7 @@ func TestMaxBlocksEndsAWaitOnlyWhileBlocksAreFinal(t *testing.T) {
 	select {
 	case received := <-waiting:
 		t.Fatalf("the wait ended without a block, with status %d", received.status)
-	case <-time.After(2 * network.Chain.BlockInterval()):
+	case <-time.After(2 * network.Chain.GetGenesisEpoch().BlockInterval()):
 	}
 	f.extendChain(1)
 	select {
