@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +41,11 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 		}
 		return fmt.Errorf("the genesis succeeds chain %s; pass that chain's genesis file as --predecessor", start.ChainID)
 	}
-	evidence, err := f.loadEvidence(genesisDirectory)
+	predecessor, chain, err := genesis.Load(f.predecessorPath)
+	if err != nil {
+		return err
+	}
+	evidence, err := f.loadEvidence(chain, genesisDirectory)
 	if err != nil {
 		return err
 	}
@@ -49,6 +54,9 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 	}
 	if evidence.Chain.IsTestNetwork && !file.Spec.IsTestNetwork {
 		return errors.New("the predecessor is a test network, whose account keys may be public, so its successor needs --test-network")
+	}
+	if names := succession.ListKeyReusers(predecessor, file); len(names) > 0 {
+		f.output.PrintProgress("warning: whoever has a copy of the predecessor's keys can sign on this chain as %s; generate new keys unless those are known to be safe", strings.Join(names, ", "))
 	}
 	switch err := evidence.CheckLastBlock(start); {
 	case !errors.Is(err, succession.ErrUnproven):
@@ -61,10 +69,8 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 	}
 }
 
-func (f *successionFlags) loadEvidence(genesisDirectory string) (evidence succession.Evidence, err error) {
-	if _, evidence.Chain, err = genesis.Load(f.predecessorPath); err != nil {
-		return evidence, err
-	}
+func (f *successionFlags) loadEvidence(predecessor *protocol.Chain, genesisDirectory string) (evidence succession.Evidence, err error) {
+	evidence.Chain = predecessor
 	if f.dataDirectory != "" {
 		if f.stored, err = node.ReadStoredFinality(f.dataDirectory, evidence.Chain); err != nil {
 			return evidence, err

@@ -3,8 +3,11 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
@@ -16,6 +19,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/succession"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/bls"
 )
 
 // storeFraudProof writes the database of a node that has the certificate of final, and then receives proof.
@@ -48,12 +52,42 @@ func TestPredecessorDataExcusesOnlyAFinalBlockWithAFraudProof(t *testing.T) {
 	invalid, valid := network.BuildBlock(start, forged), network.BuildBlock(start)
 	for final, expected := range map[*testchain.Block]error{invalid: succession.ErrUnproven, valid: succession.ErrReverts} {
 		f := &fixture{t: t, directory: t.TempDir()}
-		f.requireSuccess(genesis.Create(f.getPath(genesis.FileName), network.Genesis))
 		f.storeFraudProof(network.Chain, final.Certificate, invalid.BuildFraudProof(blockstore.FindBucket(invalid.Descriptors, 0)))
-		evidence, err := (&successionFlags{predecessorPath: f.getPath(genesis.FileName), dataDirectory: f.directory}).loadEvidence(f.directory)
+		evidence, err := (&successionFlags{dataDirectory: f.directory}).loadEvidence(network.Chain, f.directory)
 		f.requireSuccess(err)
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: start.Header.Number, HeaderHash: start.Header.Hash()}); !errors.Is(err, expected) {
 			t.Errorf("after a final block with %d transfers the error is %v, expected %v", len(final.Transfers), err, expected)
+		}
+	}
+}
+
+func TestSuccessorWithAKeyOfItsPredecessorGetsAWarning(t *testing.T) {
+	t.Parallel()
+	f, network, options := &fixture{t: t, directory: t.TempDir()}, testchain.New(testchain.NewOptions()), testchain.NewOptions()
+	network.ProvePossession()
+	f.requireSuccess(genesis.Create(f.getPath(genesis.FileName), network.Genesis))
+	options.Name = "successor"
+	last, old := network.BuildBlock(network.GenesisBlock), network.Genesis
+	for name, reuseKey := range map[string]func(*protocol.Genesis) string{
+		"none":     func(*protocol.Genesis) string { return "" },
+		"seal key": func(file *protocol.Genesis) string { file.Spec.SealKey = old.Spec.SealKey; return "the seal" },
+		"node key in another role": func(file *protocol.Genesis) string {
+			file.Spec.Producers[1].NodeKey = old.Hosts[0].NodeKey
+			return `producer "` + file.Spec.Producers[1].Name + `"`
+		},
+		"checker key": func(file *protocol.Genesis) string {
+			copy(file.CheckerKeys[len(file.CheckerKeys)-bls.PublicKeySize:], old.CheckerKeys)
+			return `host "` + file.Hosts[len(file.Hosts)-1].Name + `"`
+		},
+	} {
+		var stderr strings.Builder
+		command, file := &cobra.Command{}, testchain.NewSuccessor(options, last).Genesis
+		command.SetErr(&stderr)
+		expected, flags := reuseKey(file), successionFlags{output: NewOutput(command), predecessorPath: f.getPath(genesis.FileName), acceptsRisk: true}
+		f.requireSuccess(flags.verifySuccession(file, f.directory))
+		_, names, _ := strings.Cut(stderr.String(), "can sign on this chain as ")
+		if names, _, _ = strings.Cut(names, ";"); names != expected {
+			t.Errorf("%s: the warning names %q, expected %q", name, names, expected)
 		}
 	}
 }
