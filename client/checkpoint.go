@@ -32,6 +32,9 @@ func (c Checkpoint) hasStateOf(other Checkpoint) bool {
 	return c.Balance == other.Balance && c.Nonce == other.Nonce
 }
 
+// isEmpty reports that the account has never received or sent money.
+func (c Checkpoint) isEmpty() bool { return c.hasStateOf(Checkpoint{}) }
+
 // rebaseCheckpoint moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay.
 func (c *Client) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoint) (_ Checkpoint, err error) {
 	if checkpoint.Address != address {

@@ -210,7 +210,9 @@ func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *sca
 	if next.nonce > firstNonce && (hasGap || !isAdvancing) {
 		err = fmt.Errorf("%s: %w %d", endpoint.URL, errMissingNonce, next.nonce-1)
 		if page.HasPredecessor = s.client.hasPredecessor(); !hasGap && page.IsTruncated() {
-			err = fmt.Errorf("%w, and %w", err, errTruncatedHistory)
+			if err = fmt.Errorf("%w, and %w", err, errTruncatedHistory); page.HasPredecessor && page.FirstNumber <= 1 {
+				err = fmt.Errorf("%w: that transfer is on a predecessor chain, which only a store that was used there knows", err)
+			}
 		}
 	}
 	return next, err

@@ -11,7 +11,7 @@ import (
 )
 
 // ErrUnexplainedBalance is wrapped by the error for verified transfers that do not lead from a checkpoint to the proved
-// balance and nonce: the endpoint has pruned or omitted some, or the genesis funded the account.
+// balance and nonce: the endpoint has pruned or omitted some, or no endpoint proves the account's state at the genesis.
 var ErrUnexplainedBalance = errors.New("the transfers do not explain the account")
 
 // ErrRangeOnPredecessor is wrapped by the error for a range that starts before a successor genesis, whose chain proves no earlier transfer.
@@ -23,19 +23,17 @@ type Statement struct {
 	Start, End                     Checkpoint
 	OpeningBalance, ClosingBalance uint64
 	Entries                        []StatementEntry
-	// IsComplete is false with IsRangeOpen, HasGap or HasLateStart, and if a failed transfer, in or after the range, burned a balance below its fee.
+	// IsComplete is false with IsRangeOpen or HasGap, and if a failed transfer, in or after the range, burned a balance below its fee.
 	// That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer.
 	IsComplete bool
 	// IsRangeOpen reports that a block after End may still fall within ToTime or ToNumber.
 	IsRangeOpen bool
-	// HasGap reports that WatchOptions.AllowGap has passed transfers of a predecessor or, with HasLateStart, that no endpoint has
-	// the blocks between the call and Start. Start is then derived from the entries, and is not proved.
+	// HasGap reports that WatchOptions.AllowGap has passed transfers of a predecessor. Start is then the state at this chain's genesis.
 	HasGap bool
-	// HasLateStart marks the transfers that may have become final between the call of a first watch and its first answer.
-	// Start is then derived as with HasGap.
-	HasLateStart bool
 	// HasMore reports that the watch knows of final transfers after End, which its next updates hold.
 	HasMore bool
+	// backlog holds the ranges of those transfers, newest first.
+	backlog []backlogPart
 }
 
 // StatementEntry is a transfer with its effect on the account.
@@ -96,34 +94,13 @@ func applyReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, erro
 	return statement, nil
 }
 
-// replayAfterGap is replayReceipts from the state that receipts lead back to, for a start whose state is unknown.
-func replayAfterGap(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
-	start.Balance, start.Nonce = end.Balance, end.Nonce
-	for _, receipt := range receipts {
-		transfer, isExecuted := &receipt.Proof.Transfer, receipt.Proof.Result == protocol.ResultExecuted
-		if isExecuted && transfer.Recipient == start.Address {
-			start.Balance -= transfer.Amount
-		}
-		if receipt.Proof.Result != protocol.ResultSkipped && transfer.Sender.Address() == start.Address {
-			if start.Balance, start.Nonce = start.Balance+transfer.Fee, start.Nonce-1; isExecuted {
-				start.Balance += transfer.Amount
-			}
-		}
-	}
-	statement, err := replayReceipts(start, end, receipts)
-	if err == nil {
-		statement.IsComplete, statement.HasGap = false, true
-	}
-	return statement, err
-}
-
 // StatementOptions select a range of blocks. A zero field sets no bound.
 type StatementOptions struct {
 	// FromTime is inclusive and ToTime is exclusive. Both are compared with block timestamps.
 	FromTime, ToTime time.Time
 	// FromNumber and ToNumber are inclusive.
 	FromNumber, ToNumber uint64
-	// Start adds a checkpoint to the stored ones, such as the state of an account that the genesis funded.
+	// Start adds a checkpoint to the stored ones.
 	Start *Checkpoint
 }
 
@@ -141,12 +118,20 @@ func (o *StatementOptions) isOpenAfter(end Checkpoint) bool {
 }
 
 // GetStatement returns the account's transfers in a range, proved complete. The proof reads every transfer up to the latest
-// block, from the last checkpoint before the range or else from an empty account. Each call stores a checkpoint, even if it fails.
+// block, from the last checkpoint before the range or else from the genesis. Each call stores a checkpoint, even if it fails.
 // As for GetAccount, a statement whose End is not recent comes with an error that wraps ErrHalted or ErrOldTimestamp,
 // unless the range has ended.
 // If ToTime has passed on the local clock, the call waits up to Config.HaltTimeout for the block that ends the range.
 func (c *Client) GetStatement(ctx context.Context, address protocol.Address, options StatementOptions) (*Statement, error) {
-	account, haltError := c.GetAccount(ctx, address)
+	var account *Account
+	var haltError error
+	if options.ToNumber != 0 || !options.ToTime.IsZero() {
+		account, _ = c.requestAccount(ctx, address)
+	}
+	// A range that has ended needs no recent block, which the archive of a stopped chain never has.
+	if account == nil || options.isOpenAfter(account.GetCheckpoint()) {
+		account, haltError = c.GetAccount(ctx, address)
+	}
 	polls, deadline := backoff{c.chain.BlockInterval() / 2, c.config.HaltTimeout / 10}, time.Now().Add(c.config.HaltTimeout)
 	for haltError == nil && options.isOpenAfter(account.GetCheckpoint()) && !options.ToTime.IsZero() && options.ToTime.Before(time.Now()) && time.Now().Before(deadline) {
 		polls.sleep(ctx, nil)
@@ -162,11 +147,11 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if options.Start != nil {
 		checkpoints = append(checkpoints, *options.Start)
 	}
-	start, err := c.selectStart(address, checkpoints, &options)
+	start, err := c.selectStart(ctx, address, checkpoints, &options)
 	if err != nil {
 		return nil, err
 	}
-	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber(), false)
+	statement, _, err := c.requestStatement(ctx, start, account.GetCompleteNumber(), 0)
 	if oldest := checkpoints[0]; errors.Is(err, ErrUnexplainedBalance) && oldest.Number > start.Number {
 		err = fmt.Errorf("%w\na range from number %d on can start at a stored checkpoint", err, oldest.Number+1)
 	}
@@ -181,21 +166,33 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 }
 
 // selectStart returns the last of checkpoints that precedes the range, or else the account's state at the genesis.
-func (c *Client) selectStart(address protocol.Address, checkpoints []Checkpoint, options *StatementOptions) (Checkpoint, error) {
-	start := Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.chain.TimestampMS}
+func (c *Client) selectStart(ctx context.Context, address protocol.Address, checkpoints []Checkpoint, options *StatementOptions) (start Checkpoint, _ error) {
+	var atGenesis []Checkpoint
 	for _, stored := range checkpoints {
 		checkpoint, err := c.rebaseCheckpoint(address, stored)
 		if err != nil {
 			return start, err
 		}
-		if checkpoint.Number == 0 && start.Number == 0 && checkpoint.hasStateOf(start) {
-			start.TimestampMS = min(start.TimestampMS, checkpoint.TimestampMS) // the account has had no transfer since then
-		} else if checkpoint.Number >= start.Number && (checkpoint.Number == 0 || options.isBeforeRange(checkpoint.Number, checkpoint.TimestampMS)) {
+		if checkpoint.Number == 0 {
+			atGenesis = append(atGenesis, checkpoint)
+		} else if checkpoint.Number >= start.Number && options.isBeforeRange(checkpoint.Number, checkpoint.TimestampMS) {
 			start = checkpoint
 		}
 	}
+	if start.Number > 0 {
+		return start, nil
+	}
+	start, err := c.requestGenesisCheckpoint(ctx, address)
+	if err != nil && len(atGenesis) > 0 {
+		start = atGenesis[len(atGenesis)-1]
+	}
+	for _, checkpoint := range atGenesis {
+		if checkpoint.hasStateOf(start) { // the account has had no transfer since then
+			start.TimestampMS = min(start.TimestampMS, checkpoint.TimestampMS)
+		}
+	}
 	// An empty account has never had a transfer.
-	if c.hasPredecessor() && !start.hasStateOf(Checkpoint{}) && !options.isBeforeRange(start.Number, start.TimestampMS) {
+	if c.hasPredecessor() && !start.isEmpty() && !options.isBeforeRange(start.Number, start.TimestampMS) {
 		return start, fmt.Errorf("%w: this chain proves the transfers from its number 1, or after %s", ErrRangeOnPredecessor,
 			time.UnixMilli(int64(start.TimestampMS)).UTC().Format(time.RFC3339Nano))
 	}

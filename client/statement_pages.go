@@ -21,6 +21,12 @@ type statementReader struct {
 	endpoint *Endpoint
 	start    Checkpoint
 	account  *Account
+	// end is the state after Receipts, and cursor leads to their first page. parts follow them, newest first.
+	end    Checkpoint
+	cursor string
+	parts  []backlogPart
+	// partSize is the least count of receipts in a part, or 0 to hold all.
+	partSize int
 }
 
 // openStatement reads the first page, which has the account.
@@ -44,7 +50,7 @@ func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, endpoint.wrapError(err)
 	}
-	return &statementReader{page, endpoint, start, account}, nil
+	return &statementReader{PaymentPage: page, endpoint: endpoint, start: start, account: account, end: account.GetCheckpoint()}, nil
 }
 
 // requestLaterPage repeats a request that fails for a passing reason, such as a rate limit, for up to requestTimeout.
@@ -63,41 +69,43 @@ func requestLaterPage(ctx context.Context, reader *statementReader, cursor strin
 	}
 }
 
-// readLaterPages appends the other pages to reader. Each page but the last must be full, and positions must fall,
+// readLaterPages appends the other pages to reader, or all if it has no account. Each page but the last must be full, and positions must fall,
 // so the account's true history bounds the requests and the memory.
 func (c *Client) readLaterPages(ctx context.Context, reader *statementReader) error {
-	for page := *reader.PaymentPage; page.NextCursor != "" && len(page.Receipts) == statementPageSize; {
-		list, err := requestLaterPage(ctx, reader, page.NextCursor)
+	for isFull := len(reader.Receipts) == statementPageSize || reader.account == nil; reader.NextCursor != "" && isFull; {
+		cursor := reader.NextCursor
+		list, err := requestLaterPage(ctx, reader, cursor)
 		if err != nil {
 			return err
 		}
 		next, err := c.verifyPaymentPage(list, reader.start.Address, statementPageSize)
 		if err == nil {
-			err = checkPaymentPage(reader.start.Address, slices.Concat(page.Receipts[statementPageSize-1:], next.Receipts))
+			err = checkPaymentPage(reader.start.Address, slices.Concat(reader.Receipts[max(len(reader.Receipts)-1, 0):], next.Receipts))
 		}
 		if err != nil {
 			return reader.endpoint.wrapError(err)
 		}
-		page, reader.Receipts, reader.FirstNumber = *next, append(reader.Receipts, next.Receipts...), next.FirstNumber
+		reader.Receipts, reader.NextCursor, reader.FirstNumber = append(reader.Receipts, next.Receipts...), next.NextCursor, next.FirstNumber
+		reader.dropNewerBlocks(cursor, len(next.Receipts))
+		isFull = len(next.Receipts) == statementPageSize
 	}
 	return nil
 }
 
-// replayHistory returns the statement of a reader with all pages. allowGap applies only if it covers every block after the start.
-func (c *Client) replayHistory(reader *statementReader, allowGap bool) (*Statement, error) {
-	start, end := reader.start, reader.account.GetCheckpoint()
-	statement, err := replayReceipts(start, end, reader.Receipts)
-	if err != nil && reader.FirstNumber > start.Number+1 {
+// replayHistory returns the statement of a reader with all pages.
+func (c *Client) replayHistory(reader *statementReader) (*Statement, error) {
+	statement, err := replayReceipts(reader.start, reader.end, reader.Receipts)
+	if err == nil {
+		statement.backlog, statement.HasMore = reader.parts, len(reader.parts) > 0
+	} else if reader.FirstNumber > reader.start.Number+1 {
 		err = fmt.Errorf("its history starts at number %d, and %w", reader.FirstNumber, err)
-	} else if allowGap && errors.Is(err, ErrUnexplainedBalance) {
-		statement, err = replayAfterGap(start, end, reader.Receipts)
 	}
 	return statement, cmp.Or(c.saveProgress(), reader.endpoint.wrapError(err))
 }
 
 // readHistories yields the pages of each of endpoints from start to at least minimumNumber, those with a recent end first.
 // The endpoints that serve no first page share the last error.
-func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start Checkpoint, minimumNumber uint64) iter.Seq2[*statementReader, error] {
+func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start Checkpoint, minimumNumber uint64, partSize int) iter.Seq2[*statementReader, error] {
 	getNumber := func(reader *statementReader) uint64 { return reader.account.GetCompleteNumber() }
 	openRecent := func(ctx context.Context, endpoint *Endpoint) (*statementReader, error) {
 		reader, err := c.openStatement(ctx, endpoint, start, 0)
@@ -117,6 +125,7 @@ func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start
 				yield(nil, err)
 				return
 			}
+			reader.partSize = partSize
 			if err = c.readLaterPages(ctx, reader); err != nil {
 				c.endpoints.recordFailure(reader.endpoint)
 			}
@@ -128,13 +137,13 @@ func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start
 }
 
 // requestStatement returns the transfers from start to at least minimumNumber, and the endpoint that served them.
-// It prefers a recent end. If no endpoint's statement IsComplete, it returns the longest.
-func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, allowGap bool) (best *Statement, source *Endpoint, _ error) {
+// It prefers a recent end. If no endpoint's statement IsComplete, it returns the longest. With a partSize, it returns only the oldest part of a longer history.
+func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, partSize int) (best *Statement, source *Endpoint, _ error) {
 	var errs []error
-	for reader, err := range c.readHistories(ctx, c.endpoints.listEndpoints(api.RoleProducer), start, minimumNumber) {
+	for reader, err := range c.readHistories(ctx, c.endpoints.listEndpoints(api.RoleProducer), start, minimumNumber, partSize) {
 		if err != nil {
 			errs = append(errs, err)
-		} else if statement, err := c.replayHistory(reader, allowGap); err != nil {
+		} else if statement, err := c.replayHistory(reader); err != nil {
 			c.endpoints.recordFailure(reader.endpoint)
 			errs = append(errs, err)
 		} else if best == nil || statement.IsComplete || len(statement.Entries) > len(best.Entries) {

@@ -174,6 +174,8 @@ func (f *fixture) startWatch() (amounts chan uint64, errs chan error, stop func(
 	amounts, errs = make(chan uint64, 100), make(chan error, 1000)
 	ctx, cancel := context.WithCancel(f.ctx)
 	lightClient, started := f.openClient(), make(chan struct{})
+	_, err := lightClient.StartWatch(f.ctx, merchant)
+	f.requireSuccess(err)
 	markStarted := sync.OnceFunc(func() { close(started) })
 	var watch sync.WaitGroup
 	watch.Go(func() {
@@ -181,7 +183,6 @@ func (f *fixture) startWatch() (amounts chan uint64, errs chan error, stop func(
 		defer close(amounts)
 		errs <- lightClient.WatchPayments(ctx, merchant, client.WatchOptions{
 			PollTimeout: 100 * time.Millisecond,
-			StartTime:   time.Now().Add(time.Hour), // no first answer is late, however slow the machine
 			OnError:     func(err error) { errs <- err; markStarted() },
 			OnUpdate: func(statement *client.Statement) error {
 				for _, entry := range statement.ListIncoming() {
@@ -255,6 +256,28 @@ func TestWatchNeverPassesAPaymentThatEndpointsHide(t *testing.T) {
 	}
 }
 
+func TestWatchShortensItsPollsAfterTheTimeoutOfAProxy(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	timeouts := make(chan string, 2)
+	testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if !request.URL.Query().Has("wait") {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		if timeouts <- request.URL.Query().Get("timeout"); len(timeouts) == cap(timeouts) {
+			cancel()
+		}
+		writer.WriteHeader(http.StatusGatewayTimeout)
+	}, f.Producers...)
+	_ = f.openClient().WatchPayments(ctx, merchant, client.WatchOptions{OnUpdate: func(*client.Statement) error { return nil }})
+	first, _ := time.ParseDuration(<-timeouts)
+	if second, err := time.ParseDuration(<-timeouts); err != nil || second >= first {
+		t.Errorf("the polls have the timeouts %s and %s: %v", first, second, err)
+	}
+}
+
 func TestWatchContinuesOnASuccessorOnlyWithoutAGap(t *testing.T) {
 	t.Parallel()
 	for _, hasGap := range []bool{false, true} {
@@ -317,6 +340,46 @@ func TestStatementRefusesARangeThatStartsOnAPredecessor(t *testing.T) {
 	}
 	f.requireBalances(client.StatementOptions{FromNumber: 1}, true, 50, 52)
 	f.requireBalances(client.StatementOptions{FromTime: time.UnixMilli(int64(previous.End.TimestampMS + 1))}, true, 50, 52)
+}
+
+func TestNewStoreStartsFromTheStateAtASuccessorsGenesis(t *testing.T) {
+	t.Parallel()
+	f, _ := startSuccessorAfterGap(t, 7)
+	f.config.Store = &client.MemoryStore{}
+	latest := f.GetLatestBlock()
+	for _, falseProof := range []*protocol.AccountProof{latest.ProveAccount(merchant), f.GenesisBlock.ProveAccount(testchain.GetAddress(0))} {
+		forge := testapi.RestrictToPaths(testapi.EditResponse(func(account *api.Account) {
+			account.Certificate, account.Proof = protocol.Encode(latest.Certificate), protocol.Encode(falseProof)
+		}), "/v1/genesis/accounts/")
+		testapi.SetBehavior(forge, f.Producers...)
+		if statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{FromNumber: 1}); !errors.Is(err, client.ErrUnexplainedBalance) {
+			t.Fatalf("a false proof gives %+v, %v", statement, err)
+		}
+		testapi.SetBehavior(nil, f.Producers[1])
+		f.requireBalances(client.StatementOptions{FromNumber: 1}, true, 57, 59)
+	}
+	if _, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{}); !errors.Is(err, client.ErrRangeOnPredecessor) {
+		t.Errorf("a range without a start gives %v", err)
+	}
+}
+
+func TestUpdateAfterAGapHasTheBalancesBeforeAnUnderpaidFee(t *testing.T) {
+	t.Parallel()
+	f, previous := startSuccessorAfterGap(t, 7)
+	f.AddBlock(f.signMerchantTransfer(1, 1, 1000, 0))
+	update, err := f.readFirstUpdate(merchant, client.WatchOptions{Start: &previous.End, AllowGap: true})
+	if err != nil || !update.HasGap || update.OpeningBalance != 57 || len(update.Entries) != 2 || update.Entries[1].PaidFee != 59 {
+		t.Fatalf("the update is %+v, and the error is %v", update, err)
+	}
+}
+
+func TestStatementOfARangeThatHasEndedDoesNotWaitForAStoppedChain(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	f.config.HaltTimeout = time.Hour
+	f.SetClockOffset(-2 * time.Hour)
+	last := f.AddBlock(f.NewTransfer(0, merchantIndex, 100, 0)).Header
+	f.requireBalances(client.StatementOptions{ToNumber: last.Number}, true, 0, 100)
 }
 
 func TestStatementIsCompleteOnlyWithABlockAfterItsRange(t *testing.T) {

@@ -5,30 +5,35 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// defaultPollTimeout is below the idle timeouts of common proxies.
-const defaultPollTimeout = 25 * time.Second
+const (
+	// defaultPollTimeout is below the idle timeouts of common proxies.
+	defaultPollTimeout = 25 * time.Second
+	// minPollTimeout bounds how far the timeouts of a proxy shorten the polls.
+	minPollTimeout = time.Second
+)
 
 // ErrSuccessorGap is wrapped by the error of a watch whose position is on a predecessor chain, if the successor's transfers do not continue it.
 var ErrSuccessorGap = errors.New("the account may have transfers on a predecessor chain that the watch has not reported")
 
-// ErrWatchNotStarted is wrapped by the errors that OnError receives before a first watch has saved a position.
-var ErrWatchNotStarted = errors.New("the watch has no position")
-
 // WatchOptions configure WatchPayments. OnUpdate is required.
 type WatchOptions struct {
 	// Start is the End of the last update that the caller has stored. Storing both in one transaction counts each payment
-	// exactly once. If Start is nil, the client's Store keeps the position, at first the latest block at the call, and saves it after
-	// OnUpdate returns, so a crash can repeat the last update's entries.
+	// exactly once. If Start is nil, the client's Store keeps the position, and saves it after OnUpdate returns, so a crash
+	// can repeat the last update's entries. StartWatch stores the first one. A watch that finds none starts at its first attempt and
+	// within 2 s, or at a state before the store's first such call, or ends with ErrLateStart.
 	Start *Checkpoint
 	// IgnoreStoredPosition starts a watch without Start as a first one, and saves no position.
 	IgnoreStoredPosition bool
 	// StartTime is when the caller began to wait for payments, if that was before the call. It applies only without a position.
 	StartTime time.Time
+	// IsRetry states that the endpoints have failed since StartTime, as in Open. It applies only without a position.
+	IsRetry bool
 	// AllowGap continues at the successor's first block in place of an ErrSuccessorGap, with an update that HasGap.
 	AllowGap bool
 	// OnUpdate receives consecutive statements, also empty ones. Its error ends the watch.
@@ -36,16 +41,20 @@ type WatchOptions struct {
 	// OnError receives the cause each time that no endpoint proves a recent statement. The watch continues.
 	OnError func(error)
 	// PollTimeout is the duration of a long poll, and so of the delay that one silent or lagging endpoint can cause.
-	// Default 25 s, at most 30 s.
+	// Default 25 s, at most 30 s. A proxy's status 504 shortens it.
 	PollTimeout time.Duration
+	// UpdateSize is the count of transfers after which a backlog is split at a later block, which bounds the memory. Default 5,000.
+	UpdateSize int
 }
 
 // WatchPayments passes each final transfer of address to options.OnUpdate, in order and without a gap or a duplicate,
-// whichever endpoints serve it. It returns when ctx ends, after a conflict, or with an error of OnUpdate or the Store.
+// whichever endpoints serve it. It returns when ctx ends, after a conflict, or with an error of OnUpdate or the Store,
+// or with ErrLateStart.
 func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, options WatchOptions) error {
-	if options.OnUpdate == nil || options.PollTimeout < 0 || options.PollTimeout > maxServerWait {
-		return fmt.Errorf("WatchOptions needs OnUpdate, and a PollTimeout of at most %s", maxServerWait)
+	if options.OnUpdate == nil || options.PollTimeout < 0 || options.PollTimeout > maxServerWait || options.UpdateSize < 0 {
+		return fmt.Errorf("WatchOptions needs OnUpdate, an UpdateSize of at least 0, and a PollTimeout of at most %s", maxServerWait)
 	}
+	options.PollTimeout, options.UpdateSize = cmp.Or(options.PollTimeout, defaultPollTimeout), cmp.Or(options.UpdateSize, defaultUpdateSize)
 	if options.OnError == nil {
 		options.OnError = func(error) {}
 	}
@@ -58,66 +67,98 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 	}
 	// source is the endpoint whose last answer was complete and recent. Only it gets a long poll.
 	var source *Endpoint
+	var backlog []backlogPart
+	// isOnPredecessor is set while the account may have had transfers between position and this chain's genesis.
+	isOnPredecessor := position.Number == 0 && c.hasPredecessor()
 	for retries := newWatchBackoff(); ctx.Err() == nil && c.alarm.Err() == nil; {
 		var statement *Statement
-		if source == nil {
-			isOnPredecessor := position.Number == 0 && c.hasPredecessor()
-			statement, source, err = c.requestStatement(ctx, position, 0, isOnPredecessor && options.AllowGap)
+		var genesisError error
+		if isOnPredecessor {
+			var genesis Checkpoint
+			if genesis, genesisError = c.requestGenesisCheckpoint(ctx, address); genesisError == nil && genesis.hasStateOf(position) {
+				isOnPredecessor = false
+			} else if genesisError == nil && options.AllowGap {
+				position, isOnPredecessor, options.OnUpdate = genesis, false, markFirstUpdateAsGap(options.OnUpdate)
+			}
+		}
+		// The newest part has no cursor, and is read together with any later transfers.
+		if last := len(backlog) - 1; last > 0 {
+			if statement, err = c.readBacklogPart(ctx, position, backlog[last]); err == nil {
+				statement.backlog, statement.HasMore = backlog[:last], true
+			} else {
+				c.endpoints.recordFailure(backlog[last].endpoint)
+			}
+		} else if source == nil {
+			statement, source, err = c.requestStatement(ctx, position, 0, options.UpdateSize)
 			switch {
 			case err != nil || statement.IsComplete:
-			case !isOnPredecessor:
+			case isOnPredecessor:
+				err = fmt.Errorf("%w: a failed transfer burned a balance below its fee, which can hide earlier credits", ErrUnexplainedBalance)
+			default:
 				if position, err = c.scanBlocks(ctx, statement, &options); err != nil {
 					return err
 				}
 				source = nil
 				continue
-			case options.AllowGap:
-				statement.HasGap = true
-			default:
-				err = fmt.Errorf("%w: a failed transfer burned a balance below its fee, which can hide earlier credits", ErrUnexplainedBalance)
 			}
 			if isOnPredecessor && errors.Is(err, ErrUnexplainedBalance) {
-				err = fmt.Errorf("%w: %w", ErrSuccessorGap, err)
+				err = errors.Join(fmt.Errorf("%w: %w", ErrSuccessorGap, err), genesisError)
 			}
 			if err != nil && ctx.Err() == nil {
 				options.OnError(err)
 			}
-		} else if statement, err = c.pollStatement(ctx, source, position, cmp.Or(options.PollTimeout, defaultPollTimeout)); err != nil {
+		} else if statement, err = c.pollStatement(ctx, source, position, &options); err != nil {
 			c.endpoints.recordFailure(source)
 		} else if retries = newWatchBackoff(); !c.agreesWithClock(statement.End.TimestampMS) {
 			source = nil // it may lag, so all endpoints are compared again
 		}
 		if err != nil {
-			source = nil
+			source, backlog = nil, nil
 			retries.sleep(ctx, err)
 			continue
 		}
+		backlog = statement.backlog
 		if err := options.OnUpdate(statement); err != nil {
 			return err
 		}
-		if position = statement.End; len(statement.Entries) == 0 && !c.isRecent(position.TimestampMS) && (!c.waitForProgress(ctx) || !c.isRecent(position.TimestampMS)) && ctx.Err() == nil {
+		if position, isOnPredecessor = statement.End, false; len(statement.Entries) == 0 && !c.isRecent(position.TimestampMS) && (!c.waitForProgress(ctx) || !c.isRecent(position.TimestampMS)) && ctx.Err() == nil {
 			options.OnError(fmt.Errorf("%w: no endpoint serves the transfers after number %d", ErrHalted, position.Number))
 		}
 	}
 	return cmp.Or(context.Cause(c.alarm), ctx.Err())
 }
 
+func markFirstUpdateAsGap(onUpdate func(*Statement) error) func(*Statement) error {
+	isFirst := true
+	return func(statement *Statement) error {
+		if isFirst {
+			statement.HasGap, statement.IsComplete, isFirst = true, false, false
+		}
+		return onUpdate(statement)
+	}
+}
+
 func newWatchBackoff() backoff { return backoff{minRetryDelay / 4, maxRetryDelay} }
 
 // pollStatement fails for every answer that another endpoint may improve.
-func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint, timeout time.Duration) (*Statement, error) {
-	startTime := time.Now()
+func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint, options *WatchOptions) (*Statement, error) {
+	startTime, timeout := time.Now(), options.PollTimeout
 	pollContext, cancel := context.WithTimeout(ctx, timeout+requestTimeout/4)
 	defer cancel()
 	reader, err := c.openStatement(pollContext, endpoint, start, timeout)
+	// A load balancer counts each poll that exceeds its timeout as a failure of the node.
+	if failure, ok := errors.AsType[*ResponseError](err); ok && failure.StatusCode == http.StatusGatewayTimeout {
+		options.PollTimeout = min(timeout, max(time.Since(startTime).Truncate(time.Second)/2, minPollTimeout))
+	}
 	if err != nil {
 		return nil, err
 	}
 	isRecent := c.isRecent(reader.account.Certificate.Header.TimestampMS) // The later pages may take any time.
+	reader.partSize = options.UpdateSize
 	if err := c.readLaterPages(ctx, reader); err != nil {
 		return nil, err
 	}
-	statement, err := c.replayHistory(reader, false)
+	statement, err := c.replayHistory(reader)
 	if err == nil && (!statement.IsComplete || !isRecent || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")
 	}
@@ -126,19 +167,19 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 
 // watchFromStore runs a watch whose position is in the client's store.
 func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, options WatchOptions) error {
-	store, key, onUpdate := c.config.Store, "watch-"+address.Hex(), options.OnUpdate
+	store, key, onUpdate := c.config.Store, formatWatchKey(address), options.OnUpdate
 	if options.IgnoreStoredPosition {
 		store = &MemoryStore{}
 	}
 	options.StartTime = cmp.Or(options.StartTime, time.Now())
-	lockContext, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	unlock, err := store.Lock(lockContext, key)
+	unlock, err := lockWatch(ctx, store, address)
 	if err != nil {
-		return fmt.Errorf("a store has one watch of an account at a time: %w", err)
+		return err
 	}
 	defer unlock()
-	options.Start, err = loadRecord[Checkpoint](store, key, recordVersion)
+	if options.Start, err = loadRecord[Checkpoint](store, key, recordVersion); options.Start == nil && err == nil {
+		options.Start, err = c.saveFirstPosition(ctx, store, address, &options)
+	}
 	if err != nil {
 		return err
 	}
@@ -147,26 +188,6 @@ func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, o
 			return err
 		}
 		return saveRecord(store, key, statement.End)
-	}
-	firstOptions := options
-	firstOptions.OnError = func(err error) { options.OnError(fmt.Errorf("%w: %w", ErrWatchNotStarted, err)) }
-	for retries := newWatchBackoff(); options.Start == nil; {
-		first, err := c.requestFirstStatement(ctx, address, &firstOptions)
-		if err := cmp.Or(context.Cause(c.alarm), ctx.Err()); err != nil {
-			return err
-		}
-		if err != nil {
-			firstOptions.OnError(err)
-			retries.sleep(ctx, err)
-			continue
-		}
-		if err = saveRecord(store, key, first.Start); err == nil && first.HasLateStart {
-			err = options.OnUpdate(first)
-		}
-		if err != nil {
-			return err
-		}
-		options.Start = &first.End
 	}
 	return c.WatchPayments(ctx, address, options)
 }

@@ -39,7 +39,7 @@ func (c *Client) scanBlocks(ctx context.Context, unproved *Statement, options *W
 			retries.sleep(ctx, err)
 			continue
 		}
-		statement.IsComplete, statement.HasMore = true, unproved.Entries[len(unproved.Entries)-1].Certificate.Header.Number > statement.End.Number
+		statement.IsComplete, statement.HasMore = true, unproved.HasMore || unproved.Entries[len(unproved.Entries)-1].Certificate.Header.Number > statement.End.Number
 		if err := options.OnUpdate(statement); err != nil {
 			return position, err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/serving/explorer"
 	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
 )
 
 // Run runs a node until ctx is cancelled, and then shuts it down and returns nil. It returns an error if the node
@@ -67,6 +68,9 @@ func (p *process) serve(ctx context.Context, isGraceful func() bool) error {
 	}
 	served.Chain, served.Genesis, served.PossessionProofs, served.Records, served.AddressBook = p.Chain, p.Genesis, p.PossessionProofs, p.records, p.addressBook
 	served.Metrics, served.Logger, served.Settings, served.Root = p.registry, p.logger, settings, explorer.NewHandler()
+	if prover := p.openGenesisProver(); prover != nil {
+		served.Node = genesisProvingService{served.Node.(service.Producer), prover}
+	}
 	server, err := httpserver.New(served)
 	if err != nil {
 		return err

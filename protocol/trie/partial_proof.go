@@ -18,7 +18,7 @@ func (p *Partial) ProveKey(index int) []byte {
 // writePath writes the subtree at depth with the given hash, which covers the key at index and its terminal node.
 func (p *Partial) writePath(writer *ProofWriter, index int, node terminal, hash HashIndex, depth int) {
 	if depth == node.depth {
-		writer.writeSubtree(p.collectLeaves(nil, node), p.keys[index:index+1], depth)
+		writer.WriteSubtree(p.collectLeaves(nil, node), p.keys[index:index+1], depth)
 		return
 	}
 	writer.WriteBranch()

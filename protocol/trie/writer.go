@@ -112,12 +112,13 @@ func getUvarintSize(value uint64) int {
 func BuildMultiproof(leaves []Leaf, keys []Key) []byte {
 	var writer ProofWriter
 	if len(keys) > 0 {
-		writer.writeSubtree(leaves, keys, 0)
+		writer.WriteSubtree(leaves, keys, 0)
 	}
 	return writer.AppendProof(nil)
 }
 
-func (w *ProofWriter) writeSubtree(leaves []Leaf, keys []Key, depth int) {
+// WriteSubtree writes the subtree at depth that holds exactly leaves and covers the proven keys. Both must be sorted and unique.
+func (w *ProofWriter) WriteSubtree(leaves []Leaf, keys []Key, depth int) {
 	switch {
 	case len(keys) == 0:
 		hash := HashSubtree(leaves, depth)
@@ -129,7 +130,7 @@ func (w *ProofWriter) writeSubtree(leaves []Leaf, keys []Key, depth int) {
 	default:
 		leafSplit, keySplit := SplitLeaves(leaves, depth), SplitKeys(keys, depth)
 		w.WriteBranch()
-		w.writeSubtree(leaves[:leafSplit], keys[:keySplit], depth+1)
-		w.writeSubtree(leaves[leafSplit:], keys[keySplit:], depth+1)
+		w.WriteSubtree(leaves[:leafSplit], keys[:keySplit], depth+1)
+		w.WriteSubtree(leaves[leafSplit:], keys[keySplit:], depth+1)
 	}
 }

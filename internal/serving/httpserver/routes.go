@@ -38,6 +38,8 @@ func (s *Server) listRoutes() []route {
 			handle: s.getStatus, output: api.Status{}},
 		{pattern: "GET /v1/genesis", operation: "get_genesis", summary: "The encoded light genesis",
 			handle: s.getGenesis, query: []string{"format"}, otherContentType: contentTypeBinary},
+		{pattern: "GET /v1/genesis/accounts/{address}", operation: "get_genesis_account", summary: "An account at number 0 with its proof", role: api.RoleProducer,
+			handle: s.getGenesisAccount, output: api.Account{}},
 		{pattern: "GET /v1/peers", operation: "get_peers", summary: "The address book, if the node is a seed for leaves",
 			handle: s.getPeers, output: api.AddressBook{}},
 		{pattern: "GET /v1/certificates/{number}", operation: "get_certificate", summary: "The certificate of a number, or of \"latest\"",

@@ -114,12 +114,16 @@ func (f *walletNetworkFlags) buildConfig(isOffline bool) (config client.Config, 
 	return config, nil
 }
 
-func (f *walletNetworkFlags) openStore(ctx context.Context, config client.Config) (*client.Client, error) {
+func (f *walletNetworkFlags) locateStateDirectory() (string, error) {
 	stateDirectory := f.stateDirectory
 	if stateDirectory == "" && f.directory != "" {
 		stateDirectory = filepath.Join(f.directory, "wallet-state")
 	}
-	stateDirectory, err := resolveWalletPath(stateDirectory, "wallet-state", "state-dir")
+	return resolveWalletPath(stateDirectory, "wallet-state", "state-dir")
+}
+
+func (f *walletNetworkFlags) openStore(ctx context.Context, config client.Config) (*client.Client, error) {
+	stateDirectory, err := f.locateStateDirectory()
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +139,7 @@ func addFlagHint(err error) error {
 		client.ErrIncompleteHistory:  "add an archive to --endpoints, or pass --new-id, without --allow-retry, if no other wallet has been given the ID",
 		client.ErrSameTerms:          "if that transfer paid another order, pass --allow-same-terms",
 		client.ErrNoncesReserved:     "repeat the command when that batch has finished, or after that block",
-		client.ErrUnexplainedBalance: "add an archive to --endpoints; a statement of an account that the genesis funded also needs accounts.bin beside --genesis",
+		client.ErrUnexplainedBalance: "add an archive to --endpoints; if no producer has its accounts_file, a statement of an account that the genesis funded needs accounts.bin beside --genesis",
 		client.ErrMissingPredecessor: "pass its genesis file as --predecessor-genesis, or another --state-dir for an unrelated network",
 	} {
 		if errors.Is(err, refusal) {

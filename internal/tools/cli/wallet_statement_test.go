@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -15,6 +17,8 @@ func TestStatementOfAFundedAccountNeedsTheGenesisAccounts(t *testing.T) {
 	f := newFixture(t)
 	f.requireOutput(buildArguments(sendWords, f.walletFlags, "--memo", "=1+1;@A1,\x1b\n\"é"))
 	words := "wallet statement --test-account 1"
+	f.requireOutput(buildArguments(words, f.walletFlags))
+	testapi.SetBehavior(testapi.RestrictToPaths(testapi.Refuse(api.CodeNotFound), "/v1/genesis/accounts/"), f.Producers...)
 	f.requireFailure(genesis.AccountsFileName, buildArguments(words, f.walletFlags))
 	accounts, err := genesis.DeriveAccounts(t.Context(), f.Chain.AccountCount)
 	f.requireSuccess(err)

@@ -16,10 +16,10 @@ import (
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 )
 
-// The delay between downloads of the genesis doubles, because with a wrong hash each attempt reads 2 MB from every endpoint.
+// The delay between attempts to start doubles, because with a wrong genesis hash each attempt reads 2 MB from every endpoint.
 const (
-	minGenesisRetryDelay = 250 * time.Millisecond
-	maxGenesisRetryDelay = 30 * time.Second
+	minStartRetryDelay = 250 * time.Millisecond
+	maxStartRetryDelay = 30 * time.Second
 )
 
 const latestPosition = "latest"
@@ -28,8 +28,9 @@ func newWalletWatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch [ADDRESS]",
 		Short: "Print each verified incoming payment, in order and without a gap",
-		Long: "Print one line for each verified incoming payment, until interrupted. The first run starts at the latest block, and a\n" +
-			"later run with the same --state-dir continues where the last one ended, on any endpoints. A crash can repeat lines.\n" +
+		Long: "Print one line for each verified incoming payment, until interrupted. Run it with --count 0 before you hand out the address:\n" +
+			"that stores the first position. Each later run with the same --state-dir continues where the last one ended, on any endpoints.\n" +
+			"A crash can repeat lines.\n" +
 			"With --json each line is one object, whose position lets its reader continue exactly after it.",
 		Example: "  bucketchain wallet watch --dir devnet --test-account 1",
 		Args:    cobra.MaximumNArgs(1),
@@ -60,14 +61,48 @@ func newWalletWatchCommand() *cobra.Command {
 		options.OnError = func(err error) {
 			warnings.Do(func() { output.PrintProgress("%s", describeWatchError(err, options.Start != nil)) })
 		}
-		address, lightClient, err := openAccountClient(command, network, key, arguments)
-		for delay := minGenesisRetryDelay; errors.Is(err, client.ErrGenesisUnavailable); delay = min(2*delay, maxGenesisRetryDelay) {
+		address, err := key.getAddress(command, arguments)
+		if err != nil {
+			return err
+		}
+		config, err := network.buildConfig(false)
+		if err != nil {
+			return err
+		}
+		// With --count 0, the caller learns of the start from the exit, so the first position may take any time.
+		isExplicitStart := count.isSet && count.value == 0
+		if *after == "" && !isExplicitStart {
+			stateDirectory, err := network.locateStateDirectory()
+			if err != nil {
+				return err
+			}
+			if options.StartTime, err = wallet.RecordFirstWatchCall(stateDirectory, config.GenesisHash, address, options.StartTime); err != nil {
+				return err
+			}
+		}
+		openWatch := func() (*client.Client, error) {
+			lightClient, err := network.openStore(ctx, config)
+			switch {
+			case err != nil || !isExplicitStart:
+			case *after == "":
+				_, err = lightClient.StartWatch(ctx, address)
+			case *after == latestPosition:
+				var checkpoint client.Checkpoint
+				if checkpoint, err = lightClient.GetCheckpoint(ctx, address); err == nil {
+					options.Start = &checkpoint
+				}
+			}
+			return lightClient, err
+		}
+		lightClient, err := openWatch()
+		for delay := minStartRetryDelay; isRetryableStartError(err); delay = min(2*delay, maxStartRetryDelay) {
 			if ctx.Err() != nil {
 				return nil
 			}
+			options.IsRetry = true
 			options.OnError(err)
 			timing.Sleep(ctx, delay)
-			address, lightClient, err = openAccountClient(command, network, key, arguments)
+			lightClient, err = openWatch()
 		}
 		if err != nil {
 			return ignoreCancellation(err)
@@ -91,12 +126,8 @@ func newWalletWatchCommand() *cobra.Command {
 					return err
 				}
 			}
-			if isWatching = true; statement.HasGap && statement.HasLateStart {
-				output.PrintProgress("Warning: no endpoint has the blocks from the watch's start up to block %d, so their payments are not printed. An archive's 'wallet statement' has them.", statement.Start.Number)
-			} else if statement.HasGap {
+			if isWatching = true; statement.HasGap {
 				output.PrintProgress("Warning: %v. This chain's first balance is %d.", client.ErrSuccessorGap, statement.Start.Balance)
-			} else if statement.HasLateStart {
-				output.PrintProgress("Warning: the watch got its first position at block %d, so the endpoints' list of its earlier payments has no proof of completeness.", statement.End.Number)
 			}
 			incoming := statement.ListIncoming()
 			skippedCount := min(skipCount, uint64(len(incoming)))
@@ -125,19 +156,26 @@ func newWalletWatchCommand() *cobra.Command {
 			}
 			return wallet.WaitUntilDelivered(ctx, command.OutOrStdout())
 		}
-		return ignoreCancellation(lightClient.WatchPayments(ctx, address, options))
+		if err = lightClient.WatchPayments(ctx, address, options); errors.Is(err, client.ErrLateStart) {
+			return fmt.Errorf("%w\nrepeat the command with --count 0 to start at the latest block, and read the payments up to that block with 'wallet statement'", err)
+		}
+		return ignoreCancellation(err)
 	}
 	return command
+}
+
+func isRetryableStartError(err error) bool {
+	return errors.Is(err, client.ErrGenesisUnavailable) || errors.Is(err, client.ErrWatchNotStarted)
 }
 
 func describeWatchError(err error, hasStart bool) string {
 	switch {
 	case errors.Is(err, client.ErrSuccessorGap):
 		return fmt.Sprintf("The watch is blocked; read those transfers from an archive of the predecessor, and then pass --allow-gap: %v", err)
-	case hasStart || !errors.Is(err, client.ErrWatchNotStarted) && !errors.Is(err, client.ErrGenesisUnavailable):
+	case hasStart || !isRetryableStartError(err):
 		return fmt.Sprintf("Payments may be delayed: %v", addFlagHint(err))
 	}
-	return fmt.Sprintf("The watch has not started. If a first run ends now, the next does not print the payments until then: %v", addFlagHint(err))
+	return fmt.Sprintf("The watch has not started. If this is its first run, do not hand out the address yet: %v", addFlagHint(err))
 }
 
 func ignoreCancellation(err error) error {

@@ -81,7 +81,7 @@ func TestFirstWatchRetriesTheGenesisDownload(t *testing.T) {
 		}
 	}, "/v1/genesis"), f.Producers...)
 	status, _, stderr := runCommand(f.buildFirstWatchArguments("--count", "0"))
-	if status != 0 || !strings.Contains(stderr, "does not print the payments until then: no endpoint served the genesis") || !strings.Contains(stderr, "Watching") {
+	if status != 0 || !strings.Contains(stderr, "do not hand out the address yet: no endpoint served the genesis") || !strings.Contains(stderr, "Watching") {
 		t.Fatalf("exit status is %d, expected 0 after a warning:\n%s", status, stderr)
 	}
 }
@@ -230,24 +230,23 @@ func TestWatchAppendsToAFileOnANewLine(t *testing.T) {
 	}
 }
 
-// newOutageFixture refuses one request for path after an outage in which test account 1 receives 2 and 3. It has received 1 before.
-func newOutageFixture(t *testing.T, path string) *fixture {
-	t.Parallel()
-	options := testapi.NewOptions()
-	options.BlockIntervalMS = 60_000 // The outage lasts less than a block on any machine.
-	f := startFixture(t, testchain.New(options))
-	f.SetClockOffset(-time.Minute)
-	f.AddBlock(f.NewTransfer(0, 1, 1, 0))
-	f.AddBlock()
-	f.SetClockOffset(0)
+// newOutageFixture refuses one request for path after an outage in which test account 1 receives 2 and 3.
+// With hasEarlierPayment it has received 1 an hour before.
+func newOutageFixture(t *testing.T, path string, hasEarlierPayment bool) *fixture {
+	f := newFixture(t)
+	if hasEarlierPayment {
+		f.SetClockOffset(-time.Hour)
+		f.AddBlock(f.NewTransfer(2, 1, 1, 0))
+		f.SetClockOffset(0)
+	}
 	var requestCount atomic.Int32
 	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if requestCount.Add(1) > 1 {
 			next.ServeHTTP(writer, request)
 			return
 		}
-		time.Sleep(300 * time.Millisecond)
-		f.AddBlock(f.NewTransfer(0, 1, 2, 1), f.NewTransfer(1, 0, 5, 0), f.NewTransfer(0, 1, 3, 2))
+		time.Sleep(100 * time.Millisecond)
+		f.AddBlock(f.NewTransfer(0, 1, 2, 0), f.NewTransfer(1, 0, 5, 0), f.NewTransfer(0, 1, 3, 1))
 		testapi.Refuse(api.CodeOverloaded)(writer, request, next)
 	}, path), f.Producers...)
 	return f
@@ -256,8 +255,8 @@ func newOutageFixture(t *testing.T, path string) *fixture {
 func TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart(t *testing.T) {
 	for _, path := range []string{"/v1/genesis", "/v1/accounts"} {
 		t.Run(path, func(t *testing.T) {
-			f := newOutageFixture(t, path)
-			lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")), "\n")
+			f := newOutageFixture(t, path, false)
+			lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "1", "--json")), "\n")
 			if len(lines) != 3 || !strings.Contains(lines[0], `"credit":"2"`) || !strings.Contains(lines[1], `"credit":"3"`) {
 				t.Fatalf("the output is %q, expected the payments of 2 and 3", lines)
 			}
@@ -274,56 +273,49 @@ func TestFirstWatchPrintsThePaymentsOfAnOutageAtItsStart(t *testing.T) {
 }
 
 func TestWatchAfterTheLatestBlockOutlastsAnOutageAtItsStart(t *testing.T) {
-	f := newOutageFixture(t, "/v1/accounts")
-	lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json", "--after", "latest")), "\n")
+	f := newOutageFixture(t, "/v1/accounts", false)
+	lines := strings.SplitAfter(f.requireOutput(f.buildFirstWatchArguments("--count", "1", "--json", "--after", "latest")), "\n")
 	if len(lines) != 4 || !strings.HasPrefix(lines[0], `{"position":`) || !strings.Contains(lines[1], `"credit":"2"`) {
 		t.Fatalf("the output is %q, expected a position and the payments of 2 and 3", lines)
 	}
 }
 
-func TestFirstWatchPrintsThePaymentsOfAnOutageFromAShortHistory(t *testing.T) {
-	f := newFixture(t)
-	var hasFailed atomic.Bool
-	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if !hasFailed.Swap(true) {
-			time.Sleep(300 * time.Millisecond)
-			f.AddBlock()
-			f.AddBlock(f.NewTransfer(0, 1, 2, 0))
-			testapi.Refuse(api.CodeOverloaded)(writer, request, next)
-		} else if !request.URL.Query().Has("after") {
-			next.ServeHTTP(writer, request)
-		} else {
-			testapi.EditResponse(func(list *api.TransactionList) {
-				if len(list.Results) > 0 {
-					list.FirstNumber = list.Results[0].Number
-				}
-			})(writer, request, next)
-		}
-	}, "/v1/accounts"), f.Producers...)
-	if output := f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")); !strings.Contains(output, `"credit":"2"`) {
-		t.Fatalf("the output is %q, expected the payment of 2", output)
+func TestLateFirstWatchOfAnAccountWithEarlierPaymentsFailsUntilItIsStarted(t *testing.T) {
+	for _, flags := range [][]string{nil, {"--json", "--after", "latest"}} {
+		t.Run(strings.Join(flags, " "), func(t *testing.T) {
+			f := newOutageFixture(t, "/v1/accounts", true)
+			f.requireFailure("--count 0", f.buildFirstWatchArguments(append(flags, "--count", "1")...))
+			if output := f.requireOutput(f.buildFirstWatchArguments(append(flags, "--count", "0")...)); strings.Contains(output, "credit") {
+				t.Errorf("the start printed %q, expected no payment", output)
+			}
+		})
 	}
 }
 
-func TestFirstWatchWithAWrongClockPrintsThePaymentsOfAnOutage(t *testing.T) {
-	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
-		t.Run(offset.String(), func(t *testing.T) {
-			f := newFixture(t)
-			f.SetClockOffset(offset)
-			var hasFailed atomic.Bool
-			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-				if hasFailed.Swap(true) {
-					next.ServeHTTP(writer, request)
-					return
-				}
-				time.Sleep(300 * time.Millisecond)
-				f.AddBlock(f.NewTransfer(0, 1, 2, 0))
-				testapi.Refuse(api.CodeOverloaded)(writer, request, next)
-			}, "/v1/accounts"), f.Producers...)
-			if output := f.requireOutput(f.buildFirstWatchArguments("--count", "0", "--json")); !strings.Contains(output, `"credit":"2"`) {
-				t.Fatalf("the output is %q, expected the payment of 2", output)
-			}
-		})
+func TestFirstWatchThatEndsBeforeItHasTheGenesisOmitsNoPayment(t *testing.T) {
+	f := newFixture(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		interrupt()
+		testapi.Hang(writer, request, next)
+	}, "/v1/genesis"), f.Producers...)
+	root := NewRootCommand()
+	root.SetArgs(f.buildFirstWatchArguments())
+	root.SetErr(io.Discard)
+	f.requireSuccess(root.ExecuteContext(ctx))
+	time.Sleep(2100 * time.Millisecond)
+	f.AddBlock(f.NewTransfer(0, 1, 2, 0))
+	testapi.SetBehavior(nil, f.Producers...)
+	var output strings.Builder
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	root = NewRootCommand()
+	root.SetArgs(f.buildFirstWatchArguments("--count", "1", "--json"))
+	root.SetOut(&output)
+	root.SetErr(io.Discard)
+	if f.requireSuccess(root.ExecuteContext(ctx)); !strings.Contains(output.String(), `"credit":"2"`) {
+		t.Errorf("the output is %q, expected the payment of 2", output.String())
 	}
 }
 

@@ -10,6 +10,7 @@ export type ErrorCode =
   | 'excessive_fee'
   | 'incomplete_history'
   | 'unexplained_balance'
+  | 'late_start'
   | 'too_many_payments'
   | 'stale'
   | 'unavailable'

@@ -1,15 +1,13 @@
 import assert from 'node:assert/strict';
-import { once } from 'node:events';
-import { mock, test } from 'node:test';
+import { test, type TestContext } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
 import { AccountCheckpoint, convertAddressToHex, getCheckpoint, MemoryStorage, type Receipt, type Statement, type StatementOptions, type WatchOptions } from '../src/index.ts';
 import { encode, list } from '../src/protocol/codec.ts';
-import { Block } from '../src/protocol/structures.ts';
+import { Block, type Certificate } from '../src/protocol/structures.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
-import { expectFailure } from './support/known-bug.ts';
-import { buildRefusal, buildTransactionList, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
+import { buildRefusal, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain, type TestBlock } from './support/test-chain.ts';
 
 /** A test account that the genesis does not fund. */
@@ -46,11 +44,31 @@ class MerchantNetwork extends MockNetwork {
     return controller.signal.reason as unknown;
   }
 
-  /** Runs a first watch on stopped clocks, so that its answer is not late however slow the machine. */
-  async watchWithoutDelay() {
-    const [nowMs, monotonicMs] = [Date.now(), performance.now()];
-    const clocks = [mock.method(Date, 'now', () => nowMs), mock.method(performance, 'now', () => monotonicMs)];
-    return this.watchOnce().finally(() => clocks.forEach((clock) => clock.mock.restore()));
+  async startWatch() {
+    return (await this.openClient({ storage: this.storage })).startWatch(MERCHANT);
+  }
+
+  /** Runs a new process's watch until its first update, and returns that. */
+  async readFirstUpdate(options?: Partial<WatchOptions>, address = MERCHANT) {
+    const controller = new AbortController();
+    await (await this.openClient({ storage: this.storage })).watchPayments(address, { onUpdate: (update) => controller.abort(update), signal: controller.signal, ...options });
+    return controller.signal.reason as Statement;
+  }
+
+  /** Starts a first watch whose requests stay unanswered until `resume`, as in a suspended tab. */
+  async suspendFirstWatch(address = MERCHANT) {
+    const [client, controller, credits] = [await this.openClient({ storage: this.storage }), new AbortController(), [] as bigint[]];
+    let resume: () => void;
+    const resumption = new Promise<void>((resolve) => (resume = resolve));
+    const isRequested = new Promise((resolve) => this.setProducerBehavior(() => {
+      resolve(undefined);
+      return resumption.then(() => buildRefusal(503, 'not_ready'));
+    }));
+    const watch = client.watchPayments(address, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(credits.push(...incoming.map(({ credit }) => credit))) });
+    await isRequested;
+    this.setProducerBehavior(undefined);
+    const resumeWatch = () => (resume(), watch.then(() => credits));
+    return { resumeWatch, endWatch: () => (controller.abort(), resumeWatch()) };
   }
 
   /** Serves each block after `editBlock`, and omits the credits of `hiddenAmount` from the history. */
@@ -75,6 +93,8 @@ test('a statement selects a range of the proved history', async () => {
   await assert.rejects(network.readBalances({ fromTimeMs: NaN }), { code: 'invalid_argument' });
 
   const [client, address] = [await network.openClient(), getTestAddress(0)];
+  assert.equal((await client.getStatement(address)).openingBalance, INITIAL_BALANCE);
+  network.setProducerBehavior(({ path }) => (path.startsWith('/v1/genesis/') ? buildRefusal(404, 'not_found') : undefined));
   await assert.rejects(client.getStatement(address), { code: 'unexplained_balance' });
   const start = { chainId: client.chain.id, address, number: 0n, timestampMs: 0n, balance: INITIAL_BALANCE, nonce: 0n };
   assert.equal((await client.getStatement(address, { start })).closingBalance, INITIAL_BALANCE - 100n);
@@ -110,7 +130,7 @@ test('an underpaid fee leaves only the earlier transfers unproved, and a stored 
 test('a watch passes no omitted payment, leaves a lagging endpoint, and repeats only an update that failed', async () => {
   const network = new MerchantNetwork();
   await network.addTransfers([0, MERCHANT_INDEX, 50n, 0n]);
-  assert.deepEqual(await network.watchWithoutDelay(), []);
+  await network.startWatch();
   network.testChain.getTimeMs = () => Date.now() - 3_600_000;
   const oldBlock = network.addBlock();
   network.testChain.getTimeMs = () => Date.now();
@@ -125,15 +145,15 @@ test('a watch passes no omitted payment, leaves a lagging endpoint, and repeats 
 
 test('a watch reports each endpoint failure and continues, with and without a stored position', async (context) => {
   const failures: Behavior[] = [() => Promise.reject(new TypeError('fetch failed')), () => buildRefusal(503, 'not_ready'), () => new Response('{"results": ['), () => Response.json({})];
-  const [nowMs, monotonicMs] = [Date.now(), performance.now()]; // no first answer is late
+  const [nowMs, monotonicMs] = [Date.now(), performance.now()]; // the first payment has the time of the call
   context.mock.method(Date, 'now', () => nowMs);
   context.mock.method(performance, 'now', () => monotonicMs);
   await Promise.all(failures.map(async (failure) => {
     const network = new MerchantNetwork();
-    for (const expectedAmounts of [[], [7n]]) {
-      await network.addTransfers([0, MERCHANT_INDEX, 7n, BigInt(expectedAmounts.length)]);
+    for (const nonce of [0n, 1n]) {
+      await network.addTransfers([0, MERCHANT_INDEX, 7n + nonce, nonce]);
       network.setProducerBehavior(failure);
-      assert.deepEqual(await network.watchOnce({ onError: () => network.setProducerBehavior(undefined) }), expectedAmounts);
+      assert.deepEqual(await network.watchOnce({ onError: () => network.setProducerBehavior(undefined) }), [7n + nonce]);
     }
   }));
 });
@@ -209,33 +229,6 @@ test('a watch compares all endpoints while its blocks look old', async (context)
   assert.deepEqual(requests, ['comparison', 'comparison', 'poll', 'comparison', 'comparison', 'poll']);
 });
 
-for (const [initialOffsetMs, finalOffsetMs] of [[-15_000, -15_000], [0, 0], [15_000, 15_000], [15_000, 0]] as const) {
-  test(`a first watch reports the payments between its call and its first answer, and no earlier one, with its clock ${initialOffsetMs} and then ${finalOffsetMs} ms ahead`, async (context) => {
-    let [nowMs, offsetMs]: [number, number] = [Date.now(), initialOffsetMs];
-    context.mock.method(Date, 'now', () => nowMs + offsetMs);
-    context.mock.method(performance, 'now', () => nowMs);
-    const [network, controller] = [new MerchantNetwork(), new AbortController()];
-    network.testChain.getTimeMs = () => nowMs;
-    await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
-    network.addBlock(); // it shows that the payment was final
-    const client = await network.openClient({ storage: network.storage });
-    nowMs += 100;
-    network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
-    const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: (statement) => controller.abort(statement) });
-    nowMs += 500;
-    await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
-    nowMs += 500;
-    for (let count = 0; count < 10; count++) network.addBlock(); // one for each interval since the call
-    offsetMs = finalOffsetMs;
-    network.setProducerBehavior(undefined);
-    await watch;
-    const { incoming, openingBalance, isComplete, hasLateStart } = controller.signal.reason as Statement;
-    assert.deepEqual([incoming.map(({ credit }) => credit), openingBalance, isComplete, hasLateStart], [[2n], 1n, false, true]);
-    await network.addTransfers([0, MERCHANT_INDEX, 3n, 2n]);
-    assert.deepEqual(await network.watchOnce(), [3n]);
-  });
-}
-
 test('a watch reads a backlog once, however long its verification takes', async (context) => {
   let nowMs = Date.now();
   context.mock.method(Date, 'now', () => nowMs);
@@ -258,181 +251,169 @@ test('a watch reads a backlog once, however long its verification takes', async 
   }
 });
 
-test('a late first watch reports the block that was in flight at its call', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MerchantNetwork(new TestChain({ blockIntervalMs: 60_000 })), new AbortController()];
-  await network.addTransfers([0, MERCHANT_INDEX, 1n, 0n]);
-  await network.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
-  const [client, sealedBlocks] = [await network.openClient(), network.blocks.splice(-1)];
-  nowMs += 60_000;
-  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
-  nowMs += 1000;
-  network.blocks.push(...sealedBlocks);
-  network.addBlock();
-  network.addBlock();
-  await watch;
-  assert.deepEqual(controller.signal.reason, [2n]);
-});
-
-test('a late first watch omits no payment after a jump of the timestamps', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MerchantNetwork(), new AbortController()];
-  const client = await network.openClient();
-  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-  network.addBlock();
-  network.testChain.getTimeMs = () => nowMs + 60_000;
-  network.addBlock();
-  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
-  nowMs += 5000;
-  await watch;
-  assert.deepEqual(controller.signal.reason, [7n]);
-});
-
-test('a late first watch waits for a slow endpoint despite an omitting one', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MerchantNetwork(), new AbortController()];
-  const client = await network.openClient();
-  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-  let historyCount = 0;
-  network.setProducerBehavior((request) => {
-    const { latestBlock } = network;
-    if (!request.query.has('after')) return undefined;
-    if (++historyCount === 1) return buildTransactionList([], undefined, 1, { certificate: latestBlock.certificate, proof: network.testChain.proveAccount(latestBlock, MERCHANT) });
-    return sleep(3000, undefined, { signal: request.signal ?? undefined }).then(() => network.answerHonestly(request));
-  });
-  const watch = client.watchPayments(MERCHANT, { signal: AbortSignal.any([controller.signal, AbortSignal.timeout(30_000)]), onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
-  nowMs += 5000;
-  await watch;
-  assert.deepEqual(controller.signal.reason, [7n]);
-});
-
-test('a late first watch asks every endpoint in turn despite silent ones', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MerchantNetwork(), new AbortController()];
-  const { producers: [producer] } = await network.openClient();
-  const client = await network.openClient({ producerUrls: Array.from({ length: 4 }, () => producer?.url ?? '') });
-  client.historyTimer.observeDuration = () => undefined;
-  client.historyTimer.delayMs = Infinity; // no hedged request on a slow machine
-  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-  let [historyCount, isDownloading, isOverlapping] = [0, false, false];
-  network.setProducerBehavior((request) => {
-    if (!request.query.has('after')) return undefined;
-    if (++historyCount === 1) return network.buildHistoryAnswer(MERCHANT, request.query, () => []);
-    isOverlapping ||= isDownloading;
-    isDownloading = historyCount < 4;
-    request.signal?.addEventListener('abort', () => (isDownloading = false));
-    return isDownloading ? neverRespond(request) : undefined;
-  });
-  const watch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
-  nowMs += 5000;
-  await watch;
-  assert.deepEqual([controller.signal.reason, isOverlapping], [[7n], false]);
-});
-
-test('a late first watch reports its credits if no endpoint serves the whole history', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  const [network, controller] = [new MerchantNetwork(new TestChain({ blockIntervalMs: 60_000 })), new AbortController()];
-  for (let count = 0; count < 8; count++) network.addBlock();
-  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n], [MERCHANT_INDEX, 1, 100n, 0n, 1000n]);
-  network.setProducerBehavior(({ query }) => (query.get('after') === '0' ? buildRefusal(429, 'overloaded') : undefined));
-  const watch = (await network.openClient()).watchPayments(MERCHANT, { signal: controller.signal, onError: ({ code }) => controller.abort(code), onUpdate: ({ incoming }) => controller.abort(incoming.map(({ credit }) => credit)) });
-  nowMs += 1000;
-  await watch;
-  assert.deepEqual(controller.signal.reason, [7n]);
-});
-
-test('known bug: a tab that is suspended for over 10 minutes without a position takes that of a later tab', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
+test('a watch shortens its polls after the timeout of a proxy', async (context) => {
+  const [network, controller, timeouts] = [new MerchantNetwork(), new AbortController(), [] as unknown[]];
+  let nowMs = 0;
   context.mock.method(performance, 'now', () => nowMs);
-  const [network, controller, resumption] = [new MerchantNetwork(), new AbortController(), new AbortController()];
   await network.addTransfers();
-  const client = await network.openClient({ storage: network.storage });
-  const isRequested = new Promise((resolve) => network.setProducerBehavior(() => {
-    resolve(undefined);
-    return once(resumption.signal, 'abort').then(() => buildRefusal(503, 'not_ready'));
-  }));
-  const credits: unknown[] = [];
-  const suspendedWatch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: ({ incoming }) => {
-    credits.push(...incoming.map(({ credit }) => credit));
-    if (credits.includes(8n)) controller.abort();
-  } });
-  await isRequested;
-  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-  nowMs += 660_000;
-  network.addBlock();
-  network.setProducerBehavior(undefined);
-  credits.push(...(await network.watchOnce()) as bigint[]);
-  await network.addTransfers([0, MERCHANT_INDEX, 8n, 1n]);
-  resumption.abort();
-  await suspendedWatch;
-  assert.ok(credits.includes(8n), 'expected the resumed watch to report the later payment');
-  expectFailure(() => assert.deepEqual(credits, [7n, 8n]));
+  network.setProducerBehavior(({ query }) => {
+    if (!query.has('wait')) return undefined;
+    if (timeouts.push(query.get('timeout')) === 2) controller.abort();
+    nowMs += 15_000;
+    return new Response('', { status: 504 });
+  });
+  await (await network.openClient()).watchPayments(MERCHANT, { signal: controller.signal, onUpdate: () => undefined });
+  assert.deepEqual(timeouts, ['25000ms', '7500ms']);
 });
 
-test('the attempts of later watches do not renew the call of one that has ended', async (context) => {
+for (const fault of ['none', 'an underpaid fee', 'an omission in the first pass', 'an omission in the second pass'] as const) {
+  test(`a watch splits a backlog into proved updates, with the fault: ${fault}`, async () => {
+    const [network, controller] = [new MerchantNetwork(), new AbortController()];
+    const client = await network.openClient({ producerUrls: ['http://producer0.invalid'] });
+    let position = await client.startWatch(MERCHANT);
+    for (let index = 0n; index < 6n; index++) {
+      const credits = Array.from({ length: 57 }, (_, offset): [number, number, bigint, bigint] => [0, MERCHANT_INDEX, 1n, 57n * index + BigInt(offset)]);
+      const lastFee = fault === 'an underpaid fee' && index === 1n ? 10_000n : 1n;
+      await network.addTransfers(...credits, [MERCHANT_INDEX, 1, 5n, 3n * index, 2n], [MERCHANT_INDEX, MERCHANT_INDEX, 3n, 3n * index + 1n, 1n], [MERCHANT_INDEX, 1, 10_000n, 3n * index + 2n, lastFee]);
+    }
+    const listEntries = ({ entries }: Statement) => entries.map(({ id, balance }) => [id, balance]);
+    const [expected, actual] = [listEntries(await client.getStatement(MERCHANT)), [] as unknown[]];
+    // The first pass has 3 later pages.
+    let remainingPageCount = { 'an omission in the first pass': 2, 'an omission in the second pass': 4 }[fault as string] ?? 0;
+    const omitCredit = network.editHistory((receipts) => receipts.filter(({ proof }) => proof.transfer.nonce % 57n !== 30n));
+    network.setProducerBehavior((request) => (request.query.has('cursor') && --remainingPageCount === 0 ? omitCredit : network.hideCredit(0n))(request));
+    await client.watchPayments(MERCHANT, { updateSize: 50, signal: controller.signal, onUpdate: (update) => {
+      assert.deepEqual([update.start, update.isComplete, update.entries.length <= 120], [position, true, true]);
+      position = update.end;
+      if (actual.push(...listEntries(update)) >= expected.length) controller.abort();
+    } });
+    assert.deepEqual([actual, remainingPageCount <= 0], [expected, true]);
+    if (fault === 'none') assert.ok(remainingPageCount >= -9, `the watch requested ${-remainingPageCount} later pages, expected two passes`);
+  });
+}
+
+/** Stops the clocks of the device and of the chain, and returns a function that advances both. */
+function stopClocks(context: TestContext, network: MerchantNetwork, deviceOffsetMs = 0): (durationMs: number) => void {
   let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  context.mock.method(performance, 'now', () => nowMs);
+  context.mock.method(Date, 'now', () => nowMs + deviceOffsetMs);
+  network.testChain.getTimeMs = () => nowMs;
+  return (durationMs) => (nowMs += durationMs);
+}
+
+const listBalances = ({ isComplete, openingBalance, entries }: Statement) => [isComplete, openingBalance, ...entries.map(({ balance }) => balance)];
+
+test('startWatch fixes the position of every later watch', async () => {
   const network = new MerchantNetwork();
-  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  await network.addTransfers([0, MERCHANT_INDEX, 5n, 0n]);
   await network.openClient({ storage: network.storage });
   network.setProducerBehavior(() => buildRefusal(429, 'overloaded'));
-  for (let attempt = 0; attempt < 2; attempt++, nowMs += 400_000) assert.equal(await network.watchOnce(), 'unavailable');
+  await assert.rejects(network.startWatch(), { code: 'unavailable' });
   network.setProducerBehavior(undefined);
-  network.addBlock();
-  assert.deepEqual(await network.watchOnce(), []);
+  const first = await network.startWatch();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 1n]);
+  network.setProducerBehavior(() => buildRefusal(429, 'overloaded'));
+  assert.deepEqual(await network.startWatch(), first);
+  network.setProducerBehavior(undefined);
+  assert.deepEqual(listBalances(await network.readFirstUpdate()), [true, 5n, 12n]);
 });
 
-test('a late first watch takes a truncated history only if it stays so and no endpoint fails', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  for (const [fault, expected] of [['refusal', ['unavailable', [false, 7n]]], ['backfill', [[false, 7n]]], ['pruning', ['incomplete_history', [true]]]] as const) {
-    const [network, controller, events] = [new MerchantNetwork(), new AbortController(), [] as unknown[]];
-    const { number } = await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-    let requestCount = 0;
-    network.setProducerBehavior(({ query }) => {
-      const { latestBlock } = network;
-      if (fault === 'backfill' && query.has('after')) network.behaviors[++requestCount === 1 ? 'producer0' : 'producer1'] = undefined;
-      return query.has('after') ? buildTransactionList([], undefined, Number(number) + 1, { certificate: latestBlock.certificate, proof: network.testChain.proveAccount(latestBlock, MERCHANT) }) : undefined;
-    });
-    if (fault === 'refusal') network.behaviors.producer0 = () => buildRefusal(429, 'overloaded');
-    const watch = (await network.openClient()).watchPayments(MERCHANT, {
-      signal: controller.signal,
-      onUpdate: ({ hasGap, incoming }) => controller.abort(events.push([hasGap, ...incoming.map(({ credit }) => credit)])),
-      onError: ({ code }) => {
-        events.push(code);
-        network.behaviors.producer0 = undefined;
-      },
-    });
-    nowMs += 1000;
+for (const [name, index, balance, offsetMs] of [['a new account', MERCHANT_INDEX, 0n, 0], ['a genesis account', 1, INITIAL_BALANCE, 0], ['a clock that is ahead', MERCHANT_INDEX, 0n, 3_600_000], ['a clock that is behind', MERCHANT_INDEX, 0n, -3_600_000]] as const) {
+  test(`a restarted first watch proves the payments since its first call, with ${name}`, async (context) => {
+    const [network, address] = [new MerchantNetwork(), getTestAddress(index)];
+    const advanceClocks = stopClocks(context, network, offsetMs);
+    await (await network.suspendFirstWatch(address)).endWatch();
+    advanceClocks(1000);
+    await network.addTransfers([0, index, 7n, 0n]);
+    advanceClocks(3_600_000);
     network.addBlock();
-    await watch;
-    assert.deepEqual(events, expected);
-  }
+    assert.deepEqual(listBalances(await network.readFirstUpdate({}, address)), [true, balance, balance + 7n]);
+    assert.ok(!network.storage.getAllKeys().some((key) => key.includes('watch-start/')));
+  });
+}
+
+for (const delayMs of [0, 2100]) {
+  test(`a first watch reports the payment of ${delayMs > 0 ? 'a slow answer' : 'a short outage'}`, async (context) => {
+    const network = new MerchantNetwork();
+    const advanceClocks = stopClocks(context, network);
+    await network.openClient({ storage: network.storage });
+    let payment: Promise<unknown> | undefined;
+    network.setProducerBehavior(async (request) => {
+      if (!payment) advanceClocks(delayMs + 100);
+      await (payment ??= network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]));
+      return delayMs > 0 ? network.answerHonestly(request) : buildRefusal(429, 'overloaded');
+    });
+    assert.deepEqual(listBalances(await network.readFirstUpdate({ onError: () => network.setProducerBehavior(undefined) })), [true, 0n, 7n]);
+  });
+}
+
+test('a later tab does not move the start of one that is suspended without a position', async (context) => {
+  const network = new MerchantNetwork();
+  const advanceClocks = stopClocks(context, network);
+  const { resumeWatch } = await network.suspendFirstWatch();
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  advanceClocks(660_000);
+  network.addBlock();
+  assert.deepEqual(await network.watchOnce(), [7n]);
+  await network.addTransfers([0, MERCHANT_INDEX, 8n, 1n]);
+  assert.deepEqual(await resumeWatch(), [8n]);
 });
 
 test('a late first watch has the balances before an underpaid fee', async (context) => {
-  let nowMs = Date.now();
-  context.mock.method(Date, 'now', () => nowMs);
-  for (const omittingProducer of ['producer0', 'producer1'] as const) {
-    const [network, controller] = [new MerchantNetwork(new TestChain({ blockIntervalMs: 60_000 })), new AbortController()];
-    await network.addTransfers([0, MERCHANT_INDEX, 5n, 0n]);
-    for (let count = 0; count < 8; count++) network.addBlock();
-    await network.addTransfers([0, MERCHANT_INDEX, 7n, 1n]);
-    await network.addTransfers([MERCHANT_INDEX, 1, 100n, 0n, 1000n]);
-    network.behaviors[omittingProducer] = network.hideCredit(5n);
-    const watch = (await network.openClient()).watchPayments(MERCHANT, { signal: controller.signal, onUpdate: (statement) => controller.abort(statement) });
-    nowMs += 1000;
-    await watch;
-    const { start, entries, hasLateStart, hasGap, isComplete } = controller.signal.reason as Statement;
-    assert.deepEqual([start.balance, entries.map(({ paidFee, balance }) => [paidFee, balance]), hasLateStart, hasGap, isComplete], [5n, [[0n, 12n], [12n, 0n]], true, false, false]);
+  const network = new MerchantNetwork();
+  const advanceClocks = stopClocks(context, network);
+  await (await network.suspendFirstWatch()).endWatch();
+  advanceClocks(60_000);
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n], [MERCHANT_INDEX, 1, 100n, 0n, 1000n]);
+  network.setProducerBehavior(network.hideCredit(7n));
+  assert.deepEqual(listBalances(await network.readFirstUpdate()), [true, 0n, 7n, 0n]);
+});
+
+for (const cause of ['an omission', 'an earlier payment', 'a predecessor'] as const) {
+  test(`a late first watch ends rather than omit or repeat a payment, after ${cause}`, async (context) => {
+    let network = new MerchantNetwork();
+    const advanceClocks = stopClocks(context, network);
+    if (cause === 'an earlier payment') await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+    advanceClocks(60_000);
+    await (await network.suspendFirstWatch()).endWatch();
+    advanceClocks(60_000);
+    if (cause !== 'an earlier payment') await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+    if (cause === 'an omission') network.setProducerBehavior(network.editHistory(() => []));
+    if (cause === 'a predecessor') network = Object.assign(new MerchantNetwork(new TestChain({ predecessor: network.latestBlock })), { storage: network.storage });
+    network.addBlock();
+    // A restart does not hide it.
+    for (let attempt = 0; attempt < 2; attempt++) await assert.rejects(network.watchOnce({ allowGap: true }), { code: 'late_start' });
+    network.setProducerBehavior(undefined);
+    await network.startWatch();
+    await network.addTransfers([0, MERCHANT_INDEX, 8n, 1n]);
+    assert.deepEqual(listBalances(await network.readFirstUpdate()), [true, 7n, 15n]);
+  });
+}
+
+test('the time to verify the first answer does not make a watch late', async (context) => {
+  const [network, controller] = [new MerchantNetwork(), new AbortController()];
+  const advanceClocks = stopClocks(context, network);
+  await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
+  advanceClocks(60_000);
+  network.addBlock();
+  const client = await network.openClient({ producerUrls: ['http://producer0.invalid'] });
+  const verifyCertificate = client.verifier.verifyCertificate.bind(client.verifier);
+  context.mock.method(client.verifier, 'verifyCertificate', (certificate: Certificate) => (advanceClocks(5000), verifyCertificate(certificate)));
+  await client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: (update) => controller.abort(listBalances(update)) });
+  assert.deepEqual(controller.signal.reason, [true, 7n]);
+});
+
+test('a new storage starts from the state at a successor\'s genesis', async () => {
+  const network = new MerchantNetwork();
+  await network.addTransfers([0, MERCHANT_INDEX, 50n, 0n]);
+  const successor = new MerchantNetwork(new TestChain({ predecessor: network.latestBlock }));
+  await successor.addTransfers([0, MERCHANT_INDEX, 2n, 1n]);
+  for (const [block, address] of [[successor.latestBlock, MERCHANT], [successor.testChain.genesisBlock, getTestAddress(0)]] as const) {
+    successor.setProducerBehavior(({ path }) => (path.startsWith('/v1/genesis/') ? successor.buildAccountAnswer(block, address) : undefined));
+    await assert.rejects(successor.readBalances({ fromNumber: 1n }), { code: 'unexplained_balance' });
+    successor.behaviors.producer1 = undefined;
+    assert.deepEqual(await successor.readBalances({ fromNumber: 1n }), [true, 50n, 52n]);
   }
+  await assert.rejects(successor.readBalances(), { code: 'incomplete_history' });
 });
 
 test('a first watch keeps its position if its first statement needs a block scan', async (context) => {
@@ -450,31 +431,6 @@ test('a first watch keeps its position if its first statement needs a block scan
   });
   assert.deepEqual(await network.watchOnce(), [7n]);
 });
-
-for (const [delayMs, expected] of [[1000, [7n]], [3_600_000, []]] as const) {
-  test(`a first watch ${expected.length > 0 ? 'starts at' : 'ignores'} the call of another tab whose last attempt was ${delayMs} ms earlier`, async (context) => {
-    let nowMs = Date.now();
-    context.mock.method(Date, 'now', () => nowMs);
-    context.mock.method(performance, 'now', () => nowMs);
-    const [network, controller] = [new MerchantNetwork(), new AbortController()];
-    await network.addTransfers();
-    const client = await network.openClient({ storage: network.storage });
-    const isRequested = new Promise((resolve) => network.setProducerBehavior((request) => {
-      resolve(undefined);
-      return neverRespond(request);
-    }));
-    const earlierWatch = client.watchPayments(MERCHANT, { signal: controller.signal, onUpdate: () => undefined });
-    await isRequested;
-    await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
-    controller.abort(); // so that it does not take the update
-    await earlierWatch;
-    nowMs += delayMs;
-    network.addBlock();
-    network.setProducerBehavior(undefined);
-    assert.deepEqual(await network.watchOnce(), expected);
-    assert.ok(!network.storage.getAllKeys().some((key) => key.includes('watch-start/')));
-  });
-}
 
 test('a watch finds an omitted credit that a fee has burned, and takes no false block', async () => {
   const network = new MerchantNetwork();
@@ -504,7 +460,10 @@ test('a watch takes an underpaid fee after a position on a predecessor for a gap
   await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
   const successor = Object.assign(new MerchantNetwork(new TestChain({ predecessor: network.latestBlock })), { storage: network.storage });
   await successor.addTransfers([MERCHANT_INDEX, 1, 100n, 0n, 10n], [0, MERCHANT_INDEX, 40n, 1n]);
-  assert.deepEqual([await successor.watchOnce(), await successor.watchOnce({ allowGap: true })], ['unexplained_balance', [40n]]);
+  assert.equal(await successor.watchOnce(), 'unexplained_balance');
+  successor.setProducerBehavior(successor.hideCredit(0n));
+  const { hasGap, openingBalance, entries } = await successor.readFirstUpdate({ allowGap: true });
+  assert.deepEqual([hasGap, openingBalance, entries.map(({ paidFee, credit }) => [paidFee, credit])], [true, 7n, [[7n, 0n], [0n, 40n]]]);
 });
 
 for (const [name, neededIndex] of [['the last one before the range', 100], ['its newer half', 255]] as const) {

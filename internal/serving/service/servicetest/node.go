@@ -200,22 +200,27 @@ func (p Producer) ListAccountTransactions(query service.HistoryQuery) (service.H
 	var account *service.Account
 	blocks, latest := p.blocks, p.blocks[len(p.blocks)-1]
 	if query.After != nil {
-		if blocks = blocks[min(*query.After, latest.Header.Number)+1:]; cursor == "" {
+		if cursor == "" {
 			account = &service.Account{Certificate: latest.Certificate, Proof: *latest.ProveAccount(address)}
 		}
 	}
+	// A cursor counts from the start of the whole history, so that it stays valid with another After.
+	olderCount := 0
 	for _, block := range blocks {
 		for index, transfer := range block.Transfers {
 			if transfer.Sender.Address() == address || transfer.Recipient == address {
 				page = append(page, newTransaction(block, p.proofs[block][index]))
 			}
 		}
+		if query.After != nil && block.Header.Number <= *query.After {
+			olderCount = len(page)
+		}
 	}
 	if count, err := strconv.Atoi(cursor); err == nil {
 		page = page[:count]
 	}
-	if len(page) > limit {
-		page, nextCursor = page[len(page)-limit:], strconv.Itoa(len(page)-limit)
+	if page = page[min(olderCount, len(page)):]; len(page) > limit {
+		page, nextCursor = page[len(page)-limit:], strconv.Itoa(olderCount+len(page)-limit)
 	}
 	slices.Reverse(page)
 	return service.History{Transactions: page, NextCursor: nextCursor, FirstNumber: 1, Account: account}, nil

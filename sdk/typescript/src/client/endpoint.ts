@@ -12,6 +12,8 @@ const MIN_BYTES_PER_MS = 16;
 
 /** A request that gave no usable answer. `serverCode` and `retryAfterMs` are the server's claims. */
 export class EndpointError extends BucketchainError {
+  /** 0 without a response. */
+  readonly status: number;
   readonly serverCode: string | undefined;
   readonly retryAfterMs: number;
   /** The status is a 4xx that load does not cause. */
@@ -21,6 +23,7 @@ export class EndpointError extends BucketchainError {
 
   constructor(message: string, status = 0, serverCode?: string, retryAfterMs = 0) {
     super('unavailable', message);
+    this.status = status;
     this.serverCode = serverCode;
     this.retryAfterMs = retryAfterMs;
     this.isTransient = status === 408 || status === 429 || status >= 500;

@@ -6,7 +6,7 @@ import type { FinalBlock } from '../protocol/certificate.ts';
 import type { Chain } from '../protocol/chain.ts';
 import { Reader } from '../protocol/codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
-import type { Statement } from '../protocol/statement.ts';
+import type { AccountCheckpoint, Statement } from '../protocol/statement.ts';
 import { Receipt, type Header } from '../protocol/structures.ts';
 import { readAccount, readLatestBlock, verifyCertificateAnswer, verifyReceipt } from './answers.ts';
 import { bootstrapVerifier } from './bootstrap.ts';
@@ -22,6 +22,7 @@ import { getStatement, isSuccessor, type StatementOptions } from './statements.t
 import type { KeyValueStorage } from './storage.ts';
 import { HedgeTimer, sleep } from './timers.ts';
 import type { ConflictError, Verifier } from './verifier.ts';
+import { startWatch } from './watch-start.ts';
 import { watchPayments, type WatchOptions } from './watch.ts';
 
 /** How often a read is repeated while endpoints lag behind the latest verified block. */
@@ -229,10 +230,18 @@ export class LightClient {
 
   /**
    * Returns the transfers of `address` in a range, proved complete. The proof reads every transfer up to the latest block, from the
-   * last checkpoint before the range or else from an empty account. Each call stores a checkpoint, even if it throws `unexplained_balance`.
+   * last checkpoint before the range or else from the genesis. Each call stores a checkpoint, even if it throws `unexplained_balance`.
    */
   async getStatement(address: string, options: StatementOptions = {}): Promise<Statement> {
     return getStatement(this, parseAddress(address), options);
+  }
+
+  /**
+   * Returns the stored position of the watch of `address`, and first stores the latest state if there is none.
+   * Once it has resolved, `watchPayments` reports every later payment whenever it runs, so show the address only then.
+   */
+  async startWatch(address: string, signal?: AbortSignal): Promise<AccountCheckpoint> {
+    return startWatch(this, parseAddress(address), signal);
   }
 
   /** Passes each final transfer of `address` to `onUpdate`, in order and without a gap or a duplicate, until `signal` aborts. */

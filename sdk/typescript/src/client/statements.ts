@@ -2,80 +2,99 @@ import { requireCondition, requireValid } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import { list } from '../protocol/codec.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
-import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isOpenAfter, replayAfterGap, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
+import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isEmptyAccount, isOpenAfter, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
+import { createEmptyCheckpoint, requestGenesisCheckpoint } from './genesis-account.ts';
 import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readNextCursor, retryLaterPage } from './history.ts';
 import type { LightClient } from './light-client.ts';
 import { StoredValue } from './storage.ts';
 import { sleep, startStopwatch } from './timers.ts';
+import { undoReceipts, type BacklogPart } from './watch-backlog.ts';
 
 /** Bounds the stored checkpoints of one account. */
 const MAX_CHECKPOINT_COUNT = 256;
 
 /** The options of `LightClient.getStatement`. */
 export interface StatementOptions extends StatementRange {
-  /** Adds a checkpoint to the stored ones, such as the state of an account that the genesis funded. */
+  /** Adds a checkpoint to the stored ones. */
   start?: AccountCheckpoint;
   signal?: AbortSignal;
 }
 
 interface StatementRequest extends RequestOptions, StatementRange {
   minNumber?: bigint;
-  /** Leaves out the transfers of later blocks. Of those, only the last of each page is verified, which bounds the pages. */
-  maxNumber?: bigint;
   waitMs?: number;
-  allowGap?: boolean;
-}
-
-/** One endpoint's transfers up to `end`, oldest first. It claims to cover every block from `firstNumber` on. */
-export interface History {
-  receipts: VerifiedReceipt[];
-  end: AccountCheckpoint;
-  firstNumber: bigint;
-  /** The timestamp of `end` plus the time since the first page arrived, so that a long verification does not look like a lag. */
-  head: BlockTime;
+  /** Returns only the oldest part of a history with more transfers than this. */
+  partSize?: number;
 }
 
 type BlockTime = Pick<AccountCheckpoint, 'timestampMs'>;
 
 /** A statement with the endpoint that served it. */
-export interface ServedStatement extends Pick<History, 'head'> {
+export interface ServedStatement {
   statement: Statement;
   endpoint: Endpoint;
+  /** The timestamp of the endpoint's latest block plus the time since the first page arrived, so that a long verification does not look like a lag. */
+  head: BlockTime;
+  /** The parts after `statement`, oldest first. The newest is left out, since it is read together with any later transfers. */
+  backlog: BacklogPart[];
 }
 
-/** Reads every transfer after `start`. Each page but the last must be full, and positions must fall, so the account's true history bounds the work. */
-export async function readHistory({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, maxNumber, waitMs, ...options }: StatementRequest): Promise<History> {
-  const path = `/v1/accounts/${convertAddressToHex(start.address)}/transactions?after=${start.number}&allow_stale=true&limit=${MAX_HISTORY_PAGE_LENGTH}`;
-  let json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
-  const getElapsedMs = startStopwatch();
-  const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
-  const end = getCheckpoint(await verifyAccountAnswer(verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
-  const receipts: VerifiedReceipt[] = [];
-  for (let lastPosition = 1n << 128n; ; ) {
+const formatHistoryPath = ({ address, number }: AccountCheckpoint) => `/v1/accounts/${convertAddressToHex(address)}/transactions?after=${number}&allow_stale=true&limit=${MAX_HISTORY_PAGE_LENGTH}`;
+
+const requestLaterPage = (endpoint: Endpoint, start: AccountCheckpoint, cursor: string, options: RequestOptions) =>
+  retryLaterPage(() => endpoint.requestJson(`${formatHistoryPath(start)}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS }), options.signal);
+
+/**
+ * Verifies the page `json` and the later ones, and passes each receipt to `onReceipt` with the cursor of its page, unless that is the first.
+ * Each page but the last must be full, and positions must fall, so the account's true history bounds the work.
+ */
+async function readPages({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, json: unknown, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<void> {
+  for (let lastPosition = 1n << 128n, cursor: string | undefined; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
-      const position = getPosition(unverified);
-      const isSelected = position >> 64n <= (maxNumber ?? Infinity);
-      if (!isSelected && unverified !== page[page.length - 1]) continue;
-      const receipt = await verifyReceipt(verifier, unverified);
+      const [position, receipt] = [getPosition(unverified), await verifyReceipt(verifier, unverified)];
       requireValid(position < lastPosition && [receipt.sender, receipt.transfer.recipient].includes(start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
       if (position >> 64n !== lastPosition >> 64n) await sleep(0);
       lastPosition = position;
-      if (isSelected) receipts.push(receipt);
+      onReceipt(receipt, cursor);
     }
-    const cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json);
-    const [firstNumber, head] = [getField(json, 'first_number'), { timestampMs: end.timestampMs + BigInt(Math.round(getElapsedMs())) }];
-    if (cursor === undefined) return { receipts: receipts.reverse(), end, head, firstNumber: BigInt(Number.isSafeInteger(firstNumber) ? (firstNumber as number) : 1) };
-    json = await retryLaterPage(() => endpoint.requestJson(`${path}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS }), options.signal);
+    if ((cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json)) === undefined) return;
+    json = await requestLaterPage(endpoint, start, cursor, options);
   }
 }
 
-/** Replays the history of one endpoint. `allowGap` applies only if it covers the whole chain. */
-export async function readStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, request: StatementRequest): Promise<ServedStatement> {
-  const { receipts, end, firstNumber, head } = await readHistory(client, endpoint, start, request);
-  return { statement: (request.allowGap && firstNumber <= 1n ? replayAfterGap : replayReceipts)(start, end, receipts, request), endpoint, head };
+/** Replays the transfers that one endpoint serves after `start`. */
+export async function readStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, partSize = Infinity, ...options }: StatementRequest): Promise<ServedStatement> {
+  const path = formatHistoryPath(start);
+  const json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
+  const getElapsedMs = startStopwatch();
+  const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
+  const latest = getCheckpoint(await verifyAccountAnswer(client.verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
+  const backlog: BacklogPart[] = [];
+  let [end, receipts] = [latest, [] as VerifiedReceipt[]];
+  await readPages(client, endpoint, start, json, options, (receipt, cursor) => {
+    const { number, timestampMs } = receipt.block.header;
+    if (cursor !== undefined && receipts.length >= partSize && number !== receipts[receipts.length - 1]?.block.header.number) {
+      const state = undoReceipts(end, receipts);
+      if (state) [end, receipts] = [{ ...state, number, timestampMs }, []];
+      if (state) backlog.push({ endpoint, cursor, end });
+      else partSize = Infinity;
+    }
+    receipts.push(receipt);
+  });
+  const head = { timestampMs: latest.timestampMs + BigInt(Math.round(getElapsedMs())) };
+  return { statement: replayReceipts(start, end, receipts.reverse(), options), endpoint, head, backlog: backlog.reverse().slice(1) };
+}
+
+/** Replays the transfers from `start` to the end of `part`. */
+export async function readPartStatement(client: LightClient, start: AccountCheckpoint, { endpoint, cursor, end }: BacklogPart, signal?: AbortSignal): Promise<Statement> {
+  const receipts: VerifiedReceipt[] = [];
+  await readPages(client, endpoint, start, await requestLaterPage(endpoint, start, cursor, { signal }), { signal }, (receipt) => {
+    if (receipt.block.header.number <= end.number) receipts.push(receipt);
+  });
+  return replayReceipts(start, end, receipts.reverse(), {});
 }
 
 /** Returns the first complete statement whose head satisfies `isSufficient`, or else the best one. */
@@ -113,6 +132,24 @@ function saveCheckpoint({ storage, storagePrefix }: LightClient, latest: Account
   });
 }
 
+/** Returns the last of `checkpoints` that precedes the range, or else the account's state at the genesis. */
+async function selectStart(client: LightClient, address: Address, checkpoints: AccountCheckpoint[], options: StatementOptions): Promise<AccountCheckpoint> {
+  const atGenesis: AccountCheckpoint[] = [];
+  let start: AccountCheckpoint | undefined;
+  for (const known of checkpoints) {
+    const checkpoint = await rebaseCheckpoint(client, address, known);
+    if (checkpoint.number === 0n) atGenesis.push(checkpoint);
+    else if (checkpoint.number >= (start?.number ?? 0n) && isBeforeRange(checkpoint, options)) start = checkpoint;
+  }
+  if (start) return start;
+  start = (await requestGenesisCheckpoint(client, address, options.signal)) ?? atGenesis[atGenesis.length - 1] ?? createEmptyCheckpoint(client, address);
+  // With an equal state, the account has had no transfer since then.
+  for (const checkpoint of atGenesis) if (haveEqualState(checkpoint, start) && checkpoint.timestampMs < start.timestampMs) start = checkpoint;
+  requireCondition(!isSuccessor(client) || isEmptyAccount(start) || isBeforeRange(start, options), 'incomplete_history',
+    `the range starts on a predecessor chain: this chain proves the transfers with fromNumber 1, or with a fromTimeMs above ${start.timestampMs}`);
+  return start;
+}
+
 /** Implements `LightClient.getStatement`. */
 export async function getStatement(client: LightClient, address: Address, { start: supplied, ...options }: StatementOptions): Promise<Statement> {
   for (const name of ['fromTimeMs', 'toTimeMs', 'fromNumber', 'toNumber'] as const) {
@@ -126,15 +163,6 @@ export async function getStatement(client: LightClient, address: Address, { star
     await sleep(chain.spec.parameters.blockIntervalMs / 2, options.signal);
     account = await client.readLatestAccount(address, options.signal);
   }
-  let start: AccountCheckpoint = { chainId: chain.id, address, number: 0n, timestampMs: chain.spec.timestampMs, balance: 0n, nonce: 0n };
-  for (const known of (await saveCheckpoint(client, getCheckpoint(account), options)).concat(supplied ?? [])) {
-    const checkpoint = await rebaseCheckpoint(client, address, known);
-    if (checkpoint.number === 0n && start.number === 0n && haveEqualState(checkpoint, start)) {
-      if (checkpoint.timestampMs < start.timestampMs) start = checkpoint; // the account has had no transfer since then
-    } else if (checkpoint.number >= start.number && (checkpoint.number === 0n || isBeforeRange(checkpoint, options))) start = checkpoint;
-  }
-  // An empty account has never had a transfer.
-  requireCondition(!isSuccessor(client) || haveEqualState(start, { balance: 0n, nonce: 0n }) || isBeforeRange(start, options), 'incomplete_history',
-    `the range starts on a predecessor chain: this chain proves the transfers with fromNumber 1, or with a fromTimeMs above ${start.timestampMs}`);
+  const start = await selectStart(client, address, (await saveCheckpoint(client, getCheckpoint(account), options)).concat(supplied ?? []), options);
   return (await requestStatement(client, start, { ...options, minNumber: account.number > start.number ? account.number : start.number }, () => true)).statement;
 }

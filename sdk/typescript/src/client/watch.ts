@@ -1,20 +1,23 @@
 import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
-import { convertAddressToHex, type Address } from '../protocol/address.ts';
-import { AccountCheckpoint, type Statement } from '../protocol/statement.ts';
-import { isEndpointFault, type Endpoint } from './endpoint.ts';
+import type { Address } from '../protocol/address.ts';
+import { haveEqualState, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
+import { EndpointError, isEndpointFault, type Endpoint } from './endpoint.ts';
 import { penalizeEndpoint } from './failover.ts';
+import { requestGenesisCheckpoint } from './genesis-account.ts';
 import type { LightClient } from './light-client.ts';
-import { isSuccessor, readStatement, rebaseCheckpoint, requestStatement } from './statements.ts';
-import { MemoryStorage, StoredValue } from './storage.ts';
-import { Backoff, startStopwatch } from './timers.ts';
+import { isSuccessor, readPartStatement, readStatement, rebaseCheckpoint, requestStatement, type ServedStatement } from './statements.ts';
+import { MemoryStorage } from './storage.ts';
+import { Backoff } from './timers.ts';
+import { DEFAULT_UPDATE_SIZE, type BacklogPart } from './watch-backlog.ts';
 import { planBlockScan, readBlockStatement, type BlockScan } from './watch-blocks.ts';
-import { PendingStart, requestWatchStart, shareCallTime } from './watch-start.ts';
+import { openPosition, saveFirstPosition } from './watch-start.ts';
 
 /** The options of `LightClient.watchPayments`. */
 export interface WatchOptions {
   /**
    * The `end` of the last update that the app has stored. Storing both in one transaction counts each payment exactly once. Without it,
-   * the client's storage keeps the position, at first the latest block at the call, and saves it after `onUpdate`, so a crash can repeat the last update's entries.
+   * the client's storage keeps the position, and saves it after `onUpdate`, so a crash can repeat the last update's entries. `startWatch` stores the first one.
+   * A watch that finds none starts at its first attempt and within 2 s, or at a state before the storage's first such call, or throws `late_start`.
    */
   start?: AccountCheckpoint;
   /** Continues at a successor's first block, with an update that `hasGap`, if the account has unreported transfers on the predecessor. */
@@ -23,29 +26,49 @@ export interface WatchOptions {
   onUpdate: (statement: Statement) => unknown;
   /** Receives the cause each time that no endpoint proves a recent statement. The watch continues. */
   onError?: (error: BucketchainError) => void;
-  /** The duration of a long poll, and so of the delay that one silent or lagging endpoint can cause. Default 25,000, at most 30,000. */
+  /** The duration of a long poll, and so of the delay that one silent or lagging endpoint can cause. Default 25,000, at most 30,000. A proxy's status 504 shortens it. */
   pollTimeoutMs?: number;
+  /** The count of transfers after which a backlog is split at a later block, which bounds the memory. Default 5,000. */
+  updateSize?: number;
   signal?: AbortSignal;
 }
 
+/** Bounds how far the timeouts of a proxy shorten the polls. */
+const MIN_POLL_TIMEOUT_MS = 1000;
+
 /** Returns undefined, and penalizes the endpoint, for every answer that another endpoint may improve. */
-async function pollStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, waitMs: number, signal?: AbortSignal): Promise<Statement | undefined> {
-  const startMs = performance.now();
+async function pollStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, poll: { waitMs: number; partSize: number }, signal?: AbortSignal): Promise<ServedStatement | undefined> {
+  const [startMs, { waitMs }] = [performance.now(), poll];
   try {
-    const { statement, head } = await readStatement(client, endpoint, start, { waitMs, signal });
+    const served = await readStatement(client, endpoint, start, { ...poll, signal });
+    const { statement, head } = served;
     const isEarly = statement.entries.length === 0 && performance.now() - startMs < waitMs / 2;
-    if (statement.isComplete && client.liveness.hasRecentTimestamp(head) && !isEarly) return statement;
+    if (statement.isComplete && client.liveness.hasRecentTimestamp(head) && !isEarly) return served;
   } catch (error) {
     if (!isEndpointFault(error)) throw error;
+    // A load balancer counts each poll that exceeds its timeout as a failure of the node.
+    if (error instanceof EndpointError && error.status === 504) poll.waitMs = Math.min(waitMs, Math.max(Math.round((performance.now() - startMs) / 2), MIN_POLL_TIMEOUT_MS));
   }
   penalizeEndpoint(endpoint);
   return undefined;
 }
 
+/** Returns undefined, and penalizes the endpoint, unless it proves the transfers from `start` to the end of `part`. */
+async function readBacklogPart(client: LightClient, start: AccountCheckpoint, part: BacklogPart, signal?: AbortSignal): Promise<Statement | undefined> {
+  try {
+    const statement = await readPartStatement(client, start, part, signal);
+    if (statement.isComplete) return statement;
+  } catch (error) {
+    if (!isEndpointFault(error)) throw error;
+  }
+  penalizeEndpoint(part.endpoint);
+  return undefined;
+}
+
 /** No block of this chain shows a credit of the predecessor that a fee has burned. */
-function markGap(statement: Statement, allowGap = false): Statement {
-  requireCondition(allowGap, 'unexplained_balance', 'a failed transfer burned a balance below its fee, which can hide earlier credits');
-  return { ...statement, hasGap: true };
+function requireComplete(served: ServedStatement): ServedStatement {
+  requireCondition(served.statement.isComplete, 'unexplained_balance', 'a failed transfer burned a balance below its fee, which can hide earlier credits');
+  return served;
 }
 
 function explainGap(error: unknown): unknown {
@@ -55,11 +78,11 @@ function explainGap(error: unknown): unknown {
 
 /** Implements `LightClient.watchPayments`. Watches that share a stored position, as in several tabs, each get a part of the updates. */
 export async function watchPayments(client: LightClient, address: Address, options: WatchOptions): Promise<void> {
-  const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, signal }, getElapsedMs, callTimeMs] = [options, startStopwatch(), Date.now()];
+  const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, updateSize = DEFAULT_UPDATE_SIZE, signal }, callTimeMs] = [options, Date.now()];
   requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
+  requireCondition(updateSize >= 1, 'invalid_argument', `updateSize must be at least 1, got ${updateSize}`);
   const storage = start ? Object.assign(new MemoryStorage(), { runExclusive: <T>(_: string, operation: () => Promise<T>) => operation() }) : client.storage;
-  const stored = new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
-  const pendingStart = new StoredValue(storage, `${client.storagePrefix}watch-start/${convertAddressToHex(address)}`, PendingStart);
+  const stored = openPosition(client, address, storage);
   if (start) await stored.write(await rebaseCheckpoint(client, address, start));
   const isRecent = (end: AccountCheckpoint) => client.liveness.hasRecentTimestamp(end);
   const reportFault = (error: unknown) => {
@@ -67,57 +90,54 @@ export async function watchPayments(client: LightClient, address: Address, optio
     if (!signal?.aborted) onError?.(error);
     return undefined;
   };
-  /** The caller holds the lock of `stored`. */
-  const reportUpdate = async (statement: Statement | undefined) => {
-    if (!statement || signal?.aborted) return;
-    await onUpdate(statement);
-    await stored.write(statement.end);
-  };
-  /** Returns false after an endpoint fault. The position may be another watch's. */
-  const saveFirstPosition = async () => {
-    const headStartMs = await stored.runExclusive(async () => ((await stored.read()) ? undefined : shareCallTime(pendingStart, callTimeMs)));
-    if (headStartMs === undefined) return true;
-    const first = await requestWatchStart(client, address, () => getElapsedMs() + headStartMs, options).catch(reportFault);
-    if (first) await stored.runExclusive(async () => {
-      if (await stored.read()) return;
-      await stored.write(first.position);
-      await pendingStart.remove();
-      await reportUpdate(first.statement);
-    });
-    return first !== undefined;
-  };
   /** The endpoint whose last answer was the best. Only it gets a long poll. */
   let source: Endpoint | undefined;
+  const poll = { waitMs: pollTimeoutMs, partSize: updateSize };
   let scan: BlockScan | undefined;
+  let backlog: BacklogPart[] = [];
+  let genesis: AccountCheckpoint | undefined;
   for (let backoff = new Backoff(); !signal?.aborted; ) {
     const saved = await stored.read();
     if (!saved) {
-      if (!(await saveFirstPosition())) await backoff.waitForRetry(signal);
+      if (!(await saveFirstPosition(client, address, callTimeMs, signal).then(() => true, reportFault))) await backoff.waitForRetry(signal);
       continue;
     }
-    const position = await rebaseCheckpoint(client, address, saved);
+    let position = await rebaseCheckpoint(client, address, saved);
+    /** Set while the account may have had transfers between `position` and this chain's genesis. */
+    let isOnPredecessor = position.number === 0n && isSuccessor(client);
+    let hasGap = false;
+    if (isOnPredecessor && (genesis ??= await requestGenesisCheckpoint(client, address, signal))) {
+      hasGap = !haveEqualState(genesis, position);
+      isOnPredecessor = hasGap && !allowGap;
+      if (hasGap && allowGap) position = genesis;
+    }
     let statement: Statement | undefined;
     if (scan && position.number >= scan.lastNumber) scan = undefined;
-    if (scan) {
+    const part = backlog.find(({ end }) => end.number > position.number);
+    if (part) {
+      statement = await readBacklogPart(client, position, part, signal);
+    } else if (scan) {
       if ((statement = await readBlockStatement(client, position, scan, signal).catch(reportFault))) backoff = new Backoff();
     } else if (source) {
-      if ((statement = await pollStatement(client, source, position, pollTimeoutMs, signal))) backoff = new Backoff();
+      ({ statement, backlog = [] } = (await pollStatement(client, source, position, poll, signal)) ?? {});
+      if (statement) backoff = new Backoff();
       if (statement && !client.liveness.agreesWithClock(statement.end)) source = undefined; // it may lag, so all endpoints are compared again
     } else {
-      const isOnPredecessor = position.number === 0n && isSuccessor(client);
-      const request = requestStatement(client, position, { signal, allowGap: allowGap && isOnPredecessor }, (head) => client.liveness.agreesWithClock(head))
-        .then((answer) => (isOnPredecessor && !answer.statement.isComplete ? { ...answer, statement: markGap(answer.statement, allowGap) } : answer));
-      ({ statement, endpoint: source } = (await request.catch((error: unknown) => reportFault(isOnPredecessor ? explainGap(error) : error))) ?? {});
-      if (statement && !statement.isComplete && !isOnPredecessor) {
-        [scan, source] = [planBlockScan(statement), undefined];
+      const request = requestStatement(client, position, { partSize: updateSize, signal }, (head) => client.liveness.agreesWithClock(head)).then((served) => (isOnPredecessor ? requireComplete(served) : served));
+      ({ statement, endpoint: source, backlog = [] } = (await request.catch((error: unknown) => reportFault(isOnPredecessor ? explainGap(error) : error))) ?? {});
+      if (statement && !statement.isComplete) {
+        [scan, source, backlog] = [planBlockScan(statement), undefined, []];
         continue;
       }
     }
     await stored.runExclusive(async () => {
-      if ((await stored.read())?.number === saved.number) await reportUpdate(statement);
+      const current = await stored.read();
+      if (!statement || signal?.aborted || current?.number !== saved.number || current.chainId !== saved.chainId) return;
+      await onUpdate(hasGap ? { ...statement, hasGap, isComplete: false } : statement);
+      await stored.write(statement.end);
     });
     if (!statement) {
-      source = undefined;
+      [source, backlog] = [undefined, []];
       await backoff.waitForRetry(signal);
     } else if (!scan && statement.entries.length === 0 && !isRecent(statement.end) && ((await client.getNetworkState(signal)) !== 'live' || !isRecent(statement.end))) {
       reportFault(new BucketchainError('stale', `no endpoint serves the transfers after number ${statement.end.number}`));

@@ -1,5 +1,5 @@
 // The proof that a list of an account's transfers is complete.
-import { hasErrorCode, requireCondition, requireValid } from '../errors.ts';
+import { requireCondition, requireValid } from '../errors.ts';
 import { hash, struct, u64, type Decoded } from './codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from './receipt.ts';
 import { address } from './structures.ts';
@@ -33,14 +33,12 @@ export interface Statement {
   readonly entries: StatementEntry[];
   /** The executed entries from other accounts. */
   readonly incoming: StatementEntry[];
-  /** False with `isRangeOpen`, `hasGap` or `hasLateStart`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer. */
+  /** False with `isRangeOpen` or `hasGap`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer. */
   readonly isComplete: boolean;
   /** A block after `end` may still fall within `toTimeMs` or `toNumber`. */
   readonly isRangeOpen: boolean;
-  /** A watch's `allowGap` has passed transfers of a predecessor or, with `hasLateStart`, no endpoint has the blocks between the call and `start`. `start` is then derived from the entries, and is not proved. */
+  /** A watch's `allowGap` has passed transfers of a predecessor. `start` is then the state at this chain's genesis. */
   readonly hasGap: boolean;
-  /** The entries may have become final between the call of a first watch and its first answer. `start` is then derived as with `hasGap`. */
-  readonly hasLateStart: boolean;
 }
 
 /** A range of blocks. `toTimeMs` is exclusive, and the other bounds are inclusive. */
@@ -61,6 +59,9 @@ const isAfterRange = ({ number, timestampMs }: BlockPosition, range: StatementRa
 export const isOpenAfter = (end: BlockPosition, range: StatementRange): boolean => (range.toNumber ?? range.toTimeMs) !== undefined && !isAfterRange({ ...end, number: end.number + 1n }, range);
 
 export const haveEqualState = (a: AccountState, b: AccountState): boolean => a.balance === b.balance && a.nonce === b.nonce;
+
+/** Reports whether the account has never received or sent money. */
+export const isEmptyAccount = (state: AccountState): boolean => haveEqualState(state, { balance: 0n, nonce: 0n });
 
 /**
  * Applies distinct receipts, oldest first, to `start`. The nonces enumerate the outgoing transfers and every amount is at
@@ -96,22 +97,5 @@ export function applyReceipts(start: AccountCheckpoint, end: AccountCheckpoint, 
     isComplete &&= paidFee === fee;
     if (!isAfterRange(header, range)) entries.push({ ...receipt, credit, debit, paidFee, balance });
   }
-  return { start, end: { ...end, balance, nonce }, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false, hasLateStart: false };
-}
-
-/** Like `replayReceipts`, from the state that `receipts` lead back to. The statement `hasGap` unless that is the state of `start`. */
-export function replayAfterGap(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[]): Statement {
-  try {
-    return replayReceipts(start, end, receipts, {});
-  } catch (error) {
-    if (!hasErrorCode(error, 'unexplained_balance')) throw error;
-  }
-  let { balance, nonce } = end;
-  for (const { sender, transfer, result } of receipts) {
-    const amount = result === 'executed' ? transfer.amount : 0n;
-    if (transfer.recipient === start.address) balance -= amount;
-    if (sender === start.address && result !== 'skipped') [balance, nonce] = [balance + amount + transfer.fee, nonce - 1n];
-  }
-  requireCondition(balance >= 0n, 'unexplained_balance', `the transfers after number ${start.number} lead back to balance ${balance}`);
-  return { ...replayReceipts({ ...start, balance, nonce }, end, receipts, {}), isComplete: false, hasGap: true };
+  return { start, end: { ...end, balance, nonce }, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false };
 }

@@ -118,6 +118,7 @@ export class MockNetwork {
     const [, , route, argument = '', subroute] = path.split('/');
     const { chain, genesisBytes } = this.testChain;
     const findReceipt = (id: Hex) => this.listReceipts((other) => computeTransferId(chain.id, other) === id)[0];
+    if (route === 'genesis' && subroute) return this.buildAccountAnswer(this.testChain.genesisBlock, parseAddress(subroute));
     if (route === 'genesis') return new Response(Uint8Array.from(genesisBytes));
     if (route === 'certificates') {
       const block = argument === 'latest' ? this.addBlock() : this.blocks[Number(argument)];

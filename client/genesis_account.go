@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+// ProveGenesisAccount returns the trie proof of address at number 0 of chain, and the state that it proves.
+func (e *Endpoint) ProveGenesisAccount(ctx context.Context, chain *protocol.Chain, address protocol.Address) (path []byte, _ trie.Slot, _ error) {
+	answer, err := requestJSON[api.Account](ctx, e, "/v1/genesis/accounts/"+address.Hex(), nil, maxItemSize)
+	if err != nil {
+		return nil, trie.Slot{}, err
+	}
+	var proof protocol.AccountProof
+	if err := protocol.Decode(answer.Proof, &proof); err != nil {
+		return nil, trie.Slot{}, e.wrapError(err)
+	}
+	slot, err := chain.VerifyAccountProof(&chain.GenesisCertificate().Header, &protocol.AccountProof{Address: address, Path: proof.Path})
+	return proof.Path, slot, e.wrapError(err)
+}
+
+// readGenesisTimestampMS returns a time that no transfer of a predecessor follows. The genesis's own timestamp may precede
+// the predecessor's last one, if the clocks of that chain were ahead.
+func (c *Client) readGenesisTimestampMS() uint64 {
+	if !c.hasPredecessor() {
+		return c.chain.TimestampMS
+	}
+	var last protocol.Certificate
+	genesis, _, err := loadGenesis(c.config.Store, c.chain.ID)
+	if err != nil || protocol.Decode(genesis.PredecessorCertificate, &last) != nil || last.Header.Hash() != c.chain.Predecessor.HeaderHash {
+		return c.chain.TimestampMS
+	}
+	return max(c.chain.TimestampMS, last.Header.TimestampMS)
+}
+
+// requestGenesisCheckpoint returns the proved state of address at number 0, which a successor has from its predecessor.
+// With an error it returns an empty account. That is a safe guess, since a replay from a wrong state fails.
+func (c *Client) requestGenesisCheckpoint(ctx context.Context, address protocol.Address) (Checkpoint, error) {
+	slot, err := hedgeRequests(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer.GetDelay(), requestTimeout,
+		func(ctx context.Context, endpoint *Endpoint) (trie.Slot, error) {
+			_, slot, err := endpoint.ProveGenesisAccount(ctx, c.chain, address)
+			return slot, err
+		})
+	return Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.readGenesisTimestampMS(), Balance: slot.Balance, Nonce: slot.Nonce}, err
+}

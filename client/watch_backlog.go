@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const defaultUpdateSize = 5000
+
+// backlogPart is a range of a history that has been verified and dropped. Pages run from the newest transfer to the oldest, and only
+// the last one proves them complete. So a watch reads a long backlog once to derive the state at the end of each part, and then part by part.
+type backlogPart struct {
+	endpoint *Endpoint
+	// cursor leads to the page with the part's newest transfer.
+	cursor string
+	end    Checkpoint
+}
+
+// dropNewerBlocks makes a part of the receipts before the first block that begins on the last page, which has pageSize receipts
+// and was requested with cursor. It keeps them if their end does not give the state before them.
+func (r *statementReader) dropNewerBlocks(cursor string, pageSize int) {
+	index := len(r.Receipts) - pageSize
+	if r.partSize == 0 || index < r.partSize {
+		return
+	}
+	for index < len(r.Receipts) && r.Receipts[index].Certificate.Header.Number == r.Receipts[index-1].Certificate.Header.Number {
+		index++
+	}
+	if index == len(r.Receipts) {
+		return
+	}
+	state, isExact := undoReceipts(r.end, r.Receipts[:index])
+	if !isExact {
+		r.partSize = 0
+		return
+	}
+	header := &r.Receipts[index].Certificate.Header
+	state.Number, state.TimestampMS = header.Number, header.TimestampMS
+	r.parts = append(r.parts, backlogPart{r.endpoint, r.cursor, r.end})
+	r.Receipts, r.cursor, r.end = slices.Clone(r.Receipts[index:]), cursor, state
+}
+
+// undoReceipts returns the balance and nonce before receipts, newest first. isExact is false if they cannot lead to state,
+// or if a failed transfer may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
+func undoReceipts(state Checkpoint, receipts []*Receipt) (_ Checkpoint, isExact bool) {
+	for _, receipt := range receipts {
+		transfer, result := &receipt.Proof.Transfer, receipt.Proof.Result
+		isOutgoing := result != protocol.ResultSkipped && transfer.Sender.Address() == state.Address
+		var credit, cost uint64
+		if result == protocol.ResultExecuted && transfer.Recipient == state.Address {
+			credit = transfer.Amount
+		}
+		if isOutgoing {
+			if cost = transfer.Fee; result == protocol.ResultExecuted {
+				cost += transfer.Amount
+			}
+			mayBeUnderpaid := result == protocol.ResultFailed && state.Balance == 0 && transfer.Fee > 0
+			if state.Nonce--; transfer.Nonce != state.Nonce || mayBeUnderpaid {
+				return state, false
+			}
+		}
+		if receipt.Certificate.Header.Number > state.Number || state.Balance < credit || state.Balance-credit > math.MaxUint64-cost {
+			return state, false
+		}
+		state.Balance += cost - credit
+	}
+	return state, true
+}
+
+// readBacklogPart returns the transfers from start to the end of part.
+func (c *Client) readBacklogPart(ctx context.Context, start Checkpoint, part backlogPart) (*Statement, error) {
+	reader := &statementReader{PaymentPage: &PaymentPage{NextCursor: part.cursor}, endpoint: part.endpoint, start: start, end: part.end}
+	if err := c.readLaterPages(ctx, reader); err != nil {
+		return nil, err
+	}
+	reader.Receipts = slices.DeleteFunc(reader.Receipts, func(receipt *Receipt) bool { return receipt.Certificate.Header.Number > part.end.Number })
+	statement, err := c.replayHistory(reader)
+	if err == nil && !statement.IsComplete {
+		return nil, part.endpoint.wrapError(fmt.Errorf("%w: its transfers up to number %d have changed", ErrUnexplainedBalance, part.end.Number))
+	}
+	return statement, err
+}

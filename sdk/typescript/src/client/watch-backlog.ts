@@ -1,0 +1,32 @@
+// Pages run from the newest transfer to the oldest, and only the last one proves them complete. So a watch reads a long backlog
+// once to derive the state at the end of each part, and then part by part.
+import type { VerifiedReceipt } from '../protocol/receipt.ts';
+import type { AccountCheckpoint } from '../protocol/statement.ts';
+import type { Endpoint } from './endpoint.ts';
+
+export const DEFAULT_UPDATE_SIZE = 5000;
+
+/** A range of a history that has been verified and dropped. */
+export interface BacklogPart {
+  endpoint: Endpoint;
+  /** Leads to the page with the part's newest transfer. */
+  cursor: string;
+  end: AccountCheckpoint;
+}
+
+/**
+ * Returns the balance and nonce before `receipts`, newest first. It returns undefined if they cannot lead to `end`, or if a failed
+ * transfer may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
+ */
+export function undoReceipts(end: AccountCheckpoint, receipts: VerifiedReceipt[]): AccountCheckpoint | undefined {
+  let { balance, nonce } = end;
+  for (const { sender, transfer, result, block } of receipts) {
+    const amount = result === 'executed' ? transfer.amount : 0n;
+    if (transfer.recipient === end.address) balance -= amount;
+    if (balance < 0n || block.header.number > end.number) return undefined;
+    if (result === 'skipped' || sender !== end.address) continue;
+    if (transfer.nonce !== --nonce || (result === 'failed' && balance === 0n && transfer.fee > 0n)) return undefined;
+    balance += amount + transfer.fee;
+  }
+  return { ...end, balance, nonce };
+}
