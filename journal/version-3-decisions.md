@@ -107,3 +107,55 @@ Neither is specified, but each fits a new kind under a later `version`, without 
 
 A parsed pool of 20,000 checkers has 5.8 MB, so a year of epochs would have 2 GB. A chain keeps the records and the three most recently used pools, and replays records for any other.
 A server that sends receipts of many old epochs can force that for each one.
+
+## Sponsors share the senders' batch verifier
+
+The draft gave sponsors their own purpose, which the batch verifier does not take. Checked singly, they made a bucket over ten times slower, which any user could have caused.
+A sponsor now signs the purpose `transfer` over `H(26, ID)`. No transfer has that ID, because IDs have tag 3, so neither signature can stand for the other.
+
+## Measurements
+
+One core of an AMD EPYC with AVX-512, on a shared machine with a load average of 50 to 150 on 32 cores. Runs of the same binary differ by up to a factor of 3, so only large differences count.
+
+`go test ./protocol -run XXX -bench VerifyBucket -cpu 1`, 1,000 transfers among 20,000 accounts, three alternating runs:
+
+| Bucket | ms |
+|---|---|
+| Version 2 | 5.9, 5.5, 5.0 |
+| Version 3 | 5.9, 5.3, 5.3 |
+| Version 3, all sponsored, sponsors verified singly | 68, 58, 59 |
+| The same with the batch verifier | 10.7, 10.9, 11.5 |
+
+The same bucket in version 2, before and after these formats. The values are ns a transfer, as the minimum, median and maximum of 96 alternating runs of 20 ms:
+
+| Step | Before | After |
+|---|---|---|
+| Decode | 108, 197, 348 | 118, 207, 486 |
+| Encode | 113, 184, 298 | 111, 201, 506 |
+| IDs | 103, 198, 258 | 116, 198, 234 |
+| `VerifyBucket` | 4,112, 5,667, 8,802 | 4,234, 5,496, 10,131 |
+
+The codec probably costs 10 to 17 ns more, which is 0.3% of a core at 200,000 transfers a second. An earlier series had 19 to 28 ns. A special case for `executed` results moved the medians by 6 to 8 ns, within the noise, so I removed it.
+The memory of a producer's pending transfers, 16 bytes more each, and a whole network's throughput are not measured.
+
+`go test ./protocol -run XXX -bench Boundary -cpu 1`, 32,768 bonds, the best and worst of six runs:
+
+| Step | ms | Delays a vote |
+|---|---|---|
+| `ComputeNextEpoch` with 400 deposits | 886 to 1,326 | No |
+| `ComputeNextEpoch` without deposits, with 1% joining and leaving, and 4,096 payouts | 27 to 51 | No |
+| `ApplyEpochState`, three runs | 105 to 151 | No |
+| A light client's `ApplyEpochProof` and first certificate, in Go | 87 to 180 | |
+
+Deposits' signatures are nearly all of an update's cost. I left out the draft's cache of their results: eight dishonest proposals an hour cost about 10 s in the background.
+`ApplyEpochState` took 8 ms while it left the keys to be parsed at their first use, which would have been the boundary's first certificate.
+
+That epoch's proof has 38 KB, so 30 such epochs are 1.15 MB. At 20,000 checkers the count is 24 KB and 0.71 MB. Compressed keys would halve both, but a phone without native code would need a square root for each.
+
+## Tests
+
+I removed or inverted 27 conditions in `protocol`, one at a time. The tests caught 26. The other only changes which error a forged first epoch gets, which a test now checks.
+The mutation test of the simulation found that `Encode` panicked for a block whose paid fees are fewer than its results, which no decoder produces.
+
+The models are separate and small. Those of key custody and of guilt record arguments and search little, and sponsorship has no interleaving to search, so a naive executor checks it in `protocol`.
+The simulation has none of version 3's mutations, because no node runs it.

@@ -50,10 +50,11 @@ ascending indexes of the new one. `checker_count` is the pool's size. `bucket_co
 | 23 | table hash | `BondTable` |
 | 24 | payouts hash | `Payouts` |
 | 25 | configuration hash | `Configuration` |
+| 26 | sponsorship hash | transfer ID |
 
 | Purpose | Signer | Fields |
 |---|---|---|
-| `sponsor` | sponsor | transfer ID |
+| `transfer` | sponsor | sponsorship hash |
 | `deposit` | a new bond's node key and checker key | sender key, node key, checker key |
 | `exit` | owner key | `u64` bond ID |
 | `heartbeat` | node key | `u64` bond ID, `u64` `suspected_epoch` |

@@ -49,6 +49,8 @@ func ApplyEpochState(chain *Chain, state *EpochState) (*Chain, error) {
 		return nil, err
 	}
 	next.Hosts, next.payouts = state.Table.listHosts(chain.GetGenesisEpoch().Hosts), state.Payouts
+	// A node prepares an epoch in the background, so that the boundary does not wait for the keys to be parsed.
+	next.pool.load().getRegistry()
 	return chain.WithEpoch(*next)
 }
 

@@ -76,6 +76,8 @@ func TestForgedEpochProofsAreRefused(t *testing.T) {
 		return announce(index, func(record *protocol.EpochRecord, _ *protocol.Header) { edit(record) })
 	}
 	unannounced, unsigned := copyValue(n.proofs[2]), copyValue(n.proofs[2])
+	unnamed := copyValue(n.proofs[0])
+	unnamed.Record.TimestampMS++
 	unannounced.Record.TimestampMS++
 	unsigned.Certificate.Signature = n.proofs[1].Certificate.Signature
 	selfSigned := *n.proofs[2]
@@ -109,11 +111,12 @@ func TestForgedEpochProofsAreRefused(t *testing.T) {
 		"first: other pool": {0, editRecord(0, func(r *protocol.EpochRecord) {
 			r.Removed, r.Added = []uint32{0}, []protocol.AddedChecker{{Key: protocol.BLSKey(n.genesis.Genesis.CheckerKeys)}}
 		})},
+		"first: unnamed record":  {0, unnamed},
 		"first: other seal key":  {0, otherSealKey},
 		"first: old certificate": {0, &protocol.EpochProof{Certificate: *n.lastOldBlock.Certificate, Record: n.proofs[0].Record}},
 	} {
-		if _, err := protocol.ApplyEpochProof(n.openLightChain(n.proofs[:test.knownCount]...), test.proof); !errors.Is(err, protocol.ErrInvalid) {
-			t.Errorf("%s: error is %v, expected a refusal", name, err)
+		if _, err := protocol.ApplyEpochProof(n.openLightChain(n.proofs[:test.knownCount]...), test.proof); !errors.Is(err, protocol.ErrInvalid) || errors.Is(err, protocol.ErrUnknownEpoch) {
+			t.Errorf("%s: error is %v, expected a final refusal", name, err)
 		}
 	}
 }

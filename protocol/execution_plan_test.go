@@ -166,6 +166,30 @@ func TestNobodySignsForTheTreasury(t *testing.T) {
 	}
 }
 
+func TestEachSponsorSignatureIsCheckedAndSignsNothingElse(t *testing.T) {
+	n := newMigratedNetwork(t, newVersion3Options(12, 3, 1))
+	var transfers []protocol.Transfer
+	for amount := range uint64(40) {
+		transfers = append(transfers, n.newTransfer(0, testchain.GetAddress(1), 1+amount, 1, nil), n.newSponsored(0, testchain.GetAddress(1), 2, 1+amount, 1))
+	}
+	replaceSponsorSignature := func(transfer *protocol.Transfer, signature []byte) {
+		encoded := protocol.Encode(transfer)
+		copy(encoded[len(encoded)-len(signature):], signature)
+		*transfer = protocol.Transfer{}
+		requireNoError(t, protocol.Decode(encoded, transfer))
+	}
+	id := transfers[7].ComputeID(n.chain.ID)
+	asSender := protocol.DeriveTestAccountKey(2).Sign(protocol.BuildMessage("transfer", n.chain.ID, id[:]))
+	replaceSponsorSignature(&transfers[7], asSender[:])
+	replaceSponsorSignature(&transfers[61], protocol.Encode(&transfers[63])[transfers[63].Size()-64:])
+	_, errs := n.chain.GetLatestEpoch().VerifyTransfers(transfers)
+	for index, err := range errs {
+		if (err != nil) != (index == 7 || index == 61) {
+			t.Errorf("transfer %d has error %v, expected one only for 7 and 61", index, err)
+		}
+	}
+}
+
 func TestMergedListsKeepOneSponsorSignature(t *testing.T) {
 	n := newMigratedNetwork(t, newVersion3Options(12, 3, 1))
 	signed := n.newSponsored(0, testchain.GetAddress(1), 2, 1, 1)
@@ -239,7 +263,7 @@ func TestPayloadCannotMixFailedResultsWithAndWithoutFees(t *testing.T) {
 	}
 }
 
-// BenchmarkVerifyBucket times a bucket of 1,000 ordinary transfers among 20,000 accounts in versions 2 and 3.
+// BenchmarkVerifyBucket times a bucket of 1,000 transfers among 20,000 accounts in versions 2 and 3.
 func BenchmarkVerifyBucket(b *testing.B) {
 	options := newVersion3Options(12, 1, 2)
 	options.AccountCount = 20_000
@@ -259,4 +283,9 @@ func BenchmarkVerifyBucket(b *testing.B) {
 	}
 	run("version=2", old.Context, &old.Buckets[0])
 	run("version=3", block.context, &block.buckets[0])
+	for index := range uint64(len(transfers)) {
+		transfers[index] = n.newSponsored(100+index, testchain.GetAddress(5000+index), 10_000+index, 1, 1)
+	}
+	block = n.addBlock(transfers...)
+	run("version=3/sponsored", block.context, &block.buckets[0])
 }

@@ -49,6 +49,7 @@ const (
 	tagBondTable
 	tagPayouts
 	tagConfiguration
+	tagSponsorship
 )
 
 // hashTagged returns SHA-256(tag || parts...).

@@ -27,9 +27,9 @@ func buildTransferMessage(chainID, transferID Hash) []byte {
 	return BuildMessage("transfer", chainID, transferID[:])
 }
 
-func buildSponsorMessage(chainID, transferID Hash) []byte {
-	return BuildMessage("sponsor", chainID, transferID[:])
-}
+// hashSponsorship returns what a sponsor signs in place of a transfer ID. No transfer has this ID, and sharing the
+// purpose lets the senders' batch verifier check sponsors too.
+func hashSponsorship(transferID Hash) Hash { return hashTagged(tagSponsorship, transferID[:]) }
 
 func buildDepositMessage(chainID Hash, owner PublicKey, deposit *Deposit) []byte {
 	return BuildMessage("deposit", chainID, owner[:], deposit.NodeKey[:], deposit.CheckerKey[:])

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -176,9 +178,11 @@ func TestSupplyBalancesAndEveryDepositIsRepaidOrForfeited(t *testing.T) {
 			}
 			// The light client derives each pool from the records, and the signers come from the tables.
 			light := r.openLightChain(r.proofs...)
+			var group errgroup.Group
 			for _, index := range r.random.Perm(len(r.proofs))[:8] {
-				requireNoError(t, light.VerifyCertificate(&r.proofs[index].Certificate))
+				group.Go(func() error { return light.VerifyCertificate(&r.proofs[index].Certificate) })
 			}
+			requireNoError(t, group.Wait())
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 )
@@ -162,8 +161,11 @@ func verifyInvalidVote(chain *Chain, final *Header, proof *FraudProof, vote *Vot
 		return nil, newInvalidError("only votes for a sealed header of protocol version 3 forfeit a stake")
 	}
 	epoch, sealed := chain.GetChildEpoch(parent), &SealedHeader{Header: proof.Header, Seal: proof.Seal}
-	_, err := chain.VerifyFraudProof(proof)
-	if err = errors.Join(err, epoch.VerifyVote(sealed, vote)); err != nil {
+	// The proof comes first, because the vote may load an old epoch's pool.
+	if _, err := chain.VerifyFraudProof(proof); err != nil {
+		return nil, err
+	}
+	if err := epoch.VerifyVote(sealed, vote); err != nil {
 		return nil, err
 	}
 	keys := map[BLSKey]bool{}

@@ -126,9 +126,9 @@ func (e *Epoch) verifyTransfers(transfers []*Transfer) ([]Hash, []error) {
 		if errs[index] == nil && !isSigned {
 			errs[index] = newInvalidError("signature is not the sender's for chain %s", e.chain.ID)
 		}
-		if errs[index] == nil && transfers[index].extension != "" {
-			errs[index] = transfers[index].verifySponsor(e.chain.ID, ids[index])
-		}
+	}
+	if e.isVersion3 {
+		verifySponsors(e.chain.ID, transfers, ids, errs)
 	}
 	return ids, errs
 }

@@ -108,18 +108,33 @@ func (t *Transfer) SignAsSponsor(chainID Hash, key PrivateKey) error {
 	if sponsor, isSponsored := t.GetSponsor(); !isSponsored || sponsor != key.PublicKey() {
 		return newInvalidError("the transfer does not name key %x as its sponsor", key.PublicKey())
 	}
-	signature := key.Sign(buildSponsorMessage(chainID, t.ComputeID(chainID)))
+	signature := key.Sign(buildTransferMessage(chainID, hashSponsorship(t.ComputeID(chainID))))
 	t.extension = t.extension[:t.getSignatureOffset()] + string(signature[:])
 	return nil
 }
 
-// verifySponsor checks the sponsor's signature, if the transfer has a sponsor.
-func (t *Transfer) verifySponsor(chainID, id Hash) error {
-	sponsor, isSponsored := t.GetSponsor()
-	if isSponsored && !sponsor.Verify(buildSponsorMessage(chainID, id), Ed25519Signature([]byte(t.extension[t.getSignatureOffset():]))) {
-		return newInvalidError("second signature is not the sponsor's for chain %s", chainID)
+// verifySponsors sets the error of each transfer that has none yet and whose sponsor's signature is invalid.
+// ids and errs are parallel to transfers.
+func verifySponsors(chainID Hash, transfers []*Transfer, ids []Hash, errs []error) {
+	var signers []*Transfer
+	var signedHashes []Hash
+	var indexes []int
+	for index, transfer := range transfers {
+		if transfer.Kind() == KindSponsored && errs[index] == nil {
+			sponsor, _ := transfer.GetSponsor()
+			signer := &Transfer{Sender: sponsor}
+			copy(signer.Signature[:], transfer.extension[transfer.getSignatureOffset():])
+			signers, signedHashes, indexes = append(signers, signer), append(signedHashes, hashSponsorship(ids[index])), append(indexes, index)
+		}
 	}
-	return nil
+	if len(signers) == 0 {
+		return
+	}
+	for position, isSigned := range verifyTransferSignatures(chainID, signers, signedHashes) {
+		if !isSigned {
+			errs[indexes[position]] = newInvalidError("second signature is not the sponsor's for chain %s", chainID)
+		}
+	}
 }
 
 // Deposit holds the keys of a new bond. Each signs the owner's key and both of them, so that nobody else can bond either.
