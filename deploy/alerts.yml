@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: "Producers claim that only {{ $value | humanizePercentage }} of the stake votes."
           description: "Finality halts at two thirds. /v1/participation names the hosts."
+      - alert: BucketchainLogDropped
+        expr: increase(bucketchain_log_dropped_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines."
+          description: "The reader of its standard error is blocked or gone. The node continues."
       - alert: BucketchainDiskSpace
         expr: >-
           bucketchain_node_disk_available_bytes <= 0.1 * bucketchain_node_disk_size_bytes

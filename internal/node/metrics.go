@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -8,13 +10,20 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/transport"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/logqueue"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
 )
+
+// standardError takes the log of a running node, so that a blocked reader does not stop it.
+var standardError = logqueue.New(os.Stderr)
 
 // newRegistry returns a registry with the metrics of the process.
 func newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "bucketchain_log_dropped_lines_total", Help: "Log lines that were dropped because the reader of standard error was blocked or gone.",
+	}, func() float64 { return float64(standardError.GetDroppedCount()) }))
 	return registry
 }
 
@@ -52,7 +61,7 @@ func (p *process) registerStatusMetrics(nodeService service.Node) {
 	addGauge("disk_available_bytes", "Free space on the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().AvailBytes) })
 	addGauge("disk_size_bytes", "Size of the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().TotalBytes) })
 	for role, peers := range map[api.Role][]wire.Peer{api.RoleProducer: p.Directory.ListProducers(), api.RoleChecker: p.Directory.ListHosts()} {
-		addGauge("connected_peers", "Other nodes with an open connection.", prometheus.Labels{"peer_role": string(role)}, func() (count float64) {
+		addGauge("connected_peers", "Other nodes with an open connection. A gateway counts its upstreams that answer.", prometheus.Labels{"peer_role": string(role)}, func() (count float64) {
 			for _, peer := range peers {
 				if p.network.IsConnected(peer) {
 					count++

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"os"
 	"runtime/debug"
 	"sync"
 
@@ -22,7 +21,8 @@ import (
 func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks Hooks) error {
 	runContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	logger := newLogger(configuration, os.Stderr)
+	logger := slog.New(standardError.FlushErrors(newLogger(configuration, standardError).Handler()))
+	defer standardError.Flush()
 	ignoreHangups(runContext, logger)
 	p, err := newProcess(runContext, role, configuration, logger)
 	if err != nil && ctx.Err() == nil {
