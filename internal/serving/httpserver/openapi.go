@@ -22,6 +22,8 @@ var parameterDescriptions = map[string]string{
 	"address":     "An address in bech32m or hex.",
 	"wait":        "\"final\" delays the response until every result is final or the timeout elapses.",
 	"timeout":     "The longest wait, such as 500ms. The default is 10s and the maximum 30s.",
+	"max_blocks":  "The count of final blocks that ends the wait before the timeout.",
+	"stall":       "\"wait\" holds the request during a stall, up to the timeout, instead of refusing it at once.",
 	"cursor":      "The next_cursor of the previous page.",
 	"limit":       "The most elements in a page, from 1 to 1000. The default is 100.",
 	"order":       "\"newest\" returns a single page of the newest records, newest first.",

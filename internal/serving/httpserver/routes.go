@@ -45,7 +45,7 @@ func (s *Server) listRoutes() []route {
 		{pattern: "GET /v1/certificates/{number}", operation: "get_certificate", summary: "The certificate of a number, or of \"latest\"",
 			handle: s.getCertificate, pool: s.lookups, output: api.Certificate{}},
 		{pattern: "POST /v1/transactions", operation: "submit_transactions", summary: "Submit one or many transfers", role: api.RoleProducer,
-			handle: s.submitTransactions, query: waitQuery, input: api.SubmitRequest{}, output: api.TransactionList{}},
+			handle: s.submitTransactions, query: []string{"wait", "timeout", "max_blocks", "stall"}, input: api.SubmitRequest{}, output: api.TransactionList{}},
 		{pattern: "GET /v1/transactions/{id}", operation: "get_transaction", summary: "A transaction's status or receipt",
 			handle: s.getTransaction, query: waitQuery, output: api.Transaction{}},
 		{pattern: "GET /v1/transactions/{id}/trace", operation: "get_trace", summary: "When the node received and answered a transfer, and the stages of its block",
