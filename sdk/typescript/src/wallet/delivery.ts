@@ -4,6 +4,7 @@ import type { LightClient } from '../client/light-client.ts';
 import { createDeadline, type Deadline } from '../client/timers.ts';
 import type { BucketchainError } from '../errors.ts';
 import type { VerifiedInclusionList } from '../protocol/lists.ts';
+import { OpenRequests } from './open-requests.ts';
 import type { PaymentStore } from './payment-store.ts';
 import type { PaymentRecord } from './records.ts';
 import type { PaymentSigner } from './signing.ts';
@@ -23,6 +24,7 @@ export interface WalletContext {
 export class Delivery {
   readonly context: WalletContext;
   readonly tracker: PaymentTracker;
+  readonly requests = new OpenRequests();
   /** The tracker's open payments, and those that they or its queued ones wait for and no other delivery has. In nonce order. */
   records: PaymentRecord[] = [];
   /** The delivery has had records. */

@@ -1,6 +1,6 @@
 // What a delivery does when its receipts are late: it watches the chain, and goes through checkers if blocks pass it by.
 import { readAccount, readLatestBlock } from '../client/answers.ts';
-import { isEndpointFault } from '../client/endpoint.ts';
+import { EndpointError, isEndpointFault } from '../client/endpoint.ts';
 import { listEndpoints, penalizeEndpoint, requestWithFailover, shuffleEndpoints, type EndpointPool } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { Backoff, MAX_BACKOFF_STEP_MS, sleep } from '../client/timers.ts';
@@ -27,7 +27,8 @@ const MAX_RECOVERY_DELAY_MS = 20_000;
 /** Reports whether no later block can execute the transfer of `record`. */
 const isOverdue = ({ chain, latestHeader }: LightClient, { chainId, transfer }: PaymentRecord): boolean => chainId !== chain.id || transfer.expiry <= latestHeader.number;
 
-async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: PaymentRecord): Promise<void> {
+/** Returns the Retry-After of an overloaded checker, or 0. */
+async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: PaymentRecord): Promise<number> {
   const { context: { client, store, signer }, signal } = delivery;
   const checker = getElement(listEndpoints(checkers), 0);
   let firstNumber = 0n;
@@ -45,20 +46,23 @@ async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: 
     if (receipt.block.header.number >= firstNumber) await store.updatePayments([record], { deadline: undefined });
   });
   if (fault && delivery.isRunning()) penalizeEndpoint(checker);
+  return fault instanceof EndpointError && fault.serverCode === 'overloaded' ? fault.retryAfterMs : 0;
 }
 
 /** After `delayMs`, runs workers that each have their own share of the checkers. */
 async function submitToCheckers(delivery: Delivery, delayMs: number): Promise<void> {
   const { client, store } = delivery.context;
   await sleep(delayMs, delivery.signal);
+  delivery.requests.markPassedBy();
   const checkers = shuffleEndpoints(client.checkers);
   await Promise.all(checkers.slice(0, INCLUSION_CHECKER_COUNT).map(async (_, worker) => {
     const share = checkers.filter((_, index) => index % INCLUSION_CHECKER_COUNT === worker);
-    for (const backoff = new Backoff(); delivery.isRunning(); await backoff.waitForRetry(delivery.signal)) {
+    for (const backoff = new Backoff(); delivery.isRunning(); ) {
       const { accountNonce = 0n } = await store.readState();
       delivery.isNonceSuspect ||= delivery.records.some(({ transfer }) => transfer.nonce < accountNonce);
       const executable = delivery.listCurrentRecords().filter(({ transfer }) => transfer.nonce >= accountNonce && transfer.expiry > client.latestHeader.number);
-      await Promise.all(executable.slice(0, MAX_LISTED_COUNT).map((record) => listTransfer(delivery, share, record)));
+      const retryDelaysMs = await Promise.all(executable.slice(0, MAX_LISTED_COUNT).map((record) => listTransfer(delivery, share, record)));
+      await backoff.waitForRetry(delivery.signal, Math.max(0, ...retryDelaysMs));
     }
   }));
 }
@@ -126,7 +130,7 @@ async function pollLatestBlock({ context: { client }, tracker: { progress }, sig
 
 /** Polls one endpoint per backoff step. Blocks that pass late have a backlog behind them, so a list first waits as long again. */
 export async function watchChain(delivery: Delivery): Promise<void> {
-  const { context: { client, signer, censorshipTimeoutMs }, tracker: { progress }, signal } = delivery;
+  const { context: { client, signer, censorshipTimeoutMs }, tracker: { progress }, requests, signal } = delivery;
   const { producers, checkers, liveness, chain: { parameters: { blockIntervalMs, pipelineDepth } } } = client;
   const firstPollMs = Math.max(MIN_INCLUSION_DELAY_MS, blockIntervalMs + FINALITY_ALLOWANCE_MS, Math.min(client.receiptTimer.delayMs, MAX_BACKOFF_STEP_MS));
   const startMs = performance.now();
@@ -136,7 +140,18 @@ export async function watchChain(delivery: Delivery): Promise<void> {
   let searchStartMs: number | undefined;
   let listing = signer.isReadDenied ? delivery.attemptStep(() => submitToCheckers(delivery, 0)) : undefined;
   await sleep(Math.min(firstPollMs, censorshipTimeoutMs ?? Infinity), signal);
-  for (const [pools, backoff] = [[[...producers], [...checkers]], new Backoff()]; delivery.isRunning(); await backoff.waitForRetry(signal)) {
+  const producerPool = [...producers];
+  const pools = requests.wasOverloaded ? [[...checkers], producerPool] : [producerPool, [...checkers]];
+  const backoff = new Backoff();
+  let listMs: number | undefined;
+  for (let pollIndex = 0; delivery.isRunning(); pollIndex++, await backoff.waitForRetry(signal)) {
+    // Polls alternate between producers and checkers. A producer that holds the request answers it when it has news,
+    // so it is not polled during a stall or the wait after one. An overloaded one is polled only if a checker was not enough.
+    const isStalled = listMs === undefined ? startNumber !== undefined && client.latestHeader.number <= startNumber : listMs > performance.now();
+    if (pollIndex > 0 && pools[0] === producerPool && checkers.length > 0 && (isStalled ? requests.hasHeldRequest() : requests.wasOverloaded && listMs !== undefined)) {
+      pools.reverse();
+      continue;
+    }
     const list = delivery.uncheckedList;
     if (list && list.deadline <= client.latestHeader.number && !(await delivery.attemptStep(() => checkDeadline(client, list, signal)))) delivery.uncheckedList = undefined;
     await delivery.attemptStep(async () => {
@@ -146,7 +161,9 @@ export async function watchChain(delivery: Delivery): Promise<void> {
       if (number - startNumber <= Math.max(pipelineDepth, 1) && (number === knownNumber || timestampMs <= passingTimestampMs)) return;
       const elapsedMs = performance.now() - startMs;
       const latenessMs = elapsedMs - Number(number - startNumber + 1n) * blockIntervalMs - FINALITY_ALLOWANCE_MS;
-      listing ??= delivery.attemptStep(() => submitToCheckers(delivery, Math.max(Math.min(latenessMs, MAX_RECOVERY_DELAY_MS), (censorshipTimeoutMs ?? 0) - elapsedMs)));
+      const delayMs = Math.max(Math.min(latenessMs, MAX_RECOVERY_DELAY_MS), (censorshipTimeoutMs ?? 0) - elapsedMs);
+      listMs ??= performance.now() + delayMs;
+      listing ??= delivery.attemptStep(() => submitToCheckers(delivery, delayMs));
     });
     if (!delivery.isNonceSuspect && !delivery.records.some((record) => isOverdue(client, record))) continue;
     await delivery.attemptStep(async () => {
