@@ -41,13 +41,19 @@ AMD EPYC virtual machine, 4 producers, 2 hosts, 2,000 checkers, 1 s blocks, `ben
 | Also held requests and longer batches, idle machine | 5,000/s on one core | 1,365 receipts/s | 2,118 |
 | Longer batches and the vector verifier, shared | 2,400/s on one core | 96 to 98% of the core | 82 to 92% |
 | The stall refusal on the gateway alone, shared | 2,400/s in a stall | 1,500 to 2,200 transfers forwarded a second | 0 |
-| The generator's ports, with the stall refusal, shared | 9,000/s on one core | 742 receipts/s, sent up to 14 s late on the idle machine | 1,825, at most 0.4 s late at p99 |
+| The generator's ports, with the stall refusal, shared | 9,000/s on one core | 742 receipts/s | 1,825 |
 
 | A 10 s stall, all changes, shared | Receipt p99 |
 |---|---|
 | 5,000/s on four cores, sent 4 to 14 s after it | 1,335 ms |
 | The same with phones that resubmit every 1.5 s whatever the answer (a scratch policy) | 1,130 ms |
 | 2,400/s on one core, sent 10 to 20 s after it | 5,898 ms, against a target of 1,500 |
+
+The generator with the old port search gave only 151 receipts a second at 9,000/s on the idle machine, and sent 14 s late. Since it suspends a phone after about 2 s at that rate,
+the gateway forwarded 4,300 transfers a second of which most lost their client. Four generators with 2,500/s each, on the shared machine, sent 20 s late and showed no
+difference: 1,317 receipts a second from the old nodes and 1,396 from the new. So the goodput at three and ten times the capacity is not established.
+
+On 16 shared cores, `fallback-storm` recovered to a p99 of 1,151 to 1,255 ms against a limit of 1,555, and `list-flood` had a longest gap of 2,677 ms of 3,000.
 
 ## Wrong guesses
 
