@@ -12,16 +12,15 @@ type Chain struct {
 	Spec
 	// ID is the genesis hash.
 	ID Hash
-	// Scheme and Hosts are those of the genesis epoch. New code reads them from an Epoch.
-	Scheme Scheme
-	Hosts  []Host
+	// Hosts is that of the genesis epoch. New code reads it from an Epoch.
+	Hosts []Host
 	// epochs ascends by FirstNumber, which starts at 0.
 	epochs []*Epoch
 }
 
 // NewChain binds a valid spec to its scheme. hosts may be empty. Genesis.Open and LightGenesis.Open call it with BLS.
 func NewChain(spec Spec, hosts []Host, scheme Scheme) *Chain {
-	chain := &Chain{Spec: spec, ID: spec.Hash(), Scheme: scheme, Hosts: hosts}
+	chain := &Chain{Spec: spec, ID: spec.Hash(), Hosts: hosts}
 	chain.appendEpoch(Epoch{Parameters: spec.Parameters, RegistryHash: spec.RegistryHash, Producers: spec.Producers, Hosts: hosts, Scheme: scheme})
 	return chain
 }
@@ -50,7 +49,6 @@ func (c *Chain) WrapSchemes(wrap func(Scheme) Scheme) *Chain {
 		replacement.Scheme = wrap(epoch.Scheme)
 		wrapped.appendEpoch(replacement)
 	}
-	wrapped.Scheme = wrapped.epochs[0].Scheme
 	return &wrapped
 }
 

@@ -22,7 +22,7 @@ func newLeafNetwork(t *testing.T, meshHosts ...int) (n *network, stoppedHosts []
 	hasAddress := func(peer wire.Peer) bool {
 		return positions.IsProducer(n.Chain, peer) || slices.Contains(meshHosts, positions.GetHostIndex(n.Chain, peer))
 	}
-	n.overlay = membership.NewOverlay(n.Chain, hasAddress, []wire.Peer{n.hosts[meshHosts[len(meshHosts)-1]].peer})
+	n.overlay = membership.NewChainDirectory(n.Chain).NewOverlay(hasAddress, []wire.Peer{n.hosts[meshHosts[len(meshHosts)-1]].peer})
 	n.links.HasLink = func(first, second wire.Peer) bool {
 		if !hasAddress(second) {
 			first, second = second, first

@@ -73,7 +73,7 @@ func TestBackupRestoresTheChainAfterAGracefulStopAtEveryPhase(t *testing.T) {
 
 func TestGracefulStopFinishesItsBlockWithStakeOnLeaves(t *testing.T) {
 	n := newNetwork(t, 4, nil)
-	n.overlay = membership.NewOverlay(n.Chain, func(peer wire.Peer) bool { return peer < 6 }, nil)
+	n.overlay = membership.NewChainDirectory(n.Chain).NewOverlay(func(peer wire.Peer) bool { return peer < 6 }, nil)
 	n.startAll()
 	n.waitForMatchingSeal(func(*protocol.Header) bool { return true })
 	number := n.getFinalNumber() + 1

@@ -20,7 +20,7 @@ func TestFloodingCoordinatorsNeitherExceedTheTotalRateNorStarveAnHonestOne(t *te
 	chain, scheduler := testchain.New(options).Chain, looptest.NewScheduler(1)
 	leaf := positions.GetHostPeer(chain, meshHostCount)
 	e := environment.New(scheduler.NewLoop(), environment.Options{
-		Chain: chain, Self: leaf, Overlay: membership.NewOverlay(chain, func(peer wire.Peer) bool { return peer < leaf }, nil),
+		Chain: chain, Self: leaf, Overlay: membership.NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return peer < leaf }, nil),
 	})
 	schedule := survey.NewSchedule(e)
 	limiter := newQueryLimiter(schedule, budget.NewFactory(e.Loop, e.NewCounter("refused", "")))

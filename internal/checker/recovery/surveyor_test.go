@@ -23,7 +23,7 @@ type surveyFixture struct {
 func newSurveyFixture(t *testing.T) *surveyFixture {
 	f := newFixture(t)
 	g := f.guard
-	f.timeSinceHead, g.Overlay = time.Minute, membership.NewOverlay(g.Chain, func(peer wire.Peer) bool { return positions.IsProducer(g.Chain, peer) }, nil)
+	f.timeSinceHead, g.Overlay = time.Minute, membership.NewChainDirectory(g.Chain).NewOverlay(func(peer wire.Peer) bool { return positions.IsProducer(g.Chain, peer) }, nil)
 	return &surveyFixture{f, recovery.NewSurveyor(g, recovery.SurveyorOptions{NewBudget: budget.NewFactory(g.Loop, g.NewCounter("refused", "")), OnAnswers: g.Advance})}
 }
 

@@ -147,11 +147,6 @@ func (e *Environment) SampleHosts(count int) []wire.Peer {
 	return wire.SamplePeers(e.Network.IsConnected, e.Random, e.NeighborHosts, count)
 }
 
-// FilterHosts returns the peers of the hosts whose genesis index matches. New code calls Broadcast.
-func (e *Environment) FilterHosts(matches func(host int) bool) []wire.Peer {
-	return slices.DeleteFunc(slices.Clone(e.Hosts), func(peer wire.Peer) bool { return !matches(e.Directory.GetGenesisEpoch().GetHostIndex(peer)) })
-}
-
 // NewCounter registers the counter MetricPrefix + name + "_total".
 func (e *Environment) NewCounter(name, help string) prometheus.Counter {
 	return promauto.With(e.Metrics).NewCounter(prometheus.CounterOpts{Name: e.MetricPrefix + name + "_total", Help: help})

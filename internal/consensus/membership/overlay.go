@@ -35,11 +35,6 @@ type Overlay struct {
 	producers, unpinnedHosts, pinnedHosts []wire.Peer
 }
 
-// NewOverlay is Directory.NewOverlay for handles that are genesis positions.
-func NewOverlay(chain *protocol.Chain, hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
-	return NewChainDirectory(chain).NewOverlay(hasAddress, pinnedHosts)
-}
-
 // NewOverlay makes a leaf of each host without an address. It ignores the elements of pinnedHosts that are not mesh hosts.
 // It returns nil if there is no leaf, or no node with an address.
 func (d *Directory) NewOverlay(hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {

@@ -27,8 +27,8 @@ func newOverlayChain() *protocol.Chain {
 
 func TestUplinksAreBalancedAndSurviveAChangeOfTheAddressBook(t *testing.T) {
 	const pinned, firstLeaf = 8, 108
-	overlay := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < firstLeaf }, []wire.Peer{pinned})
-	smaller := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < firstLeaf-1 }, []wire.Peer{pinned})
+	overlay := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf }, []wire.Peer{pinned})
+	smaller := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf-1 }, []wire.Peer{pinned})
 	var leafCounts [firstLeaf]int
 	for leaf := wire.Peer(firstLeaf); leaf < firstLeaf+2000; leaf++ {
 		uplinks := overlay.GetUplinks(leaf)
@@ -48,21 +48,21 @@ func TestUplinksAreBalancedAndSurviveAChangeOfTheAddressBook(t *testing.T) {
 }
 
 func TestOverlayWithoutMeshHostsUsesEveryProducer(t *testing.T) {
-	overlay := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < 8 }, nil)
+	overlay := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < 8 }, nil)
 	if uplinks := slices.Sorted(slices.Values(overlay.GetUplinks(8)[:])); !slices.Equal(uplinks, []wire.Peer{0, 1, 2, 3, 4, 5, 6, 7}) {
 		t.Fatalf("uplinks are %v, expected every producer", uplinks)
 	}
 }
 
 func TestOverlayWithoutLeavesIsNil(t *testing.T) {
-	overlay := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer != 0 }, nil)
+	overlay := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer != 0 }, nil)
 	if overlay != nil || overlay.IsLeaf(8) {
 		t.Fatal("a producer without an address made an overlay")
 	}
 }
 
 func TestOverlayPinsMeshHostsByDefault(t *testing.T) {
-	pinned := NewOverlay(newOverlayChain(), func(peer wire.Peer) bool { return peer < 108 }, nil).ListPinnedHosts()
+	pinned := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < 108 }, nil).ListPinnedHosts()
 	if len(pinned) != defaultPinnedCount || slices.Min(pinned) < 8 || slices.Max(pinned) >= 108 {
 		t.Fatalf("pinned hosts are %v, expected %d mesh hosts", pinned, defaultPinnedCount)
 	}
@@ -74,9 +74,9 @@ func TestRemovingAMeshHostChangesOneUplinkWithDefaultPinnedHosts(t *testing.T) {
 	genesis := chain.GetGenesisEpoch()
 	genesis.Hosts = genesis.Hosts[:20+leafCount]
 	for firstLeaf := wire.Peer(firstHost + 1); firstLeaf <= firstHost+20; firstLeaf++ {
-		overlay := NewOverlay(chain, func(peer wire.Peer) bool { return peer < firstLeaf }, nil)
+		overlay := NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf }, nil)
 		for removed := wire.Peer(firstHost); removed < firstLeaf; removed++ {
-			smaller := NewOverlay(chain, func(peer wire.Peer) bool { return peer < firstLeaf && peer != removed }, nil)
+			smaller := NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf && peer != removed }, nil)
 			for leaf := firstLeaf; leaf < firstLeaf+leafCount; leaf++ {
 				before, after := overlay.GetUplinks(leaf), smaller.GetUplinks(leaf)
 				// A pinned host that is two uplinks of a leaf, for lack of other mesh hosts, can replace two producers.

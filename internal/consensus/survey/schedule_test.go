@@ -15,7 +15,7 @@ const pinnedHostCount = 3
 // newSchedule gives the first meshHostCount hosts an address, and pins the first pinnedHostCount.
 func (f *fixture) newSchedule(meshHostCount int) *survey.Schedule {
 	e := *f.coordinator.Environment
-	e.Overlay = membership.NewOverlay(f.Chain, func(peer wire.Peer) bool { return peer < e.Hosts[meshHostCount] }, e.Hosts[:pinnedHostCount])
+	e.Overlay = membership.NewChainDirectory(f.Chain).NewOverlay(func(peer wire.Peer) bool { return peer < e.Hosts[meshHostCount] }, e.Hosts[:pinnedHostCount])
 	return survey.NewSchedule(&e)
 }
 

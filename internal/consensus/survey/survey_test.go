@@ -50,7 +50,7 @@ func buildFixture(t testing.TB) *fixture {
 	f := &fixture{Network: testchain.New(options), t: t, scheduler: looptest.NewScheduler(1), hostLists: map[protocol.Hash]*protocol.CertifiedList{}}
 	e := environment.New(f.scheduler.NewLoop(), environment.Options{
 		Chain: f.Chain, Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
-		Overlay: membership.NewOverlay(f.Chain, func(peer wire.Peer) bool { return positions.IsProducer(f.Chain, peer) }, nil),
+		Overlay: membership.NewChainDirectory(f.Chain).NewOverlay(func(peer wire.Peer) bool { return positions.IsProducer(f.Chain, peer) }, nil),
 	})
 	f.coordinator = survey.NewCoordinator(survey.Options{Environment: e, Finality: f, Lists: f, WorkerCount: 2})
 	return f

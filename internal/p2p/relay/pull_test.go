@@ -29,7 +29,7 @@ func TestLeafPullsFromOtherProducersOnlyOnceItsOwnHaveFailed(t *testing.T) {
 		chain := cluster.chain
 		leaf := NewReceiver(Options{
 			Chain: chain, Self: positions.GetHostPeer(chain, 0), Loop: cluster.scheduler.NewLoop(), Network: links, Random: cluster.scheduler.Random(),
-			Overlay: membership.NewOverlay(withNodeKeys(chain), func(peer wire.Peer) bool { return positions.IsProducer(chain, peer) }, nil),
+			Overlay: membership.NewChainDirectory(withNodeKeys(chain)).NewOverlay(func(peer wire.Peer) bool { return positions.IsProducer(chain, peer) }, nil),
 		})
 		cluster.createBlock()
 		leaf.Fetch(&cluster.header, 0, func(wire.Peer) bool { return true }, func(*protocol.BucketData) {})

@@ -121,7 +121,7 @@ func TestManyOriginsCannotFillAnHonestUplinksQueue(t *testing.T) {
 	keys, scheduler := testchain.New(options), looptest.NewScheduler(1)
 	hosts := positions.ListHosts(keys.Chain)
 	uplink, victim, honest, flooders := hosts[0], hosts[1], hosts[2], hosts[3:3+flooderCount]
-	overlay := membership.NewOverlay(keys.Chain, func(peer wire.Peer) bool { return peer <= uplink }, nil)
+	overlay := membership.NewChainDirectory(keys.Chain).NewOverlay(func(peer wire.Peer) bool { return peer <= uplink }, nil)
 	network, nodes := wiretest.NewNetwork(scheduler, options.ProducerCount+options.HostCount), map[wire.Peer]*testNode{}
 	network.HasLink = func(first, second wire.Peer) bool { return min(first, second) == uplink }
 	for _, peer := range hosts[:3+flooderCount] {

@@ -50,7 +50,7 @@ func newCluster() *cluster {
 	options := testchain.NewOptions()
 	options.ProducerCount, options.HostCount = int(firstHost), peerCount-int(firstHost)
 	c := &cluster{scheduler: looptest.NewScheduler(1), keys: testchain.New(options)}
-	c.overlay = membership.NewOverlay(c.keys.Chain, func(peer wire.Peer) bool { return peer < firstLeaf }, []wire.Peer{pinnedHost})
+	c.overlay = membership.NewChainDirectory(c.keys.Chain).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf }, []wire.Peer{pinnedHost})
 	c.peers = append(positions.ListProducers(c.keys.Chain), positions.ListHosts(c.keys.Chain)...)
 	c.Network = wiretest.NewNetwork(c.scheduler, peerCount)
 	c.UseCodec, c.HasLink = true, func(first, second wire.Peer) bool {

@@ -18,7 +18,7 @@ func createOverlay(nodeCount, meshCount int) *membership.Overlay {
 	}
 	chain := protocol.NewChain(protocol.Spec{}, hosts, nil)
 	chain.ID = protocol.Hash{} // The ID seeds the uplinks.
-	return membership.NewOverlay(chain, func(peer wire.Peer) bool { return int(peer) < meshCount }, nil)
+	return membership.NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return int(peer) < meshCount }, nil)
 }
 
 // createLeafConfigs returns the configurations of meshCount mesh hosts and of one leaf.
