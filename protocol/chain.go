@@ -8,19 +8,17 @@ import (
 // Chain verifies the data of one chain, each value under the epoch that it belongs to. It is immutable and safe for
 // concurrent use.
 type Chain struct {
-	// Spec describes the genesis. The members and parameters of a block are in its Epoch.
+	// Spec describes the genesis. Its parameters and producers are the first epoch's: a block's are in its Epoch.
 	Spec
 	// ID is the genesis hash.
 	ID Hash
-	// Hosts is that of the genesis epoch. New code reads it from an Epoch.
-	Hosts []Host
 	// epochs ascends by FirstNumber, which starts at 0.
 	epochs []*Epoch
 }
 
 // NewChain binds a valid spec to its scheme. hosts may be empty. Genesis.Open and LightGenesis.Open call it with BLS.
 func NewChain(spec Spec, hosts []Host, scheme Scheme) *Chain {
-	chain := &Chain{Spec: spec, ID: spec.Hash(), Hosts: hosts}
+	chain := &Chain{Spec: spec, ID: spec.Hash()}
 	chain.appendEpoch(Epoch{Parameters: spec.Parameters, RegistryHash: spec.RegistryHash, Producers: spec.Producers, Hosts: hosts, Scheme: scheme})
 	return chain
 }

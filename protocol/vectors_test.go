@@ -64,7 +64,7 @@ func verifyVector(chain *protocol.Chain, test vector) (string, error) {
 	}
 	switch value := value.(type) {
 	case *protocol.Transfer:
-		ids, errs := chain.VerifyTransfers([]protocol.Transfer{*value})
+		ids, errs := chain.GetGenesisEpoch().VerifyTransfers([]protocol.Transfer{*value})
 		return ids[0].String(), errs[0]
 	case *protocol.Certificate:
 		return value.Header.Hash().String(), chain.VerifyCertificate(value)
@@ -77,7 +77,7 @@ func verifyVector(chain *protocol.Chain, test vector) (string, error) {
 	case *protocol.InclusionList:
 		return fmt.Sprint("deadline=", value.Deadline()), chain.VerifyInclusionList(value)
 	case *protocol.VoidCertificate:
-		return fmt.Sprint("height=", value.Height), chain.VerifyVoidCertificate(value)
+		return fmt.Sprint("height=", value.Height), chain.GetGenesisEpoch().VerifyVoidCertificate(value)
 	case *protocol.Evidence:
 		return value.Kind.String(), chain.VerifyEvidence(value)
 	case *protocol.LightGenesis:
@@ -121,7 +121,7 @@ func (f *fixture) buildTransferVectors() []vector {
 
 // buildSmallOrderTransfer returns a transfer whose key and R have order 4, and whose S is 0.
 func (f *fixture) buildSmallOrderTransfer() protocol.Transfer {
-	return protocol.Transfer{Amount: 1, Fee: f.Chain.MinFee}
+	return protocol.Transfer{Amount: 1, Fee: f.Chain.GetGenesisEpoch().MinFee}
 }
 
 // buildNonCanonicalTransfer returns a transfer whose R is the identity with its sign bit set, so that S = H(R, A, M) * a.
@@ -139,7 +139,7 @@ func (f *fixture) buildNonCanonicalTransfer() protocol.Transfer {
 
 func (f *fixture) buildCertificateVectors() []vector {
 	sealed, all := f.blocks[1].Sealed, f.ListCheckers()
-	committee := f.Chain.NewCommittees(sealed.Seed()).Draw(0).Committee(1)
+	committee := f.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed()).Draw(0).Committee(1)
 	certify := func(name string, isValid bool, signers []uint32, backups ...protocol.Backup) vector {
 		return newVector("certificate", name, isValid, f.Certify(sealed, nil, signers, backups...))
 	}
@@ -252,7 +252,7 @@ func (f *fixture) buildAccusationVectors() []vector {
 		newVector("inclusion_list", "confirmed", true, f.ConfirmList(f.lists[0])),
 		newVector("inclusion_list", "only acknowledged", false, &acknowledged),
 		newVector("inclusion_list", "one short of a pool quorum", false, short),
-		newVector("inclusion_list", "confirmed for a later anchor", f.Chain.GetVersion() == 2, f.ConfirmListAt(f.lists[0], 9)),
+		newVector("inclusion_list", "confirmed for a later anchor", f.Chain.GetGenesisEpoch().GetVersion() == 2, f.ConfirmListAt(f.lists[0], 9)),
 		newVector("void_certificate", "every checker", true, f.Void(&invalid.Header)),
 		newVector("void_certificate", "another parent", false, otherVoid),
 		newVector("evidence", "double seal", true, &protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: headers}),
@@ -296,8 +296,8 @@ func (f *fixture) buildWindowVectors() []vector {
 	hash, unanchored := f.lists[0].Hash(), f.ConfirmList(f.lists[0])
 	unanchored.Quorum = f.SignQuorum(protocol.BuildMessage("confirm", f.Chain.ID, hash[:]), f.ListCheckers())
 	return []vector{
-		certifySet("full list set", true, f.Chain.GetListSetLimit()),
-		certifySet("list set above the limit", false, f.Chain.GetListSetLimit()+1),
+		certifySet("full list set", true, f.Chain.GetGenesisEpoch().GetListSetLimit()),
+		certifySet("list set above the limit", false, f.Chain.GetGenesisEpoch().GetListSetLimit()+1),
 		moveAnchor("another anchor", 8),
 		moveAnchor("anchor removed", 0),
 		newVector("inclusion_list", "anchor below the slot", false, f.ConfirmListAt(f.ProposeList(3, 0, f.transfers[0]), 2)),
@@ -327,7 +327,7 @@ func (f *fixture) buildDepthVectors() []vector {
 
 func (f *fixture) buildSuccessorVectors() []vector {
 	options := testchain.NewOptions()
-	options.Name, options.CheckerCount, options.PipelineDepth = "successor", 8, f.Chain.PipelineDepth
+	options.Name, options.CheckerCount, options.PipelineDepth = "successor", 8, f.Chain.GetGenesisEpoch().PipelineDepth
 	succeed := func(name string, isValid bool, seen *testchain.Block, change func(*protocol.LightGenesis)) vector {
 		genesis := testchain.NewSuccessor(options, f.blocks[2]).Genesis.Light()
 		change(genesis)
@@ -350,17 +350,17 @@ func (f *fixture) buildSuccessorVectors() []vector {
 
 func (f *fixture) buildVectorFile() vectorFile {
 	file := vectorFile{
-		Version: int(f.Chain.GetVersion()), ChainID: f.Chain.ID, LightGenesis: protocol.Encode(f.Genesis.Light()),
+		Version: int(f.Chain.GetGenesisEpoch().GetVersion()), ChainID: f.Chain.ID, LightGenesis: protocol.Encode(f.Genesis.Light()),
 		Seed: f.blocks[1].Sealed.Seed(), Committees: make([][][]uint32, 2), Authors: f.Chain.SampleAuthors(7),
 	}
-	if f.Chain.GetVersion() == 1 {
+	if f.Chain.GetGenesisEpoch().GetVersion() == 1 {
 		file.Cases = slices.Concat(f.buildTransferVectors(), f.buildCertificateVectors(), f.buildProofVectors(), f.buildAccusationVectors(), f.buildSuccessorVectors())
 	} else {
 		file.Cases = slices.Concat(f.buildWindowVectors(), f.buildDepthVectors(), f.buildAccusationVectors(), f.buildSuccessorVectors()[:1])
 	}
 	for draw := range file.Committees {
-		for bucket := range f.Chain.BucketCount {
-			file.Committees[draw] = append(file.Committees[draw], f.Chain.NewCommittees(file.Seed).Draw(uint32(draw)).Committee(bucket))
+		for bucket := range f.Chain.GetGenesisEpoch().BucketCount {
+			file.Committees[draw] = append(file.Committees[draw], f.Chain.GetGenesisEpoch().NewCommittees(file.Seed).Draw(uint32(draw)).Committee(bucket))
 		}
 	}
 	for index, test := range file.Cases {

@@ -88,11 +88,11 @@ type censorPolicy struct {
 	isRushing, ignoresLists bool
 }
 
-func (p *censorPolicy) GetBlockInterval(chain *protocol.Chain) time.Duration {
+func (p *censorPolicy) GetBlockInterval(epoch *protocol.Epoch) time.Duration {
 	if p.isRushing {
 		return 0
 	}
-	return chain.GetGenesisEpoch().BlockInterval()
+	return epoch.BlockInterval()
 }
 
 func (p *censorPolicy) IsListHonored(*protocol.ListProposal) bool { return !p.ignoresLists }

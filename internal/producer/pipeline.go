@@ -34,7 +34,7 @@ func (p *Producer) findSession(instanceID protocol.InstanceID) *agreement.Sessio
 // openSession starts the instance after the last one in sessions. parentStartTime is when its parent's build started,
 // or zero if that is unknown.
 func (p *Producer) openSession(next *instance.Instance, parentStartTime time.Time) {
-	session := agreement.NewSession(next, p.agreement, getDueDelay(next, parentStartTime, p.options.Policy.GetBlockInterval(p.Chain)))
+	session := agreement.NewSession(next, p.agreement, getDueDelay(next, parentStartTime, p.options.Policy.GetBlockInterval(next.Epoch.Epoch)))
 	p.sessions = append(p.sessions, session)
 	session.SetSyncedHeight(p.committer.syncedHeight)
 }
@@ -95,9 +95,9 @@ func (p *Producer) advancePipeline() {
 func (p *Producer) skipVoidHeight(void *protocol.VoidCertificate) {
 	p.metrics.voidedHeights.Inc()
 	message, base := &wire.Void{Certificate: *void}, p.getBase()
-	p.node.Network.Send(message, p.node.Producers...)
+	p.node.Network.Send(message, base.Producers...)
 	if p.liveness.PredictLeader(void.Height+1) == p.node.Self {
-		p.node.Network.Send(message, p.node.Hosts...)
+		p.node.Broadcast(base.Epoch, message, nil)
 	}
 	p.committer.add(outcome{height: void.Height, write: func() error { return p.Ledger.Store.PutVoid(void) }})
 	p.closeSessions(keepNone)

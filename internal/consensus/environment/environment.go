@@ -134,9 +134,6 @@ func (e *Environment) ReportInvalidMessage(sender wire.Peer, err error) {
 	e.Logger.Debug("invalid peer message", "peer", sender, "error", err)
 }
 
-// GetFaultLimit returns the count of the current producers that may fail without stopping the others.
-func (e *Environment) GetFaultLimit() int { return e.GetCurrentEpoch().GetFaultLimit() }
-
 // IsReachable reports whether peer is connected, or has a route through uplinks. A routed peer may not be running.
 func (e *Environment) IsReachable(peer wire.Peer) bool {
 	return e.Network.IsConnected(peer) || peer != e.Self && (e.Overlay.IsLeaf(peer) || e.Overlay.IsLeaf(e.Self))

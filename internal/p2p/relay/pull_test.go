@@ -29,7 +29,7 @@ func TestLeafPullsFromOtherProducersOnlyOnceItsOwnHaveFailed(t *testing.T) {
 		chain := cluster.chain
 		leaf := NewReceiver(Options{
 			Chain: chain, Self: positions.GetHostPeer(chain, 0), Loop: cluster.scheduler.NewLoop(), Network: links, Random: cluster.scheduler.Random(),
-			Overlay: membership.NewChainDirectory(withNodeKeys(chain)).NewOverlay(func(peer wire.Peer) bool { return positions.IsProducer(chain, peer) }, nil),
+			Overlay: membership.NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return positions.IsProducer(chain, peer) }, nil),
 		})
 		cluster.createBlock()
 		leaf.Fetch(&cluster.header, 0, func(wire.Peer) bool { return true }, func(*protocol.BucketData) {})
@@ -39,17 +39,4 @@ func TestLeafPullsFromOtherProducersOnlyOnceItsOwnHaveFailed(t *testing.T) {
 			t.Errorf("%d connected producers: pulls went to %v, expected %d direct ones and then routed ones", connectedCount, links.recipients, expectedDirectCount)
 		}
 	}
-}
-
-// withNodeKeys returns a copy of chain in which the nodes have distinct keys, as a directory requires.
-func withNodeKeys(chain *protocol.Chain) *protocol.Chain {
-	spec, hosts := chain.Spec, slices.Clone(chain.GetGenesisEpoch().Hosts)
-	spec.Producers = slices.Clone(spec.Producers)
-	for index := range spec.Producers {
-		spec.Producers[index].NodeKey = protocol.PublicKey{1, byte(index)}
-	}
-	for index := range hosts {
-		hosts[index].NodeKey = protocol.PublicKey{2, byte(index), byte(index >> 8)}
-	}
-	return protocol.NewChain(spec, hosts, nil)
 }

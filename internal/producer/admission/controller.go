@@ -48,7 +48,7 @@ type Controller struct {
 	intake intake
 	// incomingCount is the last result of countIncomingTransfers.
 	incomingCount int
-	peers         []peerState
+	peers         []peerState // Indexed by handle.
 	estimator     capacityEstimator
 	// retryLimit bounds the blocks from a proposal timeout until the next commit. It is 0 at other times.
 	retryLimit int
@@ -71,13 +71,13 @@ type peerState struct {
 
 // New returns a Controller with an empty mempool.
 func New(options Options) *Controller {
-	poolConfig := mempool.NewConfig(int(options.Chain.MaxBlockTransactions))
+	poolConfig := mempool.NewConfig(int(options.GetCurrentEpoch().MaxBlockTransactions))
 	if options.MempoolTransfers > 0 {
 		poolConfig = mempool.NewConfig((options.MempoolTransfers + 2) / 3)
 	}
 	c := &Controller{
 		Options: options, Pool: mempool.New(poolConfig, options.Ledger, mempool.NewHead(&options.Ledger.Store.GetHead().Header)),
-		recipients: options.Producers, peers: make([]peerState, len(options.Chain.Producers)), estimator: newCapacityEstimator(&options.Chain.Parameters),
+		recipients: options.Producers, peers: make([]peerState, options.Directory.CountMembers()), estimator: newCapacityEstimator(&options.GetCurrentEpoch().Parameters),
 		admittedTransfers: options.NewCounter("admitted_transfers", "Submitted transfers that entered the mempool."),
 		refusedTransfers:  options.NewCounter("refused_transfers", "Submitted transfers that were refused."),
 		droppedTransfers:  options.NewCounter("dropped_forwarded_transfers", "Forwarded transfers that were dropped before verification."),
@@ -102,7 +102,9 @@ func New(options Options) *Controller {
 func (c *Controller) HandleConnect(producer wire.Peer) { c.peers[producer].mayLackTransfers = true }
 
 // GetGoingFee returns the lowest fee that is ahead of the congestion. It is safe for concurrent use.
-func (c *Controller) GetGoingFee() uint64 { return max(c.Chain.MinFee, c.Pool.GetGoingFee()) }
+func (c *Controller) GetGoingFee() uint64 {
+	return max(c.GetCurrentEpoch().MinFee, c.Pool.GetGoingFee())
+}
 
 // HandleOrdered runs before the child of a block in flight starts. times is as for HandleCommit.
 func (c *Controller) HandleOrdered(transferCount int, times BlockTimes) {
@@ -127,13 +129,13 @@ func (c *Controller) Tick() {
 
 // GetBlockLimit returns the most transfers to select.
 func (c *Controller) GetBlockLimit() int {
-	return min(cmp.Or(c.retryLimit, c.estimator.capacity), int(c.Chain.MaxBlockTransactions))
+	return min(cmp.Or(c.retryLimit, c.estimator.capacity), int(c.GetCurrentEpoch().MaxBlockTransactions))
 }
 
 // EstimateBlockSize returns an upper bound on the transfers that delay an honest leader's block. Those beyond the block
 // limit count too, because selection ranks them and their verification competes with the block.
 func (c *Controller) EstimateBlockSize() int {
-	return min(c.Pool.GetExecutableCount()+c.incomingCount, int(c.Chain.MaxBlockTransactions))
+	return min(c.Pool.GetExecutableCount()+c.incomingCount, int(c.GetCurrentEpoch().MaxBlockTransactions))
 }
 
 // HandleProposalTimeout runs when a running leader proposed nothing valid in time. Under overload every

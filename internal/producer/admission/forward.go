@@ -29,7 +29,7 @@ func (c *Controller) queueForwarding(transfers []protocol.Transfer) {
 	defer c.mutex.Unlock()
 	if len(c.outgoing) == 0 && len(transfers) > 0 {
 		c.Loop.Post(func() {
-			c.Loop.After(min(c.Chain.BlockInterval()/forwardDelayDivisor, maxForwardDelay), c.ForwardTransfers)
+			c.Loop.After(min(c.GetCurrentEpoch().BlockInterval()/forwardDelayDivisor, maxForwardDelay), c.ForwardTransfers)
 		})
 	}
 	c.outgoing = append(c.outgoing, transfers...)
@@ -50,7 +50,7 @@ func (c *Controller) ForwardTransfers() {
 func (c *Controller) ResendTransfersIfDue(producer wire.Peer, heartbeat *wire.Heartbeat) {
 	peer, head := &c.peers[producer], c.Ledger.Store.GetHead().Header.Number
 	lag := head - min(head, heartbeat.FinalNumber)
-	if isFarBehind := lag > 1+c.Chain.CountBlocks(maxForwardingLag); isFarBehind != peer.isFarBehind {
+	if isFarBehind := lag > 1+c.GetCurrentEpoch().CountBlocks(maxForwardingLag); isFarBehind != peer.isFarBehind {
 		peer.isFarBehind, peer.mayLackTransfers = isFarBehind, true
 		c.mutex.Lock()
 		c.recipients = slices.DeleteFunc(slices.Clone(c.Producers), func(other wire.Peer) bool { return c.peers[other].isFarBehind })

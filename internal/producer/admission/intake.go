@@ -48,12 +48,12 @@ type intakeWaiter struct {
 func (c *Controller) admit(transfers []protocol.Transfer, origin mempool.Origin) ([]*mempool.Entry, []error) {
 	entries := mempool.NewEntries(c.Chain.ID, transfers)
 	errs := c.Pool.Admit(entries, origin, func(batch []protocol.Transfer) []error {
-		_, errs := c.Chain.VerifyTransfers(batch)
+		_, errs := c.GetCurrentEpoch().VerifyTransfers(batch)
 		return errs
 	})
 	for index := range errs {
 		// A transfer that can never be valid gets no retryable refusal.
-		errs[index] = cmp.Or(c.Chain.CheckTransferFields(&transfers[index]), errs[index])
+		errs[index] = cmp.Or(c.GetCurrentEpoch().CheckTransferFields(&transfers[index]), errs[index])
 	}
 	return entries, errs
 }
@@ -74,11 +74,12 @@ func (c *Controller) HandleForwardedTransfers(sender wire.Peer, transfers []prot
 
 // updateBacklog tells admission how many transfers may be pending, and how many wait for verification.
 func (c *Controller) updateBacklog() {
-	lengths := make([]int, len(c.Chain.Producers))
-	for index := range c.peers {
-		lengths[index] = c.peers[index].queuedTransfers
+	epoch := c.GetCurrentEpoch()
+	lengths := make([]int, len(epoch.Producers))
+	for index, producer := range epoch.ProducerPeers {
+		lengths[index] = c.peers[producer].queuedTransfers
 	}
-	c.incomingCount = countIncomingTransfers(lengths, c.GetFaultLimit())
+	c.incomingCount = countIncomingTransfers(lengths, epoch.GetFaultLimit())
 	c.Pool.SetBacklog(c.estimator.getBacklogLimit(), c.incomingCount)
 }
 

@@ -16,7 +16,7 @@ import (
 // implementation in the product; fault injection embeds it and overrides methods. It must be safe for concurrent use.
 type Policy interface {
 	// GetBlockInterval returns the time from one block's start until the next is due.
-	GetBlockInterval(chain *protocol.Chain) time.Duration
+	GetBlockInterval(epoch *protocol.Epoch) time.Duration
 	// IsListHonored reports whether vote requests cover a certified list. It is asked again while votes are missing.
 	IsListHonored(list *protocol.ListProposal) bool
 	// SelectTransfers returns the transfers of the block that this producer proposes at height. pending can follow
@@ -58,8 +58,8 @@ const targetBucketTransferCount = 32
 type HonestPolicy struct{}
 
 // GetBlockInterval implements Policy.
-func (HonestPolicy) GetBlockInterval(chain *protocol.Chain) time.Duration {
-	return chain.BlockInterval()
+func (HonestPolicy) GetBlockInterval(epoch *protocol.Epoch) time.Duration {
+	return epoch.BlockInterval()
 }
 
 // IsListHonored implements Policy.

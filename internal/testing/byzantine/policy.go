@@ -38,14 +38,14 @@ func (i *Injector) listPolicyHooks(number uint64) (list []PolicyHooks) {
 }
 
 // GetBlockInterval implements proposal.Policy.
-func (p Policy) GetBlockInterval(chain *protocol.Chain) time.Duration {
+func (p Policy) GetBlockInterval(epoch *protocol.Epoch) time.Duration {
 	for _, active := range p.ListHooks(0) {
 		if active.OnRush != nil {
 			active.OnRush()
 			return time.Millisecond
 		}
 	}
-	return p.HonestPolicy.GetBlockInterval(chain)
+	return p.HonestPolicy.GetBlockInterval(epoch)
 }
 
 // IsListHonored implements proposal.Policy.

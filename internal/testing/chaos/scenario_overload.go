@@ -140,7 +140,7 @@ func (o *overload) runFloodPhase(ctx context.Context) error {
 	// Producers cannot tell the others from the flood, so they owe both a like share of what was offered.
 	otherCount := o.countLoadReceipts(start.time, endTime, func(outcome bench.TransferOutcome) bool { return outcome.EndTime.Before(endTime) })
 	o.ExpectAtLeast("flood.others_final_percent", 100*otherCount/(o.Load.Rate*floodDuration.Seconds()), 100*finalCount/offeredCount/2)
-	o.ExpectAtMost("flood.mempool_transfers", mempool.computeMaxGrowth(nil, producers), maxMempoolBlocks*float64(o.Chain.MaxBlockTransactions))
+	o.ExpectAtMost("flood.mempool_transfers", mempool.computeMaxGrowth(nil, producers), maxMempoolBlocks*float64(o.Chain.GetGenesisEpoch().MaxBlockTransactions))
 	o.ExpectAtMost("flood.producer_memory_mb", max(earlier.computeMaxGrowth(nil, producers), later.computeMaxGrowth(nil, producers))/1e6, maxOverloadedMemoryMB)
 	o.Measure("flood.producer_memory_growth_in_last_third_mb", later.computeMaxGrowth(earlier, producers)/1e6)
 	return nil
@@ -149,7 +149,7 @@ func (o *overload) runFloodPhase(ctx context.Context) error {
 // expectTimelyBlocks checks the blocks from start until now.
 func (o *overload) expectTimelyBlocks(phase string, start checkpoint) {
 	blockCount := max(1, o.Observer.GetLatestNumber()-start.number)
-	o.ExpectWithin(phase+".mean_block_interval", time.Since(start.time)/time.Duration(blockCount), max(o.Chain.BlockInterval(), time.Second)*5/4)
+	o.ExpectWithin(phase+".mean_block_interval", time.Since(start.time)/time.Duration(blockCount), max(o.Chain.GetGenesisEpoch().BlockInterval(), time.Second)*5/4)
 	o.ExpectWithin(phase+".max_block_gap", o.Observer.ComputeMaxGap(start.number), maxBlockGap)
 }
 

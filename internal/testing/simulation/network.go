@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -33,7 +34,7 @@ func (s *simulation) getPeerCount() int { return s.ProducerCount + len(s.Checker
 func (s *simulation) startNetwork() {
 	s.network = wiretest.NewNetwork(s.scheduler, s.getPeerCount())
 	s.network.MinDelay, s.network.MaxDelay, s.network.UseCodec = s.MaxNetworkDelay/4, s.MaxNetworkDelay, s.UsesCodec
-	s.overlay = s.newOverlay()
+	s.overlay = s.newOverlay(membership.NewChainDirectory(s.chain))
 	s.network.Filter, s.network.HasLink = s.isDelivered, s.hasLink
 	s.network.ExtraDelay = func(sender, receiver wire.Peer, message wire.Message) (delay time.Duration) {
 		for _, rule := range s.linkRules {

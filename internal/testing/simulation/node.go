@@ -34,7 +34,6 @@ func (d disk) clone() disk { return disk{d.files.Clone(), d.database.Clone()} }
 
 // stateMachine is a production producer or host.
 type stateMachine interface {
-	wire.Handler
 	service.Node
 	Start()
 }
@@ -57,6 +56,8 @@ func (l *stallingLoop) Go(work func() func()) {
 // process is one start of a node.
 type process struct {
 	stateMachine
+	// translatedHandler passes events, with genesis positions as peers, to stateMachine.
+	translatedHandler
 	loop    *stallingLoop
 	records *records.Store
 	// finalNumber is the highest that the process has reported.
@@ -159,7 +160,9 @@ func (n *node) newProcess(network wire.Network) *process {
 	p.loop.ClockOffset, p.loop.MaxWorkDelay = n.clockOffset, s.MaxWorkDelay
 	var err error
 	if p.records, err = records.Open(n.disk.database, s.chain, records.NewDefaultRetention()); err == nil {
-		p.stateMachine, err = n.newStateMachine(p, network)
+		handles := s.newHandleMap()
+		p.stateMachine, err = n.newStateMachine(p, handles, translatedNetwork{network, handles.positions})
+		p.translatedHandler = translatedHandler{p.stateMachine.(wire.Handler), handles.handles}
 	}
 	if err != nil {
 		s.reportViolation(PromiseNoProcessFault, "%s does not start: %v", n.name, err)
@@ -169,14 +172,14 @@ func (n *node) newProcess(network wire.Network) *process {
 	return p
 }
 
-func (n *node) newStateMachine(p *process, network wire.Network) (stateMachine, error) {
+func (n *node) newStateMachine(p *process, handles *handleMap, network wire.Network) (stateMachine, error) {
 	s := n.simulation
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	onFatal := func(err error) { n.handleFatalError(p, err) }
 	if !n.isProducer() {
 		host := positions.GetHostIndex(s.chain, n.peer)
 		return checker.New(checker.Options{
-			Chain: s.chain, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: s.overlay, FileSystem: n.disk.files,
+			Chain: s.chain, Directory: handles.directory, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: handles.overlay, FileSystem: n.disk.files,
 			Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),
 		})
 	}
@@ -187,7 +190,7 @@ func (n *node) newStateMachine(p *process, network wire.Network) (stateMachine, 
 	settings.SnapshotSyncDistance = choose(s.random, 2, settings.SnapshotSyncDistance)
 	settings.FullProposalBodies = s.drawChance(0.2)
 	return producer.New(producer.Options{
-		Chain: s.chain, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network, Overlay: s.overlay,
+		Chain: s.chain, Directory: handles.directory, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network, Overlay: handles.overlay,
 		FileSystem: n.disk.files, Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal,
 		Settings: settings, Policy: observedPolicy{n.policy, s.observer},
 		LoadGenesisState: func() (*state.State, error) { return state.Build(0, newGenesisAccounts().ListLeaves()) },

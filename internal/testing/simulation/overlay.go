@@ -12,16 +12,17 @@ import (
 )
 
 // newOverlay returns nil if the scenario has no leaves.
-func (s *simulation) newOverlay() *membership.Overlay {
+func (s *simulation) newOverlay(directory *membership.Directory) *membership.Overlay {
 	if len(s.MeshHosts) == 0 {
 		return nil
 	}
+	epoch := directory.GetGenesisEpoch()
 	var pinnedHosts []wire.Peer
 	if s.PinsFirstMeshHost {
-		pinnedHosts = []wire.Peer{positions.GetHostPeer(s.chain, s.MeshHosts[0])}
+		pinnedHosts = []wire.Peer{epoch.HostPeers[s.MeshHosts[0]]}
 	}
-	return membership.NewOverlay(s.chain, func(peer wire.Peer) bool {
-		return positions.IsProducer(s.chain, peer) || slices.Contains(s.MeshHosts, positions.GetHostIndex(s.chain, peer))
+	return directory.NewOverlay(func(peer wire.Peer) bool {
+		return epoch.IsProducer(peer) || slices.Contains(s.MeshHosts, epoch.GetHostIndex(peer))
 	}, pinnedHosts)
 }
 
@@ -39,11 +40,13 @@ func (p *port) startRouter(loop eventloop.Loop, handler wire.Handler) wire.Handl
 	if isDishonest, isPermanent := s.getUplinkRole(p.self); isDishonest {
 		links = s.newDishonestLinks(&byzantine.Uplink{Chain: s.chain, Self: p.self, Loop: loop, Links: links, Random: s.random}, isPermanent)
 	}
+	m := s.newHandleMap()
 	started := router.New(router.Options{
-		Chain: s.chain, Self: p.self, Key: getNodeKeys()[p.self], Overlay: s.overlay, Loop: loop, Links: links, Seed: s.random.Uint64(), Logger: s.newLogger(p.self),
+		Chain: s.chain, Directory: m.directory, Self: m.handles[p.self], Key: getNodeKeys()[p.self], Overlay: m.overlay, Loop: loop,
+		Links: translatedNetwork{links, m.positions}, Seed: s.random.Uint64(), Logger: s.newLogger(p.self),
 	})
-	p.Network = started
-	return started.WrapHandler(observedHandler{handler, p})
+	p.Network = translatedNetwork{started, m.handles}
+	return translatedHandler{started.WrapHandler(translatedHandler{observedHandler{handler, p}, m.positions}), m.handles}
 }
 
 // getUplinkRole reports whether peer mishandles envelopes, and whether it continues after healing.

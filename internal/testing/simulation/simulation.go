@@ -79,6 +79,8 @@ type simulation struct {
 	trace     io.Writer
 	result    Result
 	isHealed  bool
+	// handleRandom orders the handles of each process. If it is nil, they are the genesis positions.
+	handleRandom *rand.Rand
 	// script is nil if the seed draws the faults.
 	script *script
 	// overlay is nil without leaves.
@@ -108,6 +110,8 @@ type Options struct {
 	PipelineDepth uint32
 	// HasLeaves selects a network in which most hosts are leaves.
 	HasLeaves bool
+	// hasGenesisHandles gives every process the genesis positions as handles.
+	hasGenesisHandles bool
 	// setUp runs before the first event.
 	setUp func(*simulation)
 	// script replaces the seed's faults and block interval.
@@ -142,7 +146,9 @@ func Run(seed uint64, options Options) (result Result) {
 }
 
 func (s *simulation) start(seed uint64, options Options) {
-	s.random = s.scheduler.Random()
+	if s.random = s.scheduler.Random(); !options.hasGenesisHandles {
+		s.handleRandom = rand.New(rand.NewPCG(seed, 0))
+	}
 	s.scenario = drawScenario(s.random, options.HasLeaves)
 	for s.script != nil && !slices.Contains(s.IsHostDishonest, true) { // Every script has dishonest stake.
 		s.scenario = drawScenario(s.random, options.HasLeaves)

@@ -32,7 +32,7 @@ func (f *fixture) storeFraudProof(chain *protocol.Chain, final *protocol.Certifi
 	f.requireSuccess(err)
 	f.requireSuccess(store.PutCertificate(final))
 	tracker, err := finality.Open(finality.Options{
-		Chain: chain, Loop: scheduler.NewLoop(), Network: wiretest.NewNetwork(scheduler, len(chain.Producers)+len(chain.Hosts)).NewEndpoint(0),
+		Chain: chain, Loop: scheduler.NewLoop(), Network: wiretest.NewNetwork(scheduler, len(chain.GetGenesisEpoch().Producers)+len(chain.GetGenesisEpoch().Hosts)).NewEndpoint(0),
 		Database: database, Records: store, Logger: logger, OnAlarm: func(string) {}, OnFatal: f.requireSuccess,
 	})
 	f.requireSuccess(err)

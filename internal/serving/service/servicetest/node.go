@@ -153,11 +153,11 @@ func (n *Node) WatchChanges() <-chan struct{} {
 }
 
 // GetGoingFee implements service.Producer.
-func (p Producer) GetGoingFee() uint64 { return p.network.Chain.MinFee }
+func (p Producer) GetGoingFee() uint64 { return p.network.Chain.GetGenesisEpoch().MinFee }
 
 // SubmitTransfers implements service.Producer. It makes only the stateless checks.
 func (p Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
-	ids, errs := p.network.Chain.VerifyTransfers(transfers)
+	ids, errs := p.network.Chain.GetGenesisEpoch().VerifyTransfers(transfers)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, id := range ids {
