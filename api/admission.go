@@ -1,7 +1,7 @@
 package api
 
-// Admission is the first line of a streamed answer to POST /v1/transactions. The second line is a TransactionList of
-// the transactions that were not refused.
+// Admission is the first line of a streamed answer to POST /v1/transactions. Each later line is a TransactionList of
+// the transactions that no earlier line has refused or given a receipt.
 type Admission struct {
 	Refusals []Refusal `json:"refusals"`
 }

@@ -6,30 +6,40 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 )
 
-// StreamTransactions is SubmitTransactions that calls onAdmission before the server waits, with each transfer's refusal
-// or nil. The list that it returns has only the transfers without a refusal. waitTimeout must be positive.
-func (e *Endpoint) StreamTransactions(ctx context.Context, transfers [][]byte, waitTimeout time.Duration, onAdmission func(refusals []*api.Error)) (*api.TransactionList, error) {
-	request, err := e.newRequest(ctx, http.MethodPost, "/v1/transactions"+formatWaitQuery(waitTimeout)+"&stream=true", bytes.NewReader(encodeSubmitRequest(transfers)))
+// SubmissionHandler receives the lines of a streamed answer to a submission.
+type SubmissionHandler struct {
+	// OnAdmission receives each transfer's refusal or nil, before the server waits.
+	OnAdmission func(refusals []*api.Error)
+	// OnResults receives the unverified results of the transfers that no earlier call has refused or given a receipt.
+	// An error ends the request.
+	OnResults func(*api.TransactionList) error
+}
+
+// StreamTransactions is SubmitTransactions that reports refusals at once, and receipts as they become final.
+func (e *Endpoint) StreamTransactions(ctx context.Context, transfers [][]byte, waitTimeout time.Duration, handler SubmissionHandler) error {
+	route := "/v1/transactions?stream=true" + strings.ReplaceAll(formatWaitQuery(waitTimeout), "?", "&")
+	request, err := e.newRequest(ctx, http.MethodPost, route, bytes.NewReader(encodeSubmitRequest(transfers)))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header["Idempotency-Key"] = nil // See requestBytes.
 	response, err := e.openResponse(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
-	list, err := readSubmissionStream(io.LimitReader(response.Body, min(int64(len(transfers))*maxItemSize, maxPageSize)), len(transfers), onAdmission)
-	return list, e.wrapError(err)
+	return e.wrapError(readSubmissionStream(response.Body, len(transfers), handler))
 }
 
 // encodeSubmitRequest returns the JSON form of an api.SubmitRequest.
@@ -49,9 +59,11 @@ func encodeSubmitRequest(transfers [][]byte) []byte {
 }
 
 // readSubmissionStream returns the read error of a stream that ends early, which is no wrong answer.
-func readSubmissionStream(body io.Reader, transferCount int, onAdmission func(refusals []*api.Error)) (*api.TransactionList, error) {
-	lines := bufio.NewReader(body)
+func readSubmissionStream(body io.Reader, transferCount int, handler SubmissionHandler) error {
+	limited := &io.LimitedReader{R: body}
+	lines := bufio.NewReader(limited)
 	readLine := func(value any) error {
+		limited.N = min(int64(transferCount)*maxItemSize, maxPageSize)
 		line, err := lines.ReadBytes('\n')
 		if err != nil {
 			return fmt.Errorf("reading the answer to a submission: %w", err)
@@ -63,22 +75,30 @@ func readSubmissionStream(body io.Reader, transferCount int, onAdmission func(re
 	}
 	var admission api.Admission
 	if err := readLine(&admission); err != nil {
-		return nil, err
+		return err
 	}
 	refusals := make([]*api.Error, transferCount)
 	for position, refusal := range admission.Refusals {
 		for _, index := range refusal.Indexes {
 			if index < 0 || index >= transferCount {
-				return nil, fmt.Errorf("%w: refusal of index %d for %d transactions", ErrBadResponse, index, transferCount)
+				return fmt.Errorf("%w: refusal of index %d for %d transactions", ErrBadResponse, index, transferCount)
 			}
 			refusals[index] = &admission.Refusals[position].Error
 		}
 	}
-	onAdmission(refusals)
-	list := new(api.TransactionList)
-	if err := readLine(list); err != nil {
-		return nil, err
+	handler.OnAdmission(refusals)
+	for {
+		var list api.TransactionList
+		if err := readLine(&list); err != nil {
+			return err
+		}
+		if err := handler.OnResults(&list); err != nil {
+			return err
+		}
+		if _, err := lines.Peek(1); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	_, _ = lines.Peek(1) // net/http reuses a connection only after the end of the body.
-	return list, nil
 }

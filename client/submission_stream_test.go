@@ -14,7 +14,8 @@ func FuzzReadSubmissionStream(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		var refusals []*api.Error
-		if _, err := readSubmissionStream(bytes.NewReader(stream), 2, func(received []*api.Error) { refusals = received }); err == nil && len(refusals) != 2 {
+		handler := SubmissionHandler{func(received []*api.Error) { refusals = received }, func(*api.TransactionList) error { return nil }}
+		if err := readSubmissionStream(bytes.NewReader(stream), 2, handler); err == nil && len(refusals) != 2 {
 			t.Fatalf("a complete stream gave %d refusals, expected 2", len(refusals))
 		}
 	})

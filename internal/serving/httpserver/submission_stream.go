@@ -9,7 +9,11 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 )
 
-const contentTypeJSONLines = "application/x-ndjson"
+const (
+	contentTypeJSONLines = "application/x-ndjson"
+	// progressInterval is the longest that a pending transfer delays the receipts of the others in its stream.
+	progressInterval = 500 * time.Millisecond
+)
 
 // groupRefusals returns each distinct error of results with its indexes.
 func groupRefusals(results []api.TransactionResult) []api.Refusal {
@@ -28,7 +32,7 @@ func groupRefusals(results []api.TransactionResult) []api.Refusal {
 	return refusals
 }
 
-// streamResults sends the refusals of list at once, and its other results after the wait. So a client resends a
+// streamResults sends the refusals of list at once, and its other results as they become final. So a client resends a
 // refused transfer without delay, and needs no second request for the others.
 func (s *Server) streamResults(writer http.ResponseWriter, request *http.Request, timeout time.Duration, list *resultList) {
 	writeLine := func(value any) bool {
@@ -44,11 +48,33 @@ func (s *Server) streamResults(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set("Content-Type", contentTypeJSONLines)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
-	if writeLine(api.Admission{Refusals: groupRefusals(list.Results)}) && http.NewResponseController(writer).Flush() == nil {
-		s.waitForAdmitted(request, timeout, list)
-		admitted := slices.DeleteFunc(slices.Clone(list.Results), func(result api.TransactionResult) bool {
-			return result.Error != nil && result.Error != errDropped
-		})
-		writeLine(api.TransactionList{Results: admitted, Certificates: list.Certificates})
+	controller, deadline := http.NewResponseController(writer), time.Now().Add(timeout)
+	if !writeLine(api.Admission{Refusals: groupRefusals(list.Results)}) {
+		return
+	}
+	// pending holds the indexes in list of the transfers that the next line covers.
+	var pending []int
+	for index := range list.Results {
+		if list.Results[index].Error == nil {
+			pending = append(pending, index)
+		}
+	}
+	for isLast := false; !isLast && controller.Flush() == nil; {
+		startTime := time.Now()
+		wait := min(deadline.Sub(startTime), progressInterval)
+		// A wait that ends early lacks a waiter, or the server stops.
+		isLast = s.waitForResults(request, wait, list) || wait < progressInterval || time.Since(startTime) < wait
+		if isLast && timeout > 0 {
+			s.refuseDropped(request, list)
+		}
+		line := api.TransactionList{Results: make([]api.TransactionResult, len(pending)), Certificates: list.Certificates}
+		for position, index := range pending {
+			line.Results[position] = list.Results[index]
+		}
+		pending = slices.DeleteFunc(pending, func(index int) bool { return list.Results[index].Status != api.StatusPending })
+		if (isLast || len(pending) < len(line.Results)) && !writeLine(line) {
+			return
+		}
+		list.Certificates = []api.Certificate{}
 	}
 }

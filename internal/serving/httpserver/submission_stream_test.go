@@ -1,41 +1,56 @@
 package httpserver
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 var errTestBacklog = api.NewError(api.CodeOverloaded, "full").WithCause(api.CauseBacklog, time.Second)
 
-// overloadedProducer refuses every transfer but payment.
+// overloadedProducer refuses the transfers of amount 1.
 type overloadedProducer struct{ service.Producer }
 
 func (p overloadedProducer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	ids, errs := p.Producer.SubmitTransfers(transfers)
-	for index, id := range ids {
-		if id != paymentID {
+	for index := range transfers {
+		if transfers[index].Amount == 1 {
 			errs[index] = errTestBacklog
 		}
 	}
 	return ids, errs
 }
 
-func TestStreamReportsRefusalsAtOnceAndWaitsForTheOtherTransfers(t *testing.T) {
+func TestStreamReportsRefusalsAtOnceAndEachBlocksReceiptsBeforeTheNext(t *testing.T) {
 	f := newFixture(t, api.RoleProducer, func(options *Options) { options.Node = overloadedProducer{options.Node.(service.Producer)} })
-	refused := protocol.Encode(new(network.NewTransfer(1, 2, 5, 0)))
-	list := requireValue(f.StreamTransactions(t.Context(), [][]byte{refused, protocol.Encode(&payment), refused}, maxWaitTimeout, func(refusals []*api.Error) {
-		if *refusals[0] != *errTestBacklog || refusals[1] != nil || refusals[2] != refusals[0] {
-			t.Errorf("refusals are %v, expected %v at the indexes 0 and 2", refusals, errTestBacklog)
-		}
-		<-f.lookups
-		f.node.Finalize(network.BuildBlock(network.GenesisBlock, payment))
+	refused, later := protocol.Encode(new(network.NewTransfer(1, 2, 1, 0))), network.NewTransfer(2, 3, 5, 0)
+	var lines [][]api.TransactionStatus
+	requireSuccess(f.StreamTransactions(t.Context(), [][]byte{refused, protocol.Encode(&later), protocol.Encode(&payment), refused}, maxWaitTimeout, client.SubmissionHandler{
+		OnAdmission: func(refusals []*api.Error) {
+			if *refusals[0] != *errTestBacklog || refusals[1] != nil || refusals[2] != nil || refusals[3] != refusals[0] {
+				t.Errorf("refusals are %v, expected %v at the indexes 0 and 3", refusals, errTestBacklog)
+			}
+			f.node.Finalize(network.BuildBlock(network.GenesisBlock, payment))
+		},
+		OnResults: func(list *api.TransactionList) error {
+			var statuses []api.TransactionStatus
+			for _, result := range list.Results {
+				statuses = append(statuses, result.Status)
+			}
+			if lines = append(lines, statuses); len(lines) == 1 {
+				f.node.Finalize(network.BuildBlock(f.node.GetLatestBlock(), later))
+			}
+			_, err := client.NewVerifier(network.Chain, nil).VerifyResults(list)
+			return err
+		},
 	}))
-	if len(list.Results) != 1 || list.Results[0].ID != paymentID || list.Results[0].Status != api.StatusExecuted {
-		t.Errorf("results are %+v, expected only the payment's receipt", list.Results)
+	if actual, expected := fmt.Sprint(lines), "[[pending executed] [executed]]"; actual != expected {
+		t.Errorf("lines have the statuses %s, expected %s", actual, expected)
 	}
 }
 
@@ -49,10 +64,11 @@ func (forgetfulProducer) GetTransaction(id protocol.Hash) (service.Transaction, 
 func TestWaitReportsADroppedTransfer(t *testing.T) {
 	f := newFixture(t, api.RoleProducer, func(options *Options) { options.Node = forgetfulProducer{options.Node.(service.Producer)} })
 	transfers := [][]byte{protocol.Encode(&payment)}
-	for _, list := range []*api.TransactionList{
-		requireValue(f.SubmitTransactions(t.Context(), transfers, time.Millisecond)),
-		requireValue(f.StreamTransactions(t.Context(), transfers, time.Millisecond, func([]*api.Error) {})),
-	} {
+	var streamed *api.TransactionList
+	requireSuccess(f.StreamTransactions(t.Context(), transfers, time.Millisecond, client.SubmissionHandler{
+		OnAdmission: func([]*api.Error) {}, OnResults: func(list *api.TransactionList) error { streamed = list; return nil },
+	}))
+	for _, list := range []*api.TransactionList{streamed, requireValue(f.SubmitTransactions(t.Context(), transfers, time.Millisecond))} {
 		if result := list.Results[0]; result.Status != api.StatusRefused || result.Error.Cause != api.CauseDropped {
 			t.Errorf("result is %+v, expected a refusal with the cause dropped", result)
 		}

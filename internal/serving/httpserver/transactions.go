@@ -169,18 +169,18 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		// Accepted transfers may wait for the nonce of a refused one, which only the client's retry supplies.
 		timeout = 0
 	}
-	if s.waitForAdmitted(request, timeout, list) {
+	if s.waitForResults(request, timeout, list) {
 		return newJSONResponse(http.StatusOK, list.TransactionList)
+	}
+	if timeout > 0 {
+		s.refuseDropped(request, list)
 	}
 	return newJSONResponse(http.StatusAccepted, list.TransactionList)
 }
 
-// waitForAdmitted is waitForResults that refuses a transfer which a producer has dropped during the wait.
-func (s *Server) waitForAdmitted(request *http.Request, timeout time.Duration, list *resultList) (isComplete bool) {
-	if !slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error == nil }) || s.waitForResults(request, timeout, list) {
-		return true
-	}
-	for index := 0; index < len(list.Results) && timeout > 0 && s.options.ForwardTransfers == nil && request.Context().Err() == nil; index++ {
+// refuseDropped refuses each pending result of list whose transfer a producer has dropped since its admission.
+func (s *Server) refuseDropped(request *http.Request, list *resultList) {
+	for index := 0; index < len(list.Results) && s.options.ForwardTransfers == nil && request.Context().Err() == nil; index++ {
 		if result := &list.Results[index]; result.Status == api.StatusPending {
 			_, err := s.producer.GetTransaction(result.ID)
 			if failure, isFailure := errors.AsType[*api.Error](err); isFailure && failure.Code == api.CodeNotFound {
@@ -188,7 +188,6 @@ func (s *Server) waitForAdmitted(request *http.Request, timeout time.Duration, l
 			}
 		}
 	}
-	return false
 }
 
 func (s *Server) getTransaction(_ http.ResponseWriter, request *http.Request) (response, error) {

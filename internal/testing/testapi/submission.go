@@ -1,6 +1,8 @@
 package testapi
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 
@@ -10,14 +12,20 @@ import (
 // EditResults is EditResponse for a submission, whose answer may be streamed.
 func EditResults(edit func(*api.TransactionList)) Behavior {
 	return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		EditResponse(edit)(writer, request, http.HandlerFunc(func(lastLine http.ResponseWriter, _ *http.Request) {
-			recorder := httptest.NewRecorder()
-			if honest.ServeHTTP(recorder, request); recorder.Code == http.StatusOK && request.URL.Query().Has("stream") {
-				firstLine, _ := recorder.Body.ReadBytes('\n')
-				_, _ = writer.Write(firstLine)
+		if !request.URL.Query().Has("stream") {
+			EditResponse(edit)(writer, request, honest)
+			return
+		}
+		recorder := httptest.NewRecorder()
+		honest.ServeHTTP(recorder, request)
+		writer.WriteHeader(recorder.Code)
+		for line := range bytes.Lines(recorder.Body.Bytes()) {
+			if list := new(api.TransactionList); json.Unmarshal(line, list) == nil && list.Results != nil {
+				edit(list)
+				_ = json.NewEncoder(writer).Encode(list)
+			} else {
+				_, _ = writer.Write(line)
 			}
-			lastLine.WriteHeader(recorder.Code)
-			_, _ = recorder.Body.WriteTo(lastLine)
-		}))
+		}
 	}
 }

@@ -183,16 +183,16 @@ func (b *batch) submitTransfers(ctx context.Context) time.Duration {
 	requestContext, cancel := b.producer.deriveContext(ctx, waitTimeout+responseMargin)
 	defer cancel()
 	b.connections.requestCount.Add(1)
-	list, err := b.producer.endpoint.StreamTransactions(requestContext, encodings, waitTimeout, func(refusals []*api.Error) {
-		if isProbe {
-			b.recorder.recordAdmission(time.Since(sendTime))
-		}
-		b.applyRefusals(refusals)
-		b.reportAdmission()
+	err := b.producer.endpoint.StreamTransactions(requestContext, encodings, waitTimeout, client.SubmissionHandler{
+		OnAdmission: func(refusals []*api.Error) {
+			if isProbe {
+				b.recorder.recordAdmission(time.Since(sendTime))
+			}
+			b.applyRefusals(refusals)
+			b.reportAdmission()
+		},
+		OnResults: func(list *api.TransactionList) error { return b.applyResults(ctx, list) },
 	})
-	if err == nil {
-		err = b.applyResults(ctx, list)
-	}
 	switch {
 	case err != nil:
 		return b.handleFailure(err)
@@ -265,7 +265,7 @@ func (b *batch) applyResults(ctx context.Context, list *api.TransactionList) err
 			receipts[index], verified, results = verified[0], verified[1:], results[1:]
 		}
 	}
-	b.recorder.recordReceipts(b.transfers, receipts, false)
+	b.recorder.recordReceipts(b.transfers, receipts)
 	remaining, finishedCount := b.transfers[:0], 0
 	for index, transfer := range b.transfers {
 		if receipt := receipts[index]; receipt == nil || receipt.Proof.Result == protocol.ResultSkipped {

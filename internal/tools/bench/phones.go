@@ -97,7 +97,7 @@ func (r *runner) runPhone(ctx context.Context, transfers []openTransfer, isNew b
 // attemptDelivery runs the phone's policy until it has a receipt, is suspended or reaches deadline.
 func (r *runner) attemptDelivery(ctx context.Context, deadline time.Time, transfers []openTransfer) (hasReceipt bool) {
 	transfer := &transfers[0]
-	recordReceipt := func(receipt *client.Receipt) { r.recorder.recordReceipts(transfers, []*client.Receipt{receipt}, false) }
+	recordReceipt := func(receipt *client.Receipt) { r.recorder.recordReceipts(transfers, []*client.Receipt{receipt}) }
 	phone := &Phone{Verifier: r.verifier, base: r.phoneClient}
 	phone.OnList = func(list *protocol.InclusionList) { r.History.RecordList(transfer.id, list) }
 	phone.OnSkipped, phone.OnError = recordReceipt, r.recorder.recordWrongAnswer

@@ -115,7 +115,7 @@ func (r *recorder) recordSubmissions(transfers []openTransfer) {
 }
 
 // recordReceipts records the transfers whose element of receipts is not nil. Counted ones reach only the history.
-func (r *recorder) recordReceipts(transfers []openTransfer, receipts []*client.Receipt, isLate bool) {
+func (r *recorder) recordReceipts(transfers []openTransfer, receipts []*client.Receipt) {
 	now := time.Now()
 	var records []history.Record
 	var outcomes []TransferOutcome
@@ -132,7 +132,7 @@ func (r *recorder) recordReceipts(transfers []openTransfer, receipts []*client.R
 		if r.options.History != nil {
 			records = append(records, history.Record{Outcome: &history.Outcome{ID: receipt.ID, Status: status, TimeUS: now.UnixMicro(), Number: header.Number, HeaderHash: headerHash}})
 		}
-		if !isLate && !transfers[index].isCounted && status != history.StatusSkipped {
+		if !transfers[index].isCounted && status != history.StatusSkipped {
 			outcomes = append(outcomes, TransferOutcome{receipt.ID, status, r.startTime.Add(transfers[index].offset), now, header.Number})
 		}
 	}
