@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -106,8 +107,7 @@ func (s *Candidates) sendOwnBlock(block *ledger.Block, shortIDs []byte, startTim
 
 func splitEntries(entries []*mempool.Entry) ([]protocol.Transfer, []protocol.Hash) {
 	transfers, ids := make([]protocol.Transfer, len(entries)), make([]protocol.Hash, len(entries))
-	for index, entry := range entries {
-		transfers[index], ids[index] = entry.Transfer, entry.ID
-	}
+	// Each entry is a cache miss, and the block waits for this.
+	parallel.RunEach(len(entries), 4096, func(index int) { transfers[index], ids[index] = entries[index].Transfer, entries[index].ID })
 	return transfers, ids
 }
