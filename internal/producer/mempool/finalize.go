@@ -30,7 +30,7 @@ const (
 func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	p.mutex.Lock()
 	applied := p.getBacklog()
-	p.head, p.lastGoingFee, p.overloadFee = head, p.computeGoingFee(), p.findFee(applied.limit*7/8-applied.incomingCount)
+	p.head, p.lastGoingFee, p.overloadFee = head, p.computeGoingFee(), p.findFee(applied.limit*31/32-applied.incomingCount)
 	p.goingFee.Store(p.lastGoingFee)
 	// A credit changes nothing for a sender that can pay, and Add reads the account again.
 	needsRecipients := p.unfundedCount > 0

@@ -68,7 +68,7 @@ type Pool struct {
 	// evictionIndex is the index in summaries at which evictCheapest resumes its search.
 	evictionIndex int
 	// lastGoingFee and overloadFee are from just before the last Finalize, when the pool was fullest. Fees below
-	// overloadFee had less than an eighth of the backlog limit free.
+	// overloadFee had less than 1/32 of the backlog limit free.
 	lastGoingFee, overloadFee uint64
 
 	usage
