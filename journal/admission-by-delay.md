@@ -45,8 +45,9 @@ Selection now includes senders that wait for funds, and then follows the credits
 
 ## Refusals in a stream
 
-A request that waits for its admitted transfers would report its refusals a target delay late, and they may be the nonces that others wait for. So the answer has two lines.
-It is a parameter, because clients of 0.3.0 rely on the immediate answer. The order of resends matters as much: strictly oldest first spends the capacity on
+A request that waits for its admitted transfers would report its refusals a target delay late, and they may be the nonces that others wait for. So the refusals come first, on a line of their own.
+With only one more line, a transfer behind a nonce gap held back its whole request: at 60,000/s the p99 from a certificate to its receipts was 11.9 s. Receipts now follow every 500 ms.
+It is a parameter, because clients of 0.3.0 rely on the immediate answer. The order of resends was chosen by argument: strictly oldest first spends the capacity on
 transfers that have timed out, and newest first starves the busiest senders, whose gaps are the oldest. `bench` now takes the oldest within half of the timeout.
 
 A refusal still decodes and hashes its transfer, about 3 µs on one producer, because fee priority and idempotent retries need both. Only a full verification queue refuses a request unparsed.
