@@ -51,7 +51,7 @@ AMD EPYC virtual machine, 4 producers, 2 hosts, 2,000 checkers, 1 s blocks, `ben
 
 The generator with the old port search gave only 151 receipts a second at 9,000/s on the idle machine, and sent 14 s late. Since it suspends a phone after about 2 s at that rate,
 the gateway forwarded 4,300 transfers a second of which most lost their client. Four generators with 2,500/s each, on the shared machine, sent 20 s late and showed no
-difference: 1,317 receipts a second from the old nodes and 1,396 from the new. So the goodput at three and ten times the capacity is not established.
+clear difference: 1,317 receipts a second from the old nodes, and 1,396 and 1,980 from the new. So the goodput at three and ten times the capacity is not established.
 
 On 16 shared cores, `fallback-storm` recovered to a p99 of 1,151 to 1,255 ms against a limit of 1,555, and `list-flood` had a longest gap of 2,677 ms of 3,000.
 
@@ -70,4 +70,6 @@ On 16 shared cores, `fallback-storm` recovered to a p99 of 1,151 to 1,255 ms aga
   generator nor the gateway can hold 24,000 connections with 20,000 files. The generator suspended 22,000 phones, which came back as new ones and asked for lists.
 - **90% of the peak in an overload.** By the profile, a refusal costs about 45 µs of system calls against 300 µs for a phone, and a refused phone returns about three times. At three times the capacity, first refusals alone
   take 30% of the core, and at ten times more than all of it. Raw `accept4` would save about a third of that. More needs a refusal in the kernel, which has no cause or retry time, or a proxy in front.
+- **Refusals within 1 s.** At 9,000 phones a second, one core refused only 1,200 to 2,300 a second. The accept loop competes for that core, so the rest probably waited in the kernel's
+  queue, which the arrival queue does not see. The next step is to date each arrival by `TCP_INFO`, so that this wait counts too.
 - **Lists.** A refused phone sees blocks pass it by, and asks three hosts for a list, as a censored one must. Each host then used 1.6 cores, and shed the rest.
