@@ -1,0 +1,79 @@
+# Seams for epochs and for aggregating hosts
+
+## Problem
+
+Two planned changes touched nearly every package. With epochs, the pool, the producers and the parameters change without a restart. With 20,000 hosts,
+mesh hosts aggregate their leaves' signatures. A type-checked count, taken after `protocol` itself was converted, found about 1,000 expressions, tests
+included, that read a member or parameter from the genesis, or computed a role or index from a `wire.Peer`. Six exchanges with the pool each had their own
+fan-out and backoff, and four their own stake count.
+
+The goal was to make both changes local, with one epoch and the same behavior.
+
+## Choices
+
+**`protocol.Epoch`** holds the members, keys and parameters, and the checks that depend on them. `Chain` verifies whatever names its own epoch:
+
+| Value | Epoch |
+|---|---|
+| Certificate, receipt, each side of a double vote | Its number's |
+| Instance, block context, fraud proof, void | The parent's number plus 1, whatever the header names |
+| List | `slot + 1` |
+| Timers, budgets, admission, the clock query | The latest final number plus 1 (`GetCurrentEpoch`) |
+
+A host verifies a seal before it knows the parent, so it uses the header's number, and gives the block no justification if the parent's child is in another epoch.
+
+`Chain` still embeds `Spec`, because programs read `Name` or `MinFee` from it. So `chain.BucketCount` compiles and means the genesis. Rejected for now:
+a named field, which breaks those programs. A `forbidigo` rule for the product's packages would close the gap.
+
+**Handles** stay dense integers, because they index slices on the vote path. A struct would forbid arithmetic at compile time, but not sorting, zero values or
+sending. The simulation instead gives every state machine and router its own shuffle, and `TestOrderOfHandlesChangesNoMessage` requires the same trace with and without it.
+After the conversion compiled, that test found three more dependences that no search had:
+
+| Place | Dependence | Effect |
+|---|---|---|
+| Default pinned hosts | Ranked by the seed of handle 0 | Nodes would disagree on leaves' uplinks |
+| Catching up | The first source was the zero value | Another source is asked first |
+| Shard pulls | Sent in the order of handles | Another order |
+
+**`pool`** has `Broadcast`, `CollectQuorum` and the hosts' `SendAnswer`, with two tallies: `Answers` and `Signatures`. A `Collection` only repeats a request to the
+hosts that a tally lacks. One object for both was tried on paper, and does not fit: confirmations have a tally for each anchor under one timer, votes one for each list set,
+and void votes answer the vote request. `Answers` is recovery's table, in which a group of hosts shares an entry. An aggregating mesh host needs exactly that.
+A survey round uses `Broadcast` and `SendAnswer`, and keeps its sampled groups, because it must not end at a quorum.
+
+A wrong guess: that recipients are a set. The first conversion of vote requests sent them in host order, not to a producer's own hosts first, and a test of block gaps
+failed. Hence `BroadcastInOrder`.
+
+## Checks
+
+The commit that introduced `pool` was compared with its parent by the traces of 20 seeds at pipeline depth 2, with and without leaves. The parent
+was patched in two ways: no recovery query names its own sender, and a confirmed list goes to producers first. Empty sends and digests were ignored. The 20 seeds without leaves
+were equal. With leaves, two seeds differed at a proposal's header. In the one examined, the timestamp differed by 1 ms, probably because two clock answers tie in another order.
+
+CPU seconds of `TestSeeds -seeds 100 -script-seeds 0`, alternating, on 4 cores of a shared AMD EPYC: 18.7, 17.9 and 18.1 before that commit, and 17.2, 17.8 and 16.3 after it.
+That shows no growth, and is too noisy to show a gain. The other commits add a search in a list of one epoch to each lookup, and were not measured.
+
+Proof listings carry sequence numbers from an unseeded generator, so their digests differ between two runs of one seed. The handle test omits them.
+
+## What still assumes one epoch
+
+| Place | Assumption |
+|---|---|
+| `Chain.WithEpoch`, `Directory.Bind` | They return new values, and nothing hands those to a running node. `Environment.Hosts`, `Producers`, the overlay, the transport and slices indexed by handle are sized at the start |
+| `Environment.Producers` | It holds all epochs' producers. `liveness` and `chaintime` count quorums over it |
+| `finality.findVoidEpoch` | A void certificate names no number. With an unknown parent it uses the latest epoch, and must instead wait for the parent |
+| `blocks.Table` | A sealed header whose number is in the wrong epoch is never justified, so it is not voided either |
+| Lists | No limit applies at a boundary: `anchor + 4` and the resolving number may be in a later epoch |
+| `signer`, `node.Member`, the roles' `Index` | Checker keys and the own index are those of the genesis. Stored limits of stop statements name hosts by genesis index (`getLimitEpoch`) |
+| `recovery.Guard` | It queries the pool of its start, and never again at a boundary. Survey messages name no epoch |
+| `certification.Certifier.epoch`, `participation` | Responsiveness and counters use the host indexes of the start, and would panic on a later member. A vote for an unknown header is checked in the current epoch |
+| `agreement.Log` | Records name no number, so the last one is authenticated in the current epoch |
+| `sealing.Options.HasSentBadShare`, heartbeats' `LateProducers`, `PredictLeader` | Producer indexes carry over between instances |
+| `gossip` | Double votes and budgets are keyed by index, not by key |
+| `router`, `survey.Schedule` | Envelopes and the schedule name nodes by genesis position |
+| `gateway/upstream` | Upstreams take the handles after the genesis members |
+| `health`, `query.AgeGuard`, `blockstore`, `records`, admission's sizes, the voter's budgets | Durations and sizes come from the latest or current epoch, most of them once at the start |
+| `client`, `bench` | The minimum fee and the interval are the latest epoch's, which may not have begun |
+| `httpserver/waiting.go`, `bench/batch.go` | They read the interval from `Spec` |
+| `audit`'s votes and findings, `succession` | Checkers and hosts have their genesis indexes |
+
+These mean the genesis and can stay: the genesis header and its checks, `keys`, `devnet`, `genesis`, and the served genesis file.
