@@ -21,6 +21,8 @@ const (
 	// feedRetryInterval is the least time between two feeds from one source.
 	feedRetryInterval = time.Second
 	feedCheckInterval = 50 * time.Millisecond
+	// homeRetryInterval is the time after which the nearest source replaces another feed again, once its own has ended.
+	homeRetryInterval = 30 * time.Second
 )
 
 // ReportTimelyBlock records that an upstream has pushed a final block that this gateway had not long committed.
@@ -55,7 +57,8 @@ func (s *Set) getFeedTimeout() time.Duration {
 	return feedTimeout + 3*s.Chain.GetLatestEpoch().BlockInterval()
 }
 
-// runFeeds keeps feedCount feeds open until ctx is cancelled. Each new one is from the source that has waited longest.
+// runFeeds keeps feedCount feeds open until ctx is cancelled. One is from the nearest source, its home, unless that
+// has failed. Any other new one is from the source that has waited longest.
 //
 // Gateways that feed only each other keep their watchdogs alive with the blocks that one of them has fetched. So a
 // gateway that has to fetch blocks replaces a feed, until it has tried every source.
@@ -64,19 +67,24 @@ func (s *Set) runFeeds(ctx context.Context) {
 	group.SetLimit(feedCount)
 	for startTimes := map[*Node]time.Time{}; ctx.Err() == nil; timing.Sleep(ctx, feedCheckInterval) {
 		hasFetchedBlock := s.hasFetchedBlock.Swap(false)
-		idle := slices.DeleteFunc(s.RankNodes(false), func(node *Node) bool {
+		sources := s.RankNodes(false)
+		idle := slices.DeleteFunc(slices.Clone(sources), func(node *Node) bool {
 			return node.feedWatchdog.Load() != nil || time.Since(startTimes[node]) < feedRetryInterval
 		})
 		if len(idle) == 0 {
 			continue
 		}
 		node := slices.MinFunc(idle, func(a, b *Node) int { return startTimes[a].Compare(startTimes[b]) })
+		isHomeDue := idle[0] == sources[0] && time.Since(startTimes[sources[0]]) >= homeRetryInterval
+		if isHomeDue {
+			node = sources[0]
+		}
 		if group.TryGo(func() error {
 			s.Logger.Debug("a feed has ended", "upstream", node.URL, "error", s.readFeed(ctx, node))
 			return nil
 		}) {
 			startTimes[node] = time.Now()
-		} else if hasFetchedBlock {
+		} else if hasFetchedBlock || isHomeDue {
 			s.endOldestFeed(startTimes)
 		}
 	}

@@ -4,6 +4,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/p2p/homes"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/timing"
@@ -40,6 +42,9 @@ type Node struct {
 	peer wire.Peer
 	// status is nil while the node does not answer for this chain.
 	status atomic.Pointer[api.Status]
+	// roundTrip is the time.Duration that a status takes. tieBreaker is random, and orders equally near nodes.
+	roundTrip  atomic.Int64
+	tieBreaker uint32
 	// sentNumber is the number of the last certificate that the node sent, if that is newer than its status.
 	sentNumber atomic.Uint64
 	// missing is the node's latest list of the blocks that it lacks, or nil.
@@ -81,7 +86,7 @@ func NewSet(options Options) *Set {
 	s.download.Store(newDownloadScope())
 	s.takenProofs = verification.NewCache[wire.RecordKey, time.Time](takenProofCount)
 	for index, url := range options.URLs {
-		s.nodes = append(s.nodes, &Node{Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
+		s.nodes = append(s.nodes, &Node{tieBreaker: rand.Uint32(), Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
 	}
 	return s
 }
@@ -101,6 +106,7 @@ func (s *Set) Run(ctx context.Context, handler wire.Handler) error {
 
 func (s *Set) pollStatus(ctx context.Context, node *Node) {
 	var lastMissingPoll time.Time
+	var roundTrip homes.RoundTrip
 	for isFailing := false; ctx.Err() == nil; {
 		startTime, sentNumber := time.Now(), node.sentNumber.Load()
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -108,6 +114,10 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 		cancel()
 		if err == nil && status.ChainID != s.Chain.ID {
 			status, err = nil, fmt.Errorf("it serves chain %s, expected %s", status.ChainID, s.Chain.ID)
+		}
+		if err == nil {
+			roundTrip.AddSample(time.Since(startTime))
+			node.roundTrip.Store(int64(roundTrip.GetValue()))
 		}
 		node.status.Store(status)
 		node.sentNumber.CompareAndSwap(sentNumber, 0) // The status is newer, and lower if the node has lost its disk.
@@ -177,7 +187,8 @@ func (s *Set) GetClaim(peer wire.Peer) *wire.Heartbeat {
 }
 
 // RankNodes returns the sources that answer, with the hosts if includesHosts is set. Ready nodes come first, and
-// among them producers, so that gateways that list each other do not rely on each other. Equal nodes are in random order.
+// among them producers, so that gateways that list each other do not rely on each other.
+// The first of equal nodes is the nearest. The others are in random order, so that no fixed pair can censor a gateway.
 func (s *Set) RankNodes(includesHosts bool) []*Node {
 	var groups [4][]*Node
 	for _, index := range rand.Perm(len(s.nodes)) {
@@ -194,5 +205,16 @@ func (s *Set) RankNodes(includesHosts bool) []*Node {
 		}
 		groups[rank] = append(groups[rank], node)
 	}
+	for _, group := range groups {
+		if len(group) > 0 {
+			index := slices.Index(group, findNearestNode(group))
+			group[0], group[index] = group[index], group[0]
+		}
+	}
 	return slices.Concat(groups[:]...)
+}
+
+func findNearestNode(nodes []*Node) *Node {
+	nodes = slices.SortedFunc(slices.Values(nodes), func(first, second *Node) int { return cmp.Compare(first.tieBreaker, second.tieBreaker) })
+	return nodes[homes.FindNearest(nodes, func(node *Node) time.Duration { return time.Duration(node.roundTrip.Load()) })]
 }

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// sampleCount is the count of probes whose shortest round trip is the measurement. Queues only add to a sample.
-	sampleCount = 6
 	// A home is demoted after maxMissCount misses within missWindow heights.
 	maxMissCount = 3
 	missWindow   = 8
@@ -21,20 +19,10 @@ type estimate struct {
 	// nonce is that of the unanswered probe of probeTime, or 0.
 	nonce     uint64
 	probeTime time.Duration
-	samples   []time.Duration
-	// roundTrip is 0 without a sample. It follows the samples only by steps of half the tolerance, so that noise
-	// does not change a ranking.
-	roundTrip time.Duration
+	roundTrip RoundTrip
 
 	missedHeights                 []uint64
 	demotionEnd, demotionDuration time.Duration
-}
-
-func (e *estimate) addSample(sample time.Duration) {
-	e.samples = append(e.samples[max(0, len(e.samples)+1-sampleCount):], max(sample, time.Microsecond))
-	if shortest := slices.Min(e.samples); e.roundTrip == 0 || (shortest-e.roundTrip).Abs() > GetTolerance(shortest)/2 {
-		e.roundTrip = shortest
-	}
 }
 
 // addMiss reports whether the miss starts a demotion.

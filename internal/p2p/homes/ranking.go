@@ -4,7 +4,7 @@
 // is the host's home. A producer's Table holds the rankings, from which it alone decides what to send to whom.
 // A ranking affects only time, never what a node accepts. journal/home-producers.md has the argument.
 //
-// All methods must be called on the node's event loop.
+// The methods of Selector and Table must be called on the node's event loop.
 package homes
 
 import (
@@ -13,17 +13,6 @@ import (
 	"slices"
 	"time"
 )
-
-// Round trips that differ by at most minTolerance plus 1/toleranceDivisor of the shorter one count as equal.
-const (
-	minTolerance     = 3 * time.Millisecond
-	toleranceDivisor = 4
-)
-
-// GetTolerance returns how much longer than roundTrip another round trip may be and still count as equal.
-func GetTolerance(roundTrip time.Duration) time.Duration {
-	return minTolerance + roundTrip/toleranceDivisor
-}
 
 // Ranking holds each producer's index once, in order of preference. It is immutable.
 type Ranking []uint8
@@ -86,15 +75,10 @@ func (r Ranking) isPermutation(producerCount int) bool {
 	return len(r) == producerCount && seen == 1<<producerCount-1
 }
 
-// sortByRoundTrip returns r reordered so that each producer is the first of r's remaining ones whose round trip is
-// within the tolerance of the shortest remaining one.
+// sortByRoundTrip returns r from the nearest producer to the farthest. Equally near ones keep their order.
 func (r Ranking) sortByRoundTrip(getRoundTrip func(producer uint8) time.Duration) (sorted Ranking) {
 	for remaining := slices.Clone(r); len(remaining) > 0; {
-		shortest := getRoundTrip(remaining[0])
-		for _, producer := range remaining {
-			shortest = min(shortest, getRoundTrip(producer))
-		}
-		index := slices.IndexFunc(remaining, func(producer uint8) bool { return getRoundTrip(producer) <= shortest+GetTolerance(shortest) })
+		index := FindNearest(remaining, getRoundTrip)
 		sorted, remaining = append(sorted, remaining[index]), slices.Delete(remaining, index, index+1)
 	}
 	return sorted

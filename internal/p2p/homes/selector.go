@@ -69,7 +69,7 @@ func (s *Selector) GetHome() wire.Peer { return s.epoch.ProducerPeers[s.ranking[
 func (s *Selector) GetQuorumRoundTrip() time.Duration {
 	var roundTrips []time.Duration
 	for index := range s.estimates {
-		if roundTrip := s.estimates[index].roundTrip; roundTrip > 0 {
+		if roundTrip := s.estimates[index].roundTrip.GetValue(); roundTrip > 0 {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
@@ -106,7 +106,7 @@ func (s *Selector) HandleDisconnect(peer wire.Peer) {
 		return
 	}
 	lost := &s.estimates[s.epoch.GetProducerIndex(peer)]
-	if lost.nonce, lost.samples, lost.roundTrip = 0, nil, 0; s.updateRanking() {
+	if lost.nonce, lost.roundTrip = 0, (RoundTrip{}); s.updateRanking() {
 		s.sendRanking(false)
 	}
 }
@@ -118,7 +118,7 @@ func (s *Selector) HandleMessage(sender wire.Peer, message wire.Message) bool {
 		if s.epoch.IsProducer(sender) {
 			if probed := &s.estimates[s.epoch.GetProducerIndex(sender)]; probed.nonce != 0 && probed.nonce == message.Nonce {
 				probed.nonce = 0
-				probed.addSample(s.Loop.Elapsed() - probed.probeTime)
+				probed.roundTrip.AddSample(s.Loop.Elapsed() - probed.probeTime)
 			}
 		}
 		return true
@@ -167,7 +167,7 @@ func (s *Selector) updateRanking() bool {
 	s.ranking = append(slices.DeleteFunc(slices.Clone(s.defaultRanking), func(producer uint8) bool {
 		return slices.Contains(s.demoted, producer)
 	}).sortByRoundTrip(func(producer uint8) time.Duration {
-		if roundTrip := s.estimates[producer].roundTrip; roundTrip > 0 {
+		if roundTrip := s.estimates[producer].roundTrip.GetValue(); roundTrip > 0 {
 			return roundTrip
 		}
 		return unknownRoundTrip
@@ -188,6 +188,6 @@ func (s *Selector) sendRanking(isProbe bool) {
 }
 
 func (s *Selector) sendProbe(producer uint8, nonce uint64) {
-	roundTripUS := uint32(min(s.estimates[producer].roundTrip.Microseconds(), math.MaxUint32))
+	roundTripUS := uint32(min(s.estimates[producer].roundTrip.GetValue().Microseconds(), math.MaxUint32))
 	s.Network.Send(&wire.HomeProbe{Nonce: nonce, Number: s.epoch.FirstNumber, Ranking: s.ranking, RoundTripUS: roundTripUS}, s.epoch.ProducerPeers[producer])
 }
