@@ -31,6 +31,22 @@ required may be omitted. If any reading has another amount, the file is refused.
 **Rejected.** Letting a required column be omitted too. `1,500,ADDRESS` under `id,amount,recipient` would then be ambiguous, and that is the most ordinary file there is.
 So a row that lacks its ID *and* has a split amount is still misread.
 
-**Cost.** `Ann,1,500,ADDRESS` under `name,id,amount,recipient` is refused until its amount is quoted, since it may be order `Ann` of 1,500.
+**Cost.** `Ann,1,500,ADDRESS` under `name,id,amount,recipient` is refused until its numbers are quoted, since it may be order `Ann` of 1,500.
 
 **Test.** `TestSplitNumbersAndOmittedCellsNeverChangeAnAmount` draws 3,000 rows over every order of three to six columns.
+
+## Third finding: quoting did not help, and wide rows were slow
+
+An independent test followed the error's advice. `ADDRESS,600,120,"480"` under `recipient,gross,tax,amount` was still refused as 600,120,480, because the check for quotes searched the
+row's text for the first two groups only. The reader now knows which cells are quoted. Quoting the amount alone is still not enough if the numbers before it may be one, so the message asks to quote each number.
+
+The matcher also ran regular expressions for every pair of column and cell. It now finds the split numbers once, and tries only cells within the shift that those and the missing cells allow.
+It gave the first matcher's result and message on 60,000 random unquoted rows. `go test ./internal/platform/csvtable -run '^$' -bench Read`, one run on 2 cores of a busy virtual machine, for one row:
+
+| Row | Before | After |
+|---|---|---|
+| Two columns | 0.9 µs | 0.7 µs |
+| Four columns, the last cell omitted | 3.3 µs | 0.8 µs |
+| Four columns, two with short numbers | 10 µs | 1.4 µs |
+| 102 columns of three digits | 197 ms | 0.19 ms |
+| 603 columns, the last cell omitted | 160 ms | 0.05 ms |

@@ -2,9 +2,9 @@ package csvtable
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A typed row can have its values in other columns than its author meant, for two reasons: a number such as 12,500
@@ -14,84 +14,144 @@ import (
 // maxSplitCellCount is the count of groups in the largest uint64, in lakhs and crores.
 const maxSplitCellCount = 10
 
-var splitNumberPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2}(,\d{2,3})*,\d{3}(\.\d+)?$`)
+// readingMatcher finds the readings of one row.
+type readingMatcher struct {
+	*Row
+	// splitEnds holds, for each cell, the cell indexes at which a number can end that begins there and spans several cells.
+	// It is nil if the row has no such number.
+	splitEnds [][]int
+	// maxShift bounds the count of cells that such numbers add to the row.
+	maxShift int
+}
 
 // checkReadings fails if another reading of the row has another value in the column at position.
 func (r *Row) checkReadings(position int) error {
-	if len(r.fields) == len(r.header.names) && !r.hasSplitNumber() {
+	columnCount := len(r.header.names)
+	// A row has no more cells than columns, so every other reading omits a column.
+	if !r.hasOmissibleColumn() {
+		return nil
+	}
+	m := newReadingMatcher(r)
+	omittedCount := columnCount - len(r.fields) + m.maxShift
+	if omittedCount == 0 {
 		return nil
 	}
 	name, index := r.columns[position].Name, r.header.fieldIndexes[position]
-	for _, start := range r.matchColumns([]int{0}, 0, index) {
-		for _, end := range r.listValueEnds(start, index) {
+	getStarts := sync.OnceValue(func() []int { return m.matchColumns([]int{0}, 0, index) })
+	for start := max(index-omittedCount, 0); start <= min(index+m.maxShift, len(r.fields)); start++ {
+		for _, end := range m.appendValueEnds(nil, start, index) {
 			value := strings.Join(r.fields[start:end], ",")
-			if value == r.fields[index] || !slices.Contains(r.matchColumns([]int{end}, index+1, len(r.header.names)), len(r.fields)) {
+			if value == r.fields[index] || !m.canFit(end, index+1) || !slices.Contains(getStarts(), start) ||
+				!slices.Contains(m.matchColumns([]int{end}, index+1, columnCount), len(r.fields)) {
 				continue
 			}
 			problem := "may belong to another column, in which case " + name + " is %s"
 			if start == index {
 				problem = "may be the start of %s"
 			}
-			return r.NewError(name, fmt.Sprintf(problem+"; write numbers without separators and keep the delimiter of each empty cell, or, if the row is right, also quote %s", value, name))
+			return r.NewError(name, fmt.Sprintf(problem+"; write numbers without separators and keep the delimiter of each empty cell, or, if the row is right, also quote each number in it", value))
 		}
 	}
 	return nil
 }
 
-func (r *Row) hasSplitNumber() bool {
-	for start := range r.fields {
-		if len(r.listSplitEnds(start)) > 0 {
-			return true
+func (r *Row) hasOmissibleColumn() bool {
+	return len(r.header.names) > len(r.columns) || slices.ContainsFunc(r.columns, func(column Column) bool { return column.IsOptional })
+}
+
+func newReadingMatcher(r *Row) readingMatcher {
+	m := readingMatcher{Row: r}
+	if r.header.delimiter != ',' {
+		return m
+	}
+	var isQuoted []bool
+	for start, coveredEnd := 0, 0; start < len(r.fields); start++ {
+		if first := strings.TrimPrefix(r.fields[start], "+"); !isDigitGroup(first, 1) || first[0] == '0' {
+			continue
+		}
+		for end := start + 2; end <= min(start+maxSplitCellCount, len(r.fields)); end++ {
+			group, fraction, hasFraction := strings.Cut(r.fields[end-1], ".")
+			if !isDigitGroup(group, 2) {
+				break
+			}
+			if isQuoted == nil {
+				isQuoted, m.splitEnds = r.findQuotedCells(), make([][]int, len(r.fields))
+			}
+			if isQuoted[start] || isQuoted[end-1] {
+				break
+			}
+			if len(group) == 3 && (!hasFraction || isDigits(fraction)) {
+				m.splitEnds[start] = slices.Insert(m.splitEnds[start], 0, end)
+				m.maxShift += max(end-max(start+1, coveredEnd), 0)
+				coveredEnd = max(coveredEnd, end)
+			}
+			if hasFraction {
+				break
+			}
 		}
 	}
-	return false
+	return m
+}
+
+func isDigits(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+}
+
+func isDigitGroup(text string, minLength int) bool {
+	return len(text) >= minLength && len(text) <= 3 && isDigits(text)
+}
+
+// findQuotedCells reports which cells of a comma-separated row have quotes in the source.
+func (r *Row) findQuotedCells() []bool {
+	isQuoted, isInQuotes := make([]bool, 1, len(r.fields)), false
+	for _, character := range r.source {
+		if character == '"' {
+			isQuoted[len(isQuoted)-1], isInQuotes = true, !isInQuotes
+		} else if character == ',' && !isInQuotes {
+			isQuoted = append(isQuoted, false)
+		}
+	}
+	return isQuoted
+}
+
+// canFit is false if the cells from start on are too many for the header's columns from index on.
+func (m *readingMatcher) canFit(start, index int) bool {
+	cellCount, columnCount := len(m.fields)-start, len(m.header.names)-index
+	return cellCount <= min(columnCount+m.maxShift, columnCount*maxSplitCellCount)
 }
 
 // matchColumns returns the cell indexes at which the header's columns from first to end-1 can end, if they begin at
 // one of starts. Only a column that is not required can be omitted.
-func (r *Row) matchColumns(starts []int, first, end int) []int {
-	for index := first; index < end; index++ {
+func (m *readingMatcher) matchColumns(starts []int, first, end int) []int {
+	for index := first; index < end && len(starts) > 0; index++ {
 		var ends []int
-		if column := r.findHeaderColumn(index); column == nil || column.IsOptional {
+		if column := m.findHeaderColumn(index); column == nil || column.IsOptional {
 			ends = slices.Clone(starts)
 		}
 		for _, start := range starts {
-			ends = append(ends, r.listValueEnds(start, index)...)
+			ends = m.appendValueEnds(ends, start, index)
 		}
 		slices.Sort(ends)
-		starts = slices.Compact(ends)
+		starts = slices.DeleteFunc(slices.Compact(ends), func(start int) bool { return !m.canFit(start, index+1) })
 	}
 	return starts
 }
 
-// listValueEnds returns the cell indexes at which a value of the header's column index can end, if it begins at start.
-func (r *Row) listValueEnds(start, index int) []int {
-	if start == len(r.fields) {
-		return nil
+// appendValueEnds appends the cell indexes at which a value of the header's column index can end, if it begins at start.
+func (m *readingMatcher) appendValueEnds(ends []int, start, index int) []int {
+	if start == len(m.fields) {
+		return ends
 	}
-	column, text := r.findHeaderColumn(index), r.fields[start]
+	column, text := m.findHeaderColumn(index), m.fields[start]
 	switch {
-	case column == nil || column.Kind == Number && numberPattern.MatchString(text):
-		return append(r.listSplitEnds(start), start+1)
-	case text == "" && column.IsOptional, text != "" && column.Kind == Text, column.Kind == Address && addressPattern.MatchString(text):
-		return []int{start + 1}
-	}
-	return nil
-}
-
-// listSplitEnds returns the cell indexes at which an unquoted number with thousands separators can end, if it begins at start.
-func (r *Row) listSplitEnds(start int) (ends []int) {
-	if r.header.delimiter != ',' || len(r.fields[start]) > len("+999") {
-		return nil
-	}
-	for end := start + 2; end <= min(start+maxSplitCellCount, len(r.fields)); end++ {
-		// A quote separates the first two groups in the source.
-		if splitNumberPattern.MatchString(strings.Join(r.fields[start:end], ",")) &&
-			strings.Contains(strings.Join(strings.Fields(string(r.source)), ""), r.fields[start]+","+r.fields[start+1]) {
-			ends = append(ends, end)
+	case column == nil || column.Kind == Number && (isDigits(text) || numberPattern.MatchString(text)):
+		if m.splitEnds != nil {
+			ends = append(ends, m.splitEnds[start]...)
 		}
+		return append(ends, start+1)
+	case text == "" && column.IsOptional, text != "" && column.Kind == Text, column.Kind == Address && addressPattern.MatchString(text):
+		return append(ends, start+1)
 	}
-	slices.Reverse(ends)
 	return ends
 }
 
