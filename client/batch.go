@@ -16,8 +16,8 @@ const batchWindow = 8 * maxCallChunk
 // account that is empty or cannot pay the fee.
 var ErrInsufficientFunds = errors.New("the balance is too low")
 
-// errBalanceChanged makes a running batch read the balance again.
-var errBalanceChanged = errors.New("the balance may no longer cover the batch")
+// errBalanceChanged makes a running batch or a single payment read the balance again.
+var errBalanceChanged = errors.New("the balance may no longer cover the payments")
 
 // SendBatch pays requests in order, but those of an interrupted call in that call's order. It returns their payments at
 // the same indexes, up to the last one that it started. One that it did not start has an empty State. The error is nil only if all

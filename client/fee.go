@@ -8,31 +8,78 @@ import (
 	"time"
 )
 
-// feeReadTimeout bounds the read that checkFeeIsFunded adds to a payment.
+// feeReadTimeout bounds the read that readBalanceIfLow adds to a payment.
 const feeReadTimeout = time.Second
 
-// checkFeeIsFunded fails if a new read proves that the account is empty or cannot pay the fee of request. No block would
-// take that transfer, so it would stay open and execute after a later deposit. If no endpoint answers, the payment
-// proceeds, since producers must not be able to stop it by withholding the balance.
-func (s *Sender) checkFeeIsFunded(ctx context.Context, request *PaymentRequest) error {
-	leastBalance := max(s.getFee(request), 1)
+// balanceRead is the state of a single payment's read of the balance.
+type balanceRead uint8
+
+const (
+	// balanceUnread also applies once the call has waited after its read.
+	balanceUnread balanceRead = iota
+	balanceProven
+	// balanceUnavailable lets the payment proceed, since producers must not be able to stop it by withholding the balance.
+	balanceUnavailable
+)
+
+// getLeastBalance returns the balance below which no block takes a transfer for request.
+func (s *Sender) getLeastBalance(request *PaymentRequest) uint64 { return max(s.getFee(request), 1) }
+
+// readBalanceIfLow reads the account unless prepareToSign has just done so, or the known balance covers the fee of request.
+func (s *Sender) readBalanceIfLow(ctx context.Context, request *PaymentRequest, prepared preparation) balanceRead {
 	s.mutex.Lock()
-	isFunded := s.unspentBalance >= leastBalance
+	isFunded := s.unspentBalance >= s.getLeastBalance(request)
 	s.mutex.Unlock()
-	if isFunded {
-		return nil
+	switch {
+	case prepared.refusal != nil:
+		return balanceUnavailable
+	case !prepared.isNonceAssumed:
+		return balanceProven
+	case isFunded:
+		return balanceUnread
 	}
 	ctx, cancel := context.WithTimeout(ctx, feeReadTimeout)
 	defer cancel()
 	account, err := s.client.requestAccount(ctx, s.address)
 	if err != nil {
-		return nil
+		return balanceUnavailable
 	}
-	if s.observeAccount(account); account.Balance < leastBalance {
-		return fmt.Errorf("%w: account %s has %d at block %d, and the amount is %d with a fee of %d",
-			ErrInsufficientFunds, s.address, account.Balance, account.Certificate.Header.Number, request.Amount, s.getFee(request))
+	s.observeAccount(account)
+	return balanceProven
+}
+
+// checkFeeIsFunded fails if the account is empty or cannot pay the fee of request after the sender's earlier payments.
+// No block would take that transfer, so it would stay open and execute after a later deposit. The caller holds the mutex.
+func (s *Sender) checkFeeIsFunded(request *PaymentRequest, read balanceRead) error {
+	leastBalance := s.getLeastBalance(request)
+	if s.unspentBalance >= leastBalance || read == balanceUnavailable {
+		return nil
+	} else if read == balanceUnread {
+		return errBalanceChanged
+	}
+	if balance := s.predictBalance(); balance < leastBalance {
+		return fmt.Errorf("%w: account %s has %d available at block %d, and the amount is %d with a fee of %d",
+			ErrInsufficientFunds, s.address, balance, s.account.Certificate.Header.Number, request.Amount, s.getFee(request))
 	}
 	return nil
+}
+
+// predictBalance is unspentBalance, except that a payment above the balance fails and takes only its fee. The caller holds the mutex.
+func (s *Sender) predictBalance() uint64 {
+	balance, nonce := s.account.Balance, s.account.Nonce
+	for _, closed := range s.spendings {
+		if nonce = max(nonce, closed.nonce+1); closed.cost <= balance {
+			balance -= closed.cost
+		}
+	}
+	for ; s.byNonce[nonce] != nil; nonce++ {
+		if transfer := &s.byNonce[nonce].payment.Transfer; transfer.Amount+transfer.Fee <= balance {
+			balance -= s.computeCost(transfer)
+		} else {
+			balance -= min(balance, transfer.Fee)
+		}
+	}
+	return balance
 }
 
 // getFeeLimit returns the most that a request without a fee pays.

@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -60,5 +63,71 @@ func TestEmptyAccountSignsNothingAndStillFindsItsPaidOrder(t *testing.T) {
 	}
 	if nonce := f.GetLatestBlock().Accounts[sender.Address().TrieKey()].Nonce; nonce != 1 {
 		t.Errorf("nonce is %d, expected 1", nonce)
+	}
+}
+
+// The read of the nonce allows more time than that of checkFeeIsFunded.
+func TestEmptyAccountSignsNothingOverASlowLink(t *testing.T) {
+	f := newFixture(t)
+	f.sendConcurrently(f.openDevice(), []client.PaymentRequest{newRequest("whole balance", protocol.TestAccountBalance)})
+	f.setAccountBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		time.Sleep(1100 * time.Millisecond)
+		honest.ServeHTTP(writer, request)
+	})
+	request := newRequest("order", 5)
+	request.IsNewKey = true
+	if _, err := f.openDevice().Start(f.ctx, request); !errors.Is(err, client.ErrInsufficientFunds) {
+		t.Errorf("got %v, expected ErrInsufficientFunds", err)
+	}
+}
+
+func TestPaymentIsRefusedIfEarlierOnesEmptyTheAccount(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstAmount uint64
+		hasDeposit  bool
+		expected    error
+	}{
+		"first takes all": {protocol.TestAccountBalance, false, client.ErrInsufficientFunds},
+		"first fails":     {protocol.TestAccountBalance + 1, false, nil},
+		"deposit":         {protocol.TestAccountBalance, true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newManualChain(t)
+			sender := m.openDevice()
+			_, err := sender.Start(m.ctx, newRequest("first", test.firstAmount))
+			m.requireSuccess(err)
+			transfers := m.waitForTransfers(0, 1)[:1]
+			if test.hasDeposit {
+				transfers = append(transfers, m.NewTransfer(2, 0, 10, 0))
+			}
+			// The second payment waits for the first one's receipt.
+			timer := time.AfterFunc(300*time.Millisecond, func() { m.AddBlock(transfers...) })
+			defer timer.Stop()
+			if _, err = sender.Start(m.ctx, newRequest("second", 5)); !errors.Is(err, test.expected) {
+				t.Errorf("got %v, expected %v", err, test.expected)
+			}
+		})
+	}
+}
+
+func TestOnlyDeviceSignsNothingBehindOpenPaymentsThatEmptyTheAccount(t *testing.T) {
+	for firstAmount, expected := range map[uint64]error{protocol.TestAccountBalance - 1: client.ErrInsufficientFunds, protocol.TestAccountBalance: nil} {
+		t.Run(fmt.Sprint(firstAmount), func(t *testing.T) {
+			m := newManualChain(t)
+			sender := m.openSender(client.SenderOptions{IsOnlyDevice: true})
+			// The receipt of a new key confirms the nonce, after which payments do not wait for each other.
+			confirmation := newRequest("confirmation", 1)
+			confirmation.IsNewKey = true
+			_, err := sender.Start(m.ctx, confirmation)
+			m.requireSuccess(err)
+			transfer := m.waitForTransfers(0, 1)[0]
+			timer := time.AfterFunc(time.Second, func() { m.AddBlock(transfer) })
+			defer timer.Stop()
+			_, err = sender.Start(m.ctx, newRequest("first", firstAmount))
+			m.requireSuccess(err)
+			if _, err = sender.Start(m.ctx, newRequest("second", 5)); !errors.Is(err, expected) {
+				t.Errorf("got %v, expected %v", err, expected)
+			}
+		})
 	}
 }

@@ -25,8 +25,8 @@ var errSenderBusy = errors.New("earlier payments of the sender are open")
 type signingCall struct {
 	requests []PaymentRequest
 	isBatch  bool
-	// fundsError refuses a single request, unless the history shows that it is paid.
-	fundsError error
+	// balanceRead applies only to a single request.
+	balanceRead balanceRead
 	// unsignedCount of the requests need a transfer, and cost unsignedCost at their least fee.
 	unsignedCount int
 	unsignedCost  uint64

@@ -32,6 +32,9 @@ func (s *Sender) startPayment(ctx context.Context, request PaymentRequest) (*tra
 	call := &signingCall{requests: []PaymentRequest{request}}
 	defer s.endCall(call)
 	started, err := s.startPayments(ctx, call)
+	for errors.Is(err, errBalanceChanged) {
+		started, err = s.startPayments(ctx, call)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -63,8 +66,8 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		}
 	}
 	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry }))
-	if err == nil && prepared.refusal == nil && !call.isBatch {
-		call.fundsError = s.checkFeeIsFunded(ctx, unsigned[0])
+	if err == nil && !call.isBatch {
+		call.balanceRead = s.readBalanceIfLow(ctx, unsigned[0], prepared)
 	}
 	if err == nil && prepared.refusal == nil && !s.options.IsOnlyDevice && !unsigned[0].needsHistory() {
 		s.scanForReservations(ctx)
@@ -88,6 +91,9 @@ func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepare
 		err = s.signPayments(call)
 		idleSignal, mustWait := s.idleSignal, errors.Is(err, errSenderBusy) || errors.Is(err, ErrNoncesReserved)
 		call.prepared.isNonceAssumed = call.prepared.isNonceAssumed || mustWait
+		if mustWait && call.balanceRead == balanceProven {
+			call.balanceRead = balanceUnread
+		}
 		s.mutex.Unlock()
 		switch {
 		case mustWait:
@@ -184,10 +190,12 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 	if call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
 		return errBalanceChanged
 	}
-	if call.fundsError != nil {
-		return call.fundsError
-	}
 	for _, request := range requests {
+		if !call.isBatch {
+			if err := s.checkFeeIsFunded(request, call.balanceRead); err != nil {
+				return err
+			}
+		}
 		if s.hasHighFee(request) && s.unspentBalance < request.Amount+request.Fee {
 			return fmt.Errorf("%w: %d would be burned for nothing, since the available balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, s.unspentBalance, request.Amount)
 		}
