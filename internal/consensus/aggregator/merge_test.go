@@ -31,3 +31,40 @@ func TestQueuedBatchesShareOneVerification(t *testing.T) {
 		}
 	}
 }
+
+// Errors that cancel across two parts of a merged job leave a valid sum that is not valid without either part. Partial
+// votes that are completed later make the group verify their batches again.
+func TestErrorsThatCancelInAMergedJobNeverYieldAnInvalidCertificate(t *testing.T) {
+	const hostCount = 32 * maxBatchSize
+	for seed := range uint64(20) {
+		f := newFixture(t, seed, hostCount, 2, 4)
+		f.sealBlock()
+		random, offsets := f.scheduler.Random(), map[int]int64{}
+		for range 1 + random.IntN(6) {
+			host := random.IntN(hostCount - 2*maxBatchSize)
+			offsets[host]++
+			offsets[host+1+random.IntN(2*maxBatchSize)]--
+		}
+		offsets[random.IntN(hostCount)] += int64(seed % 2)
+		var partialHosts []int
+		for host := range hostCount {
+			vote := f.makeCompleteVote(host)
+			if random.IntN(20) == 0 {
+				vote, partialHosts = f.makeVote(nil, 0, vote.Checkers[:1]), append(partialHosts, host)
+			}
+			offsetSignature(&vote.Signature, offsets[host])
+			f.addVote(vote)
+		}
+		for _, host := range partialHosts {
+			f.addVote(f.makeCompleteVote(host))
+		}
+		if !f.waitForCertificate() { // The fixture verifies it.
+			t.Fatalf("seed %d: no certificate", seed)
+		}
+		for host := range hostCount {
+			if offsets[host] == 0 && f.verifier.IsSuspect(host) {
+				t.Errorf("seed %d: host %d is a suspect, and its votes are valid", seed, host)
+			}
+		}
+	}
+}
