@@ -31,6 +31,17 @@ func TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore(t *testing.T
 	knownbug.ExpectFailure(t, violation)
 }
 
+// Unicode 16 composes U+105D2 and U+0307 to U+105C9. Package norm has the tables of Unicode 15, and JavaScript those of its runtime.
+func TestKnownBugKeyThatALaterUnicodeVersionComposesIsPaidAgain(t *testing.T) {
+	f := newFixture(t)
+	id := f.executeVersion2Transfer("\U000105c9", "")
+	var violation error
+	if payment := f.sendPayment(f.openDevice(), "\U000105d2\u0307", 5); payment.ID != id {
+		violation = fmt.Errorf("transfer %s pays the key of %s again", payment.ID, id)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 // The sender cannot tell that host from an archive that is down, whose history may hold the order.
 func TestKnownBugHostThatIsDownWithoutARoleBlocksAnUpgradedStore(t *testing.T) {
 	f := newFixture(t)

@@ -39,6 +39,13 @@ test('every form of a key and a memo pays once, on one storage and on two, and v
   }
 });
 
+test('keys of only invisible characters are distinct, as in Go', async () => {
+  const network = new MockNetwork();
+  const wallet = await openWallet(network);
+  for (const idempotencyKey of ['\u200b\u200b', '\u200b']) assert.equal((await wallet.send({ ...REQUEST, idempotencyKey })).state, 'final');
+  assert.equal(network.getBalance(1), 1020n);
+});
+
 test('a queued payment is found and cancelled by another form of its key', async () => {
   const network = new MockNetwork();
   const connection = createConnection(network);

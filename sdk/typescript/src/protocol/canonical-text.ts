@@ -37,7 +37,8 @@ const listBaseForms = (idempotencyKey: string): string[] => [...new Set([canonic
 const padKey = (idempotencyKey: string, pad: (form: string) => string[]): string[] => listBaseForms(idempotencyKey).flatMap((form) => (normalizeText(`${form} `) === form ? pad(form) : []));
 
 /** Returns the key with the invisible characters that files and web pages commonly add, which release 0.3.0 kept. */
-export const listInvisiblyPaddedKeyForms = (idempotencyKey: string): string[] => padKey(idempotencyKey, (form) => [`\ufeff${form}`, `${form}\u200b`]);
+export const listInvisiblyPaddedKeyForms = (idempotencyKey: string): string[] =>
+  padKey(idempotencyKey, (form) => [`\ufeff${form}`, `${form}\u200b`].filter((padded) => canonicalizeText(padded) !== padded));
 
 /** Returns the canonical key with the paddings that files and forms commonly add. Release 0.2.0 derived a reference from the padded text. */
 export function listPaddedKeyForms(idempotencyKey: string): string[] {
