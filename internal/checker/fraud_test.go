@@ -183,3 +183,24 @@ func TestForgedEmptyBucketIsProvenAndVoided(t *testing.T) {
 		})
 	}
 }
+
+func TestHostSurvivesASealedHeaderThatNamesACertificateOfVersion3(t *testing.T) {
+	runAtEachDepth(t, func(t *testing.T) {
+		n := newScriptedNetwork(t, nil)
+		n.advance(2)
+		block := n.buildValidBlock()
+		named, header := *block.Context.Named, block.Header
+		named.Header.IsVersion3 = true
+		header.ParentCertificateHash = named.Hash()
+		n.sent = nil
+		n.send(0, &wire.SealedBlock{Sealed: *n.Seal(header), Named: &named})
+		n.scheduler.RunFor(settleTime)
+		for _, host := range n.hosts {
+			if count := len(listSent[wire.VoidVote](n.network, host, 0)); count > 0 {
+				t.Errorf("%s sent %d void votes, expected none without a fraud proof", host.GetStatus().Name, count)
+			}
+		}
+		n.announce(block)
+		n.checkVoteCount(block, 1, n.hosts...)
+	})
+}

@@ -60,11 +60,10 @@ func (t *Table) resolveInputs(block *Block) {
 	for index, hash := range block.named.ListSet {
 		proposals[index] = t.Lists.GetCertifiedList(hash).Proposal
 	}
+	// The header commits to these inputs, but its named certificate is unverified and may have another protocol version.
+	// Such a block has no fraud proof, and gets no vote.
 	context, err := t.Chain.NewBlockContext(header, parentHeader, block.named, proposals)
-	if err != nil {
-		panic(err) // All inputs were selected by their hashes.
-	}
-	if context.Epoch.Index == block.Epoch.Index {
+	if err == nil && context.Epoch.Index == block.Epoch.Index {
 		block.Context = context
 	}
 }
