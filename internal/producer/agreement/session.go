@@ -161,6 +161,9 @@ func (s *Session) SetSealed(sealed *protocol.SealedHeader) {
 	if s.decision != nil {
 		lastRound = s.decision.Round
 	}
+	if lastRound == 0 {
+		s.options.Liveness.ObserveSeal(max(s.Loop.Elapsed()-s.dueTime, 0))
+	}
 	for round := range lastRound + 1 {
 		s.options.Recorder.RecordTurn(ordering.GetLeader(s.Height, round, len(s.Epoch.Producers)), round < lastRound)
 	}

@@ -11,9 +11,12 @@ import (
 const (
 	// A proposal is late after timeoutFactor times the median of the last sampleCount proposals, which a minority of
 	// leaders cannot move. It is never late within minTimeout, or within 1/timeoutFactor block intervals.
-	timeoutFactor = 4
-	sampleCount   = 15
-	minTimeout    = 50 * time.Millisecond
+	// Nor is it within orderingPercent of the median time to a seal. When blocks follow each other without a pause, most
+	// proposals arrive almost at once, and only that time shows how late a distant leader starts and how far it sends.
+	orderingPercent = 150
+	timeoutFactor   = 4
+	sampleCount     = 15
+	minTimeout      = 50 * time.Millisecond
 	// A producer is skipped for penaltyFactor times as long as it was late, but for at most maxPenalty after it last was.
 	// A late height counts as at least one block interval, so that the penalty lasts until the next height is measured.
 	penaltyFactor = 4
@@ -28,12 +31,30 @@ type checkpoint struct {
 	uptime time.Duration
 }
 
+// delayWindow holds the last sampleCount delays.
+type delayWindow []time.Duration
+
+func (w *delayWindow) addSample(delay time.Duration) {
+	*w = append((*w)[max(0, len(*w)+1-sampleCount):], delay)
+}
+
+// getMedian returns 0 without a sample.
+func (w delayWindow) getMedian() time.Duration {
+	if len(w) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(w))[len(w)/2]
+}
+
 // ObserveProposal records the time from a block being due to this producer having validated it.
 func (t *Table) ObserveProposal(delay time.Duration) {
-	t.proposalDelays = append(t.proposalDelays[max(0, len(t.proposalDelays)+1-sampleCount):], delay)
-	median := slices.Sorted(slices.Values(t.proposalDelays))[len(t.proposalDelays)/2]
-	t.timeout = min(max(timeoutFactor*median, minTimeout, t.GetCurrentEpoch().BlockInterval()/timeoutFactor), t.maxTimeout)
+	t.proposalDelays.addSample(delay)
+	measured := max(timeoutFactor*t.proposalDelays.getMedian(), t.sealDelays.getMedian()*orderingPercent/100)
+	t.timeout = min(max(measured, minTimeout, t.GetCurrentEpoch().BlockInterval()/timeoutFactor), t.maxTimeout)
 }
+
+// ObserveSeal records the time from a block being due to its seal in the first round.
+func (t *Table) ObserveSeal(delay time.Duration) { t.sealDelays.addSample(delay) }
 
 // GetTimeout returns the time after which the proposal of a small block is late.
 func (t *Table) GetTimeout() time.Duration { return t.timeout }

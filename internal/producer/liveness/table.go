@@ -22,9 +22,9 @@ type Table struct {
 	*environment.Environment
 	// peers is indexed by handle.
 	peers []peerState
-	// proposalDelays holds the latest arguments of ObserveProposal, from which timeout is derived.
-	proposalDelays      []time.Duration
-	timeout, maxTimeout time.Duration
+	// proposalDelays and sealDelays determine timeout.
+	proposalDelays, sealDelays delayWindow
+	timeout, maxTimeout        time.Duration
 	// allowance is the last argument of Tick.
 	allowance  time.Duration
 	checkpoint checkpoint
