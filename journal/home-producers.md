@@ -39,3 +39,51 @@ before, send every vote to every producer, and pull what is overdue from any pro
 | A host is itself slow, and blames its homes | It demotes at most two, so it stays with its nearest three. Demotion adds no source to a shard, so overload adds no bytes |
 
 Relays that fail can cause misses, if they carry three quarters of a host's bytes in three of eight blocks. The host then does better elsewhere.
+
+## Certificates
+
+Each producer aggregates its own certificate, but the next header names the leader's. A home therefore forwards the leader's. It sends
+its own only if the child is already sealed, because the hosts' votes then wait for it, and that costs them a second verification.
+Sending each certificate from three producers would need no detection, but is 9 MB a block at full size, beside 15 MB of buckets.
+
+## Gateways
+
+A gateway's first feed, and the first copy of each batch, use the source whose status answers soonest. The second of each stays random.
+With the two nearest, two dishonest producers in one city could have censored that city's gateways.
+
+## Full size, simulated
+
+`go test ./internal/p2p/relay -run '^$' -bench Regimes/992-regional -benchtime 1x` has 992 hosts, 100 buckets and the five cities. **The times
+come from a [model](relay.md#method)**, in which all producers have the seal at once. Bytes are exact and count the relay only. Each figure is before / after,
+for the median of 6 blocks. The faults begin in the first of them.
+
+| Transfers/s | 20,000 | 50,000 | 200,000 |
+|---|---|---|---|
+| Seal to quorums, ms | 40 / 29 | 89 / 81 | 273 / 276 |
+| The same, worst block | 42 / 54 | 90 / 111 | 274 / 278 |
+| With 30% of the hosts paused | 181 / 128 | 296 / 247 | 531 / 581 |
+| With two silent producers | 93 / 65 | 150 / 178 | 483 / 473 |
+| The same, worst block | 100 / 152 | 157 / 205 | 519 / 475 |
+| Copies from all producers | 10.5 / 8.1 | 3.8 / 3.1 | 1.0 / 1.0 |
+| Busiest producer, Mbit/s sent | 400 / 270 | 443 / 300 | 219 / 220 |
+| Bytes that a host receives, per byte needed | 1.06 / 1.04 | 1.09 / 1.03 | 1.01 / 1.01 |
+| Busiest host, Mbit/s sent | 43 / 42 | 123 / 116 | 309 / 349 |
+| The same, with two silent producers | 48 / 44 | 222 / 148 | 559 / 1,108 |
+
+So large blocks gain nothing, and cost no more bytes. The first blocks of a silent home are slower than before, since its hosts pull whole
+buckets. With one copy and two silent producers, one host's upload doubles, which I have not analyzed. Nor have I the worst healthy blocks.
+
+## One machine
+
+`experiments/full-size/run-local PROFILE INTERVAL RATE`, with 30 hosts on 32 cores of an AMD EPYC virtual machine, in three alternating runs. Times are
+ms from the block's timestamp, for half of the machines in the median block.
+
+| `regional 50ms 5000` | Before | Home producers |
+|---|---|---|
+| Hosts, from header to buckets | 42, 20, 19 | 11, 16, 9 |
+| Hosts have verified | 152, 106, 106 | 110, 135, 108 |
+| Receipt p50 | 334, 236, 236 | 244, 292, 233 |
+| Receipt p99 | 1,165, 363, 329 | 360, 419, 335 |
+
+**No gain here.** The buckets arrive 10 ms sooner, and verification ends at the same time. Probably the cores limit it, since each of the 30 hosts
+verifies the whole block at the same moment. The slow run of each column had the most stolen CPU time of its three.

@@ -47,4 +47,4 @@ Each is reproduced on simulated time, and ends with the right result.
 | 300 hosts each send a receipt query | The next one waits 1.8 s | More of the host's CPU time, or a way to tell honest queries apart. Each host already has only one in the queue | `TestKnownBugReceiptQueriesOfManyHostsDelayAReceipt` |
 | 300 of 1,000 hosts send their first invalid vote | 590 verifications. Later blocks know the suspects | A cheaper search, for which [the attempts](vote-aggregation.md#invalid-signatures-for-the-first-time) failed | `TestKnownBugFirstInvalidVotesCostAVerificationEach` |
 | A producer ignores a block request | A lagging producer waits 1 s | A second request before the timeout, which doubles the traffic on a link that is merely slow | `TestKnownBugIgnoredBlockRequestDelaysALaggingProducer` |
-| A connected producer withholds its part | The ninth such block still needs 76 pulls on 150 hosts | Producers that agree to replace it, on reports that dishonest hosts can also send | `TestKnownBugProducerThatWithholdsItsPartCausesPullsInEveryBlock` |
+| A connected producer withholds its part (since [home producers](home-producers.md), only of large blocks) | The ninth such block still needs 76 pulls on 150 hosts | Producers that agree to replace it, on reports that dishonest hosts can also send | `TestKnownBugProducerThatWithholdsItsPartCausesPullsInEveryBlock` |
