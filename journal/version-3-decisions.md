@@ -1,8 +1,8 @@
 # Decisions for protocol version 3
 
 The [specification](version-3-specification.md) started from a draft with four open points. Its models omitted migration, sponsorship and configurations.
-This entry has each change to that draft, with its argument. Names in parentheses are mutations in `internal/testing/model`. Nothing here has run on nodes,
-and only its author, a model, has read the arguments.
+This entry has each change to that draft, with its argument. Names in parentheses are mutations in `internal/testing/model`. Nothing here has run on nodes.
+A model wrote the arguments. Another one [reviewed them](version-3-review.md) and changed several rules.
 
 ## Deposits are a queue in the state
 
@@ -81,9 +81,11 @@ I dropped the draft's `owner` signatures. Founders have no stake to assign, and 
 
 ## Evidence waits for its number to be final
 
-A node that lacks the next epoch finds a wrong `epoch_hash` in each of that epoch's valid headers. With unchanged producers the seal verifies, and so do most votes, so the evidence convicts honest checkers ("evidence above the final number").
-`TestNodeThatLacksAnEpochConvictsNoneOfItsVoters` builds such a proof. Rule 1's margin of 8 numbers would cover it only if every caller had already loaded each announced epoch.
-Notices are not urgent, so `VerifyNotice` takes the latest final header, checks that it knows that header's epoch, and judges nothing above it.
+The review replaced this rule with [one for every fraud proof](version-3-review.md#a-lagging-verifier-found-fraud-in-valid-blocks).
+
+A node that lacks the next epoch finds a wrong `epoch_hash` in each of that epoch's valid headers. With unchanged producers the seal verifies, and so do most votes, so the evidence convicts honest checkers ("evidence of an unknown epoch").
+Rule 1's margin of 8 numbers would cover it only if every caller had already loaded each announced epoch.
+Notices are not urgent, so `VerifyNotice` took the latest final header, checked that it knew that header's epoch, and judged nothing above it.
 
 ## Encodings describe themselves
 
@@ -105,7 +107,7 @@ Neither is specified, but each fits a new kind under a later `version`, without 
 
 ## Old pools are rebuilt on demand
 
-A parsed pool of 20,000 checkers has 5.8 MB, so a year of epochs would have 2 GB. A chain keeps the records and the three most recently used pools, and replays records for any other.
+A parsed pool of 20,000 checkers has 5.8 MB, so a year of epochs would have 2 GB. A chain keeps the records and a few recently used pools, and replays records for any other.
 A server that sends receipts of many old epochs can force that for each one.
 
 ## Sponsors share the senders' batch verifier

@@ -2,7 +2,7 @@
 
 No node runs version 3 yet. Package `protocol` implements the formats and the rules marked *(pure)*, and
 `protocol/testdata/version_3_vectors.json` holds examples. This page moves to `docs/` once nodes run it. It uses the terms and notation of
-[the protocol](../docs/protocol.md), whose rules stay unless one below replaces them. [The decisions](version-3-decisions.md) have the reasons.
+[the protocol](../docs/protocol.md), whose rules stay unless one below replaces them. [The decisions](version-3-decisions.md) and [the review](version-3-review.md) have the reasons.
 
 The chain runs in **epochs** of about a day, each with a fixed pool, producers and parameters. A **bond** is one checker and its stake.
 Producers propose an **update** of the bond table, a pool majority checks it in the background, and a header then **announces** the next epoch.
@@ -58,6 +58,7 @@ ascending indexes of the new one. `checker_count` is the pool's size. `bucket_co
 | `deposit` | a new bond's node key and checker key | sender key, node key, checker key |
 | `exit` | owner key | `u64` bond ID |
 | `heartbeat` | node key | `u64` bond ID, `u64` `suspected_epoch` |
+| `confirm`, from epoch 2 on | checker | version 2's, then the hash of the list's epoch |
 | `approve` | checker | the next epoch's hash |
 | `configure` | checker, and the new producers' threshold key | configuration hash |
 | `ordering vote v3`, `void v3`, `stop v3`, `limit v3` | as without the suffix | as without the suffix |
@@ -86,7 +87,9 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
 
 1. Numbers, heights and signing records continue across epochs. Seals, votes and void votes use the epoch of the parent's number plus 1, whatever the header names.
    A header has the version of that epoch, or it is not received. Producers open an epoch only once the previous one's last block is final.
-   A node judges no fraud proof more than 8 numbers above its latest final block, because it may lack that epoch.
+   A node takes a final header as a parent only once it has the record that the header announces.
+   A header is **undecided** if its parent's number is in the verifier's latest epoch, and its `epoch_hash` is not that epoch's but is nonzero and is its parent's
+   `epoch_hash` or `next_epoch_hash`. It then has no fraud *(pure)*, and the verifier fetches more epochs.
 2. A list belongs to the epoch of `slot + 1`. Hosts confirm it only if `anchor + 4` is in that epoch, and a list set holds it only if the resolving number is.
    An epoch's first three blocks thus resolve none.
 3. A recovering host queries the pool of the next number. The final block that ends its wait must be in that epoch, or it queries again.
@@ -117,7 +120,8 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
 
    Unless the transfer is skipped or a payout, the sender's nonce rises by 1. A sponsor's does not. An executed deposit raises the treasury's nonce by 1, and sets its marker's nonce to that value,
    the deposit's **position**. Only a nonzero credit or a position creates an account. The treasury's balance and nonce are modulo 2^64, which only matters after an invalid bucket.
-   A deposit is **queued** while its position exceeds the table's `deposit_count`. Producers keep the queued deposits with their state, also in snapshots, exports and backups.
+   A deposit is **queued** while its position exceeds the `deposit_count` of the latest final block's table. The queued deposits and the `EpochState` are part of the state:
+   producers and gateways write them into every snapshot, export and backup, and refuse one unless each queued position has the deposit that its marker proves.
 
 ### Changes
 
@@ -127,9 +131,9 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
    | Kind | Condition | Backs |
    |---|---|---|
    | Exit | The bond is waiting or active, and its owner signed | `exiting` |
-   | Heartbeat | The bond is suspected, and its node key signed. A host sends it once it is ready and has that checker key | `alive` |
+   | Heartbeat | The bond is suspected, and its node key signed. A host sends it if it has that checker key and has not stopped signing, whether or not it is ready | `alive` |
    | Double vote | Two sealed headers of version 3 differ at one height, and each seal and vote is valid in the epoch of its number. The keys in both votes are guilty | `guilty` |
-   | Invalid vote | A valid fraud proof against a sealed header of version 3, whose parent's number is below the node's latest final one, and a valid vote. The keys whose seed and draw give that bucket are guilty | `guilty` |
+   | Invalid vote | A valid fraud proof against a sealed header of version 3, and a valid vote. The keys whose seed and draw give that bucket are guilty | `guilty` |
    | Configuration | Rule 12 holds | The configuration |
 
    Evidence applies to the bonds with a guilty checker key that are neither forfeited nor closed.
@@ -142,7 +146,7 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
     - the deposits are the oldest queued ones, in order, and as many as are queued, up to 400 and up to a table of 65,536 bonds;
     - its configuration, if any, satisfies rule 12.
 
-    A host that has been connected for two grace periods, even a recovering one, syncs a valid update and signs `approve` over the resulting record's hash if:
+    A host that has been connected to other hosts for two grace periods, even a recovering one, syncs a valid update and signs `approve` over the resulting record's hash if:
     - the timestamp is within one grace period of its clock;
     - a notice, which it may fetch from the proposer, backs each bit of `exiting`, `alive` and `guilty`;
     - the update applies every notice that it has held for a grace period, where any valid configuration stands for every other. Otherwise it sends the proposer those notices.
@@ -180,7 +184,8 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
 
 13. A phone verifies an `EpochProof` for each epoch in turn. The certificate is valid in the latest known epoch, has the record's hash as `next_epoch_hash`, and has a number below `first_number`.
     The record has the next index, the latest epoch's hash as `previous_hash`, a higher `first_number`, indexes in range, keys on the curve, and a valid configuration for its pool.
-    The phone keeps every record. It verifies a certificate under the epoch of its number, whose hash `epoch_hash` must be. A mismatch in the latest known epoch makes it fetch more proofs.
+    The phone keeps every record. It verifies a certificate under the epoch of its number, whose hash `epoch_hash` must be. A mismatch in the latest known epoch makes it fetch more proofs,
+    and so does an inclusion list that fails there.
     `GET /v1/epochs?from=N` serves them, and nodes never prune them.
 14. A wallet may also pin an epoch hash. Earlier records then need only their hash links.
 
@@ -198,14 +203,15 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
     | The signing record's height and header | Lowered to U's, if above |
     | Last numbers, with the file beside the keys | Kept for older releases. Version 3 stores its own separately |
 
-    U is no boundary for rules 2 and 3, so open lists keep their deadlines. On a chain of version 1, a list with a slot up to U keeps version 1's rules: its anchor is its slot, `confirm` omits it, and its window is 1.
+    U is no boundary for rules 2 and 3, so open lists keep their deadlines. On a chain of version 1, a list with a slot up to U belongs to the genesis epoch *(pure)*: its anchor is its slot, `confirm` omits it, and its window is 1.
     Hosts acknowledge no new list of such a slot. Nodes run only version 3, and `protocol` verifies and replays each block by its epoch's version.
 17. Once a release runs version 3, its `genesis successor` and `genesis verify` count only `stop v3` statements, because the statements of a migration are followed by blocks.
 18. A phone accepts epoch 1 *(pure)* if it changes no key or parameter of the genesis, and a valid certificate of that epoch has its hash as `epoch_hash`.
     That certificate's honest signers checked the stop statements, so no older certificate exists above U. Old phones reject the new headers.
 19. A new chain's `Spec` has version 3, and ends with the `Configuration` 0 that repeats its keys and parameters. Its genesis certificate keeps version 2's format, and epoch 1 is that of rule 15 with U = 0.
     It needs no statements or signatures, because the pin covers it. A successor's `Spec` then also has a `BondTable` to append to epoch 1's: `forfeited_total`, the treasury's nonce as `deposit_count`,
-    and a closed bond with zero node and checker keys for each bond and queued deposit of the predecessor.
+    and a closed bond with zero node and checker keys for each bond and queued deposit of the predecessor. Their IDs count from 2^63.
+    The bonds are those of the last block's own epoch, never of an announced one, whose payouts are deducted but not yet paid.
 
 ## Constants
 
@@ -227,7 +233,7 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
 
 ## Naive versions
 
-Each is a mutation in `internal/testing/model`, as is each rule that [the decisions](version-3-decisions.md) add.
+Each is a mutation in `internal/testing/model`, as is each rule that the decisions or the review argue with a mutation's name.
 
 | Naive version | Failure | Test |
 |---|---|---|
@@ -247,13 +253,16 @@ Each is a mutation in `internal/testing/model`, as is each rule that [the decisi
 - Nothing enforces 30%. Buyers can add 1% a day, producers order the deposits, and founders start without stake.
 - An attacker who locks 400 stakes for a month delays later joins by one epoch. Waiting bonds that fill the largest pool get later deposits refunded.
 - Leaked keys of an old pool quorum and its producers can forge that epoch's receipts, and later epochs for a phone still in it.
-- A host that sends heartbeats and never votes is paid. Colluding producers can hide guilty votes.
+- A host that sends heartbeats and never votes is paid, and is not removed even if it is only too slow. Colluding producers can hide guilty votes.
 - A duplicated key or rolled-back record that signs two seals forfeits its whole stake. Evidence never expires, so it also forfeits a later bond of that checker key.
 - A founder's owner key is its node key, which is on the host's machine. To use another, it exits and deposits.
 - A refund takes about a month, and the last committee cannot leave.
 - A signed configuration has no expiry, and stays usable until another takes its sequence.
-- If every producer loses a queued deposit, no update is valid, and the chain halts at the closing limit.
+- After `bond_amount` falls, the old amount is reserved for each queued deposit until the queue is empty at a snapshot. Whoever keeps it from emptying delays rewards, but no stake.
+- With dishonest producers, each dishonest bond can make nodes store one notice with a fraud proof, until an update forfeits it.
+- A successor genesis holds at most 65,536 bonds, its founders included.
 - Nonces do not reveal fees that a sponsor's statement omits.
 - A chain with over 32,768 checkers, or whose parameters fail under the smaller `capacity`, cannot migrate.
 - A release before version 3 still accepts a successor genesis from the stop statements of a migration.
+- The closing limit counts blocks, so producers that slow the chain by some factor delay exits by that factor.
 - A permanent halt freezes stake until a successor genesis.

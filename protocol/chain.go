@@ -69,7 +69,14 @@ func (c *Chain) GetEpoch(number uint64) *Epoch {
 func (c *Chain) GetChildEpoch(parent *Header) *Epoch { return c.GetEpoch(parent.Number + 1) }
 
 // GetListEpoch returns the epoch whose pool authors, acknowledges and confirms the lists of slot.
-func (c *Chain) GetListEpoch(slot uint64) *Epoch { return c.GetEpoch(slot + 1) }
+// The last slot of version 1 may have had lists before a migration, so it keeps their rules.
+func (c *Chain) GetListEpoch(slot uint64) *Epoch {
+	epoch := c.GetEpoch(slot + 1)
+	if genesis := c.GetGenesisEpoch(); epoch.isVersion3 && genesis.GetVersion() == 1 && c.GetEpoch(slot) == genesis {
+		return genesis
+	}
+	return epoch
+}
 
 // GetGenesisEpoch returns the first epoch.
 func (c *Chain) GetGenesisEpoch() *Epoch { return c.epochs[0] }

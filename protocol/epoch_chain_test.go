@@ -176,3 +176,33 @@ func TestMigrationNeedsASignedUnchangedConfiguration(t *testing.T) {
 		requireError(t, err, protocol.ErrInvalid)
 	}
 }
+
+// The pools of these epochs are equal. A later pool may be so much larger that a quorum of an earlier one binds nobody.
+func TestLightClientAcceptsNoListOfAnUnknownEpoch(t *testing.T) {
+	t.Parallel()
+	n := newMigratedNetwork(t, newVersion3Options(12, 3, 2))
+	for range 2 {
+		n.startEpoch(n.newUpdate())
+	}
+	for _, slot := range []uint64{n.head.Number - 1, n.head.Number} {
+		proposal := n.genesis.ProposeList(slot, 0, n.genesis.NewTransfer(0, 1, 1, 0))
+		quorum := n.signQuorum(n.chain.GetLatestEpoch(), n.chain.BuildConfirmationMessage(proposal.Hash(), slot), 9)
+		for count := range len(n.proofs) + 1 {
+			err := n.openLightChain(n.proofs[:count]...).VerifyInclusionList(&protocol.InclusionList{Proposal: proposal, Anchor: slot, Quorum: quorum})
+			if (err == nil) != (count == len(n.proofs)) {
+				t.Errorf("with %d of %d epochs the list of slot %d gives %v, expected acceptance only with all", count, len(n.proofs), slot, err)
+			}
+		}
+	}
+}
+
+func TestLastSlotOfVersion1KeepsItsListRules(t *testing.T) {
+	t.Parallel()
+	n := newMigratedNetwork(t, newVersion3Options(12, 3, 0))
+	slot := n.lastOldBlock.Header.Number
+	if window, nextWindow := n.chain.GetListEpoch(slot).GetListWindow(), n.chain.GetListEpoch(slot+1).GetListWindow(); window != 1 || nextWindow == 1 {
+		t.Errorf("the last old slot has window %d and the next %d, expected 1 and more", window, nextWindow)
+	}
+	proposal := n.genesis.ProposeList(slot, 0, n.newSponsored(0, testchain.GetAddress(1), 2, 1, 1))
+	requireError(t, n.chain.VerifyListProposal(&proposal), protocol.ErrInvalid)
+}

@@ -250,7 +250,7 @@ func TestEarlierVersionsRefuseEveryEncodingOfVersion3(t *testing.T) {
 		requireError(t, epoch.VerifyProposerSignature(&header, &proposer), protocol.ErrInvalid)
 		requireError(t, chain.VerifyCertificate(old.Certify(sealed, nil, old.ListCheckers())), protocol.ErrUnknownEpoch)
 		requireRefusal(chain.NewBlockContext(&header, &parent.Header, block.Context.Named, nil))
-		requireRefusal(protocol.VerifyNotice(chain, &n.state.Table, &parent.Header, protocol.NewExitNotice(chain.ID, 0, old.NodeKeys[4])))
+		requireRefusal(protocol.VerifyNotice(chain, &n.state.Table, protocol.NewExitNotice(chain.ID, 0, old.NodeKeys[4])))
 	}
 }
 

@@ -121,8 +121,7 @@ func (c *Chain) VerifyInclusionList(list *InclusionList) error {
 
 // CheckAnchor checks that a list of slot can have anchor.
 func (c *Chain) CheckAnchor(slot, anchor uint64) error {
-	// The last slot of version 1 may have had confirmations before a migration, so it keeps their rule.
-	epoch := c.GetEpoch(slot)
+	epoch := c.GetListEpoch(slot)
 	if anchor < slot || anchor > slot && epoch.GetVersion() == 1 {
 		return newInvalidError("a list of slot %d cannot have anchor %d in version %d", slot, anchor, epoch.GetVersion())
 	}

@@ -113,8 +113,12 @@ func (c *Chain) BuildAcknowledgementMessage(proposalHash Hash) []byte {
 
 // BuildConfirmationMessage returns what a checker signs once it will enforce a certified proposal by the deadline of anchor.
 func (c *Chain) BuildConfirmationMessage(proposalHash Hash, anchor uint64) []byte {
-	if c.GetEpoch(anchor).GetVersion() == 1 {
+	switch epoch := c.GetListEpoch(anchor); {
+	case epoch.GetVersion() == 1:
 		return BuildMessage("confirm", c.ID, proposalHash[:])
+	case epoch.isVersion3 && epoch.Index > 1:
+		// A client that lacks the epoch must not count the signatures in an earlier pool. Epoch 1 has the genesis pool.
+		return BuildMessage("confirm", c.ID, proposalHash[:], encodeUint64(anchor), epoch.RegistryHash[:])
 	}
 	return BuildMessage("confirm", c.ID, proposalHash[:], encodeUint64(anchor))
 }

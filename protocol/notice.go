@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 )
 
@@ -67,8 +67,8 @@ func NewHeartbeatNotice(chainID Hash, bond *Bond, nodeKey PrivateKey) *Notice {
 }
 
 // VerifyNotice returns the indexes into table of the bonds that notice changes, and an error if it changes nothing.
-// A configuration has no indexes. table is that of the chain's latest epoch, and final is the latest final header.
-func VerifyNotice(chain *Chain, table *BondTable, final *Header, notice *Notice) ([]uint32, error) {
+// A configuration has no indexes. table is that of the chain's latest epoch.
+func VerifyNotice(chain *Chain, table *BondTable, notice *Notice) ([]uint32, error) {
 	if !chain.GetLatestEpoch().isVersion3 {
 		return nil, newInvalidError("a notice needs protocol version 3, the chain has version %d", chain.GetLatestEpoch().GetVersion())
 	}
@@ -82,7 +82,7 @@ func VerifyNotice(chain *Chain, table *BondTable, final *Header, notice *Notice)
 	case NoticeDoubleVote:
 		guiltyKeys, err = verifyDoubleVote(chain, notice)
 	case NoticeInvalidVote:
-		guiltyKeys, err = verifyInvalidVote(chain, final, &notice.Fraud, &notice.Votes[0])
+		guiltyKeys, err = verifyInvalidVote(chain, &notice.Fraud, &notice.Votes[0])
 	default:
 		err = newInvalidError("notice kind %d is unknown", notice.Kind)
 	}
@@ -145,22 +145,11 @@ func verifyDoubleVote(chain *Chain, notice *Notice) (map[BLSKey]bool, error) {
 }
 
 // verifyInvalidVote returns the keys of the vote's signers whose bucket is the invalid one.
-func verifyInvalidVote(chain *Chain, final *Header, proof *FraudProof, vote *Vote) (map[BLSKey]bool, error) {
-	parent := proof.Parent
-	if parent == nil {
-		parent = &proof.Named.Header
-	}
-	// Under the previous epoch, every valid header of an unknown epoch is a fraud, and its honest voters would be guilty.
-	if parent.Number >= final.Number {
-		return nil, fmt.Errorf("%w: the child of number %d is above the final number %d", ErrUnknownEpoch, parent.Number, final.Number)
-	}
-	if err := checkCertifiedEpoch(chain, final); err != nil {
-		return nil, err
-	}
+func verifyInvalidVote(chain *Chain, proof *FraudProof, vote *Vote) (map[BLSKey]bool, error) {
 	if !proof.IsSealed || !proof.Header.IsVersion3 {
 		return nil, newInvalidError("only votes for a sealed header of protocol version 3 forfeit a stake")
 	}
-	epoch, sealed := chain.GetChildEpoch(parent), &SealedHeader{Header: proof.Header, Seal: proof.Seal}
+	epoch, sealed := chain.GetChildEpoch(cmp.Or(proof.Parent, &proof.Named.Header)), &SealedHeader{Header: proof.Header, Seal: proof.Seal}
 	// The proof comes first, because the vote may load an old epoch's pool.
 	if _, err := chain.VerifyFraudProof(proof); err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 // requireChangedBonds requires that notice changes the bonds with expectedIDs, or is refused if there are none.
 func (n *migratedNetwork) requireChangedBonds(notice *protocol.Notice, expectedIDs ...uint64) {
 	n.t.Helper()
-	indexes, err := protocol.VerifyNotice(n.chain, &n.state.Table, &n.head, copyValue(notice))
+	indexes, err := protocol.VerifyNotice(n.chain, &n.state.Table, copyValue(notice))
 	var ids []uint64
 	for _, index := range indexes {
 		ids = append(ids, n.state.Table.Bonds[index].ID)
@@ -111,15 +111,39 @@ func TestInvalidVoteConvictsOnlyThatBucketsCommittee(t *testing.T) {
 	n.requireChangedBonds(valid)
 }
 
-func TestNodeThatLacksAnEpochConvictsNoneOfItsVoters(t *testing.T) {
+func TestChainThatLacksAnEpochFindsNoFraudInItsValidBlocks(t *testing.T) {
+	t.Parallel()
+	for depth := range uint32(3) {
+		n := newMigratedNetwork(t, newVersion3Options(12, 3, depth))
+		lagging := *n
+		for _, block := range []*version3Block{n.startEpoch(n.newUpdate()), n.addBlock(), n.startEpoch(n.newUpdate())} {
+			notice, _ := n.newInvalidVote(block, 0, 0)
+			_, err := lagging.chain.NewBlockContext(&block.Header, &block.context.Parent, block.context.Named, nil)
+			requireError(t, err, protocol.ErrUnknownEpoch)
+			_, err = lagging.chain.VerifyFraudProof(&notice.Fraud)
+			requireError(t, err, protocol.ErrUnknownEpoch)
+			_, err = protocol.VerifyNotice(lagging.chain, &lagging.state.Table, notice)
+			requireError(t, err, protocol.ErrUnknownEpoch)
+		}
+	}
+}
+
+func TestWrongEpochHashIsFraudInTheLatestEpoch(t *testing.T) {
+	t.Parallel()
 	n := newMigratedNetwork(t, newVersion3Options(12, 3, 2))
-	lagging := *n
-	notice, _ := n.newInvalidVote(n.startEpoch(n.newUpdate()), 0, 0)
-	if fraud, err := lagging.chain.VerifyFraudProof(&notice.Fraud); err != nil || fraud.Kind != protocol.FraudHeader {
-		t.Fatalf("under the previous epoch the valid block gives %v and %v, expected a header fraud", fraud, err)
+	requireHeaderFraud := func(epochHash protocol.Hash) {
+		t.Helper()
+		block, _ := n.buildBlock(testchain.Edits{Header: func(header *protocol.Header) { header.RegistryHash = epochHash }})
+		proof := protocol.NewFraudProof(block.context, n.seal(block.Header).Seal, &block.buckets[0])
+		if fraud, err := n.chain.VerifyFraudProof(proof); err != nil || fraud.Kind != protocol.FraudHeader {
+			t.Errorf("epoch_hash %s gives fraud %v and error %v, expected a header fraud", epochHash, fraud, err)
+		}
 	}
-	for _, final := range []protocol.Header{lagging.head, n.head} {
-		_, err := protocol.VerifyNotice(lagging.chain, &lagging.state.Table, &final, notice)
-		requireError(t, err, protocol.ErrUnknownEpoch)
-	}
+	requireHeaderFraud(protocol.Hash{})
+	requireHeaderFraud(protocol.Hash{1})
+	// The announced hash is fraud before the epoch's first number, and the previous hash is fraud at it.
+	n.announceEpoch(n.newUpdate(), n.getSealShares())
+	requireHeaderFraud(n.head.RegistryHash)
+	n.head.Number--
+	requireHeaderFraud(n.head.NextEpochHash)
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/sitarapay/bucketchain/protocol/bls"
 )
 
-// poolCacheSize covers the previous, current and next epochs. An entry of 20,000 checkers has 5.8 MB.
-const poolCacheSize = 3
+// poolCacheSize covers the current and next epochs, and two earlier ones. An entry of 20,000 checkers has 5.8 MB.
+const poolCacheSize = 4
 
 // pool is the checker keys of one epoch, held as the difference from the previous epoch's. A chain of a thousand epochs
 // thus needs the memory of its records and of a few pools. It is safe for concurrent use.
 type pool struct {
-	size int
+	// index is the epoch's.
+	index, size int
 	// previous and record are nil in the genesis epoch, which has genesisKeys.
 	previous    *pool
 	record      *EpochRecord
@@ -29,8 +30,8 @@ type poolCache struct {
 
 type poolEntry struct {
 	pool *pool
-	keys []byte
-	// getRegistry parses keys at its first call.
+	// Each function computes its result at its first call, outside the cache's mutex.
+	getKeys     func() []byte
 	getRegistry func() *bls.Registry
 }
 
@@ -40,7 +41,7 @@ func newGenesisPool(keys []byte) *pool {
 
 // applyRecord returns the next pool. It checks everything on which loading that pool could fail.
 func (p *pool) applyRecord(record *EpochRecord) (*pool, error) {
-	next := &pool{size: p.size - len(record.Removed) + len(record.Added), previous: p, record: record, cache: p.cache}
+	next := &pool{index: p.index + 1, size: p.size - len(record.Removed) + len(record.Added), previous: p, record: record, cache: p.cache}
 	for position, index := range record.Removed {
 		if int64(index) >= int64(p.size) || position > 0 && index <= record.Removed[position-1] {
 			return nil, newInvalidError("removed checker %d of epoch %d is out of range or out of order", index, record.Index)
@@ -62,45 +63,61 @@ func (p *pool) SumKeys(indexes []uint32) *bls.PublicKey {
 	return p.load().getRegistry().SumKeys(indexes)
 }
 
-func (p *pool) getKey(index uint32) BLSKey { return BLSKey(p.load().keys[index*bls.PublicKeySize:]) }
+func (p *pool) getKey(index uint32) BLSKey {
+	return BLSKey(p.load().getKeys()[index*bls.PublicKeySize:])
+}
 
-// load returns the pool's cache entry. On a miss it replays the records since the nearest earlier pool that it has.
+// load returns the pool's cache entry. Anyone can send an old certificate, so a miss neither blocks nor evicts the
+// pools of the two newest epochs, in which votes are verified.
 func (p *pool) load() *poolEntry {
 	cache := p.cache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	var entry *poolEntry
+	if position := cache.findEntry(p); position >= 0 {
+		entry = cache.entries[position]
+		cache.entries = slices.Delete(cache.entries, position, position+1)
+	} else {
+		entry = p.newEntry()
+	}
+	if cache.entries = append(cache.entries, entry); len(cache.entries) > poolCacheSize {
+		newestIndex := slices.MaxFunc(cache.entries, func(a, b *poolEntry) int { return a.pool.index - b.pool.index }).pool.index
+		position := max(0, slices.IndexFunc(cache.entries, func(entry *poolEntry) bool { return entry.pool.index < newestIndex-1 }))
+		cache.entries = slices.Delete(cache.entries, position, position+1)
+	}
+	return entry
+}
+
+// findEntry returns the position of p's entry, or -1. The caller holds the mutex.
+func (c *poolCache) findEntry(p *pool) int {
+	return slices.IndexFunc(c.entries, func(entry *poolEntry) bool { return entry.pool == p })
+}
+
+// newEntry returns an entry that replays the records since the nearest cached pool. The caller holds the cache's mutex.
+func (p *pool) newEntry() *poolEntry {
 	var records []*EpochRecord
-	var keys []byte
-	for base := p; keys == nil; base = base.previous {
-		index := slices.IndexFunc(cache.entries, func(entry *poolEntry) bool { return entry.pool == base })
-		switch {
-		case index >= 0 && base == p:
-			entry := cache.entries[index]
-			cache.entries = append(slices.Delete(cache.entries, index, index+1), entry)
-			return entry
-		case index >= 0:
-			keys = cache.entries[index].keys
-		case base.previous == nil:
-			keys = base.genesisKeys
-		default:
-			records = append(records, base.record)
+	base := p
+	for ; base.previous != nil && p.cache.findEntry(base) < 0; base = base.previous {
+		records = append(records, base.record)
+	}
+	getBaseKeys := func() []byte { return base.genesisKeys }
+	if base.previous != nil {
+		getBaseKeys = p.cache.entries[p.cache.findEntry(base)].getKeys
+	}
+	getKeys := sync.OnceValue(func() []byte {
+		keys := getBaseKeys()
+		for _, record := range slices.Backward(records) {
+			keys = changeKeys(keys, record)
 		}
-	}
-	for _, record := range slices.Backward(records) {
-		keys = changeKeys(keys, record)
-	}
-	entry := &poolEntry{pool: p, keys: keys, getRegistry: sync.OnceValue(func() *bls.Registry {
-		registry, err := bls.ParseRegistry(keys)
+		return keys
+	})
+	return &poolEntry{pool: p, getKeys: getKeys, getRegistry: sync.OnceValue(func() *bls.Registry {
+		registry, err := bls.ParseRegistry(getKeys())
 		if err != nil {
 			panic(err) // Opening the genesis and applyRecord have parsed every key, and no valid epoch has an empty pool.
 		}
 		return registry
 	})}
-	if len(cache.entries) == poolCacheSize {
-		cache.entries = slices.Delete(cache.entries, 0, 1)
-	}
-	cache.entries = append(cache.entries, entry)
-	return entry
 }
 
 // changeKeys returns the concatenated keys of the record's pool, from those of the previous one.

@@ -27,7 +27,8 @@ type BlockContext struct {
 	headerFraud error
 }
 
-// NewBlockContext binds the shared inputs to header. It returns ErrUncommitted if header does not commit to them.
+// NewBlockContext binds the shared inputs to header. It returns ErrUncommitted if header does not commit to them,
+// ErrUnknownEpoch if header may be valid in an epoch that the chain lacks, and ErrInvalid for an input of a wrong version.
 // At pipeline depth 1 it ignores parent, because the named certificate holds that header.
 func (c *Chain) NewBlockContext(header, parent *Header, named *Certificate, lists []ListProposal) (*BlockContext, error) {
 	return newBlockContext(c, header, parent, named, lists, nil)
@@ -52,7 +53,7 @@ func newBlockContext(c *Chain, header, parent *Header, named *Certificate, lists
 		}
 	}
 	block := &BlockContext{Header: *header, HeaderHash: header.Hash(), Parent: *parent, Epoch: c.GetChildEpoch(parent), Named: named, Lists: lists, chain: c}
-	if err := block.checkVersions(); err != nil {
+	if err := cmp.Or(block.checkVersions(), block.checkEpochIsKnown()); err != nil {
 		return nil, err
 	}
 	if err := block.setPayouts(provenPayouts); err != nil {
@@ -75,6 +76,17 @@ func (b *BlockContext) checkVersions() error {
 		}
 	}
 	return err
+}
+
+// checkEpochIsKnown keeps a chain that lacks an epoch from finding a wrong epoch hash in that epoch's valid headers.
+// A valid header names its parent's epoch or the one that its parent announces, so any other hash is fraud in every epoch.
+func (b *BlockContext) checkEpochIsKnown() error {
+	hash, parent := b.Header.RegistryHash, &b.Parent
+	mayHaveEnded := b.Epoch.isVersion3 && b.Epoch == b.chain.GetLatestEpoch() && parent.Number >= b.Epoch.FirstNumber
+	if mayHaveEnded && hash != b.Epoch.RegistryHash && hash != (Hash{}) && (hash == parent.RegistryHash || hash == parent.NextEpochHash) {
+		return fmt.Errorf("%w: the child of number %d has epoch_hash %s", ErrUnknownEpoch, parent.Number, hash)
+	}
+	return nil
 }
 
 // setPayouts requires the epoch's payouts for its first block, and none for any other.

@@ -18,17 +18,15 @@ const version3VectorPath = "testdata/version_3_vectors.json"
 type version3VectorFile struct {
 	ChainID      protocol.Hash `json:"chain_id"`
 	LightGenesis []byte        `json:"light_genesis"`
-	// EpochProofs lead to the epoch under which the cases are verified. Table is its bond table, and Final its latest header.
+	// EpochProofs lead to the epoch under which the cases are verified. Table is its bond table.
 	EpochProofs [][]byte `json:"epoch_proofs"`
 	Table       []byte   `json:"table"`
-	Final       []byte   `json:"final"`
 	Cases       []vector `json:"cases"`
 }
 
 type version3Verifier struct {
 	chain *protocol.Chain
 	table protocol.BondTable
-	final protocol.Header
 }
 
 var version3Types = map[string]func() protocol.Encodable{
@@ -63,7 +61,7 @@ func (v *version3Verifier) verify(value protocol.Encodable) (string, error) {
 		}
 		return string(fraud.Kind), nil
 	case *protocol.Notice:
-		indexes, err := protocol.VerifyNotice(v.chain, &v.table, &v.final, value)
+		indexes, err := protocol.VerifyNotice(v.chain, &v.table, value)
 		return fmt.Sprint(indexes), err
 	case *protocol.Update:
 		state, err := protocol.ComputeNextEpoch(v.chain, &v.table, value)
@@ -129,7 +127,7 @@ func buildVersion3Vectors(t testing.TB) *version3VectorFile {
 	for _, proof := range n.proofs {
 		file.EpochProofs = append(file.EpochProofs, protocol.Encode(proof))
 	}
-	file.Table, file.Final = protocol.Encode(&n.state.Table), protocol.Encode(&n.head)
+	file.Table = protocol.Encode(&n.state.Table)
 	add("epoch_proof", "known epoch", false, n.proofs[len(n.proofs)-1])
 	update = n.newUpdate()
 	update.Exiting.Set(uint32(n.findBond(12)))
@@ -160,7 +158,6 @@ func (f *version3VectorFile) openVerifier(t testing.TB) *version3Verifier {
 		verifier.chain = requireValue(protocol.ApplyEpochProof(verifier.chain, &proof))
 	}
 	requireNoError(t, protocol.Decode(f.Table, &verifier.table))
-	requireNoError(t, protocol.Decode(f.Final, &verifier.final))
 	return verifier
 }
 

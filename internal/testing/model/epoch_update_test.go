@@ -38,6 +38,7 @@ const (
 	noOverdueRule                        // hosts approve an update that omits an overdue notice
 	noMinimumDuration                    // producers close epochs before notices become overdue
 	silenceFromBitmaps                   // a suspect is removed by the next update
+	heartbeatNeedsVote                   // a host sends a heartbeat only while it is ready, which needs a recent vote
 	oneEpochUnbonding                    // stake is repaid by the first update after the bond left
 	onlyActiveForfeit                    // guilt is ignored once a bond is unbonding
 	producersSkipDeposits                // an update may omit the oldest queued deposit
@@ -212,7 +213,8 @@ func (m *updateModel) emitUserActions(state updateState, emit emitFunc[updateSta
 func (m *updateModel) startEpoch(state updateState) updateState {
 	state.treasuryBalance, state.payout, state.isAnnounced = state.treasuryBalance-state.payout, 0, false
 	for index := range state.bonds {
-		if current := &state.bonds[index]; current.suspicionAge > 0 && !current.isOffline && current.heartbeat == noNotice {
+		// Producers ask the suspect for no vote.
+		if current := &state.bonds[index]; current.suspicionAge > 0 && !current.isOffline && current.heartbeat == noNotice && m.mutation != heartbeatNeedsVote {
 			current.heartbeat = recentNotice
 		}
 	}
@@ -409,6 +411,7 @@ func TestUpdateRules(t *testing.T) {
 	check("producers choose notices", stakeFrozen, false, noOverdueRule, honest)
 	check("epochs can be rushed", liveBondEjected, false, noMinimumDuration, honest)
 	check("certificates prove silence", liveBondEjected, false, silenceFromBitmaps, honest)
+	check("a heartbeat needs readiness", liveBondEjected, false, heartbeatNeedsVote, honest)
 	check("one unbonding epoch", offenderRepaid, false, oneEpochUnbonding, dishonest)
 	check("only active bonds forfeit", offenderRepaid, false, onlyActiveForfeit, dishonest)
 	check("producers choose deposits", stakeFrozen, false, producersSkipDeposits, honest)

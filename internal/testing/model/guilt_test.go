@@ -29,7 +29,7 @@ func TestGuiltRules(t *testing.T) {
 
 		{"every voter is guilty", honestConvicted, false, guiltModel{convictsEveryVoter: true}},
 		{"an equal index is guilty", honestConvicted, false, guiltModel{comparesIndexes: true}},
-		{"evidence above the final number", honestConvicted, false, guiltModel{judgesUnknownEpoch: true}},
+		{"evidence of an unknown epoch", honestConvicted, false, guiltModel{judgesUnknownEpoch: true}},
 	})
 }
 
@@ -41,7 +41,7 @@ type guiltModel struct {
 
 type guiltState struct {
 	hasVoted [guiltKeyCount][len(guiltHeaders)]bool
-	// knownEpoch is that of the judging node's latest final block.
+	// knownEpoch is the judging node's latest epoch.
 	knownEpoch int
 }
 
