@@ -87,3 +87,39 @@ ms from the block's timestamp, for half of the machines in the median block.
 
 **No gain here.** The buckets arrive 10 ms sooner, and verification ends at the same time. Probably the cores limit it, since each of the 30 hosts
 verifies the whole block at the same moment. The slow run of each column had the most stolen CPU time of its three.
+
+| `global 100ms 2000` | Before | Home producers and the writers' order |
+|---|---|---|
+| Producers have the seal | 146, 143, 144 | 149, 150, 149 |
+| Hosts have their buckets | 214, 191, 194 | 156, 157, 155 |
+| Hosts have voted | 231, 212, 216 | 168, 169, 172 |
+| Producers have the certificate | 292, 291, 294 | 245, 247, 242 |
+| Finality p50 | 304, 303, 302 | 240, 240, 232 |
+| Receipt p50 | 501, 476, 500 | 475, 495, 460 |
+| Receipt p99 | 715, 705, 1,380 | **1,025, 1,294, 1,135** |
+| Longest time between blocks | 233, 273, 757 | 865, 1,049, 914 |
+
+## Faster certificates made rounds fail
+
+Finality gained 63 ms, but the p99 got worse. Before, a block waited for a certificate, and all producers opened its instance at about the
+same time. Now blocks follow each other without a pause, so a producer opens an instance at its own seal, and most proposals arrive
+soon after. Four times their median was less than the most distant leader needs, and its rounds timed out.
+
+The real nodes on simulated time reproduce it (`TestNoRoundFailsOnGlobalLinks`): about one gap between blocks in eight exceeded 300 ms, and the longest was 1,021. The timeout is now also
+at least 1.5 times the median time from a block being due to its seal. The longest gap in 25 s is then 185 ms. No other factor was tried.
+
+## Control messages first
+
+Within a connection, urgent chunks already overtook bulk ones. But the hosts' connections shared their writers in arrival order, so a certificate waited for
+64 KB to each host with shards. Connections with urgent frames now go first, and leave their bulk data behind while others wait. Bulk data gets
+every 33rd turn. Up to 128 KB in a socket, and the queue of the network interface, still precede an urgent frame. Lowering that limit was not measured, so it is unchanged.
+
+## What failed
+
+| Attempt | Outcome |
+|---|---|
+| One set of sources for a whole bucket | With one copy, a silent producer lost whole buckets, and every member pulled them: 13 to 18 copies. With sources for each shard, the bucket's other relays repair it |
+| A miss when half of the bytes needed a pull | 10% of the hosts that dropped shards moved a host to another home |
+| Relays from one offset in each group | Adjacent hosts relayed all shards of a bucket. One seed of 16 lost a whole bucket, and the offset is pseudorandom again |
+
+Independent choices balance the relays slightly worse than the common plan did: the busiest of 150 forwards 2.05 times the mean, where the test allowed 2.
