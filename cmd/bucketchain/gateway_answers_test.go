@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/csv"
 	"fmt"
 	"math"
@@ -57,9 +58,17 @@ func TestGatewaysThatListEachOtherGiveTheProducersAnswersAndAnExportThatAddsUp(t
 		}
 	}
 
-	// A producer admits no overdraft, but a host lists it.
-	overdraft := startBinary(t, "wallet", "send", "--dir", directory, "--test-account", "0", "--to-test-account", "1", "--amount", "250", "--fee", "5")
-	waitUntil(t, "the overdraft ends", overdraft.hasExited)
+	// No wallet signs a fee above the balance and no producer selects it, but a host lists it.
+	lightClient, err := client.Open(t.Context(), client.Config{GenesisHash: chain.ID, Endpoints: manifest.ListPublicURLs(), Store: &client.MemoryStore{}})
+	requireSuccess(t, err)
+	var overdraft protocol.Transfer
+	requireSuccess(t, protocol.Decode(encodeTransfer(0, 1, 250, 5), &overdraft))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	receipt, err := lightClient.Deliver(ctx, &overdraft, client.DeliveryOptions{})
+	if requireSuccess(t, err); receipt.Proof.Result != protocol.ResultFailed {
+		t.Fatalf("the overdraft has the result %v, expected a failure", receipt.Proof.Result)
+	}
 	waitForNumber(t, getURL(0), waitForNumber(t, manifest.Nodes[0].APIURL, 0))
 	waitUntil(t, "the gateway has every block", func() bool {
 		status, err := gateway.GetStatus(t.Context())
