@@ -25,8 +25,8 @@ var ErrSuccessorGap = errors.New("the account may have transfers on a predecesso
 type WatchOptions struct {
 	// Start is the End of the last update that the caller has stored. Storing both in one transaction counts each payment
 	// exactly once. If Start is nil, the client's Store keeps the position, and saves it after OnUpdate returns, so a crash
-	// can repeat the last update's entries. StartWatch stores the first one. A watch that finds none starts at its first attempt and
-	// within 2 s, or at a state before the store's first such call, or ends with ErrLateStart.
+	// can repeat the last update's entries. StartWatch stores the first one. A watch that finds none starts at a proved state
+	// from before the store's first such call, or ends with ErrLateStart.
 	Start *Checkpoint
 	// IgnoreStoredPosition starts a watch without Start as a first one, and saves no position.
 	IgnoreStoredPosition bool

@@ -48,27 +48,33 @@ func (r *statementReader) dropNewerBlocks(cursor string, pageSize int) {
 // or if a failed transfer may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
 func undoReceipts(state Checkpoint, receipts []*Receipt) (_ Checkpoint, isExact bool) {
 	for _, receipt := range receipts {
-		transfer, result := &receipt.Proof.Transfer, receipt.Proof.Result
-		isOutgoing := result != protocol.ResultSkipped && transfer.Sender.Address() == state.Address
-		var credit, cost uint64
-		if result == protocol.ResultExecuted && transfer.Recipient == state.Address {
-			credit = transfer.Amount
-		}
-		if isOutgoing {
-			if cost = transfer.Fee; result == protocol.ResultExecuted {
-				cost += transfer.Amount
-			}
-			mayBeUnderpaid := result == protocol.ResultFailed && state.Balance == 0 && transfer.Fee > 0
-			if state.Nonce--; transfer.Nonce != state.Nonce || mayBeUnderpaid {
-				return state, false
-			}
-		}
-		if receipt.Certificate.Header.Number > state.Number || state.Balance < credit || state.Balance-credit > math.MaxUint64-cost {
+		if receipt.Certificate.Header.Number > state.Number || !state.undoTransfer(&receipt.Proof.Transfer, receipt.Proof.Result) {
 			return state, false
 		}
-		state.Balance += cost - credit
 	}
 	return state, true
+}
+
+// undoTransfer sets the balance and nonce before a transfer of any account. It returns false as undoReceipts does.
+func (c *Checkpoint) undoTransfer(transfer *protocol.Transfer, result protocol.Result) (isExact bool) {
+	var credit, cost uint64
+	if result == protocol.ResultExecuted && transfer.Recipient == c.Address {
+		credit = transfer.Amount
+	}
+	if result != protocol.ResultSkipped && transfer.Sender.Address() == c.Address {
+		if cost = transfer.Fee; result == protocol.ResultExecuted {
+			cost += transfer.Amount
+		}
+		mayBeUnderpaid := result == protocol.ResultFailed && c.Balance == 0 && transfer.Fee > 0
+		if c.Nonce--; transfer.Nonce != c.Nonce || mayBeUnderpaid {
+			return false
+		}
+	}
+	if c.Balance < credit || c.Balance-credit > math.MaxUint64-cost {
+		return false
+	}
+	c.Balance += cost - credit
+	return true
 }
 
 // readBacklogPart returns the transfers from start to the end of part.

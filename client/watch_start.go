@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maxStartDelay is how long after the first call of WatchPayments its first attempt may take the latest state as the position.
+// maxStartDelay is how long after the first call of WatchPayments its first attempt may derive the position from the latest state.
+// It bounds the blocks that rewindToCall downloads.
 const maxStartDelay = 2 * time.Second
 
 var (
@@ -34,11 +36,19 @@ func lockWatch(ctx context.Context, store Store, address protocol.Address) (unlo
 
 // GetCheckpoint returns a first position for a caller that stores its own: the newest state that an endpoint proves, also in a halt.
 func (c *Client) GetCheckpoint(ctx context.Context, address protocol.Address) (Checkpoint, error) {
-	account, err := c.requestAccount(ctx, address)
+	account, err := c.requestWatchedAccount(ctx, address)
 	if err != nil {
-		return Checkpoint{}, cmp.Or(context.Cause(c.alarm), fmt.Errorf("%w: %w", ErrWatchNotStarted, err))
+		return Checkpoint{}, err
 	}
 	return account.GetCheckpoint(), nil
+}
+
+func (c *Client) requestWatchedAccount(ctx context.Context, address protocol.Address) (*Account, error) {
+	account, err := c.requestAccount(ctx, address)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(c.alarm), fmt.Errorf("%w: %w", ErrWatchNotStarted, err))
+	}
+	return account, nil
 }
 
 // StartWatch returns the stored position of the watch of address, and first stores the result of GetCheckpoint if there is none.
@@ -87,14 +97,61 @@ func (c *Client) saveFirstPosition(ctx context.Context, store Store, address pro
 	return nil, err
 }
 
-// requestFirstPosition returns the latest state if the first attempt gets it in time. Otherwise only the genesis state is known to
-// precede callTime. It is refused if a transfer lies between the two, which the caller may have processed already.
-// A wrong clock can therefore cause that refusal or an earlier payment's report, but no omission.
+// rewindToCall returns the state after the last block that was built before callTime. latest arrived delay after that time.
+// It undoes the later blocks, which it reads whole, so that no endpoint can omit a transfer. isExact is false if it cannot.
+func (c *Client) rewindToCall(ctx context.Context, latest *Account, callTime time.Time, delay time.Duration) (state Checkpoint, isExact bool) {
+	state, header := latest.GetCheckpoint(), &latest.Certificate.Header
+	isClockAhead := !latest.isStale && c.CheckTimestamp(header) != nil
+	// Without the local clock, the later blocks must span delay: by their timestamps, and by their count at half of the interval.
+	endTimestampMS, maxBlockCount := state.TimestampMS, uint64(2*delay/c.chain.GetLatestEpoch().BlockInterval())+1
+	precedesCall := func(header *protocol.Header) bool {
+		return header.Number == 0 || !isClockAhead && int64(header.TimestampMS) < callTime.UnixMilli() ||
+			header.Number+maxBlockCount <= latest.GetCompleteNumber() && header.TimestampMS+uint64(delay.Milliseconds()) < endTimestampMS
+	}
+	for hash := header.Hash(); !precedesCall(header); {
+		block, err := c.requestBlock(ctx, header.Number, hash)
+		if err != nil {
+			return state, false
+		}
+		for index, transfer := range slices.Backward(block.Transfers) {
+			if !state.undoTransfer(&transfer, block.Results[index]) {
+				return state, false
+			}
+		}
+		if header, err = c.requestHeader(ctx, header.Number-1); err != nil || header.Hash() != block.Header.ParentHash {
+			return state, false
+		}
+		hash, state.Number, state.TimestampMS = block.Header.ParentHash, header.Number, header.TimestampMS
+	}
+	return state, true
+}
+
+func (c *Client) requestHeader(ctx context.Context, number uint64) (*protocol.Header, error) {
+	if number == 0 {
+		return &c.chain.GenesisCertificate().Header, nil
+	}
+	certificate, err := c.requestCertificate(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return &certificate.Header, nil
+}
+
+// requestFirstPosition returns the state at callTime if the first attempt gets the latest one in time. Otherwise only the genesis state
+// is known to precede callTime. It is refused if a transfer lies between the two, which the caller may have processed already.
 func (c *Client) requestFirstPosition(ctx context.Context, address protocol.Address, callTime time.Time, isRetry bool) (Checkpoint, error) {
-	latest, err := c.GetCheckpoint(ctx, address)
-	delay := time.Since(callTime).Abs()
-	if err != nil || !isRetry && delay <= maxStartDelay || latest.isEmpty() {
-		return latest, err
+	account, err := c.requestWatchedAccount(ctx, address)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	latest, delay := account.GetCheckpoint(), time.Since(callTime).Abs()
+	if latest.isEmpty() {
+		return latest, nil
+	}
+	if !isRetry && delay <= maxStartDelay {
+		if position, isExact := c.rewindToCall(ctx, account, callTime, delay); isExact {
+			return position, nil
+		}
 	}
 	genesis, _ := c.requestGenesisCheckpoint(ctx, address)
 	statement, _, err := c.requestStatement(ctx, genesis, latest.Number, defaultUpdateSize)

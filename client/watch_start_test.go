@@ -152,6 +152,55 @@ func TestFirstWatchReportsThePaymentOfAShortOutageOrASlowAnswer(t *testing.T) {
 	}
 }
 
+func TestFirstWatchReportsAPaymentBetweenItsCallAndATimelyAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		clockOffset time.Duration
+		// laterClockOffset applies from the call on.
+		laterClockOffset time.Duration
+		isFeeUnderpaid   bool
+	}{
+		"right clock":        {},
+		"clock ahead":        {clockOffset: -time.Hour, laterClockOffset: -time.Hour},
+		"clock behind":       {clockOffset: time.Hour, laterClockOffset: time.Hour},
+		"jump of timestamps": {laterClockOffset: 30 * time.Second},
+		"underpaid fee":      {isFeeUnderpaid: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.config.Endpoints = f.ListURLs()[:1]
+			f.SetHalted(true)
+			f.SetClockOffset(test.clockOffset - time.Minute)
+			f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0))
+			for range 3 {
+				f.AddBlock()
+			}
+			transfers := []protocol.Transfer{f.NewTransfer(0, merchantIndex, 7, 1), f.NewTransfer(1, 2, 3, 0), f.signMerchantTransfer(1, 2, 1, 0)}
+			if test.isFeeUnderpaid {
+				transfers[2] = f.signMerchantTransfer(1, 100, 1000, 0)
+			}
+			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				testapi.SetBehavior(nil, f.Producers...)
+				f.SetClockOffset(test.laterClockOffset)
+				f.AddBlock(transfers...)
+				next.ServeHTTP(writer, request)
+			}, "/v1/accounts/"), f.Producers...)
+			if !test.isFeeUnderpaid {
+				f.requireFirstUpdate(merchant, client.WatchOptions{}, 5, 12, 9)
+			} else if update, err := f.readFirstUpdate(merchant, client.WatchOptions{}); !errors.Is(err, client.ErrLateStart) {
+				t.Fatalf("the update is %+v, and the error is %v", update, err)
+			}
+		})
+	}
+}
+
+func TestFirstWatchReportsNoPaymentFromBeforeItsCall(t *testing.T) {
+	f := newFixture(t)
+	f.SetHalted(true)
+	timestampMS := f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0)).Header.TimestampMS
+	time.Sleep(time.Until(time.UnixMilli(int64(timestampMS) + 1)))
+	f.requireFirstUpdate(merchant, client.WatchOptions{}, 5)
+}
+
 func TestLateFirstWatchHasTheBalancesBeforeAnUnderpaidFee(t *testing.T) {
 	f := newFixture(t)
 	f.interruptFirstWatch(merchant)

@@ -346,6 +346,42 @@ for (const delayMs of [0, 2100]) {
   });
 }
 
+for (const [name, deviceOffsetMs, jumpMs, fee] of [['a right clock', 0, 0, 1n], ['a clock that is ahead', 3_600_000, 0, 1n], ['a clock that is behind', -3_600_000, 0, 1n], ['a jump of the timestamps', 0, 30_000, 1n], ['an underpaid fee', 0, 0, 1000n]] as const) {
+  test(`a first watch omits no payment between its call and a timely answer, with ${name}`, async (context) => {
+    const network = new MerchantNetwork();
+    const advanceClocks = stopClocks(context, network, deviceOffsetMs);
+    await network.addTransfers([0, MERCHANT_INDEX, 5n, 0n]);
+    const { blockIntervalMs } = network.testChain.chain.spec.parameters;
+    for (let elapsedMs = 0; elapsedMs < 2000; elapsedMs += blockIntervalMs) {
+      network.addBlock();
+      advanceClocks(blockIntervalMs);
+    }
+    await network.openClient({ storage: network.storage });
+    const addPayment = async () => {
+      advanceClocks(100);
+      await network.addTransfers([0, MERCHANT_INDEX, 7n, 1n], [1, 2, 3n, 0n], [MERCHANT_INDEX, 1, 2n, 0n, fee]);
+      advanceClocks(600);
+      network.testChain.getTimeMs = () => Date.now() - deviceOffsetMs + jumpMs;
+      network.addBlock();
+    };
+    let payment: Promise<void> | undefined;
+    network.setProducerBehavior(async (request) => {
+      await (payment ??= addPayment());
+      return network.hideCredit(0n)(request) ?? network.answerHonestly(request);
+    });
+    if (fee > 1n) await assert.rejects(network.readFirstUpdate(), { code: 'late_start' });
+    else assert.deepEqual(listBalances(await network.readFirstUpdate()), [true, 5n, 12n, 9n]);
+  });
+}
+
+test('a first watch reports no payment from before its call', async (context) => {
+  const network = new MerchantNetwork();
+  const advanceClocks = stopClocks(context, network);
+  await network.addTransfers([0, MERCHANT_INDEX, 5n, 0n]);
+  advanceClocks(100);
+  assert.deepEqual(listBalances(await network.readFirstUpdate()), [true, 5n]);
+});
+
 test('a later tab does not move the start of one that is suspended without a position', async (context) => {
   const network = new MerchantNetwork();
   const advanceClocks = stopClocks(context, network);
@@ -395,6 +431,7 @@ test('the time to verify the first answer does not make a watch late', async (co
   await network.addTransfers([0, MERCHANT_INDEX, 7n, 0n]);
   advanceClocks(60_000);
   network.addBlock();
+  advanceClocks(1); // that block precedes the call
   const client = await network.openClient({ producerUrls: ['http://producer0.invalid'] });
   const verifyCertificate = client.verifier.verifyCertificate.bind(client.verifier);
   context.mock.method(client.verifier, 'verifyCertificate', (certificate: Certificate) => (advanceClocks(5000), verifyCertificate(certificate)));

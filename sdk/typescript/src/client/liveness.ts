@@ -59,11 +59,16 @@ export class Liveness {
     return Math.abs(Number(header.timestampMs) - Date.now() - offsetMs) <= this.maxHeadAgeMs;
   }
 
+  /** Reports whether `header` is too old for a current account at `timeMs` of the device's clock. */
+  isOldAt(header: Pick<Header, 'timestampMs'>, timeMs: number): boolean {
+    return timeMs - Number(header.timestampMs) > this.maxAccountAgeMs;
+  }
+
   /** Returns the account of `read`, unless its block was already old at the call: a phone may verify it for seconds. Progress is no proof that endpoints are current. */
   async requireCurrentAccount(read: () => Promise<VerifiedAccount>): Promise<VerifiedAccount> {
     const [callTimeMs, account] = [Date.now(), await read()];
-    const ageMs = callTimeMs - Number(account.block.header.timestampMs);
-    if (account.isStale === true || ageMs > this.maxAccountAgeMs) throw new OldTimestampError(account, ageMs);
+    const { header } = account.block;
+    if (account.isStale === true || this.isOldAt(header, callTimeMs)) throw new OldTimestampError(account, callTimeMs - Number(header.timestampMs));
     return account;
   }
 

@@ -19,11 +19,16 @@ export interface BacklogPart {
  * transfer may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
  */
 export function undoReceipts(end: AccountCheckpoint, receipts: VerifiedReceipt[]): AccountCheckpoint | undefined {
+  return receipts.some(({ block }) => block.header.number > end.number) ? undefined : undoTransfers(end, receipts);
+}
+
+/** Is `undoReceipts` for the transfers of any accounts. */
+export function undoTransfers(end: AccountCheckpoint, transfers: Pick<VerifiedReceipt, 'sender' | 'transfer' | 'result'>[]): AccountCheckpoint | undefined {
   let { balance, nonce } = end;
-  for (const { sender, transfer, result, block } of receipts) {
+  for (const { sender, transfer, result } of transfers) {
     const amount = result === 'executed' ? transfer.amount : 0n;
     if (transfer.recipient === end.address) balance -= amount;
-    if (balance < 0n || block.header.number > end.number) return undefined;
+    if (balance < 0n) return undefined;
     if (result === 'skipped' || sender !== end.address) continue;
     if (transfer.nonce !== --nonce || (result === 'failed' && balance === 0n && transfer.fee > 0n)) return undefined;
     balance += amount + transfer.fee;

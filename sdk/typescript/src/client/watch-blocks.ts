@@ -29,7 +29,7 @@ export function planBlockScan({ start, entries }: Statement): BlockScan {
 }
 
 /** Returns the body of the block with `hash`. `descendant` supplies only the bucket count. */
-function requestBlockBody(client: LightClient, number: bigint, hash: Hex, descendant: FinalBlock, signal?: AbortSignal): Promise<Block> {
+export function requestBlockBody(client: LightClient, number: bigint, hash: Hex, descendant: FinalBlock, signal?: AbortSignal): Promise<Block> {
   return client.requestAny([client.producers], async (endpoint, options) => {
     const body = decode(Block, await endpoint.requestBytes(`/v1/blocks/${number}?format=binary`, { ...options, ...BLOCK_REQUEST_OPTIONS }));
     verifyBlockBody(client.chain, { ...descendant, header: body.header, hash }, body);

@@ -2,15 +2,19 @@
 import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import { struct, u64, type Decoded } from '../protocol/codec.ts';
+import { deriveAddress } from '../protocol/hashes.ts';
+import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { AccountCheckpoint, getCheckpoint, isEmptyAccount } from '../protocol/statement.ts';
 import { readAccount } from './answers.ts';
+import { isEndpointFault } from './endpoint.ts';
 import { createEmptyCheckpoint, requestGenesisCheckpoint } from './genesis-account.ts';
 import type { LightClient } from './light-client.ts';
 import { isSuccessor, requestStatement } from './statements.ts';
 import { StoredValue } from './storage.ts';
-import { DEFAULT_UPDATE_SIZE } from './watch-backlog.ts';
+import { DEFAULT_UPDATE_SIZE, undoTransfers } from './watch-backlog.ts';
+import { requestBlockBody } from './watch-blocks.ts';
 
-/** How long after the first call of `watchPayments` a first attempt may take the latest state as the position. */
+/** How long after the first call of `watchPayments` a first attempt may derive the position from the latest state. It bounds the blocks that `rewindToCall` downloads. */
 const MAX_START_DELAY_MS = 2000;
 
 /** The first call of `watchPayments` on a storage that has no position yet. A later `attemptTimeMs` shows that an attempt has failed. */
@@ -32,36 +36,71 @@ function storeFirstPosition(client: LightClient, position: AccountCheckpoint): P
   });
 }
 
-/** Returns the newest state that an endpoint proves, and when it arrived: a phone may verify it for seconds. */
-async function requestLatestCheckpoint(client: LightClient, address: Address, signal?: AbortSignal): Promise<{ latest: AccountCheckpoint; answerTimeMs: number }> {
+/** An account, and when it arrived: a phone may verify it for seconds. */
+interface AccountAnswer {
+  account: VerifiedAccount;
+  answerTimeMs: number;
+}
+
+/** Returns the newest state that an endpoint proves. */
+async function requestLatestAccount(client: LightClient, address: Address, signal?: AbortSignal): Promise<AccountAnswer> {
   await client.verifier.synchronize();
   const minNumber = client.latestHeader.number;
-  let newest: { latest: AccountCheckpoint; answerTimeMs: number } | undefined;
+  let newest: AccountAnswer | undefined;
   return client.requestUntilFresh([client.producers], async (endpoint, options) => {
     let answerTimeMs: number | undefined;
     const onAnswer = (durationMs: number) => {
       answerTimeMs = Date.now();
       options.onAnswer?.(durationMs);
     };
-    const latest = getCheckpoint(await readAccount(client.verifier, endpoint, address, minNumber, { ...options, onAnswer }));
-    return (newest = newest && newest.latest.number >= latest.number ? newest : { latest, answerTimeMs: answerTimeMs ?? Date.now() });
-  }, { isSufficient: ({ latest }) => client.liveness.hasRecentTimestamp(latest), signal });
+    const account = await readAccount(client.verifier, endpoint, address, minNumber, { ...options, onAnswer });
+    return (newest = newest && newest.account.number >= account.number ? newest : { account, answerTimeMs: answerTimeMs ?? Date.now() });
+  }, { isSufficient: ({ account }) => client.liveness.hasRecentTimestamp(account.block.header), signal });
 }
 
 /** Implements `LightClient.startWatch`. */
 export async function startWatch(client: LightClient, address: Address, signal?: AbortSignal): Promise<AccountCheckpoint> {
-  return (await openPosition(client, address).read()) ?? storeFirstPosition(client, (await requestLatestCheckpoint(client, address, signal)).latest);
+  return (await openPosition(client, address).read()) ?? storeFirstPosition(client, getCheckpoint((await requestLatestAccount(client, address, signal)).account));
 }
 
 /**
- * Returns the latest state if the first attempt gets it in time. Otherwise only the genesis state is known to precede `callTimeMs`.
- * It is refused if a transfer lies between the two, which the app may have processed already.
- * A wrong clock can therefore cause that refusal or an earlier payment's report, but no omission.
+ * Returns the state after the last block that was built before `callTimeMs`, or undefined if it cannot be derived. `account` arrived
+ * `delayMs` after that time. It undoes the later blocks, which it reads whole, so that no endpoint can omit a transfer.
+ */
+async function rewindToCall(client: LightClient, account: VerifiedAccount, callTimeMs: bigint, delayMs: number, signal?: AbortSignal): Promise<AccountCheckpoint | undefined> {
+  const latest = getCheckpoint(account);
+  const isClockAhead = account.isStale !== true && client.liveness.isOldAt(latest, Number(callTimeMs));
+  // Without the device's clock, the later blocks must span `delayMs`: by their timestamps, and by their count at half of the interval.
+  const maxBlockCount = BigInt(Math.floor((2 * delayMs) / client.chain.spec.parameters.blockIntervalMs) + 1);
+  const precedesCall = ({ number, timestampMs }: AccountCheckpoint) =>
+    number === 0n || (!isClockAhead && timestampMs < callTimeMs) || (number + maxBlockCount <= latest.number && timestampMs + BigInt(delayMs) < latest.timestampMs);
+  let [state, block] = [latest, account.block];
+  while (!precedesCall(state)) {
+    const { transactions } = await requestBlockBody(client, state.number, block.hash, block, signal);
+    const earlier = undoTransfers(state, transactions.map(({ transfer, result }) => ({ sender: deriveAddress(transfer.senderKey), transfer, result })).reverse());
+    if (!earlier) return undefined;
+    if (state.number === 1n) return { ...earlier, number: 0n, timestampMs: client.chain.spec.timestampMs };
+    block = await client.getBlock(state.number - 1n, signal);
+    state = { ...earlier, number: block.header.number, timestampMs: block.header.timestampMs };
+  }
+  return state;
+}
+
+/**
+ * Returns the state at `callTimeMs` if the first attempt gets the latest one in time. Otherwise only the genesis state is known to
+ * precede `callTimeMs`. It is refused if a transfer lies between the two, which the app may have processed already.
  */
 async function requestFirstPosition(client: LightClient, address: Address, { callTimeMs, attemptTimeMs }: Decoded<typeof PendingStart>, signal?: AbortSignal): Promise<AccountCheckpoint> {
-  const { latest, answerTimeMs } = await requestLatestCheckpoint(client, address, signal);
-  const delayMs = Math.ceil(Math.abs(answerTimeMs - Number(callTimeMs)));
-  if ((attemptTimeMs === callTimeMs && delayMs <= MAX_START_DELAY_MS) || isEmptyAccount(latest)) return latest;
+  const { account, answerTimeMs } = await requestLatestAccount(client, address, signal);
+  const [latest, delayMs] = [getCheckpoint(account), Math.ceil(Math.abs(answerTimeMs - Number(callTimeMs)))];
+  if (isEmptyAccount(latest)) return latest;
+  if (attemptTimeMs === callTimeMs && delayMs <= MAX_START_DELAY_MS) {
+    const position = await rewindToCall(client, account, callTimeMs, delayMs, signal).catch((error: unknown) => {
+      if (!isEndpointFault(error)) throw error;
+      return undefined;
+    });
+    if (position) return position;
+  }
   const message = 'the watch got no position in time, and no endpoint proves the account\'s state at its first call. Call startWatch to start at the latest block, and read the earlier payments with getStatement. Cause:';
   const genesis = (await requestGenesisCheckpoint(client, address, signal)) ?? createEmptyCheckpoint(client, address);
   const { statement: { entries: [first] } } = await requestStatement(client, genesis, { minNumber: latest.number, partSize: DEFAULT_UPDATE_SIZE, signal }, () => true).catch((error: unknown) => {

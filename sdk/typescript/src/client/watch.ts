@@ -17,7 +17,7 @@ export interface WatchOptions {
   /**
    * The `end` of the last update that the app has stored. Storing both in one transaction counts each payment exactly once. Without it,
    * the client's storage keeps the position, and saves it after `onUpdate`, so a crash can repeat the last update's entries. `startWatch` stores the first one.
-   * A watch that finds none starts at its first attempt and within 2 s, or at a state before the storage's first such call, or throws `late_start`.
+   * A watch that finds none starts at a proved state from before the storage's first such call, or throws `late_start`.
    */
   start?: AccountCheckpoint;
   /** Continues at a successor's first block, with an update that `hasGap`, if the account has unreported transfers on the predecessor. */
