@@ -26,8 +26,10 @@ func (s *Server) getAccount(_ http.ResponseWriter, request *http.Request) (respo
 		return response{}, err
 	}
 	header, slot := &account.Certificate.Header, account.Slot
-	return newJSONResponse(http.StatusOK, api.Account{
+	answer, err := newJSONResponse(http.StatusOK, api.Account{
 		Address: account.Proof.Address, Exists: slot.Exists, Balance: slot.Balance, Nonce: slot.Nonce, Number: header.Number, IsStale: isStale,
 		Certificate: s.encodeCertificate(account.Certificate).Certificate, Proof: protocol.Encode(&account.Proof),
 	})
+	answer.isUnready = isStale
+	return answer, err
 }

@@ -104,5 +104,7 @@ func (s *Server) encodeHistory(page *service.History, isStale bool) (response, e
 		list.LastNumber, list.AccountProof = account.Certificate.Header.Number, protocol.Encode(&account.Proof)
 		list.addCertificate(account.Certificate)
 	}
-	return newJSONResponse(http.StatusOK, list.TransactionList)
+	answer, err := newJSONResponse(http.StatusOK, list.TransactionList)
+	answer.isUnready = isStale
+	return answer, err
 }

@@ -17,6 +17,10 @@ const (
 	contentTypeText   = "text/plain"
 )
 
+// maxUnreadyCloseRate is the most connections a second that end after a stale or not_ready answer. A layer 4 load balancer moves only
+// new connections to a ready node. The limit bounds the handshakes in a halt, when no node is ready.
+const maxUnreadyCloseRate = 200
+
 // response is an encoded answer. The zero value means that the handler has written its own.
 type response struct {
 	status      int
@@ -26,6 +30,8 @@ type response struct {
 	isShared bool
 	// isParked marks a request that the server will receive again.
 	isParked bool
+	// isUnready marks a stale answer, or the error not_ready.
+	isUnready bool
 }
 
 // newJSONResponse escapes HTML characters, so that users' text stays text.
@@ -74,6 +80,10 @@ func (s *Server) writeResponse(writer http.ResponseWriter, request *http.Request
 			header.Set("Connection", "close") // net/http would otherwise read the rest of the body first
 		}
 		answer, _ = newJSONResponse(failure.Code.GetHTTPStatus(), failure) // two strings always encode
+		answer.isUnready = failure.Code == api.CodeNotReady
+	}
+	if answer.isUnready && s.unreadyCloses.Allow() {
+		header.Set("Connection", "close")
 	}
 	if answer.status == 0 {
 		return http.StatusOK

@@ -17,6 +17,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
@@ -84,6 +85,8 @@ type Server struct {
 	timelyTraces, otherTraces        traceRing
 	// stopping is closed when shutdown begins, which releases waiters and event streams.
 	stopping chan struct{}
+	// unreadyCloses applies maxUnreadyCloseRate.
+	unreadyCloses *rate.Limiter
 }
 
 // New returns a server that does not listen yet.
@@ -108,6 +111,7 @@ func New(options Options) (*Server, error) {
 		accusations:      make(workerPool, 1),
 		syncs:            make(workerPool, 1),
 		feeds:            newFairSemaphore(settings.MaxGatewayFeeds),
+		unreadyCloses:    rate.NewLimiter(maxUnreadyCloseRate, maxUnreadyCloseRate),
 		connections:      newFairSemaphore(settings.MaxConnections),
 		requests:         semaphore.NewWeighted(int64(settings.MaxConnections)),
 		waiters:          newFairSemaphore(settings.MaxWaiters),

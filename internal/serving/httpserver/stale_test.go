@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -48,6 +49,19 @@ func TestStaleHeadIsServedOnlyOnRequestAndMarked(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A layer 4 load balancer moves only new connections.
+func TestOnlyAStaleOrUnreadyAnswerEndsItsConnection(t *testing.T) {
+	for _, readErr := range []error{nil, errTooOld, &service.StaleError{Refusal: errTooOld}} {
+		runOnAccountRoutes(t, func() error { return readErr }, func(f *fixture, line string) {
+			response := requireValue(http.Get(f.URL + strings.TrimPrefix(line, "GET ") + "allow_stale=true"))
+			defer response.Body.Close()
+			if response.Close != (readErr != nil) {
+				t.Errorf("%s after the error %v: Close is %t", line, readErr, response.Close)
+			}
+		})
+	}
 }
 
 func TestAllowStaleLiftsNoOtherRefusal(t *testing.T) {
