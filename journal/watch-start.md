@@ -17,12 +17,23 @@ the address depends on no timing. The remaining question was a `WatchPayments` t
 | Prove the history from the genesis, and drop the entries before the call | A jump of the timestamps or a wrong clock then omits a payment again. That was the third and fifth correction |
 | Accept only a block whose timestamp precedes the call | Exact for a right clock, but a clock that is behind refuses every start |
 
-**Chosen.** The store keeps the time of the first call, written before any request. A state that the first attempt gets within 2 s of it, or an empty one, becomes the position.
+**Chosen.** The store keeps the time of the first call, written before any request. An empty state becomes the position, and so does one that the first attempt gets within 2 s, after the blocks since the call are undone.
 Otherwise the position is the account's [proved genesis state](genesis-account-proofs.md), if the proved history since then has no transfer before the call. Otherwise the watch ends
-with `ErrLateStart`, and does so on every restart until someone calls `StartWatch`. Time decides only between a start and a refusal, and never which entries are reported.
+with `ErrLateStart`, and does so on every restart until someone calls `StartWatch`. There, time decides only between a start and a refusal.
 So the usual first watch, of a new address, gets the payments of an outage with a proof. That of an old account gets an error.
 
-**What remains.** Without `StartWatch`, a payment that becomes final in the up to 2 s before the first answer is not reported. 0.3.0 had 250 ms, but could go on after it. Now
+**The time before a timely answer.** The first version took that answer as the position, and so omitted a payment that became final during the request, silently and for up to 2 s (0.3.0: 250 ms).
+A payment that is sent after the call is in a block that was built after it. So the watch downloads the blocks stamped since the call, whole and by their hashes, and undoes the account's transfers.
+Usually there is none, since an answer is faster than a block's finality. If a block is unavailable or has an underpaid fee, the rule for a late start applies.
+
+| Option for finding the last block before the call | Result |
+|---|---|
+| The account's history in place of whole blocks | Less data, but one endpoint could omit the payment, since no earlier state is proved |
+| No local clock: go back by the request's duration, in timestamps and in blocks | Never omits, but always includes the latest block. A till that runs `--after latest --count 1` for each order would take the previous order's payment |
+| The local clock alone | Exact if it is right. One that is an hour behind downloads an hour, and one that is ahead undoes nothing |
+| The local clock, bounded by the second rule, which also replaces it if a current block looks old (chosen) | Exact for a right clock. A clock that is far off adds earlier payments. One that is ahead by under half the halt timeout can still miss one, which is a stated assumption |
+
+**What remains.** 0.3.0 could go on after a slow first answer. Now
 a miss ends the watch of an old account, and the command's 2 s include the download of the genesis. The value was chosen, not measured. TypeScript takes the answer's arrival,
 since a phone may verify it for seconds. A late start may report a payment whose block was stamped shortly before the call, or during a halt before it.
 
