@@ -55,7 +55,8 @@ func TestStaleHeadIsServedOnlyOnRequestAndMarked(t *testing.T) {
 func TestOnlyAStaleOrUnreadyAnswerEndsItsConnection(t *testing.T) {
 	for _, readErr := range []error{nil, errTooOld, &service.StaleError{Refusal: errTooOld}} {
 		runOnAccountRoutes(t, func() error { return readErr }, func(f *fixture, line string) {
-			response := requireValue(http.Get(f.URL + strings.TrimPrefix(line, "GET ") + "allow_stale=true"))
+			response, err := http.Get(f.URL + strings.TrimPrefix(line, "GET ") + "allow_stale=true")
+			requireSuccess(err)
 			defer response.Body.Close()
 			if response.Close != (readErr != nil) {
 				t.Errorf("%s after the error %v: Close is %t", line, readErr, response.Close)
