@@ -22,8 +22,10 @@ F + n c with both unknown, so it gives a lower bound (F = 0) and an upper bound 
 | A fourth stage for the pipeline's slots, the time to the certificate over the depth | Dropped: the time between certificates already covers it, and one stall made two slow blocks |
 | Any slow block of 5,000 bounds the capacity | In the model, a 9 s stall at the nominal load then refused 1,050 transfers. A block now needs 7,500 |
 
-The assumed 80,000/s is a trade-off. No measurement within the first second tells a sustainable step from a flood. A slower network pays with one long block:
-`overload` had a gap of 2,704 ms against its bound of 3,000, with the portable verifier. After that run, a block's ordering time also began to bound its child.
+The assumed 80,000/s is a trade-off. The arrival rate does not tell a sustainable step from a flood, and a slower network pays with one long block:
+`overload` had a gap of 2,704 ms against its bound of 3,000, with the portable verifier. Letting a block's ordering time bound its child did not help: 2,920 ms.
+The signal that does differ is the queue of forwarded transfers, which grows only if verification alone saturates the cores. While it holds over a quarter of the verified count,
+a block takes only the proven capacity: 1,801, 1,775, 1,665 and 2,788 ms, and 2,773 on 16 contended cores. The long ones are unexplained. The threshold is now an eighth.
 A faster network postpones part of its first two blocks. A stage whose fixed cost exceeds the period, as under a lasting fault, still drives the capacity to its floor.
 
 ## Nonce gaps
@@ -66,7 +68,19 @@ the resend order and the fix of the metastable gaps. It ran on another machine, 
 | 200,000/s | 26,016; 373,215 | 33,684; 555,054 | |
 | `scripts/benchmark 60000`, 20 s and then 15 s: final per second; receipt p50 | 29,742; 15.9 s | 33,076; 5.0 s | 45,459; 4.4 s, with 3% idle |
 
-Chains of five dependent transfers with 1 s blocks have a p99 of 1,057 ms on contended cores, against 4,956 ms. Only the change of selection bears on that.
+With receipts streamed as they become final, also on the portable verifier:
+
+| Case | Result |
+|---|---|
+| One sender | 400,000, p99 6.2 s |
+| 30,000/s | All final, p99 520 and 356 ms in its two windows |
+| 100,000/s | 33,170 in blocks per second; 659,936 receipts within 10 s, against 514,070 with one line of receipts. 124,375 admitted ones were later |
+| `scripts/benchmark 35000 20s` | All final, receipt p50 1,225 and p99 1,765 ms, 21% idle |
+| `scripts/benchmark 60000 30s` | **Missed**: 38,646/s, and 110,069 of 1.8 million without a receipt in 30 s, with 5% idle. Sixteen nodes verify every signature, which is 45% of a producer's CPU time |
+
+`final_per_second` understates an overload, because it divides by the load's duration plus the timeout. Three of the four benchmark machines were checked, and none had AVX-512 IFMA.
+
+Chains of five dependent transfers with 1 s blocks have a p99 of 1,061 ms, against 4,956 ms. Only the change of selection bears on that.
 
 ## Serial cost
 

@@ -106,6 +106,15 @@ func (e *capacityEstimator) observeBlock(transferCount int, times BlockTimes, co
 	e.capacity = max(e.capacity, int(e.provenCapacity))
 }
 
+// getBlockLimit takes the counts of the pending transfers that are verified, and that wait for verification. While that
+// wait is long, admission alone saturates the cores, so a block holds only what earlier ones have proven.
+func (e *capacityEstimator) getBlockLimit(verifiedCount, incomingCount int) int {
+	if incomingCount > verifiedCount/8 {
+		return max(int(e.provenCapacity), minCapacity)
+	}
+	return e.capacity
+}
+
 // getBacklogLimit covers the blocks in flight and the next one.
 func (e *capacityEstimator) getBacklogLimit() int { return (e.depth + 1) * e.capacity }
 

@@ -60,7 +60,7 @@ func (m *networkModel) offerLoad(rate int, duration time.Duration) (result model
 			for _, parent := range m.inFlight {
 				m.observeOrdering(parent.count, parent.ordered-parent.start)
 			}
-			count := min(m.queuedCount, m.capacity, protocol.MaxBlockTransactionsLimit)
+			count := min(m.queuedCount, m.getBlockLimit(m.pendingCount, 0), protocol.MaxBlockTransactionsLimit)
 			ordered := m.now + m.ordering.getDuration(count)
 			m.queuedCount, m.nextBuildTime = m.queuedCount-count, max(m.now+m.interval, ordered)
 			m.certificationEnd = max(m.certificationEnd, ordered) + m.certification.getDuration(count)
@@ -163,6 +163,16 @@ func TestSlowOrderingLimitsTheChildOfTheFirstBlockOfAFlood(t *testing.T) {
 	m.offerLoad(200_000, 1500*time.Millisecond)
 	if len(m.inFlight) != 2 || m.inFlight[1].count > 34_000 {
 		t.Errorf("blocks in flight are %+v, expected a second one of at most 34000", m.inFlight)
+	}
+}
+
+func TestLaggingVerificationLimitsABlockToTheProvenCapacity(t *testing.T) {
+	for rate, expected := range map[int]int{0: minCapacity, 20_000: 40_000} {
+		m := newNetworkModel(time.Second, 2, 0, 5*time.Microsecond)
+		m.offerLoad(rate, 5*time.Second)
+		if timely, lagging := m.getBlockLimit(45_000, 2000), m.getBlockLimit(45_000, 50_000); timely != assumedRate || lagging != expected {
+			t.Errorf("limits after %d/s are %d and %d, expected %d and %d", rate, timely, lagging, assumedRate, expected)
+		}
 	}
 }
 

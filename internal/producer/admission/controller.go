@@ -129,7 +129,8 @@ func (c *Controller) Tick() {
 
 // GetBlockLimit returns the most transfers to select.
 func (c *Controller) GetBlockLimit() int {
-	return min(cmp.Or(c.retryLimit, c.estimator.capacity), int(c.GetCurrentEpoch().MaxBlockTransactions))
+	limit := c.estimator.getBlockLimit(c.Pool.GetExecutableCount(), c.incomingCount)
+	return min(cmp.Or(c.retryLimit, limit), int(c.GetCurrentEpoch().MaxBlockTransactions))
 }
 
 // EstimateBlockSize returns an upper bound on the transfers that delay an honest leader's block. Those beyond the block
