@@ -22,6 +22,7 @@ var parameterDescriptions = map[string]string{
 	"address":     "An address in bech32m or hex.",
 	"wait":        "\"final\" delays the response until every result is final or the timeout elapses.",
 	"timeout":     "The longest wait, such as 500ms. The default is 10s and the maximum 30s.",
+	"stream":      "\"true\" answers in lines of JSON: the refusals at once, and then the other results as they become final.",
 	"max_blocks":  "The count of final blocks that ends the wait before the timeout.",
 	"stall":       "\"wait\" holds the request during a stall, up to the timeout, instead of refusing it at once.",
 	"cursor":      "The next_cursor of the previous page.",
