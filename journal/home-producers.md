@@ -49,7 +49,7 @@ Sending each certificate from three producers would need no detection, but is 9 
 ## Gateways
 
 A gateway's first feed, and the first copy of each batch, use the source whose status answers soonest. The second of each stays random.
-With the two nearest, two dishonest producers in one city could have censored that city's gateways.
+With the two nearest, two dishonest producers in one city could have censored that city's gateways. The gain is not measured.
 
 ## Full size, simulated
 
@@ -106,13 +106,16 @@ same time. Now blocks follow each other without a pause, so a producer opens an 
 soon after. Four times their median was less than the most distant leader needs, and its rounds timed out.
 
 The real nodes on simulated time reproduce it (`TestNoRoundFailsOnGlobalLinks`): about one gap between blocks in eight exceeded 300 ms, and the longest was 1,021. The timeout is now also
-at least 1.5 times the median time from a block being due to its seal. The longest gap in 25 s is then 185 ms. No other factor was tried.
+at least 1.5 times the median time from a block being due to its seal. The longest gap in 25 s is then 185 ms. No other factor was tried, and no run of real processes on global links has followed.
 
 ## Control messages first
 
 Within a connection, urgent chunks already overtook bulk ones. But the hosts' connections shared their writers in arrival order, so a certificate waited for
 64 KB to each host with shards. Connections with urgent frames now go first, and leave their bulk data behind while others wait. Bulk data gets
 every 33rd turn. Up to 128 KB in a socket, and the queue of the network interface, still precede an urgent frame. Lowering that limit was not measured, so it is unchanged.
+
+`GOMAXPROCS=2 go test ./internal/p2p/transport -run '^$' -bench CertificateBehindShards -benchtime 60x` sends a certificate behind 16 MB of shards. On 16 shared cores, in three
+alternating runs, the last vote arrived after 11.0, 10.7 and 10.6 ms before, and after 2.8, 3.2 and 3.2 ms now. The CPU time is the same.
 
 ## What failed
 
