@@ -41,8 +41,13 @@ func (c *Client) readGenesisTimestampMS() uint64 {
 func (c *Client) requestGenesisCheckpoint(ctx context.Context, address protocol.Address) (Checkpoint, error) {
 	slot, err := hedgeRequests(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer.GetDelay(), requestTimeout,
 		func(ctx context.Context, endpoint *Endpoint) (trie.Slot, error) {
-			_, slot, err := endpoint.ProveGenesisAccount(ctx, c.chain, address)
-			return slot, err
+			for retries := newWatchBackoff(); ; { // a gateway forwards only a few of these requests at a time
+				_, slot, err := endpoint.ProveGenesisAccount(ctx, c.chain, address)
+				if GetErrorCode(err) != api.CodeOverloaded {
+					return slot, err
+				}
+				retries.sleep(ctx, err)
+			}
 		})
 	return Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.readGenesisTimestampMS(), Balance: slot.Balance, Nonce: slot.Nonce}, err
 }

@@ -363,6 +363,18 @@ func TestNewStoreStartsFromTheStateAtASuccessorsGenesis(t *testing.T) {
 	}
 }
 
+// A gateway forwards few requests for genesis accounts at a time, and every new store of a successor sends one.
+func TestStatementRepeatsAnOverloadedRequestForTheGenesisAccount(t *testing.T) {
+	t.Parallel()
+	f, _ := startSuccessorAfterGap(t, 7)
+	f.config.Store, f.config.Endpoints = &client.MemoryStore{}, f.ListURLs()[:1]
+	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		testapi.SetBehavior(nil, f.Producers...)
+		testapi.Refuse(api.CodeOverloaded)(writer, request, next)
+	}, "/v1/genesis/accounts/"), f.Producers...)
+	f.requireBalances(client.StatementOptions{FromNumber: 1}, true, 57, 59)
+}
+
 func TestUpdateAfterAGapHasTheBalancesBeforeAnUnderpaidFee(t *testing.T) {
 	t.Parallel()
 	f, previous := startSuccessorAfterGap(t, 7)

@@ -453,6 +453,15 @@ test('a new storage starts from the state at a successor\'s genesis', async () =
   await assert.rejects(successor.readBalances(), { code: 'incomplete_history' });
 });
 
+test('a statement repeats an overloaded request for the genesis account', async () => {
+  const [network, address] = [new MerchantNetwork(), getTestAddress(0)];
+  await network.addTransfers([0, MERCHANT_INDEX, 50n, 0n]);
+  const client = await network.openClient({ producerUrls: ['http://producer0.invalid'] });
+  let requestCount = 0;
+  network.setProducerBehavior(({ path }) => (path.startsWith('/v1/genesis/') && ++requestCount === 1 ? buildRefusal(429, 'overloaded') : undefined));
+  assert.deepEqual(listBalances(await client.getStatement(address)), [true, INITIAL_BALANCE, INITIAL_BALANCE - 50n]);
+});
+
 test('a first watch keeps its position if its first statement needs a block scan', async (context) => {
   const [nowMs, monotonicMs] = [Date.now(), performance.now()]; // no first answer is late
   context.mock.method(Date, 'now', () => nowMs);

@@ -7,6 +7,7 @@ import { getCheckpoint, type AccountCheckpoint } from '../protocol/statement.ts'
 import { Certificate } from '../protocol/structures.ts';
 import { verifyAccountAnswer } from './answers.ts';
 import { isEndpointFault } from './endpoint.ts';
+import { retryRequest } from './history.ts';
 import type { LightClient } from './light-client.ts';
 
 /** Returns a time that no transfer of a predecessor follows. The genesis's own timestamp may precede the predecessor's last one, if the clocks of that chain were ahead. */
@@ -27,7 +28,9 @@ export const createEmptyCheckpoint = ({ chain }: LightClient, address: Address):
 export async function requestGenesisCheckpoint(client: LightClient, address: Address, signal?: AbortSignal): Promise<AccountCheckpoint | undefined> {
   try {
     return await client.requestAny([client.producers], async (endpoint, options) => {
-      const account = await verifyAccountAnswer(client.verifier, await endpoint.requestJson(`/v1/genesis/accounts/${convertAddressToHex(address)}`, options), address, 0n);
+      // A gateway forwards only a few of these requests at a time.
+      const json = await retryRequest(() => endpoint.requestJson(`/v1/genesis/accounts/${convertAddressToHex(address)}`, options), ({ status }) => status === 429, options.signal);
+      const account = await verifyAccountAnswer(client.verifier, json, address, 0n);
       requireValid(account.number === 0n, `the account is of number ${account.number}, expected 0`);
       return { ...getCheckpoint(account), timestampMs: getGenesisTimestampMs(client.chain) };
     }, { hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal });

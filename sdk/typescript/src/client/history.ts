@@ -54,12 +54,15 @@ export function readNextCursor(json: unknown): string | undefined {
 }
 
 /** Repeats the request for a page after the first while a rate limit or a restart refuses it, because a failure discards the position. */
-export async function retryLaterPage<T>(requestPage: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+export const retryLaterPage = <T>(requestPage: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> => retryRequest(requestPage, ({ isTransient }) => isTransient, signal);
+
+/** Repeats `request` for up to `LATER_PAGE_RETRY_MS` while its error satisfies `isRetryable`. */
+export async function retryRequest<T>(request: () => Promise<T>, isRetryable: (error: EndpointError) => boolean, signal: AbortSignal | undefined): Promise<T> {
   for (const [backoff, deadlineMs] = [new Backoff(), performance.now() + LATER_PAGE_RETRY_MS]; ; ) {
     try {
-      return await requestPage();
+      return await request();
     } catch (error) {
-      const canRetry = error instanceof EndpointError && error.isTransient && performance.now() + error.retryAfterMs < deadlineMs;
+      const canRetry = error instanceof EndpointError && isRetryable(error) && performance.now() + error.retryAfterMs < deadlineMs;
       if (!canRetry || !(await backoff.waitForRetry(signal, error.retryAfterMs))) throw error;
     }
   }
