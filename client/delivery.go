@@ -56,7 +56,7 @@ type delivery struct {
 // run returns when the scope of every transfer has ended. No request outlives it.
 func (d *delivery) run() {
 	ctx, cancel := context.WithCancel(context.Background())
-	d.requests.changes = make(chan struct{}, 1)
+	d.requests.changes, d.requests.watchTime = make(chan struct{}, 1), time.Now().Add(d.inclusionDelay)
 	d.tasks.Go(func() { d.submitToProducers(ctx) })
 	d.tasks.Go(func() { d.watchChain(ctx) })
 	for _, outgoing := range d.transfers {

@@ -19,6 +19,8 @@ type openRequests struct {
 
 	mutex    sync.Mutex
 	requests []*openRequest
+	// watchTime is the end of the inclusion delay. Before it no poll tells a stall from a hung producer, so a held request suffices only until it is due.
+	watchTime time.Time
 	// isPassedBy is set once verified blocks show that the held requests will not give a receipt.
 	isPassedBy bool
 	// wasOverloaded is set while the latest answer is the refusal overloaded.
@@ -61,13 +63,13 @@ func (o *openRequests) endRequest(request *openRequest, err error) {
 func (o *openRequests) isAllowed(producer *Endpoint) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	heldCount := 0
+	heldCount, now := 0, time.Now()
 	for _, request := range o.requests {
-		isSufficient := request.isHeld && !o.isPassedBy
+		isSufficient := request.isHeld && !o.isPassedBy && (now.Before(request.dueTime) || now.After(o.watchTime))
 		if isSufficient {
 			heldCount++
 		}
-		if request.producer.base == producer.base && (isSufficient || time.Now().Before(request.dueTime)) {
+		if request.producer.base == producer.base && (isSufficient || now.Before(request.dueTime)) {
 			return false
 		}
 	}

@@ -37,7 +37,8 @@ func TestStalledChainHoldsTwoRequestsAndGetsNoResubmission(t *testing.T) {
 	}
 }
 
-func TestHeldRequestsAreReplacedOnceBlocksPassTheTransferBy(t *testing.T) {
+// newHungFixture has only producers, which acknowledge the first two submissions and never answer them.
+func newHungFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
 	var requestCount atomic.Int64
@@ -51,7 +52,19 @@ func TestHeldRequestsAreReplacedOnceBlocksPassTheTransferBy(t *testing.T) {
 	}, "/v1/transactions"), f.Producers...)
 	// The held requests time out only after 24 s.
 	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
-	defer cancel()
-	_, err := f.openClient().Deliver(ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{})
+	t.Cleanup(cancel)
+	f.ctx = ctx
+	return f
+}
+
+func TestHeldRequestsAreReplacedOnceBlocksPassTheTransferBy(t *testing.T) {
+	f := newHungFixture(t)
+	_, err := f.openClient().Deliver(f.ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{})
+	f.requireSuccess(err)
+}
+
+func TestLongInclusionDelayDoesNotDelayFailoverFromHungProducers(t *testing.T) {
+	f := newHungFixture(t)
+	_, err := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}).Send(f.ctx, newRequest("order", 5))
 	f.requireSuccess(err)
 }

@@ -49,11 +49,10 @@ async function listTransfer(delivery: Delivery, checkers: EndpointPool, record: 
   return fault instanceof EndpointError && fault.serverCode === 'overloaded' ? fault.retryAfterMs : 0;
 }
 
-/** After `delayMs`, runs workers that each have their own share of the checkers. */
-async function submitToCheckers(delivery: Delivery, delayMs: number): Promise<void> {
+/** Allows requests to further producers after `recoveryDelayMs`. After `delayMs`, runs workers that each have their own share of the checkers. */
+async function submitToCheckers(delivery: Delivery, recoveryDelayMs: number, delayMs: number): Promise<void> {
   const { client, store } = delivery.context;
-  await sleep(delayMs, delivery.signal);
-  delivery.requests.markPassedBy();
+  await Promise.all([sleep(delayMs, delivery.signal), sleep(recoveryDelayMs, delivery.signal).then(() => delivery.requests.markPassedBy())]);
   const checkers = shuffleEndpoints(client.checkers);
   await Promise.all(checkers.slice(0, INCLUSION_CHECKER_COUNT).map(async (_, worker) => {
     const share = checkers.filter((_, index) => index % INCLUSION_CHECKER_COUNT === worker);
@@ -138,7 +137,7 @@ export async function watchChain(delivery: Delivery): Promise<void> {
   const knownNumber = client.latestHeader.number;
   let startNumber = signer.estimateNumber();
   let searchStartMs: number | undefined;
-  let listing = signer.isReadDenied ? delivery.attemptStep(() => submitToCheckers(delivery, 0)) : undefined;
+  let listing = signer.isReadDenied ? delivery.attemptStep(() => submitToCheckers(delivery, 0, 0)) : undefined;
   await sleep(Math.min(firstPollMs, censorshipTimeoutMs ?? Infinity), signal);
   const producerPool = [...producers];
   const pools = requests.wasOverloaded ? [[...checkers], producerPool] : [producerPool, [...checkers]];
@@ -161,9 +160,10 @@ export async function watchChain(delivery: Delivery): Promise<void> {
       if (number - startNumber <= Math.max(pipelineDepth, 1) && (number === knownNumber || timestampMs <= passingTimestampMs)) return;
       const elapsedMs = performance.now() - startMs;
       const latenessMs = elapsedMs - Number(number - startNumber + 1n) * blockIntervalMs - FINALITY_ALLOWANCE_MS;
-      const delayMs = Math.max(Math.min(latenessMs, MAX_RECOVERY_DELAY_MS), (censorshipTimeoutMs ?? 0) - elapsedMs);
+      const recoveryDelayMs = Math.min(latenessMs, MAX_RECOVERY_DELAY_MS);
+      const delayMs = Math.max(recoveryDelayMs, (censorshipTimeoutMs ?? 0) - elapsedMs);
       listMs ??= performance.now() + delayMs;
-      listing ??= delivery.attemptStep(() => submitToCheckers(delivery, delayMs));
+      listing ??= delivery.attemptStep(() => submitToCheckers(delivery, recoveryDelayMs, delayMs));
     });
     if (!delivery.isNonceSuspect && !delivery.records.some((record) => isOverdue(client, record))) continue;
     await delivery.attemptStep(async () => {
