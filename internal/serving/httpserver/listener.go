@@ -21,17 +21,21 @@ import (
 )
 
 var (
-	limitRefusal = encodeRefusal(api.NewError(api.CodeOverloaded, "max_connections, or this client's share of it, is reached"))
-	delayRefusal = encodeRefusal(errQueueDelay)
+	errTooManyConnections = api.NewError(api.CodeOverloaded, "max_connections, or this client's share of it, is reached")
 	// probePrefixes start the requests that are served whatever the queueing delay, so that overload does not look like a failure.
 	probePrefixes = []string{"GET /healthz", "GET /readyz", "GET /metrics", "GET /v1/status"}
 )
 
-// encodeRefusal returns a whole HTTP/1.1 response.
-func encodeRefusal(refusal *api.Error) []byte {
+// encodeRefusal returns a whole HTTP/1.1 response. The request's origin is not parsed, and a refusal holds nothing private,
+// so with hasCORS every origin may read it.
+func encodeRefusal(refusal *api.Error, hasCORS bool) []byte {
+	corsHeaders := ""
+	if hasCORS {
+		corsHeaders = "Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: Retry-After\r\n"
+	}
 	body, _ := json.Marshal(refusal) // Strings and integers always encode.
-	return fmt.Appendf(nil, "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nContent-Length: %d\r\nRetry-After: %d\r\nConnection: close\r\n\r\n%s",
-		len(body), refusal.GetRetryDelay()/time.Second, body)
+	return fmt.Appendf(nil, "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nContent-Length: %d\r\nRetry-After: %d\r\n%sConnection: close\r\n\r\n%s",
+		len(body), refusal.GetRetryDelay()/time.Second, corsHeaders, body)
 }
 
 // limitedListener applies allowed_clients, max_connections and the arrival queue, and returns a connection only once its
@@ -41,8 +45,10 @@ type limitedListener struct {
 	net.Listener
 	connections  *fairSemaphore
 	arrivals     *arrivalQueue
-	idle         idleConnections
+	idle         *idleConnections
 	refusalCount prometheus.Counter
+	// limitRefusal and delayRefusal are results of encodeRefusal.
+	limitRefusal, delayRefusal []byte
 	// allowedClients is empty to allow all.
 	allowedClients []netip.Prefix
 	// isPlaintext allows an HTTP response to a refused connection.
@@ -59,8 +65,10 @@ type acceptResult struct {
 }
 
 func (s *Server) newLimitedListener(listener net.Listener) *limitedListener {
+	hasCORS := len(s.options.Settings.CORSOrigins) > 0
 	l := &limitedListener{
-		Listener: listener, connections: s.connections, arrivals: s.arrivals, refusalCount: s.refusedConnections,
+		Listener: listener, connections: s.connections, arrivals: s.arrivals, idle: &s.idle, refusalCount: s.refusedConnections,
+		limitRefusal: encodeRefusal(errTooManyConnections, hasCORS), delayRefusal: encodeRefusal(errQueueDelay, hasCORS),
 		isPlaintext: s.tlsConfig == nil, ready: make(chan acceptResult),
 	}
 	l.allowedClients, _ = s.options.Settings.parseAllowedClients() // New has validated them
@@ -87,7 +95,7 @@ func (l *limitedListener) acceptConnections() {
 		}
 		if !hasSlot {
 			readAvailable(connection)
-			l.refuseConnection(connection, limitRefusal)
+			l.refuseConnection(connection, l.limitRefusal)
 			continue
 		}
 		limited := &limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.connections.release(client, 1) })}
@@ -108,7 +116,7 @@ func (l *limitedListener) resolveConnection(connection *limitedConnection, isSta
 	if isStarted {
 		go l.waitForData(connection)
 	} else {
-		l.refuseConnection(connection, delayRefusal)
+		l.refuseConnection(connection, l.delayRefusal)
 	}
 }
 

@@ -68,6 +68,7 @@ type Server struct {
 	syncs       workerPool
 	syncClients [256]workerPool
 	parking     parkingListener
+	idle        idleConnections
 	arrivals    *arrivalQueue
 	stalled     *stallQueue
 	// requests also bounds HTTP/2 streams, which the connection limit does not.
@@ -171,8 +172,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	limited := s.newLimitedListener(listener)
 	server := &http.Server{
-		ConnContext:    addReuseFlag,
-		ConnState:      limited.idle.trackState,
+		ConnContext:    addConnectionState,
+		ConnState:      s.idle.trackState,
 		Handler:        s.Handler,
 		MaxHeaderBytes: maxHeaderSize,
 		ReadTimeout:    time.Duration(s.options.Settings.ReadTimeoutMS) * time.Millisecond,

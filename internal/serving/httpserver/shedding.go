@@ -145,11 +145,17 @@ func (q *arrivalQueue) waitForStart() bool {
 	return <-result
 }
 
-// reuseKey is the context key of an *atomic.Bool that is set once a connection has carried a request.
-type reuseKey struct{}
+// connectionKey is the context key of a request's *connectionState.
+type connectionKey struct{}
 
-func addReuseFlag(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, reuseKey{}, new(atomic.Bool))
+type connectionState struct {
+	connection net.Conn
+	// isReused is set once the connection has carried a request.
+	isReused atomic.Bool
+}
+
+func addConnectionState(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, &connectionState{connection: connection})
 }
 
 // delayTransfers lets a transfer wait in the arrival queue and the stall queue. A request that they refuse gets a body that
@@ -173,9 +179,11 @@ func (refusedBody) Close() error { return nil }
 
 // waitForTurn queues a transfer only on a reused connection, such as a proxy's. A first request has passed the queue with its connection.
 func (s *Server) waitForTurn(request *http.Request) error {
-	flag, _ := request.Context().Value(reuseKey{}).(*atomic.Bool)
-	isReused, isSubmission := flag != nil && flag.Swap(true), request.URL.Path == "/v1/transactions"
+	state, _ := request.Context().Value(connectionKey{}).(*connectionState)
+	isReused, isSubmission := state != nil && state.isReused.Swap(true), request.URL.Path == "/v1/transactions"
 	switch {
+	case state != nil && request.URL.Path == "/metrics":
+		s.idle.exemptScraper(state.connection)
 	case request.Method != http.MethodPost || !isSubmission && request.URL.Path != "/v1/inclusion-lists":
 		return nil
 	case isReused && !s.arrivals.waitForStart():

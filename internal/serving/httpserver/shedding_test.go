@@ -138,3 +138,37 @@ func TestNewConnectionTakesTheSlotOfAnIdleOne(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleConnectionOfAScraperKeepsItsSlot(t *testing.T) {
+	const scrape = "GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n"
+	f := newFixture(t, api.RoleProducer, func(options *Options) { options.Settings.MaxConnections = 2 })
+	// Closed connections must not use up the exemptions.
+	for range maxScraperCount {
+		closed := f.openConnection(scrape)
+		readResponse(closed)
+		for requireSuccess(closed.Close()); f.server.connections.getUsed() > 0; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	scraper := f.openConnection(scrape)
+	readResponse(scraper)
+	f.openConnection("GET /v1/transactions/" + paymentID.String() + "?wait=final&timeout=30s HTTP/1.1\r\nHost: node\r\n\r\n")
+	<-f.lookups
+	time.Sleep(minIdleTime * 3 / 2)
+	f.requireFailure(readResponse(f.openConnection("")), api.CodeOverloaded)
+	requireValue(io.WriteString(scraper, scrape))
+	if received := readResponse(scraper); received.status != http.StatusOK {
+		t.Errorf("status of the second scrape is %d", received.status)
+	}
+}
+
+func TestWebPagesCanReadTheRefusalOfAConnectionOnlyWithCORS(t *testing.T) {
+	for expected, origins := range map[string][]string{"": {}, "*": {"https://wallet.example"}} {
+		f := newFixture(t, api.RoleProducer, func(options *Options) { options.Settings.CORSOrigins = origins })
+		f.setOverloaded()
+		received := readResponse(f.openConnection("GET /v1/genesis HTTP/1.1\r\nHost: node\r\nOrigin: https://wallet.example\r\n\r\n"))
+		if f.requireFailure(received, api.CodeOverloaded); received.header.Get("Access-Control-Allow-Origin") != expected {
+			t.Errorf("headers with cors_origins %q are %v, expected the allowed origin %q", origins, received.header, expected)
+		}
+	}
+}

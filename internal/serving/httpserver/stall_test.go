@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,5 +75,48 @@ func TestMaxBlocksEndsAWaitOnlyWhileBlocksAreFinal(t *testing.T) {
 		}
 	case <-time.After(20 * time.Second):
 		t.Error("the wait continues after max_blocks")
+	}
+}
+
+func TestMaxBlocksEndsAStream(t *testing.T) {
+	f := newFixture(t, api.RoleProducer)
+	waiting := runAsync(func() answer {
+		return f.send("POST /v1/transactions?wait=final&timeout=30s&max_blocks=2&stream=true", encodeSubmission(payment))
+	})
+	<-f.lookups
+	first := network.BuildBlock(network.GenesisBlock)
+	f.node.Finalize(first)
+	select {
+	case received := <-waiting:
+		t.Fatalf("the stream ended after one block, with %.200s", received.body)
+	case <-time.After(3 * progressInterval):
+	}
+	f.node.Finalize(network.BuildBlock(first))
+	select {
+	case received := <-waiting:
+		if !strings.Contains(received.body, `"pending"`) {
+			t.Errorf("the stream is %.300s, expected a pending result", received.body)
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the stream continues after max_blocks")
+	}
+}
+
+func TestStreamWaitsOutAStall(t *testing.T) {
+	f := newFixture(t, api.RoleProducer, func(options *Options) {
+		options.Node = stallingProducer{options.Node.(service.Producer), new(atomic.Int64)}
+	})
+	f.node.EditStatus(func(status *api.Status) { status.Ready, status.Stalled = false, true })
+	const route = "POST /v1/transactions?stall=wait&stream=true&wait=final&timeout="
+	f.requireFailure(f.send(route+"10ms", encodeSubmission(payment)), api.CodeNotReady)
+	waiting := runAsync(func() answer { return f.send(route+"30s", encodeSubmission(payment)) })
+	for f.server.waiters.getUsed() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	f.node.EditStatus(func(status *api.Status) { status.Ready, status.Stalled = true, false })
+	<-f.lookups
+	f.node.Finalize(network.BuildBlock(network.GenesisBlock, payment))
+	if received := <-waiting; !strings.HasPrefix(received.body, `{"refusals":[]}`) || !strings.Contains(received.body, `"executed"`) {
+		t.Errorf("answer is %d %.300s, expected no refusal and a receipt", received.status, received.body)
 	}
 }

@@ -48,7 +48,7 @@ func (s *Server) streamResults(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set("Content-Type", contentTypeJSONLines)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
-	controller, deadline := http.NewResponseController(writer), time.Now().Add(timeout)
+	controller, deadline, lastNumber := http.NewResponseController(writer), time.Now().Add(timeout), s.computeLastNumber(request)
 	if !writeLine(api.Admission{Refusals: groupRefusals(list.Results)}) {
 		return
 	}
@@ -62,8 +62,8 @@ func (s *Server) streamResults(writer http.ResponseWriter, request *http.Request
 	for isLast := false; !isLast && controller.Flush() == nil; {
 		startTime := time.Now()
 		wait := min(deadline.Sub(startTime), progressInterval)
-		// A wait that ends early lacks a waiter, or the server stops.
-		isLast = s.waitForResults(request, wait, list) || wait < progressInterval || time.Since(startTime) < wait
+		// A wait that ends early lacks a waiter or has reached max_blocks, or the server stops.
+		isLast = s.waitForResults(request, wait, lastNumber, list) || wait < progressInterval || time.Since(startTime) < wait
 		if isLast && timeout > 0 {
 			s.refuseDropped(request, list)
 		}

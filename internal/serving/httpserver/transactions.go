@@ -169,7 +169,7 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		// Accepted transfers may wait for the nonce of a refused one, which only the client's retry supplies.
 		timeout = 0
 	}
-	if s.waitForResults(request, timeout, list) {
+	if s.waitForResults(request, timeout, s.computeLastNumber(request), list) {
 		return newJSONResponse(http.StatusOK, list.TransactionList)
 	}
 	if timeout > 0 {

@@ -37,13 +37,21 @@ func parseMaxBlocks(request *http.Request) (uint64, error) {
 	return min(count, math.MaxUint32), err
 }
 
-// waitWithinBlocks is waitForSignal that also ends once max_blocks blocks have become final. A client can then choose
-// a timeout that outlasts a stall, and still learn soon that blocks pass its transfer by.
-func (s *Server) waitWithinBlocks(request *http.Request, timeout time.Duration, weight int64, signal <-chan struct{}) {
+func (s *Server) getFinalNumber() uint64 {
+	return s.options.Records.GetLatestCertificate().Header.Number
+}
+
+// computeLastNumber returns the block that ends a wait which starts now, by max_blocks.
+func (s *Server) computeLastNumber(request *http.Request) uint64 {
 	blockCount, _ := parseMaxBlocks(request) // waitForResumption has validated it
-	getNumber := func() uint64 { return s.options.Records.GetLatestCertificate().Header.Number }
-	deadline, lastNumber, interval := time.Now().Add(timeout), getNumber()+blockCount, s.options.Chain.BlockInterval()
-	for number := getNumber(); number < lastNumber && time.Now().Before(deadline); number = getNumber() {
+	return s.getFinalNumber() + blockCount
+}
+
+// waitWithinBlocks is waitForSignal that also ends once block lastNumber is final. A client can then choose
+// a timeout that outlasts a stall, and still learn soon that blocks pass its transfer by.
+func (s *Server) waitWithinBlocks(request *http.Request, timeout time.Duration, lastNumber uint64, weight int64, signal <-chan struct{}) {
+	deadline, interval := time.Now().Add(timeout), s.options.Chain.BlockInterval()
+	for number := s.getFinalNumber(); number < lastNumber && time.Now().Before(deadline); number = s.getFinalNumber() {
 		step := time.Duration(min(lastNumber-number, uint64(timeout/interval)+1)) * interval
 		if isSignalled, err := s.waitForSignal(request, min(step, time.Until(deadline)), weight, signal); isSignalled || err != nil || s.isAbandoned(request) {
 			return
@@ -99,7 +107,7 @@ func isConclusive(transaction service.Transaction, err error) bool {
 
 // waitForResults gives the pending results of list their receipts, and reports whether none stays pending.
 // The transfers are accepted, so a failed lookup or a lack of waiters is no failure.
-func (s *Server) waitForResults(request *http.Request, timeout time.Duration, list *resultList) (isComplete bool) {
+func (s *Server) waitForResults(request *http.Request, timeout time.Duration, lastNumber uint64, list *resultList) (isComplete bool) {
 	ids, indexes := make([]protocol.Hash, 0, len(list.Results)), make([]int, 0, len(list.Results))
 	for index, result := range list.Results {
 		if result.Status == api.StatusPending {
@@ -114,7 +122,7 @@ func (s *Server) waitForResults(request *http.Request, timeout time.Duration, li
 			watch.SetResult(position, transaction)
 		}
 	}
-	s.waitWithinBlocks(request, timeout, int64(len(ids)+transfersPerWaiter-1)/transfersPerWaiter, watch.Done())
+	s.waitWithinBlocks(request, timeout, lastNumber, int64(len(ids)+transfersPerWaiter-1)/transfersPerWaiter, watch.Done())
 	isComplete = true
 	for position, transaction := range watch.Stop() {
 		if transaction.Proof == nil {
