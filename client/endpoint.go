@@ -142,6 +142,7 @@ func (e *Endpoint) openResponse(request *http.Request) (*http.Response, error) {
 	response, err := e.httpClient.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		failure.URL = redactURL(*request.URL)
+		return nil, transportError{failure}
 	}
 	if err == nil && e.goingFee != nil {
 		if fee, err := strconv.ParseUint(response.Header.Get(api.GoingFeeHeader), 10, 64); err == nil {

@@ -73,3 +73,12 @@ On 16 shared cores, `fallback-storm` recovered to a p99 of 1,151 to 1,255 ms aga
 - **Refusals within 1 s.** At 9,000 phones a second, one core refused only 1,200 to 2,300 a second. The accept loop competes for that core, so the rest probably waited in the kernel's
   queue, which the arrival queue does not see. The next step is to date each arrival by `TCP_INFO`, so that this wait counts too.
 - **Lists.** A refused phone sees blocks pass it by, and asks three hosts for a list, as a censored one must. Each host then used 1.6 cores, and shed the rest.
+
+## Faults that a review found
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| `wallet send` exited at one 429 or 502 during any read before the signature | The commands repeat the whole call, which is idempotent, until `--timeout` | A retry inside `Sender`: a censored history would then block until the context ends, instead of giving `ErrIncompleteHistory` |
+| With a long inclusion delay, two hung producers delayed a payment until their requests timed out | Go counts a held request only until it is due, while it does not poll. TypeScript, which always polls, fails over once blocks pass the transfer by | Early polls in Go, which a long delay has so far avoided |
+| A new connection could evict a scraper's idle one, and the full node then refused the scraper | The first 8 connections that read `/metrics` are never evicted | Spare slots for probes: at `accept` the request may not have arrived, or is encrypted |
+| A stream restarted its count of `max_blocks` every 500 ms | The last block is fixed at the start of the wait | |

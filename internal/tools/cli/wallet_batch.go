@@ -31,7 +31,7 @@ func newWalletSendBatchCommand() *cobra.Command {
 		if err != nil {
 			return addFlagHint(err)
 		}
-		payer, err := flags.openPayer(command, false, requests...)
+		payer, err := flags.openPayer(command, *timeout, false, requests...)
 		if err != nil {
 			return err
 		}
@@ -44,9 +44,21 @@ func newWalletSendBatchCommand() *cobra.Command {
 			return err
 		}
 		defer sender.Close()
-		payments, err := sender.SendBatch(ctx, requests, func(closedCount int) {
-			timer.Reset(*timeout)
-			progress.Do(func() { output.PrintProgress("%d of %d payments have a result.", closedCount, len(requests)) })
+		var payments []client.Payment
+		reportedCount := 0
+		reportProgress := func(closedCount int) {
+			if closedCount > reportedCount { // A repeated call counts the earlier results again.
+				reportedCount = closedCount
+				timer.Reset(*timeout)
+				progress.Do(func() { output.PrintProgress("%d of %d payments have a result.", closedCount, len(requests)) })
+			}
+		}
+		err = client.RetryWhileBusy(ctx, func() error {
+			started, err := sender.SendBatch(ctx, requests, reportProgress)
+			if len(started) >= len(payments) {
+				payments = started
+			}
+			return err
 		})
 		if err != nil && ctx.Err() != nil && command.Context().Err() == nil {
 			err = errors.Join(fmt.Errorf("no payment got a result within the --timeout of %s", *timeout), err)

@@ -75,11 +75,17 @@ type payer struct {
 	isKeyUnused bool
 }
 
-func (f *payerFlags) openPayer(command *cobra.Command, hasTestRecipient bool, requests ...client.PaymentRequest) (p payer, err error) {
+// openPayer repeats a download of the genesis that a busy endpoint refuses, for up to timeout.
+func (f *payerFlags) openPayer(command *cobra.Command, timeout time.Duration, hasTestRecipient bool, requests ...client.PaymentRequest) (p payer, err error) {
 	if p.key, err = f.key.unlockKey(command); err != nil {
 		return p, err
 	}
-	if p.client, err = f.network.openClient(command.Context(), false); err != nil {
+	retryContext, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	if err := client.RetryWhileBusy(retryContext, func() (err error) {
+		p.client, err = f.network.openClient(command.Context(), false)
+		return err
+	}); err != nil {
 		return p, err
 	}
 	if chain := p.client.Chain(); (f.key.testAccount.isSet || hasTestRecipient) && !chain.IsTestNetwork {
@@ -129,7 +135,7 @@ func newWalletSendCommand() *cobra.Command {
 		if err := wallet.CheckReceiptPath(job.receiptPath); err != nil {
 			return err
 		}
-		if job.payer, err = flags.openPayer(command, transfer.testRecipient.isSet, job.request); err != nil {
+		if job.payer, err = flags.openPayer(command, job.timeout, transfer.testRecipient.isSet, job.request); err != nil {
 			return err
 		}
 		return job.sendPayment(command.Context(), output)
@@ -160,7 +166,12 @@ func (j *sendJob) sendPayment(ctx context.Context, output *Output) error {
 	if err != nil {
 		return err
 	}
-	payment, sendError := sender.Send(ctx, j.completeRequest(output, sender))
+	request := j.completeRequest(output, sender)
+	var payment client.Payment
+	sendError := client.RetryWhileBusy(ctx, func() (err error) {
+		payment, err = sender.Send(ctx, request)
+		return err
+	})
 	sender.Close()
 	if payment.State == "" {
 		return addFlagHint(sendError)
