@@ -25,7 +25,7 @@ F + n c with both unknown, so it gives a lower bound (F = 0) and an upper bound 
 The assumed 80,000/s is a trade-off. The arrival rate does not tell a sustainable step from a flood, and a slower network pays with one long block:
 `overload` had a gap of 2,704 ms against its bound of 3,000, with the portable verifier. Letting a block's ordering time bound its child did not help: 2,920 ms.
 The signal that does differ is the queue of forwarded transfers, which grows only if verification alone saturates the cores. While it holds over a quarter of the verified count,
-a block takes only the proven capacity: 1,801, 1,775, 1,665 and 2,788 ms, and 2,773 on 16 contended cores. The long ones are unexplained. The threshold is now an eighth.
+a block takes only the proven capacity: 1,801, 1,775, 1,665 and 2,788 ms, and 2,773 on 16 contended cores. The long ones are unexplained. With an eighth, which is the threshold now: 1,961, 1,622, 1,628 and 1,734 ms.
 A faster network postpones part of its first two blocks. A stage whose fixed cost exceeds the period, as under a lasting fault, still drives the capacity to its floor.
 
 ## Nonce gaps
