@@ -75,3 +75,8 @@ It has no checkers, gateways or Merkle state.
 | `run-local regional 30ms 5000`, on a shared machine | p99 424 from the first site, against CometBFT's 245 |
 | The same, worst 10 s, with a producer killed and 30% of the hosts paused; with a site paused | 1,212; 926 |
 | 5,000 phones/s that retry as release 0.1 did, and a 10 s pause of half of 10 hosts | Not normal within 36 s, in four runs |
+
+## After admission by delay, the vector verifier, early backups and home producers
+
+**Question.** On one machine every host is in every committee and all roles share the cores, so it cannot show what limits 992 hosts. At full size, does the chain still collapse
+above its capacity, which stage now sets that capacity, and what do home producers and early backups gain across regions?
