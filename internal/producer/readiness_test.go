@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/positions"
 )
 
@@ -74,5 +75,27 @@ func TestHaltNamesTheCertificateThatTheNextBlockNeeds(t *testing.T) {
 	n.runFor(10 * time.Second)
 	if detail := n.nodes[0].producer.GetStatus().Detail; !strings.Contains(detail, "the next block needs a certificate of number") {
 		t.Errorf("the detail %q does not name the missing certificate", detail)
+	}
+}
+
+func TestOutdatedHeartbeatsAtTheEndOfAPartitionDoNotMakeAProducerReady(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.startAll()
+	n.waitUntilReady(0, 5*time.Second)
+	n.waitForBlocks(1, 5*time.Second)
+	n.runFor(200 * time.Millisecond)
+	for other := 1; other < len(n.nodes); other++ {
+		n.links.SetBlocked(wire.Peer(other), 0, true)
+	}
+	isolated := n.nodes[0].producer
+	number := isolated.GetStatus().FinalNumber
+	n.waitForBlocks(2, 4*time.Second)
+	for _, other := range positions.ListProducers(n.Chain)[1:] {
+		isolated.HandleMessage(other, &wire.Heartbeat{FinalNumber: number + 1, Height: number + 2, IsVoting: true})
+	}
+	for range 5 {
+		if n.runFor(50 * time.Millisecond); isolated.GetStatus().Ready {
+			t.Fatalf("the producer is ready at number %d, while %d is final", number, n.getFinalNumber())
+		}
 	}
 }

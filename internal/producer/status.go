@@ -167,8 +167,12 @@ func (p *Producer) findNotReadyReason() string {
 
 // findPartitionReason covers the first 2 s of a partition, and its end, where heartbeats arrive before certificates.
 func (p *Producer) findPartitionReason() string {
-	maxNumber := p.Ledger.Store.GetHead().Header.Number + p.node.GetCurrentEpoch().CountBlocks(maxReadyLag)
-	if 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= maxNumber }) <= p.node.GetCurrentEpoch().GetFaultLimit() {
+	epoch, maxNumber := p.node.GetCurrentEpoch(), p.Ledger.Store.GetHead().Header.Number
+	// A heartbeat can itself be a block behind, so an overdue head gets no tolerance.
+	if p.status.GetTimeSinceHead() <= epoch.BlockInterval()+maxReadyLag {
+		maxNumber += epoch.CountBlocks(maxReadyLag)
+	}
+	if 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.FinalNumber <= maxNumber }) <= epoch.GetFaultLimit() {
 		return fmt.Sprintf("most other producers are silent, or beyond number %d", maxNumber)
 	}
 	return ""
