@@ -2,6 +2,7 @@ package csvtable
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -70,7 +71,7 @@ func newReadingMatcher(r *Row) readingMatcher {
 			continue
 		}
 		for end := start + 2; end <= min(start+maxSplitCellCount, len(r.fields)); end++ {
-			group, fraction, hasFraction := strings.Cut(r.fields[end-1], ".")
+			group, fraction, hasFraction := strings.Cut(trimCurrency(r.fields[end-1]), ".")
 			if !isDigitGroup(group, 2) {
 				break
 			}
@@ -91,6 +92,16 @@ func newReadingMatcher(r *Row) readingMatcher {
 		}
 	}
 	return m
+}
+
+// currencyPattern matches a unit after a number, as in "500 USD" and "500/-".
+var currencyPattern = regexp.MustCompile(`^([\d.]+)\s*([A-Z]{3}|Rs\.?|/-|\p{Sc})$`)
+
+func trimCurrency(text string) string {
+	if len(text) > 3 && isDigits(text[:3]) && !isDigits(text) {
+		return currencyPattern.ReplaceAllString(text, "$1")
+	}
+	return text
 }
 
 func isDigits(text string) bool {
