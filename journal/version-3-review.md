@@ -82,3 +82,17 @@ No node has this code yet, so no test covers it.
 - `mempool.ComputeShortID` and the gateway's pending transfers compare only the sender's signature. Nodes of version 3 must also compare the sponsor's.
 - `gossip` treats every error of `VerifyFraudProof` as the sender's fault, which `ErrUnknownEpoch` is not.
 - A rebuild from hosts' buckets accepts result 4 on a chain of version 2, and stores it as `failed` without the fee. The result root binds what it stores.
+
+## Runs on real processes
+
+Each ran once on a chain of version 2, on loopback. The scenarios had `--producers 4 --hosts 10 --checkers 400 --buckets 4 --rate 50`, and a temporary build of `internal/testing/byzantine` that used the new encodings.
+
+| Input | Outcome |
+|---|---|
+| Kinds 1 to 4, sent to a producer, a gateway and a host | 422 `invalid_transfer` for all 24 requests, as from release 0.3.0 |
+| `invalid-bucket` with a sponsored transfer, a deposit, a payout and result 4 | Each was proven `unparsable` and voided. The scenario passed |
+| `faulty-producers` with those blocks, and a second proposal whose header has version 3 | The scenario passed |
+| `faulty-checkers` with lists of sponsored transfers | No such list reached a certificate. The scenario failed, because it requires that, and because no host dropped a shard |
+| One producer seals a header that names a certificate of version 3 | A host panicked before the fix, and none after it. Both runs were stopped after 25 s |
+
+The TypeScript client was only read: its decoder refuses any header version but 1.
