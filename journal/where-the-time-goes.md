@@ -80,3 +80,5 @@ It has no checkers, gateways or Merkle state.
 
 **Question.** On one machine every host is in every committee and all roles share the cores, so it cannot show what limits 992 hosts. At full size, does the chain still collapse
 above its capacity, which stage now sets that capacity, and what do home producers and early backups gain across regions?
+
+**Second question.** The relay of a block of 80,000 takes 630 ms, in which a machine of 8 hosts sends and receives about 76 MB. Is that its link? Four machines can tell.
