@@ -90,3 +90,30 @@ pull. That stalled every committee on which the producers' predictions differed.
 
 What remains is about 110 ms a block, against 60 for an empty one. About a dozen committees have at most two spare members, so a block waits for nearly the slowest host.
 A producer also spends 60 ms of CPU time a block on backups, partly because a quorum of 134 needs two batches of 128. A larger batch was not tried.
+
+## A margin for the first committee
+
+With a producer killed and 30% of 992 hosts paused across five regions, the receipt p99 was 1,309 ms. About 14 first committees then have at most two spare members, one stalled member costs a tick and a second round, and the
+child's votes wait for that certificate. The earlier trial above rejected a margin on one run of a network with a round trip of 3 ms, where a second round is cheap.
+
+`go test ./internal/consensus/aggregator -v -run Thin -blocks 200` adds what the first simulation lacked: 1% of the running hosts stall for 300 ms in each block.
+
+| Margin of the first committee | Margin of a backup | Blocks with a second round, of 200 | Backups requested, used |
+|---|---|---|---|
+| None | 3, best of four | 175 | 24, 21 |
+| None | 7, best of four | 169 | 24, 21 |
+| 3 | 3, best of four | 42 | 36, 23 |
+| **3** | **7, best of four** | **35** | **37, 24** |
+| 6 | 3, best of four | 15 | 55, 26 |
+| 6 | 7, best of four | 4 | 55, 30 |
+
+The first margin is nearly the whole gain. A margin of 6 wins here only because this simulation has no bandwidth: on real machines it was slower, in set 1 above.
+
+Three smaller changes came with it. Each has a test, and none was measured alone on machines.
+
+- The tick is a quarter of the time since the later of the seal and the parent's certificate. A committee's timeout still counts from the seal, since otherwise a retry would precede the answer.
+- The expected hosts are those that were timely within the fewest recent blocks that give a pool quorum. Before, a few late hosts on top of 30% absent ones turned the prediction off.
+- A backup's votes are one batch. Twice as many backups, each split over idle workers, had raised a 30 ms block to 32. Raising only the batch limit gave 31, and one batch 28.
+
+**At full size it did not show the gain.** In the one run ([where-the-time-goes.md](where-the-time-goes.md)), with one producer also losing 58% of its CPU time, the certificate came 150 ms after the median vote, so most blocks still took a second round.
+This simulation has one producer. Eight predict from eight views.

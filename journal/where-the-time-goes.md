@@ -81,4 +81,54 @@ It has no checkers, gateways or Merkle state.
 **Question.** On one machine every host is in every committee and all roles share the cores, so it cannot show what limits 992 hosts. At full size, does the chain still collapse
 above its capacity, which stage now sets that capacity, and what do home producers and early backups gain across regions?
 
-**Second question.** The relay of a block of 80,000 takes 630 ms, in which a machine of 8 hosts sends and receives about 76 MB. Is that its link? Four machines can tell.
+Commit fa16ae2, in the layout above on other machines, which had AVX-512 IFMA wherever that was checked. Each figure is one run of 16 to 24 s, without an audit. No answer was wrong.
+These machines were noisier: hypervisors took 3 to 8% of the producers' CPU time on average, and 58% of one producer's in the last run. One generator's machine was slow too,
+and its result is missing from two runs. **So the two tables are not an alternating comparison**, and they show all changes together.
+
+| | `lan`, 1 s, 5,000 phones/s | `regional`, 50 ms, 5,000 phones/s | `regional`, 50 ms, 20,000 phones/s | `lan`, 100 ms, 75,000/s in batches | `lan`, 1 s, 100,000/s in batches |
+|---|---|---|---|---|---|
+| Receipt p50 / p99 | 761 / 1,446 | 246 / 398 | 408 / 2,839 | 1,133 / 2,249 | 5,005; 12% had none in 8 s |
+| The same for 0.3.0 | 741 / 1,251 | 325 / 645 | 355 / 468 | 30,400 receipts/s | 12,300 receipts/s of 95,000 |
+| Limit of the p99 | 1,010 | 100 | 100 | About 130 | About 1,400 |
+| Finality p50 / p99 | 197 / 330 | 138 / 212 | 206 / 338 | 625 / 1,402 | 1,251 / 3,091 |
+| Transfers in the median block; time between blocks | 4,998; 1,000 | 399; 81 | 2,168; 112 | 27,690; 364 | 81,585; 1,000 |
+| **Half / 90% / last machine, from the block's timestamp** | | | | | |
+| The leader has built | 14 | 4 | 15 | 110 | 231 |
+| Producers have validated | 31 / 130 / 130 | 33 / 58 / 58 | 54 / 97 / 97 | 209 / 311 / 311 | 514 / 952 / 952 |
+| Producers have the seal | 41 / 92 / 92 | 76 / 88 / 88 | 103 / 122 / 122 | 315 / 334 / 334 | 623 / 661 / 661 |
+| Hosts have the header | 54 / 59 / 122 | 86 / 104 / 147 | 119 / 138 / 243 | 371 / 389 / 694 | 628 / 634 / 879 |
+| Hosts have their buckets | 159 / 205 / 443 | 104 / 123 / 188 | 161 / 190 / 348 | 591 / 704 / 1,179 | 1,421 / 1,509 / 2,702 |
+| Hosts have voted | 168 / 216 / 546 | 109 / 129 / 224 | 165 / 196 / 354 | 608 / 681 / 899 | 1,561 / 1,729 / 2,014 |
+| Producers have the certificate | 194 / 295 / 295 | 135 / 155 / 155 | 208 / 237 / 237 | 651 / 676 / 676 | 1,635 / 1,651 / 1,651 |
+| Gateways have it | 200 / 207 / 207 | 149 / 159 / 159 | 232 / 251 / 251 | 653 / 687 / 687 | 1,638 / 1,685 / 1,685 |
+| **The first 90% of the hosts, from header to vote** | 113 | 22 | 54 | 274 | 708 |
+| Of that, CPU time, including system calls | 37 | 9 | 22 | 103 | 241 |
+| Of that, after verification: signing, disk, the parent's certificate | 8 | 4 | 3 | 6 | 14 |
+| Longer wait of the last 10% for their buckets | 79 | 18 | 27 | 108 | 201 |
+| **Whole run, % user / kernel / disk wait / stolen / idle** | | | | | |
+| Producers' machines | 8 / 15 / 0 / 8 / 68 | 20 / 27 / 1 / 5 / 47 | 26 / 28 / 1 / 6 / 40 | 33 / 27 / 0 / 7 / 32 | 34 / 28 / 0 / 5 / 33 |
+| Hosts' machines | 5 / 8 / 1 / 2 / 86 | 15 / 12 / 3 / 3 / 69 | 22 / 17 / 2 / 3 / 56 | 24 / 17 / 2 / 3 / 54 | 18 / 17 / 2 / 3 / 61 |
+
+The last two limits add 4 µs for each transfer of a block that is on time: a host's best 3.6 µs for its 18%, its bytes at 250 Mbit/s, and a producer's execution on 8 cores. They are rough.
+A stage's last machine counts only those that recorded the stage, so a later stage can have an earlier last.
+
+| Links, interval | Load | Result |
+|---|---|---|
+| `lan`, 1 s | 50,000/s, on producers whose heap had never grown | 99.8% final within 8 s, 3,068 / 7,111. Producers spent 1.4 cores in the kernel, against 0.8 to 1.0 later |
+| | 100,000/s | 1,401,173 receipts of 1.6 million; 54,148 refused and 144,679 timed out |
+| | 200,000/s | 1,386,408 receipts of 3.2 million; 1,445,490 refused and 368,102 timed out. The median block held 87,680 |
+| `lan`, 100 ms | 120,000/s | 96% of four generators' transfers final within 8 s, with a median of 3,125. The median block held 44,079, every 683 ms |
+| `regional`, 50 ms | 50,000/s in batches | 437 / 757, from four generators |
+| | 20,000/s in batches; a producer killed and 30% of the hosts paused | 826, and **one block took 7 s**. The others took 450 to 550 to a certificate |
+
+**The chain no longer collapses.** Blocks carry 80,000 to 88,000 transfers/s whether 100,000 or 200,000 are offered. Admitted transfers still wait too long: the timeouts above are misses of the rule's own target.
+
+**The machines still mostly wait, for each other.** A block of 81,585 is built (231), then validated (283), then sealed (109), then relayed (800), and each stage uses one role. Hosts are 61% idle, and a third of the time from header to vote is CPU time.
+Producers use 3.6 of 8 cores. Their profile has no hot spot left: signatures are 8%, HTTP 19%, the mempool 17%, and copying and clearing memory 16%. The next gains are overlap, with execution during the interval and buckets on the relays before the seal, and fewer bytes.
+
+**Wrong guess: the machines' links.** A machine of 8 hosts moves about 76 MB each way in the relay's 630 ms, which looked like a link of 1 Gbit/s. Four such machines, each sending to the other three on four TCP connections,
+received 1.9 to 3.9 Gbit/s in three runs. So the link explains 160 to 320 ms. The rest is two serial hops with the tunnel and the hosts on the same cores, and a producer's own upload.
+
+**Across regions, home producers moved the wait.** At 20,000/s, hosts have their buckets 42 ms after the header, against 75, and the remote site no longer dominates them. The time from the median vote to the certificate grew from 36 to 43, and the seal came 13 later,
+with the slow producer. So finality gained only 13. The p99 of 2,839 belongs to one site, whose generator sent up to 1.5 s late; the other sites had 668 to 1,282, which is also worse than 0.3.0's 468, and is unexplained.
+At 5,000/s ordering is 76 of the 135 ms to a certificate, so the stable leader comes next. The last tenth of the hosts are there half in the remote site.
