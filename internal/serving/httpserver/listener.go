@@ -113,9 +113,12 @@ func (l *limitedListener) resolveConnection(connection *limitedConnection, isSta
 		connection.prefix = readAvailable(connection.Conn)
 		isStarted = slices.ContainsFunc(probePrefixes, func(prefix string) bool { return bytes.HasPrefix(connection.prefix, []byte(prefix)) })
 	}
-	if isStarted {
+	switch {
+	case isStarted:
 		go l.waitForData(connection)
-	} else {
+	case len(connection.prefix) == 0: // A client's pool has opened it in advance, and expects no response.
+		l.refuseConnection(connection, nil)
+	default:
 		l.refuseConnection(connection, l.delayRefusal)
 	}
 }

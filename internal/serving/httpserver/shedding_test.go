@@ -172,3 +172,12 @@ func TestWebPagesCanReadTheRefusalOfAConnectionOnlyWithCORS(t *testing.T) {
 		}
 	}
 }
+
+// Go's transport dials ahead of its requests, and logs a response that no request has preceded.
+func TestShedConnectionWithoutARequestGetsNoResponse(t *testing.T) {
+	f := newFixture(t, api.RoleProducer)
+	f.setOverloaded()
+	if data := requireValue(io.ReadAll(f.openConnection(""))); len(data) > 0 {
+		t.Errorf("the connection received %q, expected only its end", data)
+	}
+}
