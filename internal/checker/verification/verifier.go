@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -41,6 +42,7 @@ type Progress struct{ NeededCount, ReceivedCount, ValidCount int }
 // Verifier is the state of one block's buckets. Its methods run on the loop.
 type Verifier struct {
 	options    *Options
+	epoch      *membership.Epoch
 	header     *protocol.Header
 	committees *protocol.Committees
 	observer   Observer
@@ -60,7 +62,7 @@ type Verifier struct {
 type bucket struct {
 	// isFirst marks a bucket of this host's draw 0 committees.
 	isFirst bool
-	// requesters has a bit for each producer that asked for a backup vote on the bucket.
+	// requesters has the bit of each producer index that asked for a backup vote on the bucket.
 	requesters uint64
 	// data is set from the bucket's arrival to the start of its verification.
 	data    *protocol.BucketData
@@ -68,9 +70,9 @@ type bucket struct {
 }
 
 // NewVerifier starts to fetch the draw 0 buckets of header.
-func NewVerifier(options *Options, epoch *protocol.Epoch, header *protocol.Header, committees *protocol.Committees, observer Observer) *Verifier {
+func NewVerifier(options *Options, epoch *membership.Epoch, header *protocol.Header, committees *protocol.Committees, observer Observer) *Verifier {
 	v := &Verifier{
-		options: options, header: header, committees: committees, observer: observer, members: map[uint32]map[uint32][]uint32{},
+		options: options, epoch: epoch, header: header, committees: committees, observer: observer, members: map[uint32]map[uint32][]uint32{},
 		buckets: make([]*bucket, epoch.BucketCount), roots: make([]protocol.Hash, epoch.BucketCount),
 	}
 	for index := range epoch.BucketCount {
@@ -118,7 +120,9 @@ func (v *Verifier) FetchBucket(committee wire.Committee) {
 	fetched := &bucket{isFirst: committee.Draw == 0}
 	v.buckets[committee.Bucket] = fetched
 	// A producer that requests backups and sends no data must not load the others with the pulls.
-	isSource := func(producer wire.Peer) bool { return fetched.isFirst || fetched.requesters>>producer&1 == 1 }
+	isSource := func(producer wire.Peer) bool {
+		return fetched.isFirst || fetched.requesters&v.getProducerBit(producer) != 0
+	}
 	v.options.Fetch(v.header, committee.Bucket, isSource, func(data *protocol.BucketData) {
 		fetched.data = data
 		if fetched.isFirst {
@@ -133,7 +137,15 @@ func (v *Verifier) FetchBucket(committee wire.Committee) {
 
 // AddRequester notes that producer asked for a backup vote on a fetched bucket.
 func (v *Verifier) AddRequester(bucket uint32, producer wire.Peer) {
-	v.buckets[bucket].requesters |= 1 << producer
+	v.buckets[bucket].requesters |= v.getProducerBit(producer)
+}
+
+// getProducerBit returns 0 for a peer that is no producer of the block's epoch.
+func (v *Verifier) getProducerBit(peer wire.Peer) uint64 {
+	if index := v.epoch.GetProducerIndex(peer); index >= 0 {
+		return 1 << index
+	}
+	return 0
 }
 
 // Advance starts received draw 0 buckets in batches. Other buckets start only while none of those is being

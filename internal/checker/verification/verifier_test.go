@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
@@ -24,6 +25,16 @@ func TestOwnBucketGoesFirstAndThenTheMostRequestedBackups(t *testing.T) {
 	network, scheduler, events := testchain.New(testchain.NewOptions()), looptest.NewScheduler(1), &observer{}
 	block := network.BuildBlock(network.GenesisBlock)
 	committees := network.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed())
+	// The producers' handles exceed the width of a bit set.
+	members := make([]membership.Member, 64)
+	for index := range members {
+		members[index].Key = protocol.PublicKey{0xff, byte(index)}
+	}
+	directory, err := membership.NewDirectory(append(members, membership.ListGenesisMembers(network.Chain)...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	epoch := directory.Bind(network.Chain).GetGenesisEpoch()
 	own, _ := committees.Draw(0).Locate(0)
 	// offsets holds the distance of each verified bucket from own.
 	var offsets []uint32
@@ -35,11 +46,11 @@ func TestOwnBucketGoesFirstAndThenTheMostRequestedBackups(t *testing.T) {
 		OnValid: func(_ *protocol.BlockContext, data *protocol.BucketData, _ protocol.BucketResult) {
 			offsets = append(offsets, (data.Bucket-own)%4)
 		},
-	}, network.Chain.GetGenesisEpoch(), &block.Header, committees, events)
+	}, epoch, &block.Header, committees, events)
 	for offset := range uint32(4) {
-		for producer := range wire.Peer(offset + 1) {
-			verifier.FetchBucket(wire.Committee{Draw: 1 + uint32(producer), Bucket: (own + offset) % 4})
-			verifier.AddRequester((own+offset)%4, producer)
+		for producer := range offset + 1 {
+			verifier.FetchBucket(wire.Committee{Draw: 1 + producer, Bucket: (own + offset) % 4})
+			verifier.AddRequester((own+offset)%4, epoch.ProducerPeers[producer])
 		}
 	}
 	for _, expected := range [][]uint32{{0}, {2, 3}, {1}, {}} {

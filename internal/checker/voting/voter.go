@@ -107,7 +107,7 @@ func (v *Voter) findSession(hash protocol.Hash) *session {
 // OpenBlock implements blocks.Worker.
 func (v *Voter) OpenBlock(block *blocks.Block) {
 	s := &session{shared: v.shared, block: block, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(block.Epoch.Producers))}
-	s.verifier = verification.NewVerifier(&v.Verification, block.Epoch.Epoch, &block.Sealed.Header, block.Committees, s)
+	s.verifier = verification.NewVerifier(&v.Verification, block.Epoch, &block.Sealed.Header, block.Committees, s)
 	v.sessions = append(v.sessions, s)
 }
 
