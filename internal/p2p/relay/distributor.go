@@ -30,7 +30,10 @@ type Distributor struct {
 	pool   *pool
 	blocks []*outgoingBlock // In the order of their addition.
 
-	// pullBudgets is indexed by peer.
+	// earlyNotices holds each producer's latest notices for blocks that are not prepared. lateCounts holds the count of
+	// consecutive takeover deadlines that each has missed. They and pullBudgets are indexed by peer.
+	earlyNotices     [][]earlyNotice
+	lateCounts       []int
 	pullBudgets      []*rate.Limiter
 	resentShardCount uint64
 }
@@ -73,6 +76,12 @@ type outgoingBlock struct {
 	sentBackupCount int
 	// noticeCounts holds the count of backups that each other producer has added.
 	noticeCounts []int
+	// subscriptions is the copy that all pushes use, so that a takeover can tell whom the first has served.
+	subscriptions []homes.Subscription
+	// forwardedSizes holds the bytes that each host was asked to forward. Only the running push may use it.
+	forwardedSizes []int
+	isPushRunning  bool
+	takeover
 }
 
 // preparedBlock is a block that is cut into shards.
@@ -98,6 +107,7 @@ type source struct {
 func NewDistributor(options Options, settings Settings, isResponsive func(wire.Peer) bool) *Distributor {
 	options.Directory = options.Directory.Bind(options.Chain)
 	d := &Distributor{Options: options, homes: homes.NewTable(options.Directory, options.Network), settings: settings, isResponsive: isResponsive}
+	d.earlyNotices, d.lateCounts = make([][]earlyNotice, d.Directory.CountMembers()), make([]int, d.Directory.CountMembers())
 	for range d.Directory.CountMembers() {
 		d.pullBudgets = append(d.pullBudgets, newPullBudget(len(d.Directory.ListHosts())))
 	}
@@ -119,8 +129,12 @@ func (d *Distributor) Prepare(header, parent *protocol.Header, buckets []protoco
 	if epoch := d.Directory.GetEpoch(header.Number); d.pool == nil || d.pool.Epoch != epoch {
 		d.pool = newPool(epoch, d.Overlay)
 	}
-	block := &outgoingBlock{pool: d.pool, hash: hash, height: header.Height, noticeCounts: make([]int, len(d.pool.Producers))}
+	block := &outgoingBlock{
+		pool: d.pool, hash: hash, height: header.Height,
+		noticeCounts: make([]int, len(d.pool.Producers)), forwardedSizes: make([]int, d.pool.hostCount),
+	}
 	d.blocks = append(d.blocks, block)
+	d.replayNotices(block)
 	budgetTime := min(max(time.Duration(header.TimestampMS-parent.TimestampMS)*time.Millisecond, minBudgetTime), maxBudgetTime)
 	budget := len(block.Producers) * int(d.settings.getUploadRate()*budgetTime.Seconds())
 	d.Loop.Go(func() func() {
@@ -184,31 +198,41 @@ func (b *outgoingBlock) addBackups(committees []wire.Committee) (added []wire.Co
 	return b.backups[count:]
 }
 
-// handleNotice serves up to one draw's count of committees for each other producer.
-func (d *Distributor) handleNotice(block *outgoingBlock, producer int, committees []wire.Committee) {
-	committees = committees[:min(len(committees), int(block.BucketCount)-block.noticeCounts[producer])]
-	if !slices.ContainsFunc(committees, func(committee wire.Committee) bool {
-		return committee.Draw == 0 || committee.Draw >= block.MaxDraws || committee.Bucket >= block.BucketCount
-	}) {
-		block.noticeCounts[producer] += len(block.addBackups(committees))
-		d.sendUnsent(block)
-	}
-}
-
+// sendUnsent starts the block's next push. They run one at a time, so that each knows the relays' loads from the earlier ones.
 func (d *Distributor) sendUnsent(block *outgoingBlock) {
-	isFirst, backups := !block.isFirstDrawSent, block.backups[block.sentBackupCount:]
-	if !block.IsProducer(d.Self) || block.sources == nil || block.committees == nil || !isFirst && len(backups) == 0 {
+	if !block.IsProducer(d.Self) || block.sources == nil || block.committees == nil || block.isPushRunning {
 		return
 	}
-	block.isFirstDrawSent, block.sentBackupCount = true, len(block.backups)
-	current := d.newPush(block)
+	isFirst, backups := !block.isFirstDrawSent, block.backups[block.sentBackupCount:]
+	var current *push
+	switch {
+	case isFirst:
+		block.presumedProducers, block.subscriptions = d.findPushingProducers(block), d.homes.CopySubscriptions(block.Epoch)
+		current = d.newPush(block, block.presumedProducers, 0)
+	case block.isTakeoverDue:
+		current, backups = d.newPush(block, block.notifiedProducers, block.presumedProducers), block.backups[:block.sentBackupCount]
+	case len(backups) > 0:
+		current = d.newPush(block, d.findPushingProducers(block), 0)
+	default:
+		return
+	}
+	hasFirstDraw := isFirst || block.isTakeoverDue
+	if !block.isTakeoverDue {
+		block.sentBackupCount = len(block.backups)
+	}
+	block.isFirstDrawSent, block.isTakeoverDue, block.isPushRunning = true, false, true
 	d.Loop.Go(func() func() {
-		if current.findOwnHosts(); isFirst {
+		if current.findOwnHosts(); hasFirstDraw {
 			current.planFirstDraw()
 		}
 		current.planCommittees(backups)
 		current.sendDeliveries(&d.Options)
-		return nil
+		return func() {
+			if block.isPushRunning = false; isFirst {
+				d.announcePush(block)
+			}
+			d.sendUnsent(block)
+		}
 	})
 }
 
@@ -227,9 +251,9 @@ func (d *Distributor) HandleMessage(sender wire.Peer, message wire.Message) bool
 	case *wire.HomeProbe:
 		d.homes.HandleProbe(sender, message)
 	case *wire.BackupNotice:
-		if block := d.findBlock(message.HeaderHash); block != nil && block.IsProducer(sender) {
-			d.handleNotice(block, block.GetProducerIndex(sender), message.Committees)
-		}
+		d.handleNotice(sender, message.HeaderHash, message)
+	case *wire.PushNotice:
+		d.handleNotice(sender, message.HeaderHash, message)
 	default:
 		return false
 	}

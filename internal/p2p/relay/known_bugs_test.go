@@ -7,7 +7,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 )
 
-// A shard of a block that producers can afford only once has one source, which no host can avoid (journal/home-producers.md).
+// A shard of a block that producers can afford only once has one source, which no host can avoid. The other producers
+// trust its PushNotice (journal/lagging-sources.md).
 func TestKnownBugProducerThatWithholdsItsPartCausesPullsInEveryBlock(t *testing.T) {
 	options := newClusterOptions()
 	options.settings, options.isProcessorFree = layoutSettings["shards"], true
@@ -16,7 +17,7 @@ func TestKnownBugProducerThatWithholdsItsPartCausesPullsInEveryBlock(t *testing.
 		t.Fatalf("%d pulls without a fault", cluster.countPulls())
 	}
 	cluster.isFaulty[2] = true
-	cluster.silenceFaultyPeers()
+	cluster.dropFaultyShards()
 	cluster.runBlocks(8)
 	earlierCount := cluster.countPulls()
 	var violation error

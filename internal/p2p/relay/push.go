@@ -24,15 +24,16 @@ type push struct {
 	committees *protocol.Committees
 	*pool
 	// self is this producer's index.
-	self             int
-	workingProducers homes.ProducerSet
+	self int
+	// earlierProducers is empty, or the workingProducers of an earlier push to the same committees, whose recipients are left out.
+	workingProducers, earlierProducers homes.ProducerSet
 	// subscriptions and isWorking are indexed by host.
 	subscriptions []homes.Subscription
 	isWorking     []bool
 	// ownHosts holds the hosts whose first working producer is this one.
 	ownHosts []int
-	// loads holds the bytes that each host forwards, plus the penalty of one that is no preferred relay.
-	loads      []int
+	// penalties holds the bytes that are added to the load of each host that is no preferred relay.
+	penalties  []int
 	deliveries []delivery
 	multicasts []multicast
 }
@@ -44,10 +45,10 @@ type delivery struct {
 	routed, own []wire.Shard
 }
 
-func (d *Distributor) newPush(block *outgoingBlock) *push {
+func (d *Distributor) newPush(block *outgoingBlock, workingProducers, earlierProducers homes.ProducerSet) *push {
 	p := &push{
 		block: block, committees: block.committees, pool: block.pool, self: block.GetProducerIndex(d.Self),
-		workingProducers: d.findWorkingProducers(block.Epoch), subscriptions: d.homes.CopySubscriptions(block.Epoch),
+		workingProducers: workingProducers, earlierProducers: earlierProducers, subscriptions: block.subscriptions,
 		isWorking: make([]bool, block.hostCount), deliveries: make([]delivery, block.hostCount),
 	}
 	for host, peer := range block.HostPeers {
@@ -68,12 +69,12 @@ func (p *push) findOwnHosts() {
 			roundTrips = append(roundTrips, subscription.RoundTrip)
 		}
 	}
-	p.loads = slices.Repeat([]int{remoteRelayPenalty * p.getShareSize(p.block.size)}, p.hostCount)
+	p.penalties = slices.Repeat([]int{remoteRelayPenalty * p.getShareSize(p.block.size)}, p.hostCount)
 	if slices.Sort(roundTrips); len(roundTrips) > 0 {
 		median := roundTrips[(len(roundTrips)-1)/2]
 		for _, host := range p.ownHosts {
 			if p.subscriptions[host].RoundTrip <= median+2*homes.GetTolerance(median) {
-				p.loads[host] = 0
+				p.penalties[host] = 0
 			}
 		}
 	}
@@ -91,7 +92,7 @@ func (p *push) planFirstDraw() {
 	})
 	p.planCommittees(targets)
 	for _, host := range p.ownHosts {
-		p.deliveries[host].hasManifest = true
+		p.deliveries[host].hasManifest = p.subscriptions[host].Ranking.FindFirst(p.earlierProducers) != p.self
 	}
 }
 
@@ -146,12 +147,14 @@ func (p *push) listNewHosts(committee wire.Committee) []int {
 // sourceCount working producers of order. It adds those that would without any failure, so that a false suspicion leaves no gap.
 func (p *push) filterRecipients(hosts []int, order homes.Ranking, sourceCount int) (meshHosts, leaves []int) {
 	usualSources, workingSources := order.TakeFirst(sourceCount, math.MaxUint64), order.TakeFirst(sourceCount, p.workingProducers)
+	earlierSources := order.TakeFirst(sourceCount, p.earlierProducers)
 	if !workingSources.Has(uint8(p.self)) {
 		return nil, nil
 	}
 	for _, host := range hosts {
 		switch ranking := p.subscriptions[host].Ranking; {
 		case ranking.FindFirst(workingSources) != p.self && ranking.FindFirst(usualSources) != p.self:
+		case earlierSources != 0 && (ranking.FindFirst(earlierSources) == p.self || ranking.FindFirst(usualSources) == p.self):
 		case p.isLeaf[host]:
 			leaves = append(leaves, host)
 		default:
@@ -168,14 +171,16 @@ func (p *push) chooseRelay(group []int, start, uploadSize int) int {
 	relay := group[start]
 	for _, part := range [][]int{group[start:], group[:start]} {
 		for _, host := range part {
-			if p.isWorking[host] && (!p.isWorking[relay] || p.loads[host] < p.loads[relay]) {
+			if p.isWorking[host] && (!p.isWorking[relay] || p.getLoad(host) < p.getLoad(relay)) {
 				relay = host
 			}
 		}
 	}
-	p.loads[relay] += uploadSize
+	p.block.forwardedSizes[relay] += uploadSize
 	return relay
 }
+
+func (p *push) getLoad(host int) int { return p.block.forwardedSizes[host] + p.penalties[host] }
 
 // addRoute makes relay forward shard to the rest of group.
 func (p *push) addRoute(shard *wire.Shard, relay int, group []int) {

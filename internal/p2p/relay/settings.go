@@ -3,6 +3,7 @@
 // Every host gets the block's descriptors from its home producer (package homes), and constructs the empty buckets from
 // them (manifest.go). Each other bucket is cut into shards, and its committee into as many groups as the producers can
 // afford copies (layout.go). For each shard, the group's producer sends one of its hosts a copy to forward (push.go).
+// The other producers send the part of one that is late (notices.go).
 // Small blocks thus travel whole and directly, medium ones whole through relays, and large ones in shards. Nothing is
 // redundant. A host pulls an overdue shard (timeout.go, pull.go) through the relay of another one (forward.go), or from
 // a producer (repair.go), and reports a home that fails it (misses.go).

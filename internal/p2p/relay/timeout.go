@@ -18,6 +18,8 @@ const (
 	// second. That is also the prediction without samples.
 	maxBaseLatency = 100 * time.Millisecond
 	minRate        = 1 << 20
+	// A host that needs less than the mean still waits while its relays forward other buckets, at maxRate at best.
+	maxRate = 128 << 20
 	// assumedTransactionSize, a typical transaction with its part of the multiproof, applies until the manifest arrives.
 	assumedTransactionSize = 1000
 )
@@ -76,6 +78,9 @@ func (h latencyHistory) computeTimeout(p *progress) time.Duration {
 		latest := predictions[len(h)-1]
 		slices.Sort(predictions)
 		latency = min(max(float64(p.latency), latest, predictions[len(h)/2]), limit)
+	}
+	if p.neededSize > 0 {
+		latency = max(latency, float64(p.size-p.neededSize)/maxRate*float64(time.Second))
 	}
 	return max(time.Duration(timeoutFactor*latency), time.Duration(latency)+p.remoteDelay)
 }

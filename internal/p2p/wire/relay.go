@@ -11,6 +11,7 @@ func init() {
 	register[BackupNotice](22, Urgent, mediumMessageSize)
 	register[HomeProbe](23, Urgent, smallMessageSize)
 	register[HomeAnswer](24, Urgent, smallMessageSize)
+	register[PushNotice](25, Urgent, smallMessageSize)
 }
 
 // Shards carries parts of one block's payloads, from a producer or a host to a host.
@@ -73,6 +74,11 @@ type BucketPull struct {
 type BackupNotice struct {
 	HeaderHash protocol.Hash
 	Committees []Committee
+}
+
+// PushNotice tells the other producers that the sender has sent its part of a block to the committees of draw 0.
+type PushNotice struct {
+	HeaderHash protocol.Hash
 }
 
 // HomeProbe states which producers a host prefers, and asks the receiving producer for a HomeAnswer unless Nonce is 0.
